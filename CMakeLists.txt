@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(bivarra_ras VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+option(RAS_BUILD_TESTS "Build the unit tests and the benchmarks" ON)
+set(RAS_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+
+include(GNUInstallDirs)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+ras_add_subdirectories(src)
+ras_add_subdirectories(sim)
+if(RAS_BUILD_TESTS)
+  enable_testing()
+  ras_add_subdirectories(tests)
+  ras_add_subdirectories(benchmarks)
+endif()

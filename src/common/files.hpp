@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "common/bytes.hpp"
+
+namespace ras {
+
+/// Throws InputError, naming the path, if the file cannot be read.
+std::string read_file(const std::filesystem::path& path);
+
+/// Replaces the file atomically, and returns once the content and the rename are durable.
+/// Throws std::system_error, leaving the previous content in place.
+void write_file_durably(const std::filesystem::path& path, ByteView content);
+
+inline ByteView as_byte_view(std::string_view text) {
+  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
+}
+
+}  // namespace ras

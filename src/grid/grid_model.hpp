@@ -1,0 +1,97 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/ids.hpp"
+
+namespace ras {
+
+using BusIndex = std::uint32_t;
+
+struct Zone {
+  std::string name;
+};
+
+struct Substation {
+  std::string name;
+  ZoneId zone = 0;
+};
+
+struct Bus {
+  SubstationId substation = 0;
+};
+
+struct Branch {
+  BusIndex from_bus = 0;
+  BusIndex to_bus = 0;
+  /// Per unit on GridModel::base_mva, tap ratio included; never 0.
+  double reactance_pu = 0;
+  double phase_shift_rad = 0;
+  /// 0 for an unrated branch.
+  double emergency_rating_mw = 0;
+  bool is_in_service = true;
+};
+
+/// A generating unit, or an interconnector, which imports a fixed amount and has no governor.
+struct Generator {
+  BusIndex bus = 0;
+  double output_mw = 0;
+  double capacity_mw = 0;
+  /// Weight of the unit's share of any imbalance, among the units in service.
+  double participation = 0;
+  double inertia_mw_s = 0;
+  bool is_interconnector = false;
+  bool is_in_service = true;
+};
+
+/// All load is on feeders.
+struct Feeder {
+  std::string name;
+  BusIndex bus = 0;
+  /// Nominal net consumption; negative when exporting.
+  double load_mw = 0;
+  bool is_protected = false;
+  /// Index into FrequencyModel::underfrequency_stages_hz.
+  std::optional<std::uint32_t> underfrequency_stage;
+};
+
+enum class ContingencyKind : std::uint8_t { line, interconnector, generator };
+
+struct Contingency {
+  std::string name;
+  ContingencyKind kind = ContingencyKind::line;
+  /// Index into branches for a line, and into generators otherwise.
+  std::uint32_t element = 0;
+  /// Index into GridModel::detector_sites.
+  std::uint32_t detector_site = 0;
+};
+
+struct FrequencyModel {
+  double nominal_hz = 50;
+  std::vector<double> underfrequency_stages_hz;
+};
+
+/// The static description of a grid. Every ID is an index into its vector.
+struct GridModel {
+  double base_mva = 100;
+  FrequencyModel frequency;
+  std::vector<Zone> zones;
+  std::vector<Substation> substations;
+  std::vector<Bus> buses;
+  std::vector<Branch> branches;
+  std::vector<Generator> generators;
+  std::vector<Feeder> feeders;
+  std::vector<Contingency> contingencies;
+  /// The substation of each detector site.
+  std::vector<SubstationId> detector_sites;
+
+  SubstationId get_feeder_substation(FeederId feeder) const {
+    return buses[feeders[feeder].bus].substation;
+  }
+  ZoneId get_feeder_zone(FeederId feeder) const {
+    return substations[get_feeder_substation(feeder)].zone;
+  }
+};
+
+}  // namespace ras

@@ -1,0 +1,40 @@
+#pragma once
+
+// Authentication and encoding of WAN datagrams; docs/protocol.md gives the layout.
+
+#include <memory>
+
+#include "protocol/keys.hpp"
+#include "protocol/routing.hpp"
+
+namespace ras {
+
+struct ReceivedMessage {
+  NodeId sender;
+  Message message;
+};
+
+/// Seals and opens one node's datagrams. Not thread-safe: give each thread its own.
+class Authenticator {
+ public:
+  Authenticator(NodeId self, const KeyRing& keys);
+  Authenticator(Authenticator&&) noexcept;
+  Authenticator& operator=(Authenticator&&) noexcept;
+  ~Authenticator();
+
+  /// Replaces the content of datagram.
+  void seal(const Destination& destination, const Message& message, Bytes& datagram);
+
+  /// Checks the origin of a datagram, and that the sender's role may send its type. The caller
+  /// checks that the sender owns the feeders, points or contingencies that the message names.
+  std::variant<ReceivedMessage, DropCause> open(ByteView datagram);
+
+  /// Signs the manifest of a table's fragments; controllers only.
+  void sign_fragments(std::span<TableFragment> fragments);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ras

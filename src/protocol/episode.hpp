@@ -1,0 +1,43 @@
+#pragma once
+
+// Grouping of events into episodes, shared by every node.
+//
+// The grouping and each episode's version depend only on the set of event records, never on
+// their order of arrival or on the tables that a node holds. Nodes that have heard the same
+// copies therefore agree, and EventRecord::hold delays action until they have.
+
+#include "protocol/messages.hpp"
+
+namespace ras {
+
+/// Combines two copies of one event: the older real pin wins. Commutative and idempotent.
+EventRecord merge_copies(const EventRecord& first, const EventRecord& second);
+
+/// Real events in detection order.
+class EventLog {
+ public:
+  /// Adds or merges a copy of an event that is not a test. Returns whether anything changed.
+  bool add(const EventRecord& copy);
+  const EventRecord* find(const EventId& event) const;
+
+  /// The episode that contains the event, in detection order; empty for an unknown event. Its
+  /// table is the pin of its first event. The span is valid until the next change.
+  std::span<const EventRecord> find_episode(const EventId& event) const;
+  std::span<const EventRecord> get_events() const { return events_; }
+
+  /// Removes the episodes whose last event was detected before the time.
+  void erase_episodes_before(TimePoint time);
+
+ private:
+  /// The index one past the last event of the episode that starts at index begin.
+  std::size_t find_episode_end(std::size_t begin) const;
+
+  std::vector<EventRecord> events_;
+};
+
+/// Whether the event is too late for the episode's table, so that it and every later event of
+/// the episode use the local default. That also holds from an event whose contingency the table
+/// has out of service.
+bool has_outlived_table(const EventRecord& event, const TableId& episode_table);
+
+}  // namespace ras

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "protocol/messages.hpp"
+
+namespace ras {
+
+/// A node's time: its monotonic clock plus an offset.
+///
+/// The offset follows the wall clock's slewing, but not a step. Each round trip to a controller
+/// bounds the true offset; when most controllers agree that the offset is wrong, it moves to the
+/// wall clock if that is within their bounds, and otherwise to the middle of the bounds.
+class NodeClock {
+ public:
+  NodeClock(std::uint32_t controller_count, Duration monotonic, TimePoint wall);
+
+  TimePoint get_time(Duration monotonic) const { return TimePoint(monotonic + offset_); }
+  Duration get_monotonic(TimePoint time) const { return time.time_since_epoch() - offset_; }
+
+  /// Call about once a second.
+  void observe_wall_clock(Duration monotonic, TimePoint wall);
+  void handle_reply(std::uint32_t controller, const TimeReply& reply, Duration monotonic);
+
+  /// Whether a majority of controllers has bounded the offset since the start.
+  bool is_confirmed() const { return is_confirmed_; }
+  /// Whether the offset is only an estimate from round trips, too coarse to time a hold.
+  bool is_estimated() const { return is_estimated_; }
+  /// Whether the wall clock disagrees with the offset in use: an alarm.
+  bool is_suspect() const;
+
+ private:
+  struct OffsetBounds {
+    Duration lower{};
+    Duration upper{};
+    Duration measured_at = Duration::min();
+  };
+
+  void apply_bounds(Duration monotonic);
+
+  std::vector<OffsetBounds> bounds_;
+  Duration offset_;
+  Duration wall_offset_;
+  Duration wall_observed_at_;
+  bool is_confirmed_ = false;
+  bool is_estimated_ = false;
+};
+
+}  // namespace ras

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/messages.hpp"
+
+namespace ras {
+
+/// The start of a table's common section: what the protocol needs, apart from the entry rule.
+struct TableHeader {
+  TimePoint activation_time{};
+  /// Every event that the leader knew and that was detected before this time is in covered_counts,
+  /// and no later one. Normally the snapshot time minus timing::settling_time.
+  TimePoint covered_until{};
+  OperationCounts covered_counts;
+  /// The current local default. A node with an older one fetches and stores this one.
+  TableId default_table;
+
+  RAS_FIELDS(activation_time, covered_until, covered_counts, default_table)
+};
+
+/// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local
+/// default is stored as encode_table_image of this.
+struct TableImage {
+  TableId id;
+  TableHeader header;
+  Bytes common;
+  std::vector<Bytes> zones;
+
+  RAS_FIELDS(id, header, common, zones)
+};
+
+Digest compute_digest(ByteView bytes);
+std::uint64_t get_digest_prefix(const Digest& digest);
+
+/// Returns the fragments in section order, with their hash tree proofs and no signature yet.
+std::vector<TableFragment> split_into_fragments(const TableImage& image);
+/// Checks a fragment against its manifest's root. Authenticator::open calls this.
+bool has_valid_proof(const TableFragment& fragment);
+
+Bytes encode_table_image(const TableImage& image);
+/// Returns nullopt if the format version is unknown or the checksum is wrong.
+std::optional<TableImage> decode_table_image(ByteView bytes);
+
+}  // namespace ras

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "common/time.hpp"
+
+namespace ras::timing {
+
+/// Versions activate at multiples of this period since the epoch.
+inline constexpr Duration table_period = 2s;
+/// The leader takes a version's snapshot this long before its activation.
+inline constexpr Duration snapshot_lead = 1400ms;
+/// A table whose snapshot is older than this at the detection time is not used.
+inline constexpr Duration table_life = 10s;
+/// The longest one-way WAN delay (80 ms) plus a margin: every event has arrived by then.
+inline constexpr Duration arrival_bound = 85ms;
+/// An event triggers trips until this long after its detection.
+inline constexpr Duration event_life = 400ms;
+/// A snapshot covers the events detected at least this long before it.
+inline constexpr Duration settling_time = 600ms;
+
+}  // namespace ras::timing

@@ -1,0 +1,1 @@
+ras_add_test(common_test ras_common)

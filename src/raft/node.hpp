@@ -1,0 +1,103 @@
+#pragma once
+
+// One controller's consensus state machine. It has no socket, clock, thread or file.
+//
+// The host calls any number of input functions, then take_output, and calls take_output again
+// no later than get_deadline. A step of `now` in either direction may cost an election, never
+// safety.
+
+#include "common/time.hpp"
+#include "raft/types.hpp"
+
+namespace ras::raft {
+
+struct Config {
+  PeerId self = 0;
+  std::uint32_t peer_count = 1;
+  /// Must differ at every start: it tells this start's packets from replays of an earlier one's.
+  std::uint64_t seed = 0;
+  /// take_output requests a snapshot once the entries applied since the last one reach either.
+  std::size_t snapshot_threshold_bytes = std::size_t{32} << 20;
+  std::size_t snapshot_threshold_entries = 10'000;
+};
+
+enum class NodeRole : std::uint8_t { recovering, follower, candidate, leader };
+
+struct Status {
+  NodeRole role = NodeRole::recovering;
+  Term term = 0;
+  std::optional<PeerId> leader;
+  /// This node leads, and has output every entry that an earlier leader committed.
+  bool is_ready_leader = false;
+  /// This node has recovered, and has output what a leader had committed at some time since.
+  bool is_caught_up = false;
+  /// The latest write failed, or the outstanding one is overdue.
+  bool has_disk_fault = false;
+  LogIndex last_index = 0;
+  LogIndex commit_index = 0;
+  /// Bit n is set if peer n was heard recently; the node's own bit is always set.
+  std::uint32_t reachable_mask = 0;
+};
+
+struct PeerBytes {
+  PeerId peer = 0;
+  Bytes bytes;
+};
+
+/// The host handles the members in this order. None of them waits for the write.
+struct Output {
+  /// Send each to its peer as a PeerPacket payload, on both planes.
+  std::vector<PeerBytes> packets;
+  /// Perform it, then call handle_write_result.
+  std::optional<WriteRequest> write;
+  /// Entries that have just become durable on this node. They may never commit. No no-ops.
+  std::vector<Entry> durable_entries;
+  /// Replace the host's state with this one. The stored snapshot is output this way at start-up.
+  std::optional<Snapshot> snapshot_to_install;
+  /// Apply these in order. No no-ops. After a start, the entries that follow the snapshot are
+  /// output again, once a leader has confirmed them.
+  std::vector<Entry> committed_entries;
+  /// Call save_snapshot, after applying committed_entries and before the next take_output.
+  bool is_snapshot_due = false;
+  /// What peers passed to send_message, with the sender.
+  std::vector<PeerBytes> messages;
+};
+
+class Node {
+ public:
+  /// Starts in the recovering role, whatever the stored state: it may be old or empty.
+  Node(const Config& config, StoredState stored, TimePoint now);
+  Node(Node&&) noexcept;
+  Node& operator=(Node&&) noexcept;
+  ~Node();
+
+  /// Accepts the payload of an authenticated PeerPacket. Returns false if it is malformed.
+  bool handle_packet(PeerId sender, ByteView payload, TimePoint now);
+  /// After a failure the disk holds the state either before or after the write.
+  void handle_write_result(bool is_durable, TimePoint now);
+
+  /// Appends a payload of 1 to max_entry_size bytes. Returns nullopt if this node does not lead,
+  /// or if too much is uncommitted. The entry has committed only if committed_entries later has
+  /// one at the same position; it is lost if an entry of a later term comes first.
+  std::optional<LogPosition> propose(Bytes payload);
+  /// Sends up to max_peer_message_size bytes to another peer, outside the log. The message is
+  /// retransmitted for a few seconds. It may be lost or reordered, and arrives at most once at
+  /// each start of the peer.
+  void send_message(PeerId peer, Bytes message);
+  /// Takes the host's state after every entry output so far, and truncates the log.
+  void save_snapshot(Bytes state);
+  /// The operator's override: ends recovery with the best log among the peers that answer now.
+  /// It can lose committed entries if this disk is old. No effect in another role.
+  void force_recovery();
+
+  /// Runs the timers that are due, and returns what the inputs since the last call have caused.
+  Output take_output(TimePoint now);
+  TimePoint get_deadline() const;
+  Status get_status() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ras::raft

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "storage/raft_store.hpp"
+
+namespace ras {
+
+/// Performs a RaftStore's writes on a thread of its own, so that no fsync blocks the event loop.
+class StoreWriter {
+ public:
+  /// Called on the writer thread after each write, with the error message if the write failed.
+  using CompletionHandler = std::function<void(std::optional<std::string> error)>;
+
+  StoreWriter(RaftStore store, CompletionHandler handle_completion);
+
+  /// The previous request's completion handler must have been entered.
+  void submit_write(raft::WriteRequest request);
+
+ private:
+  void run_writes(const std::stop_token& stop);
+
+  RaftStore store_;
+  CompletionHandler handle_completion_;
+  std::mutex mutex_;
+  std::condition_variable_any request_submitted_;
+  std::optional<raft::WriteRequest> request_;
+  /// Last, so that it is joined before the other members are destroyed.
+  std::jthread thread_;
+};
+
+}  // namespace ras

@@ -1,0 +1,46 @@
+#pragma once
+
+// Writes each node's keys, configuration and local default; docs/configuration.md has the layout.
+
+#include "arming/settings.hpp"
+#include "config/controller_config.hpp"
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+struct NodePlan {
+  NodeId node;
+  WanConfig wan;
+  /// Substations and detectors.
+  StationLanConfig station_lan;
+  /// A relative path starts at the node's directory. The daemon creates it.
+  std::filesystem::path data_directory = "data";
+};
+
+struct DeploymentPlan {
+  /// Every controller, detector and substation, in any order.
+  std::vector<NodePlan> nodes;
+  /// One for each controller.
+  std::vector<ApiEndpoint> api_endpoints;
+};
+
+/// The initial engineer account, which has random secrets.
+struct InitialCredentials {
+  std::string user;
+  std::string password;
+  std::string token;
+  std::filesystem::path ca_file;
+  /// A rasctl profile with the controllers' URLs, ca_file and the token.
+  std::filesystem::path profile_file;
+};
+
+/// output_directory must be absent or empty. Throws InputError, and then leaves nothing behind.
+InitialCredentials provision_deployment(const GridModel& grid, const Settings& settings,
+                                        const DeploymentPlan& plan,
+                                        const std::filesystem::path& output_directory);
+
+/// "OUTPUT_DIRECTORY/nodes/substation-17", which holds node.toml.
+std::filesystem::path get_node_directory(const std::filesystem::path& output_directory,
+                                         NodeId node);
+
+}  // namespace ras

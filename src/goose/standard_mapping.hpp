@@ -1,0 +1,20 @@
+#pragma once
+
+// The point mappings that provisioning writes. A site edits them to match its equipment.
+
+#include "config/station_lan_config.hpp"
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+/// Subscribes to one control block for each feeder, and to station blocks with the frequency and
+/// the generators and branch ends at the substation. Publishes real and test commands.
+StationLanConfig make_substation_lan_config(const GridModel& grid, SubstationId substation,
+                                            const StationLink& link);
+
+/// Subscribes to one control block for each contingency of the detector site. Detectors A and B
+/// differ only in their link.
+StationLanConfig make_detector_lan_config(const GridModel& grid, std::uint32_t detector_site,
+                                          const StationLink& link);
+
+}  // namespace ras

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "sim/emulator/address_plan.hpp"
+#include "sim/emulator/network_settings.hpp"
+
+namespace ras::sim {
+
+struct EmulatorConfig {
+  AddressPlan plan;
+  NetworkSettings settings;
+  std::uint64_t seed = 1;
+
+  RAS_FIELDS(plan, settings, seed)
+};
+
+void write_emulator_config(const std::filesystem::path& config_file, const EmulatorConfig& config);
+
+/// Carries the plan's WAN traffic until SIGTERM or SIGINT, and returns the exit status.
+int run_emulator(const std::filesystem::path& config_file);
+
+}  // namespace ras::sim

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <initializer_list>
+#include <memory>
+#include <vector>
+
+#include "common/file_descriptor.hpp"
+#include "common/time.hpp"
+
+namespace ras {
+
+/// Blocks the signals in the calling thread and in the threads that it starts later. Call it
+/// first in main, so that EventLoop::watch_signals is their only receiver.
+void block_signals(std::initializer_list<int> signals);
+
+/// One thread's epoll loop. The owner keeps the timers:
+///
+///     while (!loop.is_stopped()) {
+///       loop.run_once(next_deadline);
+///       next_deadline = handle_timers(read_monotonic_clock());
+///     }
+///
+/// Only wake and stop may be called from another thread.
+class EventLoop {
+ public:
+  using Handler = std::function<void()>;
+
+  EventLoop();
+
+  /// Calls the handler in each run_once that finds the descriptor readable, lowest priority value
+  /// first. A handler reads one bounded batch and leaves the rest for the next run_once.
+  void watch(int descriptor, int priority, Handler handler);
+  /// May be called from any handler. Call it before closing the descriptor.
+  void unwatch(int descriptor);
+  /// Blocks the signals and passes each one that arrives to the handler. Call it at most once.
+  void watch_signals(std::initializer_list<int> signals, std::function<void(int)> handler);
+
+  /// Waits until a descriptor is readable, wake is called or read_monotonic_clock() reaches the
+  /// deadline, then runs the handlers. It may return early. Duration::max() is no deadline.
+  void run_once(Duration deadline = Duration::max());
+
+  /// Makes the current or next run_once return.
+  void wake();
+  void stop();
+  bool is_stopped() const { return is_stopped_; }
+
+ private:
+  struct Watch {
+    int descriptor = -1;
+    int priority = 0;
+    Handler handler;
+  };
+
+  void arm_timer(Duration deadline);
+
+  FileDescriptor epoll_;
+  FileDescriptor timer_;
+  FileDescriptor wake_event_;
+  FileDescriptor signals_;
+  std::vector<std::unique_ptr<Watch>> watches_;
+  Duration armed_deadline_ = Duration::max();
+  std::atomic<bool> is_stopped_ = false;
+};
+
+}  // namespace ras

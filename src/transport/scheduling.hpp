@@ -1,0 +1,14 @@
+#pragma once
+
+namespace ras {
+
+/// Asks the kernel to run the calling thread ahead of ordinary work, and returns whether it got
+/// the real-time class (which needs CAP_SYS_NICE or RLIMIT_RTPRIO). Otherwise the thread gets
+/// what any user may have: the shortest time slice, which preempts on wake-up from Linux 6.12.
+/// Threads that it starts later are ordinary. Use it only on threads whose work is brief.
+bool request_realtime_priority();
+
+/// Makes the calling thread's sleeps and timed waits end on time; the default slack is 50 us.
+void minimize_timer_slack();
+
+}  // namespace ras

@@ -14,6 +14,10 @@ struct ReceivedMessage {
   Message message;
 };
 
+/// Decodes an event notice WITHOUT checking its origin, so that a node can drop a copy that would
+/// change nothing before it pays for a signature check. Returns nullopt for any other datagram.
+std::optional<EventNotice> peek_event_notice(ByteView datagram);
+
 /// Seals and opens one node's datagrams. Not thread-safe: give each thread its own.
 class Authenticator {
  public:

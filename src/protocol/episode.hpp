@@ -18,6 +18,10 @@ class EventLog {
  public:
   /// Adds or merges a copy of an event that is not a test. Returns whether anything changed.
   bool add(const EventRecord& copy);
+  /// The same for a copy received at time now. One that arrives after the trip deadline, as from
+  /// a detector that was paused or cut off, does not alter a known event: trips have been made.
+  bool add_received(const EventRecord& copy, TimePoint now);
+  bool would_change(const EventRecord& copy, TimePoint now) const;
   const EventRecord* find(const EventId& event) const;
 
   /// The episode that contains the event, in detection order; empty for an unknown event. Its

@@ -31,7 +31,7 @@ class NodeClock {
   struct OffsetBounds {
     Duration lower{};
     Duration upper{};
-    Duration measured_at = Duration::min();
+    Duration requested_at = Duration::min();
   };
 
   void apply_bounds(Duration monotonic);
@@ -39,7 +39,6 @@ class NodeClock {
   std::vector<OffsetBounds> bounds_;
   Duration offset_;
   Duration wall_offset_;
-  Duration wall_observed_at_;
   bool is_confirmed_ = false;
   bool is_estimated_ = false;
 };

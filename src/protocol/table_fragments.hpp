@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/messages.hpp"
+#include "protocol/digest.hpp"
 
 namespace ras {
 
@@ -28,13 +28,14 @@ struct TableImage {
   RAS_FIELDS(id, header, common, zones)
 };
 
-Digest compute_digest(ByteView bytes);
-std::uint64_t get_digest_prefix(const Digest& digest);
-
 /// Returns the fragments in section order, with their hash tree proofs and no signature yet.
 std::vector<TableFragment> split_into_fragments(const TableImage& image);
 /// Checks a fragment against its manifest's root. Authenticator::open calls this.
 bool has_valid_proof(const TableFragment& fragment);
+
+/// Rebuilds an image from its sections' joined payloads. A section that is empty, because the
+/// node does not need it, gives an empty zone. Returns nullopt if section 0 is malformed.
+std::optional<TableImage> join_sections(const TableId& table, std::vector<Bytes> sections);
 
 Bytes encode_table_image(const TableImage& image);
 /// Returns nullopt if the format version is unknown or the checksum is wrong.

@@ -1,0 +1,96 @@
+#include "protocol/episode.hpp"
+
+#include <algorithm>
+
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+auto get_detection_order(const EventRecord& event) {
+  return std::pair(event.detected_at, event.id);
+}
+
+/// Lower wins: any real pin before the default, then the older.
+auto get_pin_order(const EventRecord& event) {
+  return std::pair(event.pin.version == default_version, event.pin);
+}
+
+}  // namespace
+
+EventRecord merge_copies(const EventRecord& first, const EventRecord& second) {
+  EventRecord merged = get_pin_order(second) < get_pin_order(first) ? second : first;
+  merged.detected_at = std::min(first.detected_at, second.detected_at);
+  if (first.pin == second.pin) {
+    // Either detector's knowledge of an open episode, or of the pin's settlement, is enough.
+    merged.open_since = std::min(first.open_since, second.open_since);
+    merged.hold = std::min(first.hold, second.hold);
+  }
+  return merged;
+}
+
+bool EventLog::add(const EventRecord& copy) {
+  EventRecord merged = copy;
+  if (const EventRecord* const known = find(copy.id)) {
+    merged = merge_copies(*known, copy);
+    if (merged == *known) {
+      return false;
+    }
+    events_.erase(events_.begin() + (known - events_.data()));
+  }
+  events_.insert(
+      std::ranges::upper_bound(events_, get_detection_order(merged), {}, get_detection_order),
+      merged);
+  return true;
+}
+
+bool EventLog::add_received(const EventRecord& copy, TimePoint now) {
+  return would_change(copy, now) && add(copy);
+}
+
+bool EventLog::would_change(const EventRecord& copy, TimePoint now) const {
+  const EventRecord* const known = find(copy.id);
+  return known == nullptr || (now <= known->detected_at + timing::trip_deadline &&
+                              merge_copies(*known, copy) != *known);
+}
+
+const EventRecord* EventLog::find(const EventId& event) const {
+  const auto record = std::ranges::find(events_.rbegin(), events_.rend(), event, &EventRecord::id);
+  return record == events_.rend() ? nullptr : &*record;
+}
+
+std::size_t EventLog::find_episode_end(std::size_t begin) const {
+  std::size_t end = begin + 1;
+  while (end < events_.size() && events_[end - 1].detected_at >= events_[end].open_since) {
+    ++end;
+  }
+  return end;
+}
+
+std::span<const EventRecord> EventLog::find_episode(const EventId& event) const {
+  const EventRecord* const record = find(event);
+  if (record == nullptr) {
+    return {};
+  }
+  std::size_t begin = record - events_.data();
+  while (begin > 0 && events_[begin - 1].detected_at >= events_[begin].open_since) {
+    --begin;
+  }
+  return get_events().subspan(begin, find_episode_end(begin) - begin);
+}
+
+void EventLog::erase_episodes_before(TimePoint time) {
+  while (!events_.empty()) {
+    const std::size_t end = find_episode_end(0);
+    if (events_[end - 1].detected_at >= time) {
+      return;
+    }
+    events_.erase(events_.begin(), events_.begin() + static_cast<std::ptrdiff_t>(end));
+  }
+}
+
+bool has_outlived_table(const EventRecord& event, const TableId& episode_table) {
+  return event.detected_at > episode_table.snapshot_time + timing::table_life;
+}
+
+}  // namespace ras

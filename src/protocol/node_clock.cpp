@@ -1,0 +1,92 @@
+#include "protocol/node_clock.hpp"
+
+#include <algorithm>
+
+namespace ras {
+namespace {
+
+/// Clocks within this difference agree.
+constexpr Duration tolerance = 1ms;
+/// Round trips older than this no longer bound the offset.
+constexpr Duration bounds_life = 3s;
+constexpr Duration max_round_trip = 500ms;
+/// Linux slews both clocks alike, so their offset moves by little more than the read error.
+constexpr Duration max_slew = 500us;
+
+}  // namespace
+
+NodeClock::NodeClock(std::uint32_t controller_count, Duration monotonic, TimePoint wall)
+    : bounds_(controller_count),
+      offset_(wall.time_since_epoch() - monotonic),
+      wall_offset_(offset_) {}
+
+void NodeClock::observe_wall_clock(Duration monotonic, TimePoint wall) {
+  wall_offset_ = wall.time_since_epoch() - monotonic;
+  if (std::chrono::abs(wall_offset_ - offset_) <= max_slew) {
+    offset_ = wall_offset_;
+    is_estimated_ = false;
+  }
+}
+
+void NodeClock::handle_reply(std::uint32_t controller, const TimeReply& reply, Duration monotonic) {
+  const Duration round_trip = monotonic - reply.time_request;
+  if (controller >= bounds_.size() || round_trip < 0us || round_trip > max_round_trip) {
+    return;
+  }
+  const Duration lower = reply.controller_time.time_since_epoch() - monotonic - tolerance;
+  const Duration upper = lower + round_trip + 2 * tolerance;
+  OffsetBounds& bounds = bounds_[controller];
+  if (bounds.requested_at == reply.time_request) {
+    // Another copy of the same exchange, over the other plane or replayed: it can only narrow.
+    bounds = {std::max(bounds.lower, lower), std::min(bounds.upper, upper), reply.time_request};
+  } else if (bounds.requested_at < reply.time_request) {
+    bounds = {lower, upper, reply.time_request};
+  }
+  apply_bounds(monotonic);
+}
+
+void NodeClock::apply_bounds(Duration monotonic) {
+  const auto is_current = [&](const OffsetBounds& bounds) {
+    return bounds.requested_at > monotonic - bounds_life;
+  };
+  const auto contains = [&](const OffsetBounds& bounds, Duration offset) {
+    return is_current(bounds) && bounds.lower <= offset && offset <= bounds.upper;
+  };
+  const auto count_support = [&](Duration offset) {
+    return std::ranges::count_if(bounds_,
+                                 [&](const auto& bounds) { return contains(bounds, offset); });
+  };
+  const auto majority = std::ssize(bounds_) / 2 + 1;
+  if (count_support(offset_) >= majority) {
+    is_confirmed_ = true;
+    // An estimate is still refined below, and yields to a wall clock that a majority supports.
+    if (!is_estimated_) {
+      return;
+    }
+  }
+  // Marzullo's algorithm: the best-supported interval starts at one of the lower bounds.
+  const Duration lower = std::ranges::max(bounds_, {}, [&](const auto& bounds) {
+                           return count_support(bounds.lower);
+                         }).lower;
+  if (count_support(lower) < majority) {
+    return;
+  }
+  is_confirmed_ = true;
+  if (count_support(wall_offset_) >= majority) {
+    offset_ = wall_offset_;
+    is_estimated_ = false;
+  } else if (count_support(offset_) < count_support(lower)) {
+    Duration upper = Duration::max();
+    for (const OffsetBounds& bounds : bounds_) {
+      upper = contains(bounds, lower) ? std::min(upper, bounds.upper) : upper;
+    }
+    offset_ = lower + (upper - lower) / 2;
+    is_estimated_ = true;
+  }
+}
+
+bool NodeClock::is_suspect() const {
+  return std::chrono::abs(wall_offset_ - offset_) > tolerance;
+}
+
+}  // namespace ras

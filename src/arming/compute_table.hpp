@@ -1,0 +1,33 @@
+#pragma once
+
+// The arming calculation; docs/arming.md describes it. The result depends only on the model,
+// the snapshot, the settings and the given tables, never on time or on thread_count.
+
+#include "arming/grid_snapshot.hpp"
+#include "arming/settings.hpp"
+#include "arming/table_details.hpp"
+
+namespace ras {
+
+struct ComputeOptions {
+  /// The local default, whose shed at degraded substations is credited. May be null.
+  const ArmingTable* default_table = nullptr;
+  /// 1 runs on the calling thread alone.
+  std::size_t thread_count = 1;
+  /// False computes the single entries only, at a fraction of the cost: enough for a follower's
+  /// compare_tables or for a preview, but not for a table that is committed.
+  bool includes_combinations = true;
+};
+
+/// The settings must be valid for the model. previous may be null; it keeps the choice between
+/// equivalent feeders stable from one version to the next.
+ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
+                            const Settings& settings, const ComputedTable* previous = nullptr,
+                            const ComputeOptions& options = {});
+
+/// The local default: one table for every load from light to peak. Its details are for nominal
+/// load. It takes about three times as long as compute_table.
+ComputedTable compute_default_table(const GridModel& model, const Settings& settings,
+                                    std::size_t thread_count = 1);
+
+}  // namespace ras

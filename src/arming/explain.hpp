@@ -1,0 +1,40 @@
+#pragma once
+
+#include "arming/table_details.hpp"
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+struct ExplainedFeeder {
+  FeederId feeder = 0;
+  double load_mw = 0;
+  /// What called for the feeder, such as "power balance" or "branch 17 (Alder - Birch)".
+  std::string constraint;
+};
+
+struct ExplainedZone {
+  ZoneId zone = 0;
+  double load_mw = 0;
+  std::vector<ExplainedFeeder> feeders;
+};
+
+struct EntryExplanation {
+  double load_mw = 0;
+  /// The zones that shed, in ascending order.
+  std::vector<ExplainedZone> zones;
+  /// Whether the table lists the set, or a subset, as insecure.
+  bool is_alarmed = false;
+  /// From a power flow of this very set, of any size, on the state that the table is for.
+  bool is_secure = true;
+  double max_loading_percent = 0;
+};
+
+/// Every contingency must be in the model. Takes a few milliseconds at rated size.
+EntryExplanation explain_entry(const GridModel& model, const ComputedTable& computed,
+                               std::span<const ContingencyId> contingencies);
+
+/// A follower's check of the leader's table against its own. Returns a description of the
+/// largest difference between single entries if it is beyond what telemetry skew explains.
+std::optional<std::string> compare_tables(const TableDetails& leader, const TableDetails& own);
+
+}  // namespace ras

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "arming/arming_alarm.hpp"
+#include "common/time.hpp"
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+enum class SubstationHealth : std::uint8_t {
+  healthy,
+  /// Heard, but acting on its local default.
+  degraded,
+  silent,
+};
+
+struct PointState {
+  /// Screened, and substituted if is_trusted is false. 0 if the breaker is open.
+  float mw = 0;
+  bool is_closed = true;
+  bool is_trusted = true;
+};
+
+/// The screened state of the grid at one instant. Each vector is indexed as in GridModel.
+struct GridSnapshot {
+  TimePoint time{};
+  std::vector<PointState> feeders;
+  std::vector<PointState> generators;
+  /// mw is the flow from -> to. A branch is closed if both of its ends are.
+  std::vector<PointState> branches;
+  std::vector<SubstationHealth> substations;
+  /// The median over the substations; nominal if none reports it.
+  double frequency_hz = 0;
+  std::vector<ArmingAlarm> alarms;
+};
+
+/// The model's own state, with every feeder and every generating unit scaled by load_scale.
+/// Interconnectors keep their import. Branch flows are left unmeasured.
+GridSnapshot make_nominal_snapshot(const GridModel& model, double load_scale = 1);
+
+/// Whether the element of a contingency is open already.
+bool is_element_lost(const GridModel& model, const GridSnapshot& snapshot,
+                     ContingencyId contingency);
+
+}  // namespace ras

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+enum class ContingencyMode : std::uint8_t { armed, disarmed, test };
+
+/// What operators control. docs/arming.md gives the effect and the range of each field.
+struct Settings {
+  /// By zone. A zone with a lower number is shed earlier; equal numbers are allowed.
+  std::vector<std::uint32_t> zone_priorities;
+  /// By contingency: the factor on the power that it interrupts.
+  std::vector<double> gains;
+  /// Multiplies every gain.
+  double gain_scale = 1;
+  /// By contingency.
+  std::vector<ContingencyMode> modes;
+  /// Never shed. In ascending order.
+  std::vector<FeederId> protected_feeders;
+  /// Not shed for the time being, such as during maintenance. In ascending order.
+  std::vector<FeederId> inhibited_feeders;
+  /// A shed brings each branch this far below its emergency rating.
+  double branch_margin_percent = 2;
+  /// The part of the tolerable supply deficit that is kept in reserve.
+  double balance_margin_percent = 5;
+  /// A MW in the zone that is shed last costs this much more than one in the first.
+  double priority_weight_percent = 25;
+  /// The range of load, relative to nominal, for which the local default is computed.
+  double light_load_percent = 70;
+  double peak_load_percent = 110;
+
+  bool operator==(const Settings&) const = default;
+  RAS_FIELDS(zone_priorities, gains, gain_scale, modes, protected_feeders, inhibited_feeders,
+             branch_margin_percent, balance_margin_percent, priority_weight_percent,
+             light_load_percent, peak_load_percent)
+};
+
+/// Zones in the order of their IDs, every gain 1, everything armed, and the model's protected
+/// feeders.
+Settings make_default_settings(const GridModel& model);
+
+/// Throws InputError, naming the field, index and value.
+void validate_settings(const GridModel& model, const Settings& settings);
+
+/// An object with one member for each field; modes are "armed", "disarmed" or "test".
+nlohmann::json convert_settings_to_json(const Settings& settings);
+
+/// Returns settings with the members of patch replaced, and validated. zone_priorities, gains and
+/// modes take a whole array, or an object of single elements such as {"17": 1.2}. Throws
+/// InputError, naming the field, for an unknown member or an invalid value.
+Settings apply_settings_patch(const GridModel& model, Settings settings,
+                              const nlohmann::json& patch);
+
+}  // namespace ras

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "arming/explain.hpp"
+
+namespace ras {
+
+/// The whole table, as docs/table-format.md specifies it. The caller adds the members that name
+/// the version.
+nlohmann::json convert_table_to_json(const ComputedTable& computed);
+
+/// {"feeders": [ids], "load_mw", "is_alarmed", "is_secure", "max_loading_percent",
+///  "zones": [{"zone", "load_mw", "feeders": [{"feeder", "load_mw", "constraint"}]}]}
+nlohmann::json convert_explanation_to_json(const EntryExplanation& explanation);
+
+}  // namespace ras

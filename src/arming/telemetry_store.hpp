@@ -1,0 +1,58 @@
+#pragma once
+
+#include "arming/grid_snapshot.hpp"
+#include "common/points.hpp"
+
+namespace ras {
+
+/// The latest state of one point.
+struct PointRecord {
+  /// The latest value that passed screening, and when it was measured.
+  float value = 0;
+  TimePoint value_at{};
+  /// The position in the latest valid sample, and when that was measured.
+  bool is_closed = true;
+  TimePoint position_at{};
+  /// When the latest sample was received, whatever its quality; the epoch if none was.
+  TimePoint received_at{};
+
+  // Screening state.
+  TimePoint measured_at{};
+  TimePoint changed_at{};
+  TimePoint suspect_since{};
+  float latest_value = 0;
+  float suspect_value = 0;
+  /// Nominal magnitude, against which a jump is judged.
+  float scale = 0;
+  std::optional<ArmingAlarmKind> fault;
+  SubstationId substation = 0;
+};
+
+/// Screens samples as they arrive, in constant time and with no allocation. Not thread-safe.
+class TelemetryStore {
+ public:
+  /// The model must outlive the store.
+  explicit TelemetryStore(const GridModel& model);
+
+  /// Ignores an unknown point, and a sample older than the point's latest.
+  void add_sample(const PointSample& sample, TimePoint now);
+  /// From the substation's heartbeat.
+  void set_degraded(SubstationId substation, bool is_degraded);
+
+  /// nullptr for an unknown point. PointRecord::substation is the only one that may report it,
+  /// except for a contingency point, which the detectors at that substation report.
+  const PointRecord* find_point(PointId point) const;
+  /// When a sample of the substation was last received; the epoch if none was.
+  TimePoint get_last_heard(SubstationId substation) const { return heard_at_[substation]; }
+
+  GridSnapshot take_snapshot(TimePoint now) const;
+
+ private:
+  const GridModel* model_;
+  /// Indexed by PointKind, then by PointId::index.
+  std::array<std::vector<PointRecord>, 6> points_;
+  std::vector<TimePoint> heard_at_;
+  std::vector<bool> is_degraded_;
+};
+
+}  // namespace ras

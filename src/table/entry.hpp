@@ -1,0 +1,28 @@
+#pragma once
+
+// The entry rule. It is monotone: the entry of a set contains the entry of each subset. The
+// order of the contingencies and any repeats are irrelevant. Contingencies that are not armed,
+// or that the table does not know, are ignored.
+
+#include "table/arming_table.hpp"
+
+namespace ras {
+
+/// out_of_service for a contingency that the table does not know.
+ContingencyState get_contingency_state(const CommonSection& common, ContingencyId contingency);
+
+/// Replaces out with the zone's part of the entry, in ascending order. Allocates nothing if the
+/// capacity of out is at least zone.feeders.size().
+void select_feeders(const CommonSection& common, const ZoneSection& zone,
+                    std::span<const ContingencyId> contingencies, std::vector<FeederId>& out);
+
+/// As select_feeders, for a functional test: the entry of one contingency as if it were armed.
+void select_test_feeders(const CommonSection& common, const ZoneSection& zone,
+                         ContingencyId contingency, std::vector<FeederId>& out);
+
+/// The whole entry, in ascending order.
+std::vector<FeederId> get_entry(const ArmingTable& table,
+                                std::span<const ContingencyId> contingencies);
+std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId contingency);
+
+}  // namespace ras

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -67,9 +68,21 @@ struct Contingency {
   std::uint32_t detector_site = 0;
 };
 
+/// Parameters of the equations in grid/frequency_response.hpp.
 struct FrequencyModel {
   double nominal_hz = 50;
-  std::vector<double> underfrequency_stages_hz;
+  /// The nadir that a shed is sized for; above the first under-frequency stage.
+  double security_limit_hz = 49.2;
+  /// In descending order.
+  std::vector<double> underfrequency_stages_hz = {48.8, 48.6, 48.4, 48.2};
+  /// Effective droop on the capacity of the participating units, not all of which is governed.
+  double droop_pu = 0.2;
+  /// The share of the governors' response that has no lag.
+  double governor_fast_fraction = 0.3;
+  double governor_time_constant_s = 8;
+  /// Relative change of load for each relative change of frequency.
+  double load_damping_pu = 1;
+  double agc_time_constant_s = 60;
 };
 
 /// The static description of a grid. Every ID is an index into its vector.

@@ -1,0 +1,20 @@
+#pragma once
+
+// Generates Bivarra, a synthetic grid that depends on load shedding. See docs/grids.md.
+
+#include "grid/grid_model.hpp"
+
+namespace ras::sim {
+
+struct GridSize {
+  std::uint32_t substation_count = 1200;
+  std::uint32_t zone_count = 40;
+  std::uint32_t feeder_count = 6000;
+  std::uint32_t contingency_count = 300;
+};
+
+/// The result has exactly the given sizes and depends only on the arguments. Throws InputError,
+/// naming the scenario key, for sizes that do not fit together.
+GridModel generate_grid(const GridSize& size, std::uint64_t seed);
+
+}  // namespace ras::sim

@@ -1,0 +1,96 @@
+#pragma once
+
+// The physical grid on supplied time, with no clock or I/O.
+//
+// Only the trip of an element and the opening of a feeder disturb the frequency. Drift, load steps
+// and restoration stand for changes that take minutes and that dispatch follows.
+
+#include "common/points.hpp"
+#include "grid/frequency_response.hpp"
+
+namespace ras::sim {
+
+struct SimulationOptions {
+  std::uint64_t seed = 1;
+  /// The largest rate of change of a feeder's load.
+  double load_drift_percent_per_s = 0.2;
+};
+
+/// Every change acts at the time of the last advance_to. The model must outlive the simulation.
+class GridSimulation {
+ public:
+  /// Drift keeps each feeder within this share of its stepped nominal load.
+  static constexpr double max_drift = 0.02;
+
+  GridSimulation(const GridModel& model, const SimulationOptions& options, TimePoint start);
+
+  /// Does nothing for a time in the past.
+  void advance_to(TimePoint now);
+
+  /// Returns false if the element is already out of service.
+  bool trip_element(ContingencyId contingency);
+  /// Returns false if the element is in service. Restoring the last one resets the frequency.
+  bool restore_element(ContingencyId contingency);
+  /// Returns whether the breaker moved.
+  bool set_feeder_closed(FeederId feeder, bool is_closed);
+  /// Scales every load by 1 + percent / 100; steps compound.
+  void step_load(double percent);
+
+  bool is_element_in_service(ContingencyId contingency) const;
+  bool is_feeder_closed(FeederId feeder) const { return is_feeder_closed_[feeder]; }
+  /// 0 for an open or de-energized feeder.
+  double get_feeder_load_mw(FeederId feeder) const;
+  double get_frequency_hz() const;
+  /// Solved on first use after a change.
+  const FlowSolution& get_flows() const;
+  /// The true reading of any point now. A contingency point has its operation count, and the time
+  /// at which its contact last moved.
+  PointSample measure_point(PointId point) const;
+
+  double get_max_loading_percent() const;
+  /// The same topology with every feeder closed.
+  double compute_max_loading_without_shed_percent() const;
+  /// The lowest frequency since the last reset_min_frequency.
+  double get_min_frequency_hz() const;
+  void reset_min_frequency() { max_drop_hz_ = frequency_.drop_hz; }
+  /// The lowest frequency that will be reached from now on if nothing else happens.
+  double predict_min_frequency_hz() const;
+
+ private:
+  struct Breaker {
+    std::uint32_t operation_count = 0;
+    TimePoint moved_at{};
+  };
+  struct Drift {
+    double amplitude = 0;
+    double phase_rad = 0;
+  };
+
+  void update_demand();
+  bool set_element_in_service(ContingencyId contingency, bool is_in_service);
+  std::vector<double> get_connected_loads() const;
+  /// Scheduled generation minus connected load on the main island.
+  double compute_main_island_surplus_mw() const;
+  FrequencyResponse compute_response() const;
+
+  const GridModel* model_;
+  PowerFlow power_flow_;
+  TimePoint start_;
+  TimePoint now_;
+  TimePoint demand_updated_at_;
+  double drift_rad_per_s_;
+  double load_scale_ = 1;
+  std::vector<Drift> drifts_;
+  std::vector<double> demand_mw_;
+  std::vector<double> setpoint_mw_;
+  std::vector<bool> is_feeder_closed_;
+  std::vector<Breaker> element_breakers_;
+  FrequencyState frequency_;
+  /// The deficit that automatic generation control has not yet replaced.
+  double deficit_mw_ = 0;
+  double max_drop_hz_ = 0;
+  mutable std::optional<FlowSolution> flows_;
+  mutable std::optional<FrequencyResponse> response_;
+};
+
+}  // namespace ras::sim

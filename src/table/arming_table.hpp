@@ -75,6 +75,8 @@ struct ContingencyRule {
 
 /// What every node needs: the state of each contingency, and the power balance constraint.
 struct CommonSection {
+  static constexpr std::size_t max_segment_count = 1024;
+
   std::uint32_t feeder_count = 0;
   std::uint32_t zone_count = 0;
   /// The deficit that needs no shed, in balance units.

@@ -11,6 +11,12 @@ namespace ras {
 /// out_of_service for a contingency that the table does not know.
 ContingencyState get_contingency_state(const CommonSection& common, ContingencyId contingency);
 
+/// The depth that the contingencies reach in the balance list, in balance units.
+std::uint64_t compute_balance_level(const CommonSection& common,
+                                    std::span<const ContingencyId> contingencies);
+std::uint64_t compute_constraint_level(const CommonSection& common, const Constraint& constraint,
+                                       std::span<const ContingencyId> contingencies);
+
 /// Replaces out with the zone's part of the entry, in ascending order. Allocates nothing if the
 /// capacity of out is at least zone.feeders.size().
 void select_feeders(const CommonSection& common, const ZoneSection& zone,

@@ -53,6 +53,7 @@ class EventLoop {
     Handler handler;
   };
 
+  void add_watch(int descriptor, std::uint32_t events, int priority, Handler handler);
   void arm_timer(Duration deadline);
 
   FileDescriptor epoll_;
@@ -60,6 +61,7 @@ class EventLoop {
   FileDescriptor wake_event_;
   FileDescriptor signals_;
   std::vector<std::unique_ptr<Watch>> watches_;
+  bool has_removed_watches_ = false;
   Duration armed_deadline_ = Duration::max();
   std::atomic<bool> is_stopped_ = false;
 };

@@ -6,7 +6,8 @@ namespace ras {
 /// the real-time class (which needs CAP_SYS_NICE or RLIMIT_RTPRIO). Otherwise the thread gets
 /// what any user may have: the shortest time slice, which preempts on wake-up from Linux 6.12.
 /// Threads that it starts later are ordinary. Use it only on threads whose work is brief.
-bool request_realtime_priority();
+/// The priority, 1 to 99, orders real-time threads among themselves.
+bool request_realtime_priority(int priority = 10);
 
 /// Makes the calling thread's sleeps and timed waits end on time; the default slack is 50 us.
 void minimize_timer_slack();

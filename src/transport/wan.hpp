@@ -48,6 +48,9 @@ class Wan {
     std::vector<UdpSocket> sockets;
   };
 
+  const Channel& get_channel(TrafficClass traffic_class, std::size_t plane) const {
+    return channels_[static_cast<std::size_t>(traffic_class)][plane];
+  }
   Channel open_channel(TrafficClass traffic_class, std::size_t plane, bool is_received) const;
   void send_to_all(TrafficClass traffic_class, std::span<const PlaneEndpoints> routes,
                    Planes planes, ByteView datagram);

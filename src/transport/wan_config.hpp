@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
 #include "protocol/routing.hpp"
@@ -10,6 +11,10 @@ namespace ras {
 
 /// Index 0 is plane A. Each port is a base port: TrafficClass n uses port + n.
 using PlaneEndpoints = std::array<Endpoint, plane_count>;
+
+constexpr bool has_plane(Planes planes, std::size_t plane) {
+  return (static_cast<unsigned>(planes) >> plane & 1U) != 0;
+}
 
 /// Where to send for count nodes of one role: node first.index + n has both addresses plus n.
 struct PeerRange {
@@ -48,9 +53,14 @@ struct WanConfig {
 /// Appends a peer, extending the last range if the node and its endpoints continue it.
 void add_peer(WanConfig& config, NodeId node, const PlaneEndpoints& endpoints);
 
-/// The endpoints that a datagram from self to the destination is sent to. Empty if the
-/// configuration has no route.
-std::vector<PlaneEndpoints> resolve_destination(const WanConfig& config, NodeId self,
-                                                const Destination& destination);
+std::optional<PlaneEndpoints> find_peer(const WanConfig& config, NodeId node);
+
+/// For each group that has a route, the endpoints that self sends a datagram to: the group's own
+/// with multicast, and otherwise those of every other member.
+std::map<Destination, std::vector<PlaneEndpoints>> resolve_groups(const WanConfig& config,
+                                                                  NodeId self);
+
+/// The groups that a node belongs to. The zone matters only for a substation.
+std::vector<Destination> list_groups(Role role, ZoneId zone);
 
 }  // namespace ras

@@ -1,0 +1,46 @@
+#include "transport/scheduling.hpp"
+
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdint>
+
+namespace ras {
+namespace {
+
+/// The kernel's struct sched_attr, which glibc 2.36 does not declare.
+struct SchedulingAttributes {
+  std::uint32_t size = sizeof(SchedulingAttributes);
+  std::uint32_t policy = SCHED_OTHER;
+  /// SCHED_FLAG_RESET_ON_FORK.
+  std::uint64_t flags = 1;
+  std::int32_t nice = 0;
+  std::uint32_t priority = 0;
+  std::uint64_t runtime_ns = 0;
+  std::uint64_t deadline_ns = 0;
+  std::uint64_t period_ns = 0;
+};
+
+bool set_scheduling(const SchedulingAttributes& attributes) {
+  return syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
+}
+
+}  // namespace
+
+bool request_realtime_priority(int priority) {
+  if (set_scheduling({.policy = SCHED_FIFO, .priority = static_cast<std::uint32_t>(priority)})) {
+    return true;
+  }
+  constexpr std::uint64_t shortest_slice_ns = 100'000;
+  set_scheduling({.nice = getpriority(PRIO_PROCESS, 0), .runtime_ns = shortest_slice_ns});
+  return false;
+}
+
+void minimize_timer_slack() {
+  prctl(PR_SET_TIMERSLACK, 1);
+}
+
+}  // namespace ras

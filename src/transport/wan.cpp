@@ -1,0 +1,160 @@
+#include "transport/wan.hpp"
+
+#include <algorithm>
+
+namespace ras {
+namespace {
+
+constexpr int multicast_hop_limit = 32;
+/// The kernel charges a buffer only for what is queued in it, so these cost nothing when idle.
+constexpr int buffer_bytes = 4 << 20;
+constexpr int telemetry_buffer_bytes = 32 << 20;
+
+UdpOptions make_options(TrafficClass traffic_class, bool is_received) {
+  // Expedited forwarding, AF31 and default forwarding.
+  constexpr std::array<std::uint8_t, traffic_class_count> dscp_values = {46, 26, 0};
+  const bool is_telemetry = traffic_class == TrafficClass::telemetry;
+  const int receive_buffer_bytes = is_telemetry ? telemetry_buffer_bytes : buffer_bytes;
+  return {.dscp = dscp_values[static_cast<std::size_t>(traffic_class)],
+          .receive_buffer_bytes = is_received ? receive_buffer_bytes : 0,
+          .send_buffer_bytes = buffer_bytes,
+          .has_timestamps = is_received && traffic_class == TrafficClass::protection,
+          .has_receive_offload = is_received && is_telemetry};
+}
+
+Endpoint add_port_offset(Endpoint endpoint, TrafficClass traffic_class) {
+  endpoint.port += static_cast<std::uint16_t>(traffic_class);
+  return endpoint;
+}
+
+bool is_member(Role role, const Destination& group) {
+  const std::vector<Destination> groups = list_groups(role, group.zone);
+  return std::ranges::find(groups, group) != groups.end();
+}
+
+/// Skips the node's own multicast, which is looped back for the sake of other nodes on its host.
+std::size_t receive_batch(const UdpSocket& socket, const Endpoint& local, ReceiveBatch& batch,
+                          const Wan::DatagramHandler& handler) {
+  const std::span<const Datagram> datagrams = socket.receive(batch);
+  for (const Datagram& datagram : datagrams) {
+    if (datagram.source != local) {
+      handler(datagram);
+    }
+  }
+  return datagrams.size();
+}
+
+}  // namespace
+
+Wan::Wan(NodeId self, WanConfig config, std::initializer_list<TrafficClass> received_classes)
+    : self_(self), config_(std::move(config)), group_routes_(resolve_groups(config_, self)) {
+  for (std::size_t index = 0; index < traffic_class_count; ++index) {
+    const auto traffic_class = static_cast<TrafficClass>(index);
+    const bool is_received = std::ranges::count(received_classes, traffic_class) > 0;
+    for (std::size_t plane = 0; plane < plane_count; ++plane) {
+      channels_[index][plane] = open_channel(traffic_class, plane, is_received);
+    }
+  }
+}
+
+Wan::Channel Wan::open_channel(TrafficClass traffic_class, std::size_t plane,
+                               bool is_received) const {
+  Channel channel{add_port_offset(config_.listen[plane], traffic_class)};
+  UdpOptions options = make_options(traffic_class, is_received);
+  channel.sockets.emplace_back(channel.local, options);
+  options.is_shared = true;
+  for (const GroupRoute& route : config_.groups) {
+    const Endpoint group = add_port_offset(route.endpoints[plane], traffic_class);
+    if (!config_.multicast || !group.is_multicast()) {
+      continue;
+    }
+    channel.sockets.front().set_multicast_interface(channel.local.address, multicast_hop_limit);
+    if (is_received && is_member(self_.role, route.group)) {
+      channel.sockets.emplace_back(group, options).join_group(group.address, channel.local.address);
+    }
+  }
+  return channel;
+}
+
+void Wan::send(TrafficClass traffic_class, const Destination& destination, Planes planes,
+               ByteView datagram) {
+  if (destination.kind == Destination::Kind::node) {
+    if (const auto endpoints = find_peer(config_, destination.node)) {
+      return send_to_all(traffic_class, {&*endpoints, 1}, planes, datagram);
+    }
+  } else if (const auto routes = group_routes_.find(destination); routes != group_routes_.end()) {
+    return send_to_all(traffic_class, routes->second, planes, datagram);
+  }
+  ++send_failure_count_;
+}
+
+// Plane B takes the routes in reverse. The planes have separate access links, so the last member
+// of a unicast expansion gets its first copy in half the time.
+void Wan::send_to_all(TrafficClass traffic_class, std::span<const PlaneEndpoints> routes,
+                      Planes planes, ByteView datagram) {
+  std::array<OutgoingDatagram, 32> batch;
+  for (std::size_t begin = 0; begin < routes.size(); begin += batch.size()) {
+    const std::size_t count = std::min(batch.size(), routes.size() - begin);
+    for (std::size_t plane = 0; plane < plane_count; ++plane) {
+      if (!has_plane(planes, plane)) {
+        continue;
+      }
+      for (std::size_t index = 0; index < count; ++index) {
+        const std::size_t route = plane == 0 ? begin + index : routes.size() - 1 - begin - index;
+        batch[index] = {add_port_offset(routes[route][plane], traffic_class), datagram};
+      }
+      const UdpSocket& socket = get_channel(traffic_class, plane).sockets.front();
+      send_failure_count_ += count - socket.send(std::span(batch).first(count));
+    }
+  }
+}
+
+void Wan::watch(EventLoop& loop, TrafficClass traffic_class, const DatagramHandler& handler,
+                Planes planes) const {
+  const auto batch = std::make_shared<ReceiveBatch>(make_batch(traffic_class));
+  const auto shared_handler = std::make_shared<DatagramHandler>(handler);
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    if (!has_plane(planes, plane)) {
+      continue;
+    }
+    const Channel& channel = get_channel(traffic_class, plane);
+    for (const UdpSocket& socket : channel.sockets) {
+      loop.watch(socket.get_descriptor(), static_cast<int>(traffic_class),
+                 [&socket, &channel, batch, shared_handler] {
+                   receive_batch(socket, channel.local, *batch, *shared_handler);
+                 });
+    }
+  }
+}
+
+std::size_t Wan::poll(TrafficClass traffic_class, ReceiveBatch& batch,
+                      const DatagramHandler& handler, Planes planes) const {
+  std::size_t count = 0;
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    if (!has_plane(planes, plane)) {
+      continue;
+    }
+    const Channel& channel = get_channel(traffic_class, plane);
+    for (const UdpSocket& socket : channel.sockets) {
+      count += receive_batch(socket, channel.local, batch, handler);
+    }
+  }
+  return count;
+}
+
+ReceiveBatch Wan::make_batch(TrafficClass traffic_class) {
+  return traffic_class == TrafficClass::telemetry ? ReceiveBatch(64, max_udp_payload_size)
+                                                  : ReceiveBatch();
+}
+
+std::uint64_t Wan::get_overflow_count(TrafficClass traffic_class) const {
+  std::uint64_t count = 0;
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    for (const UdpSocket& socket : get_channel(traffic_class, plane).sockets) {
+      count += socket.get_overflow_count();
+    }
+  }
+  return count;
+}
+
+}  // namespace ras

@@ -1,0 +1,51 @@
+#pragma once
+
+// Accounts of episodes and events, computed from a view on the reader's thread.
+
+#include "controller/controller_view.hpp"
+
+namespace ras {
+
+struct EpisodeSummary {
+  /// In detection order.
+  std::vector<EventRecord> events;
+  /// The table of the first event.
+  TableId table;
+  /// For the first event, the first two, and so on. The last is the episode's entry.
+  std::vector<PrefixEntry> prefix_entries;
+  // In ascending order. tripped_feeders includes make-up.
+  std::vector<FeederId> tripped_feeders;
+  std::vector<FeederId> excluded_feeders;
+  std::vector<FeederId> makeup_feeders;
+  double tripped_mw = 0;
+};
+
+/// episode is a result of History::find_episode or History::get_episodes, and not empty.
+EpisodeSummary summarize_episode(std::span<const EventPointer> episode);
+
+struct TargetTimeline {
+  FeederId feeder = 0;
+  TargetStatus status = TargetStatus::unreachable;
+  /// False for make-up, and for a trip from a substation's local default.
+  bool is_in_entry = true;
+  /// The committed record: command time, version, cause and MW.
+  std::optional<StoredTrip> trip;
+  /// When this controller first reported the target; absent once it no longer tracks the event.
+  std::optional<TimePoint> reported_at;
+};
+
+struct EventSummary {
+  EventRecord record;
+  EventId episode;
+  /// Whether a majority has committed the event.
+  bool is_acknowledged = false;
+  /// Empty until the event is acknowledged.
+  PrefixEntry entry;
+  /// The feeders that this event adds to its episode, in ascending order.
+  std::vector<TargetTimeline> targets;
+};
+
+/// Returns nullopt for an event that is neither stored nor tracked. Test events are included.
+std::optional<EventSummary> summarize_event(const ControllerView& view, const EventId& event);
+
+}  // namespace ras

@@ -1,0 +1,58 @@
+#pragma once
+
+// What a controller tells its operator clients as it happens.
+
+#include "controller/alarm.hpp"
+#include "protocol/messages.hpp"
+
+namespace ras {
+
+enum class TargetStatus : std::uint8_t { unconfirmed, unreachable, breaker_failed, tripped };
+inline constexpr std::array<std::string_view, 4> target_status_names = {
+    "unconfirmed", "unreachable", "breaker_failed", "tripped"};
+
+struct TargetReport {
+  EventId event;
+  FeederId feeder = 0;
+  TargetStatus status = TargetStatus::unconfirmed;
+
+  bool operator==(const TargetReport&) const = default;
+};
+
+/// Committed by a majority: an event if feeder is absent, and otherwise a trip.
+struct AcknowledgedItem {
+  EventId event;
+  std::optional<FeederId> feeder;
+
+  bool operator==(const AcknowledgedItem&) const = default;
+};
+
+struct ReportBatch {
+  std::vector<TargetReport> reports;
+};
+
+struct AcknowledgementBatch {
+  std::vector<AcknowledgedItem> items;
+};
+
+/// Alarms that were raised, cleared or acknowledged.
+struct AlarmBatch {
+  std::vector<Alarm> alarms;
+};
+
+/// This controller has heard of an event for the first time.
+struct EventHeard {
+  EventRecord event;
+};
+
+struct VersionCommitted {
+  TableId table;
+  Digest digest{};
+  TimePoint activation_time{};
+  std::uint64_t settings_revision = 0;
+};
+
+using FeedContent =
+    std::variant<ReportBatch, AcknowledgementBatch, AlarmBatch, EventHeard, VersionCommitted>;
+
+}  // namespace ras

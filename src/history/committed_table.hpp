@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "arming/table_details.hpp"
+#include "protocol/table_fragments.hpp"
+
+namespace ras {
+
+/// A table as the log and the snapshots store it.
+struct StoredTable {
+  TableImage image;
+  /// From encode_table_details.
+  Bytes details;
+  std::uint64_t settings_revision = 0;
+  /// Of everything above except image.id.digest_prefix, which is derived from it.
+  Digest digest{};
+
+  RAS_FIELDS(image, details, settings_revision, digest)
+};
+
+using TablePointer = std::shared_ptr<const StoredTable>;
+
+/// id gives the version and the snapshot time; its digest prefix is filled in.
+StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
+                              const TableHeader& header, std::uint64_t settings_revision);
+
+/// Decompresses a table, which takes milliseconds at rated size. Aborts if it is malformed: it
+/// comes from the authenticated log.
+ComputedTable decode_stored_table(const StoredTable& stored);
+
+/// 32 hexadecimal digits.
+std::string format_digest(const Digest& digest);
+
+}  // namespace ras

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+
+#include "history/records.hpp"
+
+namespace ras {
+
+/// The readable part of the replicated state. A copy shares every record, so it is cheap, and
+/// other threads may read it while the original changes.
+struct History {
+  /// Real and test events, in detection order.
+  std::vector<EventPointer> events;
+  /// Under-frequency and manual trips, oldest first.
+  std::shared_ptr<const std::vector<TripRecord>> other_trips =
+      std::make_shared<const std::vector<TripRecord>>();
+  /// The recent versions, and the tables of retained episodes; oldest first.
+  std::map<TableId, TablePointer> tables;
+  TablePointer default_table;
+  /// Oldest first and never empty; the last is in force.
+  std::deque<std::shared_ptr<const SettingsRevision>> settings;
+  std::deque<std::shared_ptr<const OperatorAction>> actions;
+
+  // Each of these returns null if nothing matches.
+  EventPointer find_event(const EventId& event) const;
+  TablePointer find_table(const TableId& table) const;
+  /// Version 0 is the current local default.
+  TablePointer find_version(Version version) const;
+  TablePointer find_newest_table() const;
+  /// The newest table whose activation time has passed. It may have outlived timing::table_life.
+  TablePointer find_active_table(TimePoint now) const;
+  std::shared_ptr<const SettingsRevision> find_settings(std::uint64_t revision) const;
+  std::shared_ptr<const OperatorAction> find_action(std::string_view request_id) const;
+
+  /// The events of the episode that contains the event, in detection order; empty if unknown.
+  std::vector<EventPointer> find_episode(const EventId& event) const;
+  /// Every episode of real events, oldest first.
+  std::vector<std::vector<EventPointer>> get_episodes() const;
+};
+
+}  // namespace ras

@@ -22,8 +22,17 @@ struct ApiClient::State {
         is_request_sent);
   }
 
+  /// httplib does not notice that the server has closed an idle TLS connection, and fails the next
+  /// request on it. So a connection is reused only well within the server's idle timeout.
+  void close_if_idle() {
+    if (read_monotonic_clock() - last_response_time > 1s) {
+      client.stop();
+    }
+  }
+
   std::string url;
   httplib::Client client;
+  Duration last_response_time{};
 };
 
 std::string ApiResponse::get_error_message() const {
@@ -68,7 +77,9 @@ ApiResponse ApiClient::send_request(const std::string& method, const std::string
     request.body = json_body;
     request.set_header("Content-Type", "application/json");
   }
+  state_->close_if_idle();
   httplib::Result result = state_->client.send(request);
+  state_->last_response_time = read_monotonic_clock();
   if (!result) {
     state_->throw_connection_error(result.error());
   }
@@ -96,6 +107,7 @@ ApiResponse ApiClient::read_stream(const std::string& last_event_id,
     is_finished = !std::ranges::all_of(parser.parse({data, size}), std::cref(handle_event));
     return !is_finished;
   };
+  state_->close_if_idle();
   const httplib::Result result =
       state_->client.Get("/api/v1/stream", headers, handle_header, handle_content);
   if (!result && !is_finished) {

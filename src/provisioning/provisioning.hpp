@@ -5,6 +5,7 @@
 #include "arming/settings.hpp"
 #include "config/controller_config.hpp"
 #include "grid/grid_model.hpp"
+#include "provisioning/deployment_directory.hpp"
 
 namespace ras {
 
@@ -35,12 +36,9 @@ struct InitialCredentials {
 };
 
 /// output_directory must be absent or empty. Throws InputError, and then leaves nothing behind.
+/// The files are not synced.
 InitialCredentials provision_deployment(const GridModel& grid, const Settings& settings,
                                         const DeploymentPlan& plan,
                                         const std::filesystem::path& output_directory);
-
-/// "OUTPUT_DIRECTORY/nodes/substation-17", which holds node.toml.
-std::filesystem::path get_node_directory(const std::filesystem::path& output_directory,
-                                         NodeId node);
 
 }  // namespace ras

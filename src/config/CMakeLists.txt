@@ -1,0 +1,1 @@
+ras_add_library(ras_config ras_goose ras_protocol ras_toml_file ras_transport)

@@ -1,0 +1,28 @@
+#pragma once
+
+// The files of a node's directory.
+
+#include <cstdint>
+#include <string>
+
+namespace ras::file_names {
+
+inline constexpr const char* node = "node.toml";
+inline constexpr const char* scheme = "scheme.toml";
+inline constexpr const char* secrets = "secrets.toml";
+inline constexpr const char* default_table = "default_table.bin";
+inline constexpr const char* station_lan = "station_lan.toml";
+
+// Controllers only.
+inline constexpr const char* grid = "grid.json";
+inline constexpr const char* initial_settings = "initial_settings.json";
+inline constexpr const char* users = "users.toml";
+inline constexpr const char* ca_certificate = "ca.pem";
+inline constexpr const char* certificate = "certificate.pem";
+inline constexpr const char* private_key = "private_key.pem";
+
+inline std::string get_public_keys(std::uint8_t epoch) {
+  return "public_keys_" + std::to_string(epoch) + ".bin";
+}
+
+}  // namespace ras::file_names

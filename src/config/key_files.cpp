@@ -1,0 +1,102 @@
+#include "config/key_files.hpp"
+
+#include <algorithm>
+
+#include "common/codec.hpp"
+#include "common/files.hpp"
+#include "common/hex.hpp"
+#include "config/file_names.hpp"
+#include "protocol/table_fragments.hpp"
+#include "toml_file/toml_file.hpp"
+
+namespace ras {
+namespace {
+
+constexpr int secrets_format = 1;
+constexpr std::uint32_t public_keys_format = 1;
+
+struct PublicKeys {
+  std::uint8_t epoch = 0;
+  PublicKey controller{};
+  std::vector<PublicKey> detectors;
+  std::vector<PublicKey> substations;
+
+  RAS_FIELDS(epoch, controller, detectors, substations)
+};
+
+/// The checksum turns a damaged key into an error at start-up, not into dropped events.
+struct PublicKeysFile {
+  std::uint32_t format = 0;
+  Digest checksum{};
+  Bytes content;
+
+  RAS_FIELDS(format, checksum, content)
+};
+
+KeyEpoch parse_epoch(const TomlValue& table) {
+  table.check_keys({"epoch", "secret"});
+  KeyEpoch epoch{table.get("epoch").as_integer<std::uint8_t>()};
+  const auto secret = parse_hex(table.get("secret").as_string());
+  if (!secret || secret->size() != epoch.secret.size()) {
+    table.get("secret").throw_error("must be 64 hexadecimal digits");
+  }
+  std::ranges::copy(*secret, epoch.secret.begin());
+  return epoch;
+}
+
+void load_public_keys(const std::filesystem::path& path, KeyEpoch& epoch) {
+  const auto file = decode<PublicKeysFile>(as_byte_view(read_file(path)));
+  const bool is_intact =
+      file && file->format == public_keys_format && file->checksum == compute_digest(file->content);
+  auto keys = is_intact ? decode<PublicKeys>(file->content) : std::nullopt;
+  if (!keys || keys->epoch != epoch.epoch) {
+    throw InputError("{}: not an intact public key file of format {} for epoch {}", path.string(),
+                     public_keys_format, epoch.epoch);
+  }
+  epoch.controller_public_key = keys->controller;
+  epoch.detector_public_keys = std::move(keys->detectors);
+  epoch.substation_public_keys = std::move(keys->substations);
+}
+
+}  // namespace
+
+KeyRing load_secrets(const std::filesystem::path& path) {
+  const TomlFile file(path);
+  file.check_format(secrets_format);
+  const TomlValue root = file.get_root().check_keys({"format", "sending_epoch", "key"});
+  KeyRing keys{root.get("sending_epoch").as_integer<std::uint8_t>(), {}};
+  for (const TomlValue& table : root.get("key").as_array()) {
+    keys.epochs.push_back(parse_epoch(table));
+  }
+  if (std::ranges::count(keys.epochs, keys.sending_epoch, &KeyEpoch::epoch) != 1) {
+    root.get("sending_epoch").throw_error("must be the epoch of exactly one [[key]]");
+  }
+  return keys;
+}
+
+KeyRing load_key_ring(const std::filesystem::path& directory) {
+  KeyRing keys = load_secrets(directory / file_names::secrets);
+  for (KeyEpoch& epoch : keys.epochs) {
+    load_public_keys(directory / file_names::get_public_keys(epoch.epoch), epoch);
+  }
+  return keys;
+}
+
+std::string format_secrets(const KeyRing& keys) {
+  std::string text =
+      fmt::format("format = {}\nsending_epoch = {}\n", secrets_format, keys.sending_epoch);
+  for (const KeyEpoch& epoch : keys.epochs) {
+    text +=
+        fmt::format("\n[[key]]\nepoch = {}\nsecret = \"{}\"\n", epoch.epoch, to_hex(epoch.secret));
+  }
+  return text;
+}
+
+Bytes encode_public_keys(const KeyEpoch& epoch) {
+  const Bytes content =
+      encode(PublicKeys{epoch.epoch, epoch.controller_public_key, epoch.detector_public_keys,
+                        epoch.substation_public_keys});
+  return encode(PublicKeysFile{public_keys_format, compute_digest(content), content});
+}
+
+}  // namespace ras

@@ -1,0 +1,19 @@
+#pragma once
+
+// A node's key ring on disk: secrets.toml, and one immutable file of public keys for each epoch.
+
+#include <filesystem>
+
+#include "protocol/keys.hpp"
+
+namespace ras {
+
+/// Reads the epochs and their secrets, and no public keys. Throws InputError.
+KeyRing load_secrets(const std::filesystem::path& path);
+/// Reads the secrets and the public keys in a node's directory. Throws InputError.
+KeyRing load_key_ring(const std::filesystem::path& directory);
+
+std::string format_secrets(const KeyRing& keys);
+Bytes encode_public_keys(const KeyEpoch& epoch);
+
+}  // namespace ras

@@ -1,0 +1,41 @@
+#include "provisioning/file_writer.hpp"
+
+#include <fcntl.h>
+
+#include "common/file_descriptor.hpp"
+
+namespace ras {
+
+void FileWriter::write(const std::filesystem::path& path, std::string_view content,
+                       FileAccess access) {
+  const std::string temporary_path = path.string() + ".tmp";
+  const mode_t mode = access == FileAccess::owner_only ? 0600 : 0644;
+  const FileDescriptor file(check_system_call(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode),
+      "open " + temporary_path));
+  while (!content.empty()) {
+    content.remove_prefix(check_system_call(::write(file.get(), content.data(), content.size()),
+                                            "write " + temporary_path));
+  }
+  std::filesystem::rename(temporary_path, path);
+}
+
+void FileWriter::write_shared(const std::filesystem::path& path, const std::string& content) {
+  const auto [original, is_first] = paths_by_content_.try_emplace(content, path);
+  std::error_code link_error;
+  if (!is_first) {
+    std::filesystem::create_hard_link(original->second, path, link_error);
+  }
+  // A link fails if the path exists, or if the file system has no hard links.
+  if (is_first || link_error) {
+    write(path, content);
+  }
+}
+
+void sync_file_system(const std::filesystem::path& directory) {
+  const FileDescriptor file(check_system_call(::open(directory.c_str(), O_RDONLY | O_CLOEXEC),
+                                              "open " + directory.string()));
+  check_system_call(::syncfs(file.get()), "sync " + directory.string());
+}
+
+}  // namespace ras

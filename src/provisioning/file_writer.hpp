@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <unordered_map>
+
+namespace ras {
+
+enum class FileAccess : std::uint8_t { readable, owner_only };
+
+/// Writes the thousands of small files of a deployment. Each replaces its predecessor atomically,
+/// and none is synced: call sync_file_system once at the end.
+class FileWriter {
+ public:
+  static void write(const std::filesystem::path& path, std::string_view content,
+                    FileAccess access = FileAccess::readable);
+  /// Writes a readable file, as a hard link if this writer has written the same content before.
+  void write_shared(const std::filesystem::path& path, const std::string& content);
+
+ private:
+  std::unordered_map<std::string, std::filesystem::path> paths_by_content_;
+};
+
+/// Makes everything on the directory's file system durable.
+void sync_file_system(const std::filesystem::path& directory);
+
+}  // namespace ras

@@ -16,8 +16,12 @@ std::string describe_location(const toml::source_region& source) {
 
 }  // namespace
 
+std::string TomlValue::get_location() const {
+  return describe_location(node_->source());
+}
+
 void TomlValue::throw_error(std::string_view problem) const {
-  throw InputError("{}: {} {}", describe_location(node_->source()), key_, problem);
+  throw InputError("{}: {} {}", get_location(), key_, problem);
 }
 
 bool TomlValue::as_bool() const {
@@ -79,7 +83,7 @@ const toml::table& TomlValue::as_table() const {
   return *node_->as_table();
 }
 
-const TomlValue& TomlValue::check_keys(std::initializer_list<std::string_view> known_keys) const {
+const TomlValue& TomlValue::check_keys(const std::vector<std::string_view>& known_keys) const {
   for (const auto& [key, value] : as_table()) {
     if (std::ranges::find(known_keys, key.str()) == known_keys.end()) {
       throw InputError("{}: unknown key '{}'; the keys here are {}",

@@ -34,7 +34,7 @@ class TomlValue {
   std::vector<TomlValue> as_array() const;
 
   /// Checks that this is a table with no keys but these, and returns it.
-  const TomlValue& check_keys(std::initializer_list<std::string_view> known_keys) const;
+  const TomlValue& check_keys(const std::vector<std::string_view>& known_keys) const;
   /// Members of a table.
   TomlValue get(std::string_view key) const;
   std::optional<TomlValue> find(std::string_view key) const;
@@ -42,6 +42,8 @@ class TomlValue {
   std::vector<TomlValue> find_array(std::string_view key) const;
 
   const toml::node& get_node() const { return *node_; }
+  /// "FILE:LINE".
+  std::string get_location() const;
   /// Throws InputError("FILE:LINE: KEY " + problem).
   [[noreturn]] void throw_error(std::string_view problem) const;
 

@@ -1,0 +1,1 @@
+ras_add_library(ras_scenario ras_common ras_toml_file)

@@ -1,0 +1,179 @@
+#include "sim/scenario/scenario.hpp"
+
+#include "sim/scenario/step_parser.hpp"
+
+namespace ras::sim {
+namespace {
+
+constexpr std::uint32_t max_controller_count = 9;
+
+template <typename Integer>
+void read_count(const TomlValue& table, std::string_view key, Integer max, Integer& count) {
+  if (const auto value = table.find(key)) {
+    count = value->as_integer<Integer>(1, max);
+  }
+}
+
+void parse_grid_table(const TomlValue& table, Scenario& scenario) {
+  table.check_keys(
+      {"substations", "zones", "feeders", "contingencies", "load_drift_percent_per_s", "case"});
+  scenario.grid_location = table.get_location();
+  read_count(table, "substations", 30'000U, scenario.grid_size.substation_count);
+  read_count(table, "zones", 1'000U, scenario.grid_size.zone_count);
+  read_count(table, "feeders", 300'000U, scenario.grid_size.feeder_count);
+  read_count(table, "contingencies", 10'000U, scenario.grid_size.contingency_count);
+  if (const auto drift = table.find("load_drift_percent_per_s")) {
+    scenario.load_drift_percent_per_s = drift->as_number(0, 100);
+  }
+  if (const auto case_file = table.find("case")) {
+    scenario.case_path = case_file->as_path();
+    if (std::error_code error; !std::filesystem::is_regular_file(*scenario.case_path, error)) {
+      case_file->throw_error(
+          fmt::format("names {}, which is not a file", scenario.case_path->string()));
+    }
+  }
+}
+
+void parse_system_table(const TomlValue& table, Scenario& scenario) {
+  table.check_keys({"controllers", "telemetry_per_s", "telemetry_skew"});
+  read_count(table, "controllers", max_controller_count, scenario.controller_count);
+  if (const auto rate = table.find("telemetry_per_s")) {
+    scenario.telemetry_per_s = parse_telemetry_rate(*rate);
+  }
+  if (const auto skew = table.find("telemetry_skew")) {
+    scenario.telemetry_skew = skew->as_number(0, 10);
+  }
+}
+
+Expectations parse_expect_table(const TomlValue& table) {
+  table.check_keys({"min_events", "min_largest_event_trips", "max_default_trips"});
+  const auto find_limit = [&](std::string_view key) -> std::optional<std::uint64_t> {
+    const auto value = table.find(key);
+    return value ? std::optional(value->as_integer<std::uint64_t>()) : std::nullopt;
+  };
+  return {find_limit("min_events"), find_limit("min_largest_event_trips"),
+          find_limit("max_default_trips")};
+}
+
+/// Checks what a step requires of the steps before and after it.
+void check_step_order(const std::vector<Step>& steps) {
+  const auto is_trip = [](const Step& step) {
+    return std::holds_alternative<action::Trip>(step.action);
+  };
+  std::size_t trip_count = 0;
+  bool has_snapshot = false;
+  for (auto step = steps.begin(); step != steps.end(); ++step) {
+    if (step->has_selector(NodeSelector::Kind::targets) &&
+        std::none_of(step, steps.end(), is_trip)) {
+      throw InputError("{}: the selector 'targets' needs a later trip step", step->location);
+    }
+    has_snapshot = has_snapshot || std::holds_alternative<action::SnapshotDisk>(step->action);
+    const auto* restart = std::get_if<action::Restart>(&step->action);
+    if (restart != nullptr && restart->disk == action::Restart::Disk::old && !has_snapshot) {
+      throw InputError("{}: disk = \"old\" needs an earlier snapshot_disk step", step->location);
+    }
+    const auto* trip = std::get_if<action::Trip>(&step->action);
+    if (trip == nullptr) {
+      continue;
+    }
+    if (trip->selection != TripSelection::previous) {
+      trip_count = trip->count;
+    } else if (trip_count == 0) {
+      throw InputError("{}: select = \"previous\" needs an earlier trip step",
+                       step->key_locations.at("select"));
+    }
+    if (!trip->offsets.empty() && trip->offsets.size() != trip_count) {
+      throw InputError("{}: offsets_ms has {} value(s), but the step trips {} element(s)",
+                       step->key_locations.at("offsets_ms"), trip->offsets.size(), trip_count);
+    }
+  }
+}
+
+void parse_steps(const TomlValue& root, Scenario& scenario) {
+  for (const TomlValue& table : root.find_array("step")) {
+    scenario.steps.push_back(parse_step(table));
+    if (scenario.steps.back().time > scenario.duration) {
+      table.get("at_s").throw_error("is later than duration_s");
+    }
+  }
+  std::ranges::stable_sort(scenario.steps, {}, &Step::time);
+  check_step_order(scenario.steps);
+}
+
+}  // namespace
+
+Scenario load_scenario(const std::filesystem::path& path) {
+  const TomlFile file(path);
+  const TomlValue root = file.get_root();
+  root.check_keys({"duration_s", "seed", "grid", "system", "network", "expect", "step"});
+
+  Scenario scenario;
+  scenario.path = path;
+  scenario.grid_location = root.get_location();
+  scenario.duration = parse_seconds(root.get("duration_s"));
+  if (scenario.duration == 0s) {
+    root.get("duration_s").throw_error("must be more than 0");
+  }
+  if (const auto seed = root.find("seed")) {
+    scenario.seed = seed->as_integer<std::uint64_t>();
+  }
+  if (const auto table = root.find("grid")) {
+    parse_grid_table(*table, scenario);
+  }
+  if (const auto table = root.find("system")) {
+    parse_system_table(*table, scenario);
+  }
+  if (const auto table = root.find("network")) {
+    parse_network_keys(table->check_keys(get_network_keys())).apply_to(scenario.network);
+  }
+  if (const auto table = root.find("expect")) {
+    scenario.expectations = parse_expect_table(*table);
+  }
+  parse_steps(root, scenario);
+  return scenario;
+}
+
+bool Scenario::has_multicast_throughout() const {
+  return network.multicast && std::ranges::none_of(steps, [](const Step& step) {
+           const auto* change = std::get_if<action::SetNetwork>(&step.action);
+           return change != nullptr && !change->multicast.value_or(true);
+         });
+}
+
+void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t controller_count) {
+  const auto check_ids = [&](std::string_view key, const std::vector<std::uint32_t>& ids,
+                             std::size_t count) {
+    for (const std::uint32_t id : ids) {
+      if (id >= count) {
+        throw InputError("{}: {} has the ID {}, but the highest is {}",
+                         step.key_locations.find(key)->second, key, id, count - 1);
+      }
+    }
+  };
+  const NodeResolver resolver(grid, controller_count, 0);
+  const auto check_selectors = [&](std::string_view key, const NodeSelectors& selectors) {
+    for (const NodeSelector& selector : selectors) {
+      if (selector.kind == NodeSelector::Kind::node) {
+        check_ids(key, {selector.index}, resolver.get_count(selector.role));
+      } else if (selector.kind == NodeSelector::Kind::zone) {
+        check_ids(key, {selector.index}, grid.zones.size());
+      }
+    }
+  };
+  check_selectors("nodes", step.nodes);
+  if (const auto* partition = std::get_if<action::Partition>(&step.action)) {
+    check_selectors("from", partition->from);
+  } else if (const auto* trip = std::get_if<action::Trip>(&step.action)) {
+    check_ids("contingencies", trip->contingencies, grid.contingencies.size());
+    if (trip->count > grid.contingencies.size()) {
+      throw InputError("{}: count is {}, but the grid has {} contingencies", step.location,
+                       trip->count, grid.contingencies.size());
+    }
+  } else if (const auto* signal = std::get_if<action::FalseSignal>(&step.action)) {
+    check_ids("contingencies", signal->contingencies, grid.contingencies.size());
+  } else if (const auto* jam = std::get_if<action::JamBreakers>(&step.action)) {
+    check_ids("feeders", jam->feeders, grid.feeders.size());
+  }
+}
+
+}  // namespace ras::sim

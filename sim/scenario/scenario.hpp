@@ -1,0 +1,44 @@
+#pragma once
+
+// A scenario file; docs/scenarios.md is the reference.
+
+#include <filesystem>
+
+#include "sim/audit/audit.hpp"
+#include "sim/physics/grid_generator.hpp"
+#include "sim/scenario/step.hpp"
+
+namespace ras::sim {
+
+struct Scenario {
+  std::filesystem::path path;
+  Duration duration{};
+  std::uint64_t seed = 1;
+
+  GridSize grid_size;
+  double load_drift_percent_per_s = 0.2;
+  /// A MATPOWER case that replaces the generated grid.
+  std::optional<std::filesystem::path> case_path;
+  /// "FILE:LINE" of the [grid] table, for errors.
+  std::string grid_location;
+
+  std::uint32_t controller_count = 5;
+  double telemetry_per_s = 60'000;
+  double telemetry_skew = 0;
+
+  NetworkSettings network;
+  Expectations expectations;
+  /// In order of at_s, then of appearance in the file.
+  std::vector<Step> steps;
+
+  /// False if the network lacks multicast at any time: nodes cannot change mode while they run.
+  bool has_multicast_throughout() const;
+};
+
+/// Throws InputError, naming the file, line and key.
+Scenario load_scenario(const std::filesystem::path& path);
+
+/// Throws InputError if the step names a node, zone, contingency or feeder that does not exist.
+void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t controller_count);
+
+}  // namespace ras::sim

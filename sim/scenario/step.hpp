@@ -1,0 +1,137 @@
+#pragma once
+
+// One step of a scenario; docs/scenarios.md describes each action.
+
+#include <nlohmann/json.hpp>
+#include <variant>
+
+#include "common/time.hpp"
+#include "protocol/routing.hpp"
+#include "sim/emulator/network_settings.hpp"
+#include "sim/scenario/contingency_selection.hpp"
+#include "sim/scenario/node_selector.hpp"
+
+namespace ras::sim {
+
+namespace action {
+
+struct Trip {
+  TripSelection selection = TripSelection::listed;
+  std::vector<ContingencyId> contingencies;
+  std::size_t count = 1;
+  /// Empty if every element trips at once.
+  std::vector<Duration> offsets;
+};
+
+struct Restore {};
+
+struct SetSettings {
+  enum class Priorities : std::uint8_t { reverse, shuffle };
+  std::optional<double> gain_scale;
+  std::optional<Priorities> priorities;
+};
+
+struct StepLoad {
+  double percent = 0;
+};
+
+struct Kill {};
+struct Pause {};
+struct Resume {};
+struct PowerLoss {};
+
+struct SlowDisk {
+  Duration sync_time{};
+};
+
+struct FillDisk {};
+struct SnapshotDisk {};
+
+struct Restart {
+  enum class Disk : std::uint8_t { intact, empty, old };
+  Disk disk = Disk::intact;
+};
+
+struct Partition {
+  NodeSelectors from{NodeSelector{}};
+  Planes planes = Planes::both;
+  bool is_one_way = false;
+};
+
+struct Heal {};
+
+/// The [network] keys that are present.
+struct SetNetwork {
+  std::vector<std::pair<double NetworkSettings::*, double>> numbers;
+  std::optional<bool> multicast;
+
+  void apply_to(NetworkSettings& settings) const {
+    for (const auto& [member, value] : numbers) {
+      settings.*member = value;
+    }
+    settings.multicast = multicast.value_or(settings.multicast);
+  }
+};
+
+struct SetTelemetry {
+  double telemetry_per_s = 0;
+};
+
+struct SkewClock {
+  Duration offset{};
+};
+
+struct JamBreakers {
+  /// Absent if the feeders are listed.
+  std::optional<double> percent;
+  std::vector<FeederId> feeders;
+};
+
+struct FalseSignal {
+  enum class Kind : std::uint8_t { contact, chatter };
+  std::vector<ContingencyId> contingencies;
+  Kind kind = Kind::contact;
+};
+
+struct CorruptTelemetry {
+  enum class Kind : std::uint8_t { frozen, spike, nan };
+  double percent = 0;
+  Kind kind = Kind::frozen;
+};
+
+struct ReplayPackets {
+  Duration age{};
+};
+
+}  // namespace action
+
+using Action = std::variant<action::Trip, action::Restore, action::SetSettings, action::StepLoad,
+                            action::Kill, action::Pause, action::Resume, action::PowerLoss,
+                            action::SlowDisk, action::FillDisk, action::SnapshotDisk,
+                            action::Restart, action::Partition, action::Heal, action::SetNetwork,
+                            action::SetTelemetry, action::SkewClock, action::JamBreakers,
+                            action::FalseSignal, action::CorruptTelemetry, action::ReplayPackets>;
+
+enum class Alignment : std::uint8_t { none, table_switch, table_push };
+
+/// How long after at_s an aligned step waits for its table switch or push.
+inline constexpr Duration alignment_timeout = 10s;
+
+struct Step {
+  /// at_s.
+  Duration time{};
+  Alignment alignment = Alignment::none;
+  Duration alignment_offset{};
+  Action action;
+  /// Empty for an action that takes no nodes.
+  NodeSelectors nodes;
+  /// The keys as written, for steps.jsonl.
+  nlohmann::json keys;
+  /// "FILE:LINE" of the step and of each of its keys, for errors.
+  std::string location;
+  std::map<std::string, std::string, std::less<>> key_locations;
+
+  bool has_selector(NodeSelector::Kind kind) const;
+};
+
+}  // namespace ras::sim

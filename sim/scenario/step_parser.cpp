@@ -1,0 +1,279 @@
+#include "sim/scenario/step_parser.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <functional>
+#include <sstream>
+
+namespace ras::sim {
+namespace {
+
+constexpr double min_alignment_offset_ms = -500;
+constexpr double max_offset_ms = 1000 * max_duration_s;
+constexpr double max_clock_skew_ms = 1e12;
+
+Duration parse_milliseconds(const TomlValue& value, double min_ms, double max_ms) {
+  return Duration(std::llround(1000 * value.as_number(min_ms, max_ms)));
+}
+
+template <typename Value>
+Value parse_choice(const TomlValue& value,
+                   const std::vector<std::pair<std::string_view, Value>>& choices) {
+  std::vector<std::string_view> names;
+  for (const auto& [name, choice] : choices) {
+    if (name == value.as_string()) {
+      return choice;
+    }
+    names.push_back(name);
+  }
+  value.throw_error(
+      fmt::format("is '{}', but must be one of {}", value.as_string(), fmt::join(names, ", ")));
+}
+
+std::vector<std::uint32_t> parse_ids(const TomlValue& value) {
+  std::vector<std::uint32_t> ids;
+  for (const TomlValue& element : value.as_array()) {
+    ids.push_back(element.as_integer<std::uint32_t>());
+  }
+  return ids;
+}
+
+std::vector<TomlValue> get_value_or_elements(const TomlValue& value) {
+  return value.get_node().is_array() ? value.as_array() : std::vector{value};
+}
+
+NodeSelectors parse_selectors(const TomlValue& value) {
+  NodeSelectors selectors;
+  for (const TomlValue& element : get_value_or_elements(value)) {
+    const auto selector = parse_node_selector(element.as_string());
+    if (!selector) {
+      element.throw_error(fmt::format(
+          "has the unknown selector '{}'; examples are all, controllers, controller:2, leader, "
+          "followers, substations, substation:17, substations:30%, zone:3, detectors, "
+          "detectors:A, detectors:50%, targets:10% and down",
+          element.as_string()));
+    }
+    selectors.push_back(*selector);
+  }
+  return selectors;
+}
+
+void require_exactly_one(const TomlValue& table, std::string_view first, std::string_view second) {
+  if (table.find(first).has_value() == table.find(second).has_value()) {
+    table.throw_error(fmt::format("needs either '{}' or '{}'", first, second));
+  }
+}
+
+Action parse_trip(const TomlValue& table) {
+  require_exactly_one(table, "contingencies", "select");
+  action::Trip trip;
+  if (const auto count = table.find("count")) {
+    trip.count = count->as_integer<std::uint32_t>(1);
+  }
+  if (const auto listed = table.find("contingencies")) {
+    trip.contingencies = parse_ids(*listed);
+    if (trip.contingencies.empty() ||
+        (table.find("count") && trip.count != trip.contingencies.size())) {
+      listed->throw_error(fmt::format("must list {} ID(s)", trip.count));
+    }
+    trip.count = trip.contingencies.size();
+  } else {
+    using enum TripSelection;
+    trip.selection = parse_choice<TripSelection>(table.get("select"), {{"largest", largest},
+                                                                       {"overlapping", overlapping},
+                                                                       {"random", random},
+                                                                       {"previous", previous}});
+  }
+  for (const TomlValue& offset : table.find_array("offsets_ms")) {
+    trip.offsets.push_back(parse_milliseconds(offset, 0, max_offset_ms));
+  }
+  return trip;
+}
+
+Action parse_set_settings(const TomlValue& table) {
+  action::SetSettings settings;
+  if (const auto scale = table.find("gain_scale")) {
+    settings.gain_scale = scale->as_number(0, 100);
+  }
+  if (const auto priorities = table.find("zone_priorities")) {
+    using enum action::SetSettings::Priorities;
+    settings.priorities = parse_choice<action::SetSettings::Priorities>(
+        *priorities, {{"reverse", reverse}, {"shuffle", shuffle}});
+  }
+  if (!settings.gain_scale && !settings.priorities) {
+    table.throw_error("needs 'gain_scale' or 'zone_priorities'");
+  }
+  return settings;
+}
+
+Action parse_restart(const TomlValue& table) {
+  using enum action::Restart::Disk;
+  const auto disk = table.find("disk");
+  return action::Restart{disk ? parse_choice<action::Restart::Disk>(
+                                    *disk, {{"intact", intact}, {"empty", empty}, {"old", old}})
+                              : intact};
+}
+
+Action parse_partition(const TomlValue& table) {
+  action::Partition partition;
+  if (const auto from = table.find("from")) {
+    partition.from = parse_selectors(*from);
+  }
+  if (const auto planes = table.find("planes")) {
+    std::set<Planes> listed;
+    for (const TomlValue& plane : get_value_or_elements(*planes)) {
+      listed.insert(parse_choice<Planes>(plane, {{"A", Planes::a}, {"B", Planes::b}}));
+    }
+    if (listed.empty()) {
+      planes->throw_error("must name at least one plane");
+    }
+    partition.planes = listed.size() == 1 ? *listed.begin() : Planes::both;
+  }
+  if (const auto one_way = table.find("one_way")) {
+    partition.is_one_way = one_way->as_bool();
+  }
+  return partition;
+}
+
+Action parse_jam_breakers(const TomlValue& table) {
+  require_exactly_one(table, "percent", "feeders");
+  if (const auto percent = table.find("percent")) {
+    return action::JamBreakers{percent->as_number(0, 100)};
+  }
+  return action::JamBreakers{std::nullopt, parse_ids(table.get("feeders"))};
+}
+
+Action parse_false_signal(const TomlValue& table) {
+  using enum action::FalseSignal::Kind;
+  const auto kind = table.find("kind");
+  return action::FalseSignal{parse_ids(table.get("contingencies")),
+                             kind ? parse_choice<action::FalseSignal::Kind>(
+                                        *kind, {{"contact", contact}, {"chatter", chatter}})
+                                  : contact};
+}
+
+Action parse_corrupt_telemetry(const TomlValue& table) {
+  using Kind = action::CorruptTelemetry::Kind;
+  const auto kind = table.find("kind");
+  return action::CorruptTelemetry{
+      table.get("percent").as_number(0, 100),
+      kind ? parse_choice<Kind>(
+                 *kind, {{"frozen", Kind::frozen}, {"spike", Kind::spike}, {"nan", Kind::nan}})
+           : Kind::frozen};
+}
+
+Action parse_step_load(const TomlValue& table) {
+  return action::StepLoad{table.get("percent").as_number(-99, 1000)};
+}
+
+Action parse_slow_disk(const TomlValue& table) {
+  return action::SlowDisk{parse_milliseconds(table.get("sync_ms"), 0, 3.6e6)};
+}
+
+Action parse_set_telemetry(const TomlValue& table) {
+  return action::SetTelemetry{parse_telemetry_rate(table.get("telemetry_per_s"))};
+}
+
+Action parse_skew_clock(const TomlValue& table) {
+  return action::SkewClock{
+      parse_milliseconds(table.get("offset_ms"), -max_clock_skew_ms, max_clock_skew_ms)};
+}
+
+Action parse_replay_packets(const TomlValue& table) {
+  return action::ReplayPackets{parse_seconds(table.get("age_s"))};
+}
+
+template <typename Keyless>
+Action make_action(const TomlValue& /*table*/) {
+  return Keyless{};
+}
+
+struct ActionSyntax {
+  std::vector<std::string_view> keys;
+  std::function<Action(const TomlValue&)> parse;
+};
+
+ActionSyntax find_syntax(const TomlValue& name) {
+  return parse_choice<ActionSyntax>(
+      name, {{"trip", {{"contingencies", "select", "count", "offsets_ms"}, parse_trip}},
+             {"restore", {{}, make_action<action::Restore>}},
+             {"set_settings", {{"gain_scale", "zone_priorities"}, parse_set_settings}},
+             {"step_load", {{"percent"}, parse_step_load}},
+             {"kill", {{"nodes"}, make_action<action::Kill>}},
+             {"pause", {{"nodes"}, make_action<action::Pause>}},
+             {"resume", {{"nodes"}, make_action<action::Resume>}},
+             {"power_loss", {{"nodes"}, make_action<action::PowerLoss>}},
+             {"slow_disk", {{"nodes", "sync_ms"}, parse_slow_disk}},
+             {"fill_disk", {{"nodes", "sync_ms"}, make_action<action::FillDisk>}},
+             {"snapshot_disk", {{"nodes"}, make_action<action::SnapshotDisk>}},
+             {"restart", {{"nodes", "disk"}, parse_restart}},
+             {"partition", {{"nodes", "from", "planes", "one_way"}, parse_partition}},
+             {"heal", {{}, make_action<action::Heal>}},
+             {"set_network", {get_network_keys(), parse_network_keys}},
+             {"set_telemetry", {{"telemetry_per_s"}, parse_set_telemetry}},
+             {"skew_clock", {{"nodes"}, parse_skew_clock}},
+             {"jam_breakers", {{"percent", "feeders"}, parse_jam_breakers}},
+             {"false_signal", {{"contingencies", "kind"}, parse_false_signal}},
+             {"corrupt_telemetry", {{"percent", "kind"}, parse_corrupt_telemetry}},
+             {"replay_packets", {{"age_s"}, parse_replay_packets}}});
+}
+
+void parse_alignment(const TomlValue& table, Step& step) {
+  if (const auto align = table.find("align")) {
+    step.alignment = parse_choice<Alignment>(
+        *align, {{"table_switch", Alignment::table_switch}, {"table_push", Alignment::table_push}});
+  }
+  const auto offset = table.find("offset_ms");
+  // In a skew_clock step, offset_ms is the error of the clock.
+  if (!offset || std::holds_alternative<action::SkewClock>(step.action)) {
+    return;
+  }
+  if (step.alignment == Alignment::none) {
+    offset->throw_error("needs 'align'");
+  }
+  step.alignment_offset = parse_milliseconds(*offset, min_alignment_offset_ms, max_offset_ms);
+}
+
+}  // namespace
+
+Step parse_step(const TomlValue& table) {
+  ActionSyntax syntax = find_syntax(table.get("action"));
+  syntax.keys.insert(syntax.keys.end(), {"at_s", "action", "align", "offset_ms"});
+  table.check_keys(syntax.keys);
+
+  Step step;
+  step.time = parse_seconds(table.get("at_s"));
+  step.action = syntax.parse(table);
+  if (syntax.keys.front() == "nodes") {
+    step.nodes = parse_selectors(table.get("nodes"));
+  }
+  parse_alignment(table, step);
+
+  std::stringstream json_text;
+  json_text << toml::json_formatter(table.get_node());
+  step.keys = nlohmann::json::parse(json_text);
+  step.location = table.get_location();
+  for (const auto& [key, value] : *table.get_node().as_table()) {
+    step.key_locations.emplace(key.str(), table.get(key.str()).get_location());
+  }
+  return step;
+}
+
+double parse_telemetry_rate(const TomlValue& value) {
+  return value.as_number(0, 1e7);
+}
+
+Duration parse_seconds(const TomlValue& value) {
+  return Duration(std::llround(1e6 * value.as_number(0, max_duration_s)));
+}
+
+bool Step::has_selector(NodeSelector::Kind kind) const {
+  const auto contains_kind = [kind](const NodeSelectors& selectors) {
+    return std::ranges::count(selectors, kind, &NodeSelector::kind) > 0;
+  };
+  const auto* partition = std::get_if<action::Partition>(&action);
+  return contains_kind(nodes) || (partition != nullptr && contains_kind(partition->from));
+}
+
+}  // namespace ras::sim

@@ -1,0 +1,1 @@
+ras_add_test(scenario_test ras_scenario)

@@ -67,15 +67,24 @@ std::size_t EventLog::find_episode_end(std::size_t begin) const {
   return end;
 }
 
-std::span<const EventRecord> EventLog::find_episode(const EventId& event) const {
-  const EventRecord* const record = find(event);
-  if (record == nullptr) {
+std::span<const EventRecord> EventLog::find_prefix(const EventId& event) const {
+  const EventRecord* const last = find(event);
+  if (last == nullptr) {
     return {};
   }
-  std::size_t begin = record - events_.data();
-  while (begin > 0 && events_[begin - 1].detected_at >= events_[begin].open_since) {
-    --begin;
+  const EventRecord* first = last;
+  while (first != events_.data() && (first - 1)->detected_at >= first->open_since) {
+    --first;
   }
+  return {first, last + 1};
+}
+
+std::span<const EventRecord> EventLog::find_episode(const EventId& event) const {
+  const auto prefix = find_prefix(event);
+  if (prefix.empty()) {
+    return {};
+  }
+  const std::size_t begin = prefix.data() - events_.data();
   return get_events().subspan(begin, find_episode_end(begin) - begin);
 }
 

@@ -27,6 +27,8 @@ class EventLog {
   /// The episode that contains the event, in detection order; empty for an unknown event. Its
   /// table is the pin of its first event. The span is valid until the next change.
   std::span<const EventRecord> find_episode(const EventId& event) const;
+  /// The same up to and including the event.
+  std::span<const EventRecord> find_prefix(const EventId& event) const;
   std::span<const EventRecord> get_events() const { return events_; }
 
   /// Removes the episodes whose last event was detected before the time.
@@ -40,8 +42,7 @@ class EventLog {
 };
 
 /// Whether the event is too late for the episode's table, so that it and every later event of
-/// the episode use the local default. That also holds from an event whose contingency the table
-/// has out of service.
+/// the episode use the local default.
 bool has_outlived_table(const EventRecord& event, const TableId& episode_table);
 
 }  // namespace ras

@@ -18,6 +18,16 @@ SecretKey derive_key(const SecretKey& parent, const char (&context)[9], std::uin
 
 }  // namespace
 
+Bytes list_key_epochs(const KeyRing& keys) {
+  Bytes epochs{keys.sending_epoch};
+  for (const KeyEpoch& epoch : keys.epochs) {
+    if (epoch.epoch != keys.sending_epoch) {
+      epochs.push_back(epoch.epoch);
+    }
+  }
+  return epochs;
+}
+
 SecretKey generate_master_secret() {
   SecretKey secret;
   randombytes_buf(secret.data(), secret.size());

@@ -25,6 +25,9 @@ struct KeyRing {
   std::vector<KeyEpoch> epochs;
 };
 
+/// The ring's epoch numbers, starting with the sending epoch.
+Bytes list_key_epochs(const KeyRing& keys);
+
 SecretKey generate_master_secret();
 /// All controllers have the same node secret.
 SecretKey derive_node_secret(const SecretKey& master_secret, NodeId node);

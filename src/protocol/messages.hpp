@@ -169,9 +169,11 @@ struct Heartbeat {
   /// Bit n is set while FieldAlarm n is active.
   std::uint32_t alarm_mask = 0;
   DropCounts drop_counts{};
+  /// The key epochs that the sender accepts, starting with the one that it sends under.
+  Bytes key_epochs;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
-             alarm_mask, drop_counts)
+             alarm_mask, drop_counts, key_epochs)
 };
 
 /// Controller to the sender of a Heartbeat that has a time_request.

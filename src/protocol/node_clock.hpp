@@ -4,6 +4,12 @@
 
 namespace ras {
 
+/// Both system clocks at one instant.
+struct ClockReading {
+  Duration monotonic{};
+  TimePoint wall{};
+};
+
 /// A node's time: its monotonic clock plus an offset.
 ///
 /// The offset follows the wall clock's slewing, but not a step. Each round trip to a controller

@@ -1,0 +1,214 @@
+#include "daemon/field_daemon.hpp"
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "common/errors.hpp"
+#include "common/files.hpp"
+#include "config/key_files.hpp"
+#include "transport/scheduling.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration counters_interval = 5s;
+/// A state machine has at most one write of each file in progress.
+constexpr std::size_t max_queued_writes = 2;
+
+}  // namespace
+
+ClockReading read_clocks() {
+  constexpr Duration max_read_time = 20us;
+  constexpr int max_attempt_count = 8;
+  ClockReading clocks;
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    clocks = {read_monotonic_clock(), read_wall_clock()};
+    if (read_monotonic_clock() - clocks.monotonic <= max_read_time) {
+      break;
+    }
+  }
+  return clocks;
+}
+
+std::filesystem::path get_stored_file_path(const NodeConfig& config, StoredFile file) {
+  return config.data_directory / (file == StoredFile::journal ? "journal" : "default.table");
+}
+
+FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node)
+    : config_path_(std::move(config_path)),
+      config_(std::move(config)),
+      node_(node),
+      log_(to_string(config_.node)),
+      authenticator_(config_.node, config_.keys),
+      wan_(config_.node, config_.wan, {TrafficClass::protection, TrafficClass::control}),
+      station_lan_(config_.station_lan, node.get_time(read_monotonic_clock())) {
+  datagram_.reserve(max_datagram_size);
+  for (const TrafficClass traffic_class : {TrafficClass::protection, TrafficClass::control}) {
+    wan_.watch(loop_, traffic_class,
+               [this](const Datagram& datagram) { handle_datagram(datagram); });
+  }
+  // A detector's trip path starts on the station LAN; a substation receives measurements there.
+  const int station_priority = config_.node.role == Role::detector ? -1 : 1;
+  loop_.watch(station_lan_.get_descriptor(), station_priority, [this] {
+    handle_station_messages(station_lan_.receive(node_.get_time(read_monotonic_clock())));
+  });
+  loop_.watch_signals({SIGTERM, SIGINT, SIGHUP}, [this](int signal) { handle_signal(signal); });
+}
+
+void FieldDaemon::run() {
+  minimize_timer_slack();
+  log_.write("started", {{"is_realtime", request_realtime_priority()}});
+  announce_keys(config_.keys);
+  while (!loop_.is_stopped()) {
+    deliver_write_results();
+    handle_timers();
+    loop_.run_once(get_deadline());
+  }
+  log_counters();
+}
+
+void FieldDaemon::handle_datagram(const Datagram& datagram) {
+  const auto notice = peek_event_notice(datagram.payload);
+  if (notice && node_.is_redundant(*notice, read_monotonic_clock())) {
+    return;
+  }
+  const auto result = authenticator_.open(datagram.payload);
+  if (const auto* const cause = std::get_if<DropCause>(&result)) {
+    node_.count_drop(*cause);
+    return;
+  }
+  node_.handle_message(std::get<ReceivedMessage>(result), read_monotonic_clock());
+  execute_actions();
+}
+
+void FieldDaemon::handle_station_messages(std::span<const StationMessage> messages) {
+  const Duration monotonic = read_monotonic_clock();
+  for (const StationMessage& message : messages) {
+    node_.handle_samples(message.samples, message.age, monotonic);
+  }
+  node_.set_alarm(FieldAlarm::station_lan_failure, station_lan_.has_expired_subscription());
+  execute_actions();
+}
+
+void FieldDaemon::handle_signal(int signal) {
+  if (signal != SIGHUP) {
+    loop_.stop();
+    return;
+  }
+  try {
+    const KeyRing keys = load_key_ring(config_path_.parent_path());
+    authenticator_ = Authenticator(config_.node, keys);
+    announce_keys(keys);
+  } catch (const InputError& error) {
+    log_.write("reload_failed", {{"error", error.what()}});
+  }
+}
+
+void FieldDaemon::announce_keys(const KeyRing& keys) {
+  node_.set_key_epochs(list_key_epochs(keys));
+  log_.write("keys_loaded",
+             {{"sending_epoch", keys.sending_epoch}, {"epochs", list_key_epochs(keys)}});
+}
+
+void FieldDaemon::handle_timers() {
+  const Duration monotonic = read_monotonic_clock();
+  if (monotonic >= node_.get_deadline()) {
+    node_.handle_timer(read_clocks());
+    execute_actions();
+  }
+  const TimePoint now = node_.get_time(monotonic);
+  if (now >= station_lan_.get_deadline()) {
+    handle_station_messages(station_lan_.handle_timers(now));
+  }
+  if (monotonic >= counters_due_at_) {
+    counters_due_at_ = monotonic + counters_interval;
+    log_counters();
+  }
+}
+
+Duration FieldDaemon::get_deadline() const {
+  const TimePoint station_deadline = station_lan_.get_deadline();
+  const Duration clock_offset = node_.get_time({}).time_since_epoch();
+  return std::min(node_.get_deadline(), station_deadline.time_since_epoch() - clock_offset);
+}
+
+void FieldDaemon::execute_actions() {
+  FieldActions& actions = node_.get_actions();
+  if (!actions.commands.empty()) {
+    station_lan_.publish(actions.commands, node_.get_time(read_monotonic_clock()));
+  }
+  for (const OutgoingMessage& outgoing : actions.messages) {
+    authenticator_.seal(outgoing.destination, outgoing.message, datagram_);
+    wan_.send(get_traffic_class(outgoing.message), outgoing.destination, outgoing.planes,
+              datagram_);
+  }
+  for (FileWrite& write : actions.writes) {
+    submit_write(std::move(write));
+  }
+  for (const AlarmChange& change : actions.alarms) {
+    log_.write_alarm(field_alarm_names.at(static_cast<std::size_t>(change.alarm)),
+                     change.is_active);
+  }
+  if (actions.has_become_armed) {
+    log_.write("armed");
+  }
+  actions.clear();
+}
+
+void FieldDaemon::submit_write(FileWrite write) {
+  if (!disk_writer_) {
+    disk_writer_.emplace(max_queued_writes);
+  }
+  const bool is_queued = disk_writer_->try_submit([this, write = std::move(write)] {
+    WriteResult result{write.file, true};
+    try {
+      std::filesystem::create_directories(config_.data_directory);
+      write_file_durably(get_stored_file_path(config_, write.file), write.content);
+    } catch (const std::system_error& error) {
+      result.is_durable = false;
+      log_.write("write_failed", {{"error", error.what()}});
+    }
+    {
+      const std::lock_guard lock(write_results_mutex_);
+      write_results_.push_back(result);
+    }
+    has_write_results_ = true;
+    loop_.wake();
+  });
+  RAS_CHECK(is_queued, "more than {} writes in progress", max_queued_writes);
+}
+
+void FieldDaemon::deliver_write_results() {
+  if (!has_write_results_.exchange(false)) {
+    return;
+  }
+  std::vector<WriteResult> results;
+  {
+    const std::lock_guard lock(write_results_mutex_);
+    results.swap(write_results_);
+  }
+  for (const WriteResult& result : results) {
+    node_.handle_write_result(result.file, result.is_durable, read_monotonic_clock());
+  }
+  execute_actions();
+}
+
+void FieldDaemon::log_counters() {
+  nlohmann::json counters = nlohmann::json::object();
+  std::uint64_t total = 0;
+  const auto add_counts = [&](const auto& names, const auto& counts) {
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      if (counts[index] > 0) {
+        counters[std::string(names[index])] = counts[index];
+        total += counts[index];
+      }
+    }
+  };
+  add_counts(drop_cause_names, node_.get_drop_counts());
+  add_counts(station_drop_names, station_lan_.get_drop_counts());
+  if (std::exchange(logged_drop_total_, total) != total) {
+    log_.write("counters", std::move(counters));
+  }
+}
+
+}  // namespace ras

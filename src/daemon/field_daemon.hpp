@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+
+#include "field/field_node.hpp"
+#include "goose/station_lan.hpp"
+#include "transport/background_worker.hpp"
+#include "transport/event_loop.hpp"
+#include "transport/log.hpp"
+#include "transport/wan.hpp"
+
+namespace ras {
+
+/// Reads both clocks, again if the thread was interrupted between the two.
+ClockReading read_clocks();
+
+std::filesystem::path get_stored_file_path(const NodeConfig& config, StoredFile file);
+
+/// The shell of a detector or substation: its sockets, timers and files.
+///
+/// One thread runs the state machine, and serves protection traffic first. Disk and log writes
+/// run on their own threads, so that they never delay a trip.
+class FieldDaemon {
+ public:
+  FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node);
+
+  /// Returns on SIGTERM or SIGINT. SIGHUP reloads the keys.
+  void run();
+
+ private:
+  struct WriteResult {
+    StoredFile file = StoredFile::journal;
+    bool is_durable = false;
+  };
+
+  void handle_datagram(const Datagram& datagram);
+  void handle_station_messages(std::span<const StationMessage> messages);
+  void handle_signal(int signal);
+  void announce_keys(const KeyRing& keys);
+  void handle_timers();
+  void execute_actions();
+  void submit_write(FileWrite write);
+  void deliver_write_results();
+  void log_counters();
+  Duration get_deadline() const;
+
+  const std::filesystem::path config_path_;
+  NodeConfig config_;
+  FieldNode& node_;
+  Log log_;
+  EventLoop loop_;
+  Authenticator authenticator_;
+  Wan wan_;
+  StationLan station_lan_;
+  Bytes datagram_;
+  Duration counters_due_at_{};
+  std::uint64_t logged_drop_total_ = 0;
+
+  std::mutex write_results_mutex_;
+  std::vector<WriteResult> write_results_;
+  std::atomic<bool> has_write_results_ = false;
+  /// Last, so that its jobs finish before the members that they use are destroyed.
+  std::optional<BackgroundWorker> disk_writer_;
+};
+
+}  // namespace ras

@@ -1,0 +1,135 @@
+#include "detector/event_broadcaster.hpp"
+
+#include <algorithm>
+
+#include "protocol/target_bitmap.hpp"
+#include "table/entry.hpp"
+#include "table/episode_entry.hpp"
+
+namespace ras {
+namespace {
+
+/// Which copies of a round carry the bitmap, which only a substation without the table needs.
+enum class BitmapPlanes : std::uint8_t { none, own, other, both };
+
+struct Round {
+  Duration offset;
+  BitmapPlanes bitmap_planes;
+};
+
+/// Three rounds fit in the 20 ms that the longest path leaves; the rest outlast a burst of loss.
+/// journal/event-repeats.md has the alternatives.
+constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none},
+                                          {4ms, BitmapPlanes::own},
+                                          {11ms, BitmapPlanes::other},
+                                          {40ms, BitmapPlanes::both},
+                                          {160ms, BitmapPlanes::both}}};
+
+// Each pair fills a datagram.
+constexpr std::size_t max_bitmap_size = 750;
+constexpr std::size_t max_records_with_bitmap = 5;
+constexpr std::size_t max_records_without_bitmap = 18;
+
+/// The prefix's last event, with the earliest and the latest of the others.
+EventNotice make_notice(std::span<const EventRecord> prefix, std::size_t max_record_count) {
+  EventNotice notice{prefix.back()};
+  auto others = prefix.first(prefix.size() - 1);
+  if (others.size() > max_record_count) {
+    notice.episode.push_back(others.front());
+    others = others.last(max_record_count - 1);
+  }
+  notice.episode.insert(notice.episode.end(), others.begin(), others.end());
+  return notice;
+}
+
+std::vector<TargetBitmap> compute_bitmaps(std::span<const EventRecord> prefix,
+                                          const TableStore& tables) {
+  const HeldTable* const table = tables.find(prefix.front().pin);
+  if (table == nullptr) {
+    return {};
+  }
+  std::vector<FeederId> feeders;
+  if (prefix.back().id.is_test) {
+    feeders = get_test_entry(table->content, prefix.back().id.contingency);
+  } else if (!uses_default_table(prefix, &table->content.common)) {
+    std::vector<ContingencyId> contingencies;
+    list_contingencies(prefix, contingencies);
+    feeders = get_entry(table->content, contingencies);
+  }
+  return encode_target_bitmaps(table->id.version, feeders, max_bitmap_size);
+}
+
+}  // namespace
+
+TimePoint EventBroadcaster::Broadcast::get_deadline() const {
+  return start_at + rounds[round].offset;
+}
+
+void EventBroadcaster::add_event(const EventRecord& event, TimePoint start_at) {
+  broadcasts_.push_back({event, start_at});
+}
+
+void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& tables, TimePoint now,
+                                    std::vector<OutgoingMessage>& messages) {
+  const auto is_due = [&](const Broadcast& broadcast) { return broadcast.get_deadline() <= now; };
+  const bool has_first_round = std::ranges::any_of(broadcasts_, [&](const Broadcast& broadcast) {
+    return broadcast.round == 0 && is_due(broadcast);
+  });
+  for (Broadcast& broadcast : broadcasts_) {
+    if (is_due(broadcast) && (broadcast.round == 0 || !has_first_round)) {
+      send_round(broadcast, events, tables, messages);
+      ++broadcast.round;
+    }
+  }
+  std::erase_if(broadcasts_,
+                [](const Broadcast& broadcast) { return broadcast.round == rounds.size(); });
+}
+
+void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
+                                  const TableStore& tables,
+                                  std::vector<OutgoingMessage>& messages) const {
+  auto prefix = events.find_prefix(broadcast.event.id);
+  if (prefix.empty()) {
+    prefix = {&broadcast.event, 1};
+  }
+  const BitmapPlanes selection = rounds[broadcast.round].bitmap_planes;
+  if (selection != BitmapPlanes::none && !std::ranges::equal(prefix, broadcast.bitmap_prefix)) {
+    broadcast.bitmap_prefix.assign(prefix.begin(), prefix.end());
+    broadcast.bitmaps = compute_bitmaps(prefix, tables);
+  }
+  const bool has_bitmap = selection != BitmapPlanes::none && !broadcast.bitmaps.empty();
+  const bool is_bitmap_on_a = (self_.index % 2 == 0) == (selection == BitmapPlanes::own);
+  if (!has_bitmap || prefix.size() > 1 + max_records_with_bitmap) {
+    messages.push_back(
+        {Destination::to_everyone(), make_notice(prefix, max_records_without_bitmap)});
+  } else if (selection != BitmapPlanes::both) {
+    messages.push_back({Destination::to_everyone(), make_notice(prefix, max_records_without_bitmap),
+                        is_bitmap_on_a ? Planes::b : Planes::a});
+  }
+  if (!has_bitmap) {
+    return;
+  }
+  const Planes single_plane = is_bitmap_on_a ? Planes::a : Planes::b;
+  for (const TargetBitmap& bitmap : broadcast.bitmaps) {
+    EventNotice notice = make_notice(prefix, max_records_with_bitmap);
+    notice.targets = bitmap;
+    messages.push_back({Destination::to_everyone(), std::move(notice),
+                        selection == BitmapPlanes::both ? Planes::both : single_plane});
+  }
+}
+
+TimePoint EventBroadcaster::get_deadline() const {
+  TimePoint deadline = no_deadline;
+  for (const Broadcast& broadcast : broadcasts_) {
+    deadline = std::min(deadline, broadcast.get_deadline());
+  }
+  return deadline;
+}
+
+void EventBroadcaster::restart_timers(TimePoint now) {
+  for (Broadcast& broadcast : broadcasts_) {
+    broadcast.start_at = std::min(broadcast.start_at, now);
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,1 @@
+ras_add_library(ras_field ras_protocol ras_table)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "protocol/routing.hpp"
+
+namespace ras {
+
+struct AlarmChange {
+  FieldAlarm alarm = FieldAlarm::degraded;
+  bool is_active = false;
+};
+
+/// The files in a substation's data directory.
+enum class StoredFile : std::uint8_t { journal, default_table };
+
+/// Replace the file atomically, then call FieldNode::handle_write_result.
+struct FileWrite {
+  StoredFile file = StoredFile::journal;
+  Bytes content;
+};
+
+/// What a detector or substation asks its shell to do, most urgent first.
+struct FieldActions {
+  std::vector<BreakerCommand> commands;
+  std::vector<OutgoingMessage> messages;
+  std::vector<FileWrite> writes;
+  std::vector<AlarmChange> alarms;
+  /// Set once, when the node first holds an active table.
+  bool has_become_armed = false;
+
+  void clear() {
+    commands.clear();
+    messages.clear();
+    writes.clear();
+    alarms.clear();
+    has_become_armed = false;
+  }
+};
+
+}  // namespace ras

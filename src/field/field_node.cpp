@@ -1,0 +1,226 @@
+#include "field/field_node.hpp"
+
+#include <algorithm>
+
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration heartbeat_interval = 1s;
+/// Until the controllers have confirmed the time, a request is repeated at this interval.
+constexpr Duration first_heartbeat_interval = 250ms;
+constexpr std::uint32_t heartbeats_per_time_request = 8;
+constexpr Duration first_table_timeout = 2s;
+/// Keeps a Telemetry message within one datagram.
+constexpr std::size_t max_samples_per_message = 36;
+/// Bounds the log while no table covers anything.
+constexpr std::size_t max_event_count = 2048;
+
+std::optional<TableImage> join_fragments(const std::vector<TableFragment>& fragments) {
+  const TableManifest& manifest = fragments.front().manifest;
+  std::vector<Bytes> sections(manifest.section_count);
+  for (const TableFragment& fragment : fragments) {
+    if (fragment.section >= sections.size()) {
+      return std::nullopt;
+    }
+    Bytes& section = sections[fragment.section];
+    section.insert(section.end(), fragment.payload.begin(), fragment.payload.end());
+  }
+  return join_sections(manifest.table, std::move(sections));
+}
+
+}  // namespace
+
+FieldNode::FieldNode(NodeId self, SchemeLayout layout, std::optional<ZoneId> zone,
+                     const ClockReading& clocks)
+    : self_(self),
+      layout_(std::move(layout)),
+      clock_(layout_.controller_count, clocks.monotonic, clocks.wall),
+      table_receiver_(self, layout_.controller_count, layout_.detector_count, zone, clocks.wall),
+      zone_(zone),
+      started_at_(clocks.monotonic),
+      heartbeat_at_(clocks.wall),
+      status_change_at_(clocks.wall),
+      heartbeat_count_(self.index) {}
+
+void FieldNode::handle_message(const ReceivedMessage& received, Duration monotonic) {
+  const TimePoint now = get_time(monotonic);
+  const Message& message = received.message;
+  if (const auto* const notice = std::get_if<EventNotice>(&message)) {
+    handle_notice(received.sender, *notice, now);
+  } else if (const auto* const fragment = std::get_if<TableFragment>(&message)) {
+    handle_fragment(*fragment, now);
+  } else if (const auto* const reply = std::get_if<TimeReply>(&message)) {
+    handle_time_reply(received.sender, *reply, monotonic);
+  } else if (const auto* const acknowledgement = std::get_if<Acknowledgement>(&message)) {
+    confirmations_.handle_acknowledgement(*acknowledgement);
+  } else if (!process_message(received, now)) {
+    count_drop(DropCause::unauthorized);
+  }
+}
+
+void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoint now) {
+  const auto& sites = layout_.contingency_sites;
+  const auto is_invalid = [&](const EventRecord& event) {
+    return event.id.contingency >= sites.size();
+  };
+  if (is_invalid(notice.event) || std::ranges::any_of(notice.episode, is_invalid) ||
+      (sender.role == Role::detector && sites[notice.event.id.contingency] != sender.index / 2)) {
+    count_drop(DropCause::unauthorized);
+    return;
+  }
+  if (now > notice.event.detected_at + timing::event_life) {
+    count_drop(DropCause::expired);
+  }
+  if (!notice.event.id.is_test) {
+    for (const EventRecord& event : notice.episode) {
+      events_.add_received(event, now);
+    }
+    events_.add_received(notice.event, now);
+  }
+  process_notice(notice, now);
+  if (events_.get_events().size() > max_event_count) {
+    events_.erase_episodes_before(now - timing::table_retention);
+  }
+}
+
+bool FieldNode::is_redundant(const EventNotice& notice, Duration monotonic) const {
+  const TimePoint now = get_time(monotonic);
+  const auto is_new = [&](const EventRecord& event) { return events_.would_change(event, now); };
+  // An expired notice takes the full path, which counts it.
+  return now <= notice.event.detected_at + timing::event_life && !is_new(notice.event) &&
+         std::ranges::none_of(notice.episode, is_new);
+}
+
+void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
+  auto fragments = table_receiver_.add_fragment(fragment, now);
+  if (!fragments) {
+    return;
+  }
+  const auto image = join_fragments(*fragments);
+  auto table = image ? decode_held_table(*image, zone_, now) : std::nullopt;
+  if (!table) {
+    count_drop(DropCause::malformed);
+    return;
+  }
+  if (table->id.version == default_version) {
+    set_default_table(table->id);
+  } else {
+    for (const auto& [contingency, count] : table->header.covered_counts) {
+      covered_counts_[contingency] = std::max(covered_counts_[contingency], count);
+    }
+    table_receiver_.request_table(table->header.default_table, now);
+    events_.erase_episodes_before(table->header.covered_until - timing::table_retention);
+    tables_.add(std::move(*table));
+  }
+  process_table(*image, std::move(*fragments), now);
+  update_status(now);
+}
+
+void FieldNode::handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic) {
+  const TimePoint previous_time = get_time(monotonic);
+  clock_.handle_reply(sender.index, reply, monotonic);
+  const TimePoint now = get_time(monotonic);
+  if (now != previous_time) {
+    heartbeat_at_ = now + first_heartbeat_interval;
+    table_receiver_.restart_timers(now);
+    confirmations_.restart_timer(now);
+    restart_role_timers(now);
+    process_timer(now);
+    update_status(now);
+  }
+}
+
+void FieldNode::handle_samples(std::span<const PointSample> samples, Duration age,
+                               Duration monotonic) {
+  const TimePoint now = get_time(monotonic);
+  process_samples(samples, now - age, now);
+}
+
+void FieldNode::handle_timer(const ClockReading& clocks) {
+  clock_.observe_wall_clock(clocks.monotonic, clocks.wall);
+  const TimePoint now = get_time(clocks.monotonic);
+  process_timer(now);
+  confirmations_.handle_timer(now, actions_.messages);
+  table_receiver_.handle_timer(now, actions_.messages);
+  update_status(now);
+  if (now >= heartbeat_at_) {
+    send_heartbeat(now);
+  }
+}
+
+Duration FieldNode::get_deadline() const {
+  return clock_.get_monotonic(
+      std::min({heartbeat_at_, status_change_at_, table_receiver_.get_deadline(),
+                confirmations_.get_deadline(), get_role_deadline()}));
+}
+
+TimePoint FieldNode::get_fresh_until() const {
+  const HeldTable* const newest = tables_.find_newest();
+  return newest != nullptr ? newest->id.snapshot_time + timing::table_life
+                           : get_time(started_at_) + first_table_timeout;
+}
+
+void FieldNode::update_status(TimePoint now) {
+  set_alarm(FieldAlarm::clock_suspect, clock_.is_suspect());
+  set_alarm(FieldAlarm::degraded, is_degraded(now));
+  status_change_at_ = is_degraded(now) ? no_deadline : get_fresh_until() + 1us;
+  const HeldTable* const newest = tables_.find_newest();
+  if (is_armed_ || newest == nullptr || is_degraded(now)) {
+    return;
+  }
+  if (tables_.find_active(now) != nullptr) {
+    is_armed_ = actions_.has_become_armed = true;
+  } else {
+    status_change_at_ = std::min(status_change_at_, newest->header.activation_time);
+  }
+}
+
+void FieldNode::set_alarm(FieldAlarm alarm, bool is_active) {
+  const std::uint32_t bit = 1U << static_cast<std::uint32_t>(alarm);
+  if (((alarm_mask_ & bit) != 0) != is_active) {
+    alarm_mask_ ^= bit;
+    actions_.alarms.push_back({alarm, is_active});
+    heartbeat_at_ = TimePoint{};
+  }
+}
+
+void FieldNode::set_default_table(const TableId& table) {
+  default_table_ = table;
+  table_receiver_.set_default_table(table);
+}
+
+void FieldNode::send_telemetry(std::span<const PointSample> samples, bool is_urgent) {
+  while (!samples.empty()) {
+    const auto part = samples.first(std::min(samples.size(), max_samples_per_message));
+    samples = samples.subspan(part.size());
+    // A hashed counter spreads every point over both planes, whatever the period of its messages.
+    const Planes plane = (++telemetry_count_ * 2654435761U) >> 31 == 0 ? Planes::a : Planes::b;
+    actions_.messages.push_back({Destination::to_controllers(),
+                                 Telemetry{{part.begin(), part.end()}},
+                                 is_urgent ? Planes::both : plane});
+  }
+}
+
+void FieldNode::send_heartbeat(TimePoint now) {
+  Heartbeat heartbeat{.sent_at = now,
+                      .default_table = default_table_,
+                      .alarm_mask = alarm_mask_,
+                      .drop_counts = drop_counts_,
+                      .key_epochs = key_epochs_};
+  if (const HeldTable* const newest = tables_.find_newest()) {
+    heartbeat.newest_table = newest->id;
+    heartbeat.newest_table_received_at = newest->received_at;
+  }
+  const Duration monotonic = clock_.get_monotonic(now);
+  if (++heartbeat_count_ % heartbeats_per_time_request == 0 || !clock_.is_confirmed() ||
+      clock_.is_suspect()) {
+    heartbeat.time_request = monotonic;
+  }
+  actions_.messages.push_back({Destination::to_controllers(), heartbeat});
+  const bool is_starting = !clock_.is_confirmed() && monotonic < started_at_ + first_table_timeout;
+  heartbeat_at_ = now + (is_starting ? first_heartbeat_interval : heartbeat_interval);
+}
+
+}  // namespace ras

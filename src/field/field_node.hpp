@@ -1,0 +1,104 @@
+#pragma once
+
+#include "config/node_config.hpp"
+#include "field/confirmation_queue.hpp"
+#include "field/field_actions.hpp"
+#include "field/table_receiver.hpp"
+#include "field/table_store.hpp"
+#include "protocol/envelope.hpp"
+#include "protocol/episode.hpp"
+#include "protocol/node_clock.hpp"
+
+namespace ras {
+
+/// What detectors and substations share: time, tables, the event log, heartbeats and alarms.
+///
+/// It performs no I/O. After each handle_* call the shell executes get_actions() and clears it,
+/// and it calls handle_timer when the monotonic clock reaches get_deadline().
+class FieldNode {
+ public:
+  FieldNode(const FieldNode&) = delete;
+  FieldNode& operator=(const FieldNode&) = delete;
+  virtual ~FieldNode() = default;
+
+  /// The message must come from Authenticator::open.
+  void handle_message(const ReceivedMessage& received, Duration monotonic);
+  /// One station LAN message, which the kernel received age ago.
+  void handle_samples(std::span<const PointSample> samples, Duration age, Duration monotonic);
+  void handle_timer(const ClockReading& clocks);
+  /// Results arrive in the order of the writes.
+  virtual void handle_write_result(StoredFile /*file*/, bool /*is_durable*/,
+                                   Duration /*monotonic*/) {}
+
+  /// Whether the notice would change nothing, so that its signature need not be checked.
+  virtual bool is_redundant(const EventNotice& notice, Duration monotonic) const;
+  void count_drop(DropCause cause) { ++drop_counts_[static_cast<std::size_t>(cause)]; }
+  void set_alarm(FieldAlarm alarm, bool is_active);
+  /// Sets Heartbeat::key_epochs, from which operators follow a rotation.
+  void set_key_epochs(Bytes epochs) { key_epochs_ = std::move(epochs); }
+
+  FieldActions& get_actions() { return actions_; }
+  /// On the monotonic clock.
+  Duration get_deadline() const;
+  TimePoint get_time(Duration monotonic) const { return clock_.get_time(monotonic); }
+  const DropCounts& get_drop_counts() const { return drop_counts_; }
+
+ protected:
+  /// zone is absent on a detector, which holds whole tables.
+  FieldNode(NodeId self, SchemeLayout layout, std::optional<ZoneId> zone,
+            const ClockReading& clocks);
+
+  /// Called once the notice's real events are in the event log.
+  virtual void process_notice(const EventNotice& notice, TimePoint now) = 0;
+  /// Called for the message types that only one role handles. Returns false for any other.
+  virtual bool process_message(const ReceivedMessage& received, TimePoint now) = 0;
+  virtual void process_samples(std::span<const PointSample> samples, TimePoint received_at,
+                               TimePoint now) = 0;
+  /// Called once a version is in the store, or when a newer local default is complete.
+  virtual void process_table(const TableImage& image, std::vector<TableFragment> fragments,
+                             TimePoint now) = 0;
+  virtual void process_timer(TimePoint now) = 0;
+  virtual TimePoint get_role_deadline() const = 0;
+  /// Called after the node's time has jumped.
+  virtual void restart_role_timers(TimePoint now) = 0;
+
+  /// Whether the newest table is past its life at the time. A node that has just started is not
+  /// degraded while it fetches its first.
+  bool is_degraded(TimePoint time) const { return time > get_fresh_until(); }
+  void set_default_table(const TableId& table);
+  void send_telemetry(std::span<const PointSample> samples, bool is_urgent);
+  void send_heartbeat(TimePoint now);
+
+  const NodeId self_;
+  const SchemeLayout layout_;
+  NodeClock clock_;
+  TableStore tables_;
+  TableReceiver table_receiver_;
+  EventLog events_;
+  /// The highest operation counts that any table has covered.
+  OperationCounts covered_counts_;
+  ConfirmationQueue confirmations_;
+  FieldActions actions_;
+
+ private:
+  void handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
+  void handle_fragment(const TableFragment& fragment, TimePoint now);
+  void handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic);
+  void update_status(TimePoint now);
+  TimePoint get_fresh_until() const;
+
+  std::optional<ZoneId> zone_;
+  Duration started_at_;
+  TableId default_table_;
+  TimePoint heartbeat_at_;
+  /// When the node next becomes armed or degraded.
+  TimePoint status_change_at_;
+  std::uint32_t heartbeat_count_;
+  std::uint32_t telemetry_count_ = 0;
+  std::uint32_t alarm_mask_ = 0;
+  DropCounts drop_counts_{};
+  Bytes key_epochs_;
+  bool is_armed_ = false;
+};
+
+}  // namespace ras

@@ -1,0 +1,182 @@
+#include "field/table_receiver.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// The longest round trip, plus the time to answer.
+constexpr Duration request_timeout = 170ms;
+constexpr Duration slow_request_interval = 600ms;
+constexpr std::uint32_t fast_discovery_count = 6;
+constexpr std::uint32_t max_request_count = 20;
+/// A push has normally arrived in full by this long after the table's snapshot.
+constexpr Duration push_duration = 800ms;
+constexpr std::size_t max_assembly_count = 6;
+// These two keep a request within one datagram, and an answer within a slow link's queue.
+constexpr std::size_t max_requested_sections = 24;
+constexpr std::size_t max_requested_indices = 12;
+
+}  // namespace
+
+TableReceiver::TableReceiver(NodeId self, std::uint32_t controller_count,
+                             std::uint32_t detector_count, std::optional<ZoneId> zone,
+                             TimePoint now)
+    : self_(self),
+      controller_count_(controller_count),
+      detector_count_(detector_count),
+      zone_(zone),
+      discover_at_(now),
+      source_index_(2 * self.index) {}
+
+bool TableReceiver::is_needed(const TableId& table) const {
+  if (table.version == default_version) {
+    return table > default_table_;
+  }
+  return complete_tables_.empty() ||
+         (!complete_tables_.contains(table) &&
+          table.snapshot_time >=
+              complete_tables_.rbegin()->snapshot_time - timing::table_retention);
+}
+
+TableReceiver::Assembly* TableReceiver::find_or_add_assembly(const TableId& table,
+                                                             TimePoint request_at) {
+  if (!is_needed(table)) {
+    return nullptr;
+  }
+  if (assemblies_.size() == max_assembly_count && !assemblies_.contains(table)) {
+    assemblies_.erase(assemblies_.begin());
+  }
+  return &assemblies_.try_emplace(table, Assembly{.request_at = request_at}).first->second;
+}
+
+std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const TableFragment& fragment,
+                                                                      TimePoint now) {
+  const TableId& table = fragment.manifest.table;
+  if (zone_ && fragment.section != 0 && fragment.section != 1 + *zone_) {
+    return std::nullopt;
+  }
+  Assembly* const assembly = find_or_add_assembly(
+      table, std::clamp(table.snapshot_time + push_duration, now + 20ms, now + push_duration));
+  if (assembly == nullptr ||
+      !assembly->sections[fragment.section].try_emplace(fragment.index, fragment).second) {
+    return std::nullopt;
+  }
+  has_source_answered_ = true;
+  assembly->section_count = fragment.manifest.section_count;
+  if (!find_missing(*assembly, 1).empty()) {
+    return std::nullopt;
+  }
+  std::vector<TableFragment> fragments;
+  for (auto& [section, section_fragments] : assembly->sections) {
+    for (auto& [index, section_fragment] : section_fragments) {
+      fragments.push_back(std::move(section_fragment));
+    }
+  }
+  record_completion(table, now);
+  return fragments;
+}
+
+void TableReceiver::record_completion(const TableId& table, TimePoint now) {
+  if (table.version == default_version) {
+    default_table_ = table;
+  } else {
+    complete_tables_.insert(table);
+    const TimePoint newest = complete_tables_.rbegin()->snapshot_time;
+    complete_tables_.erase(complete_tables_.begin(),
+                           complete_tables_.lower_bound({newest - timing::table_retention}));
+    const Duration until_next_push = timing::table_period + push_duration;
+    discover_at_ = std::clamp(newest + until_next_push, now, now + until_next_push);
+    discovery_count_ = 0;
+  }
+  std::erase_if(assemblies_, [&](const auto& assembly) { return !is_needed(assembly.first); });
+}
+
+void TableReceiver::request_table(const TableId& table, TimePoint now) {
+  Assembly* const assembly = find_or_add_assembly(table, now);
+  if (assembly != nullptr && assembly->request_count == 0) {
+    assembly->request_at = now;
+  }
+}
+
+std::vector<SectionRequest> TableReceiver::find_missing(const Assembly& assembly,
+                                                        std::size_t max_section_count) const {
+  std::vector<SectionRequest> requests;
+  const std::uint32_t needed_count = zone_ ? 2 : std::max(1U, assembly.section_count);
+  for (std::uint32_t rank = 0; rank < needed_count && requests.size() < max_section_count; ++rank) {
+    const std::uint32_t section = zone_ ? rank * (1 + *zone_) : rank;
+    const auto held = assembly.sections.find(section);
+    if (held == assembly.sections.end()) {
+      requests.push_back({section});
+      continue;
+    }
+    const std::uint32_t count = held->second.begin()->second.count;
+    if (held->second.size() < count) {
+      auto& indices = requests.emplace_back(SectionRequest{section}).indices;
+      for (std::uint32_t index = 0; index < count && indices.size() < max_requested_indices;
+           ++index) {
+        if (!held->second.contains(index)) {
+          indices.push_back(index);
+        }
+      }
+    }
+  }
+  return requests;
+}
+
+NodeId TableReceiver::select_source() {
+  if (!std::exchange(has_source_answered_, false)) {
+    ++source_index_;
+  }
+  const std::uint32_t rank = source_index_ / 2;
+  if (source_index_ % 2 == 0) {
+    return {Role::controller, rank % controller_count_};
+  }
+  // A prime stride moves to another site, since a site's detectors tend to be cut off together.
+  const NodeId detector{Role::detector, rank % detector_count_ * 7919 % detector_count_};
+  return detector == self_ ? NodeId{Role::detector, self_.index ^ 1} : detector;
+}
+
+void TableReceiver::handle_timer(TimePoint now, std::vector<OutgoingMessage>& messages) {
+  if (now < get_deadline()) {
+    return;
+  }
+  const Destination source = Destination::to_node(select_source());
+  for (auto& [table, assembly] : assemblies_) {
+    if (now >= assembly.request_at) {
+      messages.push_back(
+          {source, TableRequest{now, table, find_missing(assembly, max_requested_sections)}});
+      assembly.request_at = now + request_timeout;
+      ++assembly.request_count;
+    }
+  }
+  std::erase_if(assemblies_, [](const auto& assembly) {
+    return assembly.second.request_count >= max_request_count;
+  });
+  if (now >= discover_at_) {
+    const TableId newest = complete_tables_.empty() ? TableId{} : *complete_tables_.rbegin();
+    messages.push_back({source, TableRequest{now, newest}});
+    discover_at_ =
+        now + (++discovery_count_ < fast_discovery_count ? request_timeout : slow_request_interval);
+  }
+}
+
+TimePoint TableReceiver::get_deadline() const {
+  TimePoint deadline = discover_at_;
+  for (const auto& [table, assembly] : assemblies_) {
+    deadline = std::min(deadline, assembly.request_at);
+  }
+  return deadline;
+}
+
+void TableReceiver::restart_timers(TimePoint now) {
+  discover_at_ = now;
+  for (auto& [table, assembly] : assemblies_) {
+    assembly.request_at = now;
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/routing.hpp"
+
+namespace ras {
+
+/// Assembles tables from verified fragments, and fetches what the push did not deliver.
+///
+/// Requests rotate over the controllers and the detectors and stay with a source that answers, so
+/// a node that can hear events can also get tables.
+class TableReceiver {
+ public:
+  /// With a zone, only the common section and that zone's are assembled; without, all sections.
+  TableReceiver(NodeId self, std::uint32_t controller_count, std::uint32_t detector_count,
+                std::optional<ZoneId> zone, TimePoint now);
+
+  /// Returns the table's fragments in section order when this one completes it.
+  std::optional<std::vector<TableFragment>> add_fragment(const TableFragment& fragment,
+                                                         TimePoint now);
+  /// Fetches the table at once, unless it is held or too old.
+  void request_table(const TableId& table, TimePoint now);
+  /// Only a local default newer than this one is accepted.
+  void set_default_table(const TableId& table) { default_table_ = table; }
+
+  void handle_timer(TimePoint now, std::vector<OutgoingMessage>& messages);
+  TimePoint get_deadline() const;
+  /// Call after the node's time has jumped.
+  void restart_timers(TimePoint now);
+
+ private:
+  struct Assembly {
+    /// For each section that has been seen, its fragments by index.
+    std::map<std::uint32_t, std::map<std::uint32_t, TableFragment>> sections;
+    /// 0 until a fragment arrives.
+    std::uint32_t section_count = 0;
+    TimePoint request_at{};
+    std::uint32_t request_count = 0;
+  };
+
+  bool is_needed(const TableId& table) const;
+  Assembly* find_or_add_assembly(const TableId& table, TimePoint request_at);
+  /// The missing fragments of at most max_section_count sections.
+  std::vector<SectionRequest> find_missing(const Assembly& assembly,
+                                           std::size_t max_section_count) const;
+  void record_completion(const TableId& table, TimePoint now);
+  NodeId select_source();
+
+  NodeId self_;
+  std::uint32_t controller_count_;
+  std::uint32_t detector_count_;
+  std::optional<ZoneId> zone_;
+  std::map<TableId, Assembly> assemblies_;
+  std::set<TableId> complete_tables_;
+  TableId default_table_;
+  TimePoint discover_at_;
+  std::uint32_t discovery_count_ = 0;
+  std::uint32_t source_index_;
+  bool has_source_answered_ = true;
+};
+
+}  // namespace ras

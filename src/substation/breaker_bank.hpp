@@ -1,0 +1,64 @@
+#pragma once
+
+#include "config/node_config.hpp"
+
+namespace ras {
+
+/// A trip command with the event that it names.
+struct CommandedTrip {
+  TripRecord record;
+  std::optional<EventRecord> event;
+};
+
+/// A substation's feeder breakers: their positions, the last command to each, and its outcome.
+class BreakerBank {
+ public:
+  explicit BreakerBank(std::span<const FeederConfig> feeders);
+
+  /// In ascending order.
+  std::span<const FeederId> get_feeders() const { return feeders_; }
+  bool has_feeder(FeederId feeder) const;
+
+  /// Returns whether the position or its validity changed. Other points are ignored.
+  bool observe(const PointSample& sample, TimePoint now);
+  float get_load_mw(FeederId feeder) const { return get_breaker(feeder).load_mw; }
+  /// The last trip command, unless the breaker has been reclosed by command since.
+  const std::optional<CommandedTrip>& get_last_trip(FeederId feeder) const {
+    return get_breaker(feeder).last_trip;
+  }
+  TimePoint get_last_command_time(FeederId feeder) const {
+    return get_breaker(feeder).commanded_at;
+  }
+
+  /// Appends a command, unless the breaker is known to be open. One of unknown position is
+  /// commanded: a needless command is harmless, and a missed one is not.
+  void trip(const BreakerCommand& command, const std::optional<EventRecord>& event, TimePoint now,
+            std::vector<BreakerCommand>& commands);
+  void close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands);
+
+  /// Returns the trips whose outcome has become known or has changed.
+  std::vector<CommandedTrip> take_outcomes(TimePoint now);
+  TimePoint get_deadline() const;
+  /// Call after the node's time has jumped.
+  void restart_timers(TimePoint now);
+
+ private:
+  struct Breaker {
+    bool is_position_valid = false;
+    bool is_closed = true;
+    float load_mw = 0;
+    TimePoint commanded_at{};
+    std::optional<CommandedTrip> last_trip;
+    /// Whether the last trip's outcome is still to be established as tripped.
+    bool is_opening = false;
+    TimePoint check_at = no_deadline;
+  };
+
+  const Breaker& get_breaker(FeederId feeder) const { return breakers_.at(get_index(feeder)); }
+  std::size_t get_index(FeederId feeder) const;
+
+  std::vector<FeederId> feeders_;
+  std::vector<Breaker> breakers_;
+};
+
+}  // namespace ras

@@ -1,0 +1,147 @@
+#include "substation/substation.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/errors.hpp"
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// A trip is journalled once the other substations' trips are past their deadline.
+constexpr Duration journal_delay = timing::trip_deadline;
+
+}  // namespace
+
+Substation::Substation(NodeId self, SchemeLayout layout, ZoneId zone,
+                       std::span<const FeederConfig> feeders, const TableImage& provisioned_default,
+                       const StoredFiles& stored, const ClockReading& clocks)
+    : FieldNode(self, std::move(layout), zone, clocks),
+      own_zone_(zone),
+      breakers_(feeders),
+      underfrequency_relay_(feeders) {
+  if (!adopt_default_table(provisioned_default)) {
+    throw InputError("the local default has no valid section for zone {}", zone);
+  }
+  // Both files can be recovered from the controllers, so a damaged one does not stop protection.
+  const auto refreshed_default = decode_table_image(stored.default_table);
+  if (refreshed_default && refreshed_default->id > provisioned_default.id) {
+    adopt_default_table(*refreshed_default);
+  }
+  if (const auto journal = decode_journal(stored.journal)) {
+    covered_counts_ = durable_counts_ = journal->covered_counts;
+    for (const ConfirmationQueue::Item& item : journal->unacknowledged) {
+      if (item.trip) {
+        confirmations_.add_trip(*item.trip, item.event, clocks.wall);
+      }
+    }
+  } else if (!stored.journal.empty()) {
+    set_alarm(FieldAlarm::disk_failure, true);
+    journal_state_.mark_changed(clocks.wall + 1s);
+  }
+  actions_.commands.reserve(feeders.size());
+  contingencies_.reserve(32);
+  live_events_.reserve(16);
+}
+
+bool Substation::adopt_default_table(const TableImage& image) {
+  auto table = decode_held_table(image, own_zone_, {});
+  if (table) {
+    local_default_ = std::move(*table);
+    set_default_table(image.id);
+  }
+  return table.has_value();
+}
+
+void Substation::process_table(const TableImage& image, std::vector<TableFragment> /*fragments*/,
+                               TimePoint now) {
+  if (image.id.version == default_version && adopt_default_table(image)) {
+    local_default_file_ = encode_table_image(image);
+    default_state_.mark_changed(now);
+  }
+  evaluate_events(now);
+}
+
+bool Substation::process_message(const ReceivedMessage& received, TimePoint now) {
+  const auto* const order = std::get_if<BreakerOrder>(&received.message);
+  const auto is_own = [&](FeederId feeder) { return breakers_.has_feeder(feeder); };
+  if (order == nullptr || !std::ranges::all_of(order->feeders, is_own)) {
+    return false;
+  }
+  if (now > order->expires_at || now < order->issued_at - timing::trip_deadline) {
+    count_drop(DropCause::expired);
+  } else if (order->action == BreakerAction::close) {
+    execute_close_order(*order, now);
+  } else {
+    execute_trip_order(*order, now);
+  }
+  return true;
+}
+
+void Substation::process_samples(std::span<const PointSample> samples, TimePoint /*received_at*/,
+                                 TimePoint now) {
+  bool has_changed = false;
+  for (const PointSample& sample : samples) {
+    has_changed |= breakers_.observe(sample, now);
+    if (sample.point.kind != PointKind::frequency) {
+      continue;
+    }
+    for (const FeederId feeder : underfrequency_relay_.observe(sample, now)) {
+      // Opening a feeder that exports would deepen the deficit.
+      if (breakers_.get_load_mw(feeder) >= 0) {
+        breakers_.trip({.feeder = feeder,
+                        .cause = TripCause::underfrequency,
+                        .expires_at = now + timing::event_life},
+                       std::nullopt, now, actions_.commands);
+      }
+    }
+  }
+  send_telemetry(samples, has_changed);
+}
+
+void Substation::process_timer(TimePoint now) {
+  evaluate_events(now);
+  for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
+    confirmations_.add_trip(trip.record, trip.event, now);
+    journal_state_.mark_changed(now + journal_delay);
+  }
+  write_files(now);
+}
+
+void Substation::write_files(TimePoint now) {
+  if (journal_state_.start_write(now)) {
+    counts_being_written_ = covered_counts_;
+    actions_.writes.push_back(
+        {StoredFile::journal, encode_journal({covered_counts_, confirmations_.get_items()})});
+  }
+  if (default_state_.start_write(now)) {
+    actions_.writes.push_back({StoredFile::default_table, local_default_file_});
+  }
+}
+
+void Substation::handle_write_result(StoredFile file, bool is_durable, Duration monotonic) {
+  const TimePoint now = get_time(monotonic);
+  (file == StoredFile::journal ? journal_state_ : default_state_).finish_write(is_durable, now);
+  set_alarm(FieldAlarm::disk_failure, journal_state_.has_failed() || default_state_.has_failed());
+  if (file == StoredFile::journal && is_durable) {
+    durable_counts_ = counts_being_written_;
+    const auto order = std::exchange(pending_close_, std::nullopt);
+    if (order && now <= order->expires_at) {
+      execute_close_order(*order, now);
+    }
+  }
+}
+
+TimePoint Substation::get_role_deadline() const {
+  return std::min({release_at_, breakers_.get_deadline(), journal_state_.get_deadline(),
+                   default_state_.get_deadline()});
+}
+
+void Substation::restart_role_timers(TimePoint now) {
+  breakers_.restart_timers(now);
+  journal_state_.restart_timer(now);
+  default_state_.restart_timer(now);
+}
+
+}  // namespace ras

@@ -1,0 +1,92 @@
+#pragma once
+
+// Why a feeder trips at most once for an event ID, with no disk on the trip path.
+//
+// An open breaker cannot trip again, so only a reclose could allow a second operation. A reclose
+// is refused until a table covers every event that the substation knows and those operation
+// counts are durable, and a covered event never triggers a trip. If the disk is lost or rolled
+// back, the event's expiry is the second guard: no table covers an event that is still live.
+
+#include "field/field_node.hpp"
+#include "substation/breaker_bank.hpp"
+#include "substation/file_state.hpp"
+#include "substation/journal.hpp"
+#include "substation/underfrequency_relay.hpp"
+
+namespace ras {
+
+/// The contents of the data directory's files at start-up; empty for a missing file.
+struct StoredFiles {
+  Bytes journal;
+  Bytes default_table;
+};
+
+/// Turns events into trips with no round trip, and executes the controllers' orders.
+class Substation final : public FieldNode {
+ public:
+  /// Throws InputError if provisioned_default has no valid section for the zone.
+  Substation(NodeId self, SchemeLayout layout, ZoneId zone, std::span<const FeederConfig> feeders,
+             const TableImage& provisioned_default, const StoredFiles& stored,
+             const ClockReading& clocks);
+
+  bool is_redundant(const EventNotice& notice, Duration monotonic) const override;
+  void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
+
+ private:
+  /// A live event, with those of this substation's feeders that a sender's bitmap selects.
+  struct LiveEvent {
+    EventRecord event;
+    Version bitmap_version = default_version;
+    std::vector<FeederId> bitmap_feeders;
+    bool is_test_done = false;
+  };
+
+  void process_notice(const EventNotice& notice, TimePoint now) override;
+  bool process_message(const ReceivedMessage& received, TimePoint now) override;
+  void process_samples(std::span<const PointSample> samples, TimePoint received_at,
+                       TimePoint now) override;
+  void process_table(const TableImage& image, std::vector<TableFragment> fragments,
+                     TimePoint now) override;
+  void process_timer(TimePoint now) override;
+  TimePoint get_role_deadline() const override;
+  void restart_role_timers(TimePoint now) override;
+
+  bool adopt_default_table(const TableImage& image);
+  void write_files(TimePoint now);
+
+  // substation_trips.cpp
+  bool is_live(const EventRecord& event, TimePoint now) const;
+  bool is_released(std::span<const EventRecord> prefix, TimePoint now);
+  const LiveEvent* find_live_event(const EventId& event) const;
+  void evaluate_events(TimePoint now);
+  /// Leaves the feeders in selection_, and returns the version that they come from.
+  Version select_targets(std::span<const EventRecord> prefix, TimePoint now);
+  void trip_targets(std::span<const EventRecord> prefix, TimePoint now);
+  void test_targets(const EventRecord& event, TimePoint now);
+
+  // substation_orders.cpp
+  void execute_trip_order(const BreakerOrder& order, TimePoint now);
+  void execute_close_order(const BreakerOrder& order, TimePoint now);
+
+  const ZoneId own_zone_;
+  BreakerBank breakers_;
+  UnderfrequencyRelay underfrequency_relay_;
+  HeldTable local_default_;
+  /// The encoded image of a refreshed local default.
+  Bytes local_default_file_;
+  std::vector<LiveEvent> live_events_;
+  TimePoint release_at_ = no_deadline;
+
+  FileState journal_state_;
+  FileState default_state_;
+  OperationCounts counts_being_written_;
+  OperationCounts durable_counts_;
+  /// A close order that waits for the journal.
+  std::optional<BreakerOrder> pending_close_;
+
+  // Buffers that the trip path reuses.
+  std::vector<ContingencyId> contingencies_;
+  std::vector<FeederId> selection_;
+};
+
+}  // namespace ras

@@ -1,0 +1,54 @@
+// Orders from the controllers: make-up, manual shed and restoration.
+
+#include <algorithm>
+
+#include "protocol/timing.hpp"
+#include "substation/substation.hpp"
+
+namespace ras {
+
+void Substation::execute_trip_order(const BreakerOrder& order, TimePoint now) {
+  // Durable counts mean that the feeders may have been reclosed since the event.
+  if (order.event && is_covered(durable_counts_, order.event->id)) {
+    count_drop(DropCause::expired);
+    return;
+  }
+  const auto event_id = order.event ? std::optional(order.event->id) : std::nullopt;
+  for (const FeederId feeder : order.feeders) {
+    if (breakers_.get_last_command_time(feeder) < order.issued_at) {
+      breakers_.trip({feeder, BreakerAction::trip, event_id, order.version, order.cause,
+                      std::min(order.expires_at, now + timing::event_life)},
+                     order.event, now, actions_.commands);
+    }
+  }
+}
+
+void Substation::execute_close_order(const BreakerOrder& order, TimePoint now) {
+  const HeldTable* const newest = tables_.find_newest();
+  if (newest == nullptr || newest->id < order.table) {
+    table_receiver_.request_table(order.table, now);
+    return;
+  }
+  // An event that no controller has heard of stops blocking once it has outlived every table.
+  const auto is_open = [&](const EventRecord& event) {
+    return !is_covered(covered_counts_, event.id) && now < event.detected_at + timing::table_life;
+  };
+  if (std::ranges::any_of(events_.get_events(), is_open)) {
+    return;
+  }
+  if (durable_counts_ != covered_counts_) {
+    pending_close_ = order;
+    journal_state_.mark_changed(now);
+    return;
+  }
+  for (const FeederId feeder : order.feeders) {
+    const auto& last_trip = breakers_.get_last_trip(feeder);
+    const bool is_trip_closed =
+        !last_trip || !last_trip->event || is_covered(durable_counts_, last_trip->event->id);
+    if (is_trip_closed && breakers_.get_last_command_time(feeder) < order.issued_at) {
+      breakers_.close(feeder, now, actions_.commands);
+    }
+  }
+}
+
+}  // namespace ras

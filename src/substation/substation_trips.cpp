@@ -1,0 +1,180 @@
+// The trip path: from an event notice to breaker commands.
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/target_bitmap.hpp"
+#include "protocol/timing.hpp"
+#include "substation/substation.hpp"
+#include "table/entry.hpp"
+#include "table/episode_entry.hpp"
+
+namespace ras {
+
+bool Substation::is_live(const EventRecord& event, TimePoint now) const {
+  // The allowance before the detection covers a time that is estimated from round trips.
+  return now >= event.detected_at - timing::trip_deadline &&
+         now < event.detected_at + timing::event_life && !is_covered(covered_counts_, event.id);
+}
+
+const Substation::LiveEvent* Substation::find_live_event(const EventId& event) const {
+  const auto live =
+      std::ranges::find(live_events_, event, [](const LiveEvent& entry) { return entry.event.id; });
+  return live == live_events_.end() ? nullptr : &*live;
+}
+
+bool Substation::is_redundant(const EventNotice& notice, Duration monotonic) const {
+  const LiveEvent* const live = find_live_event(notice.event.id);
+  if (live == nullptr) {
+    return false;
+  }
+  if (notice.event.id.is_test) {
+    return live->is_test_done;
+  }
+  if (!FieldNode::is_redundant(notice, monotonic)) {
+    return false;
+  }
+  const TableId& table = events_.find_prefix(notice.event.id).front().pin;
+  return tables_.find(table) != nullptr ||
+         std::ranges::none_of(breakers_.get_feeders(), [&](FeederId feeder) {
+           return contains_feeder(notice.targets, feeder);
+         });
+}
+
+void Substation::process_notice(const EventNotice& notice, TimePoint now) {
+  if (is_live(notice.event, now) && find_live_event(notice.event.id) == nullptr) {
+    live_events_.push_back({notice.event});
+  }
+  for (LiveEvent& live : live_events_) {
+    if (live.event.id != notice.event.id) {
+      continue;
+    }
+    live.event = merge_copies(live.event, notice.event);
+    const auto prefix = events_.find_prefix(live.event.id);
+    const Version version = (prefix.empty() ? live.event : prefix.front()).pin.version;
+    if (std::exchange(live.bitmap_version, version) != version) {
+      live.bitmap_feeders.clear();
+    }
+    for (const FeederId feeder : breakers_.get_feeders()) {
+      if (notice.targets.version == version && contains_feeder(notice.targets, feeder) &&
+          std::ranges::count(live.bitmap_feeders, feeder) == 0) {
+        live.bitmap_feeders.push_back(feeder);
+      }
+    }
+  }
+  evaluate_events(now);
+}
+
+void Substation::evaluate_events(TimePoint now) {
+  release_at_ = no_deadline;
+  std::erase_if(live_events_, [&](const LiveEvent& live) { return !is_live(live.event, now); });
+  for (const EventRecord& event : events_.get_events()) {
+    if (!is_live(event, now)) {
+      continue;
+    }
+    const auto prefix = events_.find_prefix(event.id);
+    if (is_released(prefix, now)) {
+      trip_targets(prefix, now);
+    }
+  }
+  for (LiveEvent& live : live_events_) {
+    if (live.event.id.is_test && !live.is_test_done && is_released({&live.event, 1}, now)) {
+      test_targets(live.event, now);
+      live.is_test_done = !selection_.empty() || tables_.find(live.event.pin) != nullptr;
+    }
+  }
+}
+
+bool Substation::is_released(std::span<const EventRecord> prefix, TimePoint now) {
+  // The deadline outranks a hold, which an estimated time cannot place within its 15 ms of slack.
+  // A degraded substation has no choice of version to wait for.
+  if (clock_.is_estimated() || is_degraded(prefix.back().detected_at)) {
+    return true;
+  }
+  TimePoint held_until = now;
+  for (const EventRecord& event : prefix) {
+    if (event.hold > Duration{}) {
+      held_until =
+          std::max(held_until, event.detected_at + std::min(event.hold, timing::arrival_bound));
+    }
+  }
+  if (held_until > now) {
+    release_at_ = std::min(release_at_, held_until);
+  }
+  return held_until == now;
+}
+
+Version Substation::select_targets(std::span<const EventRecord> prefix, TimePoint now) {
+  const EventRecord& event = prefix.back();
+  const TableId& pin = prefix.front().pin;
+  const HeldTable* table = tables_.find(pin);
+  if (is_degraded(event.detected_at) ||
+      uses_default_table(prefix, table != nullptr ? &table->content.common : nullptr)) {
+    table = &local_default_;
+  }
+  if (table == nullptr) {
+    table_receiver_.request_table(pin, now);
+    const LiveEvent* const live = find_live_event(event.id);
+    selection_.clear();
+    if (live != nullptr && live->bitmap_version == pin.version) {
+      selection_ = live->bitmap_feeders;
+    }
+    return pin.version;
+  }
+  const ArmingTable& content = table->content;
+  if (event.id.is_test) {
+    select_test_feeders(content.common, content.zones.front(), event.id.contingency, selection_);
+  } else {
+    list_contingencies(prefix, contingencies_);
+    select_feeders(content.common, content.zones.front(), contingencies_, selection_);
+  }
+  std::erase_if(selection_, [&](FeederId feeder) { return !breakers_.has_feeder(feeder); });
+  return table->id.version;
+}
+
+namespace {
+
+BreakerCommand make_trip_command(FeederId feeder, const EventRecord& event, Version version) {
+  return {feeder,
+          BreakerAction::trip,
+          event.id,
+          version,
+          version == default_version ? TripCause::local_default : TripCause::table,
+          event.detected_at + timing::event_life};
+}
+
+}  // namespace
+
+void Substation::trip_targets(std::span<const EventRecord> prefix, TimePoint now) {
+  const EventRecord& event = prefix.back();
+  const Version version = select_targets(prefix, now);
+  const auto episode = events_.find_episode(event.id);
+  for (const FeederId feeder : selection_) {
+    const auto& last_trip = breakers_.get_last_trip(feeder);
+    const bool is_commanded =
+        last_trip && last_trip->event &&
+        std::ranges::count(episode, last_trip->event->id, &EventRecord::id) > 0;
+    // The local default was computed earlier, and a feeder may have started to export since.
+    const bool is_exporting = version == default_version && breakers_.get_load_mw(feeder) < 0;
+    if (!is_commanded && !is_exporting) {
+      breakers_.trip(make_trip_command(feeder, event, version), event, now, actions_.commands);
+    }
+  }
+}
+
+void Substation::test_targets(const EventRecord& event, TimePoint now) {
+  const Version version = select_targets({&event, 1}, now);
+  for (const FeederId feeder : selection_) {
+    // A test command would replace a real one that is still being published.
+    if (now < breakers_.get_last_command_time(feeder) + timing::event_life) {
+      continue;
+    }
+    const BreakerCommand command = make_trip_command(feeder, event, version);
+    actions_.commands.push_back(command);
+    confirmations_.add_trip({feeder, event.id, version, command.cause, TripOutcome::tripped, now,
+                             breakers_.get_load_mw(feeder)},
+                            event, now);
+  }
+}
+
+}  // namespace ras

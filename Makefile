@@ -1,0 +1,57 @@
+# Entry points. Each target installs the Debian packages that it lacks, then calls CMake.
+.PHONY: all tests demo test lint test-unit test-python test-console test-interop simulate \
+        benchmark package clean
+
+SEEDS ?= 1000
+FIRST_SEED ?= 1
+PYTEST = /usr/bin/python3 -m pytest -q
+# A cluster test uses several cores.
+PYTEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 5) / 6 )))
+CONFIGURE = cmake -S . -B build -G Ninja --log-level=WARNING
+
+all:
+	@tools/install-packages build
+	@test -f build/build.ninja || $(CONFIGURE) -DRAS_BUILD_TESTS=OFF
+	@cmake --build build
+
+tests:
+	@tools/install-packages build test
+	@$(CONFIGURE) -DRAS_BUILD_TESTS=ON
+	@cmake --build build
+
+demo: all
+	build/bin/ras-sim demo
+
+test: lint test-unit test-python test-console
+
+lint: tests
+	tools/lint
+
+test-unit: tests
+	ctest --test-dir build --parallel $$(nproc) --output-on-failure --progress --no-tests=error
+
+test-python: tests
+	$(PYTEST) -n $(PYTEST_WORKERS) --ignore=tests/console tests
+
+test-console: tests
+	@tools/install-packages console
+	$(PYTEST) tests/console
+
+test-interop: tests
+	$(PYTEST) tests/interop
+
+simulate: all
+	build/bin/ras-simulate --seeds $(SEEDS) --first-seed $(FIRST_SEED)
+
+benchmark: tests
+	@tools/install-packages benchmark
+	/usr/bin/python3 benchmarks/run_benchmarks.py
+
+package: all
+	@tools/install-packages package
+	cd build && cpack
+
+clean:
+	rm -rf build
+
+.NOTPARALLEL:

@@ -20,11 +20,17 @@ enum class StationDrop : std::uint8_t {
   out_of_order,
   /// The kernel refused an outgoing message.
   send_failed,
+  /// A command for a feeder that no publication lists.
+  unmapped_command,
 };
-inline constexpr std::array<std::string_view, 7> station_drop_names = {
-    "station_malformed",  "station_bad_authenticator",   "station_not_subscribed",
-    "station_simulated",  "station_wrong_configuration", "station_out_of_order",
-    "station_send_failed"};
+inline constexpr std::array<std::string_view, 8> station_drop_names = {
+    "station_malformed",   "station_bad_authenticator",   "station_not_subscribed",
+    "station_simulated",   "station_wrong_configuration", "station_out_of_order",
+    "station_send_failed", "station_unmapped_command"};
 using StationDropCounts = std::array<std::uint64_t, station_drop_names.size()>;
+
+inline void count_drop(StationDropCounts& counts, StationDrop cause) {
+  ++counts.at(static_cast<std::size_t>(cause));
+}
 
 }  // namespace ras

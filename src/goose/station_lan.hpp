@@ -34,7 +34,6 @@ class StationLan {
 
   /// Sends the commands at once, in one message for each publication that they change, and
   /// retransmits them until they expire. A command replaces the previous one for its feeder.
-  /// Every feeder must have a publication.
   void publish(std::span<const BreakerCommand> commands, TimePoint now);
 
   /// When handle_timers is next due. Any other call can change it.

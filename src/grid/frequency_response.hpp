@@ -34,6 +34,10 @@ FrequencyResponse compute_frequency_response(const GridModel& model, const Topol
 FrequencyState advance_frequency(const FrequencyResponse& response, FrequencyState state,
                                  double deficit_mw, Duration duration);
 
+/// The largest drop from the state on, with a constant deficit.
+double predict_max_drop_hz(const FrequencyResponse& response, FrequencyState state,
+                           double deficit_mw);
+
 /// The largest frequency drop, from nominal, when loss_mw is lost and shed_mw is shed shed_delay
 /// later.
 double compute_max_drop_hz(const FrequencyResponse& response, double loss_mw, double shed_mw,

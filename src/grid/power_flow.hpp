@@ -74,6 +74,7 @@ class PowerFlow {
   struct Network;
 
   PowerFlow(const GridModel& model, Topology topology, std::shared_ptr<const Network> network);
+  double get_slack_share(std::size_t generator) const;
   /// Adds the slack's response to the injections and returns each generator's share of it.
   std::vector<double> balance_injections(std::vector<double>& bus_injection_mw) const;
   std::vector<double> compute_flows(const std::vector<double>& balanced_injection_mw) const;

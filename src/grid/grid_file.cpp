@@ -1,0 +1,163 @@
+#include "grid/grid_file.hpp"
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "common/errors.hpp"
+#include "common/files.hpp"
+
+namespace ras {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::uint32_t format_version = 1;
+constexpr std::array<std::string_view, 3> kind_names = {"line", "interconnector", "generator"};
+
+// One list of fields serves reading and writing.
+#define RAS_VISIT(field) visit(#field, value.field)
+
+void visit_fields(FrequencyModel& value, auto visit) {
+  RAS_VISIT(nominal_hz), RAS_VISIT(security_limit_hz), RAS_VISIT(underfrequency_stages_hz);
+  RAS_VISIT(droop_pu), RAS_VISIT(governor_fast_fraction), RAS_VISIT(governor_time_constant_s);
+  RAS_VISIT(load_damping_pu), RAS_VISIT(agc_time_constant_s);
+}
+void visit_fields(Zone& value, auto visit) {
+  RAS_VISIT(name);
+}
+void visit_fields(Substation& value, auto visit) {
+  RAS_VISIT(name), RAS_VISIT(zone);
+}
+void visit_fields(Bus& value, auto visit) {
+  RAS_VISIT(substation);
+}
+void visit_fields(Branch& value, auto visit) {
+  RAS_VISIT(from_bus), RAS_VISIT(to_bus), RAS_VISIT(reactance_pu), RAS_VISIT(phase_shift_rad);
+  RAS_VISIT(emergency_rating_mw), RAS_VISIT(is_in_service);
+}
+void visit_fields(Generator& value, auto visit) {
+  RAS_VISIT(bus), RAS_VISIT(output_mw), RAS_VISIT(capacity_mw), RAS_VISIT(participation);
+  RAS_VISIT(inertia_mw_s), RAS_VISIT(is_interconnector), RAS_VISIT(is_in_service);
+}
+void visit_fields(Feeder& value, auto visit) {
+  RAS_VISIT(name), RAS_VISIT(bus), RAS_VISIT(load_mw), RAS_VISIT(is_protected);
+  RAS_VISIT(underfrequency_stage);
+}
+void visit_fields(Contingency& value, auto visit) {
+  RAS_VISIT(name), RAS_VISIT(kind), RAS_VISIT(element), RAS_VISIT(detector_site);
+}
+void visit_fields(GridModel& value, auto visit) {
+  RAS_VISIT(base_mva), RAS_VISIT(frequency), RAS_VISIT(zones), RAS_VISIT(substations);
+  RAS_VISIT(buses), RAS_VISIT(branches), RAS_VISIT(generators), RAS_VISIT(feeders);
+  RAS_VISIT(contingencies), RAS_VISIT(detector_sites);
+}
+
+#undef RAS_VISIT
+
+template <typename T>
+concept Scalar = std::is_arithmetic_v<T> || std::is_same_v<T, std::string>;
+template <typename T>
+concept List = std::is_same_v<T, std::vector<typename T::value_type>>;
+
+template <typename T>
+Json write_value(T& value) {
+  if constexpr (Scalar<T>) {
+    return value;
+  } else if constexpr (std::is_same_v<T, ContingencyKind>) {
+    return kind_names[static_cast<std::size_t>(value)];
+  } else if constexpr (std::is_same_v<T, std::optional<std::uint32_t>>) {
+    return value ? Json(*value) : Json();
+  } else if constexpr (List<T>) {
+    Json array = Json::array();
+    for (auto& element : value) {
+      array.push_back(write_value(element));
+    }
+    return array;
+  } else {
+    Json object;
+    visit_fields(value, [&](const char* name, auto& field) { object[name] = write_value(field); });
+    return object;
+  }
+}
+
+void require_type(bool condition, const std::string& path, std::string_view expected) {
+  if (!condition) {
+    throw InputError("{} must be {}", path, expected);
+  }
+}
+
+template <typename T>
+void read_value(const Json& json, const std::string& path, T& value) {
+  if constexpr (std::is_same_v<T, std::string>) {
+    require_type(json.is_string(), path, "a string");
+    json.get_to(value);
+  } else if constexpr (std::is_same_v<T, bool>) {
+    require_type(json.is_boolean(), path, "true or false");
+    json.get_to(value);
+  } else if constexpr (std::is_same_v<T, double>) {
+    require_type(json.is_number(), path, "a number");
+    json.get_to(value);
+  } else if constexpr (std::is_same_v<T, std::uint32_t>) {
+    require_type(json.is_number_unsigned() && json <= UINT32_MAX, path, "an unsigned integer");
+    json.get_to(value);
+  } else if constexpr (std::is_same_v<T, ContingencyKind>) {
+    const auto name =
+        std::ranges::find(kind_names, json.is_string() ? json.get<std::string>() : "");
+    require_type(name != kind_names.end(), path, R"("line", "interconnector" or "generator")");
+    value = static_cast<ContingencyKind>(name - kind_names.begin());
+  } else if constexpr (std::is_same_v<T, std::optional<std::uint32_t>>) {
+    if (!json.is_null()) {
+      read_value(json, path, value.emplace());
+    }
+  } else if constexpr (List<T>) {
+    require_type(json.is_array(), path, "an array");
+    value.resize(json.size());
+    for (std::size_t index = 0; index < value.size(); ++index) {
+      read_value(json[index], fmt::format("{}[{}]", path, index), value[index]);
+    }
+  } else {
+    require_type(json.is_object(), path, "an object");
+    visit_fields(value, [&](const char* name, auto& field) {
+      const std::string field_path = path.empty() ? name : path + "." + name;
+      require_type(json.contains(name), field_path, "present");
+      read_value(json[name], field_path, field);
+    });
+  }
+}
+
+}  // namespace
+
+std::string format_grid(const GridModel& model) {
+  GridModel visited = model;
+  Json json = write_value(visited);
+  json["format_version"] = format_version;
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+GridModel parse_grid(std::string_view text, std::string_view source_name) {
+  try {
+    const Json json = Json::parse(text);
+    if (!json.contains("format_version") || json["format_version"] != format_version) {
+      throw InputError("format_version must be {}", format_version);
+    }
+    GridModel model;
+    read_value(json, "", model);
+    validate_grid(model);
+    return model;
+  } catch (const Json::exception& error) {
+    throw InputError("{}: not a JSON grid file: {}", source_name, error.what());
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", source_name, error.what());
+  }
+}
+
+void save_grid(const GridModel& model, const std::filesystem::path& path) {
+  write_file_durably(path, as_byte_view(format_grid(model)));
+}
+
+GridModel load_grid(const std::filesystem::path& path) {
+  return parse_grid(read_file(path), path.string());
+}
+
+}  // namespace ras

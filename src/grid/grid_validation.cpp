@@ -1,0 +1,139 @@
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "common/errors.hpp"
+#include "grid/grid_file.hpp"
+
+namespace ras {
+namespace {
+
+/// Far above any real power, and low enough for sums in integer kilowatts.
+constexpr double max_magnitude = 1e9;
+
+/// Checks the fields of one element and names it in each error.
+class ElementChecker {
+ public:
+  explicit ElementChecker(std::string_view list, std::optional<std::size_t> index = std::nullopt)
+      : list_(list), index_(index) {}
+
+  void require(bool condition, std::string_view field, double value, std::string_view rule) const {
+    if (!condition) {
+      const std::string subscript = index_ ? fmt::format("[{}]", *index_) : "";
+      throw InputError("{}{}: {} is {}, but must be {}", list_, subscript, field, value, rule);
+    }
+  }
+  void check_index(std::string_view field, std::uint32_t value, std::size_t count) const {
+    if (value >= count) {
+      require(false, field, value, fmt::format("below {}", count));
+    }
+  }
+  void check_finite(std::string_view field, double value) const {
+    require(std::abs(value) <= max_magnitude, field, value, "between -1e9 and 1e9");
+  }
+  void check_non_negative(std::string_view field, double value) const {
+    require(value >= 0 && value <= max_magnitude, field, value, "between 0 and 1e9");
+  }
+  void check_positive(std::string_view field, double value) const {
+    require(value > 0 && value <= max_magnitude, field, value, "positive and at most 1e9");
+  }
+
+ private:
+  std::string_view list_;
+  std::optional<std::size_t> index_;
+};
+
+template <typename Element, typename Check>
+void check_elements(std::string_view list, const std::vector<Element>& elements, Check check) {
+  for (std::size_t index = 0; index < elements.size(); ++index) {
+    check(ElementChecker(list, index), elements[index]);
+  }
+}
+
+void validate_frequency(const FrequencyModel& frequency) {
+  const ElementChecker checker("frequency");
+  checker.check_positive("nominal_hz", frequency.nominal_hz);
+  checker.check_positive("droop_pu", frequency.droop_pu);
+  checker.check_positive("governor_time_constant_s", frequency.governor_time_constant_s);
+  checker.check_positive("agc_time_constant_s", frequency.agc_time_constant_s);
+  checker.check_non_negative("load_damping_pu", frequency.load_damping_pu);
+  checker.require(frequency.governor_fast_fraction >= 0 && frequency.governor_fast_fraction <= 1,
+                  "governor_fast_fraction", frequency.governor_fast_fraction, "between 0 and 1");
+  double previous_hz = frequency.security_limit_hz;
+  checker.require(previous_hz > 0 && previous_hz < frequency.nominal_hz, "security_limit_hz",
+                  previous_hz, "positive and below nominal_hz");
+  for (const double stage_hz : frequency.underfrequency_stages_hz) {
+    checker.require(stage_hz > 0 && stage_hz < previous_hz, "a stage of underfrequency_stages_hz",
+                    stage_hz, "positive, below security_limit_hz and below the previous stage");
+    previous_hz = stage_hz;
+  }
+}
+
+void validate_equipment(const GridModel& model) {
+  const std::size_t bus_count = model.buses.size();
+  check_elements("branches", model.branches, [&](const auto& checker, const Branch& branch) {
+    checker.check_index("from_bus", branch.from_bus, bus_count);
+    checker.check_index("to_bus", branch.to_bus, bus_count);
+    checker.require(branch.from_bus != branch.to_bus, "to_bus", branch.to_bus, "another bus");
+    checker.check_finite("reactance_pu", branch.reactance_pu);
+    checker.require(std::abs(branch.reactance_pu) >= 1 / max_magnitude, "reactance_pu",
+                    branch.reactance_pu, "at least 1e-9 in magnitude");
+    checker.check_finite("phase_shift_rad", branch.phase_shift_rad);
+    checker.check_non_negative("emergency_rating_mw", branch.emergency_rating_mw);
+  });
+  check_elements("generators", model.generators, [&](const auto& checker, const Generator& unit) {
+    checker.check_index("bus", unit.bus, bus_count);
+    checker.check_finite("output_mw", unit.output_mw);
+    checker.check_non_negative("capacity_mw", unit.capacity_mw);
+    checker.check_non_negative("participation", unit.participation);
+    checker.check_non_negative("inertia_mw_s", unit.inertia_mw_s);
+  });
+  if (std::ranges::none_of(model.generators, [](const Generator& unit) {
+        return unit.is_in_service && unit.participation > 0;
+      })) {
+    throw InputError("generators: no generator in service has a positive participation");
+  }
+  check_elements("feeders", model.feeders, [&](const auto& checker, const Feeder& feeder) {
+    checker.check_index("bus", feeder.bus, bus_count);
+    checker.check_finite("load_mw", feeder.load_mw);
+    if (feeder.underfrequency_stage) {
+      checker.check_index("underfrequency_stage", *feeder.underfrequency_stage,
+                          model.frequency.underfrequency_stages_hz.size());
+    }
+  });
+}
+
+void validate_contingencies(const GridModel& model) {
+  check_elements("detector_sites", model.detector_sites, [&](const auto& checker, auto site) {
+    checker.check_index("substation", site, model.substations.size());
+  });
+  std::set<std::pair<bool, std::uint32_t>> monitored;
+  check_elements("contingencies", model.contingencies, [&](const auto& checker, const auto& item) {
+    const bool is_line = item.kind == ContingencyKind::line;
+    checker.check_index("element", item.element,
+                        is_line ? model.branches.size() : model.generators.size());
+    checker.check_index("detector_site", item.detector_site, model.detector_sites.size());
+    checker.require(monitored.emplace(is_line, item.element).second, "element", item.element,
+                    "monitored by one contingency only");
+    checker.require(is_line || model.generators[item.element].is_interconnector ==
+                                   (item.kind == ContingencyKind::interconnector),
+                    "element", item.element, "of the contingency's kind");
+  });
+}
+
+}  // namespace
+
+void validate_grid(const GridModel& model) {
+  ElementChecker("grid").check_positive("base_mva", model.base_mva);
+  validate_frequency(model.frequency);
+  check_elements("substations", model.substations, [&](const auto& checker, const auto& item) {
+    checker.check_index("zone", item.zone, model.zones.size());
+  });
+  check_elements("buses", model.buses, [&](const auto& checker, const Bus& bus) {
+    checker.check_index("substation", bus.substation, model.substations.size());
+  });
+  validate_equipment(model);
+  validate_contingencies(model);
+}
+
+}  // namespace ras

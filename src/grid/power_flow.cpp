@@ -1,0 +1,260 @@
+#include "grid/power_flow.hpp"
+
+#include <Eigen/SparseCholesky>
+#include <algorithm>
+#include <cmath>
+
+#include "common/errors.hpp"
+#include "grid/islands.hpp"
+
+namespace ras {
+namespace {
+
+/// A branch that carries this close to all of a transfer across its own ends has no parallel path.
+constexpr double bridge_tolerance = 1e-7;
+
+}  // namespace
+
+Topology::Topology(const GridModel& model) {
+  for (const Branch& branch : model.branches) {
+    branches.push_back(branch.is_in_service);
+  }
+  for (const Generator& generator : model.generators) {
+    generators.push_back(generator.is_in_service);
+  }
+}
+
+bool Topology::is_in_service(const Contingency& contingency) const {
+  return (contingency.kind == ContingencyKind::line ? branches : generators)[contingency.element];
+}
+
+void Topology::set_in_service(const Contingency& contingency, bool is_in_service) {
+  (contingency.kind == ContingencyKind::line ? branches : generators)[contingency.element] =
+      is_in_service;
+}
+
+/// The factored susceptance matrix. One bus of each island is tied to ground, which fixes the
+/// island's angles; the tie carries nothing while the island's injections sum to zero.
+struct PowerFlow::Network {
+  Network(const GridModel& model, const Topology& topology)
+      : islands(find_islands(model, topology.branches)) {
+    std::vector<Eigen::Triplet<double, BusIndex>> entries;
+    susceptance.resize(model.branches.size());
+    for (std::size_t index = 0; index < model.branches.size(); ++index) {
+      const Branch& branch = model.branches[index];
+      if (topology.branches[index]) {
+        susceptance[index] = 1 / branch.reactance_pu;
+        entries.emplace_back(branch.from_bus, branch.from_bus, susceptance[index]);
+        entries.emplace_back(branch.to_bus, branch.to_bus, susceptance[index]);
+        entries.emplace_back(branch.from_bus, branch.to_bus, -susceptance[index]);
+        entries.emplace_back(branch.to_bus, branch.from_bus, -susceptance[index]);
+      }
+    }
+    for (const BusIndex bus : islands.first_buses) {
+      entries.emplace_back(bus, bus, 1.0);
+    }
+    const auto bus_count = static_cast<Eigen::Index>(model.buses.size());
+    Eigen::SparseMatrix<double> matrix(bus_count, bus_count);
+    matrix.setFromTriplets(entries.begin(), entries.end());
+    factors.compute(matrix);
+    if (factors.info() != Eigen::Success) {
+      throw InputError("the network equations are singular: negative reactances cancel others");
+    }
+  }
+
+  /// Angles in radians times base_mva.
+  Eigen::VectorXd solve_angles(const std::vector<double>& injection_mw) const {
+    return factors.solve(Eigen::VectorXd::Map(injection_mw.data(), std::ssize(injection_mw)));
+  }
+
+  Islands islands;
+  /// 0 for a branch out of service.
+  std::vector<double> susceptance;
+  Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>> factors;
+};
+
+PowerFlow::PowerFlow(const GridModel& model, Topology topology)
+    : PowerFlow(model, std::move(topology), nullptr) {}
+
+PowerFlow::PowerFlow(const GridModel& model, Topology topology,
+                     std::shared_ptr<const Network> network)
+    : model_(&model),
+      topology_(std::move(topology)),
+      network_(network ? std::move(network) : std::make_shared<Network>(model, topology_)),
+      island_participation_(get_island_count()) {
+  for (std::size_t index = 0; index < model.generators.size(); ++index) {
+    if (topology_.generators[index]) {
+      const Generator& generator = model.generators[index];
+      island_participation_[get_island(generator.bus)] += generator.participation;
+    }
+  }
+}
+
+PowerFlow PowerFlow::with_topology(Topology topology) const {
+  auto network = topology.branches == topology_.branches ? network_ : nullptr;
+  return {*model_, std::move(topology), std::move(network)};
+}
+
+std::uint32_t PowerFlow::get_island(BusIndex bus) const {
+  return network_->islands.bus_islands[bus];
+}
+
+std::uint32_t PowerFlow::get_island_count() const {
+  return static_cast<std::uint32_t>(network_->islands.first_buses.size());
+}
+
+bool PowerFlow::is_energized(BusIndex bus) const {
+  return island_participation_[get_island(bus)] > 0;
+}
+
+double PowerFlow::get_slack_share(std::size_t generator) const {
+  const Generator& unit = model_->generators[generator];
+  return topology_.generators[generator] && is_energized(unit.bus)
+             ? unit.participation / island_participation_[get_island(unit.bus)]
+             : 0;
+}
+
+std::vector<double> PowerFlow::balance_injections(std::vector<double>& bus_injection_mw) const {
+  RAS_CHECK(bus_injection_mw.size() == model_->buses.size(), "{} injections for {} buses",
+            bus_injection_mw.size(), model_->buses.size());
+  std::vector<double> surplus_mw(get_island_count());
+  for (BusIndex bus = 0; bus < bus_injection_mw.size(); ++bus) {
+    if (!is_energized(bus)) {
+      bus_injection_mw[bus] = 0;
+    }
+    surplus_mw[get_island(bus)] += bus_injection_mw[bus];
+  }
+  std::vector<double> response_mw(model_->generators.size());
+  for (std::size_t index = 0; index < response_mw.size(); ++index) {
+    const BusIndex bus = model_->generators[index].bus;
+    response_mw[index] = -surplus_mw[get_island(bus)] * get_slack_share(index);
+    bus_injection_mw[bus] += response_mw[index];
+  }
+  return response_mw;
+}
+
+std::vector<double> PowerFlow::compute_flows(
+    const std::vector<double>& balanced_injection_mw) const {
+  const Eigen::VectorXd angles = network_->solve_angles(balanced_injection_mw);
+  std::vector<double> flow_mw(model_->branches.size());
+  for (std::size_t index = 0; index < flow_mw.size(); ++index) {
+    const Branch& branch = model_->branches[index];
+    flow_mw[index] =
+        network_->susceptance[index] * (angles[branch.from_bus] - angles[branch.to_bus]);
+  }
+  return flow_mw;
+}
+
+FlowSolution PowerFlow::solve(std::span<const double> feeder_load_mw,
+                              std::span<const double> generator_setpoint_mw) const {
+  RAS_CHECK(feeder_load_mw.size() == model_->feeders.size() &&
+                generator_setpoint_mw.size() == model_->generators.size(),
+            "{} loads and {} setpoints", feeder_load_mw.size(), generator_setpoint_mw.size());
+  std::vector<double> injection_mw(model_->buses.size());
+  for (std::size_t index = 0; index < feeder_load_mw.size(); ++index) {
+    injection_mw[model_->feeders[index].bus] -= feeder_load_mw[index];
+  }
+  FlowSolution solution{{}, std::vector<double>(generator_setpoint_mw.size())};
+  for (std::size_t index = 0; index < generator_setpoint_mw.size(); ++index) {
+    const BusIndex bus = model_->generators[index].bus;
+    if (topology_.generators[index] && is_energized(bus)) {
+      solution.generator_output_mw[index] = generator_setpoint_mw[index];
+      injection_mw[bus] += generator_setpoint_mw[index];
+    }
+  }
+  std::ranges::transform(solution.generator_output_mw, balance_injections(injection_mw),
+                         solution.generator_output_mw.begin(), std::plus{});
+
+  // A phase shifter is a plain branch with a pair of opposite injections at its ends.
+  std::vector<double> shift_mw(model_->branches.size());
+  for (std::size_t index = 0; index < shift_mw.size(); ++index) {
+    const Branch& branch = model_->branches[index];
+    if (branch.phase_shift_rad != 0 && is_energized(branch.from_bus)) {
+      shift_mw[index] = model_->base_mva * branch.phase_shift_rad * network_->susceptance[index];
+      injection_mw[branch.from_bus] += shift_mw[index];
+      injection_mw[branch.to_bus] -= shift_mw[index];
+    }
+  }
+  solution.branch_flow_mw = compute_flows(injection_mw);
+  std::ranges::transform(solution.branch_flow_mw, shift_mw, solution.branch_flow_mw.begin(),
+                         std::minus{});
+  return solution;
+}
+
+std::vector<double> PowerFlow::compute_flow_changes(
+    std::span<const double> bus_injection_mw) const {
+  std::vector<double> injection_mw(bus_injection_mw.begin(), bus_injection_mw.end());
+  balance_injections(injection_mw);
+  return compute_flows(injection_mw);
+}
+
+std::vector<double> PowerFlow::compute_ptdf_column(BusIndex bus) const {
+  std::vector<double> injection_mw(model_->buses.size());
+  injection_mw[bus] = 1;
+  return compute_flow_changes(injection_mw);
+}
+
+std::vector<double> PowerFlow::compute_ptdf_row(std::uint32_t branch) const {
+  const Branch& monitored = model_->branches[branch];
+  std::vector<double> row(model_->buses.size());
+  if (!is_energized(monitored.from_bus)) {
+    return row;
+  }
+  // The matrix is symmetric, so one solve gives the row for a slack at the grounded bus.
+  row[monitored.from_bus] += network_->susceptance[branch];
+  row[monitored.to_bus] -= network_->susceptance[branch];
+  const Eigen::VectorXd grounded_row = network_->solve_angles(row);
+  double slack_factor = 0;
+  for (std::size_t index = 0; index < model_->generators.size(); ++index) {
+    slack_factor += get_slack_share(index) * grounded_row[model_->generators[index].bus];
+  }
+  for (BusIndex bus = 0; bus < row.size(); ++bus) {
+    const bool is_connected = get_island(bus) == get_island(monitored.from_bus);
+    row[bus] = is_connected ? grounded_row[bus] - slack_factor : 0;
+  }
+  return row;
+}
+
+std::vector<double> PowerFlow::compute_transfer_column(std::uint32_t branch) const {
+  std::vector<double> injection_mw(model_->buses.size());
+  injection_mw[model_->branches[branch].from_bus] += 1;
+  injection_mw[model_->branches[branch].to_bus] -= 1;
+  return compute_flow_changes(injection_mw);
+}
+
+std::optional<std::vector<double>> PowerFlow::compute_lodf_column(std::uint32_t branch) const {
+  std::vector<double> column = compute_transfer_column(branch);
+  const double parallel_share = 1 - column[branch];
+  if (std::abs(parallel_share) < bridge_tolerance) {
+    return std::nullopt;
+  }
+  for (double& factor : column) {
+    factor /= parallel_share;
+  }
+  column[branch] = -1;
+  return column;
+}
+
+std::vector<double> get_nominal_loads(const GridModel& model) {
+  std::vector<double> load_mw(model.feeders.size());
+  std::ranges::transform(model.feeders, load_mw.begin(), &Feeder::load_mw);
+  return load_mw;
+}
+
+std::vector<double> get_nominal_setpoints(const GridModel& model) {
+  std::vector<double> setpoint_mw(model.generators.size());
+  std::ranges::transform(model.generators, setpoint_mw.begin(), &Generator::output_mw);
+  return setpoint_mw;
+}
+
+double compute_max_loading_percent(const GridModel& model, std::span<const double> branch_flow_mw) {
+  double max_percent = 0;
+  for (std::size_t index = 0; index < model.branches.size(); ++index) {
+    if (const double rating_mw = model.branches[index].emergency_rating_mw; rating_mw > 0) {
+      max_percent = std::max(max_percent, 100 * std::abs(branch_flow_mw[index]) / rating_mw);
+    }
+  }
+  return max_percent;
+}
+
+}  // namespace ras

@@ -53,7 +53,8 @@ class GridSimulation {
   /// The lowest frequency since the last reset_min_frequency.
   double get_min_frequency_hz() const;
   void reset_min_frequency() { max_drop_hz_ = frequency_.drop_hz; }
-  /// The lowest frequency that will be reached from now on if nothing else happens.
+  /// The lowest frequency from now on if nothing else happens. It leaves out automatic generation
+  /// control, and so overstates the drop by up to a tenth.
   double predict_min_frequency_hz() const;
 
  private:
@@ -67,11 +68,12 @@ class GridSimulation {
   };
 
   void update_demand();
+  void discard_solutions();
   bool set_element_in_service(ContingencyId contingency, bool is_in_service);
   std::vector<double> get_connected_loads() const;
   /// Scheduled generation minus connected load on the main island.
   double compute_main_island_surplus_mw() const;
-  FrequencyResponse compute_response() const;
+  const FrequencyResponse& get_response() const;
 
   const GridModel* model_;
   PowerFlow power_flow_;

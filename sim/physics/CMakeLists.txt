@@ -1,0 +1,1 @@
+ras_add_library(ras_physics ras_grid)

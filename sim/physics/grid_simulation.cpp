@@ -1,0 +1,252 @@
+#include "sim/physics/grid_simulation.hpp"
+
+#include <algorithm>
+#include <complex>
+#include <numbers>
+#include <numeric>
+#include <random>
+
+namespace ras::sim {
+namespace {
+
+/// Loads move in steps of this period, which bounds the number of power flows.
+constexpr Duration drift_period = 100ms;
+constexpr Duration frequency_step = 20ms;
+/// The share of a feeder's drift that is common to its zone.
+constexpr double zone_drift_share = 0.6;
+
+double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+double sum(const std::vector<double>& values) {
+  return std::reduce(values.begin(), values.end());
+}
+
+}  // namespace
+
+GridSimulation::GridSimulation(const GridModel& model, const SimulationOptions& options,
+                               TimePoint start)
+    : model_(&model),
+      power_flow_(model, Topology(model)),
+      start_(start),
+      now_(start),
+      drift_rad_per_s_(options.load_drift_percent_per_s / 100 / max_drift),
+      demand_mw_(model.feeders.size()),
+      setpoint_mw_(model.generators.size()),
+      is_feeder_closed_(model.feeders.size(), true),
+      element_breakers_(model.contingencies.size(), {0, start}) {
+  std::mt19937_64 engine(options.seed);
+  const auto draw_phasor = [&](double amplitude) {
+    return std::polar(amplitude, std::uniform_real_distribution(0.0, 2 * std::numbers::pi)(engine));
+  };
+  const double amplitude = options.load_drift_percent_per_s > 0 ? max_drift : 0;
+  std::vector<std::complex<double>> zone_phasors(model.zones.size());
+  std::ranges::generate(zone_phasors, [&] { return draw_phasor(zone_drift_share * amplitude); });
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    const std::complex<double> phasor = zone_phasors[model.get_feeder_zone(feeder)] +
+                                        draw_phasor((1 - zone_drift_share) * amplitude);
+    drifts_.push_back({std::abs(phasor), std::arg(phasor)});
+  }
+  update_demand();
+}
+
+void GridSimulation::update_demand() {
+  const double angle_rad = drift_rad_per_s_ * to_seconds(now_ - start_);
+  double nominal_mw = 0;
+  for (FeederId feeder = 0; feeder < demand_mw_.size(); ++feeder) {
+    const Drift& drift = drifts_[feeder];
+    demand_mw_[feeder] = model_->feeders[feeder].load_mw * load_scale_ *
+                         (1 + drift.amplitude * std::sin(angle_rad + drift.phase_rad));
+    nominal_mw += model_->feeders[feeder].load_mw;
+  }
+  const double dispatch_scale = nominal_mw > 0 ? sum(demand_mw_) / nominal_mw : 1;
+  for (std::size_t index = 0; index < setpoint_mw_.size(); ++index) {
+    const Generator& generator = model_->generators[index];
+    setpoint_mw_[index] = std::min(generator.output_mw * dispatch_scale,
+                                   std::max(generator.capacity_mw, generator.output_mw));
+  }
+  demand_updated_at_ = now_;
+  discard_solutions();
+}
+
+void GridSimulation::discard_solutions() {
+  flows_.reset();
+  response_.reset();
+}
+
+void GridSimulation::advance_to(TimePoint now) {
+  // With no disturbance the state is exactly nominal and stays so.
+  const bool is_at_rest = deficit_mw_ == 0 && frequency_.drop_hz == 0;
+  while (now_ < now) {
+    const Duration step = is_at_rest ? now - now_ : std::min(now - now_, frequency_step);
+    if (!is_at_rest) {
+      frequency_ = advance_frequency(get_response(), frequency_, deficit_mw_, step);
+      deficit_mw_ *= std::exp(-to_seconds(step) / model_->frequency.agc_time_constant_s);
+      max_drop_hz_ = std::max(max_drop_hz_, frequency_.drop_hz);
+    }
+    now_ += step;
+  }
+  if (now_ - demand_updated_at_ >= drift_period) {
+    update_demand();
+  }
+}
+
+bool GridSimulation::set_element_in_service(ContingencyId contingency, bool is_in_service) {
+  if (is_element_in_service(contingency) == is_in_service) {
+    return false;
+  }
+  Topology topology = power_flow_.get_topology();
+  topology.set_in_service(model_->contingencies[contingency], is_in_service);
+  power_flow_ = power_flow_.with_topology(std::move(topology));
+  element_breakers_[contingency].moved_at = now_;
+  discard_solutions();
+  return true;
+}
+
+bool GridSimulation::trip_element(ContingencyId contingency) {
+  const double surplus_before_mw = compute_main_island_surplus_mw();
+  if (!set_element_in_service(contingency, false)) {
+    return false;
+  }
+  ++element_breakers_[contingency].operation_count;
+  deficit_mw_ += surplus_before_mw - compute_main_island_surplus_mw();
+  return true;
+}
+
+bool GridSimulation::restore_element(ContingencyId contingency) {
+  if (!set_element_in_service(contingency, true)) {
+    return false;
+  }
+  if (power_flow_.get_topology() == Topology(*model_)) {
+    frequency_ = {};
+    deficit_mw_ = 0;
+  }
+  return true;
+}
+
+bool GridSimulation::set_feeder_closed(FeederId feeder, bool is_closed) {
+  if (is_feeder_closed_[feeder] == is_closed) {
+    return false;
+  }
+  if (!is_closed && power_flow_.get_island(model_->feeders[feeder].bus) == 0) {
+    deficit_mw_ -= demand_mw_[feeder];
+  }
+  is_feeder_closed_[feeder] = is_closed;
+  // The response keeps its load damping until the next drift step, so that a shed of many feeders
+  // costs constant time for each.
+  flows_.reset();
+  return true;
+}
+
+void GridSimulation::step_load(double percent) {
+  load_scale_ *= 1 + percent / 100;
+  update_demand();
+}
+
+bool GridSimulation::is_element_in_service(ContingencyId contingency) const {
+  return power_flow_.get_topology().is_in_service(model_->contingencies[contingency]);
+}
+
+double GridSimulation::get_feeder_load_mw(FeederId feeder) const {
+  const bool is_supplied =
+      is_feeder_closed_[feeder] && power_flow_.is_energized(model_->feeders[feeder].bus);
+  return is_supplied ? demand_mw_[feeder] : 0;
+}
+
+std::vector<double> GridSimulation::get_connected_loads() const {
+  std::vector<double> load_mw(demand_mw_.size());
+  for (FeederId feeder = 0; feeder < load_mw.size(); ++feeder) {
+    load_mw[feeder] = get_feeder_load_mw(feeder);
+  }
+  return load_mw;
+}
+
+double GridSimulation::compute_main_island_surplus_mw() const {
+  double surplus_mw = 0;
+  for (std::size_t index = 0; index < setpoint_mw_.size(); ++index) {
+    if (power_flow_.get_topology().generators[index] &&
+        power_flow_.get_island(model_->generators[index].bus) == 0) {
+      surplus_mw += setpoint_mw_[index];
+    }
+  }
+  for (FeederId feeder = 0; feeder < demand_mw_.size(); ++feeder) {
+    if (power_flow_.get_island(model_->feeders[feeder].bus) == 0) {
+      surplus_mw -= get_feeder_load_mw(feeder);
+    }
+  }
+  return surplus_mw;
+}
+
+const FrequencyResponse& GridSimulation::get_response() const {
+  if (!response_) {
+    response_ =
+        compute_frequency_response(*model_, power_flow_.get_topology(), sum(get_connected_loads()));
+  }
+  return *response_;
+}
+
+const FlowSolution& GridSimulation::get_flows() const {
+  if (!flows_) {
+    flows_ = power_flow_.solve(get_connected_loads(), setpoint_mw_);
+  }
+  return *flows_;
+}
+
+PointSample GridSimulation::measure_point(PointId point) const {
+  PointSample sample{.point = point, .measured_at = now_};
+  const auto read = [&](double value, bool is_closed) {
+    sample.value = static_cast<float>(value);
+    sample.is_closed = is_closed;
+  };
+  const auto read_element = [&](bool is_branch, std::uint32_t index) {
+    const Topology& topology = power_flow_.get_topology();
+    read((is_branch ? get_flows().branch_flow_mw : get_flows().generator_output_mw)[index],
+         (is_branch ? topology.branches : topology.generators)[index]);
+  };
+  switch (point.kind) {
+    case PointKind::feeder:
+      read(get_feeder_load_mw(point.index), is_feeder_closed_[point.index]);
+      break;
+    case PointKind::generator:
+    case PointKind::branch_from:
+    case PointKind::branch_to:
+      read_element(point.kind != PointKind::generator, point.index);
+      break;
+    case PointKind::frequency:
+      read(get_frequency_hz(), true);
+      break;
+    case PointKind::contingency: {
+      const Contingency& contingency = model_->contingencies[point.index];
+      read_element(contingency.kind == ContingencyKind::line, contingency.element);
+      sample.operation_count = element_breakers_[point.index].operation_count;
+      sample.measured_at = element_breakers_[point.index].moved_at;
+      break;
+    }
+  }
+  return sample;
+}
+
+double GridSimulation::get_max_loading_percent() const {
+  return compute_max_loading_percent(*model_, get_flows().branch_flow_mw);
+}
+
+double GridSimulation::compute_max_loading_without_shed_percent() const {
+  return compute_max_loading_percent(*model_,
+                                     power_flow_.solve(demand_mw_, setpoint_mw_).branch_flow_mw);
+}
+
+double GridSimulation::get_frequency_hz() const {
+  return model_->frequency.nominal_hz - frequency_.drop_hz;
+}
+
+double GridSimulation::get_min_frequency_hz() const {
+  return model_->frequency.nominal_hz - max_drop_hz_;
+}
+
+double GridSimulation::predict_min_frequency_hz() const {
+  return model_->frequency.nominal_hz -
+         predict_max_drop_hz(get_response(), frequency_, deficit_mw_);
+}
+
+}  // namespace ras::sim

@@ -1,0 +1,1 @@
+ras_add_test(physics_test ras_physics)

@@ -11,6 +11,7 @@
 
 #include "common/bytes.hpp"
 #include "common/points.hpp"
+#include "transport/endpoint.hpp"
 
 namespace ras {
 
@@ -22,21 +23,13 @@ inline constexpr std::size_t max_commands_per_publication = 20;
 using MemberIndex = std::uint32_t;
 using MacAddress = std::array<std::uint8_t, 6>;
 
-struct StationEndpoint {
-  /// Dotted IPv4 address.
-  std::string address;
-  std::uint16_t port = 0;
-
-  bool operator==(const StationEndpoint&) const = default;
-};
-
 /// Routable GOOSE (IEC 61850-90-5) over UDP.
 struct UdpLink {
-  StationEndpoint listen;
-  /// Where publications go; a unicast or multicast address.
-  StationEndpoint destination;
+  Endpoint listen;
+  /// Where publications go; a unicast or multicast address. Port 0 if there are none.
+  Endpoint destination;
   /// Multicast groups to join. listen.address must then be 0.0.0.0.
-  std::vector<std::string> groups;
+  std::vector<std::uint32_t> groups;
   /// Interface for multicast; empty to follow the routing table.
   std::string interface;
   /// With a key, every message carries an HMAC-SHA256, and one without it is dropped.

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "common/errors.hpp"
 #include "goose/ethernet_frame.hpp"
 
 namespace ras::goose {
@@ -43,12 +42,10 @@ int find_interface_index(const std::string& name) {
   return check_system_call(index == 0 ? -1 : index, "station LAN: interface " + name);
 }
 
-sockaddr_in make_socket_address(const StationEndpoint& endpoint) {
-  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
-  if (inet_pton(AF_INET, endpoint.address.c_str(), &address.sin_addr) != 1) {
-    throw InputError("station LAN: \"{}\" is not an IPv4 address", endpoint.address);
-  }
-  return address;
+sockaddr_in make_socket_address(const Endpoint& endpoint) {
+  return {.sin_family = AF_INET,
+          .sin_port = htons(endpoint.port),
+          .sin_addr = {htonl(endpoint.address)}};
 }
 
 LinkSocket open_socket(const UdpLink& link) {
@@ -65,14 +62,13 @@ LinkSocket open_socket(const UdpLink& link) {
     // Detectors A and B, or a detector and a substation, can share a host and a port.
     set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1, "share the port");
   }
-  bind_socket(socket, make_socket_address(link.listen),
-              fmt::format("{}:{}", link.listen.address, link.listen.port));
-  for (const std::string& group : link.groups) {
+  bind_socket(socket, make_socket_address(link.listen), to_string(link.listen));
+  for (const std::uint32_t group : link.groups) {
     const ip_mreqn request{.imr_multiaddr = make_socket_address({group}).sin_addr,
                            .imr_ifindex = interface_index};
-    set_option(socket, IPPROTO_IP, IP_ADD_MEMBERSHIP, request, "join " + group);
+    set_option(socket, IPPROTO_IP, IP_ADD_MEMBERSHIP, request, "join " + format_address(group));
   }
-  if (!link.destination.address.empty()) {
+  if (link.destination.port != 0) {
     const sockaddr_in destination = make_socket_address(link.destination);
     std::memcpy(&result.destination, &destination, sizeof destination);
     result.destination_size = sizeof destination;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "grid/measurement_points.hpp"
+
 namespace ras {
 namespace {
 
@@ -40,23 +42,6 @@ void add_subscription(const std::string& device, std::uint16_t first_app_id,
   config.subscriptions.push_back(std::move(subscription));
 }
 
-std::vector<PointId> list_station_points(const GridModel& grid, SubstationId substation) {
-  std::vector<PointId> points = {{PointKind::frequency, substation}};
-  const auto add_if_local = [&](BusIndex bus, PointKind kind, std::uint32_t index) {
-    if (grid.buses[bus].substation == substation) {
-      points.push_back({kind, index});
-    }
-  };
-  for (std::uint32_t index = 0; index < grid.generators.size(); ++index) {
-    add_if_local(grid.generators[index].bus, PointKind::generator, index);
-  }
-  for (std::uint32_t index = 0; index < grid.branches.size(); ++index) {
-    add_if_local(grid.branches[index].from_bus, PointKind::branch_from, index);
-    add_if_local(grid.branches[index].to_bus, PointKind::branch_to, index);
-  }
-  return points;
-}
-
 template <typename T>
 std::vector<std::span<const T>> split_into_chunks(const std::vector<T>& items, std::size_t size) {
   std::vector<std::span<const T>> chunks;
@@ -71,15 +56,17 @@ std::vector<std::span<const T>> split_into_chunks(const std::vector<T>& items, s
 StationLanConfig make_substation_lan_config(const GridModel& grid, SubstationId substation,
                                             const StationLink& link) {
   StationLanConfig config{link};
+  const std::vector<PointId> substation_points = list_substation_points(grid).at(substation);
   std::vector<FeederId> feeders;
-  for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
-    if (grid.get_feeder_substation(feeder) == substation) {
-      feeders.push_back(feeder);
-      const PointId point{PointKind::feeder, feeder};
-      add_subscription(fmt::format("F{}", feeder), 0, {&point, 1}, config);
+  std::vector<PointId> points;
+  for (const PointId& point : substation_points) {
+    if (point.kind == PointKind::feeder) {
+      feeders.push_back(point.index);
+      add_subscription(fmt::format("F{}", point.index), 0, {&point, 1}, config);
+    } else {
+      points.push_back(point);
     }
   }
-  const std::vector<PointId> points = list_station_points(grid, substation);
   std::size_t block_index = 0;
   for (const auto chunk : split_into_chunks(points, max_points_per_subscription)) {
     add_subscription(fmt::format("S{}M{}", substation, block_index++), 0, chunk, config);
@@ -102,11 +89,9 @@ StationLanConfig make_detector_lan_config(const GridModel& grid, std::uint32_t d
                                           const StationLink& link) {
   constexpr std::uint16_t first_relay_app_id = first_trip_app_id + 0x100;
   StationLanConfig config{link};
-  for (ContingencyId contingency = 0; contingency < grid.contingencies.size(); ++contingency) {
-    if (grid.contingencies[contingency].detector_site == detector_site) {
-      const PointId point{PointKind::contingency, contingency};
-      add_subscription(fmt::format("C{}", contingency), first_relay_app_id, {&point, 1}, config);
-    }
+  const std::vector<PointId> points = list_detector_site_points(grid).at(detector_site);
+  for (const PointId& point : points) {
+    add_subscription(fmt::format("C{}", point.index), first_relay_app_id, {&point, 1}, config);
   }
   return config;
 }

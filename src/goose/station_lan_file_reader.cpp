@@ -1,4 +1,3 @@
-#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netinet/ether.h>
 #include <sodium/utils.h>
@@ -20,17 +19,20 @@ constexpr std::uint16_t max_vlan_id = 4094;
 constexpr std::uint8_t max_vlan_priority = 7;
 constexpr std::int64_t max_interval_ms = 60'000;
 
-std::string read_address(const TomlValue& value) {
-  in_addr address{};
-  if (inet_pton(AF_INET, value.as_string().c_str(), &address) != 1) {
-    value.throw_error("must be an IPv4 address such as \"192.0.2.1\"");
+std::uint32_t read_group_address(const TomlValue& value) {
+  const auto address = parse_address(value.as_string());
+  if (!address || !Endpoint{*address}.is_multicast()) {
+    value.throw_error("must be an IPv4 multicast address such as \"239.192.0.1\"");
   }
-  return value.as_string();
+  return *address;
 }
 
-StationEndpoint read_endpoint(const TomlValue& table) {
-  table.check_keys({"address", "port"});
-  return {read_address(table.get("address")), table.get("port").as_integer<std::uint16_t>(1)};
+Endpoint read_endpoint(const TomlValue& value) {
+  const auto endpoint = parse_endpoint(value.as_string());
+  if (!endpoint) {
+    value.throw_error("must be an IPv4 address and a port, such as \"192.0.2.1:102\"");
+  }
+  return *endpoint;
 }
 
 Bytes read_key(const TomlValue& value) {
@@ -53,9 +55,9 @@ UdpLink read_udp_link(const TomlValue& table, bool has_publications) {
     link.destination = read_endpoint(table.get("destination"));
   }
   for (const TomlValue& group : table.find_array("groups")) {
-    link.groups.push_back(read_address(group));
-    if (link.listen.address != "0.0.0.0") {
-      group.throw_error("requires listen.address to be \"0.0.0.0\"");
+    link.groups.push_back(read_group_address(group));
+    if (link.listen.address != 0) {
+      group.throw_error("requires the address of listen to be 0.0.0.0");
     }
   }
   if (const auto interface = table.find("interface")) {

@@ -1,23 +1,25 @@
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "goose/station_lan_file.hpp"
 #include "toml_file/toml_file.hpp"
 
 namespace ras {
 namespace {
 
-std::string format_endpoint(std::string_view key, const StationEndpoint& endpoint) {
-  return fmt::format("{} = {{ address = {}, port = {} }}\n", key, quote_toml(endpoint.address),
-                     endpoint.port);
+std::string format_endpoint(std::string_view key, const Endpoint& endpoint) {
+  return fmt::format("{} = \"{}\"\n", key, to_string(endpoint));
 }
 
 std::string format_link(const UdpLink& link) {
   std::string text = "\n[udp]\n" + format_endpoint("listen", link.listen);
-  if (!link.destination.address.empty()) {
+  if (link.destination.port != 0) {
     text += format_endpoint("destination", link.destination);
   }
   if (!link.groups.empty()) {
-    text += fmt::format("groups = [\"{}\"]\n", fmt::join(link.groups, "\", \""));
+    text += fmt::format("groups = [\"{}\"]\n",
+                        fmt::join(link.groups | std::views::transform(format_address), "\", \""));
   }
   if (!link.interface.empty()) {
     text += fmt::format("interface = {}\n", quote_toml(link.interface));

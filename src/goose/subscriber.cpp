@@ -1,7 +1,6 @@
 #include "goose/subscriber.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 namespace ras::goose {
 namespace {
@@ -42,16 +41,15 @@ bool has_mapped_types(const PointMapping& mapping, std::span<const Member> membe
                              [&](MemberIndex index) { return is_quality(members[index]); });
 }
 
-/// Requires has_mapped_types.
+/// Requires has_mapped_types. A NaN is passed on, since the breaker's position is still usable.
 PointSample read_sample(const PointMapping& mapping, std::span<const Member> members,
                         TimePoint changed_at) {
   PointSample sample{.point = mapping.point};
   sample.value = static_cast<float>(*get_number(members[mapping.value]) * mapping.scale);
   sample.measured_at = mapping.time ? std::get<TimePoint>(members[*mapping.time]) : changed_at;
-  sample.is_valid =
-      std::isfinite(sample.value) && std::ranges::all_of(mapping.qualities, [&](MemberIndex index) {
-        return is_usable_quality(std::get<BitString>(members[index]));
-      });
+  sample.is_valid = std::ranges::all_of(mapping.qualities, [&](MemberIndex index) {
+    return is_usable_quality(std::get<BitString>(members[index]));
+  });
   if (mapping.position) {
     const BitString position = *get_position(members[*mapping.position]);
     sample.is_closed = position != position_open;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+
+#include "config/station_lan_config.hpp"
+
+namespace ras::sim {
+
+/// Paths are absolute.
+struct EquipmentConfig {
+  std::string grid_file;
+  /// The output of provision_deployment. Each node's station LAN must be a UdpLink; a substation's
+  /// feeder process listens on its destination.
+  std::string deployment_directory;
+  std::string record_directory;
+  std::uint64_t seed = 1;
+  double load_drift_percent_per_s = 0.2;
+  /// Messages of all feeders together. Each substation's station blocks add 4 a second each.
+  double telemetry_per_s = 60000;
+  double telemetry_skew = 0;
+  /// Set by EquipmentControl.
+  std::string shared_memory_path;
+
+  RAS_FIELDS(grid_file, deployment_directory, record_directory, seed, load_drift_percent_per_s,
+             telemetry_per_s, telemetry_skew, shared_memory_path)
+};
+
+void save_equipment_config(const std::filesystem::path& path, const EquipmentConfig& config);
+/// Throws InputError.
+EquipmentConfig load_equipment_config(const std::filesystem::path& path);
+
+/// Returns the node's own configuration, with the link reversed to be the equipment's.
+StationLanConfig load_equipment_side(const EquipmentConfig& config, NodeId node);
+
+}  // namespace ras::sim

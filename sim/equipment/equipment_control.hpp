@@ -1,0 +1,55 @@
+#pragma once
+
+#include <random>
+
+#include "sim/equipment/equipment_config.hpp"
+#include "sim/equipment/shared_grid.hpp"
+
+namespace ras::sim {
+
+/// The runner's control of the equipment processes. It must outlive their start, as must the
+/// model. IDs must be in range. No call blocks, except those that say so, which throw
+/// std::runtime_error if the grid process does not respond. Not thread-safe.
+class EquipmentControl {
+ public:
+  /// Creates the shared memory and the equipment's empty record files.
+  EquipmentControl(const GridModel& model, EquipmentConfig config);
+
+  /// One file serves the grid and every relay and feeder process.
+  void write_config(const std::filesystem::path& config_file) const;
+
+  /// Schedules the trip for a wall clock time, and returns its event; nullopt if the element is
+  /// out of service or already scheduled.
+  std::optional<EventId> trip_element(ContingencyId contingency, TimePoint time);
+  /// Returns every tripped element to service, but recloses no feeder. Blocks for about 20 ms.
+  void restore_elements();
+  /// Blocks for about 20 ms.
+  void step_load(double percent);
+  /// Replaces the set of breakers that ignore trip commands.
+  void jam_breakers(std::span<const FeederId> feeders);
+  /// The same for a random share. Returns the feeders.
+  std::vector<FeederId> jam_random_breakers(double percent);
+  /// Lasts for 2 s.
+  void start_false_signal(ContingencyId contingency, FalseSignal kind);
+  /// Replaces the set of corrupt points with a random share of the substations' points.
+  void corrupt_telemetry(double percent, Corruption kind);
+  void set_telemetry(double telemetry_per_s);
+
+  /// False from trip_element until restore_elements.
+  bool is_element_in_service(ContingencyId contingency) const;
+  std::vector<FeederId> list_open_feeders() const;
+  /// The messages that all feeder processes have sent.
+  std::uint64_t count_sent_messages() const;
+
+ private:
+  void notify_relay(ContingencyId contingency) const;
+  void wait_for_grid_step() const;
+  std::vector<std::uint32_t> draw_share(std::size_t count, double percent);
+
+  const GridModel& model_;
+  EquipmentConfig config_;
+  SharedGrid shared_;
+  std::mt19937_64 random_;
+};
+
+}  // namespace ras::sim

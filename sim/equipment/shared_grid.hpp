@@ -1,0 +1,120 @@
+#pragma once
+
+// The physical state that the equipment processes share. Each field has one writer, named beside
+// it, so no process can block another.
+
+#include <atomic>
+#include <filesystem>
+#include <span>
+
+#include "common/file_descriptor.hpp"
+#include "common/points.hpp"
+#include "grid/grid_model.hpp"
+
+namespace ras::sim {
+
+enum class Corruption : std::uint8_t { none, frozen, spike, nan };
+enum class FalseSignal : std::uint8_t { contact, chatter };
+
+struct SharedPoint {
+  /// Grid process: the true reading.
+  std::atomic<float> value = 0;
+  std::atomic<bool> is_closed = true;
+  /// EquipmentControl.
+  std::atomic<Corruption> corruption = Corruption::none;
+};
+
+struct SharedFeeder {
+  /// Feeder process; moved_at is stored first.
+  std::atomic<TimePoint> moved_at{};
+  std::atomic<bool> is_closed = true;
+  /// EquipmentControl.
+  std::atomic<bool> is_jammed = false;
+  std::atomic<double> messages_per_s = 0;
+};
+
+/// A monitored element, written by EquipmentControl.
+struct SharedElement {
+  /// The element is out of service from this time on; operation_count is stored first.
+  std::atomic<TimePoint> trips_at = no_deadline;
+  std::atomic<std::uint32_t> operation_count = 0;
+  /// false_signal is stored first.
+  std::atomic<TimePoint> false_signal_ends_at{};
+  std::atomic<FalseSignal> false_signal = FalseSignal::contact;
+};
+
+struct SharedSubstation {
+  ZoneId zone = 0;
+  /// Feeder process.
+  std::atomic<std::uint64_t> sent_message_count = 0;
+};
+
+/// Wakes a process that waits in another address space, which std::atomic::wait cannot.
+class ChangeSignal {
+ public:
+  std::uint32_t get_count() const { return count_; }
+  void notify_change();
+  /// Returns when the count differs from seen_count, at the wall clock deadline, or on a signal.
+  void wait_for_change(std::uint32_t seen_count, TimePoint deadline);
+
+ private:
+  std::atomic<std::uint32_t> count_ = 0;
+};
+
+struct SharedHeader {
+  std::uint32_t feeder_count = 0;
+  std::uint32_t generator_count = 0;
+  std::uint32_t branch_count = 0;
+  std::uint32_t substation_count = 0;
+  std::uint32_t contingency_count = 0;
+  std::uint32_t detector_site_count = 0;
+  /// The highest under-frequency stage; 0 if there is none.
+  double first_stage_hz = 0;
+  /// Grid process.
+  std::atomic<std::uint64_t> step_count = 0;
+  /// EquipmentControl: the product of all load steps.
+  std::atomic<double> load_scale = 1;
+};
+
+/// A mapping of the shared memory.
+class SharedGrid {
+ public:
+  /// Creates anonymous memory, which the kernel frees when the last process ends.
+  explicit SharedGrid(const GridModel& model);
+  /// Maps the memory at the creator's get_path. Throws std::system_error.
+  explicit SharedGrid(const std::filesystem::path& path);
+  SharedGrid(const SharedGrid&) = delete;
+  SharedGrid& operator=(const SharedGrid&) = delete;
+  ~SharedGrid();
+
+  std::filesystem::path get_path() const;
+
+  SharedHeader& get_header() const { return *header_; }
+  std::span<SharedPoint> get_points(PointKind kind) const {
+    return points_.at(static_cast<std::size_t>(kind));
+  }
+  /// Throws InputError if the grid has no such point.
+  SharedPoint& get_point(PointId point) const;
+  std::span<SharedFeeder> get_feeders() const { return feeders_; }
+  std::span<SharedElement> get_elements() const { return elements_; }
+  std::span<SharedSubstation> get_substations() const { return substations_; }
+  /// One for each detector site, notified when one of its elements changes.
+  std::span<ChangeSignal> get_site_signals() const { return site_signals_; }
+
+ private:
+  /// Calls visit(span, element count) for each array, in memory order.
+  void visit_arrays(const SharedHeader& header, auto visit);
+  void map_memory();
+  void locate_arrays();
+
+  FileDescriptor descriptor_;
+  std::size_t size_ = 0;
+  SharedHeader* header_ = nullptr;
+  std::array<std::span<SharedPoint>, 6> points_;
+  std::span<SharedFeeder> feeders_;
+  std::span<SharedElement> elements_;
+  std::span<SharedSubstation> substations_;
+  std::span<ChangeSignal> site_signals_;
+};
+
+}  // namespace ras::sim

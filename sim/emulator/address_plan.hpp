@@ -25,6 +25,7 @@ struct AddressPlan {
   /// Node numbers are dense: the controllers, then the detectors, then the substations.
   std::uint32_t get_node_number(NodeId node) const;
   NodeId get_node(std::uint32_t node_number) const;
+  std::vector<Destination> list_node_groups(NodeId node) const;
 
   PlaneEndpoints get_listen_endpoints(NodeId node) const;
   /// Where any node sends for this node or group.
@@ -37,7 +38,7 @@ struct AddressPlan {
     Destination destination;
     std::size_t plane = 0;
   };
-  /// Returns nullopt for an address that names no node or group of the plan.
+  /// Returns nullopt for an address that names neither a node of the plan nor a group.
   std::optional<DecodedAddress> decode_address(std::uint32_t address) const;
 
   RAS_FIELDS(base_port, controller_count, detector_count, substation_zones)

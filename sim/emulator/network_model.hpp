@@ -39,8 +39,10 @@ class NetworkModel {
   /// The fixed delay, without jitter or time on the access links.
   Duration get_delay(const Path& path) const;
   bool is_partitioned(const Path& path) const;
-  /// Whether a loss burst covers the time; always false if losses are independent.
-  bool is_in_loss_burst(const Path& path, Duration time) const;
+  // Each fraction is the packet's own random draw from [0, 1).
+  Duration get_packet_delay(const Path& path, double jitter_fraction) const;
+  bool is_lost(const Path& path, Duration time, double loss_fraction) const;
+  double get_link_rate_mbit_s(std::uint32_t node_number) const;
 
   /// The lowest delay over the planes that are not partitioned, or nullopt if both are.
   std::optional<Duration> find_lowest_delay(NodeId source, NodeId destination) const;

@@ -43,4 +43,9 @@ void minimize_timer_slack() {
   prctl(PR_SET_TIMERSLACK, 1);
 }
 
+std::size_t count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
 }  // namespace ras

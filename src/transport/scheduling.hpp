@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+
 namespace ras {
 
 /// Asks the kernel to run the calling thread ahead of ordinary work, and returns whether it got
@@ -11,5 +13,8 @@ bool request_realtime_priority(int priority = 10);
 
 /// Makes the calling thread's sleeps and timed waits end on time; the default slack is 50 us.
 void minimize_timer_slack();
+
+/// The number of cores in the calling thread's affinity mask.
+std::size_t count_usable_cores();
 
 }  // namespace ras

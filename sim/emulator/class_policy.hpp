@@ -1,0 +1,24 @@
+#pragma once
+
+#include "protocol/routing.hpp"
+
+namespace ras::sim {
+
+/// How the emulator runs one traffic class.
+struct ClassPolicy {
+  TrafficClass traffic_class = TrafficClass::protection;
+  std::size_t ingress_count = 1;
+  std::size_t shard_count = 1;
+  /// If not 0, the threads work at most once in this period, and what is then due for one node is
+  /// sent together. If 0, they run at real-time priority and send each datagram when it is due.
+  Duration batch_period{};
+
+  bool is_batched() const { return batch_period > 0us; }
+};
+
+ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count);
+
+/// Names the calling thread, and sets its priority and timer slack.
+void configure_thread(const ClassPolicy& policy, std::string_view job);
+
+}  // namespace ras::sim

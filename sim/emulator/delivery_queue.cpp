@@ -1,0 +1,95 @@
+#include "sim/emulator/delivery_queue.hpp"
+
+#include <algorithm>
+
+#include "sim/emulator/random_bits.hpp"
+
+namespace ras::sim {
+namespace {
+
+LinkTime get_downlink_time(const NetworkModel& model, const Packet& packet,
+                           std::uint32_t destination) {
+  return AccessLink::get_transmission_time(packet.payload.size(),
+                                           model.get_link_rate_mbit_s(destination));
+}
+
+}  // namespace
+
+DeliveryQueue::DeliveryQueue(TrafficClass traffic_class, AccessLinks& downlinks, Counters& counters,
+                             std::uint64_t seed)
+    : traffic_class_(traffic_class),
+      downlinks_(downlinks),
+      counters_(counters),
+      random_key_(mix_bits(seed)) {}
+
+double DeliveryQueue::draw_fraction() {
+  return to_fraction(mix_bits(++random_key_));
+}
+
+void DeliveryQueue::push(Delivery delivery) {
+  if (heap_.size() >= max_delivery_count) {
+    counters_.overload_drops.add();
+    return;
+  }
+  heap_.push_back(std::move(delivery));
+  std::ranges::push_heap(heap_, std::greater(), &Delivery::due);
+}
+
+void DeliveryQueue::add(const NetworkModel& model, const std::shared_ptr<const Packet>& packet,
+                        std::uint32_t destination) {
+  const Path path{packet->source, destination, packet->plane};
+  if (model.is_partitioned(path)) {
+    counters_.partitioned.add();
+    return;
+  }
+  if (model.is_lost(path, std::chrono::floor<Duration>(packet->departure), draw_fraction())) {
+    counters_.lost.add();
+    return;
+  }
+  const LinkTime link_time = get_downlink_time(model, *packet, destination);
+  const int copy_count = draw_fraction() * 100 < model.get_settings().duplicate_percent ? 2 : 1;
+  for (int copy = 0; copy < copy_count; ++copy) {
+    const LinkTime arrival = packet->departure + model.get_packet_delay(path, draw_fraction());
+    push({arrival + link_time, destination, false, packet});
+  }
+}
+
+bool DeliveryQueue::cross_downlink(const NetworkModel& model, Delivery& delivery) {
+  const Packet& packet = *delivery.packet;
+  const LinkTime arrival = delivery.due - get_downlink_time(model, packet, delivery.destination);
+  const auto departure = downlinks_[delivery.destination][packet.plane].transmit(
+      traffic_class_, arrival, packet.payload.size(),
+      model.get_link_rate_mbit_s(delivery.destination));
+  if (!departure) {
+    counters_.link_queue_drops.add();
+    return false;
+  }
+  delivery.due = *departure;
+  delivery.has_crossed_link = true;
+  return true;
+}
+
+// A packet enters the link's queue only when it could have left an idle link, so that the usual
+// case takes one timer and not two.
+void DeliveryQueue::take_due(const NetworkModel& model, LinkTime now, std::size_t max_count,
+                             std::vector<Delivery>& due) {
+  while (!heap_.empty() && heap_.front().due <= now && due.size() < max_count) {
+    std::ranges::pop_heap(heap_, std::greater(), &Delivery::due);
+    Delivery delivery = std::move(heap_.back());
+    heap_.pop_back();
+    if (!delivery.has_crossed_link && !cross_downlink(model, delivery)) {
+      continue;
+    }
+    if (delivery.due <= now) {
+      due.push_back(std::move(delivery));
+    } else {
+      push(std::move(delivery));
+    }
+  }
+}
+
+std::optional<LinkTime> DeliveryQueue::get_next_due_time() const {
+  return heap_.empty() ? std::nullopt : std::optional(heap_.front().due);
+}
+
+}  // namespace ras::sim

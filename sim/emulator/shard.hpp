@@ -1,0 +1,54 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <thread>
+
+#include "sim/emulator/class_policy.hpp"
+#include "sim/emulator/delivery_queue.hpp"
+#include "sim/emulator/shared_network.hpp"
+#include "transport/udp_socket.hpp"
+
+namespace ras::sim {
+
+/// A thread that delivers one traffic class to the nodes whose number modulo the policy's
+/// shard_count is its index. It replicates a group's packets to those nodes, as a router would.
+class Shard {
+ public:
+  Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t index);
+  ~Shard();
+
+  /// Queues those of the packets that are for this shard's nodes. Any thread may call it.
+  void submit(std::span<const std::shared_ptr<const Packet>> packets);
+
+  const Counters& get_counters() const { return counters_; }
+  std::uint64_t get_inbox_drop_count() const { return inbox_drop_count_; }
+
+ private:
+  std::span<const std::uint32_t> find_members(const Destination& destination) const;
+
+  void run();
+  /// Swaps the inbox into packets once there is work. Returns false when the shard is stopping.
+  bool wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets);
+  void send_deliveries(std::vector<Delivery>& deliveries);
+  /// Joins deliveries that have one destination, plane and size into one segmented send.
+  OutgoingDatagram join_deliveries(std::span<const Delivery> deliveries);
+
+  SharedNetwork& network_;
+  const ClassPolicy policy_;
+  std::map<Destination, std::vector<std::uint32_t>> members_;
+  UdpSocket socket_;
+  Counters counters_;
+  DeliveryQueue queue_;
+  std::vector<OutgoingDatagram> datagrams_;
+  Bytes joined_payloads_;
+
+  std::mutex mutex_;
+  std::condition_variable has_work_;
+  std::vector<std::shared_ptr<const Packet>> inbox_;
+  std::atomic<std::uint64_t> inbox_drop_count_ = 0;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace ras::sim

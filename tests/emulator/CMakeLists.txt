@@ -1,0 +1,1 @@
+ras_add_test(emulator_test ras_emulator)

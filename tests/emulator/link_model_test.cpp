@@ -1,0 +1,161 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "sim/emulator/delivery_queue.hpp"
+
+namespace ras::sim {
+namespace {
+
+constexpr LinkTime start = 1000s;
+/// With its headers, a datagram of this size takes 1 ms at 8 Mbit/s.
+constexpr std::size_t payload_size = 1000 - AccessLink::header_size;
+constexpr double rate_mbit_s = 8;
+
+double to_milliseconds(LinkTime time) {
+  return std::chrono::duration<double, std::milli>(time).count();
+}
+
+double transmit_ms(AccessLink& link, TrafficClass traffic_class, LinkTime offset) {
+  return to_milliseconds(
+      link.transmit(traffic_class, start + offset, payload_size, rate_mbit_s).value() - start);
+}
+
+TEST(AccessLink, SerializesPacketsAtTheLinkRate) {
+  AccessLink link;
+  EXPECT_NEAR(transmit_ms(link, TrafficClass::control, 0ms), 1, 0.001);
+  EXPECT_NEAR(transmit_ms(link, TrafficClass::control, 0ms), 2, 0.001);
+  EXPECT_NEAR(transmit_ms(link, TrafficClass::control, 10ms), 11, 0.001);
+}
+
+TEST(AccessLink, ProtectionWaitsOnlyForThePacketInTransmission) {
+  AccessLink link;
+  for (int count = 0; count < 50; ++count) {
+    transmit_ms(link, TrafficClass::telemetry, 0ms);
+  }
+  EXPECT_NEAR(transmit_ms(link, TrafficClass::protection, 10'250us), 12, 0.001);
+  EXPECT_NEAR(transmit_ms(link, TrafficClass::protection, 10'300us), 13, 0.001);
+  EXPECT_NEAR(transmit_ms(link, TrafficClass::telemetry, 11ms), 53, 0.001);
+}
+
+TEST(AccessLink, AFullQueueDropsOnlyItsOwnClass) {
+  AccessLink link;
+  std::size_t accepted_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    accepted_count +=
+        link.transmit(TrafficClass::telemetry, start, payload_size, rate_mbit_s).has_value();
+  }
+  EXPECT_NEAR(accepted_count, AccessLink::queue_size_bytes / 1000.0, 1);
+  EXPECT_LE(transmit_ms(link, TrafficClass::protection, 100us), 2.001);
+}
+
+constexpr NodeId detector{Role::detector, 0};
+constexpr NodeId substation{Role::substation, 0};
+
+NetworkModel make_model(const NetworkSettings& settings, std::uint64_t seed = 1) {
+  return NetworkModel({{20000, 1, 2, std::vector<ZoneId>(500)}, settings, seed});
+}
+
+TEST(NetworkModel, DelaysCoverTheRangeAndDependOnTheSeed) {
+  const NetworkModel model = make_model({});
+  std::set<Duration> delays;
+  for (std::uint32_t destination = 1; destination < 500; ++destination) {
+    delays.insert(model.get_delay({0, destination, 0}));
+  }
+  EXPECT_GE(*delays.begin(), 5ms);
+  EXPECT_LT(*delays.begin(), 7ms);
+  EXPECT_GT(*delays.rbegin(), 78ms);
+  EXPECT_LE(*delays.rbegin(), 80ms);
+  EXPECT_EQ(model.get_delay({0, 1, 0}), make_model({}).get_delay({0, 1, 0}));
+  EXPECT_NE(model.get_delay({0, 1, 0}), model.get_delay({0, 1, 1}));
+  EXPECT_NE(model.get_delay({0, 1, 0}), make_model({}, 2).get_delay({0, 1, 0}));
+}
+
+TEST(NetworkModel, JitterNeverExceedsTheMaximumDelay) {
+  const NetworkModel model = make_model({.min_delay_ms = 75, .jitter_ms = 3});
+  for (std::uint32_t destination = 1; destination < 500; ++destination) {
+    const Path path{0, destination, 0};
+    EXPECT_EQ(model.get_packet_delay(path, 0), model.get_delay(path));
+    EXPECT_EQ(model.get_packet_delay(path, 1),
+              std::min<Duration>(model.get_delay(path) + 3ms, 80ms));
+  }
+}
+
+TEST(NetworkModel, BurstsHaveTheConfiguredShareAndMeanLength) {
+  const NetworkModel model = make_model({.loss_percent = 20, .loss_burst_ms = 10});
+  constexpr int sample_count = 2'000'000;
+  double lost_count = 0;
+  double burst_count = 0;
+  bool was_lost = false;
+  for (int sample = 0; sample < sample_count; ++sample) {
+    const bool is_lost = model.is_lost({0, 1, 0}, sample * 500us, 0);
+    lost_count += is_lost;
+    burst_count += is_lost && !was_lost;
+    was_lost = is_lost;
+  }
+  EXPECT_NEAR(lost_count / sample_count, 0.2, 0.01);
+  EXPECT_NEAR(lost_count * 0.5 / burst_count, 10, 0.5);
+}
+
+TEST(NetworkModel, PartitionsAddUpByPlaneAndDirection) {
+  NetworkModel model = make_model({});
+  const Duration plane_b_delay = model.get_delay({1, 3, 1});
+  model.add_partition({{detector}, {substation}, Planes::a});
+  EXPECT_EQ(model.find_lowest_delay(detector, substation), plane_b_delay);
+  model.add_partition({{detector}, {substation}, Planes::b, true});
+  EXPECT_EQ(model.find_lowest_delay(detector, substation), std::nullopt);
+  EXPECT_EQ(model.find_lowest_delay(substation, detector), model.get_delay({3, 1, 1}));
+  EXPECT_TRUE(model.find_lowest_delay(detector, {Role::substation, 1}));
+  model.remove_partitions();
+  EXPECT_FALSE(model.is_partitioned({1, 3, 0}));
+}
+
+struct QueueFixture {
+  AccessLinks downlinks{503};
+  Counters counters;
+  DeliveryQueue queue{TrafficClass::protection, downlinks, counters, 1};
+
+  void add_packet(const NetworkModel& model, LinkTime departure) {
+    queue.add(model, std::make_shared<Packet>(Packet{1, 0, {}, departure, Bytes(payload_size)}), 3);
+  }
+  std::size_t take_due(const NetworkModel& model, LinkTime now) {
+    std::vector<Delivery> due;
+    queue.take_due(model, now, 1'000'000, due);
+    return due.size();
+  }
+};
+
+TEST(DeliveryQueue, DeliversNothingBeforeTheDelayAndTheDownlink) {
+  const NetworkModel model =
+      make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = rate_mbit_s});
+  QueueFixture fixture;
+  fixture.add_packet(model, start);
+  fixture.add_packet(model, start);
+  EXPECT_EQ(fixture.take_due(model, start + 80'999us), 0);
+  EXPECT_EQ(fixture.take_due(model, start + 81'999us), 1);
+  EXPECT_EQ(fixture.take_due(model, start + 82'001us), 1);
+  EXPECT_EQ(fixture.queue.get_next_due_time(), std::nullopt);
+}
+
+TEST(DeliveryQueue, LosesAndDuplicatesTheConfiguredShares) {
+  const NetworkModel model = make_model({.loss_percent = 10, .duplicate_percent = 50});
+  QueueFixture fixture;
+  for (int count = 0; count < 20'000; ++count) {
+    fixture.add_packet(model, start + count * 10ms);
+  }
+  EXPECT_NEAR(fixture.take_due(model, 2 * start), 20'000 * 0.9 * 1.5, 400);
+  EXPECT_NEAR(fixture.counters.lost.get(), 2000, 200);
+}
+
+TEST(Counters, LatenessQuantilesAreCloseUpperBounds) {
+  Counters counters;
+  for (int microseconds = 1; microseconds <= 1000; ++microseconds) {
+    counters.record_lateness(Duration(microseconds));
+  }
+  const ClassStatistics statistics = sum_counters(std::array<const Counters*, 1>{&counters});
+  EXPECT_EQ(statistics.lateness_p50, 511us);
+  EXPECT_EQ(statistics.lateness_max, 1023us);
+}
+
+}  // namespace
+}  // namespace ras::sim

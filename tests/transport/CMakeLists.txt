@@ -1,0 +1,1 @@
+ras_add_test(transport_test ras_transport)

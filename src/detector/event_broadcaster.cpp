@@ -27,7 +27,7 @@ constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none},
 
 // Each pair fills a datagram.
 constexpr std::size_t max_bitmap_size = 750;
-constexpr std::size_t max_records_with_bitmap = 5;
+constexpr std::size_t max_records_with_bitmap = 4;
 constexpr std::size_t max_records_without_bitmap = 18;
 
 /// The prefix's last event, with the earliest and the latest of the others.

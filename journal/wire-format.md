@@ -1,0 +1,33 @@
+# Encoding, authentication and the field daemon's threads
+
+## Encoding
+
+| option | why not, or why |
+| --- | --- |
+| FlatBuffers | Fixed-width fields and offsets, in a datagram that must also hold a 750-byte bitmap. The state machines would need the generated object types or a second set of structs. |
+| A hand-written codec | One more parser to fuzz, for no gain. |
+| **MessagePack** | Chosen: variable-length integers, size limits in the library, one `RAS_FIELDS` line for each struct, and fields can be appended. |
+
+We did not time the alternatives. Decoding allocates the message's vectors, so the trip path is not
+free of allocation: a notice with an episode or a bitmap takes one or two small blocks.
+
+A test of the largest possible values found a 1,214-byte notice with five episode records beside the
+bitmap. The limit is now four, and a longer episode goes in a second notice.
+
+## What is signed
+
+The first rule was "sign what is multicast, MAC the rest". A controller's repeat of an event and its
+breaker orders are unicast, but under a MAC a stolen substation key could forge them to that
+substation. Everything that can open a breaker is therefore signed. Repeats are byte-identical, so
+one signature serves them all.
+
+Table fragments must be authenticated one by one, or one forged fragment spoils an assembly and the
+node cannot tell which. A list of fragment digests in the manifest grows with the grid and needs its
+own fragments. A hash tree costs about 130 bytes a fragment at rated size and lets detectors relay.
+
+## Threads
+
+The starting design gives protection its own thread. In a substation the other work is a few
+fragments and measurements, each taking microseconds, and a second thread would need a lock around
+the tables and the breakers. One thread serves the sockets in priority order, in bounded batches.
+Only what can block, the disk and the log, is on other threads.

@@ -1,0 +1,1 @@
+ras_add_test(field_test ras_detector ras_substation)

@@ -1,0 +1,132 @@
+#include "detector/detector.hpp"
+
+#include "protocol/target_bitmap.hpp"
+#include "tests/field/field_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::IsEmpty;
+
+/// Detector A of contingencies 0 and 1, holding the settled version 5, at 10.5 s.
+class DetectorTest : public FieldFixture {
+ protected:
+  DetectorTest() {
+    node = std::make_unique<Detector>(detector_a, layout, TableId{},
+                                      ClockReading{now, TimePoint(now)});
+    push_table(5);
+    settle_table(5);
+    advance_to(10'500ms);
+    deliver(controller, TimeReply{now, TimePoint(now)});
+  }
+
+  void settle_table(Version version) {
+    deliver(controller, Settlement{get_table_id(version), TimePoint(now)});
+  }
+
+  void report_relay(bool is_closed, float flow_mw, std::uint32_t count, Duration age = {},
+                    ContingencyId contingency = 0) {
+    deliver_sample({{PointKind::contingency, contingency},
+                    flow_mw,
+                    is_closed,
+                    true,
+                    count,
+                    TimePoint(now - age)},
+                   age);
+  }
+
+  EventRecord trip(ContingencyId contingency = 0, Duration age = {}) {
+    take_messages<EventNotice>();
+    report_relay(false, 0, 1, age, contingency);
+    return take_messages<EventNotice>().at(0).event;
+  }
+};
+
+TEST_F(DetectorTest, SettledPinIsSentAtOnceAndRepeatedWithBitmap) {
+  const EventRecord event = trip();
+  EXPECT_EQ(event.pin, get_table_id(5));
+  EXPECT_EQ(event.hold, 0ms);
+  report_relay(false, 0, 1);
+  advance_to(now + 15ms);
+  const auto repeats = take_messages<EventNotice>();
+  EXPECT_EQ(repeats.size(), 4);
+  EXPECT_EQ(std::ranges::count_if(
+                repeats, [](const auto& notice) { return contains_feeder(notice.targets, 0); }),
+            2);
+}
+
+TEST_F(DetectorTest, FalseOrChatteringContactSendsNothing) {
+  for (std::uint32_t count = 0; count < 10; ++count) {
+    report_relay(true, 300, count);
+    report_relay(false, 300, count + 1);
+  }
+  // An open contact on an unloaded element, with no operation counted.
+  report_relay(true, 0, 10);
+  report_relay(false, 0, 10);
+  report_relay(false, NAN, 11);
+  advance_to(now + 1s);
+  EXPECT_THAT(take_messages<EventNotice>(), IsEmpty());
+  EXPECT_EQ(get_drop_count(DropCause::unqualified_signal), 12);
+  EXPECT_TRUE(has_alarm(FieldAlarm::signal_disagreement));
+}
+
+TEST_F(DetectorTest, EventJustAfterSwitchIsGuarded) {
+  push_table(6);
+  settle_table(6);
+  advance_to(12'030ms);
+  EXPECT_EQ(trip().hold, 55ms);
+}
+
+TEST_F(DetectorTest, UnsettledPinIsHeld) {
+  push_table(6);
+  advance_to(12'500ms);
+  EXPECT_EQ(trip().hold, 85ms);
+}
+
+TEST_F(DetectorTest, OverduePinIsHeldAndIsNotSentLate) {
+  advance_to(12'500ms);
+  const EventRecord timely = trip(0);
+  EXPECT_EQ(timely.pin.version, 5);
+  EXPECT_EQ(timely.hold, 85ms);
+  const EventRecord late = trip(1, 50ms);
+  EXPECT_EQ(late.pin.version, 0);
+  EXPECT_EQ(late.detected_at, TimePoint(now - 50ms));
+}
+
+TEST_F(DetectorTest, DegradedDetectorPinsTheDefault) {
+  advance_to(19s);
+  EXPECT_EQ(trip().pin, TableId{});
+}
+
+TEST_F(DetectorTest, PartlyCoveredEpisodeStaysOpen) {
+  const EventRecord first = trip(0);
+  advance_to(12'200ms);
+  deliver({Role::detector, 2}, EventNotice{{{2, 1}, TimePoint(now), first.pin, first.open_since}});
+  push_table(7, {{0, 1}});
+  advance_to(14'500ms);
+  take_messages<EventNotice>();
+  report_relay(false, 0, 1, {}, 1);
+  const EventNotice notice = take_messages<EventNotice>().at(0);
+  EXPECT_EQ(notice.event.pin.version, 7);
+  EXPECT_EQ(notice.episode.size(), 2);
+}
+
+TEST_F(DetectorTest, CoveredOperationIsNotReportedAgain) {
+  push_table(6, {{0, 1}});
+  report_relay(false, 0, 1, 3s);
+  EXPECT_THAT(take_messages<EventNotice>(), IsEmpty());
+}
+
+TEST_F(DetectorTest, WrongRelayClockYieldsToReceiveTime) {
+  report_relay(true, 300, 0);
+  deliver_sample({{PointKind::contingency, 0}, 0, false, true, 1, TimePoint(now - 7s)});
+  EXPECT_EQ(take_messages<EventNotice>().at(0).event.detected_at, TimePoint(now));
+}
+
+TEST_F(DetectorTest, ServesTablesToSubstations) {
+  deliver({Role::substation, 3}, TableRequest{TimePoint(now), get_table_id(5), {{0}, {1}}});
+  EXPECT_EQ(take_messages<TableFragment>().size(), 2);
+}
+
+}  // namespace
+}  // namespace ras

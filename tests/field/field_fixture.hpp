@@ -1,0 +1,106 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "field/field_node.hpp"
+#include "protocol/timing.hpp"
+#include "table/table_codec.hpp"
+
+namespace ras {
+
+/// Drives one node in virtual time. Monotonic and true time are equal, and version n activates
+/// at 2n seconds.
+class FieldFixture : public testing::Test {
+ protected:
+  static constexpr NodeId controller{Role::controller, 0};
+  static constexpr NodeId detector_a{Role::detector, 0};
+  static constexpr NodeId detector_b{Role::detector, 1};
+  static inline const SchemeLayout layout{1, 4, 10, {0, 0, 1}};
+
+  static TableId get_table_id(Version version) {
+    return version == default_version
+               ? TableId{}
+               : TableId{TimePoint(2s * version - timing::snapshot_lead), version, version};
+  }
+
+  /// Contingency c selects feeder base + c, and 0 and 1 together also base + 2. The base is 0 for
+  /// odd versions, 3 for even ones and 6 for the default.
+  static ArmingTable make_table(Version version) {
+    const std::uint32_t base = version == default_version ? 6 : (version % 2 == 1 ? 0 : 3);
+    ArmingTable table{{.feeder_count = 10, .zone_count = 1, .contingencies = {{}, {}, {}}}};
+    table.zones.push_back(
+        {.feeders = {base, base + 1, base + 2},
+         .constraints = {
+             {0, {{{0}, 1}}, {{0, 0}}}, {1, {{{1}, 1}}, {{1, 0}}}, {2, {{{0, 1}, 1}}, {{2, 0}}}}});
+    return table;
+  }
+
+  static TableImage make_image(Version version, const ArmingTable& table,
+                               const OperationCounts& covered = {}) {
+    TableImage image = make_table_image(table);
+    image.id = get_table_id(version);
+    image.header = {TimePoint(2s * version), image.id.snapshot_time - timing::settling_time,
+                    covered};
+    return image;
+  }
+
+  void deliver(NodeId sender, const Message& message) {
+    const auto* const notice = std::get_if<EventNotice>(&message);
+    if (notice == nullptr || !node->is_redundant(*notice, now)) {
+      node->handle_message({sender, message}, now);
+    }
+  }
+
+  void deliver_image(const TableImage& image) {
+    for (const TableFragment& fragment : split_into_fragments(image)) {
+      deliver(controller, fragment);
+    }
+  }
+
+  /// Advances to the version's push and delivers it.
+  void push_table(Version version, const OperationCounts& covered = {}) {
+    advance_to(2s * version - 1s);
+    deliver_image(make_image(version, make_table(version), covered));
+  }
+
+  void deliver_sample(const PointSample& sample, Duration age = {}) {
+    node->handle_samples({&sample, 1}, age, now);
+  }
+
+  void advance_to(Duration time) {
+    while (node->get_deadline() <= time) {
+      now = std::max(now, node->get_deadline());
+      node->handle_timer({now, TimePoint(now)});
+    }
+    now = std::max(now, time);
+  }
+
+  template <typename T>
+  std::vector<T> take_messages() {
+    std::vector<T> messages;
+    for (const auto& outgoing : std::exchange(node->get_actions().messages, {})) {
+      if (const auto* const message = std::get_if<T>(&outgoing.message)) {
+        messages.push_back(*message);
+      }
+    }
+    return messages;
+  }
+
+  bool has_alarm(FieldAlarm alarm) {
+    bool is_active = false;
+    for (const AlarmChange& change : node->get_actions().alarms) {
+      is_active = change.alarm == alarm ? change.is_active : is_active;
+    }
+    return is_active;
+  }
+
+  std::uint32_t get_drop_count(DropCause cause) {
+    return node->get_drop_counts()[static_cast<std::size_t>(cause)];
+  }
+
+  Duration now = 8s;
+  std::unique_ptr<FieldNode> node;
+};
+
+}  // namespace ras

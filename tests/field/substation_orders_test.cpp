@@ -1,0 +1,121 @@
+#include "tests/field/substation_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Event 0-1 has just commanded feeder 0.
+class TrippedSubstationTest : public SubstationTest {
+ protected:
+  TrippedSubstationTest() : notice{make_event(0, 5)} {
+    report_feeder(0, true);
+    deliver(detector_a, notice);
+    take_commands();
+  }
+
+  BreakerOrder make_close_order(Version version) {
+    return {.action = BreakerAction::close,
+            .feeders = {0},
+            .issued_at = TimePoint(now),
+            .expires_at = TimePoint(now + 2s),
+            .table = get_table_id(version)};
+  }
+
+  EventNotice notice;
+};
+
+TEST_F(TrippedSubstationTest, ConfirmationIsRepeatedAcrossRestartUntilAcknowledged) {
+  report_feeder(0, false, 0);
+  advance_to(now + 10ms);
+  const TripRecord trip = take_messages<Confirmation>().at(0).trips.at(0);
+  EXPECT_EQ(trip.outcome, TripOutcome::tripped);
+  EXPECT_EQ(trip.load_mw, 2);
+  advance_to(now + 200ms);
+  finish_writes();
+  restart(disk);
+  advance_to(now);
+  EXPECT_THAT(take_messages<Confirmation>().at(0).trips, ElementsAre(trip));
+  deliver(controller, Acknowledgement{{}, {trip}});
+  advance_to(now + 5s);
+  EXPECT_THAT(take_messages<Confirmation>(), IsEmpty());
+}
+
+TEST_F(TrippedSubstationTest, BreakerFailureIsReportedAndCorrected) {
+  advance_to(now + 100ms);
+  EXPECT_EQ(take_messages<Confirmation>().at(0).trips.at(0).outcome, TripOutcome::breaker_failed);
+  report_feeder(0, false);
+  advance_to(now + 10ms);
+  EXPECT_EQ(take_messages<Confirmation>().at(0).trips.at(0).outcome, TripOutcome::tripped);
+}
+
+TEST_F(TrippedSubstationTest, UnknownPositionIsNotBreakerFailure) {
+  report_feeder(0, true, 0, false);
+  advance_to(now + 1s);
+  EXPECT_THAT(take_messages<Confirmation>(), IsEmpty());
+}
+
+TEST_F(TrippedSubstationTest, RecloseWaitsForCoverageAndDurability) {
+  push_table(6);
+  deliver(controller, make_close_order(6));
+  finish_writes();
+  EXPECT_THAT(take_commands(), IsEmpty());
+
+  push_table(7, {{0, 1}});
+  const BreakerOrder order = make_close_order(7);
+  deliver(controller, order);
+  finish_writes(false);
+  EXPECT_THAT(take_commands(), IsEmpty());
+  EXPECT_TRUE(has_alarm(FieldAlarm::disk_failure));
+  advance_to(now + 500ms);
+  finish_writes();
+  deliver(controller, order);
+  EXPECT_THAT(take_commands(), ElementsAre("0 close"));
+}
+
+TEST_F(TrippedSubstationTest, ClosedEventTripsNothingAfterRestartWithClockSetBack) {
+  const Duration event_time = now;
+  push_table(7, {{0, 1}});
+  deliver(controller, make_close_order(7));
+  finish_writes();
+  finish_writes();
+  ASSERT_THAT(take_commands(), ElementsAre("0 close"));
+  now = event_time;
+  restart(disk);
+  push_table(5);
+  deliver(detector_a, notice);
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
+TEST_F(TrippedSubstationTest, NextOperationTripsAgainAndReplayedCloseIsIgnored) {
+  push_table(7, {{0, 1}});
+  advance_to(14s);
+  const BreakerOrder order = make_close_order(7);
+  deliver(controller, order);
+  finish_writes();
+  finish_writes();
+  advance_to(now + 500ms);
+  EventRecord next = make_event(0, 7);
+  next.id.operation_count = 2;
+  deliver(detector_a, EventNotice{next});
+  deliver(controller, order);
+  EXPECT_THAT(take_commands(), ElementsAre("0 close", "0 table 7 0-2"));
+}
+
+TEST_F(TrippedSubstationTest, MakeupOrderIsIdempotentAndExpires) {
+  BreakerOrder order{.feeders = {4},
+                     .issued_at = TimePoint(now),
+                     .expires_at = TimePoint(now + 1s),
+                     .event = notice.event,
+                     .version = 5};
+  deliver(controller, order);
+  deliver(controller, order);
+  advance_to(now + 2s);
+  order.feeders = {5};
+  deliver(controller, order);
+  EXPECT_THAT(take_commands(), ElementsAre("4 makeup 5 0-1"));
+}
+
+}  // namespace
+}  // namespace ras

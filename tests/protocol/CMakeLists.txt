@@ -1,0 +1,1 @@
+ras_add_test(protocol_test ras_protocol)

@@ -1,0 +1,155 @@
+#include "protocol/envelope.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/table_fragments.hpp"
+
+namespace ras {
+namespace {
+
+constexpr NodeId controller{Role::controller, 1};
+constexpr NodeId detector{Role::detector, 1};
+constexpr NodeId substation{Role::substation, 0};
+constexpr NodeId other_substation{Role::substation, 1};
+
+KeyEpoch make_epoch(std::uint8_t epoch, NodeId node) {
+  const SecretKey master{epoch, 42};
+  const auto get_public_key = [&](NodeId owner) {
+    return derive_public_key(derive_node_secret(master, owner));
+  };
+  return {epoch,
+          node.role == Role::controller ? master : derive_node_secret(master, node),
+          get_public_key(controller),
+          {get_public_key({Role::detector, 0}), get_public_key(detector)},
+          {get_public_key(substation), get_public_key(other_substation)}};
+}
+
+Authenticator make_authenticator(NodeId node, const Bytes& epochs = {1}) {
+  KeyRing keys{epochs.front()};
+  for (const std::uint8_t epoch : epochs) {
+    keys.epochs.push_back(make_epoch(epoch, node));
+  }
+  return {node, keys};
+}
+
+/// Claims to be one node while holding the secret of another.
+Authenticator make_impostor(NodeId claimed, NodeId stolen) {
+  return {claimed, KeyRing{1, {make_epoch(1, stolen)}}};
+}
+
+Bytes seal(Authenticator sender, NodeId recipient, const Message& message) {
+  Bytes datagram;
+  sender.seal(Destination::to_node(recipient), message, datagram);
+  return datagram;
+}
+
+std::optional<DropCause> find_drop_cause(Authenticator& receiver, ByteView datagram) {
+  const auto result = receiver.open(datagram);
+  const auto* const cause = std::get_if<DropCause>(&result);
+  return cause != nullptr ? std::optional(*cause) : std::nullopt;
+}
+
+std::optional<DropCause> find_drop_cause(NodeId recipient, ByteView datagram) {
+  Authenticator receiver = make_authenticator(recipient);
+  return find_drop_cause(receiver, datagram);
+}
+
+TableFragment make_fragment(Authenticator signer) {
+  const TableImage image{
+      .id = {TimePoint(1s), 7, 9}, .common = Bytes(2000, 1), .zones = {{2}, {3}}};
+  auto fragments = split_into_fragments(image);
+  signer.sign_fragments(fragments);
+  return fragments[3];
+}
+
+const EventNotice notice{{{3, 1}, TimePoint(5s)}};
+
+TEST(Envelope, RejectsEveryBitFlipAndTruncation) {
+  const std::vector<std::tuple<NodeId, NodeId, Message>> cases = {
+      {detector, substation, notice},
+      {substation, controller, Telemetry{{{}}}},
+      {controller, substation, TimeReply{1s, TimePoint(2s)}},
+      {controller, substation, make_fragment(make_authenticator(controller))}};
+  for (const auto& [sender, recipient, message] : cases) {
+    Authenticator receiver = make_authenticator(recipient);
+    Bytes datagram = seal(make_authenticator(sender), recipient, message);
+    // Opening the original first shows that the signature cache admits no altered copy.
+    ASSERT_EQ(find_drop_cause(receiver, datagram), std::nullopt);
+    for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
+      datagram[bit / 8] ^= 1U << (bit % 8);
+      const auto result = receiver.open(datagram);
+      // A fragment's proof covers its values, which have more than one encoding.
+      if (const auto* const accepted = std::get_if<ReceivedMessage>(&result)) {
+        ASSERT_TRUE(std::holds_alternative<TableFragment>(message)) << "bit " << bit;
+        EXPECT_EQ(seal(make_authenticator(sender), recipient, accepted->message),
+                  seal(make_authenticator(sender), recipient, message));
+      }
+      datagram[bit / 8] ^= 1U << (bit % 8);
+      EXPECT_TRUE(find_drop_cause(receiver, ByteView(datagram).first(bit / 8)));
+    }
+  }
+}
+
+TEST(Envelope, StolenSubstationKeyForgesNothingElse) {
+  EXPECT_EQ(find_drop_cause(other_substation, seal(make_authenticator(substation), {}, notice)),
+            DropCause::unauthorized);
+  for (const NodeId claimed : {detector, controller}) {
+    EXPECT_EQ(find_drop_cause(substation, seal(make_impostor(claimed, substation), {}, notice)),
+              DropCause::bad_authenticator);
+  }
+  EXPECT_EQ(find_drop_cause(substation, seal(make_impostor(controller, substation), substation,
+                                             BreakerOrder{})),
+            DropCause::bad_authenticator);
+  EXPECT_EQ(find_drop_cause(controller, seal(make_impostor(other_substation, substation),
+                                             controller, Telemetry{})),
+            DropCause::bad_authenticator);
+  EXPECT_EQ(find_drop_cause(substation, seal(make_authenticator(substation), substation,
+                                             make_fragment(make_authenticator(substation)))),
+            DropCause::bad_authenticator);
+}
+
+TEST(Envelope, DetectorRelaysFragmentsUnchanged) {
+  const TableFragment fragment = make_fragment(make_authenticator(controller));
+  EXPECT_EQ(seal(make_authenticator(detector), substation, fragment),
+            seal(make_authenticator(controller), substation, fragment));
+}
+
+TEST(Envelope, PeerPacketCannotBeRedirected) {
+  const Bytes datagram = seal(make_authenticator({}), controller, PeerPacket{{1, 2}});
+  EXPECT_EQ(find_drop_cause(controller, datagram), std::nullopt);
+  EXPECT_EQ(find_drop_cause({Role::controller, 2}, datagram), DropCause::bad_authenticator);
+}
+
+TEST(Envelope, AdjacentRotationStepsInteroperate) {
+  const std::vector<Bytes> steps = {{1}, {1, 2}, {2, 1}, {2}};
+  for (std::size_t sender_step = 0; sender_step < steps.size(); ++sender_step) {
+    for (std::size_t receiver_step = 0; receiver_step < steps.size(); ++receiver_step) {
+      Authenticator receiver = make_authenticator(substation, steps[receiver_step]);
+      const auto cause = find_drop_cause(
+          receiver, seal(make_authenticator(detector, steps[sender_step]), {}, notice));
+      const bool is_unknown =
+          (receiver_step == 0 && sender_step >= 2) || (receiver_step == 3 && sender_step <= 1);
+      EXPECT_EQ(cause, is_unknown ? std::optional(DropCause::unknown_key) : std::nullopt);
+    }
+  }
+}
+
+TEST(Envelope, LargestMessagesFitOneDatagram) {
+  const TimePoint time = TimePoint(4'000'000'000s);
+  const TableId table{time, 1ULL << 40, UINT64_MAX};
+  const EventRecord event{{60'000, UINT32_MAX}, time, table, time, 85ms};
+  const TripRecord trip{UINT32_MAX, event.id, table.version, {}, {}, time, 1.5F};
+  const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, UINT32_MAX, time};
+  const TableImage image{.id = table, .common = Bytes(6'000'000, 1)};
+  auto fragments = split_into_fragments(image);
+  for (const Message& message : std::vector<Message>{
+           EventNotice{event, {4, event}, {table.version, UINT32_MAX, Bytes(750, 255)}},
+           EventNotice{event, {18, event}}, Confirmation{{6, event}, {16, trip}},
+           Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
+           fragments[fragments.size() - 2]}) {
+    EXPECT_LE(seal(make_authenticator(detector), {}, message).size(), max_datagram_size);
+  }
+}
+
+}  // namespace
+}  // namespace ras

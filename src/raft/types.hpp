@@ -20,7 +20,7 @@ using SharedBytes = std::shared_ptr<const Bytes>;
 
 inline constexpr std::uint32_t max_peer_count = 7;
 inline constexpr std::size_t max_entry_size = std::size_t{16} << 20;
-inline constexpr std::size_t max_snapshot_size = std::size_t{1} << 30;
+inline constexpr std::size_t max_snapshot_size = std::size_t{512} << 20;
 inline constexpr std::size_t max_peer_message_size = std::size_t{1} << 20;
 
 inline SharedBytes share_bytes(Bytes bytes) {

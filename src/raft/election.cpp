@@ -1,0 +1,128 @@
+#include "raft/consensus.hpp"
+
+namespace ras::raft {
+namespace {
+
+/// Followers campaign in order of fitness, this far apart: more than a round trip, so that each
+/// hears of its predecessor's campaign and no vote is split.
+constexpr Duration campaign_spacing = 200ms;
+constexpr Duration campaign_jitter = 20ms;
+/// A candidate waits between one and two of these for a majority of votes.
+constexpr Duration vote_timeout = 400ms;
+/// It waits this much longer while those votes only await slow disks.
+constexpr Duration vote_durability_timeout = 10s;
+
+}  // namespace
+
+std::optional<PeerId> Consensus::find_leader() const {
+  if (role_ == NodeRole::leader) {
+    return config_.self;
+  }
+  for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
+    if (peers_[peer].status.role == NodeRole::leader && is_voter(peers_[peer])) {
+      return peer;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<PeerId> Consensus::find_supported_peer() const {
+  if (const std::optional<PeerId> leader = find_leader()) {
+    return leader;
+  }
+  const std::optional<PeerId> candidate = log_.get_hard_state().voted_for;
+  if (candidate && *candidate < config_.peer_count && is_voter(peers_[*candidate]) &&
+      peers_[*candidate].status.role == NodeRole::candidate) {
+    return candidate;
+  }
+  return std::nullopt;
+}
+
+void Consensus::grant_vote() {
+  for (PeerId peer = 0; peer < config_.peer_count && !log_.get_hard_state().voted_for; ++peer) {
+    const PeerStatus& status = peers_[peer].status;
+    if (status.role == NodeRole::candidate && status.term == get_term() &&
+        status.last >= log_.get_last()) {
+      log_.set_hard_state({get_term(), peer});
+    }
+  }
+}
+
+bool Consensus::has_pre_vote_majority() const {
+  const std::uint32_t pre_vote_count = count_peers([&](const Peer& peer) {
+    return is_voter(peer) && !peer.status.refuses_pre_vote && peer.status.last <= log_.get_last();
+  });
+  return pre_vote_count + 1 >= get_majority();
+}
+
+Duration Consensus::draw_duration(Duration limit) {
+  return Duration(random_() % static_cast<std::uint64_t>(limit.count()));
+}
+
+Duration Consensus::draw_campaign_delay() {
+  const auto own_fitness = std::tuple(!log_.has_disk_fault(now_), log_.get_last(), config_.self);
+  int rank = 0;
+  for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
+    const PeerStatus& status = peers_[peer].status;
+    if (is_voter(peers_[peer]) &&
+        std::tuple(!status.has_disk_fault, status.last, peer) > own_fitness) {
+      ++rank;
+    }
+  }
+  return rank * campaign_spacing + 1us + draw_duration(campaign_jitter);
+}
+
+void Consensus::advance_follower() {
+  grant_vote();
+  // A voter requests the candidate's log at once, which saves the new leader a round trip.
+  subscribe_to(find_supported_peer());
+  if (subscription_ || !has_pre_vote_majority()) {
+    election_deadline_.reset();
+  } else if (!election_deadline_) {
+    election_deadline_ = now_ + draw_campaign_delay();
+  } else if (now_ >= *election_deadline_) {
+    log_.set_hard_state({get_term() + 1, config_.self});
+    role_ = NodeRole::candidate;
+    election_deadline_ = now_ + vote_timeout + draw_duration(vote_timeout);
+  }
+}
+
+void Consensus::advance_candidate() {
+  const auto has_voted = [&](const Peer& peer) {
+    return is_voter(peer) && peer.status.votes_for_recipient;
+  };
+  const std::uint32_t durable_vote_count = count_peers([&](const Peer& peer) {
+    return has_voted(peer) && peer.status.is_vote_durable && is_in_round(peer);
+  });
+  if (log_.is_hard_state_durable() && durable_vote_count + 1 >= get_majority()) {
+    role_ = NodeRole::leader;
+    election_deadline_.reset();
+    log_.append_entry(get_term(), {});
+    return;
+  }
+  // A candidate whose own disk fails must give way to one that can win.
+  const bool awaits_disks = count_peers(has_voted) + 1 >= get_majority() &&
+                            (log_.is_hard_state_durable() || !has_healthy_majority());
+  if (find_leader() ||
+      now_ >= *election_deadline_ + (awaits_disks ? vote_durability_timeout : 0s)) {
+    role_ = NodeRole::follower;
+    election_deadline_.reset();
+  }
+}
+
+bool Consensus::has_healthy_majority() const {
+  return count_peers([&](const Peer& peer) {
+           return is_voter(peer) && !peer.status.has_disk_fault;
+         }) >= get_majority();
+}
+
+void Consensus::check_leadership() {
+  const bool has_quorum =
+      count_peers([&](const Peer& peer) { return is_voter(peer); }) + 1 >= get_majority();
+  // Followers commit without the leader's disk, so it resigns only if they can replace it.
+  if (!has_quorum || (log_.has_disk_fault(now_) && has_healthy_majority())) {
+    role_ = NodeRole::follower;
+  }
+}
+
+}  // namespace ras::raft

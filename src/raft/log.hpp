@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+
+#include "common/time.hpp"
+#include "raft/messages.hpp"
+
+namespace ras::raft {
+
+/// A node's hard state, snapshot and entries in memory, and how much of them is durable,
+/// committed and applied. Memory runs ahead of the disk, so a disk fault blocks only the
+/// acknowledgements and votes of its own node.
+class Log {
+ public:
+  explicit Log(StoredState stored);
+
+  const HardState& get_hard_state() const { return hard_state_; }
+  void set_hard_state(const HardState& state) { hard_state_ = state; }
+  bool is_hard_state_durable() const { return hard_state_ == durable_hard_state_; }
+
+  LogPosition get_last() const { return entries_.empty() ? get_base() : entries_.back().position; }
+  /// Returns nullopt for an index before the snapshot or after the last entry.
+  std::optional<Term> find_term(LogIndex index) const;
+  /// The last position that can be in a log that has `other`; nullopt if it precedes the snapshot.
+  std::optional<LogPosition> find_possible_match(LogPosition other) const;
+
+  LogPosition append_entry(Term term, Bytes payload);
+  /// The entries after previous_index, or the snapshot and the entries after it.
+  LogSegment make_segment(std::optional<LogIndex> previous_index) const;
+  /// Returns the index up to which this log now equals the sender's, or nullopt if it lacks
+  /// segment.previous. Only a conflicting entry truncates the log.
+  std::optional<LogIndex> merge_segment(LogSegment segment);
+
+  LogIndex get_commit_index() const { return commit_index_; }
+  void advance_commit_index(LogIndex index);
+  bool is_uncommitted_limit_reached() const;
+  /// Fills snapshot_to_install, committed_entries, durable_entries and is_snapshot_due.
+  void take_entries(const Config& config, Output& output);
+  LogIndex get_applied_index() const { return applied_index_; }
+  void save_snapshot(Bytes state);
+
+  /// The entries up to here are on disk, as they are in memory.
+  LogIndex get_durable_index() const { return durable_index_; }
+  /// Returns everything that is not durable, unless a write is outstanding or has just failed.
+  std::optional<WriteRequest> take_write(Duration now);
+  void handle_write_result(bool is_durable, Duration now);
+  bool has_disk_fault(Duration now) const;
+  /// When a failed write is due for a retry.
+  Duration get_deadline() const;
+
+ private:
+  struct PendingWrite {
+    HardState hard_state;
+    LogIndex snapshot_index = 0;
+    /// Lowered if the log is truncated during the write.
+    LogIndex last_index = 0;
+    Duration overdue_at{};
+  };
+
+  LogPosition get_base() const { return snapshot_ ? snapshot_->position : LogPosition{}; }
+  const Entry& get_entry(LogIndex index) const { return entries_[index - get_base().index - 1]; }
+  void copy_payload_entries(LogIndex after, LogIndex last, std::vector<Entry>& entries) const;
+  void truncate_after(LogIndex index);
+  bool is_dirty() const;
+
+  HardState hard_state_;
+  std::optional<Snapshot> snapshot_;
+  std::deque<Entry> entries_;
+  LogIndex commit_index_ = 0;
+  LogIndex applied_index_ = 0;
+  std::size_t applied_bytes_ = 0;
+
+  HardState durable_hard_state_;
+  LogIndex durable_snapshot_index_ = 0;
+  LogIndex durable_index_ = 0;
+  std::vector<Entry> newly_durable_entries_;
+  std::optional<PendingWrite> pending_write_;
+  bool was_last_write_faulty_ = false;
+  Duration retry_at_{};
+};
+
+}  // namespace ras::raft

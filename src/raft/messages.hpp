@@ -1,0 +1,70 @@
+#pragma once
+
+// What the consensus cores of two controllers exchange. raft/link.hpp carries it.
+
+#include "raft/node.hpp"
+
+namespace ras::raft {
+
+/// Asks the recipient to stream its log, from the last entry that can match `position`.
+struct LogRequest {
+  std::uint64_t id = 0;
+  LogPosition position;
+
+  bool operator==(const LogRequest&) const = default;
+  RAS_FIELDS(id, position)
+};
+
+/// A node's state, as addressed to one peer. It is sent on every change and periodically, and only
+/// the newest counts. It stands for Raft's heartbeat, vote request, vote, pre-vote and append
+/// reply, and answers a recovering peer, so none of those needs a retry of its own.
+struct PeerStatus {
+  Term term = 0;
+  NodeRole role = NodeRole::recovering;
+  LogPosition last;
+  /// From a leader that has committed an entry of its term; otherwise 0.
+  LogIndex commit_index = 0;
+  /// The sender is not a follower, or is in contact with its leader or the candidate that it
+  /// voted for. False is a pre-vote for any peer whose log is not behind `last`.
+  bool refuses_pre_vote = false;
+  bool has_disk_fault = false;
+  bool hears_recipient = false;
+  bool votes_for_recipient = false;
+  bool is_vote_durable = false;
+  /// The sender's log equals the recipient's up to here, durably. For the term's leader only.
+  LogIndex match_index = 0;
+  std::optional<LogRequest> log_request;
+  /// The number of peer starts that the sender has seen.
+  std::uint64_t restart_count = 0;
+  /// The sender's round, and the newest that it has heard from the recipient.
+  std::uint64_t round = 0;
+  std::uint64_t echoed_round = 0;
+
+  bool operator==(const PeerStatus&) const = default;
+  RAS_FIELDS(term, role, last, commit_index, refuses_pre_vote, has_disk_fault, hears_recipient,
+             votes_for_recipient, is_vote_durable, match_index, log_request, restart_count, round,
+             echoed_round)
+};
+
+struct SegmentEntry {
+  Term term = 0;
+  Bytes payload;
+
+  RAS_FIELDS(term, payload)
+};
+
+/// Consecutive entries, in answer to a LogRequest. Segments arrive in order.
+struct LogSegment {
+  std::uint64_t request_id = 0;
+  /// The sender's term and the end of its log.
+  Term term = 0;
+  LogPosition source_last;
+  LogPosition previous;
+  /// The state at `previous`, if the sender no longer has the entries that the recipient lacks.
+  std::optional<Bytes> snapshot;
+  std::vector<SegmentEntry> entries;
+
+  RAS_FIELDS(request_id, term, source_last, previous, snapshot, entries)
+};
+
+}  // namespace ras::raft

@@ -1,0 +1,187 @@
+#include "raft/node.hpp"
+
+#include "common/codec.hpp"
+#include "common/errors.hpp"
+#include "raft/consensus.hpp"
+#include "raft/link.hpp"
+
+namespace ras::raft {
+namespace {
+
+/// A stream is refilled while it holds fewer fragments than this.
+constexpr std::size_t max_queued_fragments = 2 * stream_window;
+/// Host messages are abandoned once the peer has acknowledged none for this long.
+constexpr Duration host_message_timeout = 3s;
+
+struct Connection {
+  Link link;
+  std::optional<std::uint64_t> served_request;
+  std::uint64_t host_stream_begin = 0;
+  Duration host_progress_at{};
+};
+
+}  // namespace
+
+struct Node::State {
+  State(const Config& node_config, StoredState stored, TimePoint start)
+      : config(node_config), consensus(config, std::move(stored)), host_time(start) {
+    // Hashed, because a link adds a counter to the incarnation, and seeds may be consecutive.
+    const std::uint64_t incarnation = std::mt19937_64(~config.seed)();
+    for (PeerId peer = 0; peer < config.peer_count; ++peer) {
+      connections.push_back({Link(peer, incarnation)});
+    }
+  }
+
+  void observe_time(TimePoint time) {
+    now += std::max(time - host_time, Duration::zero());
+    host_time = time;
+  }
+
+  void queue_segments(PeerId peer) {
+    Connection& connection = connections[peer];
+    SendStream& stream = connection.link.get_stream(Channel::log);
+    const std::optional<std::uint64_t> request = consensus.get_served_request(peer);
+    if (std::exchange(connection.served_request, request) != request) {
+      stream.clear();
+    }
+    while (stream.get_queued_count() < max_queued_fragments) {
+      const std::optional<LogSegment> segment = consensus.take_segment(peer);
+      if (!segment) {
+        break;
+      }
+      stream.push_message(encode(*segment));
+    }
+  }
+
+  void expire_host_messages(Connection& connection) const {
+    SendStream& stream = connection.link.get_stream(Channel::host);
+    const std::uint64_t begin = stream.get_range().begin;
+    if (std::exchange(connection.host_stream_begin, begin) != begin ||
+        stream.get_queued_count() == 0) {
+      connection.host_progress_at = now;
+    } else if (now >= connection.host_progress_at + host_message_timeout) {
+      stream.clear();
+    }
+  }
+
+  Config config;
+  Consensus consensus;
+  /// The node's own element is unused.
+  std::vector<Connection> connections;
+  std::vector<PeerBytes> host_messages;
+  TimePoint host_time;
+  /// Time since the start, without the backward steps of host_time.
+  Duration now{};
+  /// Zero after an input, so that take_output costs nothing when there has been none.
+  Duration deadline{};
+};
+
+Node::Node(const Config& config, StoredState stored, TimePoint now)
+    : state_(std::make_unique<State>(config, std::move(stored), now)) {}
+Node::Node(Node&&) noexcept = default;
+Node& Node::operator=(Node&&) noexcept = default;
+Node::~Node() = default;
+
+bool Node::handle_packet(PeerId sender, ByteView payload, TimePoint now) {
+  State& state = *state_;
+  if (sender >= state.config.peer_count || sender == state.config.self) {
+    return false;
+  }
+  state.observe_time(now);
+  Link& link = state.connections[sender].link;
+  LinkInput input = link.handle_packet(payload, state.now);
+  state.deadline = std::min(state.deadline, link.get_deadline());
+  if (input.is_new_incarnation) {
+    state.consensus.handle_peer_start(sender);
+    state.deadline = {};
+  }
+  if (input.status) {
+    state.consensus.handle_status(sender, *input.status, state.now);
+    state.deadline = {};
+  }
+  for (const Bytes& message : input.messages[static_cast<std::size_t>(Channel::log)]) {
+    std::optional<LogSegment> segment = decode<LogSegment>(message);
+    if (!segment) {
+      return false;
+    }
+    state.consensus.handle_segment(sender, std::move(*segment));
+    state.deadline = {};
+  }
+  for (Bytes& message : input.messages[static_cast<std::size_t>(Channel::host)]) {
+    state.host_messages.push_back({sender, std::move(message)});
+    state.deadline = {};
+  }
+  return !input.is_malformed;
+}
+
+void Node::handle_write_result(bool is_durable, TimePoint now) {
+  state_->observe_time(now);
+  state_->consensus.get_log().handle_write_result(is_durable, state_->now);
+  state_->deadline = {};
+}
+
+std::optional<LogPosition> Node::propose(Bytes payload) {
+  state_->deadline = {};
+  return state_->consensus.propose(std::move(payload));
+}
+
+void Node::send_message(PeerId peer, Bytes message) {
+  RAS_CHECK(peer < state_->config.peer_count && peer != state_->config.self &&
+                message.size() <= max_peer_message_size,
+            "message of {} bytes to peer {}", message.size(), peer);
+  SendStream& stream = state_->connections[peer].link.get_stream(Channel::host);
+  if (stream.get_queued_count() < max_queued_fragments) {
+    stream.push_message(std::move(message));
+    state_->deadline = {};
+  }
+}
+
+void Node::save_snapshot(Bytes state) {
+  state_->consensus.get_log().save_snapshot(std::move(state));
+  state_->deadline = {};
+}
+
+void Node::force_recovery() {
+  state_->consensus.force_recovery();
+  state_->deadline = {};
+}
+
+Output Node::take_output(TimePoint now) {
+  State& state = *state_;
+  state.observe_time(now);
+  Output output;
+  if (state.now < state.deadline) {
+    return output;
+  }
+  Consensus& consensus = state.consensus;
+  consensus.advance(state.now);
+  output.write = consensus.get_log().take_write(state.now);
+  consensus.get_log().take_entries(state.config, output);
+  output.messages = std::exchange(state.host_messages, {});
+  state.deadline = consensus.get_deadline();
+  for (PeerId peer = 0; peer < state.config.peer_count; ++peer) {
+    if (peer == state.config.self) {
+      continue;
+    }
+    Link& link = state.connections[peer].link;
+    state.queue_segments(peer);
+    state.expire_host_messages(state.connections[peer]);
+    link.set_status(consensus.make_status(peer), consensus.get_status_period(peer), state.now);
+    link.take_packets(state.now, output.packets);
+    state.deadline = std::min(state.deadline, link.get_deadline());
+  }
+  return output;
+}
+
+TimePoint Node::get_deadline() const {
+  if (state_->deadline == Duration::max()) {
+    return no_deadline;
+  }
+  return state_->host_time + std::max(state_->deadline - state_->now, Duration::zero());
+}
+
+Status Node::get_status() const {
+  return state_->consensus.get_status();
+}
+
+}  // namespace ras::raft

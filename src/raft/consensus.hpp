@@ -35,6 +35,7 @@ class Consensus {
   void handle_segment(PeerId peer, LogSegment segment);
   std::optional<LogPosition> propose(Bytes payload);
   void force_recovery() { is_recovery_forced_ = true; }
+  void abdicate();
 
   /// Applies every rule whose condition now holds. Call it after any input.
   void advance(Duration now);
@@ -138,6 +139,7 @@ class Consensus {
 
   /// A follower's time to campaign, or the end of a candidate's first timeout.
   std::optional<Duration> election_deadline_;
+  Duration abdicated_until_{};
   std::optional<Subscription> subscription_;
   std::uint64_t request_count_ = 0;
 };

@@ -11,6 +11,7 @@ constexpr Duration campaign_jitter = 20ms;
 constexpr Duration vote_timeout = 400ms;
 /// It waits this much longer while those votes only await slow disks.
 constexpr Duration vote_durability_timeout = 10s;
+constexpr Duration abdication_time = 4s;
 
 }  // namespace
 
@@ -61,7 +62,7 @@ Duration Consensus::draw_duration(Duration limit) {
 
 Duration Consensus::draw_campaign_delay() {
   const auto own_fitness = std::tuple(!log_.has_disk_fault(now_), log_.get_last(), config_.self);
-  int rank = 0;
+  std::uint32_t rank = now_ < abdicated_until_ ? config_.peer_count : 0;
   for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
     const PeerStatus& status = peers_[peer].status;
     if (is_voter(peers_[peer]) &&
@@ -114,6 +115,13 @@ bool Consensus::has_healthy_majority() const {
   return count_peers([&](const Peer& peer) {
            return is_voter(peer) && !peer.status.has_disk_fault;
          }) >= get_majority();
+}
+
+void Consensus::abdicate() {
+  if (role_ == NodeRole::leader) {
+    role_ = NodeRole::follower;
+    abdicated_until_ = now_ + abdication_time;
+  }
 }
 
 void Consensus::check_leadership() {

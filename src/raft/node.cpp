@@ -146,6 +146,11 @@ void Node::force_recovery() {
   state_->deadline = {};
 }
 
+void Node::abdicate() {
+  state_->consensus.abdicate();
+  state_->deadline = {};
+}
+
 Output Node::take_output(TimePoint now) {
   State& state = *state_;
   state.observe_time(now);

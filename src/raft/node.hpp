@@ -57,7 +57,7 @@ struct Output {
   /// Apply these in order. No no-ops. After a start, the entries that follow the snapshot are
   /// output again, once a leader has confirmed them.
   std::vector<Entry> committed_entries;
-  /// Call save_snapshot, after applying committed_entries and before the next take_output.
+  /// Call save_snapshot after applying committed_entries. The request recurs until it is served.
   bool is_snapshot_due = false;
   /// What peers passed to send_message, with the sender.
   std::vector<PeerBytes> messages;
@@ -89,6 +89,8 @@ class Node {
   /// The operator's override: ends recovery with the best log among the peers that answer now.
   /// It can lose committed entries if this disk is old. No effect in another role.
   void force_recovery();
+  /// A leader steps down, and for a few seconds campaigns only after every other peer's turn.
+  void abdicate();
 
   /// Runs the timers that are due, and returns what the inputs since the last call have caused.
   Output take_output(TimePoint now);

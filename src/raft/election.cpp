@@ -61,12 +61,13 @@ Duration Consensus::draw_duration(Duration limit) {
 }
 
 Duration Consensus::draw_campaign_delay() {
-  const auto own_fitness = std::tuple(!log_.has_disk_fault(now_), log_.get_last(), config_.self);
+  // A working disk first, then the best log, then the lowest ID.
+  const auto own_fitness = std::tuple(!log_.has_disk_fault(now_), log_.get_last(), ~config_.self);
   std::uint32_t rank = now_ < abdicated_until_ ? config_.peer_count : 0;
   for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
     const PeerStatus& status = peers_[peer].status;
     if (is_voter(peers_[peer]) &&
-        std::tuple(!status.has_disk_fault, status.last, peer) > own_fitness) {
+        std::tuple(!status.has_disk_fault, status.last, ~peer) > own_fitness) {
       ++rank;
     }
   }

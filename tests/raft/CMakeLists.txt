@@ -1,0 +1,1 @@
+ras_add_test(raft_test ras_raft)

@@ -1,0 +1,212 @@
+#include <gtest/gtest.h>
+
+#include "tests/raft/test_cluster.hpp"
+
+namespace ras::raft {
+namespace {
+
+constexpr Config five_nodes{.peer_count = 5, .seed = 1};
+constexpr NetworkConditions slowest_paths{80ms, 80ms, 0};
+
+PeerId get_follower(PeerId leader, PeerId offset = 1) {
+  return (leader + offset) % five_nodes.peer_count;
+}
+
+bool wait_for_new_leader(TestCluster& cluster, PeerId old_leader, Duration timeout) {
+  return cluster.run_until([&] { return cluster.find_leader().value_or(old_leader) != old_leader; },
+                           timeout);
+}
+
+TEST(Cluster, CommitsAtEverySize) {
+  for (std::uint32_t peer_count = 1; peer_count <= max_peer_count; ++peer_count) {
+    TestCluster cluster({.peer_count = peer_count});
+    EXPECT_TRUE(cluster.commit(cluster.wait_for_leader())) << peer_count;
+  }
+}
+
+TEST(Cluster, CommitsATableInOneRoundTrip) {
+  TestCluster cluster(five_nodes, slowest_paths);
+  const PeerId leader = cluster.wait_for_leader();
+  EXPECT_TRUE(cluster.commit(leader, 150'000, 175ms));
+  EXPECT_TRUE(cluster.commit(leader, 1'000'000, 230ms));
+}
+
+TEST(Cluster, RetransmitsOnlyLostFragments) {
+  TestCluster cluster(five_nodes, {80ms, 80ms, 0.2});
+  const PeerId leader = cluster.wait_for_leader();
+  const std::uint64_t bytes_before = cluster.get_sent_bytes();
+  EXPECT_TRUE(cluster.commit(leader, 1'000'000, 800ms));
+  cluster.wait_for_leader();
+  EXPECT_LT(cluster.get_sent_bytes() - bytes_before, 4 * 1'150'000);
+}
+
+TEST(Cluster, PipelinesWritesThatAreFasterThanTheRoundTrip) {
+  TestCluster cluster(five_nodes, {40ms, 40ms, 0});
+  const PeerId leader = cluster.wait_for_leader();
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_TRUE(cluster.propose(leader));
+    cluster.run_for(50ms);
+  }
+  cluster.run_for(40ms);
+  EXPECT_EQ(cluster.get_committed().size(), 200);
+}
+
+TEST(Cluster, ReplacesADeadLeaderInTime) {
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    TestCluster cluster({.peer_count = 5, .seed = seed}, {80ms, 80ms, 0.05});
+    const PeerId leader = cluster.wait_for_leader();
+    cluster.kill(leader);
+    EXPECT_TRUE(wait_for_new_leader(cluster, leader, 1300ms)) << seed;
+  }
+}
+
+TEST(Cluster, RejoiningFollowerDoesNotDeposeTheLeader) {
+  TestCluster cluster(five_nodes);
+  const PeerId leader = cluster.wait_for_leader();
+  const Term term = cluster.get_status(leader).term;
+  cluster.isolate(get_follower(leader));
+  cluster.restart(get_follower(leader, 2));
+  cluster.run_for(10s);
+  cluster.heal();
+  EXPECT_EQ(cluster.wait_for_leader(), leader);
+  EXPECT_EQ(cluster.get_status(leader).term, term);
+}
+
+TEST(Cluster, LeaderThatCannotReceiveIsReplaced) {
+  TestCluster cluster(five_nodes);
+  const PeerId leader = cluster.wait_for_leader();
+  cluster.isolate(leader);
+  cluster[leader].blocked_mask = 0;
+  EXPECT_TRUE(wait_for_new_leader(cluster, leader, 1500ms));
+  EXPECT_EQ(cluster.get_status(leader).role, NodeRole::follower);
+}
+
+TEST(Cluster, LeaderWithAFaultyDiskCommitsAndStepsDown) {
+  for (const bool is_full : {true, false}) {
+    TestCluster cluster(five_nodes);
+    const PeerId leader = cluster.wait_for_leader();
+    cluster[leader].is_disk_full = is_full;
+    cluster[leader].write_time = is_full ? 2ms : 5s;
+    ASSERT_TRUE(cluster.propose(leader));
+    ASSERT_TRUE(wait_for_new_leader(cluster, leader, 2s));
+    EXPECT_TRUE(cluster.commit(*cluster.find_leader(), 8, 200ms));
+    EXPECT_TRUE(cluster.get_status(leader).has_disk_fault);
+  }
+}
+
+TEST(Cluster, ElectsAndCommitsWhenEveryDiskIsSlow) {
+  TestCluster cluster(five_nodes);
+  for (PeerId peer = 0; peer < 5; ++peer) {
+    cluster[peer].write_time = 2s;
+  }
+  EXPECT_TRUE(cluster.commit(cluster.wait_for_leader()));
+}
+
+TEST(Cluster, AbdicatingLeaderIsNotElectedAgain) {
+  TestCluster cluster(five_nodes);
+  const PeerId leader = cluster.wait_for_leader();
+  cluster[leader].node->abdicate();
+  EXPECT_TRUE(wait_for_new_leader(cluster, leader, 1s));
+}
+
+TEST(Cluster, EmptyDiskIsRefilledFromASnapshot) {
+  TestCluster cluster({.peer_count = 5, .snapshot_threshold_entries = 4}, {5ms, 80ms, 0.2});
+  const PeerId leader = cluster.wait_for_leader();
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(cluster.commit(leader, 400'000));
+  }
+  const PeerId follower = get_follower(leader);
+  cluster.kill(follower);
+  cluster[follower].disk = {};
+  cluster.restart(follower);
+  cluster.wait_for_leader();
+  EXPECT_EQ(cluster[follower].installed_snapshot_count, 1);
+  EXPECT_EQ(cluster[follower].applied.size(), 10);
+  EXPECT_LT(cluster[leader].disk.entries.size(), 5);
+}
+
+TEST(Cluster, OldDiskDoesNotVoteAwayAnAcknowledgedWrite) {
+  TestCluster cluster(five_nodes);
+  const PeerId leader = cluster.wait_for_leader();
+  const PeerId restarted = get_follower(leader, 1);
+  const StoredState old_disk = cluster[restarted].disk;
+  cluster.isolate(get_follower(leader, 3));
+  cluster.isolate(get_follower(leader, 4));
+  ASSERT_TRUE(cluster.commit(leader));
+  cluster.heal();
+  cluster.isolate(leader);
+  cluster.isolate(get_follower(leader, 2));
+  cluster[restarted].disk = old_disk;
+  cluster.restart(restarted);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.find_leader(), std::nullopt);
+  EXPECT_EQ(cluster.get_status(restarted).role, NodeRole::recovering);
+  cluster.heal();
+  cluster.wait_for_leader();
+  EXPECT_EQ(cluster[restarted].applied.size(), 1);
+}
+
+TEST(Cluster, ColdStartKeepsAWriteThatOneDiskHolds) {
+  TestCluster cluster(five_nodes);
+  ASSERT_TRUE(cluster.commit(cluster.wait_for_leader()));
+  cluster.run_for(1s);
+  for (PeerId peer = 0; peer < 5; ++peer) {
+    cluster.kill(peer);
+    cluster[peer].disk = peer == 2 ? cluster[peer].disk : StoredState{};
+    cluster.restart(peer);
+  }
+  cluster.wait_for_leader();
+  EXPECT_EQ(cluster[0].applied.size(), 1);
+}
+
+TEST(Cluster, OverrideEndsARecoveryThatCannotComplete) {
+  TestCluster cluster(five_nodes);
+  ASSERT_TRUE(cluster.commit(cluster.wait_for_leader()));
+  cluster.run_for(1s);
+  cluster.kill(0);
+  cluster.kill(1);
+  cluster[2].disk = {};
+  cluster.restart(2);
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.get_status(2).role, NodeRole::recovering);
+  cluster[2].node->force_recovery();
+  EXPECT_TRUE(cluster.commit(cluster.wait_for_leader()));
+  EXPECT_EQ(cluster.get_committed().size(), 2);
+}
+
+TEST(Cluster, DeliversALargeMessageOnceDespiteLossAndReplays) {
+  TestCluster cluster(five_nodes, {5ms, 80ms, 0.2, 0.5});
+  cluster.wait_for_leader();
+  const Bytes message(100'000, 7);
+  cluster[0].node->send_message(1, message);
+  cluster.run_for(2s);
+  cluster.restart(1);
+  cluster.run_for(15s);
+  ASSERT_EQ(cluster[1].messages.size(), 1);
+  EXPECT_EQ(cluster[1].messages[0].peer, 0);
+  EXPECT_EQ(cluster[1].messages[0].bytes, message);
+}
+
+TEST(Cluster, AbandonsAMessageToAnUnreachablePeer) {
+  TestCluster cluster(five_nodes);
+  cluster.wait_for_leader();
+  cluster.isolate(1);
+  cluster[0].node->send_message(1, {1});
+  cluster.run_for(5s);
+  cluster.heal();
+  cluster[0].node->send_message(1, {2});
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster[1].messages.size(), 1);
+  EXPECT_EQ(cluster[1].messages[0].bytes, Bytes{2});
+}
+
+TEST(Cluster, RefusesMalformedPackets) {
+  Node node(five_nodes, {}, {});
+  const Bytes packet = node.take_output({}).packets.at(0).bytes;
+  EXPECT_TRUE(node.handle_packet(1, packet, {}));
+  EXPECT_FALSE(node.handle_packet(5, packet, {}));
+  EXPECT_FALSE(node.handle_packet(1, ByteView(packet).first(packet.size() - 1), {}));
+}
+
+}  // namespace
+}  // namespace ras::raft

@@ -1,0 +1,1 @@
+ras_add_test(storage_test ras_storage)

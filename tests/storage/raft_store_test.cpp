@@ -1,0 +1,161 @@
+#include "storage/raft_store.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+#include <random>
+
+#include "common/errors.hpp"
+#include "common/files.hpp"
+#include "storage/database.hpp"
+#include "storage/store_writer.hpp"
+
+namespace ras {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A comparable form of a stored state.
+auto flatten_state(const raft::StoredState& state) {
+  std::vector<std::tuple<raft::Term, raft::LogIndex, Bytes>> records;
+  if (state.snapshot) {
+    records.emplace_back(state.snapshot->position.term, state.snapshot->position.index,
+                         *state.snapshot->data);
+  }
+  for (const raft::Entry& entry : state.entries) {
+    records.emplace_back(entry.position.term, entry.position.index, *entry.payload);
+  }
+  return std::tuple(state.hard_state.term, state.hard_state.voted_for, state.entries.size(),
+                    records);
+}
+
+raft::WriteRequest make_append(raft::LogIndex index, std::size_t size) {
+  return {{1, 2}, std::nullopt, index, {{{1, index}, raft::share_bytes(Bytes(size, 0xAB))}}};
+}
+
+class RaftStoreTest : public testing::Test {
+ protected:
+  ~RaftStoreTest() override { fs::remove_all(root_); }
+
+  /// What a restart would find if the process died now.
+  fs::path copy_directory() const {
+    fs::remove_all(root_ / "copy");
+    fs::copy(directory_, root_ / "copy");
+    return root_ / "copy";
+  }
+
+  const fs::path root_ = fs::path(testing::TempDir()) / fmt::format("raft_store_{}", getpid());
+  const fs::path directory_ = root_ / "data";
+  const fs::path database_path_ = directory_ / "raft.sqlite";
+};
+
+TEST_F(RaftStoreTest, AgreesWithTheReferenceOnRandomWrites) {
+  std::mt19937 random(1);
+  raft::StoredState expected;
+  for (raft::Term term = 1; term <= 60; ++term) {
+    RaftStore store(directory_);
+    ASSERT_EQ(flatten_state(store.load_state()), flatten_state(expected));
+    const raft::LogIndex base = expected.snapshot ? expected.snapshot->position.index : 0;
+    raft::WriteRequest request{{term, term % 2 == 0 ? std::optional(3U) : std::nullopt}};
+    request.first_index = base + 1 + random() % (expected.entries.size() + 1);
+    if (random() % 4 == 0) {
+      request.snapshot = {{term, base + 1 + random() % 5}, raft::share_bytes(Bytes(9000, 1))};
+      request.first_index = std::max(request.first_index, request.snapshot->position.index + 1);
+    }
+    for (std::size_t count = random() % 6; count > 0; --count) {
+      request.entries.push_back({{term, request.first_index + request.entries.size()},
+                                 raft::share_bytes(Bytes(random() % 3 * 3000, 2))});
+    }
+    store.write_durably(request);
+    raft::apply_write(expected, request);
+  }
+}
+
+TEST_F(RaftStoreTest, TornWriteLeavesTheEarlierState) {
+  RaftStore store(directory_);
+  store.write_durably(make_append(1, 100));
+  const std::uintmax_t first_size = fs::file_size(directory_ / "raft.sqlite-wal");
+  store.write_durably(make_append(2, 50'000));
+  const std::uintmax_t second_size = fs::file_size(directory_ / "raft.sqlite-wal");
+  for (std::uintmax_t size = first_size; size < second_size; size += 4001) {
+    const fs::path copy = copy_directory();
+    fs::resize_file(copy / "raft.sqlite-wal", size);
+    EXPECT_EQ(RaftStore(copy).load_state().entries.size(), 1) << size;
+  }
+  EXPECT_EQ(RaftStore(copy_directory()).load_state().entries.size(), 2);
+}
+
+TEST_F(RaftStoreTest, DamagedFileReadsAsAnEmptyDisk) {
+  for (const bool is_header_damaged : {true, false}) {
+    RaftStore(directory_).write_durably(make_append(1, 50'000));
+    std::string content = read_file(database_path_);
+    content[is_header_damaged ? 0 : content.rfind('\xAB')] ^= 1;
+    std::ofstream(database_path_, std::ios::binary) << content;
+    RaftStore store(directory_);
+    EXPECT_TRUE(store.load_state().entries.empty());
+    EXPECT_NE(store.get_damage_description(), "");
+    EXPECT_EQ(read_file(directory_ / "raft.sqlite.damaged"), content);
+  }
+}
+
+TEST_F(RaftStoreTest, RefusesANewerFormat) {
+  RaftStore(directory_).write_durably(make_append(1, 1));
+  Database(database_path_).execute("PRAGMA user_version = 2");
+  EXPECT_THROW(RaftStore(directory_).load_state(), InputError);
+  EXPECT_TRUE(fs::exists(database_path_));
+}
+
+TEST_F(RaftStoreTest, RefusesADirectoryThatIsInUse) {
+  RaftStore store(directory_);
+  store.write_durably(make_append(1, 1));
+  EXPECT_THROW(RaftStore(directory_).load_state(), std::runtime_error);
+}
+
+TEST_F(RaftStoreTest, WriteSucceedsOnceSpaceReturns) {
+  RaftStore store(directory_);
+  store.write_durably(make_append(1, 100));
+  rlimit original{};
+  getrlimit(RLIMIT_FSIZE, &original);
+  const rlimit limited{100'000, original.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &limited);
+  EXPECT_THROW(store.write_durably(make_append(2, 200'000)), std::runtime_error);
+  setrlimit(RLIMIT_FSIZE, &original);
+  EXPECT_EQ(RaftStore(copy_directory()).load_state().entries.size(), 1);
+  store.write_durably(make_append(2, 200'000));
+  EXPECT_EQ(RaftStore(copy_directory()).load_state().entries.size(), 2);
+}
+
+TEST_F(RaftStoreTest, SnapshotsBoundTheFileSize) {
+  RaftStore store(directory_);
+  for (raft::LogIndex index = 1; index <= 200; ++index) {
+    raft::WriteRequest request = make_append(index, 150'000);
+    if (index % 10 == 0) {
+      request.snapshot = {{1, index - 1}, raft::share_bytes(Bytes(150'000))};
+    }
+    store.write_durably(request);
+  }
+  EXPECT_LT(fs::file_size(database_path_) + fs::file_size(directory_ / "raft.sqlite-wal"),
+            8'000'000);
+}
+
+TEST_F(RaftStoreTest, WriterReportsFailureAndSuccess) {
+  fs::create_directories(database_path_);
+  std::array<std::promise<std::optional<std::string>>, 2> results;
+  std::size_t result_count = 0;
+  StoreWriter writer(RaftStore(directory_), [&](std::optional<std::string> error) {
+    results.at(result_count++).set_value(std::move(error));
+  });
+  writer.submit_write(make_append(1, 1));
+  EXPECT_NE(results[0].get_future().get(), std::nullopt);
+  fs::remove(database_path_);
+  writer.submit_write(make_append(1, 1));
+  EXPECT_EQ(results[1].get_future().get(), std::nullopt);
+  EXPECT_EQ(RaftStore(copy_directory()).load_state().entries.size(), 1);
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,857 @@
+openapi: 3.1.0
+info:
+  title: RAS controller operator API
+  version: "1"
+  description: |
+    Every controller serves this API over TLS. A write is accepted by any controller, and returns
+    once a majority has committed it.
+
+    IDs are indices into the arrays of `/grid`. A member that ends in `_us` is a time in
+    microseconds since the Unix epoch. An unknown query parameter or body member is refused.
+    `x-role` is the lowest role that may call an operation: viewer, operator or engineer.
+servers:
+  - url: /api/v1
+security:
+  - bearer: []
+  - session: []
+
+paths:
+  /openapi.yaml:
+    get:
+      summary: This document
+      security: []
+      responses:
+        "200": {description: OK, content: {application/yaml: {}}}
+
+  /session:
+    post:
+      summary: Log in
+      description: Sets the session cookie, which every controller accepts for 12 hours.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [user, password]
+              properties:
+                user: {type: string}
+                password: {type: string}
+      responses:
+        "200": &session
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
+        default: &error {$ref: "#/components/responses/Error"}
+    get:
+      summary: The authenticated user
+      x-role: viewer
+      responses: {"200": *session, default: *error}
+    delete:
+      summary: Log out
+      x-role: viewer
+      responses: {"200": {description: OK, content: {application/json: {}}}, default: *error}
+
+  /status:
+    get:
+      summary: The state of this controller and of the scheme
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: *error
+
+  /stream:
+    get:
+      summary: Server-sent events
+      x-role: viewer
+      description: |
+        | event | data |
+        | --- | --- |
+        | `status` | Status; at once, then each second. Three seconds without one mean that the data is stale. |
+        | `event` | EventRecord, when this controller first hears of an event |
+        | `report` | an array of `{event_id, feeder, status}`; a later report replaces an earlier one |
+        | `acknowledgement` | an array of `{event_id, feeder}` that a majority has committed; `feeder` is null for the event itself |
+        | `alarm` | an array of Alarm that were raised, cleared or acknowledged |
+        | `version` | Version, when it is committed |
+        | `reset` | `{reason}`: events were missed, so read the state again |
+
+        A client that resumes gets every event after its ID, or a `reset`. The reason is `gap` if
+        this controller no longer holds them, and `other_stream` if the ID is from another
+        controller or from before a restart. Functional tests appear too; their IDs contain `test`.
+      parameters:
+        - {name: Last-Event-ID, in: header, schema: {type: string}}
+        - {name: last_event_id, in: query, schema: {type: string}, description: Used if the header is absent.}
+      responses:
+        "200": {description: OK, content: {text/event-stream: {}}}
+        default: *error
+
+  /grid:
+    get:
+      summary: Names and memberships; constant while the controller runs
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grid"}}}
+        default: *error
+
+  /health:
+    get:
+      summary: Version rollout, and the state of each substation and detector
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: *error
+
+  /alarms:
+    get:
+      summary: The active alarms, in order of key
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
+        default: *error
+
+  /metrics:
+    get:
+      summary: Prometheus metrics
+      x-role: viewer
+      responses:
+        "200": {description: OK, content: {text/plain: {}}}
+        default: *error
+
+  /tables:
+    get:
+      summary: The stored versions; the recent ones and those that episodes used
+      x-role: viewer
+      parameters: &page
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Version"}}
+                  next_cursor: &cursor {type: [string, "null"], description: Null on the last page.}
+        default: *error
+
+  /tables/{version}:
+    get:
+      summary: A whole table
+      description: The members of Version, and those that docs/table-format.md specifies.
+      x-role: viewer
+      parameters:
+        - {name: version, in: path, required: true, schema: {type: string}, description: "A number, or `active`. 0 is the local default."}
+      responses:
+        "200": {description: OK, content: {application/json: {}}}
+        default: *error
+
+  /zones:
+    get:
+      summary: Armed MW and health by zone, and the safe import limit
+      x-role: viewer
+      parameters: [$ref: "#/components/parameters/version"]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Zones"}}}
+        default: *error
+
+  /matrix:
+    get:
+      summary: The contingency-by-zone arming matrix
+      x-role: viewer
+      parameters: [$ref: "#/components/parameters/version"]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Matrix"}}}
+        default: *error
+
+  /entry:
+    get:
+      summary: What-if; the entry of a set of contingencies, checked by a power flow
+      x-role: viewer
+      parameters:
+        - {name: contingencies, in: query, required: true, schema: {type: string}, example: "3,17", description: Up to 64 IDs.}
+        - $ref: "#/components/parameters/version"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Entry"}}}
+        default: *error
+
+  /settings:
+    get:
+      summary: The settings in force
+      x-role: viewer
+      responses:
+        "200": &revision
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}
+        default: *error
+    patch:
+      summary: Change settings, all or none
+      description: 409 if expected_revision is not the current revision.
+      x-role: engineer
+      parameters: &write [$ref: "#/components/parameters/Idempotency-Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [expected_revision, changes]
+              properties:
+                expected_revision: {type: integer}
+                changes: {$ref: "#/components/schemas/SettingsPatch"}
+                comment: &comment {type: string, maxLength: 500}
+      responses: {"200": *revision, default: *error}
+
+  /settings/preview:
+    post:
+      summary: What a change or a rollback would do to the single entries; commits nothing
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Exactly one of the members.
+              properties:
+                changes: {$ref: "#/components/schemas/SettingsPatch"}
+                target_revision: {type: integer}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
+        default: *error
+
+  /settings/rollback:
+    post:
+      summary: Commit the settings of an earlier revision as a new revision
+      x-role: engineer
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [expected_revision, target_revision]
+              properties:
+                expected_revision: {type: integer}
+                target_revision: {type: integer}
+                comment: *comment
+      responses: {"200": *revision, default: *error}
+
+  /settings/history:
+    get:
+      summary: The revisions, without their settings member
+      x-role: viewer
+      parameters: *page
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Revision"}}
+                  next_cursor: *cursor
+        default: *error
+
+  /settings/history/{revision}:
+    get:
+      summary: One revision
+      x-role: viewer
+      parameters:
+        - {name: revision, in: path, required: true, schema: {type: integer}}
+      responses: {"200": *revision, default: *error}
+
+  /actions:
+    get:
+      summary: Every committed operator action
+      x-role: viewer
+      parameters: *page
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Action"}}
+                  next_cursor: *cursor
+        default: *error
+
+  /functional-tests:
+    post:
+      summary: Exercise the whole path of a contingency, and open no breaker
+      description: The test event starts shortly afterwards. Until then `/events/{event_id}` is 404.
+      x-role: operator
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [contingency]
+              properties:
+                contingency: {type: integer}
+                comment: *comment
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: object, properties: {event_id: {type: string}}}
+        default: *error
+
+  /manual-sheds:
+    post:
+      summary: Open available feeders in priority order until they add up to load_mw
+      x-role: operator
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [load_mw]
+              properties:
+                load_mw: {type: number, exclusiveMinimum: 0}
+                zone: &zone {type: [integer, "null"], description: Absent or null for the whole grid.}
+                comment: *comment
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  feeders: &ids {type: array, items: {type: integer}}
+                  load_mw: {type: number}
+        default: *error
+
+  /restorations:
+    post:
+      summary: Reclose the feeders that the scheme has opened
+      description: 409 while an episode is open.
+      x-role: operator
+      parameters: *write
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {zone: *zone, comment: *comment}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {feeders: *ids}}}}
+        default: *error
+
+  /alarm-acknowledgements:
+    post:
+      summary: Acknowledge the current occurrence of an alarm, on every controller
+      x-role: operator
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key]
+              properties: {key: {type: string}, comment: *comment}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {key: {type: string}}}}}
+        default: *error
+
+  /recovery-overrides:
+    post:
+      summary: End this controller's recovery without the usual number of peers
+      description: It can lose commits if the controller's disk is old. See docs/operations.md.
+      x-role: engineer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [controller, comment]
+              properties:
+                controller: {type: integer, description: Must be the controller that receives the request.}
+                comment: *comment
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {controller: {type: integer}}}}}
+        default: *error
+
+  /episodes:
+    get:
+      summary: The episodes of real events
+      x-role: viewer
+      parameters: *page
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Episode"}}
+                  next_cursor: *cursor
+        default: *error
+
+  /events:
+    get:
+      summary: Real and test events
+      x-role: viewer
+      parameters: *page
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/EventTotals"}}
+                  next_cursor: *cursor
+        default: *error
+
+  /events/{event_id}:
+    get:
+      summary: The report of one event
+      x-role: viewer
+      parameters: &event_id
+        - {name: event_id, in: path, required: true, schema: {type: string}, example: 17-3}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Event"}}}
+        default: *error
+
+  /events/{event_id}/sequence.csv:
+    get:
+      summary: The sequence of events of the event's whole episode
+      x-role: viewer
+      parameters: *event_id
+      responses:
+        "200": {description: OK, content: {text/csv: {}}}
+        default: *error
+
+  /trips:
+    get:
+      summary: The stored trips of every cause, without those of functional tests
+      x-role: viewer
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - {name: feeder, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/Trip"}}
+                  next_cursor: *cursor
+        default: *error
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    session:
+      type: apiKey
+      in: cookie
+      name: __Host-ras_session
+      description: Every method but GET also needs the session's csrf_token in the header X-CSRF-Token.
+
+  parameters:
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
+    cursor: {name: cursor, in: query, schema: {type: string}, description: The previous page's next_cursor. Lists are newest first.}
+    version: {name: version, in: query, schema: {type: string, default: active}, description: "A number, or `active`."}
+    Idempotency-Key:
+      name: Idempotency-Key
+      in: header
+      schema: {type: string, maxLength: 100}
+      description: A repeat with the same user, key and body, at any controller, returns the first result.
+
+  responses:
+    Error:
+      description: |
+        400 invalid value; 401 not authenticated; 403 role or CSRF token; 404 unknown; 409 revision
+        conflict, or refused in the present state; 413 body over 1 MiB; 415 body not JSON; 429 too
+        many failed logins; 503 this controller has not caught up, or has no leader. After a 503
+        a write may still commit: repeat it with the same Idempotency-Key.
+      content:
+        application/json:
+          schema: {type: object, properties: {error: {type: string}}}
+
+  schemas:
+    Session:
+      type: object
+      properties:
+        user: {type: string}
+        role: {enum: [viewer, operator, engineer]}
+        csrf_token: {type: string, description: Empty with a bearer token.}
+
+    Version:
+      type: object
+      properties:
+        version: {type: integer}
+        digest: {type: string}
+        snapshot_time_us: {type: integer, description: A table's age runs from here; its life is 10 s.}
+        activation_time_us: {type: integer}
+        settings_revision: {type: integer}
+
+    NodeCounts:
+      type: object
+      properties:
+        silent: {type: integer}
+        degraded: {type: integer, description: Acting on the local default.}
+        lagging: {type: integer, description: More than one version behind the active one.}
+        current: {type: integer}
+
+    Status:
+      type: object
+      properties:
+        controller: {type: integer}
+        software_version: {type: string}
+        time_us: {type: integer}
+        role: {enum: [recovering, follower, candidate, leader]}
+        term: {type: integer}
+        leader: {type: [integer, "null"]}
+        commit_index: {type: integer}
+        is_caught_up: {type: boolean, description: "Until then, the routes that read tables, settings or history answer 503."}
+        is_armed: {type: boolean, description: "Caught up, with an active table within its life."}
+        is_episode_open: {type: boolean}
+        controllers:
+          type: array
+          items:
+            type: object
+            properties:
+              controller: {type: integer}
+              url: {type: string}
+              is_reachable: {type: boolean}
+        active_table: {oneOf: [$ref: "#/components/schemas/Version", type: "null"]}
+        settings_revision: {type: [integer, "null"]}
+        substations: {$ref: "#/components/schemas/NodeCounts"}
+        detectors: {$ref: "#/components/schemas/NodeCounts"}
+        alarm_count: {type: integer}
+        unacknowledged_alarm_count: {type: integer}
+        shed_feeder_count: {type: integer}
+        telemetry_received_per_s: {type: number}
+        table_computation_ms: {type: number}
+        drop_counts: {type: object, additionalProperties: {type: integer}, description: By cause.}
+
+    Grid:
+      type: object
+      properties:
+        zones: {type: array, items: {type: object, properties: {name: {type: string}}}}
+        substations:
+          type: array
+          items: {type: object, properties: {name: {type: string}, zone: {type: integer}}}
+        feeders:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              substation: {type: integer}
+              zone: {type: integer}
+              load_mw: {type: number, description: Nominal; negative when exporting.}
+        contingencies:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              kind: {enum: [line, interconnector, generator]}
+              detector_site: {type: integer}
+        detector_sites: {type: array, items: {type: integer}, description: The substation of each site.}
+
+    NodeHealth:
+      type: object
+      properties:
+        state: {enum: [silent, degraded, lagging, current]}
+        newest_version: {type: integer}
+        heard_at_us: {type: array, items: {type: integer}, description: On planes A and B; 0 for never.}
+        alarms: {type: array, items: {type: string}}
+        key_epochs: {type: array, items: {type: integer}, description: "The accepted epochs, starting with the sending one."}
+
+    Health:
+      type: object
+      properties:
+        time_us: {type: integer}
+        active_version: {type: integer, description: 0 if none is active.}
+        rollout:
+          type: array
+          description: The nodes that are heard, by their newest version; newest first.
+          items:
+            type: object
+            properties:
+              version: {type: integer}
+              substation_count: {type: integer}
+              detector_count: {type: integer}
+        substations: {type: array, items: {$ref: "#/components/schemas/NodeHealth"}}
+        detectors:
+          type: array
+          description: Detector 2n is side A of site n, and detector 2n + 1 is its side B.
+          items: {$ref: "#/components/schemas/NodeHealth"}
+
+    Attribution:
+      type: object
+      properties: &attribution
+        user: {type: string}
+        time_us: {type: integer}
+        comment: {type: string}
+
+    Alarm:
+      type: object
+      properties:
+        key: {type: string}
+        name: {type: string}
+        subject: {type: string, description: "Such as `substation:17`; empty for the whole scheme."}
+        detail: {type: string}
+        is_active: {type: boolean}
+        raised_at_us: {type: integer}
+        acknowledgement: {oneOf: [$ref: "#/components/schemas/Attribution", type: "null"]}
+
+    Zones:
+      type: object
+      properties:
+        table: {$ref: "#/components/schemas/Version"}
+        import_mw: {type: number}
+        safe_import_limit_mw: {type: number}
+        zones:
+          type: array
+          items:
+            type: object
+            properties:
+              zone: {type: integer}
+              priority: {type: integer, description: From the settings in force.}
+              load_mw: {type: number}
+              sheddable_mw: {type: number}
+              armed_mw: {type: number, description: The feeders in the entry of some armed contingency.}
+              shed_feeders: {<<: *ids, description: Opened by the scheme and not yet restored.}
+              substations: {$ref: "#/components/schemas/NodeCounts"}
+
+    SingleEntry:
+      type: object
+      description: The entry of one contingency, as if it were armed.
+      properties: &single_entry
+        state: {enum: [armed, disarmed, test, out_of_service]}
+        required_mw: {type: number}
+        armed_mw: {type: number}
+        shortfall_mw: {type: number}
+        feeder_count: {type: integer}
+
+    Matrix:
+      type: object
+      properties:
+        table: {$ref: "#/components/schemas/Version"}
+        contingencies:
+          type: array
+          items:
+            type: object
+            properties:
+              <<: *single_entry
+              contingency: {type: integer}
+              flow_mw: {type: number}
+              zone_mw: {type: array, items: {type: number}, description: By zone.}
+        verified_case_count: {type: integer}
+        alarmed_cases: {type: array, items: *ids, description: The minimal sets that no armed shed secures.}
+
+    Entry:
+      type: object
+      properties:
+        version: {type: integer}
+        contingencies: *ids
+        feeders: *ids
+        load_mw: {type: number}
+        is_alarmed: {type: boolean, description: "The table lists the set, or a subset, as insecure."}
+        is_secure: {type: boolean}
+        max_loading_percent: {type: number}
+        zones:
+          type: array
+          items:
+            type: object
+            properties:
+              zone: {type: integer}
+              load_mw: {type: number}
+              feeders:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    feeder: {type: integer}
+                    load_mw: {type: number}
+                    constraint: {type: string, description: What called for the feeder.}
+
+    Settings:
+      type: object
+      description: docs/arming.md gives the effect and the range of each member.
+      properties:
+        zone_priorities: {<<: *ids, description: By zone; a lower number is shed earlier.}
+        gains: {type: array, items: {type: number}, description: By contingency.}
+        gain_scale: {type: number}
+        modes: {type: array, items: {enum: [armed, disarmed, test]}, description: By contingency.}
+        protected_feeders: *ids
+        inhibited_feeders: *ids
+        branch_margin_percent: {type: number}
+        balance_margin_percent: {type: number}
+        priority_weight_percent: {type: number}
+        light_load_percent: {type: number}
+        peak_load_percent: {type: number}
+
+    SettingsPatch:
+      type: object
+      description: >
+        Any members of Settings. zone_priorities, gains and modes also take an object of single
+        elements.
+      examples: [{gains: {"17": 1.2}, inhibited_feeders: [4, 9]}]
+
+    Change:
+      type: object
+      properties:
+        field: {type: string}
+        index: {type: [integer, "null"], description: "The zone, contingency or feeder; null for a scalar."}
+        before: {description: "For a list of feeders, whether the feeder is in it."}
+        after: {}
+
+    Revision:
+      type: object
+      properties:
+        <<: *attribution
+        revision: {type: integer, description: 0 is the provisioned settings.}
+        changes:
+          type: [array, "null"]
+          description: Null if the previous revision is not stored.
+          items: {$ref: "#/components/schemas/Change"}
+        settings: {$ref: "#/components/schemas/Settings"}
+
+    Preview:
+      type: object
+      properties:
+        revision: {type: integer, description: The revision compared with; pass it as expected_revision.}
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        safe_import_limit_mw: &before_after
+          type: object
+          properties: {before: {type: number}, after: {type: number}}
+        zones:
+          type: array
+          items: {type: object, properties: {zone: {type: integer}, armed_mw: *before_after}}
+        contingencies:
+          type: array
+          description: Those whose feeders, state or shortfall would change.
+          items:
+            type: object
+            properties:
+              contingency: {type: integer}
+              before: {$ref: "#/components/schemas/SingleEntry"}
+              after: {$ref: "#/components/schemas/SingleEntry"}
+              added_feeder_count: {type: integer}
+              removed_feeder_count: {type: integer}
+
+    Action:
+      type: object
+      properties:
+        <<: *attribution
+        description: {type: string}
+        feeder_count: {type: integer}
+
+    EventRecord:
+      type: object
+      properties: &event_record
+        event_id: {type: string}
+        contingency: {type: integer}
+        is_test: {type: boolean}
+        detected_at_us: {type: integer}
+        pinned_version: {type: integer}
+        hold_ms: {type: number}
+
+    EventTotals:
+      type: object
+      description: An event's targets are the feeders that it adds to its episode.
+      properties: &event_totals
+        <<: *event_record
+        episode_id: {type: string, description: The first event of the episode.}
+        is_acknowledged: {type: boolean, description: Committed by a majority.}
+        version: {type: [integer, "null"], description: The version used; null until acknowledged.}
+        entry_mw: {type: number, description: The entry of the episode's events up to and including this one.}
+        tripped_mw: {type: number, description: Of this event's targets.}
+        target_count: {type: integer}
+        status_counts: {type: object, additionalProperties: {type: integer}, description: By target status.}
+        latency_ms: {type: [number, "null"], description: From detection to the last confirmed command of the entry.}
+
+    Event:
+      type: object
+      properties:
+        <<: *event_totals
+        episode: {oneOf: [$ref: "#/components/schemas/Episode", type: "null"]}
+        targets:
+          type: array
+          items:
+            type: object
+            properties:
+              feeder: {type: integer}
+              status: {enum: [tripped, unconfirmed, unreachable, breaker_failed]}
+              is_in_entry: {type: boolean, description: "False for make-up, and for a trip from a local default."}
+              command_delay_ms: {type: [number, "null"], description: From detection.}
+              report_delay_ms: {type: [number, "null"], description: To this controller's first report; null for an old event.}
+              trip: {oneOf: [$ref: "#/components/schemas/Trip", type: "null"]}
+
+    Episode:
+      type: object
+      properties:
+        event_ids: {type: array, items: {type: string}, description: In detection order.}
+        detected_at_us: {type: integer}
+        version: {type: integer}
+        entry_feeders: *ids
+        entry_mw: {type: number}
+        prefix_feeders: {type: array, items: *ids, description: "The entry of the first event, the first two, and so on."}
+        prefix_versions: {<<: *ids, description: 0 from the event at which the episode fell back to the local default.}
+        tripped_feeders: *ids
+        tripped_mw: {type: number}
+        excluded_feeders: {<<: *ids, description: Targets shown not to have opened.}
+        makeup_feeders: *ids
+
+    Trip:
+      type: object
+      properties:
+        feeder: {type: integer}
+        event_id: {type: [string, "null"]}
+        version: {type: integer}
+        cause: {enum: [table, default, makeup, underfrequency, manual]}
+        outcome: {enum: [tripped, breaker_failed]}
+        commanded_at_us: {type: integer}
+        load_mw: {type: number}
+        is_inferred: {type: boolean, description: "From telemetry, with no confirmation; commanded_at_us is then the detection time."}

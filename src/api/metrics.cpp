@@ -79,7 +79,8 @@ void add_field_metrics(const ControllerView& view, MetricList& metrics) {
   }
   metrics.add_family("alarms", "Active alarms.");
   for (const auto& [key, count] : alarm_counts) {
-    metrics.add_sample(count, {{"name", key.first}, {"acknowledged", fmt::to_string(key.second)}});
+    metrics.add_sample(count,
+                       {{"name", key.first}, {"acknowledged", key.second ? "true" : "false"}});
   }
   metrics.add_metric("shed_feeders", "Feeders that the scheme has opened and not reclosed.",
                      view.shed_feeders->size());

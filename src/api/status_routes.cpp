@@ -58,6 +58,7 @@ Json convert_node(const NodeHealth& node, Version active_version) {
   document["newest_version"] = node.heartbeat.newest_table.version;
   document["heard_at_us"] = {to_microseconds(node.heard_at[0]), to_microseconds(node.heard_at[1])};
   document["alarms"] = std::move(alarms);
+  document["key_epochs"] = node.heartbeat.key_epochs;
   return document;
 }
 

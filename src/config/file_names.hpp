@@ -14,6 +14,7 @@ inline constexpr const char* default_table = "default_table.bin";
 inline constexpr const char* station_lan = "station_lan.toml";
 
 // Controllers only.
+inline constexpr const char* default_table_details = "default_table.bin.details";
 inline constexpr const char* grid = "grid.json";
 inline constexpr const char* initial_settings = "initial_settings.json";
 inline constexpr const char* users = "users.toml";

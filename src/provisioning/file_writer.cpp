@@ -20,14 +20,16 @@ void FileWriter::write(const std::filesystem::path& path, std::string_view conte
   std::filesystem::rename(temporary_path, path);
 }
 
-void FileWriter::write_shared(const std::filesystem::path& path, const std::string& content) {
-  const auto [original, is_first] = paths_by_content_.try_emplace(content, path);
-  std::error_code link_error;
-  if (!is_first) {
-    std::filesystem::create_hard_link(original->second, path, link_error);
+void FileWriter::write_shared(const std::filesystem::path& path, std::string_view content) {
+  const auto original = paths_by_content_.find(content);
+  if (original == paths_by_content_.end()) {
+    paths_by_content_.emplace(content, path);
+    return write(path, content);
   }
+  std::error_code link_error;
+  std::filesystem::create_hard_link(original->second, path, link_error);
   // A link fails if the path exists, or if the file system has no hard links.
-  if (is_first || link_error) {
+  if (link_error) {
     write(path, content);
   }
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
-#include <unordered_map>
 
 namespace ras {
 
@@ -15,10 +15,10 @@ class FileWriter {
   static void write(const std::filesystem::path& path, std::string_view content,
                     FileAccess access = FileAccess::readable);
   /// Writes a readable file, as a hard link if this writer has written the same content before.
-  void write_shared(const std::filesystem::path& path, const std::string& content);
+  void write_shared(const std::filesystem::path& path, std::string_view content);
 
  private:
-  std::unordered_map<std::string, std::filesystem::path> paths_by_content_;
+  std::map<std::string, std::filesystem::path, std::less<>> paths_by_content_;
 };
 
 /// Makes everything on the directory's file system durable.

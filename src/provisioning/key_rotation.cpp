@@ -13,11 +13,6 @@ std::filesystem::path get_master_path(const std::filesystem::path& deployment) {
   return get_authority_directory(deployment) / file_names::secrets;
 }
 
-std::string encode_as_text(const KeyEpoch& epoch) {
-  const Bytes bytes = encode_public_keys(epoch);
-  return {bytes.begin(), bytes.end()};
-}
-
 void write_public_keys(const std::filesystem::path& deployment, const std::vector<NodeId>& nodes,
                        KeyEpoch epoch) {
   for (const NodeId node : nodes) {
@@ -30,15 +25,16 @@ void write_public_keys(const std::filesystem::path& deployment, const std::vecto
       epoch.substation_public_keys.push_back(key);
     }
   }
-  const std::string all_keys = encode_as_text(epoch);
+  const Bytes all_keys = encode_public_keys(epoch);
   epoch.substation_public_keys.clear();
-  const std::string keys_for_substations = encode_as_text(epoch);
+  const Bytes keys_for_substations = encode_public_keys(epoch);
 
   FileWriter writer;
   for (const NodeId node : nodes) {
     const auto path =
         get_node_directory(deployment, node) / file_names::get_public_keys(epoch.epoch);
-    writer.write_shared(path, node.role == Role::substation ? keys_for_substations : all_keys);
+    writer.write_shared(path,
+                        as_text(node.role == Role::substation ? keys_for_substations : all_keys));
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "accounts/secrets.hpp"
 #include "arming/compute_table.hpp"
+#include "common/files.hpp"
 #include "config/client_profile.hpp"
 #include "config/file_names.hpp"
 #include "config/node_file.hpp"
@@ -66,19 +67,19 @@ std::vector<std::vector<FeederConfig>> group_feeders_by_substation(const GridMod
 }
 
 /// The snapshot time is the epoch, so that every default that the controllers commit is newer.
-std::string make_default_table_file(const GridModel& grid, const Settings& settings) {
-  const unsigned thread_count =
-      std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count);
-  TableImage image = make_table_image(compute_default_table(grid, settings, thread_count).table);
+Bytes encode_default_table(const ArmingTable& table) {
+  TableImage image = make_table_image(table);
   image.id.digest_prefix = get_digest_prefix(compute_digest(encode_table_image(image)));
-  const Bytes bytes = encode_table_image(image);
-  return {bytes.begin(), bytes.end()};
+  return encode_table_image(image);
 }
 
 void write_node_files(const GridModel& grid, const Settings& settings, const DeploymentPlan& plan,
                       const SchemeLayout& layout, const fs::path& deployment) {
   const auto feeders = group_feeders_by_substation(grid);
-  const std::string default_table = make_default_table_file(grid, settings);
+  const ComputedTable computed = compute_default_table(
+      grid, settings, std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count));
+  const Bytes default_table = encode_default_table(computed.table);
+  const Bytes default_details = encode_table_details(computed.details);
   FileWriter writer;
   for (const NodePlan& node : plan.nodes) {
     const fs::path directory = get_node_directory(deployment, node.node);
@@ -90,8 +91,10 @@ void write_node_files(const GridModel& grid, const Settings& settings, const Dep
     }
     FileWriter::write(directory / file_names::node, format_node_file(file));
     writer.write_shared(directory / file_names::scheme, format_scheme_file(layout, node.wan));
-    writer.write_shared(directory / file_names::default_table, default_table);
-    if (node.node.role != Role::controller) {
+    writer.write_shared(directory / file_names::default_table, as_text(default_table));
+    if (node.node.role == Role::controller) {
+      writer.write_shared(directory / file_names::default_table_details, as_text(default_details));
+    } else {
       FileWriter::write(directory / file_names::station_lan,
                         format_station_lan_config(node.station_lan), FileAccess::owner_only);
     }

@@ -28,7 +28,7 @@ constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none},
 // Each pair fills a datagram.
 constexpr std::size_t max_bitmap_size = 750;
 constexpr std::size_t max_records_with_bitmap = 4;
-constexpr std::size_t max_records_without_bitmap = 18;
+constexpr std::size_t max_records_without_bitmap = 16;
 
 /// The prefix's last event, with the earliest and the latest of the others.
 EventNotice make_notice(std::span<const EventRecord> prefix, std::size_t max_record_count) {

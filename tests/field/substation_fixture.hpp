@@ -18,6 +18,7 @@ class SubstationTest : public FieldFixture {
 
   void restart(const StoredFiles& stored = {}) {
     std::vector<FeederConfig> feeders;
+    feeders.reserve(layout.feeder_count);
     for (FeederId feeder = 0; feeder < 9; ++feeder) {
       feeders.push_back({feeder});
     }

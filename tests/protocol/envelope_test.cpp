@@ -54,9 +54,16 @@ std::optional<DropCause> find_drop_cause(NodeId recipient, ByteView datagram) {
   return find_drop_cause(receiver, datagram);
 }
 
+TableImage make_image(const TableId& table, std::size_t common_size) {
+  TableImage image;
+  image.id = table;
+  image.common.resize(common_size, 1);
+  image.zones = {{2}, {3}};
+  return image;
+}
+
 TableFragment make_fragment(Authenticator signer) {
-  const TableImage image{
-      .id = {TimePoint(1s), 7, 9}, .common = Bytes(2000, 1), .zones = {{2}, {3}}};
+  const TableImage image = make_image({TimePoint(1s), 7, 9}, 2000);
   auto fragments = split_into_fragments(image);
   signer.sign_fragments(fragments);
   return fragments[3];
@@ -140,13 +147,13 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   const EventRecord event{{60'000, UINT32_MAX}, time, table, time, 85ms};
   const TripRecord trip{UINT32_MAX, event.id, table.version, {}, {}, time, 1.5F};
   const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, UINT32_MAX, time};
-  const TableImage image{.id = table, .common = Bytes(6'000'000, 1)};
+  const TableImage image = make_image(table, 6'000'000);
   auto fragments = split_into_fragments(image);
   for (const Message& message : std::vector<Message>{
            EventNotice{event, {4, event}, {table.version, UINT32_MAX, Bytes(750, 255)}},
-           EventNotice{event, {18, event}}, Confirmation{{6, event}, {16, trip}},
+           EventNotice{event, {16, event}}, Confirmation{{6, event}, {16, trip}},
            Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
-           fragments[fragments.size() - 2]}) {
+           fragments[1000]}) {
     EXPECT_LE(seal(make_authenticator(detector), {}, message).size(), max_datagram_size);
   }
 }

@@ -25,7 +25,7 @@ struct Settings {
   /// A shed brings each branch this far below its emergency rating.
   double branch_margin_percent = 2;
   /// The part of the tolerable supply deficit that is kept in reserve.
-  double balance_margin_percent = 5;
+  double balance_margin_percent = 0;
   /// A MW in the zone that is shed last costs this much more than one in the first.
   double priority_weight_percent = 25;
   /// The range of load, relative to nominal, for which the local default is computed.

@@ -10,6 +10,10 @@ namespace ras {
 /// the version.
 nlohmann::json convert_table_to_json(const ComputedTable& computed);
 
+/// The rule of a table in that form. Throws nlohmann::json::exception if a member is missing, and
+/// InputError if the table breaks an invariant.
+ArmingTable convert_table_from_json(const nlohmann::json& document);
+
 /// {"feeders": [ids], "load_mw", "is_alarmed", "is_secure", "max_loading_percent",
 ///  "zones": [{"zone", "load_mw", "feeders": [{"feeder", "load_mw", "constraint"}]}]}
 nlohmann::json convert_explanation_to_json(const EntryExplanation& explanation);

@@ -20,7 +20,6 @@ struct PointRecord {
   TimePoint measured_at{};
   TimePoint changed_at{};
   TimePoint suspect_since{};
-  float latest_value = 0;
   float suspect_value = 0;
   /// Nominal magnitude, against which a jump is judged.
   float scale = 0;
@@ -48,6 +47,9 @@ class TelemetryStore {
   GridSnapshot take_snapshot(TimePoint now) const;
 
  private:
+  /// Adds the points' alarms to snapshot, whose time and substations are set.
+  std::vector<PointState> screen_points(PointKind kind, GridSnapshot& snapshot) const;
+
   const GridModel* model_;
   /// Indexed by PointKind, then by PointId::index.
   std::array<std::vector<PointRecord>, 6> points_;

@@ -129,6 +129,10 @@ struct ZoneSection {
   bool operator==(const ZoneSection&) const = default;
 };
 
+/// Completes a section that has a FeederId in each ArmedFeeder::feeder_index: fills
+/// ZoneSection::feeders, and replaces each ID with its index.
+void index_armed_feeders(ZoneSection& zone);
+
 struct ArmingTable {
   CommonSection common;
   /// Indexed by ZoneId.

@@ -1,0 +1,105 @@
+// Computes an arming table offline, for checks by other implementations.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "arming/compute_table.hpp"
+#include "arming/table_json.hpp"
+#include "common/errors.hpp"
+#include "common/files.hpp"
+#include "grid/grid_file.hpp"
+#include "table/entry.hpp"
+#include "table/table_codec.hpp"
+
+namespace ras::sim {
+namespace {
+
+using Json = nlohmann::json;
+
+struct Arguments {
+  std::string grid_file;
+  std::string settings_file;
+  std::string sets_file;
+  double load_scale = 1;
+  bool is_default = false;
+  std::size_t thread_count = 4;
+};
+
+template <typename Value>
+Value load_json(const std::string& path) {
+  try {
+    return Json::parse(read_file(path)).get<Value>();
+  } catch (const Json::exception& error) {
+    throw InputError("{}: {}", path, error.what());
+  }
+}
+
+Json measure_sizes(const ComputedTable& computed) {
+  const TableImage image = make_table_image(computed.table);
+  std::vector<std::size_t> zone_sizes;
+  std::ranges::transform(image.zones, std::back_inserter(zone_sizes), &Bytes::size);
+  return {{"common", image.common.size()},
+          {"zones", zone_sizes},
+          {"details", encode_table_details(computed.details).size()}};
+}
+
+void print_table(const Arguments& arguments) {
+  const GridModel model = load_grid(arguments.grid_file);
+  Settings settings = make_default_settings(model);
+  if (!arguments.settings_file.empty()) {
+    settings = apply_settings_patch(model, settings, load_json<Json>(arguments.settings_file));
+  }
+  const Duration start = read_monotonic_clock();
+  const ComputedTable computed =
+      arguments.is_default
+          ? compute_default_table(model, settings, arguments.thread_count)
+          : compute_table(model, make_nominal_snapshot(model, arguments.load_scale), settings,
+                          nullptr, {.thread_count = arguments.thread_count});
+  const std::chrono::duration<double, std::milli> elapsed = read_monotonic_clock() - start;
+
+  Json document = convert_table_to_json(computed);
+  document["settings"] = convert_settings_to_json(settings);
+  document["compute_time_ms"] = elapsed.count();
+  document["encoded_bytes"] = measure_sizes(computed);
+  if (!arguments.sets_file.empty()) {
+    // Field nodes evaluate the decoded table, so the entries come from that.
+    const ArmingTable decoded = decode_arming_table(make_table_image(computed.table)).value();
+    Json& entries = document["entries"] = Json::array();
+    for (const auto& set :
+         load_json<std::vector<std::vector<ContingencyId>>>(arguments.sets_file)) {
+      entries.push_back(get_entry(decoded, set));
+    }
+  }
+  std::cout << document << '\n';
+}
+
+}  // namespace
+}  // namespace ras::sim
+
+int main(int argc, char** argv) {
+  ras::sim::Arguments arguments;
+  CLI::App app("Computes the arming table of a grid, and prints it as JSON.", "ras-arm");
+  app.add_option("grid", arguments.grid_file, "Grid file (JSON)")->required();
+  app.add_option("--settings", arguments.settings_file, "JSON object of the settings to change");
+  app.add_option("--sets", arguments.sets_file,
+                 "JSON array of arrays of contingency IDs; adds their feeders as \"entries\"");
+  auto* load_scale =
+      app.add_option("--load-scale", arguments.load_scale, "Load relative to nominal")
+          ->check(CLI::Range(0.1, 2.0));
+  app.add_flag("--default", arguments.is_default, "Compute the local default")
+      ->excludes(load_scale);
+  app.add_option("--threads", arguments.thread_count, "Threads")->check(CLI::Range(1, 256));
+  try {
+    app.parse(argc, argv);
+    ras::sim::print_table(arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  } catch (const ras::InputError& error) {
+    fmt::print(stderr, "ras-arm: {}\n", error.what());
+    return 2;
+  }
+  return 0;
+}

@@ -1,0 +1,2 @@
+ras_add_library(ras_arming ras_common ras_grid ras_table)
+target_link_libraries(ras_arming PRIVATE Eigen3::Eigen)

@@ -1,0 +1,246 @@
+#include "arming/compute_table.hpp"
+
+#include <cmath>
+#include <numeric>
+
+#include "arming/combinations.hpp"
+#include "arming/parallel_for.hpp"
+#include "arming/table_export.hpp"
+#include "arming/table_report.hpp"
+#include "grid/frequency_response.hpp"
+#include "table/entry.hpp"
+
+namespace ras {
+namespace {
+
+/// Below this load a feeder is not worth a trip, and may be about to export.
+constexpr double min_feeder_mw = 0.001;
+/// Between these drops of frequency the balance headroom falls to 0: an earlier loss is using it.
+constexpr double full_headroom_drop_hz = 0.02;
+constexpr double no_headroom_drop_hz = 0.1;
+
+/// The balance constraint, in MW of the operating point's feeders, for every load level.
+struct Balance {
+  double headroom_mw = std::numeric_limits<double>::max();
+  /// By contingency.
+  std::vector<double> loss_mw;
+
+  /// The deficit of the largest triple.
+  double compute_max_deficit_mw() const {
+    std::array<double, ContingencySet::max_size> largest{};
+    std::ranges::partial_sort_copy(loss_mw, largest, std::greater{});
+    return std::max(0.0, std::accumulate(largest.begin(), largest.end(), -headroom_mw));
+  }
+};
+
+/// One run of the calculation. The first load level need not be the operating point itself.
+class TableCalculation {
+ public:
+  TableCalculation(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
+                   const ComputeOptions& options)
+      : model_(model),
+        snapshot_(snapshot),
+        settings_(settings),
+        options_(options),
+        point_(make_operating_point(model, snapshot)),
+        power_flow_(model, point_.topology),
+        solution_(power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
+        uses_(classify_feeders()) {}
+
+  LoadLevel get_present_level() const { return {1, solution_}; }
+
+  LoadLevel solve_nominal_level(double load_scale) const {
+    const OperatingPoint point =
+        make_operating_point(model_, make_nominal_snapshot(model_, load_scale));
+    return {load_scale, power_flow_.solve(point.feeder_mw, point.generator_mw)};
+  }
+
+  ComputedTable compute(std::vector<LoadLevel> levels) const {
+    const Balance balance = compute_balance(levels);
+    const OutageModel outages(model_, power_flow_, std::move(levels), settings_,
+                              options_.thread_count);
+    const ShedOrder order = make_shed_order(model_, outages, settings_, point_.feeder_mw, uses_,
+                                            balance.compute_max_deficit_mw());
+    CommonSection common = make_common_section(order, balance);
+    std::vector<SingleEntry> singles = compute_singles(outages, order, common);
+    DraftTable draft(outages, order, std::move(common), std::move(singles));
+
+    VerificationResults results;
+    const std::vector<ContingencyId> participants = verify_singles(draft, results);
+    if (options_.includes_combinations && participants.size() > 1) {
+      draft.add_branch_constraints(participants, options_.thread_count);
+      secure_combinations(draft, options_.thread_count, results);
+    }
+
+    ComputedTable computed;
+    export_table(draft, computed);
+    apply_modes(computed.table.common);
+    describe_state(computed.details);
+    report_table(model_, settings_, solution_, draft, results, computed.details);
+    return computed;
+  }
+
+ private:
+  std::vector<FeederUse> classify_feeders() const {
+    std::vector<FeederUse> uses(model_.feeders.size(), FeederUse::unavailable);
+    for (FeederId feeder = 0; feeder < uses.size(); ++feeder) {
+      const SubstationHealth health = snapshot_.substations[model_.get_feeder_substation(feeder)];
+      if (point_.feeder_mw[feeder] < min_feeder_mw || !snapshot_.feeders[feeder].is_trusted ||
+          health == SubstationHealth::silent ||
+          !power_flow_.is_energized(model_.feeders[feeder].bus)) {
+        continue;
+      }
+      uses[feeder] =
+          health == SubstationHealth::healthy ? FeederUse::available : FeederUse::credited;
+    }
+    for (const auto* list : {&settings_.protected_feeders, &settings_.inhibited_feeders}) {
+      for (const FeederId feeder : *list) {
+        uses[feeder] = FeederUse::unavailable;
+      }
+    }
+    return uses;
+  }
+
+  Balance compute_balance(const std::vector<LoadLevel>& levels) const {
+    const FrequencyModel& frequency = model_.frequency;
+    const double drop_hz = frequency.nominal_hz - snapshot_.frequency_hz;
+    const double usable_fraction =
+        (1 - settings_.balance_margin_percent / 100) *
+        std::clamp((no_headroom_drop_hz - drop_hz) / (no_headroom_drop_hz - full_headroom_drop_hz),
+                   0.0, 1.0);
+    const double load_mw = std::reduce(point_.feeder_mw.begin(), point_.feeder_mw.end());
+    Balance balance{.loss_mw = std::vector<double>(model_.contingencies.size())};
+    for (const LoadLevel& level : levels) {
+      const double headroom_mw = compute_max_loss_mw(
+          compute_frequency_response(model_, point_.topology, level.feeder_scale * load_mw),
+          frequency.nominal_hz - frequency.security_limit_hz);
+      balance.headroom_mw =
+          std::min(balance.headroom_mw, usable_fraction * headroom_mw / level.feeder_scale);
+      for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
+        if (model_.contingencies[id].kind != ContingencyKind::line) {
+          const double loss_mw = settings_.gains[id] * settings_.gain_scale *
+                                 get_element_flow_mw(model_.contingencies[id], level.solution);
+          balance.loss_mw[id] = std::max(balance.loss_mw[id], loss_mw / level.feeder_scale);
+        }
+      }
+    }
+    return balance;
+  }
+
+  /// Everything in service is armed until apply_modes, so that each has its single entry.
+  CommonSection make_common_section(const ShedOrder& order, const Balance& balance) const {
+    const auto convert_to_units = [&](double power_mw) {
+      return static_cast<std::uint32_t>(std::clamp(std::round(power_mw / order.unit_mw), 0.0, 4e9));
+    };
+    CommonSection common{.feeder_count = static_cast<std::uint32_t>(model_.feeders.size()),
+                         .zone_count = static_cast<std::uint32_t>(model_.zones.size()),
+                         .balance_headroom = convert_to_units(balance.headroom_mw),
+                         .segment_sizes = order.segment_sizes};
+    for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
+      const bool is_in_service = point_.topology.is_in_service(model_.contingencies[id]);
+      common.contingencies.push_back(
+          {is_in_service ? ContingencyState::armed : ContingencyState::out_of_service,
+           convert_to_units(balance.loss_mw[id])});
+    }
+    return common;
+  }
+
+  std::vector<Rank> list_credited_ranks(const ShedOrder& order, ContingencyId contingency) const {
+    std::vector<Rank> ranks;
+    if (options_.default_table != nullptr && order.available_count < order.feeders.size()) {
+      for (const FeederId feeder : get_test_entry(*options_.default_table, contingency)) {
+        if (uses_[feeder] == FeederUse::credited) {
+          ranks.push_back(*order.ranks[feeder]);
+        }
+      }
+    }
+    return ranks;
+  }
+
+  /// Also fills in the credits of common.
+  std::vector<SingleEntry> compute_singles(const OutageModel& outages, const ShedOrder& order,
+                                           CommonSection& common) const {
+    std::vector singles(model_.contingencies.size(), SingleEntry{.shed = Shed(outages, order)});
+    run_parallel_for(singles.size(), options_.thread_count, [&](ContingencyId id) {
+      ContingencyRule& rule = common.contingencies[id];
+      if (rule.state == ContingencyState::armed) {
+        const double deficit_mw = order.unit_mw * (double(rule.loss) - common.balance_headroom);
+        singles[id] =
+            compute_single_entry(outages, order, id, deficit_mw, list_credited_ranks(order, id));
+        rule.credits = compute_credits(order, singles[id], rule.loss);
+      }
+    });
+    return singles;
+  }
+
+  /// Returns the contingencies that are armed and secure. Only those are combined: any set with
+  /// an insecure member is alarmed already.
+  std::vector<ContingencyId> verify_singles(const DraftTable& draft,
+                                            VerificationResults& results) const {
+    std::vector<ContingencyId> participants;
+    CaseVerifier verifier(draft);
+    for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
+      if (draft.get_common().contingencies[id].state == ContingencyState::armed &&
+          verifier.verify_case({id}, results) && settings_.modes[id] == ContingencyMode::armed) {
+        participants.push_back(id);
+      }
+    }
+    return participants;
+  }
+
+  void apply_modes(CommonSection& common) const {
+    for (ContingencyId id = 0; id < common.contingencies.size(); ++id) {
+      ContingencyState& state = common.contingencies[id].state;
+      if (state == ContingencyState::armed && settings_.modes[id] != ContingencyMode::armed) {
+        state = settings_.modes[id] == ContingencyMode::test ? ContingencyState::test
+                                                             : ContingencyState::disarmed;
+      }
+    }
+  }
+
+  void describe_state(TableDetails& details) const {
+    store_operating_point(point_, details);
+    details.zone_costs = compute_zone_costs(settings_);
+    details.zone_sheddable_mw.resize(model_.zones.size());
+    for (FeederId feeder = 0; feeder < uses_.size(); ++feeder) {
+      if (uses_[feeder] == FeederUse::available) {
+        details.zone_sheddable_mw[model_.get_feeder_zone(feeder)] +=
+            float(point_.feeder_mw[feeder]);
+      } else {
+        details.unavailable_feeders.push_back(feeder);
+      }
+    }
+    details.alarms = snapshot_.alarms;
+    report_flow_mismatches(model_, snapshot_, solution_, details.alarms);
+  }
+
+  const GridModel& model_;
+  const GridSnapshot& snapshot_;
+  const Settings& settings_;
+  const ComputeOptions& options_;
+  OperatingPoint point_;
+  PowerFlow power_flow_;
+  FlowSolution solution_;
+  std::vector<FeederUse> uses_;
+};
+
+}  // namespace
+
+ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
+                            const Settings& settings, const ComputedTable* /*previous*/,
+                            const ComputeOptions& options) {
+  const TableCalculation calculation(model, snapshot, settings, options);
+  return calculation.compute({calculation.get_present_level()});
+}
+
+ComputedTable compute_default_table(const GridModel& model, const Settings& settings,
+                                    std::size_t thread_count) {
+  // Flows are linear in the load level, so a shed that secures both ends secures the range.
+  const GridSnapshot snapshot = make_nominal_snapshot(model);
+  const ComputeOptions options{.thread_count = thread_count};
+  const TableCalculation calculation(model, snapshot, settings, options);
+  return calculation.compute({calculation.solve_nominal_level(settings.light_load_percent / 100),
+                              calculation.solve_nominal_level(settings.peak_load_percent / 100)});
+}
+
+}  // namespace ras

@@ -1,0 +1,103 @@
+#include "arming/explain.hpp"
+
+#include <fmt/format.h>
+
+#include "arming/entry_physics.hpp"
+#include "arming/table_report.hpp"
+#include "table/entry.hpp"
+
+namespace ras {
+namespace {
+
+/// The table rounds the balance to a sixteenth of a mean feeder for each contingency.
+constexpr double balance_tolerance = 0.005;
+/// Two controllers' single entries may differ by this fraction of the required load, plus this
+/// fraction of the element's flow.
+constexpr double required_tolerance = 0.2;
+constexpr double flow_tolerance = 0.1;
+
+std::string describe_constraint(const GridModel& model, const ConstraintDetails& constraint) {
+  std::vector<std::string> names;
+  for (const std::uint32_t branch : constraint.branches) {
+    names.push_back(describe_branch(model, branch));
+  }
+  return names.empty() ? "power balance" : fmt::format("{}", fmt::join(names, ", "));
+}
+
+ExplainedZone explain_zone(const GridModel& model, const ComputedTable& computed,
+                           const ZoneSection& zone, std::span<const ContingencyId> contingencies) {
+  // The first constraint that selects a feeder names it; single entries come first.
+  std::vector<std::string> reasons(zone.feeders.size());
+  const auto add_reason = [&](const std::vector<ArmedFeeder>& list, std::uint64_t level,
+                              const ConstraintDetails& constraint) {
+    for (const ArmedFeeder& armed : list) {
+      if (level > armed.threshold && reasons[armed.feeder_index].empty()) {
+        reasons[armed.feeder_index] = describe_constraint(model, constraint);
+      }
+    }
+  };
+  const CommonSection& common = computed.table.common;
+  for (const Constraint& constraint : zone.constraints) {
+    add_reason(constraint.feeders, compute_constraint_level(common, constraint, contingencies),
+               computed.details.constraints.at(constraint.id));
+  }
+  add_reason(zone.balance_feeders, compute_balance_level(common, contingencies), {});
+
+  ExplainedZone explained{zone.zone};
+  for (std::size_t index = 0; index < reasons.size(); ++index) {
+    if (!reasons[index].empty()) {
+      const double load_mw = get_total_mw(computed.details, {&zone.feeders[index], 1});
+      explained.feeders.push_back({zone.feeders[index], load_mw, std::move(reasons[index])});
+      explained.load_mw += load_mw;
+    }
+  }
+  return explained;
+}
+
+}  // namespace
+
+EntryExplanation explain_entry(const GridModel& model, const ComputedTable& computed,
+                               std::span<const ContingencyId> contingencies) {
+  const std::vector<FeederId> entry = get_entry(computed.table, contingencies);
+  EntryExplanation explanation{.load_mw = get_total_mw(computed.details, entry),
+                               .is_alarmed = is_alarmed(computed.details, contingencies)};
+  for (const ZoneSection& zone : computed.table.zones) {
+    if (ExplainedZone explained = explain_zone(model, computed, zone, contingencies);
+        !explained.feeders.empty()) {
+      explanation.zones.push_back(std::move(explained));
+    }
+  }
+  const EntryPhysics physics(model, computed.details, contingencies);
+  explanation.max_loading_percent =
+      compute_max_loading_percent(model, physics.solve_after_shed(entry).branch_flow_mw);
+  const double tolerance_mw =
+      balance_tolerance * (explanation.load_mw + computed.details.balance_headroom_mw);
+  explanation.is_secure = !physics.splits_grid() && explanation.max_loading_percent <= 100 &&
+                          explanation.load_mw + tolerance_mw >= physics.get_deficit_mw();
+  return explanation;
+}
+
+std::optional<std::string> compare_tables(const TableDetails& leader, const TableDetails& own) {
+  if (leader.contingencies.size() != own.contingencies.size()) {
+    return fmt::format("the leader's table has {} contingencies, this controller's has {}",
+                       leader.contingencies.size(), own.contingencies.size());
+  }
+  std::optional<std::string> description;
+  double largest_excess_mw = 0;
+  for (ContingencyId id = 0; id < own.contingencies.size(); ++id) {
+    const ContingencyDetails& theirs = leader.contingencies[id];
+    const ContingencyDetails& ours = own.contingencies[id];
+    const double excess_mw = std::abs(theirs.required_mw - ours.required_mw) -
+                             required_tolerance * std::max(theirs.required_mw, ours.required_mw) -
+                             flow_tolerance * std::max(theirs.flow_mw, ours.flow_mw);
+    if (excess_mw > largest_excess_mw) {
+      largest_excess_mw = excess_mw;
+      description = fmt::format(
+          "contingency {} requires {:.1f} MW in the leader's table, {:.1f} MW in this controller's",
+          id, theirs.required_mw, ours.required_mw);
+    }
+  }
+  return description;
+}
+
+}  // namespace ras

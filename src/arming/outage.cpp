@@ -1,0 +1,129 @@
+#include <Eigen/LU>
+
+#include "arming/outage_model.hpp"
+
+namespace ras {
+namespace {
+
+/// The coupling matrix has a unit diagonal, and is singular exactly when the outages form a cut.
+constexpr double min_determinant = 1e-4;
+
+}  // namespace
+
+Outage::Outage(const OutageModel& model, const ContingencySet& contingencies, bool applies_gains)
+    : model_(&model), contingencies_(contingencies), applies_gains_(applies_gains) {
+  Eigen::Matrix3d coupling = Eigen::Matrix3d::Identity();
+  for (std::size_t row = 0; row < contingencies.size(); ++row) {
+    splits_grid_ = splits_grid_ || model.splits_grid_[contingencies[row]] != 0;
+    for (std::size_t column = 0; column < contingencies.size(); ++column) {
+      if (row != column) {
+        coupling(Eigen::Index(row), Eigen::Index(column)) =
+            -model.outage_columns_(get_element_row(row), contingencies[column]);
+      }
+    }
+  }
+  splits_grid_ = splits_grid_ || std::abs(coupling.determinant()) < min_determinant;
+  inverse_coupling_ = splits_grid_ ? Eigen::Matrix3d::Zero().eval() : coupling.inverse();
+}
+
+Eigen::Index Outage::get_element_row(std::size_t member) const {
+  return std::ssize(model_->monitored_) + contingencies_[member];
+}
+
+Eigen::Vector3d Outage::get_interrupted_mw(std::uint32_t level) const {
+  Eigen::Vector3d interrupted_mw = Eigen::Vector3d::Zero();
+  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+    const double gain = applies_gains_ ? model_->gains_[contingencies_[member]] : 1;
+    interrupted_mw[Eigen::Index(member)] =
+        gain * model_->base_flows_[level][get_element_row(member)];
+  }
+  return interrupted_mw;
+}
+
+void Outage::compute_flows(std::uint32_t level, const FlowVector& shed_effect,
+                           FlowVector& flows) const {
+  const auto scale = static_cast<float>(model_->levels_[level].feeder_scale);
+  Eigen::Vector3d interrupted_mw = get_interrupted_mw(level);
+  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+    interrupted_mw[Eigen::Index(member)] += scale * shed_effect[get_element_row(member)];
+  }
+  const Eigen::Vector3f transfers = (inverse_coupling_ * interrupted_mw).cast<float>();
+  const Eigen::Index count = std::ssize(model_->monitored_);
+  const auto before = model_->base_flows_[level].head(count) + scale * shed_effect.head(count);
+  if (contingencies_.size() == 0) {
+    flows = before;
+    return;
+  }
+  // One fused pass. An absent member has a transfer of 0, and reads the first member's column.
+  const auto scale_column = [&](std::size_t member) {
+    const ContingencyId contingency = contingencies_[member < contingencies_.size() ? member : 0];
+    return transfers[Eigen::Index(member)] * model_->outage_columns_.col(contingency).head(count);
+  };
+  flows = before + scale_column(0) + scale_column(1) + scale_column(2);
+  for (const ContingencyId contingency : contingencies_) {
+    if (const auto row = model_->own_rows_[contingency]) {
+      flows[*row] = 0;
+    }
+  }
+}
+
+std::optional<Loading> Outage::find_overload(const FlowVector& shed_effect,
+                                             FlowVector& flows) const {
+  std::optional<Loading> worst;
+  for (std::uint32_t level = 0; level < model_->levels_.size(); ++level) {
+    compute_flows(level, shed_effect, flows);
+    const float maximum = flows.size() == 0 ? 0 : flows.cwiseAbs().maxCoeff();
+    if (maximum > (worst ? worst->fraction : 1)) {
+      std::uint32_t row = 0;
+      while (std::abs(flows[row]) < maximum) {
+        ++row;
+      }
+      worst = Loading{row, level, std::copysign(1.0F, flows[row]), maximum};
+    }
+  }
+  return worst;
+}
+
+Outage::Sensitivity Outage::make_sensitivity(const Loading& loading) const {
+  const MonitoredBranch& monitored = model_->monitored_[loading.row];
+  Eigen::Vector3d distribution = Eigen::Vector3d::Zero();
+  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+    distribution[Eigen::Index(member)] =
+        model_->outage_columns_(loading.row, contingencies_[member]);
+  }
+  distribution = inverse_coupling_.transpose() * distribution;
+
+  const double unit_mw = loading.direction * monitored.limit_mw;
+  const double shed_unit_mw = unit_mw * model_->levels_[loading.level].feeder_scale;
+  Sensitivity sensitivity;
+  sensitivity.model_ = model_;
+  sensitivity.rows_.fill(loading.row);
+  sensitivity.weights_[0] = shed_unit_mw;
+  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+    sensitivity.rows_[1 + member] = get_element_row(member);
+    sensitivity.weights_[1 + member] = shed_unit_mw * distribution[Eigen::Index(member)];
+  }
+  const double unshed = model_->base_flows_[loading.level][loading.row] +
+                        distribution.dot(get_interrupted_mw(loading.level));
+  sensitivity.unshed_excess_mw_ = unit_mw * unshed - monitored.target * monitored.limit_mw;
+  return sensitivity;
+}
+
+template <typename Vector>
+double Outage::Sensitivity::project(const Vector& vector) const {
+  double sum = 0;
+  for (std::size_t index = 0; index < rows_.size(); ++index) {
+    sum += weights_[index] * vector[rows_[index]];
+  }
+  return sum;
+}
+
+double Outage::Sensitivity::get_relief(BusIndex bus) const {
+  return -project(model_->get_bus_column(bus));
+}
+
+double Outage::Sensitivity::get_excess_mw(const FlowVector& shed_effect) const {
+  return unshed_excess_mw_ + project(shed_effect);
+}
+
+}  // namespace ras

@@ -1,0 +1,144 @@
+#include "arming/outage_model.hpp"
+
+#include <cmath>
+
+#include "arming/parallel_for.hpp"
+
+namespace ras {
+namespace {
+
+/// An element that takes this much of its own transfer has no parallel path.
+constexpr double max_self_coupling = 1 - 1e-6;
+
+/// Converts power flow results into the rows of a FlowVector.
+class RowMapper {
+ public:
+  RowMapper(const GridModel& model, const std::vector<MonitoredBranch>& monitored)
+      : model_(model), monitored_(monitored) {}
+
+  void fill(const FlowSolution& solution, double scale, Eigen::Ref<FlowVector> rows) const {
+    float* row = rows.data();
+    for (const MonitoredBranch& monitored : monitored_) {
+      *row++ = static_cast<float>(scale * solution.branch_flow_mw[monitored.branch] /
+                                  monitored.limit_mw);
+    }
+    for (const Contingency& contingency : model_.contingencies) {
+      *row++ = static_cast<float>(scale * get_element_flow_mw(contingency, solution));
+    }
+  }
+
+ private:
+  const GridModel& model_;
+  const std::vector<MonitoredBranch>& monitored_;
+};
+
+/// For each island, the change of each generator's output when 1 MW is injected there.
+std::vector<std::vector<double>> compute_slack_responses(const GridModel& model,
+                                                         const PowerFlow& power_flow) {
+  std::vector<double> totals(power_flow.get_island_count());
+  std::vector responses(totals.size(), std::vector<double>(model.generators.size()));
+  for (std::size_t index = 0; index < model.generators.size(); ++index) {
+    const Generator& generator = model.generators[index];
+    if (power_flow.get_topology().generators[index]) {
+      const std::uint32_t island = power_flow.get_island(generator.bus);
+      responses[island][index] = -generator.participation;
+      totals[island] += generator.participation;
+    }
+  }
+  for (std::size_t island = 0; island < totals.size(); ++island) {
+    for (double& response : responses[island]) {
+      response = totals[island] > 0 ? response / totals[island] : 0;
+    }
+  }
+  return responses;
+}
+
+}  // namespace
+
+OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
+                         std::vector<LoadLevel> levels, const Settings& settings,
+                         std::size_t thread_count)
+    : levels_(std::move(levels)) {
+  for (const double gain : settings.gains) {
+    gains_.push_back(gain * settings.gain_scale);
+    has_unit_gains_ = has_unit_gains_ && gains_.back() == 1;
+  }
+  select_monitored_branches(model, power_flow.get_topology(), settings.branch_margin_percent / 100);
+  compute_columns(model, power_flow, thread_count);
+}
+
+void OutageModel::select_monitored_branches(const GridModel& model, const Topology& topology,
+                                            double margin) {
+  std::vector<std::optional<std::uint32_t>> branch_rows(model.branches.size());
+  for (std::uint32_t branch = 0; branch < model.branches.size(); ++branch) {
+    const double rating_mw = model.branches[branch].emergency_rating_mw;
+    if (rating_mw <= 0 || !topology.branches[branch]) {
+      continue;
+    }
+    double flow_mw = 0;
+    for (const LoadLevel& level : levels_) {
+      flow_mw = std::max(flow_mw, std::abs(level.solution.branch_flow_mw[branch]));
+    }
+    const double margin_mw = margin * rating_mw;
+    const double target_mw = std::max(rating_mw - margin_mw, flow_mw + margin_mw / 4);
+    const double limit_mw = std::max(rating_mw - margin_mw / 2, target_mw + margin_mw / 4);
+    if (limit_mw > rating_mw) {
+      base_overloads_.push_back(branch);
+    }
+    branch_rows[branch] = monitored_.size();
+    monitored_.push_back({branch, limit_mw, static_cast<float>(target_mw / limit_mw)});
+  }
+  for (const Contingency& contingency : model.contingencies) {
+    const bool is_line = contingency.kind == ContingencyKind::line;
+    own_rows_.push_back(is_line ? branch_rows[contingency.element] : std::nullopt);
+  }
+}
+
+void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power_flow,
+                                  std::size_t thread_count) {
+  const RowMapper mapper(model, monitored_);
+  const Eigen::Index row_count = std::ssize(monitored_) + std::ssize(model.contingencies);
+  for (const LoadLevel& level : levels_) {
+    mapper.fill(level.solution, 1, base_flows_.emplace_back(row_count));
+  }
+
+  const auto slack_responses = compute_slack_responses(model, power_flow);
+  const auto solve_injection = [&](BusIndex bus) {
+    return FlowSolution{power_flow.compute_ptdf_column(bus),
+                        slack_responses[power_flow.get_island(bus)]};
+  };
+  std::vector<BusIndex> load_buses;
+  bus_column_indices_.assign(model.buses.size(), UINT32_MAX);
+  for (const Feeder& feeder : model.feeders) {
+    if (bus_column_indices_[feeder.bus] == UINT32_MAX) {
+      bus_column_indices_[feeder.bus] = load_buses.size();
+      load_buses.push_back(feeder.bus);
+    }
+  }
+  bus_columns_.resize(row_count, std::ssize(load_buses));
+  run_parallel_for(load_buses.size(), thread_count, [&](std::size_t index) {
+    mapper.fill(solve_injection(load_buses[index]), 1, bus_columns_.col(Eigen::Index(index)));
+  });
+
+  outage_columns_.setZero(row_count, std::ssize(model.contingencies));
+  splits_grid_.resize(model.contingencies.size());
+  run_parallel_for(model.contingencies.size(), thread_count, [&](std::size_t index) {
+    const Contingency& contingency = model.contingencies[index];
+    if (!power_flow.get_topology().is_in_service(contingency)) {
+      return;
+    }
+    const bool is_line = contingency.kind == ContingencyKind::line;
+    const FlowSolution transfer =
+        is_line ? FlowSolution{power_flow.compute_transfer_column(contingency.element),
+                               std::vector<double>(model.generators.size())}
+                : solve_injection(model.generators[contingency.element].bus);
+    const double sign = is_line ? 1 : -1;
+    const double self_coupling = sign * get_element_flow_mw(contingency, transfer);
+    splits_grid_[index] = self_coupling > max_self_coupling ? 1 : 0;
+    if (splits_grid_[index] == 0) {
+      mapper.fill(transfer, sign / (1 - self_coupling), outage_columns_.col(Eigen::Index(index)));
+    }
+  });
+}
+
+}  // namespace ras

@@ -1,0 +1,199 @@
+#include "arming/settings.hpp"
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "common/errors.hpp"
+
+namespace ras {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::array<std::string_view, 3> mode_names = {"armed", "disarmed", "test"};
+constexpr double min_gain = 0.1;
+constexpr double max_gain = 3;
+
+struct ScalarField {
+  std::string_view name;
+  double Settings::*member;
+  double minimum;
+  double maximum;
+};
+
+constexpr std::array<ScalarField, 6> scalar_fields = {{
+    {"gain_scale", &Settings::gain_scale, min_gain, max_gain},
+    {"branch_margin_percent", &Settings::branch_margin_percent, 0.1, 20},
+    {"balance_margin_percent", &Settings::balance_margin_percent, 0, 100},
+    {"priority_weight_percent", &Settings::priority_weight_percent, 1, 400},
+    {"light_load_percent", &Settings::light_load_percent, 20, 100},
+    {"peak_load_percent", &Settings::peak_load_percent, 100, 150},
+}};
+
+void check_range(std::string_view name, double value, double minimum, double maximum) {
+  if (!(value >= minimum && value <= maximum)) {
+    throw InputError("{}: {} is not between {} and {}", name, value, minimum, maximum);
+  }
+}
+
+void check_size(std::string_view name, std::size_t size, std::size_t expected_size) {
+  if (size != expected_size) {
+    throw InputError("{}: has {} elements, expected {}", name, size, expected_size);
+  }
+}
+
+void check_feeders(const GridModel& model, std::string_view name,
+                   const std::vector<FeederId>& ids) {
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    if (ids[index] >= model.feeders.size()) {
+      throw InputError("{}: feeder {} does not exist; the grid has {} feeders", name, ids[index],
+                       model.feeders.size());
+    }
+    if (index > 0 && ids[index] <= ids[index - 1]) {
+      throw InputError("{}: feeder {} is not in ascending order", name, ids[index]);
+    }
+  }
+}
+
+[[noreturn]] void throw_type_error(std::string_view name, const Json& value,
+                                   std::string_view expected) {
+  throw InputError("{}: expected {}, got {:.60}", name, expected,
+                   value.is_structured() ? value.type_name() : value.dump(-1, ' ', true));
+}
+
+void parse_value(std::string_view name, const Json& value, double& out) {
+  if (!value.is_number()) {
+    throw_type_error(name, value, "a number");
+  }
+  out = value.get<double>();
+}
+
+void parse_value(std::string_view name, const Json& value, std::uint32_t& out) {
+  const double number = value.is_number() ? value.get<double>() : -1;
+  if (!(number >= 0 && number <= UINT32_MAX) || number != std::floor(number)) {
+    throw_type_error(name, value, "an integer from 0 to 4294967295");
+  }
+  out = static_cast<std::uint32_t>(number);
+}
+
+void parse_value(std::string_view name, const Json& value, ContingencyMode& out) {
+  const auto* mode =
+      std::ranges::find(mode_names, value.is_string() ? value.get<std::string>() : std::string());
+  if (mode == mode_names.end()) {
+    throw_type_error(name, value, R"("armed", "disarmed" or "test")");
+  }
+  out = static_cast<ContingencyMode>(mode - mode_names.begin());
+}
+
+template <typename Element>
+void parse_array(std::string_view name, const Json& value, std::vector<Element>& out) {
+  if (!value.is_array()) {
+    throw_type_error(name, value, "an array");
+  }
+  out.resize(value.size());
+  for (std::size_t index = 0; index < out.size(); ++index) {
+    parse_value(fmt::format("{}[{}]", name, index), value[index], out[index]);
+  }
+}
+
+template <typename Element>
+void patch_array(std::string_view name, const Json& value, std::vector<Element>& out) {
+  if (!value.is_object()) {
+    parse_array(name, value, out);
+    return;
+  }
+  for (const auto& [key, element] : value.items()) {
+    std::size_t index = 0;
+    const auto [end, error] = std::from_chars(key.data(), key.data() + key.size(), index);
+    if (error != std::errc() || end != key.data() + key.size() || index >= out.size()) {
+      throw InputError("{}: key \"{:.60}\" is not an index below {}", name, key, out.size());
+    }
+    parse_value(fmt::format("{}[{}]", name, index), element, out[index]);
+  }
+}
+
+void parse_feeder_set(std::string_view name, const Json& value, std::vector<FeederId>& out) {
+  parse_array(name, value, out);
+  std::ranges::sort(out);
+  out.erase(std::ranges::unique(out).begin(), out.end());
+}
+
+void patch_field(const std::string& name, const Json& value, Settings& settings) {
+  const auto* scalar = std::ranges::find(scalar_fields, name, &ScalarField::name);
+  if (scalar != scalar_fields.end()) {
+    parse_value(name, value, settings.*scalar->member);
+  } else if (name == "zone_priorities") {
+    patch_array(name, value, settings.zone_priorities);
+  } else if (name == "gains") {
+    patch_array(name, value, settings.gains);
+  } else if (name == "modes") {
+    patch_array(name, value, settings.modes);
+  } else if (name == "protected_feeders") {
+    parse_feeder_set(name, value, settings.protected_feeders);
+  } else if (name == "inhibited_feeders") {
+    parse_feeder_set(name, value, settings.inhibited_feeders);
+  } else {
+    throw InputError("{:.60}: unknown setting", name);
+  }
+}
+
+}  // namespace
+
+Settings make_default_settings(const GridModel& model) {
+  Settings settings;
+  settings.zone_priorities.resize(model.zones.size());
+  std::iota(settings.zone_priorities.begin(), settings.zone_priorities.end(), 0);
+  settings.gains.assign(model.contingencies.size(), 1);
+  settings.modes.assign(model.contingencies.size(), ContingencyMode::armed);
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    if (model.feeders[feeder].is_protected) {
+      settings.protected_feeders.push_back(feeder);
+    }
+  }
+  return settings;
+}
+
+void validate_settings(const GridModel& model, const Settings& settings) {
+  check_size("zone_priorities", settings.zone_priorities.size(), model.zones.size());
+  check_size("gains", settings.gains.size(), model.contingencies.size());
+  check_size("modes", settings.modes.size(), model.contingencies.size());
+  for (std::size_t index = 0; index < settings.gains.size(); ++index) {
+    check_range(fmt::format("gains[{}]", index), settings.gains[index], min_gain, max_gain);
+    check_range(fmt::format("modes[{}]", index), static_cast<int>(settings.modes[index]), 0,
+                mode_names.size() - 1);
+  }
+  for (const ScalarField& field : scalar_fields) {
+    check_range(field.name, settings.*field.member, field.minimum, field.maximum);
+  }
+  check_feeders(model, "protected_feeders", settings.protected_feeders);
+  check_feeders(model, "inhibited_feeders", settings.inhibited_feeders);
+}
+
+Json convert_settings_to_json(const Settings& settings) {
+  Json document = {{"zone_priorities", settings.zone_priorities},
+                   {"gains", settings.gains},
+                   {"modes", Json::array()},
+                   {"protected_feeders", settings.protected_feeders},
+                   {"inhibited_feeders", settings.inhibited_feeders}};
+  for (const ContingencyMode mode : settings.modes) {
+    document["modes"].push_back(mode_names.at(static_cast<std::size_t>(mode)));
+  }
+  for (const ScalarField& field : scalar_fields) {
+    document[std::string(field.name)] = settings.*field.member;
+  }
+  return document;
+}
+
+Settings apply_settings_patch(const GridModel& model, Settings settings, const Json& patch) {
+  if (!patch.is_object()) {
+    throw_type_error("settings", patch, "an object");
+  }
+  for (const auto& [name, value] : patch.items()) {
+    patch_field(name, value, settings);
+  }
+  validate_settings(model, settings);
+  return settings;
+}
+
+}  // namespace ras

@@ -1,0 +1,239 @@
+// The linear program has one variable for each bus. Its rows are generated: solve, run the power
+// flow, add the worst overload, and repeat. The optimum has at most one partly shed bus for each
+// row, and those are then rounded to whole feeders.
+
+#include "arming/shed_optimizer.hpp"
+
+#include <set>
+
+#include "arming/covering_lp.hpp"
+
+namespace ras {
+namespace {
+
+constexpr double tolerance_mw = 1e-3;
+/// Rounding can load a branch that the optimum had at its target; each round starts from the last.
+constexpr int max_round_count = 4;
+
+class ShedProblem {
+ public:
+  ShedProblem(const OutageModel& outages, const ShedOrder& order, const Shed& shed, double max_cost)
+      : outages_(outages),
+        order_(order),
+        shed_(shed),
+        free_mw_(compute_free_loads()),
+        program_(get_costs(), free_mw_, max_cost) {}
+
+  void solve(const Outage& outage, double deficit_mw) {
+    if (deficit_mw > 0) {
+      add_row({Eigen::VectorXd::Ones(free_mw_.size()), deficit_mw, std::nullopt});
+    }
+    FlowVector effect = shed_.effect;
+    Eigen::VectorXd applied_mw = Eigen::VectorXd::Zero(free_mw_.size());
+    while (program_.get_row_count() < CoveringLp::max_row_count) {
+      for (Eigen::Index group = 0; group < applied_mw.size(); ++group) {
+        const double change_mw = program_.get_values()[group] - applied_mw[group];
+        if (change_mw != 0) {
+          effect += float(change_mw) * outages_.get_bus_column(order_.groups[group].bus);
+        }
+      }
+      applied_mw = program_.get_values();
+      const auto loading = find_next_loading(outage, effect);
+      if (!loading) {
+        return;
+      }
+      const Outage::Sensitivity sensitivity = outage.make_sensitivity(*loading);
+      const auto get_relief = [&](Eigen::Index group) {
+        return sensitivity.get_relief(order_.groups[group].bus);
+      };
+      add_row({Eigen::VectorXd::NullaryExpr(free_mw_.size(), get_relief),
+               sensitivity.get_excess_mw(shed_.effect), loading});
+    }
+  }
+
+  void describe_optimum(ShedPlan& plan) const {
+    plan.optimum_mw = program_.get_values().sum();
+    plan.shortfall_mw = program_.get_total_shortfall();
+    for (Eigen::Index index = 0; index < program_.get_row_count(); ++index) {
+      if (rows_[index].loading && program_.is_binding(index)) {
+        plan.binding_branches.push_back(outages_.get_monitored()[rows_[index].loading->row].branch);
+      }
+    }
+  }
+
+  /// Takes the feeders that fit within the optimum. The gap that is left is closed by the cheapest
+  /// single feeder of the same zones, or else by the rest of the partly shed buses.
+  std::vector<Rank> round_to_feeders() {
+    for (Row& row : rows_) {
+      row.requirement_mw = std::min(row.requirement_mw, row.relief.dot(program_.get_values()));
+    }
+    RankSet chosen = shed_.members;
+    std::vector<Rank> ranks;
+    const auto choose = [&](const Candidate& candidate) {
+      chosen.insert(candidate.rank);
+      ranks.push_back(candidate.rank);
+      for (Row& row : rows_) {
+        row.requirement_mw -= row.relief[candidate.group] * order_.feeders[candidate.rank].load_mw;
+      }
+    };
+    std::vector<Candidate> spares;
+    std::set<ZoneId> zones;
+    for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
+      if (program_.get_values()[group] > tolerance_mw) {
+        zones.insert(order_.feeders[order_.groups[group].ranks.front()].zone);
+        split_group(group, choose, spares);
+      }
+    }
+    for (const Candidate& spare : spares) {
+      if (closes_gap(0, 0)) {
+        break;
+      }
+      choose(find_closing_feeder(chosen, zones).value_or(spare));
+    }
+    return ranks;
+  }
+
+ private:
+  struct Row {
+    /// By bus group, for each MW.
+    Eigen::VectorXd relief;
+    double requirement_mw = 0;
+    /// Absent for the power balance.
+    std::optional<Loading> loading;
+  };
+
+  struct Candidate {
+    Eigen::Index group = 0;
+    Rank rank = 0;
+  };
+
+  Eigen::VectorXd get_costs() const {
+    return Eigen::VectorXd::NullaryExpr(
+        free_mw_.size(), [&](Eigen::Index group) { return order_.groups[group].cost; });
+  }
+
+  Eigen::VectorXd compute_free_loads() const {
+    return Eigen::VectorXd::NullaryExpr(std::ssize(order_.groups), [&](Eigen::Index group) {
+      double load_mw = 0;
+      for (const Rank rank : order_.groups[group].ranks) {
+        load_mw += shed_.members.contains(rank) ? 0 : order_.feeders[rank].load_mw;
+      }
+      return load_mw;
+    });
+  }
+
+  void add_row(Row row) {
+    program_.add_row(row.relief, row.requirement_mw);
+    program_.solve();
+    rows_.push_back(std::move(row));
+  }
+
+  /// The loading furthest above its target, among those that are not rows yet.
+  std::optional<Loading> find_next_loading(const Outage& outage, const FlowVector& effect) const {
+    std::optional<Loading> worst;
+    float worst_excess = 1e-4F;
+    FlowVector flows;
+    for (std::uint32_t level = 0; level < outages_.get_levels().size(); ++level) {
+      outage.compute_flows(level, effect, flows);
+      for (const Row& row : rows_) {
+        if (row.loading && row.loading->level == level &&
+            flows[row.loading->row] * row.loading->direction > 0) {
+          flows[row.loading->row] = 0;
+        }
+      }
+      for (std::uint32_t row = 0; row < flows.size(); ++row) {
+        const float excess = std::abs(flows[row]) - outages_.get_monitored()[row].target;
+        if (excess > worst_excess) {
+          worst_excess = excess;
+          worst = Loading{row, level, std::copysign(1.0F, flows[row]), std::abs(flows[row])};
+        }
+      }
+    }
+    return worst;
+  }
+
+  /// Chooses the group's feeders, largest first, while they fit within its optimum. Appends one of
+  /// the others, the smallest, to spares: it exceeds what is left.
+  void split_group(Eigen::Index group, const auto& choose, std::vector<Candidate>& spares) const {
+    std::vector<Rank> ranks = order_.groups[group].ranks;
+    std::erase_if(ranks, [&](Rank rank) { return shed_.members.contains(rank); });
+    std::ranges::sort(ranks, std::greater{},
+                      [&](Rank rank) { return std::pair(order_.feeders[rank].load_mw, rank); });
+    double remaining_mw = program_.get_values()[group];
+    std::optional<Rank> spare;
+    for (const Rank rank : ranks) {
+      if (order_.feeders[rank].load_mw <= remaining_mw + tolerance_mw) {
+        remaining_mw -= order_.feeders[rank].load_mw;
+        choose({group, rank});
+      } else {
+        spare = rank;
+      }
+    }
+    if (spare) {
+      spares.push_back({group, *spare});
+    }
+  }
+
+  bool closes_gap(Eigen::Index group, double load_mw) const {
+    return std::ranges::all_of(rows_, [&](const Row& row) {
+      return row.relief[group] * load_mw >= row.requirement_mw - tolerance_mw;
+    });
+  }
+
+  std::optional<Candidate> find_closing_feeder(const RankSet& chosen,
+                                               const std::set<ZoneId>& zones) const {
+    std::optional<Candidate> best;
+    double best_cost = std::numeric_limits<double>::max();
+    for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
+      const BusGroup& bus = order_.groups[group];
+      if (!zones.contains(order_.feeders[bus.ranks.front()].zone)) {
+        continue;
+      }
+      for (const Rank rank : bus.ranks) {
+        const double load_mw = order_.feeders[rank].load_mw;
+        if (bus.cost * load_mw < best_cost && !chosen.contains(rank) &&
+            closes_gap(group, load_mw)) {
+          best_cost = bus.cost * load_mw;
+          best = Candidate{group, rank};
+        }
+      }
+    }
+    return best;
+  }
+
+  const OutageModel& outages_;
+  const ShedOrder& order_;
+  const Shed& shed_;
+  /// By bus group: the load that is not shed yet.
+  Eigen::VectorXd free_mw_;
+  CoveringLp program_;
+  std::vector<Row> rows_;
+};
+
+}  // namespace
+
+ShedPlan optimize_shed(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
+                       double deficit_mw, double max_cost, Shed& shed) {
+  ShedPlan plan;
+  FlowVector flows;
+  for (int round = 0; round < max_round_count; ++round) {
+    ShedProblem problem(outages, order, shed, max_cost);
+    problem.solve(outage, deficit_mw);
+    if (round == 0) {
+      problem.describe_optimum(plan);
+    }
+    const std::vector<Rank> ranks = problem.round_to_feeders();
+    shed.add_feeders(outages, order, ranks);
+    for (const Rank rank : ranks) {
+      deficit_mw -= order.feeders[rank].load_mw;
+      plan.ranks.push_back(rank);
+    }
+    if (plan.has_shortfall() || ranks.empty() || !outage.find_overload(shed.effect, flows)) {
+      break;
+    }
+  }
+  std::ranges::sort(plan.ranks);
+  return plan;
+}
+
+}  // namespace ras

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "arming/shed_order.hpp"
+
+namespace ras {
+
+struct ShedPlan {
+  /// The feeders to add, in ascending order.
+  std::vector<Rank> ranks;
+  /// The added load in the linear program's optimum, before rounding to whole feeders.
+  double optimum_mw = 0;
+  /// The overloads and the deficit that remain in that optimum.
+  double shortfall_mw = 0;
+  /// The branches that determine the optimum.
+  std::vector<std::uint32_t> binding_branches;
+
+  bool has_shortfall() const { return shortfall_mw > 1e-3; }
+};
+
+/// Extends shed at the least cost until it adds deficit_mw and every branch is at its target.
+/// An overload is left if relieving it costs more than max_cost for each MW.
+ShedPlan optimize_shed(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
+                       double deficit_mw, double max_cost, Shed& shed);
+
+}  // namespace ras

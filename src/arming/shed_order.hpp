@@ -1,0 +1,125 @@
+#pragma once
+
+// The feeders that a table may arm, in the order of the balance list. The rest of the calculation
+// names a feeder by its rank in that order, so that a depth into the list is a run of bits.
+
+#include "arming/outage_model.hpp"
+
+namespace ras {
+
+using Rank = std::uint32_t;
+
+class RankSet {
+ public:
+  static constexpr std::size_t word_size = 64;
+
+  explicit RankSet(std::size_t rank_count = 0) : words((rank_count + word_size - 1) / word_size) {}
+
+  bool contains(Rank rank) const {
+    return ((words[rank / word_size] >> (rank % word_size)) & 1) != 0;
+  }
+  void insert(Rank rank) { words[rank / word_size] |= std::uint64_t{1} << (rank % word_size); }
+  std::vector<Rank> list_ranks() const;
+
+  /// Word word_index of the set of all ranks below depth.
+  static std::uint64_t get_prefix_word(std::size_t depth, std::size_t word_index) {
+    const std::size_t bit_count = depth - std::min(depth, word_index * word_size);
+    return bit_count >= word_size ? ~std::uint64_t{0} : (std::uint64_t{1} << bit_count) - 1;
+  }
+
+  std::vector<std::uint64_t> words;
+};
+
+struct RankedFeeder {
+  FeederId feeder = 0;
+  BusIndex bus = 0;
+  ZoneId zone = 0;
+  float load_mw = 0;
+  std::uint32_t segment = 0;
+};
+
+/// The available feeders of one bus, which all have the same effect for each MW.
+struct BusGroup {
+  BusIndex bus = 0;
+  /// Of 1 MW: the zone's cost, plus a trace of the rank, which breaks ties the same way each time.
+  double cost = 1;
+  std::vector<Rank> ranks;
+};
+
+enum class FeederUse : std::uint8_t {
+  unavailable,
+  available,
+  /// At a degraded substation: armed only where the local default sheds it anyway.
+  credited,
+};
+
+struct ShedOrder {
+  static constexpr std::size_t checkpoint_interval = 16;
+
+  /// The available feeders, and then the credited ones.
+  std::vector<RankedFeeder> feeders;
+  std::size_t available_count = 0;
+  /// By FeederId.
+  std::vector<std::optional<Rank>> ranks;
+  std::vector<BusGroup> groups;
+  double available_mw = 0;
+  /// The MW of one balance unit.
+  double unit_mw = 1;
+  /// By available rank: the load of all lower ranks, in balance units.
+  std::vector<std::uint32_t> thresholds;
+  std::vector<std::uint32_t> segment_sizes;
+  /// Element n is the effect of shedding the first n * checkpoint_interval ranks.
+  std::vector<FlowVector> checkpoints;
+
+  /// How many ranks a balance level selects.
+  std::size_t get_depth(std::uint64_t level) const;
+};
+
+/// The cost of a MW in each zone, from 1 for the first priority upwards.
+std::vector<float> compute_zone_costs(const Settings& settings);
+
+/// Orders by zone priority and then by ID. Within the first max_depth_mw, a feeder whose shed
+/// would push a heavily loaded branch further is moved to the end.
+ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
+                          const Settings& settings, std::span<const double> feeder_mw,
+                          std::span<const FeederUse> uses, double max_depth_mw);
+
+/// A set of shed feeders and its effect on the flows.
+struct Shed {
+  Shed(const OutageModel& outages, const ShedOrder& order)
+      : members(order.feeders.size()), effect(outages.make_zero_vector()) {}
+
+  /// Ignores the ranks that are members already.
+  void add_feeders(const OutageModel& outages, const ShedOrder& order, std::span<const Rank> ranks);
+
+  RankSet members;
+  FlowVector effect;
+};
+
+/// Adds shed load to a flow vector, with one pass for each run of calls that name the same bus.
+class EffectAccumulator {
+ public:
+  EffectAccumulator(const OutageModel& outages, FlowVector& effect)
+      : outages_(outages), effect_(effect) {}
+  EffectAccumulator(const EffectAccumulator&) = delete;
+  EffectAccumulator& operator=(const EffectAccumulator&) = delete;
+  ~EffectAccumulator() { flush(); }
+
+  void add_load(BusIndex bus, float load_mw) {
+    if (bus != bus_) {
+      flush();
+      bus_ = bus;
+    }
+    load_mw_ += load_mw;
+  }
+
+ private:
+  void flush();
+
+  const OutageModel& outages_;
+  FlowVector& effect_;
+  BusIndex bus_ = 0;
+  float load_mw_ = 0;
+};
+
+}  // namespace ras

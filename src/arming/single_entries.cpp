@@ -1,0 +1,84 @@
+#include "arming/single_entries.hpp"
+
+#include <cmath>
+#include <map>
+
+namespace ras {
+namespace {
+
+/// A single contingency is secured at almost any cost. If it cannot be, the entry keeps to the
+/// feeders that relieve an overload by a tenth of their load or more.
+constexpr double max_cost = 1e4;
+constexpr double max_best_effort_cost = 12;
+
+std::size_t find_closest_checkpoint(const ShedOrder& order, const RankSet& members) {
+  std::size_t closest = 0;
+  int best_score = 0;
+  int score = 0;
+  for (Rank depth = 1; depth / ShedOrder::checkpoint_interval < order.checkpoints.size() &&
+                       depth <= order.available_count;
+       ++depth) {
+    score += members.contains(depth - 1) ? 1 : -1;
+    if (depth % ShedOrder::checkpoint_interval == 0 && score > best_score) {
+      best_score = score;
+      closest = depth / ShedOrder::checkpoint_interval;
+    }
+  }
+  return closest;
+}
+
+}  // namespace
+
+SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& order,
+                                 ContingencyId contingency, double deficit_mw,
+                                 std::span<const Rank> credited_ranks) {
+  SingleEntry entry{.shed = Shed(outages, order)};
+  const Outage outage(outages, {contingency});
+  if (outage.splits_grid()) {
+    return entry;
+  }
+  entry.shed.add_feeders(outages, order, credited_ranks);
+  for (const Rank rank : credited_ranks) {
+    entry.credited_mw += order.feeders[rank].load_mw;
+  }
+  const Shed credited = entry.shed;
+  deficit_mw -= entry.credited_mw;
+  entry.plan = optimize_shed(outages, order, outage, deficit_mw, max_cost, entry.shed);
+  if (entry.plan.has_shortfall()) {
+    entry.shed = credited;
+    entry.plan =
+        optimize_shed(outages, order, outage, deficit_mw, max_best_effort_cost, entry.shed);
+  }
+  for (std::uint32_t level = 0; level < outages.get_levels().size(); ++level) {
+    outage.compute_flows(level, entry.shed.effect, entry.flows.emplace_back());
+  }
+  entry.checkpoint = find_closest_checkpoint(order, entry.shed.members);
+  if (!entry.plan.ranks.empty() || !credited_ranks.empty()) {
+    entry.deviation_effect = entry.shed.effect - order.checkpoints[entry.checkpoint];
+  }
+  return entry;
+}
+
+std::vector<BalanceCredit> compute_credits(const ShedOrder& order, const SingleEntry& entry,
+                                           std::uint32_t loss) {
+  std::map<std::uint32_t, double> segment_loads_mw;
+  for (const Rank rank : entry.shed.members.list_ranks()) {
+    segment_loads_mw[order.feeders[rank].segment] += order.feeders[rank].load_mw;
+  }
+  // Rounding the running total keeps the sum exact, so an entry that covers its deficit reaches no
+  // depth in the balance list.
+  std::vector<BalanceCredit> credits;
+  double total_mw = 0;
+  std::uint32_t total = 0;
+  for (const auto& [segment, load_mw] : segment_loads_mw) {
+    total_mw += load_mw;
+    const auto rounded = std::min<std::uint32_t>(loss, std::lround(total_mw / order.unit_mw));
+    if (rounded > total) {
+      credits.push_back({segment, rounded - total});
+      total = rounded;
+    }
+  }
+  return credits;
+}
+
+}  // namespace ras

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "arming/shed_optimizer.hpp"
+
+namespace ras {
+
+/// The entry of one contingency, from the linear program.
+struct SingleEntry {
+  Shed shed;
+  ShedPlan plan;
+  /// The load of the feeders that were shed before the plan: those that the default sheds.
+  double credited_mw = 0;
+  /// For each load level, the monitored flows after the outage and the shed.
+  std::vector<FlowVector> flows;
+  /// The checkpoint of the balance list that is closest to the entry.
+  std::size_t checkpoint = 0;
+  /// The entry's effect minus that checkpoint's; empty if they are the same set.
+  FlowVector deviation_effect;
+};
+
+/// Computes the entry that covers deficit_mw and every overload, starting from credited_ranks.
+SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& order,
+                                 ContingencyId contingency, double deficit_mw,
+                                 std::span<const Rank> credited_ranks);
+
+/// The load of the entry in each segment of the balance list, up to loss in total.
+std::vector<BalanceCredit> compute_credits(const ShedOrder& order, const SingleEntry& entry,
+                                           std::uint32_t loss);
+
+}  // namespace ras

@@ -1,0 +1,106 @@
+#include "arming/snapshot_estimation.hpp"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "arming/alarm_text.hpp"
+
+namespace ras {
+namespace {
+
+/// The measured total over the nominal total; 1 with no measurement.
+struct LoadRatio {
+  double measured_mw = 0;
+  double nominal_mw = 0;
+
+  void add(const PointState& state, double point_nominal_mw) {
+    if (state.is_trusted && state.is_closed && point_nominal_mw > 0) {
+      measured_mw += state.mw;
+      nominal_mw += point_nominal_mw;
+    }
+  }
+  double get_value(double fallback = 1) const {
+    return nominal_mw > 0 ? measured_mw / nominal_mw : fallback;
+  }
+};
+
+/// An untrusted feeder follows the trusted ones of its zone, or else those of the whole grid.
+void substitute_feeders(const GridModel& model, std::vector<PointState>& feeders) {
+  LoadRatio grid_ratio;
+  std::vector<LoadRatio> zone_ratios(model.zones.size());
+  for (FeederId feeder = 0; feeder < feeders.size(); ++feeder) {
+    grid_ratio.add(feeders[feeder], model.feeders[feeder].load_mw);
+    zone_ratios[model.get_feeder_zone(feeder)].add(feeders[feeder], model.feeders[feeder].load_mw);
+  }
+  for (FeederId feeder = 0; feeder < feeders.size(); ++feeder) {
+    if (!feeders[feeder].is_trusted && feeders[feeder].is_closed) {
+      const double ratio =
+          zone_ratios[model.get_feeder_zone(feeder)].get_value(grid_ratio.get_value());
+      feeders[feeder].mw = static_cast<float>(ratio * model.feeders[feeder].load_mw);
+    }
+  }
+}
+
+/// An untrusted unit keeps its last good value. One that has none since it closed gets its
+/// nominal output, so that its loss is still armed.
+void substitute_generators(const GridModel& model, std::vector<PointState>& generators) {
+  for (std::size_t index = 0; index < generators.size(); ++index) {
+    PointState& state = generators[index];
+    if (!state.is_trusted && state.is_closed && state.mw == 0) {
+      state.mw = static_cast<float>(model.generators[index].output_mw);
+    }
+  }
+}
+
+PointState merge_branch_ends(const PointState& from_end, const PointState& to_end) {
+  if (from_end.is_trusted != to_end.is_trusted) {
+    return from_end.is_trusted ? from_end : to_end;
+  }
+  const bool is_closed = from_end.is_closed && to_end.is_closed;
+  return {is_closed ? (from_end.mw + to_end.mw) / 2 : 0, is_closed, from_end.is_trusted};
+}
+
+double compute_median_hz(const GridModel& model, std::span<const PointState> frequencies) {
+  std::vector<float> values;
+  for (const PointState& state : frequencies) {
+    if (state.is_trusted) {
+      values.push_back(state.mw);
+    }
+  }
+  if (values.empty()) {
+    return model.frequency.nominal_hz;
+  }
+  const auto median = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+template <typename Element>
+void report_topology_changes(std::string_view name, const std::vector<Element>& elements,
+                             const std::vector<PointState>& states,
+                             std::vector<ArmingAlarm>& alarms) {
+  for (std::size_t index = 0; index < elements.size(); ++index) {
+    if (states[index].is_closed != elements[index].is_in_service) {
+      add_alarm_item(alarms, ArmingAlarmKind::topology_change, [&] {
+        return fmt::format("{} {} {}", name, index, states[index].is_closed ? "closed" : "open");
+      });
+    }
+  }
+}
+
+}  // namespace
+
+void complete_snapshot(const GridModel& model, std::span<const PointState> from_ends,
+                       std::span<const PointState> to_ends, std::span<const PointState> frequencies,
+                       GridSnapshot& snapshot) {
+  substitute_feeders(model, snapshot.feeders);
+  substitute_generators(model, snapshot.generators);
+  std::ranges::transform(from_ends, to_ends, std::back_inserter(snapshot.branches),
+                         merge_branch_ends);
+  snapshot.frequency_hz = compute_median_hz(model, frequencies);
+  report_topology_changes("branch", model.branches, snapshot.branches, snapshot.alarms);
+  report_topology_changes("generator", model.generators, snapshot.generators, snapshot.alarms);
+}
+
+}  // namespace ras

@@ -1,0 +1,43 @@
+#include "arming/table_details.hpp"
+
+#include "common/codec.hpp"
+#include "table/compression.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::uint32_t details_format_version = 1;
+constexpr std::size_t max_details_size = 64 << 20;
+
+}  // namespace
+
+Bytes encode_table_details(const TableDetails& details) {
+  return compress_bytes(encode(std::tie(details_format_version, details)));
+}
+
+std::optional<TableDetails> decode_table_details(ByteView bytes) {
+  const auto content = decompress_bytes(bytes, max_details_size);
+  auto decoded = content ? decode<std::pair<std::uint32_t, TableDetails>>(*content) : std::nullopt;
+  if (!decoded || decoded->first != details_format_version) {
+    return std::nullopt;
+  }
+  return std::move(decoded->second);
+}
+
+double get_total_mw(const TableDetails& details, std::span<const FeederId> feeders) {
+  std::int64_t total_kw = 0;
+  for (const FeederId feeder : feeders) {
+    total_kw += details.feeder_kw.at(feeder);
+  }
+  return static_cast<double>(total_kw) / 1000;
+}
+
+bool is_alarmed(const TableDetails& details, std::span<const ContingencyId> contingencies) {
+  std::vector<ContingencyId> sorted(contingencies.begin(), contingencies.end());
+  std::ranges::sort(sorted);
+  return std::ranges::any_of(details.alarmed_cases, [&](const auto& alarmed) {
+    return std::ranges::includes(sorted, alarmed);
+  });
+}
+
+}  // namespace ras

@@ -1,0 +1,169 @@
+#include "arming/table_json.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "common/errors.hpp"
+#include "table/table_codec.hpp"
+
+namespace ras {
+
+using Json = nlohmann::json;
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BalanceCredit, segment, amount)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ContingencyDetails, flow_mw, required_mw, armed_mw, shortfall_mw,
+                                   feeder_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConstraintDetails, branches)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExplainedFeeder, feeder, load_mw, constraint)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExplainedZone, zone, load_mw, feeders)
+
+namespace {
+
+constexpr int json_format_version = 1;
+
+Json convert_common(const CommonSection& common) {
+  Json contingencies = Json::array();
+  for (const ContingencyRule& rule : common.contingencies) {
+    contingencies.push_back(
+        {{"state", contingency_state_names.at(static_cast<std::size_t>(rule.state))},
+         {"loss", rule.loss},
+         {"credits", rule.credits}});
+  }
+  return {{"feeder_count", common.feeder_count},
+          {"balance_headroom", common.balance_headroom},
+          {"segment_sizes", common.segment_sizes},
+          {"contingencies", std::move(contingencies)}};
+}
+
+Json convert_armed_feeders(const ZoneSection& zone, const std::vector<ArmedFeeder>& list) {
+  Json feeders = Json::array();
+  for (const ArmedFeeder& armed : list) {
+    feeders.push_back(
+        {{"feeder", zone.feeders[armed.feeder_index]}, {"threshold", armed.threshold}});
+  }
+  return feeders;
+}
+
+Json convert_zone(const ZoneSection& zone) {
+  Json constraints = Json::array();
+  for (const Constraint& constraint : zone.constraints) {
+    Json terms = Json::array();
+    for (const Term& term : constraint.terms) {
+      terms.push_back(
+          {{"contingencies", std::vector(term.contingencies.begin(), term.contingencies.end())},
+           {"weight", term.weight}});
+    }
+    constraints.push_back({{"id", constraint.id},
+                           {"terms", std::move(terms)},
+                           {"feeders", convert_armed_feeders(zone, constraint.feeders)}});
+  }
+  return {{"zone", zone.zone},
+          {"balance_feeders", convert_armed_feeders(zone, zone.balance_feeders)},
+          {"constraints", std::move(constraints)}};
+}
+
+Json convert_details(const TableDetails& details) {
+  Json alarms = Json::array();
+  for (const ArmingAlarm& alarm : details.alarms) {
+    alarms.push_back({{"alarm", arming_alarm_names.at(static_cast<std::size_t>(alarm.kind))},
+                      {"count", alarm.count},
+                      {"detail", alarm.detail}});
+  }
+  return {{"feeder_kw", details.feeder_kw},
+          {"unavailable_feeders", details.unavailable_feeders},
+          {"zone_sheddable_mw", details.zone_sheddable_mw},
+          {"zone_costs", details.zone_costs},
+          {"generator_mw", details.generator_mw},
+          {"open_generators", details.open_generators},
+          {"open_branches", details.open_branches},
+          {"contingencies", details.contingencies},
+          {"constraints", details.constraints},
+          {"alarmed_cases", details.alarmed_cases},
+          {"verified_case_count", details.verified_case_count},
+          {"balance_headroom_mw", details.balance_headroom_mw},
+          {"import_mw", details.import_mw},
+          {"safe_import_limit_mw", details.safe_import_limit_mw},
+          {"alarms", std::move(alarms)}};
+}
+
+CommonSection parse_common(const Json& common, std::uint32_t zone_count) {
+  CommonSection section{common.at("feeder_count"), zone_count, common.at("balance_headroom"),
+                        common.at("segment_sizes")};
+  for (const Json& rule : common.at("contingencies")) {
+    const auto& names = contingency_state_names;
+    const auto* name = std::ranges::find(names, rule.at("state").get<std::string>());
+    section.contingencies.push_back(
+        {ContingencyState(name - names.begin()), rule.at("loss"), rule.at("credits")});
+  }
+  return section;
+}
+
+std::vector<ArmedFeeder> parse_armed_feeders(const Json& feeders) {
+  std::vector<ArmedFeeder> list;
+  for (const Json& armed : feeders) {
+    list.push_back({armed.at("feeder"), armed.at("threshold")});
+  }
+  return list;
+}
+
+Term parse_term(const Json& term) {
+  Term parsed{.weight = term.at("weight")};
+  for (const Json& contingency : term.at("contingencies")) {
+    if (parsed.contingencies.size() == ContingencySet::max_size) {
+      throw InputError("table: a term has more than {} contingencies", ContingencySet::max_size);
+    }
+    parsed.contingencies.insert(contingency);
+  }
+  return parsed;
+}
+
+ZoneSection parse_zone(const Json& zone) {
+  ZoneSection section{.zone = zone.at("zone"),
+                      .balance_feeders = parse_armed_feeders(zone.at("balance_feeders"))};
+  for (const Json& constraint : zone.at("constraints")) {
+    section.constraints.push_back(
+        {constraint.at("id"), {}, parse_armed_feeders(constraint.at("feeders"))});
+    std::ranges::transform(constraint.at("terms"),
+                           std::back_inserter(section.constraints.back().terms), parse_term);
+  }
+  index_armed_feeders(section);
+  return section;
+}
+
+}  // namespace
+
+Json convert_table_to_json(const ComputedTable& computed) {
+  Json zones = Json::array();
+  std::ranges::transform(computed.table.zones, std::back_inserter(zones), convert_zone);
+  return {{"format_version", json_format_version},
+          {"common", convert_common(computed.table.common)},
+          {"zones", std::move(zones)},
+          {"details", convert_details(computed.details)}};
+}
+
+ArmingTable convert_table_from_json(const Json& document) {
+  if (document.at("format_version") != json_format_version) {
+    throw InputError("table: format_version is not {}", json_format_version);
+  }
+  ArmingTable table{parse_common(document.at("common"), document.at("zones").size())};
+  std::ranges::transform(document.at("zones"), std::back_inserter(table.zones), parse_zone);
+  if (!decode_arming_table(make_table_image(table))) {
+    throw InputError("table: an ID is out of range, or a list is out of order");
+  }
+  return table;
+}
+
+Json convert_explanation_to_json(const EntryExplanation& explanation) {
+  std::vector<FeederId> feeders;
+  for (const ExplainedZone& zone : explanation.zones) {
+    std::ranges::transform(zone.feeders, std::back_inserter(feeders), &ExplainedFeeder::feeder);
+  }
+  std::ranges::sort(feeders);
+  return {{"feeders", feeders},
+          {"load_mw", explanation.load_mw},
+          {"is_alarmed", explanation.is_alarmed},
+          {"is_secure", explanation.is_secure},
+          {"max_loading_percent", explanation.max_loading_percent},
+          {"zones", explanation.zones}};
+}
+
+}  // namespace ras

@@ -1,0 +1,209 @@
+// A sample's position is believed whenever its quality is good. Its value is believed unless it
+// is not finite, or jumps. A jump that persists is a real step; one that follows a change of
+// position is too. Lateness and freezing are judged when a snapshot is taken.
+
+#include "arming/telemetry_store.hpp"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "arming/alarm_text.hpp"
+#include "arming/snapshot_estimation.hpp"
+#include "grid/measurement_points.hpp"
+
+namespace ras {
+namespace {
+
+/// A value that was measured longer ago than this is late; every point reports each second.
+constexpr Duration max_value_age = 3500ms;
+/// A substation that sends nothing for this long is silent.
+constexpr Duration silence_time = 1500ms;
+/// A sample from further in the future has a wrong clock, and would mask the samples after it.
+constexpr Duration max_clock_lead = 500ms;
+/// A live feeder measurement never repeats bit for bit for this long.
+constexpr Duration frozen_time = 5s;
+/// A jump is believed once the new value has persisted for this long.
+constexpr Duration step_confirmation_time = 400ms;
+/// In multiples of PointRecord::scale.
+constexpr float max_jump = 0.3F;
+constexpr float max_feeder_magnitude = 2.5F;
+constexpr float max_magnitude = 5;
+constexpr float min_scale_mw = 0.05F;
+constexpr float frequency_scale_hz = 2;
+
+constexpr std::array<std::string_view, 6> point_kind_names = {
+    "feeder", "generator", "branch", "branch", "frequency at substation", "contingency"};
+
+std::size_t get_kind_index(PointKind kind) {
+  return static_cast<std::size_t>(kind);
+}
+
+bool is_plausible(const GridModel& model, const PointSample& sample, float scale) {
+  switch (sample.point.kind) {
+    case PointKind::feeder:
+      return std::abs(sample.value) <= max_feeder_magnitude * scale;
+    case PointKind::frequency:
+      return std::abs(sample.value - model.frequency.nominal_hz) <= max_magnitude * scale;
+    default:
+      return std::abs(sample.value) <= max_magnitude * scale;
+  }
+}
+
+/// Returns whether a plausible value is believed.
+bool confirm_value(PointRecord& record, const PointSample& sample, bool has_moved) {
+  const float tolerance = max_jump * record.scale;
+  if (has_moved || record.value_at == TimePoint() ||
+      std::abs(sample.value - record.value) <= tolerance) {
+    return true;
+  }
+  if (record.fault != ArmingAlarmKind::telemetry_spike ||
+      std::abs(sample.value - record.suspect_value) > tolerance) {
+    record.suspect_value = sample.value;
+    record.suspect_since = sample.measured_at;
+  }
+  return sample.measured_at - record.suspect_since >= step_confirmation_time;
+}
+
+std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, PointKind kind,
+                                          TimePoint now) {
+  if (now - record.received_at > max_value_age) {
+    return ArmingAlarmKind::telemetry_missing;
+  }
+  if (record.fault) {
+    return record.fault;
+  }
+  if (now - record.value_at > max_value_age) {
+    return ArmingAlarmKind::telemetry_late;
+  }
+  if (kind == PointKind::feeder && record.value != 0 &&
+      record.value_at - record.changed_at > frozen_time) {
+    return ArmingAlarmKind::telemetry_frozen;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+TelemetryStore::TelemetryStore(const GridModel& model)
+    : model_(&model), heard_at_(model.substations.size()), is_degraded_(model.substations.size()) {
+  const auto add_point = [&](PointKind kind, double value, double scale, bool is_closed) {
+    auto& records = points_[get_kind_index(kind)];
+    const PointId point{kind, static_cast<std::uint32_t>(records.size())};
+    records.push_back({.value = static_cast<float>(value),
+                       .is_closed = is_closed,
+                       .scale = std::max(static_cast<float>(std::abs(scale)), min_scale_mw),
+                       .substation = *find_point_substation(model, point)});
+  };
+  double total_mw = 0;
+  for (const Feeder& feeder : model.feeders) {
+    add_point(PointKind::feeder, feeder.load_mw, feeder.load_mw, true);
+    total_mw += std::abs(feeder.load_mw);
+  }
+  for (const Generator& generator : model.generators) {
+    add_point(PointKind::generator, generator.output_mw,
+              std::max(generator.capacity_mw, std::abs(generator.output_mw)),
+              generator.is_in_service);
+  }
+  for (const Branch& branch : model.branches) {
+    const double scale = branch.emergency_rating_mw > 0 ? branch.emergency_rating_mw : total_mw;
+    add_point(PointKind::branch_from, 0, scale, branch.is_in_service);
+    add_point(PointKind::branch_to, 0, scale, branch.is_in_service);
+  }
+  for (std::size_t index = 0; index < model.substations.size(); ++index) {
+    add_point(PointKind::frequency, model.frequency.nominal_hz, frequency_scale_hz, true);
+  }
+  for (std::size_t index = 0; index < model.contingencies.size(); ++index) {
+    add_point(PointKind::contingency, 0, total_mw, true);
+  }
+}
+
+const PointRecord* TelemetryStore::find_point(PointId point) const {
+  const std::size_t kind = get_kind_index(point.kind);
+  return kind < points_.size() && point.index < points_[kind].size() ? &points_[kind][point.index]
+                                                                     : nullptr;
+}
+
+void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
+  if (find_point(sample.point) == nullptr) {
+    return;
+  }
+  PointRecord& record = points_[get_kind_index(sample.point.kind)][sample.point.index];
+  record.received_at = now;
+  if (sample.point.kind != PointKind::contingency) {
+    heard_at_[record.substation] = now;
+  }
+  if (sample.measured_at > now + max_clock_lead) {
+    record.fault = ArmingAlarmKind::telemetry_late;
+    return;
+  }
+  if (sample.measured_at < record.measured_at) {
+    return;
+  }
+  record.measured_at = sample.measured_at;
+  if (!sample.is_valid) {
+    record.fault = ArmingAlarmKind::telemetry_invalid;
+    return;
+  }
+  // The value is 0 while the breaker is open, so the first one after a reclose is no jump.
+  const bool has_moved = sample.is_closed != record.is_closed || record.value == 0;
+  record.is_closed = sample.is_closed;
+  record.position_at = sample.measured_at;
+  const float value = sample.is_closed ? sample.value : 0;
+  if (!std::isfinite(value)) {
+    record.fault = ArmingAlarmKind::telemetry_invalid;
+  } else if (sample.is_closed && (!is_plausible(*model_, sample, record.scale) ||
+                                  !confirm_value(record, sample, has_moved))) {
+    record.fault = ArmingAlarmKind::telemetry_spike;
+  } else {
+    if (value != record.value || record.value_at == TimePoint()) {
+      record.changed_at = sample.measured_at;
+    }
+    record.value = value;
+    record.value_at = sample.measured_at;
+    record.fault.reset();
+  }
+}
+
+void TelemetryStore::set_degraded(SubstationId substation, bool is_degraded) {
+  is_degraded_.at(substation) = is_degraded;
+}
+
+GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
+  GridSnapshot snapshot{.time = now};
+  for (SubstationId id = 0; id < heard_at_.size(); ++id) {
+    const bool is_silent = now - heard_at_[id] > silence_time;
+    snapshot.substations.push_back(is_silent          ? SubstationHealth::silent
+                                   : is_degraded_[id] ? SubstationHealth::degraded
+                                                      : SubstationHealth::healthy);
+    if (is_silent) {
+      add_alarm_item(snapshot.alarms, ArmingAlarmKind::substation_silent,
+                     [&] { return fmt::format("substation {}", id); });
+    }
+  }
+  snapshot.feeders = screen_points(PointKind::feeder, snapshot);
+  snapshot.generators = screen_points(PointKind::generator, snapshot);
+  const auto from_ends = screen_points(PointKind::branch_from, snapshot);
+  const auto to_ends = screen_points(PointKind::branch_to, snapshot);
+  const auto frequencies = screen_points(PointKind::frequency, snapshot);
+  complete_snapshot(*model_, from_ends, to_ends, frequencies, snapshot);
+  return snapshot;
+}
+
+std::vector<PointState> TelemetryStore::screen_points(PointKind kind,
+                                                      GridSnapshot& snapshot) const {
+  std::vector<PointState> states;
+  states.reserve(points_[get_kind_index(kind)].size());
+  for (const PointRecord& record : points_[get_kind_index(kind)]) {
+    const auto fault = find_fault(record, kind, snapshot.time);
+    if (fault && snapshot.substations[record.substation] != SubstationHealth::silent) {
+      add_alarm_item(snapshot.alarms, *fault, [&] {
+        return fmt::format("{} {}", point_kind_names[get_kind_index(kind)], states.size());
+      });
+    }
+    states.push_back({record.is_closed ? record.value : 0, record.is_closed, !fault});
+  }
+  return states;
+}
+
+}  // namespace ras

@@ -21,7 +21,7 @@ class EquipmentControl {
   /// Schedules the trip for a wall clock time, and returns its event; nullopt if the element is
   /// out of service or already scheduled.
   std::optional<EventId> trip_element(ContingencyId contingency, TimePoint time);
-  /// Returns every tripped element to service, but recloses no feeder. Blocks for about 20 ms.
+  /// Returns every tripped element to service, but recloses no feeder. Blocks for about 40 ms.
   void restore_elements();
   /// Blocks for about 20 ms.
   void step_load(double percent);

@@ -1,0 +1,1 @@
+ras_add_library(ras_equipment ras_goose ras_physics ras_provisioning)

@@ -1,0 +1,156 @@
+#include "sim/equipment/equipment_control.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <thread>
+
+#include "common/files.hpp"
+#include "sim/equipment/record_file.hpp"
+#include "sim/equipment/telemetry_rates.hpp"
+
+namespace ras::sim {
+namespace {
+
+constexpr Duration false_signal_duration = 2s;
+constexpr Duration grid_step_timeout = 10s;
+
+}  // namespace
+
+EquipmentControl::EquipmentControl(const GridModel& model, EquipmentConfig config)
+    : model_(model), config_(std::move(config)), shared_(model), random_(config_.seed) {
+  config_.shared_memory_path = shared_.get_path();
+  for (const char* name : {record_names::detections, record_names::breakers, record_names::physics,
+                           record_names::frequency}) {
+    write_file_durably(std::filesystem::path(config_.record_directory) / name, {});
+  }
+  set_telemetry(config_.telemetry_per_s);
+}
+
+void EquipmentControl::write_config(const std::filesystem::path& config_file) const {
+  save_equipment_config(config_file, config_);
+}
+
+std::optional<EventId> EquipmentControl::trip_element(ContingencyId contingency, TimePoint time) {
+  if (!is_element_in_service(contingency)) {
+    return std::nullopt;
+  }
+  SharedElement& element = shared_.get_elements()[contingency];
+  const EventId event{contingency, ++element.operation_count};
+  element.trips_at = time;
+  notify_relay(contingency);
+  return event;
+}
+
+void EquipmentControl::restore_elements() {
+  // The grid must see a trip before it is undone.
+  const TimePoint now = read_wall_clock();
+  wait_for_grid_step();
+  for (ContingencyId contingency = 0; contingency < model_.contingencies.size(); ++contingency) {
+    SharedElement& element = shared_.get_elements()[contingency];
+    if (element.trips_at.load() <= now) {
+      element.trips_at = no_deadline;
+      notify_relay(contingency);
+    }
+  }
+  wait_for_grid_step();
+}
+
+void EquipmentControl::step_load(double percent) {
+  std::atomic<double>& load_scale = shared_.get_header().load_scale;
+  load_scale = load_scale * (1 + percent / 100);
+  wait_for_grid_step();
+}
+
+void EquipmentControl::jam_breakers(std::span<const FeederId> feeders) {
+  std::vector<bool> is_jammed(model_.feeders.size());
+  for (const FeederId feeder : feeders) {
+    is_jammed.at(feeder) = true;
+  }
+  for (FeederId feeder = 0; feeder < is_jammed.size(); ++feeder) {
+    shared_.get_feeders()[feeder].is_jammed = is_jammed[feeder];
+  }
+}
+
+std::vector<FeederId> EquipmentControl::jam_random_breakers(double percent) {
+  std::vector<FeederId> feeders = draw_share(model_.feeders.size(), percent);
+  jam_breakers(feeders);
+  return feeders;
+}
+
+void EquipmentControl::start_false_signal(ContingencyId contingency, FalseSignal kind) {
+  SharedElement& element = shared_.get_elements()[contingency];
+  element.false_signal = kind;
+  element.false_signal_ends_at = read_wall_clock() + false_signal_duration;
+  notify_relay(contingency);
+}
+
+void EquipmentControl::corrupt_telemetry(double percent, Corruption kind) {
+  for (const PointKind point_kind :
+       {PointKind::feeder, PointKind::generator, PointKind::branch_from, PointKind::branch_to,
+        PointKind::frequency}) {
+    const std::span<SharedPoint> points = shared_.get_points(point_kind);
+    const std::vector<std::uint32_t> selected = draw_share(points.size(), percent);
+    for (std::uint32_t index = 0; index < points.size(); ++index) {
+      points[index].corruption =
+          std::ranges::binary_search(selected, index) ? kind : Corruption::none;
+    }
+  }
+}
+
+void EquipmentControl::set_telemetry(double telemetry_per_s) {
+  const std::vector<double> rates = compute_telemetry_rates(model_.feeders.size(), telemetry_per_s,
+                                                            config_.telemetry_skew, config_.seed);
+  for (FeederId feeder = 0; feeder < rates.size(); ++feeder) {
+    shared_.get_feeders()[feeder].messages_per_s = rates[feeder];
+  }
+}
+
+bool EquipmentControl::is_element_in_service(ContingencyId contingency) const {
+  return shared_.get_elements()[contingency].trips_at.load() == no_deadline;
+}
+
+std::vector<FeederId> EquipmentControl::list_open_feeders() const {
+  std::vector<FeederId> feeders;
+  for (FeederId feeder = 0; feeder < model_.feeders.size(); ++feeder) {
+    if (!shared_.get_feeders()[feeder].is_closed) {
+      feeders.push_back(feeder);
+    }
+  }
+  return feeders;
+}
+
+std::uint64_t EquipmentControl::count_sent_messages() const {
+  std::uint64_t count = 0;
+  for (const SharedSubstation& substation : shared_.get_substations()) {
+    count += substation.sent_message_count;
+  }
+  return count;
+}
+
+void EquipmentControl::notify_relay(ContingencyId contingency) const {
+  shared_.get_site_signals()[model_.contingencies[contingency].detector_site].notify_change();
+}
+
+void EquipmentControl::wait_for_grid_step() const {
+  // The step in progress may have read the old state.
+  const std::uint64_t target_count = shared_.get_header().step_count + 2;
+  const Duration deadline = read_monotonic_clock() + grid_step_timeout;
+  while (shared_.get_header().step_count < target_count) {
+    if (read_monotonic_clock() > deadline) {
+      throw std::runtime_error("the grid process does not respond");
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+std::vector<std::uint32_t> EquipmentControl::draw_share(std::size_t count, double percent) {
+  std::vector<std::uint32_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  std::vector<std::uint32_t> selected;
+  std::ranges::sample(indices, std::back_inserter(selected),
+                      std::lround(std::ceil(static_cast<double>(count) * percent / 100)), random_);
+  return selected;
+}
+
+}  // namespace ras::sim

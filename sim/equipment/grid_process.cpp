@@ -1,0 +1,186 @@
+// Runs the physical simulation on the wall clock, between the shared memory's inputs (trips,
+// breakers, load steps) and its readings.
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "grid/grid_file.hpp"
+#include "protocol/timing.hpp"
+#include "sim/equipment/equipment.hpp"
+#include "sim/equipment/equipment_config.hpp"
+#include "sim/equipment/process_control.hpp"
+#include "sim/equipment/record_file.hpp"
+#include "sim/physics/grid_simulation.hpp"
+
+namespace ras::sim {
+namespace {
+
+constexpr Duration step_interval = 10ms;
+/// Without a change of topology, flows are published, and a time series line written, this often.
+constexpr Duration flow_interval = 100ms;
+
+/// When the first table that can cover an event takes effect: the end of its episode in a healthy
+/// scheme. The record must not depend on the system under test, so it uses this nominal time.
+TimePoint compute_episode_end(TimePoint last_trip_at) {
+  const TimePoint earliest = last_trip_at + timing::settling_time + timing::snapshot_lead;
+  return earliest - earliest.time_since_epoch() % timing::table_period + timing::table_period;
+}
+
+class GridProcess {
+ public:
+  explicit GridProcess(const EquipmentConfig& config)
+      : model_(load_grid(config.grid_file)),
+        shared_(config.shared_memory_path),
+        simulation_(model_, {config.seed, config.load_drift_percent_per_s}, read_wall_clock()),
+        episodes_(config.record_directory, record_names::physics),
+        time_series_(config.record_directory, record_names::frequency) {}
+
+  void run_step(TimePoint now) {
+    const std::vector<Change> changes = collect_changes(now);
+    for (const Change& change : changes) {
+      simulation_.advance_to(change.time);
+      apply_change(change);
+    }
+    simulation_.advance_to(now);
+    const bool has_load_stepped = apply_load_step();
+    if (episode_ && now >= episode_->ends_at) {
+      close_episode();
+    }
+    publish_points(PointKind::frequency);
+    const bool is_flow_due = now >= next_flows_at_;
+    if (is_flow_due || has_load_stepped || !changes.empty()) {
+      for (const PointKind kind : {PointKind::feeder, PointKind::generator, PointKind::branch_from,
+                                   PointKind::branch_to, PointKind::contingency}) {
+        publish_points(kind);
+      }
+    }
+    if (is_flow_due) {
+      next_flows_at_ = now - now.time_since_epoch() % flow_interval + flow_interval;
+      record_time_series(now);
+    }
+    ++shared_.get_header().step_count;
+  }
+
+  void close_episode() {
+    if (!episode_) {
+      return;
+    }
+    episodes_.add_record({{"event_ids", episode_->event_ids},
+                          {"min_frequency_hz", std::min(simulation_.get_min_frequency_hz(),
+                                                        simulation_.predict_min_frequency_hz())},
+                          {"max_loading_percent", simulation_.get_max_loading_percent()},
+                          {"max_loading_without_shed_percent",
+                           simulation_.compute_max_loading_without_shed_percent()},
+                          {"shed_mw", episode_->shed_mw}});
+    episodes_.flush_records();
+    episode_.reset();
+  }
+
+ private:
+  struct Change {
+    TimePoint time;
+    PointId point;
+    bool is_closed = false;
+  };
+  struct Episode {
+    std::vector<std::string> event_ids;
+    double shed_mw = 0;
+    TimePoint ends_at{};
+  };
+
+  /// In time order, so that the frequency sees each breaker at its own instant.
+  std::vector<Change> collect_changes(TimePoint now) const {
+    std::vector<Change> changes;
+    for (ContingencyId index = 0; index < model_.contingencies.size(); ++index) {
+      const TimePoint trips_at = shared_.get_elements()[index].trips_at;
+      const bool is_closed = now < trips_at;
+      if (is_closed != simulation_.is_element_in_service(index)) {
+        changes.push_back({std::min(trips_at, now), {PointKind::contingency, index}, is_closed});
+      }
+    }
+    for (FeederId index = 0; index < model_.feeders.size(); ++index) {
+      const SharedFeeder& feeder = shared_.get_feeders()[index];
+      if (const bool is_closed = feeder.is_closed;
+          is_closed != simulation_.is_feeder_closed(index)) {
+        changes.push_back({feeder.moved_at, {PointKind::feeder, index}, is_closed});
+      }
+    }
+    std::ranges::stable_sort(changes, {}, &Change::time);
+    return changes;
+  }
+
+  void apply_change(const Change& change) {
+    const std::uint32_t index = change.point.index;
+    if (change.point.kind == PointKind::feeder) {
+      if (episode_ && !change.is_closed) {
+        episode_->shed_mw += simulation_.get_feeder_load_mw(index);
+      }
+      simulation_.set_feeder_closed(index, change.is_closed);
+    } else if (change.is_closed) {
+      close_episode();
+      simulation_.restore_element(index);
+    } else {
+      if (!episode_) {
+        episode_.emplace();
+        simulation_.reset_min_frequency();
+      }
+      episode_->event_ids.push_back(
+          to_string(EventId{index, shared_.get_elements()[index].operation_count}));
+      episode_->ends_at = compute_episode_end(change.time);
+      simulation_.trip_element(index);
+    }
+  }
+
+  bool apply_load_step() {
+    const double load_scale = shared_.get_header().load_scale;
+    if (load_scale == load_scale_) {
+      return false;
+    }
+    close_episode();
+    simulation_.step_load(100 * (load_scale / load_scale_ - 1));
+    load_scale_ = load_scale;
+    return true;
+  }
+
+  void publish_points(PointKind kind) {
+    const std::span<SharedPoint> points = shared_.get_points(kind);
+    for (std::uint32_t index = 0; index < points.size(); ++index) {
+      const PointSample sample = simulation_.measure_point({kind, index});
+      points[index].value.store(sample.value, std::memory_order_relaxed);
+      points[index].is_closed.store(sample.is_closed, std::memory_order_relaxed);
+    }
+  }
+
+  void record_time_series(TimePoint now) {
+    time_series_.add_record({{"time_us", now.time_since_epoch().count()},
+                             {"frequency_hz", simulation_.get_frequency_hz()},
+                             {"max_loading_percent", simulation_.get_max_loading_percent()}});
+    time_series_.flush_records();
+  }
+
+  GridModel model_;
+  SharedGrid shared_;
+  GridSimulation simulation_;
+  RecordFile episodes_;
+  RecordFile time_series_;
+  std::optional<Episode> episode_;
+  double load_scale_ = 1;
+  TimePoint next_flows_at_{};
+};
+
+}  // namespace
+
+int run_grid(const std::filesystem::path& config_file) {
+  install_stop_handler();
+  GridProcess process(load_equipment_config(config_file));
+  while (!is_stop_requested()) {
+    process.run_step(read_wall_clock());
+    std::this_thread::sleep_for(step_interval);
+  }
+  process.run_step(read_wall_clock());
+  process.close_episode();
+  return 0;
+}
+
+}  // namespace ras::sim

@@ -1,0 +1,122 @@
+#include "sim/equipment/shared_grid.hpp"
+
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "common/errors.hpp"
+#include "sim/equipment/process_control.hpp"
+
+namespace ras::sim {
+namespace {
+
+static_assert(std::atomic<TimePoint>::is_always_lock_free &&
+                  std::atomic<double>::is_always_lock_free,
+              "an atomic with a lock does not work across processes");
+
+constexpr std::size_t align_size(std::size_t size) {
+  constexpr std::size_t cache_line_size = 64;
+  return (size + cache_line_size - 1) / cache_line_size * cache_line_size;
+}
+
+void describe_grid(const GridModel& model, SharedHeader& header) {
+  header.feeder_count = model.feeders.size();
+  header.generator_count = model.generators.size();
+  header.branch_count = model.branches.size();
+  header.substation_count = model.substations.size();
+  header.contingency_count = model.contingencies.size();
+  header.detector_site_count = model.detector_sites.size();
+  const auto& stages_hz = model.frequency.underfrequency_stages_hz;
+  header.first_stage_hz = stages_hz.empty() ? 0 : std::ranges::max(stages_hz);
+}
+
+}  // namespace
+
+void ChangeSignal::notify_change() {
+  ++count_;
+  syscall(SYS_futex, &count_, FUTEX_WAKE, 1);
+}
+
+void ChangeSignal::wait_for_change(std::uint32_t seen_count, TimePoint deadline) {
+  const timespec time = to_timespec(deadline.time_since_epoch());
+  syscall(SYS_futex, &count_, FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME, seen_count, &time, nullptr,
+          FUTEX_BITSET_MATCH_ANY);
+}
+
+void SharedGrid::visit_arrays(const SharedHeader& header, auto visit) {
+  // In the order of PointKind.
+  const std::array point_counts = {header.feeder_count,     header.generator_count,
+                                   header.branch_count,     header.branch_count,
+                                   header.substation_count, header.contingency_count};
+  for (std::size_t kind = 0; kind < points_.size(); ++kind) {
+    visit(points_.at(kind), point_counts.at(kind));
+  }
+  visit(feeders_, header.feeder_count);
+  visit(elements_, header.contingency_count);
+  visit(substations_, header.substation_count);
+  visit(site_signals_, header.detector_site_count);
+}
+
+SharedGrid::SharedGrid(const GridModel& model)
+    : descriptor_(check_system_call(memfd_create("ras-grid", MFD_CLOEXEC), "create shared memory")),
+      size_(align_size(sizeof(SharedHeader))) {
+  SharedHeader sizes;
+  describe_grid(model, sizes);
+  visit_arrays(sizes, [&]<typename T>(std::span<T>&, std::size_t count) {
+    size_ += align_size(count * sizeof(T));
+  });
+  check_system_call(ftruncate(descriptor_.get(), static_cast<off_t>(size_)), "size shared memory");
+  map_memory();
+  describe_grid(model, *std::construct_at(header_));
+  locate_arrays();
+  visit_arrays(*header_, [](auto& array, std::size_t count) {
+    std::uninitialized_value_construct_n(array.data(), count);
+  });
+  for (std::size_t index = 0; index < substations_.size(); ++index) {
+    substations_[index].zone = model.substations[index].zone;
+  }
+}
+
+SharedGrid::SharedGrid(const std::filesystem::path& path)
+    : descriptor_(
+          check_system_call(open(path.c_str(), O_RDWR | O_CLOEXEC), "open " + path.string())),
+      size_(std::filesystem::file_size(path)) {
+  map_memory();
+  locate_arrays();
+}
+
+SharedGrid::~SharedGrid() {
+  munmap(header_, size_);
+}
+
+std::filesystem::path SharedGrid::get_path() const {
+  return fmt::format("/proc/{}/fd/{}", getpid(), descriptor_.get());
+}
+
+SharedPoint& SharedGrid::get_point(PointId point) const {
+  const auto points = get_points(point.kind);
+  if (point.index >= points.size()) {
+    throw InputError("point index {} exceeds the grid's {} points of its kind", point.index,
+                     points.size());
+  }
+  return points[point.index];
+}
+
+void SharedGrid::map_memory() {
+  void* memory = mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_.get(), 0);
+  check_system_call(memory == MAP_FAILED ? -1 : 0, "map shared memory");
+  header_ = static_cast<SharedHeader*>(memory);
+}
+
+void SharedGrid::locate_arrays() {
+  std::byte* next = reinterpret_cast<std::byte*>(header_) + align_size(sizeof(SharedHeader));
+  visit_arrays(*header_, [&]<typename T>(std::span<T>& array, std::size_t count) {
+    array = {reinterpret_cast<T*>(next), count};
+    next += align_size(count * sizeof(T));
+  });
+}
+
+}  // namespace ras::sim

@@ -4,9 +4,9 @@
 #include <numeric>
 
 #include "common/errors.hpp"
-#include "grid/detector_sites.hpp"
-#include "grid/frequency_response.hpp"
 #include "grid/grid_file.hpp"
+#include "grid/power_flow.hpp"
+#include "grid/scheme_design.hpp"
 #include "sim/physics/grid_layout.hpp"
 
 namespace ras::sim {
@@ -23,8 +23,6 @@ constexpr std::array<double, 4> large_unit_shares = {0.06, 0.057, 0.054, 0.051};
 constexpr double flexible_capacity_share = 0.24;
 /// Of the zone's load, for each of the two units in every second zone.
 constexpr double local_unit_share = 0.2;
-/// Of all feeders, for the loss of the first interconnector.
-constexpr double largest_shed_share = 1.0 / 6;
 constexpr double inertia_constant_s = 5;
 
 constexpr std::uint32_t min_corridors_per_zone = 3;
@@ -138,26 +136,9 @@ std::vector<std::uint32_t> add_synchronous_units(GridLayout& layout, Random& ran
   return flexible_units;
 }
 
-double compute_largest_import_mw(const GridLayout& layout) {
-  const GridModel& model = layout.model;
-  double sheddable_mw = 0;
-  double sheddable_count = 0;
-  for (const Feeder& feeder : model.feeders) {
-    if (feeder.load_mw > 0 && !feeder.is_protected) {
-      sheddable_mw += feeder.load_mw;
-      ++sheddable_count;
-    }
-  }
-  const double headroom_mw =
-      compute_max_loss_mw(compute_frequency_response(model, Topology(model), layout.load_mw),
-                          model.frequency.nominal_hz - model.frequency.security_limit_hz);
-  const double target_count = largest_shed_share * static_cast<double>(model.feeders.size());
-  return headroom_mw + target_count * sheddable_mw / sheddable_count;
-}
-
 void add_generation(GridLayout& layout, Random& random) {
   const std::vector<std::uint32_t> flexible_units = add_synchronous_units(layout, random);
-  std::vector<double> import_mw = {compute_largest_import_mw(layout)};
+  std::vector<double> import_mw = {compute_large_loss_mw(layout.model)};
   for (const double share : other_interconnector_shares) {
     import_mw.push_back(share * layout.load_mw);
   }
@@ -200,29 +181,22 @@ ContingencyCounts divide_contingencies(const GridSize& size) {
 void add_contingencies(GridLayout& layout, const ContingencyCounts& counts) {
   GridModel& model = layout.model;
   for (std::uint32_t index = 0; index < counts.interconnectors; ++index) {
-    add_contingency(model, fmt::format("Interconnector {}", index), ContingencyKind::interconnector,
-                    layout.interconnectors[index]);
+    add_contingency(model, ContingencyKind::interconnector, layout.interconnectors[index]);
   }
   std::vector<std::uint32_t> units = layout.large_units;
   units.insert(units.end(), layout.local_units.begin(), layout.local_units.end());
   for (const std::uint32_t unit : std::span(units).first(counts.generators)) {
-    add_contingency(model, fmt::format("Unit {}", unit), ContingencyKind::generator, unit);
+    add_contingency(model, ContingencyKind::generator, unit);
   }
-  const auto add_line = [&](std::uint32_t branch) {
-    add_contingency(model,
-                    fmt::format("Line {} S{}-S{}", branch,
-                                model.buses[model.branches[branch].from_bus].substation,
-                                model.buses[model.branches[branch].to_bus].substation),
-                    ContingencyKind::line, branch);
-  };
   for (std::uint32_t index = 0; index < counts.corridor_circuits; ++index) {
-    add_line(layout.corridors[index / 2].circuits[index % 2]);
+    add_contingency(model, ContingencyKind::line, layout.corridors[index / 2].circuits[index % 2]);
   }
   // One circuit of a pair at most, so that no set of contingencies splits the backbone.
   const auto pair_count = static_cast<std::uint32_t>(layout.backbone_branches.size() / 2);
   for (std::uint32_t index = 0; index < counts.backbone_circuits; ++index) {
-    add_line(layout.backbone_branches[2 * compute_part_start(index, counts.backbone_circuits,
-                                                             pair_count)]);
+    add_contingency(model, ContingencyKind::line,
+                    layout.backbone_branches[2 * compute_part_start(index, counts.backbone_circuits,
+                                                                    pair_count)]);
   }
 }
 

@@ -6,16 +6,13 @@
 
 #include "common/errors.hpp"
 #include "grid/grid_file.hpp"
+#include "grid/scheme_design.hpp"
 #include "sim/physics/grid_simulation.hpp"
 
 namespace ras::sim {
 namespace {
 
 constexpr SimulationOptions no_drift{.load_drift_percent_per_s = 0};
-
-bool is_sheddable(const Feeder& feeder) {
-  return feeder.load_mw > 0 && !feeder.is_protected;
-}
 
 bool is_secure(const GridModel& model, const GridSimulation& simulation) {
   return simulation.get_max_loading_percent() <= 100 &&

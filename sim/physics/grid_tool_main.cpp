@@ -1,0 +1,41 @@
+// ras-grid: writes a generated or imported grid as a JSON grid file.
+
+#include <CLI/CLI.hpp>
+
+#include "common/errors.hpp"
+#include "grid/grid_file.hpp"
+#include "grid/matpower_import.hpp"
+#include "sim/physics/grid_generator.hpp"
+
+int main(int argc, char** argv) {
+  CLI::App app("Writes a generated grid, or an imported MATPOWER case, as JSON to standard output");
+  app.option_defaults()->always_capture_default();
+  ras::sim::GridSize size;
+  std::uint64_t seed = 1;
+  std::string case_path;
+  bool is_stressed = false;
+  auto* case_option = app.add_option("--case", case_path, "MATPOWER case to import");
+  app.add_flag("--stressed", is_stressed, "Import as the test bed does")->needs(case_option);
+  app.add_option("--seed", seed, "Seed of the generator")->excludes(case_option);
+  app.add_option("--substations", size.substation_count)->excludes(case_option);
+  app.add_option("--zones", size.zone_count);
+  app.add_option("--feeders", size.feeder_count);
+  app.add_option("--contingencies", size.contingency_count);
+  CLI11_PARSE(app, argc, argv);
+
+  try {
+    const ras::ImportedGrid grid =
+        case_path.empty()
+            ? ras::ImportedGrid{ras::sim::generate_grid(size, seed), {}}
+            : ras::import_matpower_case(case_path, {size.feeder_count, size.contingency_count,
+                                                    size.zone_count, is_stressed});
+    for (const std::string& note : grid.notes) {
+      fmt::print(stderr, "{}\n", note);
+    }
+    fmt::print("{}", ras::format_grid(grid.model));
+  } catch (const ras::InputError& error) {
+    fmt::print(stderr, "ras-grid: {}\n", error.what());
+    return 2;
+  }
+  return 0;
+}

@@ -1,0 +1,64 @@
+#include "grid/scheme_design.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "grid/frequency_response.hpp"
+
+namespace ras {
+namespace {
+
+constexpr double large_shed_share = 1.0 / 6;
+
+std::uint32_t find_or_add_site(GridModel& model, const std::vector<SubstationId>& ends) {
+  const auto site = static_cast<std::uint32_t>(
+      std::ranges::find_first_of(model.detector_sites, ends) - model.detector_sites.begin());
+  if (site == model.detector_sites.size()) {
+    model.detector_sites.push_back(ends.front());
+  }
+  return site;
+}
+
+}  // namespace
+
+void add_contingency(GridModel& model, ContingencyKind kind, std::uint32_t element) {
+  std::string name;
+  std::vector<SubstationId> ends;
+  if (kind == ContingencyKind::line) {
+    ends = {model.buses[model.branches[element].from_bus].substation,
+            model.buses[model.branches[element].to_bus].substation};
+    name = fmt::format("Line {} {} - {}", element, model.substations[ends[0]].name,
+                       model.substations[ends[1]].name);
+  } else {
+    ends = {model.buses[model.generators[element].bus].substation};
+    name =
+        fmt::format("{} {} at {}", kind == ContingencyKind::generator ? "Unit" : "Interconnector",
+                    element, model.substations[ends[0]].name);
+  }
+  model.contingencies.push_back({std::move(name), kind, element, find_or_add_site(model, ends)});
+}
+
+bool is_sheddable(const Feeder& feeder) {
+  return feeder.load_mw > 0 && !feeder.is_protected;
+}
+
+double compute_large_loss_mw(const GridModel& model) {
+  double load_mw = 0;
+  double sheddable_mw = 0;
+  double sheddable_count = 0;
+  for (const Feeder& feeder : model.feeders) {
+    load_mw += feeder.load_mw;
+    if (is_sheddable(feeder)) {
+      sheddable_mw += feeder.load_mw;
+      ++sheddable_count;
+    }
+  }
+  const double headroom_mw =
+      compute_max_loss_mw(compute_frequency_response(model, Topology(model), load_mw),
+                          model.frequency.nominal_hz - model.frequency.security_limit_hz);
+  const double shed_count = large_shed_share * static_cast<double>(model.feeders.size());
+  return headroom_mw + shed_count * sheddable_mw / std::max(sheddable_count, 1.0);
+}
+
+}  // namespace ras

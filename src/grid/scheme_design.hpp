@@ -1,0 +1,19 @@
+#pragma once
+
+// What the grid generator and the MATPOWER import share.
+
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+/// Appends a contingency for the branch or generator, with a detector site at its substation. A
+/// branch uses a site at either end, and otherwise gets a new one at its from end.
+void add_contingency(GridModel& model, ContingencyKind kind, std::uint32_t element);
+
+/// Whether the feeder consumes power and is not protected.
+bool is_sheddable(const Feeder& feeder);
+
+/// The loss of supply that needs a sixth of all feeders to be shed.
+double compute_large_loss_mw(const GridModel& model);
+
+}  // namespace ras

@@ -1,0 +1,152 @@
+// The members of docs/openapi.yaml's schemas that the console reads.
+
+type Role = "viewer" | "operator" | "engineer";
+type Session = { user: string; role: Role; csrf_token: string };
+type List<Item> = { items: Item[]; next_cursor?: string | null };
+type Version = { version: number; snapshot_time_us: number; settings_revision: number };
+type NodeCounts = { silent: number; degraded: number; lagging: number; current: number };
+type Attribution = { user: string; time_us: number; comment: string };
+type BeforeAfter<Value> = { before: Value; after: Value };
+
+type Status = {
+  controller: number;
+  time_us: number;
+  role: string;
+  leader: number | null;
+  is_armed: boolean;
+  is_episode_open: boolean;
+  controllers: { controller: number; url: string; is_reachable: boolean }[];
+  active_table: Version | null;
+  substations: NodeCounts;
+  detectors: NodeCounts;
+  alarm_count: number;
+  unacknowledged_alarm_count: number;
+  shed_feeder_count: number;
+  telemetry_received_per_s: number;
+  table_computation_ms: number;
+};
+
+type Grid = {
+  zones: { name: string }[];
+  substations: { name: string; zone: number }[];
+  feeders: { name: string; substation: number; zone: number }[];
+  contingencies: { name: string; kind: string }[];
+  detector_sites: number[];
+};
+
+type NodeHealth = {
+  state: string;
+  newest_version: number;
+  heard_at_us: number[];
+  alarms: string[];
+};
+type Health = {
+  active_version: number;
+  rollout: { version: number; substation_count: number; detector_count: number }[];
+  substations: NodeHealth[];
+  detectors: NodeHealth[];
+};
+
+type Alarm = {
+  key: string;
+  name: string;
+  subject: string;
+  detail: string;
+  raised_at_us: number;
+  acknowledgement: Attribution | null;
+};
+
+type Zone = {
+  zone: number;
+  priority: number;
+  load_mw: number;
+  sheddable_mw: number;
+  armed_mw: number;
+  shed_feeders: number[];
+  substations: NodeCounts;
+};
+type Zones = { table: Version; import_mw: number; safe_import_limit_mw: number; zones: Zone[] };
+
+type SingleEntry = {
+  state: string;
+  required_mw: number;
+  armed_mw: number;
+  shortfall_mw: number;
+  feeder_count: number;
+};
+type MatrixRow = SingleEntry & { contingency: number; flow_mw: number; zone_mw: number[] };
+type Matrix = {
+  table: Version;
+  contingencies: MatrixRow[];
+  verified_case_count: number;
+  alarmed_cases: number[][];
+};
+
+type Entry = {
+  version: number;
+  feeders: number[];
+  load_mw: number;
+  is_alarmed: boolean;
+  is_secure: boolean;
+  max_loading_percent: number;
+  zones: {
+    zone: number;
+    load_mw: number;
+    feeders: { feeder: number; load_mw: number; constraint: string }[];
+  }[];
+};
+
+type Settings = Record<string, any>;
+type Change = BeforeAfter<unknown> & { field: string; index: number | null };
+type Revision = Attribution & { revision: number; changes: Change[] | null; settings: Settings };
+type Preview = {
+  revision: number;
+  changes: Change[];
+  safe_import_limit_mw: BeforeAfter<number>;
+  zones: { zone: number; armed_mw: BeforeAfter<number> }[];
+  contingencies: (BeforeAfter<SingleEntry> & {
+    contingency: number;
+    added_feeder_count: number;
+    removed_feeder_count: number;
+  })[];
+};
+type Action = Attribution & { description: string; feeder_count: number };
+
+type EventTotals = {
+  event_id: string;
+  contingency: number;
+  is_test: boolean;
+  detected_at_us: number;
+  hold_ms: number;
+  is_acknowledged: boolean;
+  version: number | null;
+  entry_mw: number;
+  tripped_mw: number;
+  target_count: number;
+  status_counts: Record<string, number>;
+  latency_ms: number | null;
+};
+type Target = {
+  feeder: number;
+  status: string;
+  is_in_entry: boolean;
+  command_delay_ms: number | null;
+  trip: { cause: string; load_mw: number } | null;
+};
+type EventReport = EventTotals & {
+  episode: { event_ids: string[]; entry_mw: number; tripped_mw: number } | null;
+  targets: Target[];
+};
+
+// The console's own types.
+
+type Child = Node | string | number | null | undefined | false;
+type Context = {
+  grid: Grid;
+  status: Status;
+  hasRole(role: Role): boolean;
+  /** Runs the current page's refresh now. */
+  refresh(): void;
+};
+/** refresh runs when the page opens, and then whenever the controller's state may have changed. */
+type Page = { content: Child[]; refresh?: () => Promise<void> };

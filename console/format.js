@@ -1,0 +1,39 @@
+const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+
+/** @param {number} value */
+export function formatInteger(value) {
+  return integerFormat.format(value);
+}
+
+/** @param {number} loadMw */
+export function formatMw(loadMw) {
+  return `${Math.abs(loadMw) < 100 && loadMw !== 0 ? loadMw.toFixed(1) : formatInteger(loadMw)} MW`;
+}
+
+/** @param {number | null} durationMs */
+export function formatMs(durationMs) {
+  return durationMs === null ? "none" : `${durationMs.toFixed(1)} ms`;
+}
+
+/** @param {number} timeUs */
+export function formatTime(timeUs) {
+  return new Date(timeUs / 1000).toISOString().replace("T", " ").replace("Z", " UTC");
+}
+
+/** @param {string} identifier Such as "breaker_failed". */
+export function formatIdentifier(identifier) {
+  return identifier.replaceAll("_", " ");
+}
+
+/** @param {{name: string}[]} items @param {number} id */
+export function formatName(items, id) {
+  return `${id} ${items[id]?.name ?? "(unknown)"}`;
+}
+
+/** Such as "2 silent, 1 degraded"; empty if every node is current. @param {NodeCounts} counts */
+export function formatAbnormalCounts(counts) {
+  return Object.entries(counts)
+    .filter(([state, count]) => state !== "current" && count > 0)
+    .map(([state, count]) => `${count} ${state}`)
+    .join(", ");
+}

@@ -1,0 +1,129 @@
+// Start-up, navigation and the refresh cycle.
+
+import { callApi, describeError, openSession, readApi } from "./api.js";
+import { watchController } from "./connection.js";
+import { convertToNodes, createElement, updateChildren } from "./dom.js";
+import { formatTime } from "./format.js";
+import { requestLogin } from "./login.js";
+import { createAlarmsPage } from "./pages/alarms.js";
+import { createEventPage } from "./pages/event.js";
+import { createEventsPage } from "./pages/events.js";
+import { createHealthPage } from "./pages/health.js";
+import { createMatrixPage } from "./pages/matrix.js";
+import { createOperationsPage } from "./pages/operations.js";
+import { createOverviewPage } from "./pages/overview.js";
+import { createSettingsPage } from "./pages/settings.js";
+import { createWhatIfPage } from "./pages/what_if.js";
+import { renderStatusBar } from "./status_bar.js";
+import { createButton } from "./widgets.js";
+
+/** @type {{name: string, label?: string, create(context: Context, parameter: string): Page}[]} */
+const routes = [
+  { name: "overview", label: "Overview", create: createOverviewPage },
+  { name: "matrix", label: "Arming matrix", create: createMatrixPage },
+  { name: "what-if", label: "What if", create: createWhatIfPage },
+  { name: "health", label: "Health", create: createHealthPage },
+  { name: "alarms", label: "Alarms", create: createAlarmsPage },
+  { name: "events", label: "Events", create: createEventsPage },
+  { name: "operations", label: "Operations", create: createOperationsPage },
+  { name: "settings", label: "Settings", create: createSettingsPage },
+  { name: "event", create: createEventPage },
+];
+const roles = ["viewer", "operator", "engineer"];
+const minRefreshIntervalMs = 400;
+
+/** @param {string} id */
+const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+const pageElement = getElement("page");
+const pageError = createElement("p", { class: "critical", role: "alert", hidden: true });
+
+/** Returns a function that refreshes the page, with one request in flight and one queued at most.
+ * @param {Page} page */
+function createRefresher(page) {
+  let isRunning = false;
+  let isRequested = false;
+  return async () => {
+    isRequested = true;
+    if (isRunning) {
+      return;
+    }
+    isRunning = true;
+    while (isRequested) {
+      isRequested = false;
+      const failure = await page.refresh?.().catch(describeError);
+      if (page.content.some((child) => child instanceof Node && child.isConnected)) {
+        pageError.textContent = `This page is not current. ${failure}`;
+        pageError.hidden = !failure;
+        pageElement.setAttribute("aria-busy", "false");
+      }
+      await new Promise((resolve) => setTimeout(resolve, minRefreshIntervalMs));
+    }
+    isRunning = false;
+  };
+}
+
+/** @param {Context} context */
+function showPage(context) {
+  const [, name, parameter = ""] = location.hash.split("/");
+  const route = routes.find((candidate) => candidate.name === name) ?? routes[0];
+  updateChildren(
+    getElement("navigation"),
+    routes.map(
+      (link) =>
+        link.label &&
+        createElement(
+          "a",
+          { href: `#/${link.name}`, "aria-current": link === route && "page" },
+          link.label,
+        ),
+    ),
+  );
+  const page = route.create(context, decodeURIComponent(parameter));
+  pageError.hidden = true;
+  pageElement.setAttribute("aria-busy", "true");
+  pageElement.replaceChildren(pageError, ...convertToNodes(page.content));
+  context.refresh = createRefresher(page);
+  context.refresh();
+}
+
+/** @param {Status} status @param {boolean} isStale */
+function showStatus(status, isStale) {
+  updateChildren(getElement("status"), renderStatusBar(status));
+  document.body.classList.toggle("is-stale", isStale);
+  getElement("stale").hidden = !isStale;
+  getElement("stale").textContent =
+    `STALE DATA: nothing from controller ${status.controller} since ${formatTime(status.time_us)}. Trying the other controllers.`;
+}
+
+async function startConsole() {
+  const session = await openSession().catch(() => requestLogin(pageElement));
+  const [grid, status] = await Promise.all([readApi("/grid"), readApi("/status")]);
+  /** @type {Context} */
+  const context = {
+    grid,
+    status,
+    hasRole: (role) => roles.indexOf(session.role) >= roles.indexOf(role),
+    refresh: () => undefined,
+  };
+  const logOut = () => callApi("DELETE", "/session").then(() => location.reload());
+  getElement("account").append(
+    `${session.user} (${session.role}) `,
+    createButton("Log out", logOut),
+  );
+  watchController(status, {
+    onStatus(newStatus) {
+      context.status = newStatus;
+      showStatus(newStatus, false);
+    },
+    onStale: (lastStatus) => showStatus(lastStatus, true),
+    onChange: () => context.refresh(),
+  });
+  addEventListener("hashchange", () => showPage(context));
+  showStatus(status, false);
+  showPage(context);
+}
+
+startConsole().catch((error) => {
+  pageElement.replaceChildren(createElement("p", { class: "critical" }, describeError(error)));
+  setTimeout(() => location.reload(), 3000);
+});

@@ -1,0 +1,98 @@
+import { readApi } from "../api.js";
+import { createElement } from "../dom.js";
+import { formatIdentifier, formatName, formatTime } from "../format.js";
+import { createCell, createLivePage, createSection, createTable } from "../widgets.js";
+
+/** @param {NodeHealth} node */
+function isNormal(node) {
+  return node.state === "current" && node.alarms.length === 0;
+}
+
+/** @param {NodeHealth} node */
+function createStateCell(node) {
+  const text = [...new Set([node.state, ...node.alarms])].map(formatIdentifier).join(", ");
+  return createCell(text, !isNormal(node) && (node.state === "silent" ? "critical" : "warning"));
+}
+
+/** @param {Status} status */
+function createControllerTable(status) {
+  return createTable(
+    ["Controller", "Role", "Link"],
+    status.controllers.map((peer) => [
+      createElement(
+        "a",
+        { href: `${peer.url}/#/health` },
+        `${peer.controller}${peer.controller === status.controller ? " (this one)" : ""}`,
+      ),
+      peer.controller === status.leader ? "leader" : "",
+      createCell(peer.is_reachable ? "reachable" : "unreachable", !peer.is_reachable && "critical"),
+    ]),
+  );
+}
+
+/** @param {Grid} grid @param {Health} health */
+function createSubstationTable(grid, health) {
+  const rows = [...health.substations.entries()]
+    .filter(([, node]) => !isNormal(node))
+    .map(([id, node]) => [
+      formatName(grid.substations, id),
+      grid.zones[grid.substations[id].zone].name,
+      createStateCell(node),
+      node.newest_version,
+      ...node.heard_at_us.map((timeUs) => (timeUs === 0 ? "never" : formatTime(timeUs))),
+    ]);
+  return createTable(
+    ["Substation", "Zone", "State", "Version", "Heard on plane A", "Heard on plane B"],
+    rows,
+    `None of ${health.substations.length}.`,
+  );
+}
+
+/** Abnormal sites come first. @param {Grid} grid @param {Health} health */
+function createDetectorTable(grid, health) {
+  const rows = grid.detector_sites
+    .map((substation, site) => ({
+      substation,
+      site,
+      sides: health.detectors.slice(2 * site, 2 * site + 2),
+    }))
+    .sort(
+      (first, second) => Number(first.sides.every(isNormal)) - Number(second.sides.every(isNormal)),
+    )
+    .map(({ substation, site, sides }) => [
+      site,
+      formatName(grid.substations, substation),
+      ...sides.map(createStateCell),
+    ]);
+  return createTable(["Site", "Substation", "Side A", "Side B"], rows);
+}
+
+/** @param {Context} context */
+export function createHealthPage(context) {
+  return createLivePage("Health", async () => {
+    /** @type {Health} */
+    const health = await readApi("/health");
+    const rolloutRows = health.rollout.map((step) => [
+      `${step.version}${step.version === health.active_version ? " (active)" : step.version > health.active_version ? " (next)" : ""}`,
+      step.substation_count,
+      step.detector_count,
+    ]);
+    return [
+      createElement(
+        "div",
+        { class: "columns" },
+        createElement(
+          "div",
+          {},
+          createSection("Controllers", createControllerTable(context.status)),
+          createSection("Abnormal substations", createSubstationTable(context.grid, health)),
+        ),
+        createSection("Detectors", createDetectorTable(context.grid, health)),
+        createSection(
+          "Version rollout",
+          createTable(["Newest version held", "Substations", "Detectors"], rolloutRows),
+        ),
+      ),
+    ];
+  });
+}

@@ -1,0 +1,145 @@
+import { callApi, readApi } from "../api.js";
+import { createElement } from "../dom.js";
+import { formatName, formatTime } from "../format.js";
+import {
+  confirmAction,
+  createButton,
+  createField,
+  createLivePage,
+  createParagraph,
+  createRow,
+  createSection,
+  createSelect,
+  createTable,
+} from "../widgets.js";
+import { createContingencySelect } from "./what_if.js";
+
+/** @param {Context} context */
+function createTestControls(context) {
+  const select = createContingencySelect(context.grid);
+  function startTest() {
+    const contingency = Number(select.value);
+    const text = `Send a test event for ${formatName(context.grid.contingencies, contingency)} and time every target. No breaker opens, and real events still trip.`;
+    confirmAction("Functional test", [createParagraph(text)], async (comment) => {
+      const result = await callApi("POST", "/functional-tests", { contingency, comment });
+      location.hash = `#/event/${result.event_id}`;
+    });
+  }
+  return createSection(
+    "Functional test",
+    createRow(
+      createField("Contingency", select),
+      createButton("Run test", startTest, context.hasRole("operator")),
+    ),
+  );
+}
+
+/** @param {Context} context */
+function createShedControls(context) {
+  const load = createElement("input", {
+    name: "load_mw",
+    type: "number",
+    min: 0.1,
+    step: "any",
+    required: true,
+  });
+  const zones = createSelect("zone", [
+    ["", "the whole grid"],
+    ...context.grid.zones.map((zone, id) => [String(id), zone.name]),
+  ]);
+  function startShed() {
+    const request = {
+      load_mw: load.valueAsNumber,
+      zone: zones.value === "" ? null : Number(zones.value),
+    };
+    const text = `This cuts off ${request.load_mw} MW of customers in ${zones.selectedOptions[0].text}, in priority order.`;
+    if (load.reportValidity()) {
+      confirmAction("Manual shed", [createParagraph(text, "warning")], (comment) =>
+        callApi("POST", "/manual-sheds", { ...request, comment }),
+      );
+    }
+  }
+  return createSection(
+    "Manual shed",
+    createRow(
+      createField("MW", load),
+      createField("in", zones),
+      createButton("Shed load", startShed, context.hasRole("operator")),
+    ),
+  );
+}
+
+/** @param {Context} context @param {Zone[]} zones */
+function createRestorationSection(context, zones) {
+  /** @param {string} label @param {number | null} zone @param {number} feederCount */
+  const createRestoreButton = (label, zone, feederCount) => {
+    const text = `Reclose ${feederCount} feeders in ${zone === null ? "all zones" : context.grid.zones[zone].name}. Check first that the grid can carry them.`;
+    /** @param {string} comment */
+    const restore = (comment) => callApi("POST", "/restorations", { zone, comment });
+    return createButton(
+      label,
+      () => confirmAction("Restore", [createParagraph(text)], restore),
+      context.hasRole("operator"),
+    );
+  };
+  const shedZones = zones
+    .filter((zone) => zone.shed_feeders.length > 0)
+    .sort((first, second) => second.priority - first.priority);
+  const rows = shedZones.map((zone) => [
+    context.grid.zones[zone.zone].name,
+    zone.priority,
+    zone.shed_feeders.length,
+    createRestoreButton("Restore zone", zone.zone, zone.shed_feeders.length),
+  ]);
+  return createSection(
+    "Restoration",
+    createTable(["Zone", "Priority", "Feeders shed", ""], rows, "No feeder is shed."),
+    createRow(
+      shedZones.length > 0 &&
+        createRestoreButton(
+          "Restore all",
+          null,
+          shedZones.flatMap((zone) => zone.shed_feeders).length,
+        ),
+    ),
+    context.status.is_episode_open &&
+      createParagraph(
+        "An episode is open. Restoration is refused until a table covers it.",
+        "warning",
+      ),
+  );
+}
+
+/** @param {Context} context */
+export function createOperationsPage(context) {
+  async function renderState() {
+    /** @type {[Zones, List<Action>]} */
+    const [zones, actions] = await Promise.all([readApi("/zones"), readApi("/actions")]);
+    const rows = actions.items.map((action) => [
+      formatTime(action.time_us),
+      action.user,
+      action.description,
+      action.feeder_count || "",
+      action.comment,
+    ]);
+    return [
+      createElement(
+        "div",
+        { class: "columns" },
+        createRestorationSection(context, zones.zones),
+        createSection(
+          "Latest operator actions",
+          createTable(["Time", "User", "Action", "Feeders", "Comment"], rows),
+        ),
+      ),
+    ];
+  }
+  return createLivePage("Operations", renderState, [
+    createElement(
+      "div",
+      { class: "columns" },
+      createTestControls(context),
+      createShedControls(context),
+    ),
+  ]);
+}

@@ -1,0 +1,116 @@
+import { callApi, describeError, readApi } from "../api.js";
+import { createElement } from "../dom.js";
+import { formatTime } from "../format.js";
+import {
+  confirmAction,
+  createButton,
+  createLivePage,
+  createParagraph,
+  createRow,
+  createSection,
+  createTable,
+} from "../widgets.js";
+import { createSettingsForm } from "./settings_form.js";
+import { formatChange, renderPreview } from "./settings_preview.js";
+
+const maxListedChangeCount = 3;
+
+/** @param {Revision} revision */
+function summarizeChanges({ changes }) {
+  const listed = (changes ?? []).slice(0, maxListedChangeCount).map(formatChange).join("; ");
+  return changes && changes.length > maxListedChangeCount
+    ? `${listed}; and ${changes.length - maxListedChangeCount} more`
+    : listed;
+}
+
+/** @param {Context} context */
+export function createSettingsPage(context) {
+  const formRegion = createElement("div");
+  /** The form, and the revision that it was filled from.
+   * @type {(ReturnType<typeof createSettingsForm> & {revision: number}) | null} */
+  let form = null;
+
+  function discardEdits() {
+    form = null;
+    context.refresh();
+  }
+
+  /**
+   * Shows the effect of a change and, on confirmation, commits it against the form's revision.
+   * @param {string} title
+   * @param {object} request
+   * @param {string} method
+   * @param {string} path
+   */
+  async function previewChange(title, request, method, path) {
+    const expectedRevision = form?.revision;
+    /** @param {string} comment */
+    const commit = (comment) =>
+      callApi(method, path, { ...request, comment, expected_revision: expectedRevision }).then(
+        discardEdits,
+      );
+    try {
+      const preview = await callApi("POST", "/settings/preview", request);
+      confirmAction(
+        title,
+        renderPreview(context.grid, preview),
+        context.hasRole("engineer") ? commit : null,
+      );
+    } catch (error) {
+      confirmAction(title, [createParagraph(describeError(error), "critical")], null);
+    }
+  }
+
+  async function renderHistory() {
+    /** @type {[Revision, List<Revision>]} */
+    const [current, history] = await Promise.all([
+      readApi("/settings"),
+      readApi("/settings/history"),
+    ]);
+    if (!form || (form.revision !== current.revision && !form.hasEdits())) {
+      form = { ...createSettingsForm(context.grid, current.settings), revision: current.revision };
+      formRegion.replaceChildren(form.element);
+    }
+    /** @param {number} revision */
+    const previewRollback = (revision) =>
+      previewChange(
+        `Roll back to revision ${revision}`,
+        { target_revision: revision },
+        "POST",
+        "/settings/rollback",
+      );
+    const rows = history.items.map((revision) => [
+      revision.revision,
+      revision.revision === 0 ? "provisioned" : formatTime(revision.time_us),
+      revision.user,
+      summarizeChanges(revision),
+      revision.comment,
+      revision.revision === current.revision
+        ? "in force"
+        : createButton(
+            "Roll back",
+            () => previewRollback(revision.revision),
+            context.hasRole("operator"),
+          ),
+    ]);
+    return [
+      form.revision !== current.revision &&
+        createParagraph(
+          `${current.user} committed revision ${current.revision} while you were editing. Discard your edits to load it.`,
+          "warning",
+        ),
+      createSection(
+        "History",
+        createTable(["Revision", "Time", "User", "Changes", "Comment", ""], rows),
+      ),
+    ];
+  }
+
+  const previewEdits = () =>
+    previewChange("Change settings", { changes: form?.getChanges() }, "PATCH", "/settings");
+  const buttons = createRow(
+    createButton("Preview changes", previewEdits, context.hasRole("operator")),
+    createButton("Discard edits", discardEdits),
+  );
+  return createLivePage("Settings", renderHistory, [buttons, formRegion]);
+}

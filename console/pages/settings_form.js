@@ -1,0 +1,112 @@
+import { createElement } from "../dom.js";
+import { formatIdentifier, formatName } from "../format.js";
+import { createSection, createSelect, createTable } from "../widgets.js";
+
+const modes = ["armed", "disarmed", "test"];
+const feederLists = ["protected_feeders", "inhibited_feeders"];
+
+/** Text that is not a number is sent as typed, so that the controller refuses it by name.
+ * @param {string} text */
+function parseNumber(text) {
+  return text.trim() === "" || Number.isNaN(Number(text)) ? text : Number(text);
+}
+
+/**
+ * The editable settings. getChanges returns a patch of the edited values alone.
+ * @param {Grid} grid
+ * @param {Settings} settings
+ */
+export function createSettingsForm(grid, settings) {
+  /** @type {Map<Element, (changes: Settings) => void>} */
+  const edits = new Map();
+
+  /**
+   * @param {HTMLInputElement | HTMLSelectElement} control
+   * @param {(changes: Settings) => void} applyEdit
+   */
+  function trackEdits(control, applyEdit) {
+    const initialValue = control.value;
+    control.setAttribute("aria-label", formatIdentifier(control.name));
+    control.oninput = control.onchange = () => {
+      const isEdited = control.classList.toggle("is-edited", control.value !== initialValue);
+      isEdited ? edits.set(control, applyEdit) : edits.delete(control);
+    };
+    return control;
+  }
+
+  /** @param {string} field @param {number} [index] */
+  function createControl(field, index) {
+    const name = index === undefined ? field : `${field}.${index}`;
+    const value = index === undefined ? settings[field] : settings[field][index];
+    const control =
+      field === "modes"
+        ? createSelect(
+            name,
+            modes.map((mode) => [mode, mode]),
+            value,
+          )
+        : createElement("input", { name, type: "number", step: "any", value });
+    return trackEdits(control, (changes) => {
+      const edited = parseNumber(control.value);
+      changes[field] = index === undefined ? edited : { ...changes[field], [index]: edited };
+    });
+  }
+
+  /** @param {string} field */
+  function createFeederList(field) {
+    const control = createElement(
+      "textarea",
+      { name: field, rows: 4, cols: 44 },
+      settings[field].join(", "),
+    );
+    return trackEdits(control, (changes) => {
+      changes[field] = control.value
+        .split(/[\s,;]+/)
+        .filter(Boolean)
+        .map(parseNumber);
+    });
+  }
+
+  /** @param {string} title @param {string[]} headings @param {Child[][]} rows */
+  const createList = (title, headings, rows) =>
+    createSection(title, createElement("div", { class: "scroll" }, createTable(headings, rows)));
+  const scalarFields = Object.keys(settings).filter(
+    (field) => typeof settings[field] === "number" && field !== "format_version",
+  );
+  const element = createElement(
+    "div",
+    { class: "columns" },
+    createList(
+      "Zone priorities (lowest is shed first)",
+      ["Zone", "Priority"],
+      grid.zones.map((zone, id) => [zone.name, createControl("zone_priorities", id)]),
+    ),
+    createList(
+      "Contingencies",
+      ["Contingency", "Gain", "Mode"],
+      grid.contingencies.map((_, id) => [
+        formatName(grid.contingencies, id),
+        createControl("gains", id),
+        createControl("modes", id),
+      ]),
+    ),
+    createElement(
+      "div",
+      {},
+      createList(
+        "Thresholds",
+        ["Setting", "Value"],
+        scalarFields.map((field) => [formatIdentifier(field), createControl(field)]),
+      ),
+      feederLists.map((field) =>
+        createSection(`IDs of ${formatIdentifier(field)}`, createFeederList(field)),
+      ),
+    ),
+  );
+  function getChanges() {
+    const changes = {};
+    edits.forEach((applyEdit) => applyEdit(changes));
+    return changes;
+  }
+  return { element, getChanges, hasEdits: () => edits.size > 0 };
+}

@@ -1,0 +1,53 @@
+import { createElement } from "./dom.js";
+import { formatAbnormalCounts, formatTime } from "./format.js";
+
+/** Normally a table is at most 3.4 s old. */
+const lateTableAgeS = 5;
+
+/** @param {Status} status */
+export function renderStatusBar(status) {
+  /** @param {string} page @param {string} text @param {string | false} severity */
+  const createItem = (page, text, severity) =>
+    createElement("a", { href: `#/${page}`, class: severity }, text);
+  const table = status.active_table;
+  const ageS = table ? (status.time_us - table.snapshot_time_us) / 1e6 : 0;
+  const abnormalSubstations = formatAbnormalCounts(status.substations);
+  const abnormalDetectors = formatAbnormalCounts(status.detectors);
+  const unacknowledged = status.unacknowledged_alarm_count;
+  return [
+    createItem(
+      "matrix",
+      status.is_armed ? "Armed" : "NO CURRENT TABLE",
+      !status.is_armed && "critical",
+    ),
+    createItem(
+      "health",
+      table ? `Version ${table.version}, ${ageS.toFixed(0)} s old` : "No version",
+      ageS > lateTableAgeS && "warning",
+    ),
+    createItem(
+      "health",
+      `Controller ${status.controller}, ${status.role}${status.leader === null ? ", no leader" : ""}`,
+      status.leader === null && "warning",
+    ),
+    createItem(
+      "health",
+      `Substations: ${abnormalSubstations || "normal"}`,
+      !!abnormalSubstations && "warning",
+    ),
+    createItem(
+      "health",
+      `Detectors: ${abnormalDetectors || "normal"}`,
+      !!abnormalDetectors && "warning",
+    ),
+    createItem(
+      "alarms",
+      `Alarms: ${status.alarm_count}${unacknowledged > 0 ? `, ${unacknowledged} unacknowledged` : ""}`,
+      unacknowledged > 0 && "warning",
+    ),
+    status.is_episode_open && createItem("events", "Episode open", "critical"),
+    status.shed_feeder_count > 0 &&
+      createItem("operations", `${status.shed_feeder_count} feeders shed`, "critical"),
+    createElement("span", { class: "muted" }, formatTime(status.time_us).replace(/\.\d+/, "")),
+  ];
+}

@@ -30,7 +30,10 @@ export function formatName(items, id) {
   return `${id} ${items[id]?.name ?? "(unknown)"}`;
 }
 
-/** Such as "2 silent, 1 degraded"; empty if every node is current. @param {NodeCounts} counts */
+/**
+ * Such as "2 silent, 1 degraded"; empty if every node is current.
+ * @param {NodeCounts} counts
+ */
 export function formatAbnormalCounts(counts) {
   return Object.entries(counts)
     .filter(([state, count]) => state !== "current" && count > 0)

@@ -48,7 +48,11 @@ function createSubstationTable(grid, health) {
   );
 }
 
-/** Abnormal sites come first. @param {Grid} grid @param {Health} health */
+/**
+ * Abnormal sites come first.
+ * @param {Grid} grid
+ * @param {Health} health
+ */
 function createDetectorTable(grid, health) {
   const rows = grid.detector_sites
     .map((substation, site) => ({

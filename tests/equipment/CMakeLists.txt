@@ -1,0 +1,1 @@
+ras_add_test(equipment_test ras_equipment ras_emulator)

@@ -1,0 +1,100 @@
+#include <gmock/gmock.h>
+
+#include "goose/command_data_set.hpp"
+#include "goose/command_publisher.hpp"
+#include "tests/goose/goose_fixtures.hpp"
+
+namespace ras::goose {
+namespace {
+
+using testing::ElementsAre;
+
+std::vector<FeederId> list_commanded_feeders(const Pdu& pdu, const Publication& publication) {
+  std::vector<Member> members;
+  decode_members(pdu.data, members);
+  std::vector<FeederId> feeders;
+  for (std::size_t index = 0; index < publication.feeders.size(); ++index) {
+    const auto slice = std::span(members).subspan(index * members_per_command);
+    if (read_command_members(0, slice.first<members_per_command>())) {
+      feeders.push_back(publication.feeders[index]);
+    }
+  }
+  return feeders;
+}
+
+BreakerCommand make_trip(FeederId feeder, Duration life, bool is_test = false) {
+  return {.feeder = feeder, .event = EventId{1, 1, is_test}, .expires_at = start_time + life};
+}
+
+class CommandPublisherTest : public testing::Test {
+ protected:
+  const Publication publication{make_relay_block(), false, {10, 11, 12}};
+  CommandPublisher publisher{publication, 8ms, 5s, start_time};
+};
+
+TEST(Publisher, BacksOffToTheHeartbeatAndRestartsOnAChange) {
+  Publisher publisher(make_relay_block(), 5, {4ms, 1s});
+  EXPECT_EQ(publisher.get_deadline(), no_deadline);
+  publisher.set_state(make_relay_members(1), start_time);
+  std::vector<Duration> offsets;
+  for (std::uint32_t sequence_number = 0; sequence_number < 7; ++sequence_number) {
+    offsets.push_back(publisher.get_deadline() - start_time);
+    const Pdu pdu = publisher.emit_message(publisher.get_deadline());
+    EXPECT_EQ(std::tie(pdu.state_number, pdu.sequence_number, pdu.changed_at),
+              std::tuple(1, sequence_number, start_time));
+  }
+  EXPECT_THAT(offsets, ElementsAre(0ms, 4ms, 20ms, 84ms, 340ms, 1340ms, 2340ms));
+  publisher.set_state(make_relay_members(2), start_time + 3s);
+  const Pdu pdu = publisher.emit_message(start_time + 3s);
+  EXPECT_EQ(std::tie(pdu.state_number, pdu.sequence_number), std::tuple(2, 0));
+  EXPECT_EQ(publisher.get_deadline(), start_time + 3s + 4ms);
+}
+
+TEST(Publisher, CountersRollOverToOne) {
+  EXPECT_EQ(increment_counter(UINT32_MAX), 1);
+}
+
+TEST_F(CommandPublisherTest, SendsAllCommandsInOneMessageAndWithdrawsEachAtItsExpiry) {
+  EXPECT_TRUE(
+      list_commanded_feeders(publisher.poll_message(start_time).value(), publication).empty());
+  publisher.set_command(make_trip(10, 100ms));
+  publisher.set_command(make_trip(12, 400ms));
+  EXPECT_THAT(list_commanded_feeders(publisher.poll_message(start_time).value(), publication),
+              ElementsAre(10, 12));
+  EXPECT_FALSE(publisher.poll_message(start_time));
+  std::map<Duration, std::size_t> command_counts;
+  for (TimePoint now = publisher.get_deadline(); now <= start_time + 400ms;
+       now = publisher.get_deadline()) {
+    command_counts[now - start_time] =
+        list_commanded_feeders(publisher.poll_message(now).value(), publication).size();
+  }
+  EXPECT_EQ(command_counts,
+            (std::map<Duration, std::size_t>{
+                {8ms, 2}, {40ms, 2}, {100ms, 1}, {108ms, 1}, {140ms, 1}, {268ms, 1}, {400ms, 0}}));
+}
+
+TEST_F(CommandPublisherTest, NeverAssertsAnExpiredCommand) {
+  publisher.set_command(make_trip(10, 400ms));
+  EXPECT_TRUE(
+      list_commanded_feeders(publisher.poll_message(start_time + 1s).value(), publication).empty());
+}
+
+TEST_F(CommandPublisherTest, ABackwardClockStepDoesNotProlongACommand) {
+  publisher.set_command(make_trip(10, 400ms));
+  publisher.poll_message(start_time);
+  publisher.shift_deadlines(-37s);
+  const auto pdu = publisher.poll_message(start_time - 37s + 400ms);
+  EXPECT_TRUE(list_commanded_feeders(pdu.value(), publication).empty());
+}
+
+TEST_F(CommandPublisherTest, TestCommandsUseOnlyATestPublication) {
+  EXPECT_FALSE(publisher.set_command(make_trip(10, 400ms, true)));
+  EXPECT_FALSE(publisher.set_command(make_trip(13, 400ms)));
+  CommandPublisher test_publisher({make_relay_block(), true, {10}}, 8ms, 5s, start_time);
+  EXPECT_FALSE(test_publisher.set_command(make_trip(10, 400ms)));
+  EXPECT_TRUE(test_publisher.set_command(make_trip(10, 400ms, true)));
+  EXPECT_TRUE(test_publisher.poll_message(start_time).value().is_simulated);
+}
+
+}  // namespace
+}  // namespace ras::goose

@@ -1,0 +1,113 @@
+#include "goose/station_lan_file.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "common/errors.hpp"
+#include "goose/standard_mapping.hpp"
+#include "grid/measurement_points.hpp"
+#include "sim/physics/grid_generator.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::string_view valid_text = R"(format = 1
+[ethernet]
+interface = "eth1"
+destination = "01:0c:cd:01:00:2a"
+[[subscription]]
+reference = "Bay/LLN0$GO$Status"
+data_set = "Bay/LLN0$Status"
+app_id = 1
+revision = 1
+member_count = 2
+points = [{ kind = "feeder", index = 3, value = 0, position = 1 }]
+[[publication]]
+reference = "Ras/LLN0$GO$Command"
+data_set = "Ras/LLN0$Command"
+app_id = 0x8000
+revision = 1
+feeders = [3]
+)";
+
+class StationLanFileTest : public testing::Test {
+ protected:
+  StationLanConfig load_text(std::string_view text) const {
+    const auto path = directory_.get_path() / "station_lan.toml";
+    std::ofstream(path) << text;
+    return load_station_lan_config(path);
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+TEST_F(StationLanFileTest, RoundTripsTheStandardMappingsOnEachKindOfLink) {
+  const GridModel grid = sim::generate_grid({12, 2, 300, 6}, 1);
+  const std::vector<StationLink> links = {
+      UdpLink{{make_address(127, 0, 0, 1), 102}, {make_address(127, 0, 0, 2), 102}},
+      UdpLink{{0, 102},
+              {make_address(239, 1, 1, 1), 102},
+              {make_address(239, 1, 1, 2)},
+              "eth1",
+              Bytes(16, 0x0F),
+              7},
+      EthernetLink{.interface = "eth1", .vlan_id = 5, .vlan_priority = 6}};
+  for (const StationLink& link : links) {
+    for (StationLanConfig config :
+         {make_substation_lan_config(grid, 3, link), make_detector_lan_config(grid, 0, link)}) {
+      config.subscriptions.at(0).points.at(0).scale = 1e-6;
+      EXPECT_EQ(load_text(format_station_lan_config(config)), config);
+    }
+  }
+}
+
+TEST(StandardMapping, CoversEveryPointAndFeederWithinTheMessageLimits) {
+  const GridModel grid = sim::generate_grid({12, 2, 300, 6}, 1);
+  const auto expected_points = list_substation_points(grid);
+  std::size_t command_count = 0;
+  for (SubstationId substation = 0; substation < grid.substations.size(); ++substation) {
+    const StationLanConfig config = make_substation_lan_config(grid, substation, UdpLink{});
+    std::vector<PointId> points;
+    for (const Subscription& subscription : config.subscriptions) {
+      EXPECT_LE(subscription.points.size(), max_points_per_subscription);
+      std::ranges::transform(subscription.points, std::back_inserter(points), &PointMapping::point);
+    }
+    EXPECT_EQ(points, expected_points[substation]);
+    for (const Publication& publication : config.publications) {
+      EXPECT_LE(publication.feeders.size(), max_commands_per_publication);
+      command_count += publication.feeders.size();
+    }
+  }
+  EXPECT_EQ(command_count, 2 * grid.feeders.size());
+}
+
+TEST_F(StationLanFileTest, NamesTheLineAndKeyOfEachMistake) {
+  struct Mistake {
+    std::string_view original;
+    std::string_view replacement;
+    std::string_view expected_message;
+  };
+  EXPECT_EQ(std::get<EthernetLink>(load_text(valid_text).link).destination.back(), 0x2A);
+  for (const Mistake& mistake : {
+           Mistake{":00:2a", "", ":4: destination must be a MAC address"},
+           Mistake{"position = 1", "position = 2", ":11: position is 2"},
+           Mistake{", position = 1", "", "position"},
+           Mistake{"\"feeder\"", "\"load\"", ":11: kind must be one of"},
+           Mistake{"[3]", "[3, 3]", ":17: feeders repeats feeder 3"},
+           Mistake{"Ras/LLN0$GO$Command", "Bay/LLN0$GO$Status", ":13: reference repeats"},
+           Mistake{"0x8000", "65536", ":15: app_id is 65536"},
+           Mistake{"member_count", "members", "members"},
+           Mistake{"[ethernet]", "[udp]\n[ethernet]", "exactly one of"},
+       }) {
+    std::string text(valid_text);
+    text.replace(text.find(mistake.original), mistake.original.size(), mistake.replacement);
+    EXPECT_THAT([&] { load_text(text); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr(mistake.expected_message)));
+  }
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,168 @@
+#include "goose/subscriber.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "tests/goose/goose_fixtures.hpp"
+
+namespace ras::goose {
+namespace {
+
+class SubscriberTest : public testing::Test {
+ protected:
+  /// Delivers members with the current header. changed_after is t, relative to start_time.
+  Subscriber::Result deliver_message(std::uint32_t state_number, std::uint32_t sequence_number,
+                                     Duration changed_after = {}) {
+    encode_members(members, data_);
+    header.state_number = state_number;
+    header.sequence_number = sequence_number;
+    header.changed_at = start_time + changed_after;
+    header.entry_count = members.size();
+    header.data = data_;
+    return subscriber.handle_message(header, now, scratch_);
+  }
+
+  const Subscription subscription = make_relay_subscription();
+  Subscriber subscriber{subscription, start_time};
+  Pdu header{.app_id = subscription.block.app_id,
+             .reference = subscription.block.reference,
+             .time_to_live = 2s,
+             .data_set = subscription.block.data_set,
+             .revision = subscription.block.revision};
+  std::vector<Member> members = make_relay_members(250);
+  TimePoint now = start_time;
+
+ private:
+  Bytes data_;
+  std::vector<Member> scratch_;
+};
+
+TEST_F(SubscriberTest, MapsMembersToASample) {
+  const PointSample sample = deliver_message(1, 0, 5s).samples[0];
+  EXPECT_EQ(sample.point, (PointId{PointKind::contingency, 7}));
+  EXPECT_EQ(sample.value, 250);
+  EXPECT_TRUE(sample.is_closed && sample.is_valid);
+  EXPECT_EQ(sample.operation_count, 4);
+  EXPECT_EQ(sample.measured_at, start_time);
+}
+
+TEST_F(SubscriberTest, ARetransmissionKeepsTheTimeOfItsState) {
+  Subscription scaled = subscription;
+  scaled.points[0].time.reset();
+  scaled.points[0].scale = 0.001;
+  subscriber = Subscriber(scaled, start_time);
+  members[0] = std::int64_t{-2500};
+  deliver_message(1, 0, 5ms);
+  now += 1s;
+  const PointSample sample = deliver_message(1, 1, 5ms).samples[0];
+  EXPECT_EQ(sample.measured_at, start_time + 5ms);
+  EXPECT_EQ(sample.value, -2.5);
+}
+
+TEST_F(SubscriberTest, RefusesALowerStateNumberAndADuplicate) {
+  deliver_message(10, 3, 1s);
+  EXPECT_EQ(deliver_message(9, 7).drop, StationDrop::out_of_order);
+  EXPECT_EQ(deliver_message(9, 7, 1s).drop, StationDrop::out_of_order);
+  EXPECT_EQ(deliver_message(10, 3, 1s).drop, StationDrop::out_of_order);
+  EXPECT_EQ(deliver_message(10, 2, 1s).drop, StationDrop::out_of_order);
+  EXPECT_FALSE(deliver_message(10, 4, 1s).drop);
+}
+
+TEST_F(SubscriberTest, FollowsTheRolloverOfBothCounters) {
+  deliver_message(UINT32_MAX, UINT32_MAX);
+  EXPECT_FALSE(deliver_message(UINT32_MAX, 1).drop);
+  EXPECT_FALSE(deliver_message(1, 0).drop);
+  EXPECT_EQ(deliver_message(UINT32_MAX, 2).drop, StationDrop::out_of_order);
+}
+
+TEST_F(SubscriberTest, FollowsARestartAtOnceAndRefusesTheEarlierRun) {
+  deliver_message(500, 9);
+  EXPECT_FALSE(deliver_message(1, 0, 1s).drop);
+  EXPECT_EQ(deliver_message(500, 10).drop, StationDrop::out_of_order);
+}
+
+TEST_F(SubscriberTest, FollowsARestartWithAResetClockAfterTheTimeToLive) {
+  deliver_message(500, 9);
+  now += 2s - 1us;
+  EXPECT_EQ(deliver_message(1, 5, -1h).drop, StationDrop::out_of_order);
+  now += 1us;
+  EXPECT_FALSE(deliver_message(1, 6, -1h).drop);
+}
+
+TEST_F(SubscriberTest, SeesAChangeWhoseFirstMessageWasLost) {
+  deliver_message(1, 0);
+  members = make_relay_members(0, position_open);
+  EXPECT_FALSE(deliver_message(2, 3, 1s).samples[0].is_closed);
+}
+
+TEST_F(SubscriberTest, AChangedLayoutInvalidatesTheOldValues) {
+  const std::vector<std::function<void()>> changes = {[&] { ++header.revision; },
+                                                      [&] { header.data_set = "Relay/LLN0$Other"; },
+                                                      [&] { header.needs_commissioning = true; },
+                                                      [&] { members.emplace_back(true); },
+                                                      [&] { members.pop_back(); },
+                                                      [&] { std::swap(members[1], members[2]); }};
+  const Pdu original_header = header;
+  std::uint32_t state_number = 0;
+  for (const auto& change_layout : changes) {
+    header = original_header;
+    members = make_relay_members(250);
+    ASSERT_TRUE(deliver_message(++state_number, 0).samples[0].is_valid);
+    change_layout();
+    const auto result = deliver_message(++state_number, 0);
+    EXPECT_EQ(result.drop, StationDrop::wrong_configuration);
+    ASSERT_EQ(result.samples.size(), 1);
+    EXPECT_FALSE(result.samples[0].is_valid);
+    EXPECT_TRUE(subscriber.is_expired());
+  }
+}
+
+TEST_F(SubscriberTest, ASimulatedMessageIsDroppedAndDisturbsNothing) {
+  deliver_message(1, 0);
+  header.is_simulated = true;
+  const auto result = deliver_message(900, 0, 1s);
+  EXPECT_EQ(result.drop, StationDrop::simulated);
+  EXPECT_TRUE(result.samples.empty());
+  header.is_simulated = false;
+  EXPECT_FALSE(deliver_message(1, 1).drop);
+}
+
+TEST_F(SubscriberTest, BadQualityAndUndefinedPositionsAreInvalid) {
+  constexpr BitString quality_questionable{0b11'00000000'000, 13};
+  constexpr BitString quality_blocked{1, 13};
+  std::uint32_t state_number = 0;
+  for (const BitString quality :
+       {quality_invalid, quality_questionable, quality_test, quality_blocked}) {
+    members = make_relay_members(0, position_open, quality);
+    EXPECT_FALSE(deliver_message(++state_number, 0).samples[0].is_valid);
+  }
+  for (const BitString position : {BitString{0b00, 2}, BitString{0b11, 2}}) {
+    members = make_relay_members(0, position);
+    EXPECT_FALSE(deliver_message(++state_number, 0).samples[0].is_valid);
+  }
+}
+
+TEST_F(SubscriberTest, ANanLeavesThePositionUsable) {
+  members = make_relay_members(std::nan(""), position_open);
+  const PointSample sample = deliver_message(1, 0).samples[0];
+  EXPECT_TRUE(sample.is_valid && !sample.is_closed && std::isnan(sample.value));
+}
+
+TEST_F(SubscriberTest, ExpiryYieldsInvalidSamplesOnceAndTheNextMessageRecovers) {
+  deliver_message(1, 0);
+  EXPECT_EQ(subscriber.get_deadline(), now + 2s);
+  EXPECT_TRUE(subscriber.handle_timer(now + 2s - 1us).empty());
+  EXPECT_FALSE(subscriber.handle_timer(now + 2s)[0].is_valid);
+  EXPECT_TRUE(subscriber.handle_timer(now + 3s).empty());
+  now += 4s;
+  EXPECT_TRUE(deliver_message(1, 5).samples[0].is_valid);
+  EXPECT_FALSE(subscriber.is_expired());
+}
+
+TEST_F(SubscriberTest, APublisherThatIsNeverHeardExpires) {
+  EXPECT_FALSE(subscriber.handle_timer(start_time + first_message_timeout)[0].is_valid);
+}
+
+}  // namespace
+}  // namespace ras::goose

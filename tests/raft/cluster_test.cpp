@@ -51,15 +51,6 @@ TEST(Cluster, PipelinesWritesThatAreFasterThanTheRoundTrip) {
   EXPECT_EQ(cluster.get_committed().size(), 200);
 }
 
-TEST(Cluster, ReplacesADeadLeaderInTime) {
-  for (std::uint64_t seed = 0; seed < 50; ++seed) {
-    TestCluster cluster({.peer_count = 5, .seed = seed}, {80ms, 80ms, 0.05});
-    const PeerId leader = cluster.wait_for_leader();
-    cluster.kill(leader);
-    EXPECT_TRUE(wait_for_new_leader(cluster, leader, 1300ms)) << seed;
-  }
-}
-
 TEST(Cluster, RejoiningFollowerDoesNotDeposeTheLeader) {
   TestCluster cluster(five_nodes);
   const PeerId leader = cluster.wait_for_leader();

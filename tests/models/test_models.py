@@ -1,0 +1,44 @@
+"""Checks each spin model exhaustively, and that each weakened variant has a counterexample."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+MODEL_DIRECTORY = Path(__file__).resolve().parents[2] / "models"
+WEAKENED_VARIANTS = {
+    "recovery": ["NO_RECOVERY", "TWO_PEERS", "ANY_THREE_PEERS", "NO_LOG_ADOPTION", "NO_ROUNDS"],
+    "episode_version": ["NO_PIN", "NO_EARLIEST_PIN", "NO_OLDER_PIN", "NO_GUARD", "NO_HOLD"],
+}
+
+
+def run_verifier(model, macros, work_directory):
+    commands = [
+        ["spin", *(f"-D{macro}" for macro in macros), "-a", MODEL_DIRECTORY / f"{model}.pml"],
+        ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
+        ["./pan", "-n", "-w24"],
+    ]
+    for command in commands:
+        result = subprocess.run(
+            command, cwd=work_directory, check=True, capture_output=True, text=True
+        )
+    return result.stdout
+
+
+@pytest.mark.parametrize("model", WEAKENED_VARIANTS)
+def test_property_holds_in_every_state(model, tmp_path):
+    output = run_verifier(model, [], tmp_path)
+    assert "errors: 0" in output, output
+    assert "Search not completed" not in output, output
+    assert "max search depth too small" not in output, output
+    assert int(re.search(r"(\d+) states, stored", output)[1]) > 10_000, output
+
+
+@pytest.mark.parametrize(
+    ("model", "macro"),
+    [(model, macro) for model, macros in WEAKENED_VARIANTS.items() for macro in macros],
+)
+def test_weakened_variant_violates_the_property(model, macro, tmp_path):
+    output = run_verifier(model, [macro], tmp_path)
+    assert re.search(r"pan:1: assertion violated", output), output

@@ -11,6 +11,8 @@
 #include "benchmarks/fanout/experiment.hpp"
 #include "sim/emulator/emulator_client.hpp"
 #include "sim/emulator/emulator_server.hpp"
+#include "sim/emulator/placement.hpp"
+#include "transport/scheduling.hpp"
 
 namespace ras::fanout {
 namespace {
@@ -120,7 +122,13 @@ nlohmann::json run_experiment(const Options& options) {
     emulator.emplace(experiment.emulator);
   }
   for (std::uint32_t number = 0; number < plan.get_node_count(); ++number) {
-    children.start([&] { run_node(experiment, plan.get_node(number)); });
+    const NodeId node = plan.get_node(number);
+    children.start([&, core = sim::find_home_core(number)] {
+      if (core && options.is_realtime && node.role != Role::controller) {
+        pin_to_core(*core);
+      }
+      run_node(experiment, node);
+    });
   }
   while (experiment.progress.ready_count < plan.get_node_count()) {
     children.check_running();

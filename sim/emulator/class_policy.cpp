@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "sim/emulator/placement.hpp"
 #include "transport/scheduling.hpp"
 
 namespace ras::sim {
@@ -14,7 +15,7 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
     return std::clamp<std::size_t>(core_count / cores_per_thread, 1, max_count);
   };
   if (traffic_class == TrafficClass::protection) {
-    return {traffic_class, 1, scale_threads(2, 32), 0us};
+    return {traffic_class, 1, core_count, 0us};
   }
   const std::size_t ingress_count =
       traffic_class == TrafficClass::telemetry ? scale_threads(16, 4) : 1;
@@ -22,8 +23,6 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
 }
 
 void configure_thread(const ClassPolicy& policy, std::string_view job) {
-  // A network does not wait for its hosts, so this is above the nodes' real-time priority.
-  constexpr int network_priority = 20;
   const std::string name = fmt::format("{}-{}", job, static_cast<int>(policy.traffic_class));
   pthread_setname_np(pthread_self(), name.c_str());
   minimize_timer_slack();

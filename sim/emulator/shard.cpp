@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "sim/emulator/placement.hpp"
+#include "transport/scheduling.hpp"
+
 namespace ras::sim {
 namespace {
 
@@ -45,7 +48,12 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
       members_[group].push_back(number);
     }
   }
-  thread_ = std::thread([this] { run(); });
+  thread_ = std::thread([this, core = find_home_core(index)] {
+    if (core && !policy_.is_batched()) {
+      pin_to_core(*core);
+    }
+    run();
+  });
 }
 
 Shard::~Shard() {

@@ -8,6 +8,8 @@
 
 #include <cstdint>
 
+#include "common/file_descriptor.hpp"
+
 namespace ras {
 namespace {
 
@@ -43,9 +45,23 @@ void minimize_timer_slack() {
   prctl(PR_SET_TIMERSLACK, 1);
 }
 
-std::size_t count_usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+std::vector<int> list_usable_cores() {
+  cpu_set_t mask;
+  check_system_call(sched_getaffinity(0, sizeof mask, &mask), "sched_getaffinity");
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &mask)) {
+      cores.push_back(core);
+    }
+  }
+  return cores;
+}
+
+void pin_to_core(int core) {
+  cpu_set_t mask;
+  CPU_ZERO(&mask);
+  CPU_SET(core, &mask);
+  sched_setaffinity(0, sizeof mask, &mask);
 }
 
 }  // namespace ras

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <cstddef>
+#include <vector>
 
 namespace ras {
 
@@ -14,7 +14,15 @@ bool request_realtime_priority(int priority = 10);
 /// Makes the calling thread's sleeps and timed waits end on time; the default slack is 50 us.
 void minimize_timer_slack();
 
-/// The number of cores in the calling thread's affinity mask.
-std::size_t count_usable_cores();
+/// The cores in the calling thread's affinity mask; never empty.
+std::vector<int> list_usable_cores();
+
+inline std::size_t count_usable_cores() {
+  return list_usable_cores().size();
+}
+
+/// Restricts the calling thread, and the threads and programs that it starts, to one core. It is
+/// best effort, and makes one system call and nothing else.
+void pin_to_core(int core);
 
 }  // namespace ras

@@ -1,7 +1,7 @@
 #include "api/settings_difference.hpp"
 
-#include "api/arming_matrix.hpp"
 #include "api/json_values.hpp"
+#include "arming/arming_matrix.hpp"
 
 namespace ras::api {
 namespace {

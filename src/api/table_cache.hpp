@@ -3,7 +3,7 @@
 #include <deque>
 #include <mutex>
 
-#include "api/arming_matrix.hpp"
+#include "arming/arming_matrix.hpp"
 #include "history/committed_table.hpp"
 
 namespace ras::api {

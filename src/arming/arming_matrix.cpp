@@ -1,8 +1,8 @@
-#include "api/arming_matrix.hpp"
+#include "arming/arming_matrix.hpp"
 
 #include "table/entry.hpp"
 
-namespace ras::api {
+namespace ras {
 
 ArmingMatrix compute_arming_matrix(const GridModel& grid, const ComputedTable& computed) {
   const std::vector<double> zeros(grid.zones.size());
@@ -26,4 +26,4 @@ ArmingMatrix compute_arming_matrix(const GridModel& grid, const ComputedTable& c
   return matrix;
 }
 
-}  // namespace ras::api
+}  // namespace ras

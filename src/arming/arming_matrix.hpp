@@ -3,7 +3,7 @@
 #include "arming/table_details.hpp"
 #include "grid/grid_model.hpp"
 
-namespace ras::api {
+namespace ras {
 
 /// The single entries of a table, by zone.
 struct ArmingMatrix {
@@ -21,4 +21,4 @@ struct ArmingMatrix {
 
 ArmingMatrix compute_arming_matrix(const GridModel& grid, const ComputedTable& computed);
 
-}  // namespace ras::api
+}  // namespace ras

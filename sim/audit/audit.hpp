@@ -18,6 +18,8 @@ struct Expectations {
 
 struct AuditResult {
   bool has_passed = false;
+  /// Whether every violation is a missed deadline.
+  bool has_only_timing_violations = false;
   /// For a terminal: the figures, each promise, and each violation.
   std::string text;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/time_units.hpp"
 #include "sim/equipment/breaker_panel.hpp"
 #include "sim/equipment/equipment.hpp"
 #include "sim/equipment/equipment_config.hpp"
@@ -21,10 +22,6 @@ constexpr double underfrequency_margin_hz = 0.15;
 constexpr double max_ticks_per_s = 500;
 /// After a stall, the messages of at most this much time are made up.
 constexpr Duration max_catch_up = 500ms;
-
-double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
 
 class FeederBay {
  public:

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <random>
 
+#include "common/time_units.hpp"
+
 namespace ras::sim {
 namespace {
 
@@ -14,10 +16,6 @@ constexpr Duration drift_period = 100ms;
 constexpr Duration frequency_step = 20ms;
 /// The share of a feeder's drift that is common to its zone.
 constexpr double zone_drift_share = 0.6;
-
-double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
 
 double sum(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end());

@@ -173,6 +173,8 @@ void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t contr
     check_ids("contingencies", signal->contingencies, grid.contingencies.size());
   } else if (const auto* jam = std::get_if<action::JamBreakers>(&step.action)) {
     check_ids("feeders", jam->feeders, grid.feeders.size());
+  } else if (const auto* change = std::get_if<action::SetSettings>(&step.action)) {
+    check_ids("protected_feeders", change->protected_feeders, grid.feeders.size());
   }
 }
 

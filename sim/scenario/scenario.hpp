@@ -31,6 +31,9 @@ struct Scenario {
   /// In order of at_s, then of appearance in the file.
   std::vector<Step> steps;
 
+  /// Set if further steps, of any kind, may arrive while the cluster runs.
+  bool is_interactive = false;
+
   /// False if the network lacks multicast at any time: nodes cannot change mode while they run.
   bool has_multicast_throughout() const;
 };

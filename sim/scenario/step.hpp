@@ -8,6 +8,7 @@
 #include "common/time.hpp"
 #include "protocol/routing.hpp"
 #include "sim/emulator/network_settings.hpp"
+#include "sim/equipment/shared_grid.hpp"
 #include "sim/scenario/contingency_selection.hpp"
 #include "sim/scenario/node_selector.hpp"
 
@@ -29,6 +30,8 @@ struct SetSettings {
   enum class Priorities : std::uint8_t { reverse, shuffle };
   std::optional<double> gain_scale;
   std::optional<Priorities> priorities;
+  /// In addition to those that are protected already.
+  std::vector<FeederId> protected_feeders;
 };
 
 struct StepLoad {
@@ -88,15 +91,13 @@ struct JamBreakers {
 };
 
 struct FalseSignal {
-  enum class Kind : std::uint8_t { contact, chatter };
   std::vector<ContingencyId> contingencies;
-  Kind kind = Kind::contact;
+  sim::FalseSignal kind = sim::FalseSignal::contact;
 };
 
 struct CorruptTelemetry {
-  enum class Kind : std::uint8_t { frozen, spike, nan };
   double percent = 0;
-  Kind kind = Kind::frozen;
+  Corruption kind = Corruption::frozen;
 };
 
 struct ReplayPackets {

@@ -94,15 +94,17 @@ Action parse_trip(const TomlValue& table) {
 Action parse_set_settings(const TomlValue& table) {
   action::SetSettings settings;
   if (const auto scale = table.find("gain_scale")) {
-    settings.gain_scale = scale->as_number(0, 100);
+    settings.gain_scale = scale->as_number(0.1, 3);
   }
   if (const auto priorities = table.find("zone_priorities")) {
     using enum action::SetSettings::Priorities;
     settings.priorities = parse_choice<action::SetSettings::Priorities>(
         *priorities, {{"reverse", reverse}, {"shuffle", shuffle}});
   }
-  if (!settings.gain_scale && !settings.priorities) {
-    table.throw_error("needs 'gain_scale' or 'zone_priorities'");
+  if (const auto feeders = table.find("protected_feeders")) {
+    settings.protected_feeders = parse_ids(*feeders);
+  } else if (!settings.gain_scale && !settings.priorities) {
+    table.throw_error("needs 'gain_scale', 'zone_priorities' or 'protected_feeders'");
   }
   return settings;
 }
@@ -145,16 +147,16 @@ Action parse_jam_breakers(const TomlValue& table) {
 }
 
 Action parse_false_signal(const TomlValue& table) {
-  using enum action::FalseSignal::Kind;
+  using enum FalseSignal;
   const auto kind = table.find("kind");
-  return action::FalseSignal{parse_ids(table.get("contingencies")),
-                             kind ? parse_choice<action::FalseSignal::Kind>(
-                                        *kind, {{"contact", contact}, {"chatter", chatter}})
-                                  : contact};
+  return action::FalseSignal{
+      parse_ids(table.get("contingencies")),
+      kind ? parse_choice<FalseSignal>(*kind, {{"contact", contact}, {"chatter", chatter}})
+           : contact};
 }
 
 Action parse_corrupt_telemetry(const TomlValue& table) {
-  using Kind = action::CorruptTelemetry::Kind;
+  using Kind = Corruption;
   const auto kind = table.find("kind");
   return action::CorruptTelemetry{
       table.get("percent").as_number(0, 100),
@@ -198,7 +200,8 @@ ActionSyntax find_syntax(const TomlValue& name) {
   return parse_choice<ActionSyntax>(
       name, {{"trip", {{"contingencies", "select", "count", "offsets_ms"}, parse_trip}},
              {"restore", {{}, make_action<action::Restore>}},
-             {"set_settings", {{"gain_scale", "zone_priorities"}, parse_set_settings}},
+             {"set_settings",
+              {{"gain_scale", "zone_priorities", "protected_feeders"}, parse_set_settings}},
              {"step_load", {{"percent"}, parse_step_load}},
              {"kill", {{"nodes"}, make_action<action::Kill>}},
              {"pause", {{"nodes"}, make_action<action::Pause>}},

@@ -4,15 +4,10 @@
 
 #include "api/node_state.hpp"
 #include "api/request.hpp"
+#include "common/time_units.hpp"
 
 namespace ras::api {
 
-inline std::int64_t to_microseconds(TimePoint time) {
-  return time.time_since_epoch().count();
-}
-inline double to_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
 /// To the nearest kW, so that the error of a float does not appear as digits.
 inline double round_mw(double power_mw) {
   return std::round(power_mw * 1000) / 1000;

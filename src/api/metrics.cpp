@@ -6,6 +6,7 @@
 #include "api/event_report.hpp"
 #include "api/json_values.hpp"
 #include "api/routes.hpp"
+#include "common/time_units.hpp"
 
 namespace ras::api {
 namespace {
@@ -37,10 +38,6 @@ class MetricList {
  private:
   std::vector<prometheus::MetricFamily> families_;
 };
-
-double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
 
 void add_controller_metrics(const ControllerStatus& status, MetricList& metrics) {
   const raft::Status& consensus = status.consensus;

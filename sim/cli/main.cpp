@@ -1,0 +1,158 @@
+#include <CLI/CLI.hpp>
+
+#include "common/errors.hpp"
+#include "sim/cli/demo_scenario.hpp"
+#include "sim/emulator/emulator.hpp"
+#include "sim/equipment/equipment.hpp"
+#include "sim/report/html_report.hpp"
+#include "sim/runner/console_output.hpp"
+#include "sim/runner/interactive_run.hpp"
+#include "sim/runner/interrupted.hpp"
+#include "sim/runner/scenario_run.hpp"
+
+namespace ras::sim {
+namespace {
+
+/// As a shell reports a command that a signal ended.
+constexpr int signal_status_base = 128;
+
+struct Arguments {
+  std::string scenario;
+  std::string output_directory = "ras-sim-output";
+  std::optional<std::uint64_t> seed;
+  std::string action;
+  std::vector<std::string> assignments;
+  std::string config_file;
+  std::uint32_t index = 0;
+};
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.require_subcommand(1);
+    app_.set_version_flag("--version", RAS_VERSION);
+    app_.footer(
+        "Exit status: 0 every promise held, 1 a promise was violated, 2 invalid input,\n"
+        "3 the test bed could not start or could not deliver the load.");
+    add_run_commands();
+    add_record_commands();
+    add_process_commands();
+  }
+
+  int run_command(int argument_count, char** arguments) {
+    try {
+      app_.parse(argument_count, arguments);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : static_cast<int>(ExitStatus::invalid_input);
+    }
+    return handlers_.at(app_.get_subcommands().front())();
+  }
+
+ private:
+  CLI::App* add_command(const std::string& name, const std::string& description,
+                        std::function<int()> handler) {
+    CLI::App* const command = app_.add_subcommand(name, description);
+    handlers_[command] = std::move(handler);
+    return command;
+  }
+
+  Scenario load_chosen_scenario() const {
+    Scenario scenario =
+        load_scenario(arguments_.scenario.empty() ? choose_demo_scenario()
+                                                  : std::filesystem::path(arguments_.scenario));
+    scenario.seed = arguments_.seed.value_or(scenario.seed);
+    return scenario;
+  }
+
+  void add_run_commands() {
+    const auto run_chosen_scenario = [this] {
+      return static_cast<int>(run_scenario(load_chosen_scenario(), arguments_.output_directory));
+    };
+    auto* const run = add_command("run", "Play a scenario and audit it", run_chosen_scenario);
+    run->add_option("scenario", arguments_.scenario, "The scenario file")
+        ->required()
+        ->check(CLI::ExistingPath);
+    auto* const demo = add_command("demo", "Run the rated scenario, or on a small host a small one",
+                                   run_chosen_scenario);
+    auto* const up = add_command("up", "Keep a cluster running until Ctrl-C", [this] {
+      run_interactively(load_chosen_scenario(), arguments_.output_directory);
+      return 0;
+    });
+    up->add_option("scenario", arguments_.scenario,
+                   "The scenario whose grid, system and network to use; by default the demo's");
+    auto* const step = add_command("step", "Run one step in the cluster of `up`", [this] {
+      print_line("{}",
+                 send_step(arguments_.output_directory, arguments_.action, arguments_.assignments));
+      return 0;
+    });
+    step->add_option("action", arguments_.action, "Such as trip, restore or kill")->required();
+    step->add_option("keys", arguments_.assignments, "KEY=VALUE, such as select=largest");
+
+    for (auto* const command : {run, demo, up, step}) {
+      command
+          ->add_option("-o,--output-directory", arguments_.output_directory,
+                       "Holds the records and the nodes' files")
+          ->capture_default_str();
+    }
+    for (auto* const command : {run, demo, up}) {
+      command->add_option("--seed", arguments_.seed, "Replaces the scenario's seed")
+          ->check(CLI::NonNegativeNumber);
+    }
+  }
+
+  void add_record_commands() {
+    add_command("audit", "Audit the records of a finished run again",
+                [this] {
+                  const std::filesystem::path directory = arguments_.output_directory;
+                  const AuditResult audit = audit_run(directory, read_expectations(directory));
+                  write_html_report(directory);
+                  print_line("{}", audit.text);
+                  return static_cast<int>(audit.has_passed ? ExitStatus::passed
+                                                           : ExitStatus::promise_violated);
+                })
+        ->add_option("directory", arguments_.output_directory, "The run's output directory")
+        ->required();
+  }
+
+  void add_process_commands() {
+    auto* const emulator = add_command("emulator", "The wide-area network",
+                                       [this] { return run_emulator(arguments_.config_file); });
+    auto* const grid = add_command("grid", "The power flow and the frequency",
+                                   [this] { return run_grid(arguments_.config_file); });
+    auto* const relay = add_command("relay", "The relays of one detector site", [this] {
+      return run_relay(arguments_.config_file, arguments_.index);
+    });
+    auto* const feeder = add_command("feeder", "The feeders of one substation", [this] {
+      return run_feeder(arguments_.config_file, arguments_.index);
+    });
+    for (auto* const command : {emulator, grid, relay, feeder}) {
+      command->group("Processes that a run starts");
+      command->add_option("--config", arguments_.config_file, "Written by the run")->required();
+    }
+    relay->add_option("--index", arguments_.index, "The detector site")->required();
+    feeder->add_option("--index", arguments_.index, "The substation")->required();
+  }
+
+  CLI::App app_{"The test bed of the load-shedding scheme.", "ras-sim"};
+  Arguments arguments_;
+  std::map<const CLI::App*, std::function<int()>> handlers_;
+};
+
+}  // namespace
+}  // namespace ras::sim
+
+int main(int argument_count, char** arguments) {
+  using namespace ras::sim;
+  try {
+    return CommandLine().run_command(argument_count, arguments);
+  } catch (const Interrupted& interrupted) {
+    fmt::print(stderr, "ras-sim: interrupted; every process has been stopped\n");
+    return signal_status_base + interrupted.signal;
+  } catch (const ras::InputError& error) {
+    fmt::print(stderr, "ras-sim: {}\n", error.what());
+    return static_cast<int>(ExitStatus::invalid_input);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "ras-sim: the test bed failed: {}\n", error.what());
+    return static_cast<int>(ExitStatus::test_bed_failed);
+  }
+}

@@ -1,0 +1,164 @@
+#include "sim/runner/deployment.hpp"
+
+#include "common/errors.hpp"
+#include "config/file_names.hpp"
+#include "goose/standard_mapping.hpp"
+#include "grid/grid_file.hpp"
+#include "grid/matpower_import.hpp"
+#include "sim/equipment/record_file.hpp"
+#include "sim/runner/console_output.hpp"
+
+namespace ras::sim {
+namespace {
+
+// Offsets into the run's block of ports.
+constexpr std::uint16_t node_lan_port = AddressPlan::wan_port_count;
+constexpr std::uint16_t equipment_lan_port = node_lan_port + 1;
+constexpr std::uint16_t first_api_port = equipment_lan_port + 1;
+
+GridModel import_grid(const Scenario& scenario) {
+  const GridSize& size = scenario.grid_size;
+  ImportedGrid imported =
+      import_matpower_case(*scenario.case_path, {.feeder_count = size.feeder_count,
+                                                 .contingency_count = size.contingency_count,
+                                                 .zone_count = size.zone_count,
+                                                 .is_stressed = true});
+  for (const std::string& note : imported.notes) {
+    print_line("{}: {}", scenario.case_path->filename().string(), note);
+  }
+  return std::move(imported.model);
+}
+
+GridModel generate_scenario_grid(const Scenario& scenario) {
+  try {
+    return generate_grid(scenario.grid_size, scenario.seed);
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", scenario.grid_location, error.what());
+  }
+}
+
+AddressPlan make_address_plan(const GridModel& grid, std::uint32_t controller_count,
+                              std::uint16_t base_port) {
+  AddressPlan plan{base_port, controller_count,
+                   static_cast<std::uint32_t>(2 * grid.detector_sites.size())};
+  for (const Substation& substation : grid.substations) {
+    plan.substation_zones.push_back(substation.zone);
+  }
+  return plan;
+}
+
+StationLanConfig make_station_lan(const GridModel& grid, const AddressPlan& plan, NodeId node) {
+  const std::uint32_t address = plan.get_listen_endpoints(node)[0].address;
+  const UdpLink link{{address, static_cast<std::uint16_t>(plan.base_port + node_lan_port)},
+                     {address, static_cast<std::uint16_t>(plan.base_port + equipment_lan_port)}};
+  return node.role == Role::substation ? make_substation_lan_config(grid, node.index, link)
+                                       : make_detector_lan_config(grid, node.index / 2, link);
+}
+
+}  // namespace
+
+GridModel build_grid(const Scenario& scenario) {
+  GridModel grid = scenario.case_path ? import_grid(scenario) : generate_scenario_grid(scenario);
+  for (const Step& step : scenario.steps) {
+    check_step_ids(step, grid, scenario.controller_count);
+  }
+  return grid;
+}
+
+Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
+                       const OutputDirectory& output)
+    : scenario_(scenario),
+      grid_(grid),
+      output_(output),
+      node_programs_{find_installed_file("ras-controller"), find_installed_file("ras-detector"),
+                     find_installed_file("ras-substation")},
+      own_program_(find_installed_file("ras-sim")),
+      emulator_{make_address_plan(grid, scenario.controller_count, ports_.get_base_port()),
+                scenario.network, scenario.seed} {
+  std::filesystem::create_directory(get_test_bed_path(""));
+  print_line("Provisioning {} controllers, {} detectors and {} substations ({} feeders, seed {})",
+             scenario.controller_count, get_plan().detector_count, grid.substations.size(),
+             grid.feeders.size(), scenario.seed);
+  write_grid_records();
+  credentials_ =
+      provision_deployment(grid, make_default_settings(grid), make_deployment_plan(), get_path());
+}
+
+DeploymentPlan Deployment::make_deployment_plan() const {
+  const bool has_multicast = scenario_.has_multicast_throughout();
+  DeploymentPlan deployment;
+  for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
+    const NodeId node = get_plan().get_node(number);
+    deployment.nodes.push_back({node, get_plan().make_wan_config(node, has_multicast)});
+    if (node.role == Role::controller) {
+      deployment.api_endpoints.push_back(get_api_endpoint(node.index));
+    } else {
+      deployment.nodes.back().station_lan = make_station_lan(grid_, get_plan(), node);
+    }
+  }
+  return deployment;
+}
+
+void Deployment::write_grid_records() const {
+  save_grid(grid_, output_.get_path() / "grid.json");
+  RecordFile feeders(output_.get_path(), "feeders.jsonl");
+  for (FeederId feeder = 0; feeder < grid_.feeders.size(); ++feeder) {
+    feeders.add_record({{"feeder", feeder},
+                        {"substation", grid_.get_feeder_substation(feeder)},
+                        {"zone", grid_.get_feeder_zone(feeder)}});
+  }
+  feeders.flush_records();
+}
+
+ApiEndpoint Deployment::get_api_endpoint(std::uint32_t controller) const {
+  return {"127.0.0.1",
+          static_cast<std::uint16_t>(ports_.get_base_port() + first_api_port + controller)};
+}
+
+std::vector<ApiClientOptions> Deployment::make_api_options() const {
+  std::vector<ApiClientOptions> options;
+  options.reserve(scenario_.controller_count);
+  for (std::uint32_t controller = 0; controller < scenario_.controller_count; ++controller) {
+    options.push_back(
+        {get_api_endpoint(controller).get_url(), credentials_.ca_file, credentials_.token});
+  }
+  return options;
+}
+
+EquipmentConfig Deployment::make_equipment_config() const {
+  return {.grid_file = output_.get_path() / "grid.json",
+          .deployment_directory = get_path(),
+          .record_directory = output_.get_path(),
+          .seed = scenario_.seed,
+          .load_drift_percent_per_s = scenario_.load_drift_percent_per_s,
+          .telemetry_per_s = scenario_.telemetry_per_s,
+          .telemetry_skew = scenario_.telemetry_skew};
+}
+
+std::filesystem::path Deployment::get_data_path(NodeId node) const {
+  return get_node_directory(get_path(), node) / NodePlan().data_directory;
+}
+
+std::filesystem::path Deployment::get_test_bed_path(const std::string& name) const {
+  return output_.get_cluster_path() / "test_bed" / name;
+}
+
+ProcessCommand Deployment::make_node_command(NodeId node) const {
+  const std::filesystem::path directory = get_node_directory(get_path(), node);
+  return {.arguments = {node_programs_.at(static_cast<std::size_t>(node.role)), "--config",
+                        directory / file_names::node},
+          .error_file = directory / "stderr.log"};
+}
+
+ProcessCommand Deployment::make_test_bed_command(const std::string& subcommand,
+                                                 const std::filesystem::path& config_file,
+                                                 std::optional<std::uint32_t> index) const {
+  ProcessCommand command{{own_program_, subcommand, "--config", config_file}};
+  if (index) {
+    command.arguments.insert(command.arguments.end(), {"--index", std::to_string(*index)});
+  }
+  command.error_file = get_test_bed_path(fmt::format("{}-{}.log", subcommand, index.value_or(0)));
+  return command;
+}
+
+}  // namespace ras::sim

@@ -1,0 +1,160 @@
+#include "sim/runner/read_back.hpp"
+
+#include <fstream>
+#include <future>
+
+#include "sim/runner/console_output.hpp"
+
+namespace ras::sim {
+namespace {
+
+using nlohmann::json;
+
+/// For an election after every controller has restarted, on a busy host.
+constexpr Duration answer_timeout = 45s;
+/// For the confirmations that the field nodes still repeat.
+constexpr Duration completion_timeout = 8s;
+constexpr Duration poll_interval = 200ms;
+
+/// Skips a last line that is still being written.
+std::vector<json> read_records(const Cluster& cluster, const char* name) {
+  std::ifstream file(cluster.get_deployment().get_output().get_path() / name);
+  std::vector<json> records;
+  for (std::string line; std::getline(file, line) && !file.eof();) {
+    records.push_back(json::parse(line));
+  }
+  return records;
+}
+
+void run_automatic_step(StepPlayer& player, Action action, json keys, NodeSelectors nodes = {}) {
+  keys["automatic"] = true;
+  player.execute_step(
+      {.action = std::move(action), .nodes = std::move(nodes), .keys = std::move(keys)});
+}
+
+void undo_faults(Cluster& cluster, StepPlayer& player) {
+  if (player.has_partition() || cluster.get_nodes().has_disk_fault()) {
+    run_automatic_step(player, action::Heal{}, {{"action", "heal"}});
+  }
+  if (const NetworkSettings rated;
+      cluster.get_emulator().get_model().get_settings().loss_percent > 10 * rated.loss_percent) {
+    run_automatic_step(player,
+                       action::SetNetwork{{{&NetworkSettings::loss_percent, rated.loss_percent}}},
+                       {{"action", "set_network"}, {"loss_percent", rated.loss_percent}});
+  }
+  NodeSelectors paused;
+  NodeSelectors killed;
+  for (const NodeId node : cluster.get_nodes().list_down_nodes()) {
+    if (node.role == Role::controller) {
+      (cluster.get_nodes().is_paused(node) ? paused : killed)
+          .push_back({NodeSelector::Kind::node, node.role, node.index});
+    }
+  }
+  if (!paused.empty()) {
+    run_automatic_step(player, action::Resume{}, {{"action", "resume"}}, paused);
+  }
+  if (!killed.empty()) {
+    run_automatic_step(player, action::Restart{}, {{"action", "restart"}}, killed);
+  }
+}
+
+/// Oldest first.
+std::optional<std::vector<json>> fetch_episodes(const OperatorApi& api) {
+  std::vector<json> episodes;
+  for (std::string query;;) {
+    const auto body = api.fetch_body("/api/v1/episodes?limit=1000" + query);
+    if (!body) {
+      return std::nullopt;
+    }
+    const json page = json::parse(*body);
+    episodes.insert(episodes.end(), page.at("items").begin(), page.at("items").end());
+    if (page.at("next_cursor").is_null()) {
+      std::ranges::reverse(episodes);
+      return episodes;
+    }
+    query = "&cursor=" + page.at("next_cursor").get<std::string>();
+  }
+}
+
+/// Whether the episodes have every detected event, and every trip that a running substation can
+/// still confirm.
+bool is_history_complete(Cluster& cluster, const std::vector<json>& episodes) {
+  std::map<std::string, std::set<FeederId>> stored_trips;
+  for (const json& episode : episodes) {
+    for (const json& event_id : episode.at("event_ids")) {
+      stored_trips[event_id] = episode.at("tripped_feeders").get<std::set<FeederId>>();
+    }
+  }
+  const auto is_event_stored = [&](const json& detection) {
+    return stored_trips.contains(detection.at("event_id"));
+  };
+  const auto is_trip_stored = [&](const json& command) {
+    return !command.at("operated") || !command.value("event_id", json()).is_string() ||
+           !cluster.get_availability().is_up({Role::substation, command.at("substation")}) ||
+           stored_trips[command.at("event_id")].contains(command.at("feeder"));
+  };
+  return std::ranges::all_of(read_records(cluster, record_names::detections), is_event_stored) &&
+         std::ranges::all_of(read_records(cluster, record_names::breakers), is_trip_stored);
+}
+
+std::vector<json> wait_for_episodes(Cluster& cluster) {
+  std::optional<std::vector<json>> episodes;
+  for (Duration deadline = read_monotonic_clock() + answer_timeout;
+       read_monotonic_clock() < deadline;) {
+    auto request = std::async(std::launch::async, fetch_episodes, std::cref(cluster.get_api()));
+    cluster.wait_until([&] { return request.wait_for(0s) == std::future_status::ready; }, 1h);
+    if (auto answer = request.get()) {
+      deadline = episodes ? deadline : read_monotonic_clock() + completion_timeout;
+      episodes = std::move(answer);
+      if (is_history_complete(cluster, *episodes)) {
+        break;
+      }
+    }
+    cluster.wait_until([] { return false; }, poll_interval);
+  }
+  if (!episodes) {
+    cluster.add_failure(
+        fmt::format("no controller served its history within {} s", answer_timeout / 1s));
+  }
+  return episodes.value_or(std::vector<json>{});
+}
+
+}  // namespace
+
+void read_back_history(Cluster& cluster, StepPlayer& player) {
+  player.stop_operator();
+  undo_faults(cluster, player);
+  RecordFile file(cluster.get_deployment().get_output().get_path(), "episodes.jsonl");
+  std::set<Version> versions;
+  for (const json& episode : wait_for_episodes(cluster)) {
+    file.add_record(episode);
+    versions.insert(episode.at("version").get<Version>());
+  }
+  file.flush_records();
+  for (const json& command : read_records(cluster, record_names::breakers)) {
+    if (command.value("version", json()).is_number()) {
+      versions.insert(command.at("version").get<Version>());
+    }
+  }
+  for (const Version version : cluster.get_tables().keep_only(versions)) {
+    cluster.add_failure(fmt::format("version {} was used, but no controller serves it", version));
+  }
+}
+
+void write_paths(Cluster& cluster) {
+  const GridModel& grid = cluster.get_deployment().get_grid();
+  RecordFile file(cluster.get_deployment().get_output().get_path(), "paths.jsonl");
+  for (const json& detection : read_records(cluster, record_names::detections)) {
+    const std::uint32_t site = grid.contingencies.at(detection.at("contingency")).detector_site;
+    const TimePoint time(Duration(detection.at("time_us").get<std::int64_t>()));
+    for (SubstationId substation = 0; substation < grid.substations.size(); ++substation) {
+      const auto floor = cluster.get_availability().find_floor(site, substation, time);
+      file.add_record({{"event_id", detection.at("event_id")},
+                       {"substation", substation},
+                       {"floor_us", floor ? json(floor->count()) : json()}});
+    }
+    file.flush_records();
+  }
+}
+
+}  // namespace ras::sim

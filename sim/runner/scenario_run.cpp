@@ -1,0 +1,146 @@
+#include "sim/runner/scenario_run.hpp"
+
+#include "common/errors.hpp"
+#include "sim/report/html_report.hpp"
+#include "sim/runner/console_output.hpp"
+#include "sim/runner/read_back.hpp"
+
+namespace ras::sim {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration progress_interval = 5s;
+
+json describe_network(const NetworkSettings& network) {
+  return {{"delay_ms", {network.min_delay_ms, network.max_delay_ms}},
+          {"jitter_ms", network.jitter_ms},
+          {"loss_percent", network.loss_percent},
+          {"loss_burst_ms", network.loss_burst_ms},
+          {"duplicate_percent", network.duplicate_percent},
+          {"multicast", network.multicast},
+          {"substation_link_mbit_s", network.substation_link_mbit_s},
+          {"controller_link_mbit_s", network.controller_link_mbit_s}};
+}
+
+json describe_expectations(const Expectations& expectations) {
+  json limits = json::object();
+  for (const auto& [key, limit] :
+       {std::pair{"min_events", expectations.min_events},
+        {"min_largest_event_trips", expectations.min_largest_event_trips},
+        {"max_default_trips", expectations.max_default_trips}}) {
+    if (limit) {
+      limits[key] = *limit;
+    }
+  }
+  return limits;
+}
+
+json describe_traffic(const ClassStatistics& traffic) {
+  return {{"received", traffic.received_count},
+          {"delivered", traffic.delivered_count},
+          {"lost", traffic.lost_count},
+          {"partitioned", traffic.partitioned_count},
+          {"link_queue_drops", traffic.link_queue_drop_count},
+          {"overload_drops", traffic.overload_drop_count},
+          {"lateness_p50_us", traffic.lateness_p50.count()},
+          {"lateness_p99_us", traffic.lateness_p99.count()},
+          {"lateness_max_us", traffic.lateness_max.count()}};
+}
+
+json describe_run(const Scenario& scenario, const LoadReport& load) {
+  std::vector<std::string> faults = load.shortfalls;
+  if (load.lateness) {
+    faults.push_back(*load.lateness);
+  }
+  const auto& [protection, control, telemetry] = load.emulator;
+  return {{"scenario", scenario.path.stem().string()},
+          {"seed", scenario.seed},
+          {"controllers", scenario.controller_count},
+          {"network", describe_network(scenario.network)},
+          {"expect", describe_expectations(scenario.expectations)},
+          {"telemetry_received_per_s", load.telemetry_received_per_s},
+          {"test_bed_faults", faults},
+          {"emulator",
+           {{"protection", describe_traffic(protection)},
+            {"control", describe_traffic(control)},
+            {"telemetry", describe_traffic(telemetry)}}}};
+}
+
+void play_steps(const Scenario& scenario, Cluster& cluster, StepPlayer& player) {
+  const TimePoint start_time = player.get_start_time();
+  for (const Step& step : scenario.steps) {
+    player.schedule_step(step, start_time);
+  }
+  const TimePoint end_time = start_time + scenario.duration;
+  TimePoint progress_time = start_time + progress_interval;
+  for (TimePoint now = start_time; now < end_time || !player.is_finished(now);
+       now = read_wall_clock()) {
+    if (now >= progress_time) {
+      print_line("{:8.3f} s  of {:g} s: leader controller:{}, {} feeders open, {:.0f} telemetry/s",
+                 to_seconds(now - start_time), to_seconds(scenario.duration),
+                 cluster.get_monitor().get_leader(),
+                 cluster.get_equipment().list_open_feeders().size(),
+                 player.get_load_meter().collect_samples());
+      progress_time += progress_interval;
+    }
+    player.run_once(now < end_time ? std::min(end_time, progress_time) : now + 100ms);
+  }
+}
+
+/// Writes every record. No process is left when it returns.
+LoadReport run_cluster(const Deployment& deployment, TimePoint command_time) {
+  Cluster cluster(deployment);
+  cluster.start_processes();
+  StepPlayer player(cluster);
+  const double armed_after_s = to_seconds(player.get_start_time() - command_time);
+  print_line("Armed {:.1f} s after the command", armed_after_s);
+  play_steps(deployment.get_scenario(), cluster, player);
+  const TimePoint end_time = read_wall_clock();
+  LoadReport load = player.get_load_meter().make_report();
+
+  print_line("Reading the history back from the controllers");
+  read_back_history(cluster, player);
+  cluster.stop_processes();
+  write_paths(cluster);
+
+  json run = describe_run(deployment.get_scenario(), load);
+  run.update({{"start_time_us", to_microseconds(player.get_start_time())},
+              {"end_time_us", to_microseconds(end_time)},
+              {"armed_after_s", armed_after_s},
+              {"process_count", cluster.get_process_count()},
+              {"failures", cluster.get_failures()}});
+  write_text_file(deployment.get_output().get_path() / "run.json",
+                  run.dump(1, ' ', false, json::error_handler_t::replace) + "\n");
+  return load;
+}
+
+/// An overloaded host excuses a missed deadline and nothing else.
+ExitStatus choose_exit_status(const AuditResult& audit, const LoadReport& load) {
+  if (audit.has_passed) {
+    return load.shortfalls.empty() ? ExitStatus::passed : ExitStatus::test_bed_failed;
+  }
+  const bool is_overloaded = load.lateness || !load.shortfalls.empty();
+  return is_overloaded && audit.has_only_timing_violations ? ExitStatus::test_bed_failed
+                                                           : ExitStatus::promise_violated;
+}
+
+}  // namespace
+
+ExitStatus run_scenario(const Scenario& scenario, const std::filesystem::path& output_directory) {
+  const TimePoint command_time = read_wall_clock();
+  const GridModel grid = build_grid(scenario);
+  const OutputDirectory output(output_directory);
+  try {
+    const LoadReport load = run_cluster(Deployment(scenario, grid, output), command_time);
+    const AuditResult audit = audit_run(output.get_path(), scenario.expectations);
+    print_line("\n{}", audit.text);
+    print_line("Report: {}", write_html_report(output.get_path()).string());
+    return choose_exit_status(audit, load);
+  } catch (const InputError& error) {
+    // The user's input is valid by now, so the file at fault is one of the test bed's.
+    throw std::runtime_error(error.what());
+  }
+}
+
+}  // namespace ras::sim

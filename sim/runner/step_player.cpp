@@ -1,0 +1,180 @@
+#include "sim/runner/step_player.hpp"
+
+#include "sim/runner/console_output.hpp"
+
+namespace ras::sim {
+namespace {
+
+using nlohmann::json;
+
+/// Covers an event's final statuses, its make-up and its frequency nadir.
+constexpr Duration trip_settling_time = 2s;
+constexpr std::size_t max_printed_list_size = 10;
+
+json list_node_names(const std::vector<NodeId>& nodes) {
+  json names = json::array();
+  for (const NodeId node : nodes) {
+    names.push_back(to_string(node));
+  }
+  return names;
+}
+
+std::string describe_step(const json& record) {
+  std::string text = record.at("action");
+  for (const auto& [key, value] : record.items()) {
+    if (value.is_array() && value.size() > max_printed_list_size) {
+      text += fmt::format(" {}=({} items)", key, value.size());
+    } else if (key != "action" && key != "time_us" && key != "at_s" && !value.empty()) {
+      text += fmt::format(" {}={}", key, value.dump());
+    }
+  }
+  std::erase(text, '"');
+  return text;
+}
+
+}  // namespace
+
+StepPlayer::StepPlayer(Cluster& cluster)
+    : cluster_(cluster),
+      start_time_(read_wall_clock()),
+      resolver_(cluster.get_deployment().get_grid(),
+                cluster.get_deployment().get_scenario().controller_count,
+                cluster.get_deployment().get_scenario().seed),
+      trip_planner_(cluster),
+      load_meter_(cluster),
+      operator_actions_(cluster),
+      steps_(cluster.get_deployment().get_output().get_path(), "steps.jsonl") {
+  cluster.set_push_handler([this](const TablePush& push) { schedule_.add_push(push); });
+}
+
+void StepPlayer::schedule_step(Step step, TimePoint origin) {
+  const TimePoint earliest = origin + step.time;
+  schedule_.add_step(std::move(step), earliest);
+}
+
+void StepPlayer::run_once(TimePoint deadline) {
+  while (const auto step = schedule_.take_due_step(read_wall_clock())) {
+    execute_step(*step);
+  }
+  if (const auto step = schedule_.take_expired_step(read_wall_clock())) {
+    cluster_.add_failure(fmt::format("{}: no {} came within {} s", step->location,
+                                     step->keys.at("align").get<std::string>(),
+                                     alignment_timeout / 1s));
+  }
+  cluster_.run_once(std::min(
+      {deadline, schedule_.get_deadline(), operator_actions_.handle_timers(read_wall_clock())}));
+}
+
+bool StepPlayer::is_finished(TimePoint now) const {
+  return schedule_.is_empty() && now >= last_trip_time_ + trip_settling_time;
+}
+
+SelectorState StepPlayer::get_selector_state(const Step& step) {
+  SelectorState state{cluster_.get_monitor().get_leader(), cluster_.get_nodes().list_down_nodes()};
+  if (step.has_selector(NodeSelector::Kind::targets)) {
+    state.target_substations =
+        trip_planner_.find_target_substations(schedule_.get_upcoming_steps());
+  }
+  return state;
+}
+
+json StepPlayer::execute_step(const Step& step) {
+  Execution execution{step, get_selector_state(step), {}, step.keys};
+  execution.nodes = resolver_.resolve_nodes(step.nodes, execution.state);
+  execution.record["nodes"] = list_node_names(execution.nodes);
+  const TimePoint now = read_wall_clock();
+  execution.record["time_us"] = to_microseconds(now);
+  std::visit([&](const auto& action) { apply(action, execution); }, step.action);
+  steps_.add_record(execution.record);
+  steps_.flush_records();
+  print_line("{:8.3f} s  {}", to_seconds(now - start_time_), describe_step(execution.record));
+  return execution.record;
+}
+
+void StepPlayer::apply(const action::Trip& trip, Execution& execution) {
+  operator_actions_.cancel_restoration();
+  const std::vector<ContingencyId> contingencies = trip_planner_.take_contingencies(trip);
+  execution.record["contingencies"] = contingencies;
+  execution.record["event_ids"] = json::array();
+  const TimePoint now = read_wall_clock();
+  for (std::size_t index = 0; index < contingencies.size(); ++index) {
+    const TimePoint time = now + (index < trip.offsets.size() ? trip.offsets[index] : 0s);
+    if (const auto event = cluster_.get_equipment().trip_element(contingencies[index], time)) {
+      execution.record["event_ids"].push_back(to_string(*event));
+      last_trip_time_ = std::max(last_trip_time_, time);
+    } else {
+      print_line("warning: contingency {} is out of service already", contingencies[index]);
+    }
+  }
+  cluster_.get_tables().add_event_time(last_trip_time_);
+}
+
+void StepPlayer::apply(const action::Restore& /*restore*/, Execution& /*execution*/) {
+  cluster_.get_equipment().restore_elements();
+  operator_actions_.start_restoration();
+}
+
+void StepPlayer::apply(const action::SetSettings& change, Execution& /*execution*/) {
+  operator_actions_.change_settings(change);
+}
+
+void StepPlayer::apply(const action::StepLoad& load, Execution& /*execution*/) {
+  cluster_.get_equipment().step_load(load.percent);
+}
+
+void StepPlayer::record_network() {
+  cluster_.get_availability().record_network(cluster_.get_emulator().get_model(),
+                                             read_wall_clock());
+}
+
+void StepPlayer::apply(const action::Partition& partition, Execution& execution) {
+  const std::vector<NodeId> others = resolver_.resolve_nodes(partition.from, execution.state);
+  execution.record["from"] = list_node_names(others);
+  cluster_.get_emulator().add_partition(
+      {execution.nodes, others, partition.planes, partition.is_one_way});
+  has_partition_ = true;
+  record_network();
+}
+
+void StepPlayer::apply(const action::Heal& /*heal*/, Execution& /*execution*/) {
+  cluster_.get_emulator().remove_partitions();
+  has_partition_ = false;
+  record_network();
+  cluster_.get_nodes().heal_disks();
+}
+
+void StepPlayer::apply(const action::SetNetwork& change, Execution& /*execution*/) {
+  NetworkSettings settings = cluster_.get_emulator().get_model().get_settings();
+  change.apply_to(settings);
+  cluster_.get_emulator().set_network(settings);
+  record_network();
+}
+
+void StepPlayer::apply(const action::SetTelemetry& telemetry, Execution& /*execution*/) {
+  cluster_.get_equipment().set_telemetry(telemetry.telemetry_per_s);
+  load_meter_.set_telemetry_rate(telemetry.telemetry_per_s);
+}
+
+void StepPlayer::apply(const action::JamBreakers& jam, Execution& execution) {
+  if (jam.percent) {
+    execution.record["feeders"] = cluster_.get_equipment().jam_random_breakers(*jam.percent);
+  } else {
+    cluster_.get_equipment().jam_breakers(jam.feeders);
+  }
+}
+
+void StepPlayer::apply(const action::FalseSignal& signal, Execution& /*execution*/) {
+  for (const ContingencyId contingency : signal.contingencies) {
+    cluster_.get_equipment().start_false_signal(contingency, signal.kind);
+  }
+}
+
+void StepPlayer::apply(const action::CorruptTelemetry& corruption, Execution& /*execution*/) {
+  cluster_.get_equipment().corrupt_telemetry(corruption.percent, corruption.kind);
+}
+
+void StepPlayer::apply(const action::ReplayPackets& replay, Execution& /*execution*/) {
+  cluster_.get_emulator().replay_packets(replay.age);
+}
+
+}  // namespace ras::sim

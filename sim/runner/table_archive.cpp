@@ -1,0 +1,118 @@
+#include "sim/runner/table_archive.hpp"
+
+#include <fmt/format.h>
+
+#include "arming/table_json.hpp"
+#include "protocol/timing.hpp"
+#include "sim/runner/output_directory.hpp"
+#include "table/entry.hpp"
+
+namespace ras::sim {
+namespace {
+
+constexpr std::size_t max_queued_fetch_count = 4;
+constexpr int max_attempt_count = 5;
+constexpr Duration retry_interval = 100ms;
+
+std::shared_ptr<const FetchedTable> decode_table(const nlohmann::json& json) {
+  auto fetched = std::make_shared<FetchedTable>(convert_table_from_json(json));
+  for (ContingencyId id = 0; id < fetched->table.common.contingencies.size(); ++id) {
+    fetched->entries.push_back(get_entry(fetched->table, std::array{id}));
+  }
+  return fetched;
+}
+
+}  // namespace
+
+TableArchive::TableArchive(const OperatorApi& api, std::filesystem::path directory,
+                           TaskQueue& tasks)
+    : api_(api),
+      directory_(std::move(directory)),
+      tasks_(tasks),
+      worker_(std::in_place, max_queued_fetch_count) {}
+
+std::filesystem::path TableArchive::get_path(Version version) const {
+  return directory_ / fmt::format("{}.json", version);
+}
+
+std::optional<nlohmann::json> TableArchive::download_table(Version version) const {
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    if (const auto body = api_.fetch_body(fmt::format("/api/v1/tables/{}", version))) {
+      write_text_file(get_path(version), *body);
+      return nlohmann::json::parse(*body);
+    }
+    std::this_thread::sleep_for(retry_interval);
+  }
+  return std::nullopt;
+}
+
+std::optional<nlohmann::json> TableArchive::fetch_table(Version version,
+                                                        TimePoint activation_time) {
+  auto json = download_table(version);
+  if (json) {
+    tasks_.post([this, version, entry = Entry{decode_table(*json), activation_time}] {
+      tables_[version] = entry;
+    });
+  }
+  return json;
+}
+
+void TableArchive::fetch_pushed_table(const TablePush& push) {
+  try {
+    const auto json = fetch_table(push.version, push.activation_time);
+    if (json && json->at("default_digest") != default_digest_ && fetch_table(default_version, {})) {
+      default_digest_ = json->at("default_digest");
+    }
+  } catch (const std::exception&) {
+    tasks_.post_exception();
+  }
+}
+
+void TableArchive::add_push(const TablePush& push) {
+  remove_expired_tables(push.pushed_at);
+  // If the queue is full, keep_only fetches the version should an episode use it.
+  std::ignore = worker_ && worker_->try_submit([this, push] { fetch_pushed_table(push); });
+}
+
+void TableArchive::remove_expired_tables(TimePoint now) {
+  std::erase_if(tables_, [&](const auto& item) {
+    const auto& [version, entry] = item;
+    if (version == default_version || now < entry.activation_time + timing::table_life) {
+      return false;
+    }
+    if (last_event_time_ < entry.activation_time - timing::table_period) {
+      std::filesystem::remove(get_path(version));
+    }
+    return true;
+  });
+}
+
+const FetchedTable& TableArchive::get_active_table(TimePoint now) const {
+  for (auto item = tables_.rbegin(); item != tables_.rend(); ++item) {
+    const Duration active_time = now - item->second.activation_time;
+    if (active_time >= 0s && active_time + timing::snapshot_lead <= timing::table_life) {
+      return *item->second.table;
+    }
+  }
+  return get_default_table();
+}
+
+std::vector<Version> TableArchive::keep_only(const std::set<Version>& versions) {
+  worker_.reset();
+  std::set<std::filesystem::path> kept_paths = {get_path(default_version)};
+  std::vector<Version> missing_versions;
+  for (const Version version : versions) {
+    kept_paths.insert(get_path(version));
+    if (!std::filesystem::exists(get_path(version)) && !download_table(version)) {
+      missing_versions.push_back(version);
+    }
+  }
+  for (const auto& file : std::filesystem::directory_iterator(directory_)) {
+    if (!kept_paths.contains(file.path())) {
+      std::filesystem::remove(file.path());
+    }
+  }
+  return missing_versions;
+}
+
+}  // namespace ras::sim

@@ -97,6 +97,14 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Grid"}}}
         default: *error
 
+  /grid/model:
+    get:
+      summary: The whole grid file, as docs/grids.md specifies it
+      x-role: viewer
+      responses:
+        "200": {description: OK, content: {application/json: {}}}
+        default: *error
+
   /health:
     get:
       summary: Version rollout, and the state of each substation and detector

@@ -5,27 +5,13 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "api_client/http_status.hpp"
 #include "common/errors.hpp"
 #include "controller/controller_view.hpp"
 
 namespace ras::api {
 
 using Json = nlohmann::json;
-
-namespace http_status {
-inline constexpr int ok = 200;
-inline constexpr int bad_request = 400;
-inline constexpr int unauthorized = 401;
-inline constexpr int forbidden = 403;
-inline constexpr int not_found = 404;
-inline constexpr int method_not_allowed = 405;
-inline constexpr int conflict = 409;
-inline constexpr int content_too_large = 413;
-inline constexpr int unsupported_media_type = 415;
-inline constexpr int too_many_requests = 429;
-inline constexpr int internal_error = 500;
-inline constexpr int unavailable = 503;
-}  // namespace http_status
 
 /// Ends a request with this status. An InputError ends it with bad_request.
 class HttpError : public std::runtime_error {

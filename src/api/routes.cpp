@@ -7,6 +7,7 @@ std::span<const Route> get_routes() {
   static const std::vector<Route> routes = {
       {"GET", "/status", viewer, get_status},
       {"GET", "/grid", viewer, get_grid},
+      {"GET", "/grid/model", viewer, get_grid_file},
       {"GET", "/health", viewer, get_health},
       {"GET", "/alarms", viewer, get_alarms},
       {"GET", "/metrics", viewer, get_metrics},

@@ -19,6 +19,7 @@ struct Context {
   std::vector<ApiEndpoint> endpoints;
   TableCache tables;
   LazyValue<std::string> grid_document;
+  LazyValue<std::string> grid_file;
   /// Held during a preview, so that previews never take more than one core from the controller.
   std::mutex preview_mutex;
 };
@@ -38,6 +39,7 @@ std::span<const Route> get_routes();
 Json make_status_document(const Context& context, const ControllerView& view);
 Reply get_status(Context& context, const Request& request);
 Reply get_grid(Context& context, const Request& request);
+Reply get_grid_file(Context& context, const Request& request);
 Reply get_health(Context& context, const Request& request);
 Reply get_alarms(Context& context, const Request& request);
 

@@ -1,5 +1,6 @@
 #include "api/json_values.hpp"
 #include "api/routes.hpp"
+#include "grid/grid_file.hpp"
 
 namespace ras::api {
 namespace {
@@ -122,6 +123,10 @@ Reply get_status(Context& context, const Request& request) {
 Reply get_grid(Context& context, const Request& /*request*/) {
   return {json_content_type,
           context.grid_document.get([&] { return serialize_json(convert_grid(context.grid)); })};
+}
+
+Reply get_grid_file(Context& context, const Request& /*request*/) {
+  return {json_content_type, context.grid_file.get([&] { return format_grid(context.grid); })};
 }
 
 Reply get_health(Context& /*context*/, const Request& request) {

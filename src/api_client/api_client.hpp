@@ -10,6 +10,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "api_client/http_status.hpp"
 #include "common/time.hpp"
 
 namespace ras {

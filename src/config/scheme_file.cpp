@@ -16,7 +16,7 @@ constexpr std::array<std::string_view, 5> group_names = {"", "everyone", "contro
 
 SchemeLayout parse_layout(const TomlValue& table) {
   table.check_keys({"controller_count", "detector_count", "feeder_count", "contingency_sites"});
-  SchemeLayout layout{table.get("controller_count").as_integer(1U, 9U),
+  SchemeLayout layout{table.get("controller_count").as_integer(1U, max_controller_count),
                       table.get("detector_count").as_integer(0U, max_node_count),
                       table.get("feeder_count").as_integer(0U, 1'000'000U),
                       {}};

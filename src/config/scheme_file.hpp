@@ -8,6 +8,8 @@
 
 namespace ras {
 
+inline constexpr std::uint32_t max_controller_count = 9;
+
 struct SchemeFile {
   SchemeLayout layout;
   /// Without listen, which is in node.toml.

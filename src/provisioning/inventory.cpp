@@ -1,0 +1,236 @@
+#include "provisioning/inventory.hpp"
+
+#include <set>
+
+#include "config/node_file.hpp"
+#include "config/scheme_file.hpp"
+#include "goose/standard_mapping.hpp"
+#include "registers/name_index.hpp"
+
+namespace ras {
+namespace {
+
+constexpr int file_format = 1;
+constexpr std::array<std::string_view, 2> side_names = {"A", "B"};
+
+StationEndpoint parse_station_endpoint(const TomlValue& value) {
+  const auto endpoint = parse_endpoint(value.as_string());
+  if (!endpoint) {
+    value.throw_error(fmt::format("is '{}', not ADDRESS:PORT", value.as_string()));
+  }
+  return {format_address(endpoint->address), endpoint->port};
+}
+
+StationLink parse_station_link(const TomlValue& table, Role role) {
+  if (!table.find("listen")) {
+    return EthernetLink{table.check_keys({"interface", "listen"}).get("interface").as_string()};
+  }
+  table.check_keys({"listen", "destination"});
+  UdpLink link{parse_station_endpoint(table.get("listen"))};
+  if (role == Role::substation || table.find("destination")) {
+    link.destination = parse_station_endpoint(table.get("destination"));
+  }
+  return link;
+}
+
+/// The groups have consecutive addresses: everyone, controllers, detectors, then each zone.
+std::vector<GroupRoute> parse_groups(const TomlValue& value, std::size_t zone_count) {
+  std::vector<Destination> groups = {Destination::to_everyone(), Destination::to_controllers(),
+                                     Destination::to_detectors()};
+  for (ZoneId zone = 0; zone < zone_count; ++zone) {
+    groups.push_back(Destination::to_zone(zone));
+  }
+  PlaneEndpoints endpoints = parse_plane_endpoints(value);
+  std::vector<GroupRoute> routes;
+  for (const Destination& group : groups) {
+    routes.push_back({group, endpoints});
+    for (Endpoint& endpoint : endpoints) {
+      if (!endpoint.is_multicast()) {
+        value.throw_error(fmt::format("includes {}, which is not a multicast address",
+                                      format_address(endpoint.address)));
+      }
+      ++endpoint.address;
+    }
+  }
+  return routes;
+}
+
+class InventoryReader {
+ public:
+  InventoryReader(const GridModel& grid, const TomlValue& root)
+      : grid_(grid), root_(root), substations_("substation", grid.substations) {}
+
+  DeploymentPlan read_plan() {
+    for (const TomlValue& table : root_.get("controller").as_array()) {
+      table.check_keys({"listen", "api"});
+      add_node(table, {Role::controller, static_cast<std::uint32_t>(api_endpoints_.size())});
+      api_endpoints_.push_back(parse_api_endpoint(table.get("api")));
+    }
+    if (api_endpoints_.empty() || api_endpoints_.size() > max_controller_count) {
+      root_.get("controller")
+          .throw_error(fmt::format("must have 1 to {} entries", max_controller_count));
+    }
+    for (const TomlValue& table : root_.find_array("substation")) {
+      table.check_keys({"name", "listen", "station_lan"});
+      const SubstationId substation = resolve_substation(table.get("name"));
+      add_node(table, {Role::substation, substation}).station_lan = make_substation_lan_config(
+          grid_, substation, parse_station_link(table.get("station_lan"), Role::substation));
+    }
+    for (const TomlValue& table : root_.find_array("detector")) {
+      const std::uint32_t detector = resolve_detector(table);
+      add_node(table, {Role::detector, detector}).station_lan = make_detector_lan_config(
+          grid_, detector / 2, parse_station_link(table.get("station_lan"), Role::detector));
+    }
+    check_completeness();
+    return connect_nodes();
+  }
+
+ private:
+  SubstationId resolve_substation(const TomlValue& name) const {
+    const auto ids = substations_.find_ids(name.as_string());
+    if (ids.size() != 1) {
+      name.throw_error(fmt::format("is '{}', but {} substations of the grid have that name",
+                                   name.as_string(), ids.size()));
+    }
+    return ids.front();
+  }
+
+  std::uint32_t resolve_detector(const TomlValue& table) const {
+    table.check_keys({"substation", "side", "listen", "station_lan"});
+    const auto site =
+        std::ranges::find(grid_.detector_sites, resolve_substation(table.get("substation")));
+    if (site == grid_.detector_sites.end()) {
+      table.get("substation").throw_error("has no monitored element");
+    }
+    const auto* const side =
+        std::ranges::find(side_names, fold_name(table.get("side").as_string()), fold_name);
+    if (side == side_names.end()) {
+      table.get("side").throw_error(R"(must be "A" or "B")");
+    }
+    return 2 * (site - grid_.detector_sites.begin()) + (side - side_names.begin());
+  }
+
+  NodePlan& add_node(const TomlValue& table, NodeId node) {
+    const auto [entry, is_new] = nodes_.try_emplace(node, NodePlan{node});
+    if (!is_new) {
+      table.throw_error(fmt::format("is a second entry for {}", to_string(node)));
+    }
+    NodePlan& plan = entry->second;
+    plan.wan.listen = parse_plane_endpoints(table.get("listen"));
+    for (Endpoint endpoint : plan.wan.listen) {
+      for (std::size_t offset = 0; offset < traffic_class_count; ++offset, ++endpoint.port) {
+        if (!used_endpoints_.insert(endpoint).second) {
+          table.get("listen").throw_error(
+              fmt::format("needs {}, which is taken; each endpoint uses {} consecutive ports",
+                          to_string(endpoint), traffic_class_count));
+        }
+      }
+    }
+    const std::string name = to_string(node);
+    const auto data_directory = root_.find("data_directory");
+    plan.data_directory = data_directory ? data_directory->as_string()
+                                         : "/var/lib/ras-" + name.substr(0, name.find(':'));
+    return plan;
+  }
+
+  void check_completeness() const {
+    for (SubstationId substation = 0; substation < grid_.substations.size(); ++substation) {
+      if (!nodes_.contains({Role::substation, substation})) {
+        root_.throw_error(fmt::format("has no [[substation]] with name = {}",
+                                      quote_toml(grid_.substations[substation].name)));
+      }
+    }
+    for (std::uint32_t detector = 0; detector < 2 * grid_.detector_sites.size(); ++detector) {
+      if (!nodes_.contains({Role::detector, detector})) {
+        root_.throw_error(
+            fmt::format("has no [[detector]] with substation = {} and side = \"{}\"",
+                        quote_toml(grid_.substations[grid_.detector_sites[detector / 2]].name),
+                        side_names.at(detector % 2)));
+      }
+    }
+  }
+
+  DeploymentPlan connect_nodes() {
+    const auto multicast = root_.find("multicast_groups");
+    const auto groups =
+        multicast ? parse_groups(*multicast, grid_.zones.size()) : std::vector<GroupRoute>{};
+    WanConfig all_peers;
+    WanConfig substation_peers;
+    for (const auto& [node, plan] : nodes_) {
+      add_peer(all_peers, node, plan.wan.listen);
+      if (node.role != Role::substation) {
+        add_peer(substation_peers, node, plan.wan.listen);
+      }
+    }
+    DeploymentPlan deployment{{}, api_endpoints_};
+    for (auto& [node, plan] : nodes_) {
+      const bool is_substation = node.role == Role::substation;
+      plan.wan.multicast = multicast.has_value();
+      plan.wan.peers = is_substation ? substation_peers.peers : all_peers.peers;
+      for (const GroupRoute& route : groups) {
+        if (route.group.kind != Destination::Kind::zone || node.role == Role::controller ||
+            (is_substation && route.group.zone == grid_.substations[node.index].zone)) {
+          plan.wan.groups.push_back(route);
+        }
+      }
+      if (node.role == Role::controller && !multicast) {
+        std::ranges::transform(grid_.substations, std::back_inserter(plan.wan.substation_zones),
+                               &Substation::zone);
+      }
+      deployment.nodes.push_back(std::move(plan));
+    }
+    return deployment;
+  }
+
+  const GridModel& grid_;
+  TomlValue root_;
+  NameIndex substations_;
+  std::map<NodeId, NodePlan> nodes_;
+  std::vector<ApiEndpoint> api_endpoints_;
+  std::set<Endpoint> used_endpoints_;
+};
+
+std::string format_example_listen(Role role, std::uint32_t index) {
+  const auto make_endpoint = [&](std::uint32_t plane) {
+    return Endpoint{
+        make_address(10, 10 + 10 * plane + static_cast<std::uint32_t>(role), 0, 1) + index, 7400};
+  };
+  return "listen = " + format_plane_endpoints({make_endpoint(0), make_endpoint(1)});
+}
+
+}  // namespace
+
+DeploymentPlan load_inventory(const std::filesystem::path& path, const GridModel& grid) {
+  const TomlFile file(path);
+  file.check_format(file_format);
+  const TomlValue root = file.get_root().check_keys(
+      {"format", "multicast_groups", "data_directory", "controller", "substation", "detector"});
+  return InventoryReader(grid, root).read_plan();
+}
+
+std::string format_inventory_template(const GridModel& grid) {
+  constexpr std::uint32_t controller_count = 5;
+  constexpr std::string_view station_lan = R"(station_lan = { interface = "eth2" })";
+  std::string text = fmt::format(
+      "format = {}\n# The first of {} consecutive groups on each plane. Omit the key for unicast.\n"
+      "multicast_groups = [\"239.10.0.1:7400\", \"239.20.0.1:7400\"]\n",
+      file_format, 3 + grid.zones.size());
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    text += fmt::format("\n[[controller]]\n{}\napi = \"10.30.0.{}:8443\"\n",
+                        format_example_listen(Role::controller, index), index + 1);
+  }
+  for (std::uint32_t index = 0; index < 2 * grid.detector_sites.size(); ++index) {
+    text += fmt::format("\n[[detector]]\nsubstation = {}\nside = \"{}\"\n{}\n{}\n",
+                        quote_toml(grid.substations[grid.detector_sites[index / 2]].name),
+                        side_names.at(index % 2), format_example_listen(Role::detector, index),
+                        station_lan);
+  }
+  for (std::uint32_t index = 0; index < grid.substations.size(); ++index) {
+    text += fmt::format("\n[[substation]]\nname = {}\n{}\n{}\n",
+                        quote_toml(grid.substations[index].name),
+                        format_example_listen(Role::substation, index), station_lan);
+  }
+  return text;
+}
+
+}  // namespace ras

@@ -1,0 +1,82 @@
+#include <fmt/format.h>
+
+#include "rasctl/register_files.hpp"
+#include "rasctl/settings_change.hpp"
+
+namespace ras::rasctl {
+namespace {
+
+const std::map<std::string, const Register*>& get_registers() {
+  static const std::map<std::string, const Register*> registers = {
+      {"feeders", &get_feeder_register()},
+      {"contingencies", &get_contingency_register()},
+      {"priorities", &get_priority_register()}};
+  return registers;
+}
+
+struct RegisterArguments {
+  std::string register_name;
+  std::string file;
+  std::string encoding;
+  ChangeOptions change;
+};
+
+void import_register(Session& session, const RegisterArguments& arguments) {
+  const Register& kind = *get_registers().at(arguments.register_name);
+  const CsvTable table = load_register_file(kind, arguments.file, arguments.encoding);
+  table.require_column(kind.settings_columns);
+  const CurrentSettings current = fetch_settings(session);
+  Settings settings = current.settings;
+  apply_register_settings(kind, table, kind.resolve_rows(table, session.get_grid()), settings);
+  if (kind.replace_elements != nullptr) {
+    fmt::print(stderr, "note: only {} are imported; equipment is fixed by `rasctl init`\n",
+               fmt::join(kind.settings_columns, " and "));
+  }
+  submit_settings(session, arguments.change, current, settings);
+}
+
+void export_register(Session& session, const RegisterArguments& arguments) {
+  const Register& kind = *get_registers().at(arguments.register_name);
+  write_output(arguments.file,
+               kind.export_csv(session.get_grid(), fetch_settings(session).settings));
+}
+
+void add_register_option(CLI::App& command, std::string& name) {
+  command.add_option("register", name)->check(CLI::IsMember(get_registers()))->required();
+}
+
+}  // namespace
+
+void add_encoding_option(CLI::App& command, std::string& encoding) {
+  encoding = "UTF-8";
+  command.add_option("--encoding", encoding, "Of the CSV, such as WINDOWS-1252 or UTF-16")
+      ->capture_default_str();
+}
+
+CsvTable load_register_file(const Register& kind, const std::string& path,
+                            const std::string& encoding) {
+  CsvTable table = CsvTable::load(path, encoding, kind.columns);
+  if (!table.get_unknown_headers().empty()) {
+    fmt::print(stderr, "note: {}: these columns are ignored: {}\n", path,
+               format_value(table.get_unknown_headers()));
+  }
+  return table;
+}
+
+void add_register_commands(CLI::App& app, Session& session) {
+  auto [importer, import_arguments] = add_command(
+      app, "import", "Change settings from a CSV file, all rows or none", session, import_register);
+  add_register_option(importer, import_arguments.register_name);
+  importer.add_option("file", import_arguments.file, "It may list only some elements")->required();
+  importer.footer(
+      "Columns: feeder, protected, inhibited | contingency, gain, mode | zone, priority");
+  add_encoding_option(importer, import_arguments.encoding);
+  add_change_options(importer, import_arguments.change);
+
+  auto [exporter, export_arguments] = add_command(
+      app, "export", "Write a register and its settings as CSV", session, export_register);
+  add_register_option(exporter, export_arguments.register_name);
+  add_output_option(exporter, export_arguments.file);
+}
+
+}  // namespace ras::rasctl

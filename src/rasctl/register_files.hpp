@@ -1,0 +1,14 @@
+#pragma once
+
+#include "rasctl/command.hpp"
+#include "registers/register.hpp"
+
+namespace ras::rasctl {
+
+void add_encoding_option(CLI::App& command, std::string& encoding);
+
+/// Also names, on standard error, the columns that are not the register's.
+CsvTable load_register_file(const Register& kind, const std::string& path,
+                            const std::string& encoding);
+
+}  // namespace ras::rasctl

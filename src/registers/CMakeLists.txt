@@ -1,0 +1,1 @@
+ras_add_library(ras_registers ras_arming ras_csv ras_grid)

@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::array<std::string_view, 4> role_names = {"recovering", "follower", "candidate",
                                                         "leader"};
-constexpr std::array<std::string_view, 3> kind_names = {"line", "interconnector", "generator"};
 
 Json list_controllers(const Context& context, const raft::Status& consensus) {
   Json controllers = Json::array();
@@ -40,7 +39,7 @@ Json convert_grid(const GridModel& grid) {
   for (const Contingency& contingency : grid.contingencies) {
     document["contingencies"].push_back(
         {{"name", contingency.name},
-         {"kind", kind_names.at(static_cast<std::size_t>(contingency.kind))},
+         {"kind", contingency_kind_names.at(static_cast<std::size_t>(contingency.kind))},
          {"detector_site", contingency.detector_site}});
   }
   return document;

@@ -11,10 +11,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::array<std::string_view, 3> mode_names = {"armed", "disarmed", "test"};
-constexpr double min_gain = 0.1;
-constexpr double max_gain = 3;
-
 struct ScalarField {
   std::string_view name;
   double Settings::*member;
@@ -78,12 +74,12 @@ void parse_value(std::string_view name, const Json& value, std::uint32_t& out) {
 }
 
 void parse_value(std::string_view name, const Json& value, ContingencyMode& out) {
-  const auto* mode =
-      std::ranges::find(mode_names, value.is_string() ? value.get<std::string>() : std::string());
-  if (mode == mode_names.end()) {
+  const auto* mode = std::ranges::find(
+      contingency_mode_names, value.is_string() ? value.get<std::string>() : std::string());
+  if (mode == contingency_mode_names.end()) {
     throw_type_error(name, value, R"("armed", "disarmed" or "test")");
   }
-  out = static_cast<ContingencyMode>(mode - mode_names.begin());
+  out = static_cast<ContingencyMode>(mode - contingency_mode_names.begin());
 }
 
 template <typename Element>
@@ -161,7 +157,7 @@ void validate_settings(const GridModel& model, const Settings& settings) {
   for (std::size_t index = 0; index < settings.gains.size(); ++index) {
     check_range(fmt::format("gains[{}]", index), settings.gains[index], min_gain, max_gain);
     check_range(fmt::format("modes[{}]", index), static_cast<int>(settings.modes[index]), 0,
-                mode_names.size() - 1);
+                contingency_mode_names.size() - 1);
   }
   for (const ScalarField& field : scalar_fields) {
     check_range(field.name, settings.*field.member, field.minimum, field.maximum);
@@ -177,7 +173,7 @@ Json convert_settings_to_json(const Settings& settings) {
                    {"protected_feeders", settings.protected_feeders},
                    {"inhibited_feeders", settings.inhibited_feeders}};
   for (const ContingencyMode mode : settings.modes) {
-    document["modes"].push_back(mode_names.at(static_cast<std::size_t>(mode)));
+    document["modes"].push_back(contingency_mode_names.at(static_cast<std::size_t>(mode)));
   }
   for (const ScalarField& field : scalar_fields) {
     document[std::string(field.name)] = settings.*field.member;

@@ -7,6 +7,11 @@
 namespace ras {
 
 enum class ContingencyMode : std::uint8_t { armed, disarmed, test };
+inline constexpr std::array<std::string_view, 3> contingency_mode_names = {"armed", "disarmed",
+                                                                           "test"};
+
+inline constexpr double min_gain = 0.1;
+inline constexpr double max_gain = 3;
 
 /// What operators control. docs/arming.md gives the effect and the range of each field.
 struct Settings {

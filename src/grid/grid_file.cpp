@@ -13,7 +13,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::uint32_t format_version = 1;
-constexpr std::array<std::string_view, 3> kind_names = {"line", "interconnector", "generator"};
 
 // One list of fields serves reading and writing.
 #define RAS_VISIT(field) visit(#field, value.field)
@@ -65,7 +64,7 @@ Json write_value(T& value) {
   if constexpr (Scalar<T>) {
     return value;
   } else if constexpr (std::is_same_v<T, ContingencyKind>) {
-    return kind_names[static_cast<std::size_t>(value)];
+    return contingency_kind_names[static_cast<std::size_t>(value)];
   } else if constexpr (std::is_same_v<T, std::optional<std::uint32_t>>) {
     return value ? Json(*value) : Json();
   } else if constexpr (List<T>) {
@@ -103,9 +102,10 @@ void read_value(const Json& json, const std::string& path, T& value) {
     json.get_to(value);
   } else if constexpr (std::is_same_v<T, ContingencyKind>) {
     const auto name =
-        std::ranges::find(kind_names, json.is_string() ? json.get<std::string>() : "");
-    require_type(name != kind_names.end(), path, R"("line", "interconnector" or "generator")");
-    value = static_cast<ContingencyKind>(name - kind_names.begin());
+        std::ranges::find(contingency_kind_names, json.is_string() ? json.get<std::string>() : "");
+    require_type(name != contingency_kind_names.end(), path,
+                 R"("line", "interconnector" or "generator")");
+    value = static_cast<ContingencyKind>(name - contingency_kind_names.begin());
   } else if constexpr (std::is_same_v<T, std::optional<std::uint32_t>>) {
     if (!json.is_null()) {
       read_value(json, path, value.emplace());

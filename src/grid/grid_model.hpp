@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,6 +59,8 @@ struct Feeder {
 };
 
 enum class ContingencyKind : std::uint8_t { line, interconnector, generator };
+inline constexpr std::array<std::string_view, 3> contingency_kind_names = {"line", "interconnector",
+                                                                           "generator"};
 
 struct Contingency {
   std::string name;

@@ -1,7 +1,6 @@
 #include <numeric>
 
 #include "grid/grid_file.hpp"
-#include "grid/matpower_import.hpp"
 #include "provisioning/file_writer.hpp"
 #include "provisioning/inventory.hpp"
 #include "rasctl/register_files.hpp"
@@ -18,18 +17,6 @@ struct InitArguments {
   std::string inventory_file;
   std::string output;
 };
-
-GridModel load_case(const std::filesystem::path& path) {
-  if (fold_name(path.extension().string()) == ".json") {
-    return load_grid(path);
-  }
-  // One feeder for each load bus: any finer division must come from the feeder register.
-  ImportedGrid imported = import_matpower_case(path, {.feeder_count = 1});
-  for (const std::string& note : imported.notes) {
-    fmt::print(stderr, "note: {}: {}\n", path.string(), note);
-  }
-  return std::move(imported.model);
-}
 
 double get_total_load_mw(const GridModel& grid) {
   return std::transform_reduce(grid.feeders.begin(), grid.feeders.end(), 0.0, std::plus{},

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include "grid/grid_file.hpp"
+#include "grid/matpower_import.hpp"
 #include "rasctl/register_files.hpp"
 #include "rasctl/settings_change.hpp"
 
@@ -18,6 +20,7 @@ struct RegisterArguments {
   std::string register_name;
   std::string file;
   std::string encoding;
+  std::string grid_file;
   ChangeOptions change;
 };
 
@@ -37,8 +40,10 @@ void import_register(Session& session, const RegisterArguments& arguments) {
 
 void export_register(Session& session, const RegisterArguments& arguments) {
   const Register& kind = *get_registers().at(arguments.register_name);
-  write_output(arguments.file,
-               kind.export_csv(session.get_grid(), fetch_settings(session).settings));
+  const bool is_local = !arguments.grid_file.empty();
+  const GridModel grid = is_local ? load_case(arguments.grid_file) : session.get_grid();
+  write_output(arguments.file, kind.export_csv(grid, is_local ? make_default_settings(grid)
+                                                              : fetch_settings(session).settings));
 }
 
 void add_register_option(CLI::App& command, std::string& name) {
@@ -51,6 +56,18 @@ void add_encoding_option(CLI::App& command, std::string& encoding) {
   encoding = "UTF-8";
   command.add_option("--encoding", encoding, "Of the CSV, such as WINDOWS-1252 or UTF-16")
       ->capture_default_str();
+}
+
+GridModel load_case(const std::filesystem::path& path) {
+  if (fold_name(path.extension().string()) == ".json") {
+    return load_grid(path);
+  }
+  // One feeder for each load bus: any finer division must come from the feeder register.
+  ImportedGrid imported = import_matpower_case(path, {.feeder_count = 1});
+  for (const std::string& note : imported.notes) {
+    fmt::print(stderr, "note: {}: {}\n", path.string(), note);
+  }
+  return std::move(imported.model);
 }
 
 CsvTable load_register_file(const Register& kind, const std::string& path,
@@ -77,6 +94,8 @@ void add_register_commands(CLI::App& app, Session& session) {
       app, "export", "Write a register and its settings as CSV", session, export_register);
   add_register_option(exporter, export_arguments.register_name);
   add_output_option(exporter, export_arguments.file);
+  exporter.add_option("--grid", export_arguments.grid_file,
+                      "Derive it from this case, to edit for `init`; needs no controller");
 }
 
 }  // namespace ras::rasctl

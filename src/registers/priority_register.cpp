@@ -10,7 +10,7 @@ std::vector<std::uint32_t> resolve_zones(const CsvTable& table, const GridModel&
 }
 
 void apply_priority(const CsvTable& table, const CsvRow& row, ZoneId zone, Settings& settings) {
-  settings.zone_priorities.at(zone) = table.get_integer(row, "priority", 0, max_zone_priority);
+  settings.zone_priorities.at(zone) = table.get_integer(row, "priority", 0, UINT32_MAX);
 }
 
 std::string export_priorities(const GridModel& grid, const Settings& settings) {

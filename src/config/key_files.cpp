@@ -6,14 +6,14 @@
 #include "common/files.hpp"
 #include "common/hex.hpp"
 #include "config/file_names.hpp"
-#include "protocol/table_fragments.hpp"
+#include "protocol/digest.hpp"
 #include "toml_file/toml_file.hpp"
 
 namespace ras {
 namespace {
 
 constexpr int secrets_format = 1;
-constexpr std::uint32_t public_keys_format = 1;
+constexpr std::uint8_t public_keys_format = 1;
 
 struct PublicKeys {
   std::uint8_t epoch = 0;
@@ -22,15 +22,6 @@ struct PublicKeys {
   std::vector<PublicKey> substations;
 
   RAS_FIELDS(epoch, controller, detectors, substations)
-};
-
-/// The checksum turns a damaged key into an error at start-up, not into dropped events.
-struct PublicKeysFile {
-  std::uint32_t format = 0;
-  Digest checksum{};
-  Bytes content;
-
-  RAS_FIELDS(format, checksum, content)
 };
 
 KeyEpoch parse_epoch(const TomlValue& table) {
@@ -45,10 +36,9 @@ KeyEpoch parse_epoch(const TomlValue& table) {
 }
 
 void load_public_keys(const std::filesystem::path& path, KeyEpoch& epoch) {
-  const auto file = decode<PublicKeysFile>(as_byte_view(read_file(path)));
-  const bool is_intact =
-      file && file->format == public_keys_format && file->checksum == compute_digest(file->content);
-  auto keys = is_intact ? decode<PublicKeys>(file->content) : std::nullopt;
+  const std::string file = read_file(path);
+  const auto content = remove_checksum(public_keys_format, as_byte_view(file));
+  auto keys = content ? decode<PublicKeys>(*content) : std::nullopt;
   if (!keys || keys->epoch != epoch.epoch) {
     throw InputError("{}: not an intact public key file of format {} for epoch {}", path.string(),
                      public_keys_format, epoch.epoch);
@@ -96,7 +86,7 @@ Bytes encode_public_keys(const KeyEpoch& epoch) {
   const Bytes content =
       encode(PublicKeys{epoch.epoch, epoch.controller_public_key, epoch.detector_public_keys,
                         epoch.substation_public_keys});
-  return encode(PublicKeysFile{public_keys_format, compute_digest(content), content});
+  return add_checksum(public_keys_format, content);
 }
 
 }  // namespace ras

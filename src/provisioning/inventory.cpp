@@ -1,5 +1,6 @@
 #include "provisioning/inventory.hpp"
 
+#include <algorithm>
 #include <set>
 
 #include "config/node_file.hpp"
@@ -13,12 +14,12 @@ namespace {
 constexpr int file_format = 1;
 constexpr std::array<std::string_view, 2> side_names = {"A", "B"};
 
-StationEndpoint parse_station_endpoint(const TomlValue& value) {
+Endpoint parse_station_endpoint(const TomlValue& value) {
   const auto endpoint = parse_endpoint(value.as_string());
   if (!endpoint) {
     value.throw_error(fmt::format("is '{}', not ADDRESS:PORT", value.as_string()));
   }
-  return {format_address(endpoint->address), endpoint->port};
+  return *endpoint;
 }
 
 StationLink parse_station_link(const TomlValue& table, Role role) {

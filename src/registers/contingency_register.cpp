@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "csv/csv_writer.hpp"
-#include "grid/detector_sites.hpp"
+#include "grid/scheme_design.hpp"
 #include "registers/name_index.hpp"
 #include "registers/register.hpp"
 
@@ -59,7 +59,8 @@ void replace_contingencies(const CsvTable& table, GridModel& grid) {
         unit.participation = unit.inertia_mw_s = 0;
       }
     }
-    add_contingency(grid, std::string(table.get_text(row, "contingency")), kind, element);
+    add_contingency(grid, kind, element);
+    grid.contingencies.back().name = table.get_text(row, "contingency");
   }
 }
 

@@ -150,7 +150,9 @@ OutgoingDatagram Shard::join_deliveries(std::span<const Delivery> deliveries) {
 
 void Shard::send_deliveries(std::vector<Delivery>& deliveries) {
   if (policy_.is_batched()) {
-    std::ranges::stable_sort(deliveries, {}, get_segment_key);
+    std::ranges::sort(deliveries, {}, [](const Delivery& delivery) {
+      return std::pair(get_segment_key(delivery), delivery.due);
+    });
   }
   std::size_t total_size = 0;
   for (const Delivery& delivery : deliveries) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <ranges>
 #include <vector>
 
 #include "common/file_descriptor.hpp"
@@ -144,8 +145,7 @@ void UndoLog::restore_content(const fs::path& path) const {
   }
   const FileDescriptor file(
       check_system_call(open(path.c_str(), O_WRONLY | O_CLOEXEC), "open " + path.string()));
-  for (auto record = records.rbegin(); record != records.rend(); ++record) {
-    const auto& [header, bytes] = *record;
+  for (const auto& [header, bytes] : std::views::reverse(records)) {
     check_system_call(
         pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(header.offset)),
         "write " + path.string());

@@ -51,7 +51,7 @@ class ShimTest : public testing::Test {
   }
 
   int open_file(const std::string& name, int flags) const {
-    return open((data_ / name).c_str(), flags, 0600);
+    return check_system_call(open((data_ / name).c_str(), flags, 0600), "open " + name);
   }
 
   sqlite3* open_database() const {

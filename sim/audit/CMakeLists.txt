@@ -1,0 +1,1 @@
+ras_add_library(ras_audit ras_grid)

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <span>
+
+#include "sim/audit/findings.hpp"
+#include "sim/audit/run_records.hpp"
+
+namespace ras::sim::audit {
+
+// The audit states the limits itself, so that a change to the product's constants cannot relax it.
+inline constexpr Duration trip_deadline = 100ms;
+inline constexpr Duration report_deadline = 150ms;
+inline constexpr Duration final_report_deadline = 1s;
+inline constexpr Duration table_life = 10s;
+/// The time that a restarted or resumed node gets to start and to reconnect.
+inline constexpr Duration start_up_time = 2s;
+/// The time after an event that its make-up and its records may take.
+inline constexpr Duration follow_up_time = 2s;
+
+/// One event with the events before it in its episode.
+struct Prefix {
+  const Event* event = nullptr;
+  Version version = 0;
+  const ReferenceTable* table = nullptr;
+  /// The feeders that this prefix is the first to select.
+  FeederSet targets;
+  /// The entry of this event alone.
+  FeederSet single_entry;
+};
+
+struct FeederCommand {
+  FeederId feeder = 0;
+  const Command* command = nullptr;
+};
+
+/// An episode with its entries recomputed from the tables.
+struct Episode {
+  const EpisodeRecord* record = nullptr;
+  std::vector<Prefix> prefixes;
+  /// The whole entry, with each feeder's MW in the table that selected it.
+  std::map<FeederId, double> entry_mw;
+  /// The trip commands that name one of its events.
+  std::vector<FeederCommand> trips;
+  /// From the first detection to the last.
+  Interval span;
+
+  const std::string& get_name() const { return prefixes.front().event->id; }
+  /// Those detected up to the time.
+  ContingencySet list_contingencies(TimePoint time = TimePoint::max()) const;
+  bool uses_default() const { return prefixes.back().version == 0; }
+  /// Whether a trip that is not labelled as a default trip has another version than the episode.
+  bool has_mixed_versions() const;
+};
+
+/// Checks each recorded episode against the detections and the tables, and returns those that
+/// can be recomputed.
+std::vector<Episode> analyze_episodes(const RunRecords& run, Findings& findings);
+
+/// Whether a partition, a stopped detector, a wrong clock or packet loss beyond the envelope lies
+/// between the events, so that nodes need not agree on their episode or version.
+bool is_agreement_waived(const RunRecords& run, const std::vector<const Event*>& events);
+
+/// How many receivers may miss an event through packet loss alone, when expected_count do so on
+/// average. It is 0 inside the loss envelope.
+std::size_t count_tolerated_losses(double expected_count);
+
+/// The probability that a receiver gets no timely copy of one of the prefixes' events.
+double compute_miss_probability(const RunRecords& run, std::span<const Prefix> prefixes,
+                                NodeId receiver);
+
+}  // namespace ras::sim::audit

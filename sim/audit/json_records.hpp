@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <nlohmann/json.hpp>
+
+#include "common/time.hpp"
+
+namespace ras::sim {
+
+using RecordHandler = std::function<void(const nlohmann::json&)>;
+
+// Both throw InputError, naming the file and line, if the file is missing or is not JSON, or if
+// the handler fails on a member.
+
+/// Calls the handler for each line of a JSON Lines file.
+void read_json_lines(const std::filesystem::path& path, const RecordHandler& handle);
+/// Calls the handler for the file's one value.
+void read_json_file(const std::filesystem::path& path, const RecordHandler& handle);
+
+inline TimePoint read_time(const nlohmann::json& record, const char* key = "time_us") {
+  return TimePoint(Duration(record.at(key).get<std::int64_t>()));
+}
+
+/// nullopt for a member that is absent or null.
+template <typename T>
+std::optional<T> read_optional(const nlohmann::json& record, const char* key) {
+  const auto member = record.find(key);
+  return member == record.end() || member->is_null() ? std::nullopt
+                                                     : std::optional(member->get<T>());
+}
+
+}  // namespace ras::sim

@@ -1,0 +1,243 @@
+// P5 and P8: how much was shed, why, and with what result.
+
+#include <algorithm>
+#include <cmath>
+
+#include "sim/audit/promise_checks.hpp"
+
+namespace ras::sim::audit {
+namespace {
+
+constexpr double shed_tolerance = 0.05;
+/// An event that is older than this must not move a breaker, except through make-up.
+constexpr Duration max_event_age = 1s;
+/// The frequency is recorded ten times a second, and measured four times.
+constexpr Duration frequency_lag = 1s;
+constexpr Duration frequency_period = 150ms;
+
+/// The MW of the entry's feeders that were closed at the first event and still are at the time.
+double compute_unshed_mw(const RunRecords& run, const Episode& episode, TimePoint time) {
+  double unshed_mw = 0;
+  for (const auto& [feeder, load_mw] : episode.entry_mw) {
+    const bool has_opened = std::ranges::any_of(run.commands[feeder], [&](const Command& command) {
+      return command.is_trip && command.has_operated && command.time >= episode.span.from &&
+             command.time <= time;
+    });
+    unshed_mw += has_opened || run.is_open(feeder, episode.span.from) ? 0 : load_mw;
+  }
+  return unshed_mw;
+}
+
+/// Why targets that did not open may lack their make-up; nullptr if there are none or they may not.
+const char* find_makeup_exception(const RunRecords& run, const Episode& episode) {
+  const Interval follow_up{episode.span.to, episode.span.to + follow_up_time};
+  if (compute_unshed_mw(run, episode, follow_up.to) == 0) {
+    return nullptr;
+  }
+  if (run.has_controller_alarm("shed_incomplete", {episode.span.from, follow_up.to + table_life})) {
+    return "targets failed, and an alarm said that make-up is incomplete";
+  }
+  std::uint32_t available_count = 0;
+  for (NodeId node{Role::controller, 0}; node.index < run.controller_count; ++node.index) {
+    available_count +=
+        run.faults.is_running(node, follow_up) && !run.has_alarm("no_quorum", node, follow_up);
+  }
+  if (2 * available_count <= run.controller_count) {
+    return "targets failed while the controllers had no quorum";
+  }
+  return run.faults.has_restoration({episode.span.to, episode.span.to + final_report_deadline})
+             ? "targets failed, and a restoration came before make-up was due"
+             : nullptr;
+}
+
+struct ShedTotals {
+  /// The entry without the feeders that something else had opened.
+  double expected_mw = 0;
+  double shed_mw = 0;
+  double default_mw = 0;
+  double max_feeder_mw = 0;
+};
+
+ShedTotals compute_totals(const RunRecords& run, const Episode& episode) {
+  ShedTotals totals;
+  FeederSet operated;
+  for (const auto& [feeder, command] : episode.trips) {
+    if (command->has_operated) {
+      operated.insert(feeder);
+      totals.shed_mw += command->load_mw;
+      totals.default_mw += command->cause == "default" ? command->load_mw : 0;
+      totals.max_feeder_mw =
+          std::max(totals.max_feeder_mw, command->cause == "makeup" ? command->load_mw : 0);
+    }
+  }
+  for (const Prefix& prefix : episode.prefixes) {
+    for (const FeederId feeder : prefix.targets) {
+      if (operated.contains(feeder) || !run.is_open(feeder, prefix.event->time + trip_deadline)) {
+        totals.expected_mw += episode.entry_mw.at(feeder);
+        totals.max_feeder_mw = std::max(totals.max_feeder_mw, episode.entry_mw.at(feeder));
+      }
+    }
+  }
+  return totals;
+}
+
+void check_underfrequency_trip(const Audit& audit, FeederId feeder, const Command& command) {
+  const RunRecords& run = audit.run;
+  const auto stage = run.grid.feeders[feeder].underfrequency_stage;
+  const bool is_real =
+      stage && std::any_of(run.frequency_hz.lower_bound(command.time - frequency_lag),
+                           run.frequency_hz.upper_bound(command.time + frequency_period),
+                           [&](const auto& sample) {
+                             return sample.second <=
+                                    run.grid.frequency.underfrequency_stages_hz[*stage] + 0.01;
+                           });
+  audit.findings.check(
+      Promise::p8, is_real,
+      "feeder {} tripped on under-frequency, but the frequency was above its stage", feeder);
+}
+
+void check_trip_has_event(const Audit& audit, FeederId feeder, const Command& command) {
+  if (command.is_test) {
+    audit.findings.check(Promise::p8, !command.has_operated, "test {} opened feeder {}",
+                         command.event_id, feeder);
+  } else if (command.cause == "underfrequency") {
+    check_underfrequency_trip(audit, feeder, command);
+  } else {
+    const auto event = audit.run.events.find(command.event_id);
+    audit.findings.check(Promise::p8,
+                         event != audit.run.events.end() && event->second.time <= command.time,
+                         "feeder {} got a {} trip for event '{}', which no relay had detected",
+                         feeder, command.cause, command.event_id);
+  }
+}
+
+void check_trips_are_selected(const Audit& audit, const Episode& episode) {
+  // By version and the events detected so far; the union over the tables of that version.
+  std::map<std::pair<Version, ContingencySet>, FeederSet> entries;
+  for (const auto& [feeder, command] : episode.trips) {
+    if (command->cause == "makeup") {
+      audit.findings.check(Promise::p8, compute_unshed_mw(audit.run, episode, command->time) > 0,
+                           "episode {}: feeder {} got a make-up trip, but every target was open",
+                           episode.get_name(), feeder);
+      continue;
+    }
+    const TimePoint time = command->time;
+    const bool is_live = std::ranges::any_of(episode.prefixes, [&](const Prefix& prefix) {
+      return prefix.event->time <= time && time <= prefix.event->time + max_event_age;
+    });
+    audit.findings.check(Promise::p8, is_live || command->is_expired,
+                         "feeder {} was commanded for event {} over 1 s after its episode's events",
+                         feeder, command->event_id);
+    const auto [first, end] = audit.run.tables.equal_range(command->version);
+    if (first == end && command->version != 0) {
+      audit.findings.add_exception(Promise::p8, "trip on another version, judged under P1");
+      continue;
+    }
+    const auto [entry, is_new] =
+        entries.try_emplace({command->version, episode.list_contingencies(time)});
+    for (auto table = first; is_new && table != end; ++table) {
+      entry->second.merge(table->second.compute_entry(entry->first.second));
+    }
+    audit.findings.check(Promise::p8, entry->second.contains(feeder),
+                         "event {}: feeder {} was commanded, but is not in the entry of version {}",
+                         command->event_id, feeder, command->version);
+  }
+}
+
+/// Why the grid may be insecure after the events; nullptr if it may not.
+const char* find_security_exception(const Audit& audit, const PhysicsRecord& record) {
+  for (const std::string& id : record.event_ids) {
+    const auto event = audit.run.events.find(id);
+    if (event != audit.run.events.end() &&
+        std::ranges::none_of(event->second.floors,
+                             [](const auto& path) { return path.second.has_value(); })) {
+      return "no detector of the event reached any substation";
+    }
+    for (const Episode& episode : audit.episodes) {
+      if (std::ranges::count(episode.record->event_ids, id) == 0) {
+        continue;
+      }
+      const TimePoint last_time = audit.run.events.contains(record.event_ids.back())
+                                      ? audit.run.events.at(record.event_ids.back()).time
+                                      : episode.span.to;
+      const ContingencySet contingencies = episode.list_contingencies(last_time + trip_deadline);
+      if (std::ranges::any_of(episode.prefixes, [&](const Prefix& prefix) {
+            return prefix.table->is_alarmed(contingencies);
+          })) {
+        return "alarmed by the table beforehand";
+      }
+      if (const char* const reason = find_makeup_exception(audit.run, episode)) {
+        return reason;
+      }
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void check_shed_totals(const Audit& audit) {
+  for (const Episode& episode : audit.episodes) {
+    const ShedTotals totals = compute_totals(audit.run, episode);
+    audit.findings.episodes[episode.get_name()] = {totals.expected_mw, totals.shed_mw};
+    const double tolerance_mw = std::max(shed_tolerance * totals.expected_mw, totals.max_feeder_mw);
+    const double excess_mw = totals.shed_mw - totals.expected_mw;
+    const char* exception = nullptr;
+    if (std::abs(excess_mw) <= tolerance_mw) {
+      exception = nullptr;
+    } else if (episode.uses_default() ||
+               (excess_mw > 0 && excess_mw - totals.default_mw <= tolerance_mw)) {
+      exception = "labelled default trips, bounded by the default's entry under P8";
+    } else if (episode.has_mixed_versions()) {
+      exception = "episode with mixed versions, judged under P1";
+    } else if (excess_mw < 0) {
+      exception = find_makeup_exception(audit.run, episode);
+    }
+    if (exception != nullptr) {
+      audit.findings.add_exception(Promise::p5, exception);
+    } else {
+      audit.findings.check(Promise::p5, std::abs(excess_mw) <= tolerance_mw,
+                           "episode {} shed {:.1f} MW for an entry of {:.1f} MW; the tolerance is "
+                           "{:.1f} MW",
+                           episode.get_name(), totals.shed_mw, totals.expected_mw, tolerance_mw);
+    }
+  }
+}
+
+void check_trip_causes(const Audit& audit) {
+  for (FeederId feeder = 0; feeder < audit.run.commands.size(); ++feeder) {
+    for (const Command& command : audit.run.commands[feeder]) {
+      if (command.is_trip) {
+        check_trip_has_event(audit, feeder, command);
+      }
+    }
+  }
+  for (const Episode& episode : audit.episodes) {
+    check_trips_are_selected(audit, episode);
+  }
+  for (const std::string& id : audit.run.unknown_reported_events) {
+    audit.findings.check(Promise::p8, false,
+                         "a controller reported event {}, which no relay detected", id);
+  }
+}
+
+void check_security(const Audit& audit) {
+  const FrequencyModel& frequency = audit.run.grid.frequency;
+  const double limit_hz = frequency.underfrequency_stages_hz.empty()
+                              ? frequency.security_limit_hz
+                              : frequency.underfrequency_stages_hz.front();
+  for (const PhysicsRecord& record : audit.run.physics) {
+    const bool is_secure = record.max_loading_percent <= 100 && record.min_frequency_hz > limit_hz;
+    if (const char* const reason = is_secure ? nullptr : find_security_exception(audit, record)) {
+      audit.findings.add_exception(Promise::p8, reason);
+      continue;
+    }
+    audit.findings.check(Promise::p8, is_secure,
+                         "after events {} the loading was {:.1f}% and the nadir {:.2f} Hz (limit "
+                         "{:.2f} Hz), and the table had not alarmed it",
+                         fmt::join(record.event_ids, ", "), record.max_loading_percent,
+                         record.min_frequency_hz, limit_hz);
+  }
+}
+
+}  // namespace ras::sim::audit

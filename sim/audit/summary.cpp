@@ -1,0 +1,173 @@
+#include "sim/audit/summary.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ras::sim::audit {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::array<std::pair<const char*, const char*>, promise_count> promise_names = {{
+    {"P1", "one committed version"},
+    {"P2", "trips within 100 ms"},
+    {"P3", "reports within 150 ms"},
+    {"P4", "at most one operation"},
+    {"P5", "shed within 5% of the entry"},
+    {"P6", "degraded operation"},
+    {"P7", "durable history"},
+    {"P8", "no false trip, secure grid"},
+    {"expect", "the scenario's expectations"},
+    {"run", "complete run and records"},
+}};
+constexpr std::array distribution_names = {"trip_latency_ms", "event_latency_ms",
+                                           "event_overhead_ms", "report_latency_ms"};
+constexpr Duration histogram_bin = 2ms;
+constexpr Duration histogram_range = 200ms;
+
+/// Nearest-rank percentiles; null with no samples.
+Json summarize_distribution(std::vector<Duration> samples) {
+  std::ranges::sort(samples);
+  Json result = {{"count", samples.size()}};
+  for (const auto& [name, per_mille] :
+       {std::pair{"p50", 500U}, {"p99", 990U}, {"p999", 999U}, {"max", 1000U}}) {
+    const std::size_t rank = (samples.size() * per_mille + 999) / 1000;
+    result[name] = samples.empty() ? Json() : Json(to_milliseconds(samples[rank - 1]));
+  }
+  return result;
+}
+
+/// The last bin also holds everything beyond the range.
+Json make_histogram(const std::vector<Duration>& samples) {
+  std::vector<std::size_t> counts(histogram_range / histogram_bin);
+  for (const Duration sample : samples) {
+    ++counts[std::min<std::size_t>(sample / histogram_bin, counts.size() - 1)];
+  }
+  return {{"bin_ms", to_milliseconds(histogram_bin)}, {"counts", counts}};
+}
+
+Json list_events(const RunRecords& run, const Findings& findings) {
+  std::vector<const Event*> events;
+  events.reserve(run.events.size());
+  for (const auto& [id, event] : run.events) {
+    events.push_back(&event);
+  }
+  std::ranges::stable_sort(events, {}, &Event::time);
+  Json list = Json::array();
+  for (const Event* event : events) {
+    Json item = {{"event_id", event->id},
+                 {"time_s", to_milliseconds(event->time - run.span.from) / 1000},
+                 {"contingency", run.grid.contingencies[event->contingency].name}};
+    if (const auto figures = findings.events.find(event->id); figures != findings.events.end()) {
+      item["target_count"] = figures->second.target_count;
+      if (figures->second.latency) {
+        item["latency_ms"] = to_milliseconds(*figures->second.latency);
+        item["floor_ms"] = to_milliseconds(figures->second.max_floor);
+      }
+    }
+    if (const auto shed = findings.episodes.find(event->id); shed != findings.episodes.end()) {
+      item["episode_entry_mw"] = shed->second.entry_mw;
+      item["episode_shed_mw"] = shed->second.shed_mw;
+    }
+    list.push_back(std::move(item));
+  }
+  return list;
+}
+
+std::string format_number(const Json& value, int decimal_count) {
+  return value.is_number() ? fmt::format("{:.{}f}", value.get<double>(), decimal_count) : "-";
+}
+
+std::string format_promises(const Json& summary) {
+  std::string text = fmt::format("{:<36} {:>9} {:>9}\n", "promise", "checked", "violated");
+  for (const auto& [name, result] : summary.at("promises").items()) {
+    text += fmt::format("{:<7}{:<29} {:>9} {:>9}\n", name, result.at("title").get<std::string>(),
+                        result.at("checked").dump(), result.at("violated").dump());
+    for (const auto& [reason, count] : result.at("exceptions").items()) {
+      text += fmt::format("         {} excepted: {}\n", count.dump(), reason);
+    }
+  }
+  return text;
+}
+
+std::string format_violations(const Json& summary, std::size_t max_violation_count) {
+  std::string text;
+  for (const auto& [name, result] : summary.at("promises").items()) {
+    const Json& violations = result.at("violations");
+    const std::size_t listed_count = std::min(violations.size(), max_violation_count);
+    for (std::size_t index = 0; index < listed_count; ++index) {
+      text += fmt::format("{}: {}\n", name, violations[index].get<std::string>());
+    }
+    if (const std::size_t count = result.at("violated"); count > listed_count) {
+      text += fmt::format("{}: and {} more\n", name, count - listed_count);
+    }
+  }
+  for (const Json& fault : summary.at("test_bed_faults")) {
+    text += fmt::format("test bed: {}\n", fault.get<std::string>());
+  }
+  return text;
+}
+
+}  // namespace
+
+Json make_summary(const RunRecords& run, const Findings& findings) {
+  const std::size_t violation_count = findings.count_violations();
+  Json summary = {{"format_version", 1},
+                  {"passed", violation_count == 0},
+                  {"has_only_timing_violations",
+                   violation_count > 0 && violation_count == findings.late_count}};
+  for (const char* key : {"scenario", "seed", "process_count", "telemetry_received_per_s"}) {
+    summary[key] = run.description.value(key, nlohmann::json());
+  }
+  summary["test_bed_faults"] = run.description.value("test_bed_faults", nlohmann::json::array());
+  for (std::size_t index = 0; index < promise_count; ++index) {
+    const PromiseResult& result = findings.promises[index];
+    summary["promises"][promise_names[index].first] = {{"title", promise_names[index].second},
+                                                       {"checked", result.checked_count},
+                                                       {"violated", result.violated_count},
+                                                       {"exceptions", result.exceptions},
+                                                       {"violations", result.violations}};
+  }
+  std::vector<Duration> event_latencies;
+  std::vector<Duration> event_overheads;
+  for (const auto& [id, figures] : findings.events) {
+    if (figures.latency) {
+      event_latencies.push_back(*figures.latency);
+      event_overheads.push_back(*figures.latency - figures.max_floor);
+    }
+  }
+  summary["trip_latency_ms"] = summarize_distribution(findings.trip_latencies);
+  summary["event_latency_ms"] = summarize_distribution(event_latencies);
+  summary["event_overhead_ms"] = summarize_distribution(event_overheads);
+  summary["report_latency_ms"] = summarize_distribution(findings.report_latencies);
+  summary["unconfirmed_percent"] =
+      findings.healthy_report_count == 0
+          ? Json()
+          : Json(100.0 * static_cast<double>(findings.unconfirmed_report_count) /
+                 static_cast<double>(findings.healthy_report_count));
+  summary["trip_latency_histogram"] = make_histogram(findings.trip_latencies);
+  summary["report_latency_histogram"] = make_histogram(findings.report_latencies);
+  summary["events"] = list_events(run, findings);
+  return summary;
+}
+
+std::string format_summary(const Json& summary, std::size_t max_violation_count) {
+  std::string text =
+      fmt::format("{} events, {} processes, {} telemetry datagrams/s at the slowest controller\n\n",
+                  summary.at("events").size(), format_number(summary.at("process_count"), 0),
+                  format_number(summary.at("telemetry_received_per_s"), 0));
+  text +=
+      fmt::format("{:<18}{:>8}{:>8}{:>8}{:>8}{:>8}\n", "", "count", "p50", "p99", "p999", "max");
+  for (const char* name : distribution_names) {
+    text += fmt::format("{:<18}", name);
+    for (const auto& [key, value] : summary.at(name).items()) {
+      text += fmt::format("{:>8}", format_number(value, key == "count" ? 0 : 2));
+    }
+    text += "\n";
+  }
+  return fmt::format("{}\n{}\n{}{}\n", text, format_promises(summary),
+                     format_violations(summary, max_violation_count),
+                     summary.at("passed") == true ? "PASSED" : "FAILED");
+}
+
+}  // namespace ras::sim::audit

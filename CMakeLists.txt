@@ -20,6 +20,7 @@ include(cmake/targets.cmake)
 
 ras_add_subdirectories(src)
 ras_add_subdirectories(sim)
+include(cmake/packaging.cmake)
 if(RAS_BUILD_TESTS)
   enable_testing()
   ras_add_subdirectories(tests)

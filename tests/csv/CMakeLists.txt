@@ -1,0 +1,1 @@
+ras_add_test(csv_test ras_csv)

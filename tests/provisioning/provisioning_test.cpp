@@ -1,0 +1,162 @@
+#include <fstream>
+
+#include "common/files.hpp"
+#include "common/hex.hpp"
+#include "protocol/envelope.hpp"
+#include "protocol/table_fragments.hpp"
+#include "provisioning/inventory.hpp"
+#include "provisioning/key_rotation.hpp"
+#include "sim/physics/grid_generator.hpp"
+#include "tests/support/input_errors.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace ras {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr NodeId controller{Role::controller, 1};
+constexpr NodeId detector{Role::detector, 1};
+constexpr NodeId substation{Role::substation, 3};
+
+std::string replace_first(std::string text, std::string_view from, std::string_view to) {
+  return text.replace(text.find(from), from.size(), to);
+}
+
+class Provisioning : public testing::Test {
+ protected:
+  DeploymentPlan load_plan(const std::string& inventory) {
+    std::ofstream(directory.get_path() / "inventory.toml") << inventory;
+    return load_inventory(directory.get_path() / "inventory.toml", grid);
+  }
+  void provision() { provision_deployment(grid, make_default_settings(grid), plan, deployment); }
+  fs::path get_file(NodeId node, const char* name = "node.toml") const {
+    return get_node_directory(deployment, node) / name;
+  }
+  KeyRing load_keys(NodeId node) const { return load_node_config(get_file(node)).keys; }
+
+  TemporaryDirectory directory;
+  fs::path deployment = directory.get_path() / "deployment";
+  GridModel grid = sim::generate_grid({24, 3, 96, 8}, 1);
+  DeploymentPlan plan = load_plan(format_inventory_template(grid));
+};
+
+bool is_accepted(NodeId sender, const KeyRing& sender_keys, NodeId receiver,
+                 const KeyRing& receiver_keys, const Message& message) {
+  Bytes datagram;
+  Authenticator(sender, sender_keys).seal(Destination::to_node(receiver), message, datagram);
+  return std::holds_alternative<ReceivedMessage>(
+      Authenticator(receiver, receiver_keys).open(datagram));
+}
+
+TEST_F(Provisioning, EveryNodeLoadsWhatWasPlanned) {
+  provision();
+  std::size_t feeder_count = 0;
+  for (const NodePlan& node : plan.nodes) {
+    const NodeConfig config = load_node_config(get_file(node.node));
+    EXPECT_EQ(config.node, node.node);
+    EXPECT_EQ(config.wan, node.wan);
+    EXPECT_EQ(config.station_lan, node.station_lan);
+    EXPECT_TRUE(decode_table_image(as_byte_view(read_file(config.default_table_path))));
+    feeder_count += config.feeders.size();
+  }
+  EXPECT_EQ(feeder_count, grid.feeders.size());
+  EXPECT_EQ(load_controller_config(get_file(controller)).api.endpoints.at(4).get_url(),
+            "https://10.30.0.5:8443");
+}
+
+TEST_F(Provisioning, SubstationHoldsOnlyItsOwnSecret) {
+  provision();
+  const SecretKey master = load_master_keys(deployment).epochs.at(0).secret;
+  EXPECT_EQ(load_keys(substation).epochs.at(0).secret, derive_node_secret(master, substation));
+  for (const auto& entry : fs::directory_iterator(get_node_directory(deployment, substation))) {
+    EXPECT_THAT(read_file(entry), testing::Not(testing::HasSubstr(to_hex(master))));
+  }
+  for (const auto& path : {get_file(substation, "secrets.toml"), get_file(controller, "users.toml"),
+                           get_file(controller, "private_key.pem"), deployment / "rasctl.toml"}) {
+    EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  }
+  EXPECT_EQ(fs::hard_link_count(get_file(substation, "default_table.bin")), plan.nodes.size());
+}
+
+TEST_F(Provisioning, RefusesToOverwriteADeployment) {
+  provision();
+  EXPECT_THAT([&] { provision(); }, throws_input_error("must be absent or empty"));
+  EXPECT_NO_THROW(load_keys(substation));
+}
+
+TEST_F(Provisioning, NamesTheFaultInANodeDirectory) {
+  provision();
+  const auto expect_error = [&](const fs::path& path, const std::string& content,
+                                const std::string& message) {
+    const std::string original = read_file(path);
+    write_file_durably(path, as_byte_view(content));
+    EXPECT_THAT([&] { load_keys(substation); }, throws_input_error(message));
+    write_file_durably(path, as_byte_view(original));
+  };
+  const fs::path node_file = get_file(substation);
+  const std::string text = read_file(node_file);
+  expect_error(node_file, replace_first(text, "zone", "zona"), "node.toml:5: unknown key 'zona'");
+  expect_error(node_file, replace_first(text, "= 1", "= 2"), "node.toml:1: format is 2");
+  expect_error(node_file, replace_first(text, ":7400", ""), "node.toml:3: listen has");
+  expect_error(get_file(substation, "secrets.toml"),
+               read_file(get_file({Role::substation, 4}, "secrets.toml")),
+               "is not that of substation:3");
+  std::string keys = read_file(get_file(substation, "public_keys_1.bin"));
+  keys[50] ^= 1;
+  expect_error(get_file(substation, "public_keys_1.bin"), keys, "not an intact public key file");
+}
+
+TEST_F(Provisioning, NamesTheFaultInAnInventory) {
+  const std::string text = format_inventory_template(grid);
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {replace_first(text, "10.10.0.2:7400", "10.10.0.1:7402"), ":10: listen needs 10.10.0.1:7402"},
+      {replace_first(text, "239.10", "10.10"), ":3: multicast_groups includes 10.10.0.1"},
+      {replace_first(text, "side = \"B\"", "side = \"a\""), "a second entry for detector:0"},
+      {replace_first(text, "\nname = \"", "\nname = \"Old "), "0 substations of the grid have"},
+      {text.substr(0, text.rfind("[[substation]]")), "has no [[substation]] with name"},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { load_plan(test_case.first); }, throws_input_error(test_case.second));
+  }
+}
+
+TEST_F(Provisioning, NodesOneRotationStepApartAcceptEachOther) {
+  provision();
+  const KeyRing original_detector_keys = load_keys(detector);
+  const std::vector<std::tuple<NodeId, NodeId, Message>> flows = {
+      {detector, substation, EventNotice{}},
+      {substation, controller, Telemetry{}},
+      {controller, substation, BreakerOrder{}}};
+  for (const auto step : {RotationStep::accept, RotationStep::send, RotationStep::retire}) {
+    std::map<NodeId, KeyRing> before;
+    for (const NodeId node : {controller, detector, substation}) {
+      before[node] = load_keys(node);
+    }
+    const KeyRing master = apply_rotation_step(deployment, step);
+    for (const auto& [sender, receiver, message] : flows) {
+      EXPECT_TRUE(is_accepted(sender, before[sender], receiver, load_keys(receiver), message));
+      EXPECT_TRUE(is_accepted(sender, load_keys(sender), receiver, before[receiver], message));
+    }
+    EXPECT_EQ(apply_rotation_step(deployment, step).epochs.back().secret,
+              master.epochs.back().secret);
+  }
+  EXPECT_FALSE(is_accepted(detector, original_detector_keys, substation, load_keys(substation),
+                           EventNotice{}));
+  EXPECT_FALSE(fs::exists(get_file(substation, "public_keys_1.bin")));
+}
+
+TEST_F(Provisioning, RefusesRotationStepsOutOfOrder) {
+  provision();
+  const auto make_step = [&](RotationStep step) {
+    return [this, step] { apply_rotation_step(deployment, step); };
+  };
+  EXPECT_THAT(make_step(RotationStep::send), throws_input_error("the next step is accept"));
+  make_step(RotationStep::accept)();
+  EXPECT_THAT(make_step(RotationStep::retire), throws_input_error("the next step is send"));
+  make_step(RotationStep::send)();
+  EXPECT_THAT(make_step(RotationStep::accept), throws_input_error("the next step is retire"));
+}
+
+}  // namespace
+}  // namespace ras

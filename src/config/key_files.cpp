@@ -48,12 +48,24 @@ void load_public_keys(const std::filesystem::path& path, KeyEpoch& epoch) {
   epoch.substation_public_keys = std::move(keys->substations);
 }
 
+const PublicKey* find_own_public_key(const KeyEpoch& epoch, NodeId node) {
+  if (node.role == Role::controller) {
+    return &epoch.controller_public_key;
+  }
+  const auto& keys =
+      node.role == Role::detector ? epoch.detector_public_keys : epoch.substation_public_keys;
+  return node.index < keys.size() ? &keys[node.index] : nullptr;
+}
+
 }  // namespace
 
-KeyRing load_secrets(const std::filesystem::path& path) {
+KeyRing load_secrets(const std::filesystem::path& path, std::string_view owner) {
   const TomlFile file(path);
   file.check_format(secrets_format);
-  const TomlValue root = file.get_root().check_keys({"format", "sending_epoch", "key"});
+  const TomlValue root = file.get_root().check_keys({"format", "owner", "sending_epoch", "key"});
+  if (const TomlValue value = root.get("owner"); value.as_string() != owner) {
+    value.throw_error(fmt::format("is {}, but this is {}", value.as_string(), owner));
+  }
   KeyRing keys{root.get("sending_epoch").as_integer<std::uint8_t>(), {}};
   for (const TomlValue& table : root.get("key").as_array()) {
     keys.epochs.push_back(parse_epoch(table));
@@ -64,17 +76,25 @@ KeyRing load_secrets(const std::filesystem::path& path) {
   return keys;
 }
 
-KeyRing load_key_ring(const std::filesystem::path& directory) {
-  KeyRing keys = load_secrets(directory / file_names::secrets);
+KeyRing load_key_ring(const std::filesystem::path& directory, NodeId node) {
+  const std::filesystem::path path = directory / file_names::secrets;
+  KeyRing keys = load_secrets(path, to_string(node));
   for (KeyEpoch& epoch : keys.epochs) {
     load_public_keys(directory / file_names::get_public_keys(epoch.epoch), epoch);
+    const PublicKey* const expected_key = find_own_public_key(epoch, node);
+    const SecretKey secret =
+        node.role == Role::controller ? derive_node_secret(epoch.secret, node) : epoch.secret;
+    if (expected_key != nullptr && *expected_key != derive_public_key(secret)) {
+      throw InputError("{}: the secret of epoch {} does not match the public key of {}",
+                       path.string(), epoch.epoch, to_string(node));
+    }
   }
   return keys;
 }
 
-std::string format_secrets(const KeyRing& keys) {
-  std::string text =
-      fmt::format("format = {}\nsending_epoch = {}\n", secrets_format, keys.sending_epoch);
+std::string format_secrets(const KeyRing& keys, std::string_view owner) {
+  std::string text = fmt::format("format = {}\nowner = \"{}\"\nsending_epoch = {}\n",
+                                 secrets_format, owner, keys.sending_epoch);
   for (const KeyEpoch& epoch : keys.epochs) {
     text +=
         fmt::format("\n[[key]]\nepoch = {}\nsecret = \"{}\"\n", epoch.epoch, to_hex(epoch.secret));

@@ -9,16 +9,6 @@
 namespace ras {
 namespace {
 
-const PublicKey* find_own_public_key(const KeyEpoch& epoch, NodeId node) {
-  if (node.role == Role::controller) {
-    return &epoch.controller_public_key;
-  }
-  const auto& keys =
-      node.role == Role::detector ? epoch.detector_public_keys : epoch.substation_public_keys;
-  return node.index < keys.size() ? &keys[node.index] : nullptr;
-}
-
-/// Finds files that were copied from another node or another deployment.
 void check_consistency(const NodeConfig& config, const std::filesystem::path& path) {
   const NodeId node = config.node;
   if ((node.role == Role::controller && node.index >= config.layout.controller_count) ||
@@ -30,16 +20,6 @@ void check_consistency(const NodeConfig& config, const std::filesystem::path& pa
     if (feeder.feeder >= config.layout.feeder_count) {
       throw InputError("{}: feeder id {} is not below feeder_count {} of {}", path.string(),
                        feeder.feeder, config.layout.feeder_count, file_names::scheme);
-    }
-  }
-  for (const KeyEpoch& epoch : config.keys.epochs) {
-    const PublicKey* const expected_key = find_own_public_key(epoch, node);
-    const SecretKey secret =
-        node.role == Role::controller ? derive_node_secret(epoch.secret, node) : epoch.secret;
-    if (expected_key != nullptr && *expected_key != derive_public_key(secret)) {
-      throw InputError("{}: the secret of epoch {} is not that of {}",
-                       (path.parent_path() / file_names::secrets).string(), epoch.epoch,
-                       to_string(node));
     }
   }
 }
@@ -56,7 +36,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   config.layout = std::move(scheme.layout);
   config.wan = std::move(scheme.wan);
   config.wan.listen = file.listen;
-  config.keys = load_key_ring(directory);
+  config.keys = load_key_ring(directory, file.node);
   config.data_directory = file.data_directory;
   config.default_table_path = directory / file_names::default_table;
   if (file.node.role != Role::controller) {

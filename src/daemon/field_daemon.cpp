@@ -96,7 +96,7 @@ void FieldDaemon::handle_signal(int signal) {
     return;
   }
   try {
-    const KeyRing keys = load_key_ring(config_path_.parent_path());
+    const KeyRing keys = load_key_ring(config_path_.parent_path(), config_.node);
     authenticator_ = Authenticator(config_.node, keys);
     announce_keys(keys);
   } catch (const InputError& error) {

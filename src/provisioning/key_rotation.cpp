@@ -9,6 +9,8 @@
 namespace ras {
 namespace {
 
+constexpr std::string_view master_owner = "authority";
+
 std::filesystem::path get_master_path(const std::filesystem::path& deployment) {
   return get_authority_directory(deployment) / file_names::secrets;
 }
@@ -48,7 +50,7 @@ void write_secrets(const std::filesystem::path& deployment, const std::vector<No
       }
     }
     FileWriter::write(get_node_directory(deployment, node) / file_names::secrets,
-                      format_secrets(keys), FileAccess::owner_only);
+                      format_secrets(keys, to_string(node)), FileAccess::owner_only);
   }
 }
 
@@ -87,13 +89,14 @@ void advance_master_keys(KeyRing& master, RotationStep step) {
 void create_keys(const std::filesystem::path& deployment) {
   const std::vector<NodeId> nodes = load_node_counts(deployment).list_nodes();
   const KeyRing master{1, {{1, generate_master_secret()}}};
-  FileWriter::write(get_master_path(deployment), format_secrets(master), FileAccess::owner_only);
+  FileWriter::write(get_master_path(deployment), format_secrets(master, master_owner),
+                    FileAccess::owner_only);
   write_public_keys(deployment, nodes, master.epochs.front());
   write_secrets(deployment, nodes, master);
 }
 
 KeyRing load_master_keys(const std::filesystem::path& deployment) {
-  return load_secrets(get_master_path(deployment));
+  return load_secrets(get_master_path(deployment), master_owner);
 }
 
 KeyRing apply_rotation_step(const std::filesystem::path& deployment, RotationStep step) {
@@ -102,7 +105,8 @@ KeyRing apply_rotation_step(const std::filesystem::path& deployment, RotationSte
   advance_master_keys(master, step);
   // In this order, every directory can be loaded at every instant, and no node has a secret that
   // the authority could lose.
-  write_file_durably(get_master_path(deployment), as_byte_view(format_secrets(master)));
+  write_file_durably(get_master_path(deployment),
+                     as_byte_view(format_secrets(master, master_owner)));
   if (step == RotationStep::accept) {
     write_public_keys(deployment, nodes, master.epochs.back());
   }

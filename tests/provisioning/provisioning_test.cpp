@@ -101,7 +101,7 @@ TEST_F(Provisioning, NamesTheFaultInANodeDirectory) {
   expect_error(node_file, replace_first(text, ":7400", ""), "node.toml:3: listen has");
   expect_error(get_file(substation, "secrets.toml"),
                read_file(get_file({Role::substation, 4}, "secrets.toml")),
-               "is not that of substation:3");
+               "secrets.toml:2: owner is substation:4, but this is substation:3");
   std::string keys = read_file(get_file(substation, "public_keys_1.bin"));
   keys[50] ^= 1;
   expect_error(get_file(substation, "public_keys_1.bin"), keys, "not an intact public key file");

@@ -1,0 +1,53 @@
+"""A cluster from `ras-sim up`, for tests that act as its operators."""
+
+import json
+import ssl
+import subprocess
+import urllib.request
+
+from cluster_support import BIN_DIRECTORY, RAS_SIM, RUN_TIMEOUT_S, run_ras_sim, wait_until
+
+
+class LiveCluster:
+    """A context manager. `description` is the content of the run's cluster.json."""
+
+    def __init__(self, scenario_path, output_directory):
+        self.output_directory = output_directory
+        self.command = [RAS_SIM, "up", scenario_path, "-o", output_directory]
+
+    def __enter__(self):
+        path = self.output_directory / "cluster.json"
+        path.unlink(missing_ok=True)
+        self.process = subprocess.Popen(self.command, stdin=subprocess.DEVNULL)
+        try:
+            wait_until(lambda: path.exists() or self.process.poll() is not None)
+            self.description = json.loads(path.read_text())
+        except BaseException:
+            self.__exit__()
+            raise
+        self.urls = self.description["urls"]
+        self.tls_context = ssl.create_default_context(cafile=self.description["ca_file"])
+        return self
+
+    def __exit__(self, *_):
+        self.process.terminate()
+        self.process.wait(RUN_TIMEOUT_S)
+
+    def run_step(self, action, *assignments):
+        result = run_ras_sim("step", "-o", self.output_directory, action, *assignments)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    def run_rasctl(self, *arguments, **options):
+        command = [BIN_DIRECTORY / "rasctl", "--profile", self.description["profile_file"]]
+        return subprocess.run(
+            [*command, *arguments], capture_output=True, text=True, timeout=RUN_TIMEOUT_S, **options
+        )
+
+    def read_api(self, path, controller=0):
+        request = urllib.request.Request(
+            f"{self.urls[controller]}/api/v1{path}",
+            headers={"Authorization": f"Bearer {self.description['token']}"},
+        )
+        with urllib.request.urlopen(request, context=self.tls_context, timeout=30) as response:
+            return json.load(response)

@@ -20,8 +20,8 @@ std::unique_ptr<FieldNode> create_substation(const NodeConfig& config,
                                              const TableImage& provisioned_default) {
   const StoredFiles stored{read_stored_file(config, StoredFile::journal),
                            read_stored_file(config, StoredFile::default_table)};
-  return std::make_unique<Substation>(config.node, config.layout, config.zone, config.feeders,
-                                      provisioned_default, stored, read_clocks());
+  return std::make_unique<SubstationNode>(config.node, config.layout, config.zone, config.feeders,
+                                          provisioned_default, stored, read_clocks());
 }
 
 }  // namespace

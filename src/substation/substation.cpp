@@ -14,9 +14,10 @@ constexpr Duration journal_delay = timing::trip_deadline;
 
 }  // namespace
 
-Substation::Substation(NodeId self, SchemeLayout layout, ZoneId zone,
-                       std::span<const FeederConfig> feeders, const TableImage& provisioned_default,
-                       const StoredFiles& stored, const ClockReading& clocks)
+SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
+                               std::span<const FeederConfig> feeders,
+                               const TableImage& provisioned_default, const StoredFiles& stored,
+                               const ClockReading& clocks)
     : FieldNode(self, std::move(layout), zone, clocks),
       own_zone_(zone),
       breakers_(feeders),
@@ -45,7 +46,7 @@ Substation::Substation(NodeId self, SchemeLayout layout, ZoneId zone,
   live_events_.reserve(16);
 }
 
-bool Substation::adopt_default_table(const TableImage& image) {
+bool SubstationNode::adopt_default_table(const TableImage& image) {
   auto table = decode_held_table(image, own_zone_, {});
   if (table) {
     local_default_ = std::move(*table);
@@ -54,8 +55,8 @@ bool Substation::adopt_default_table(const TableImage& image) {
   return table.has_value();
 }
 
-void Substation::process_table(const TableImage& image, std::vector<TableFragment> /*fragments*/,
-                               TimePoint now) {
+void SubstationNode::process_table(const TableImage& image,
+                                   std::vector<TableFragment> /*fragments*/, TimePoint now) {
   if (image.id.version == default_version && adopt_default_table(image)) {
     local_default_file_ = encode_table_image(image);
     default_state_.mark_changed(now);
@@ -63,7 +64,7 @@ void Substation::process_table(const TableImage& image, std::vector<TableFragmen
   evaluate_events(now);
 }
 
-bool Substation::process_message(const ReceivedMessage& received, TimePoint now) {
+bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint now) {
   const auto* const order = std::get_if<BreakerOrder>(&received.message);
   const auto is_own = [&](FeederId feeder) { return breakers_.has_feeder(feeder); };
   if (order == nullptr || !std::ranges::all_of(order->feeders, is_own)) {
@@ -79,8 +80,8 @@ bool Substation::process_message(const ReceivedMessage& received, TimePoint now)
   return true;
 }
 
-void Substation::process_samples(std::span<const PointSample> samples, TimePoint /*received_at*/,
-                                 TimePoint now) {
+void SubstationNode::process_samples(std::span<const PointSample> samples,
+                                     TimePoint /*received_at*/, TimePoint now) {
   bool has_changed = false;
   for (const PointSample& sample : samples) {
     has_changed |= breakers_.observe(sample, now);
@@ -100,7 +101,7 @@ void Substation::process_samples(std::span<const PointSample> samples, TimePoint
   send_telemetry(samples, has_changed);
 }
 
-void Substation::process_timer(TimePoint now) {
+void SubstationNode::process_timer(TimePoint now) {
   evaluate_events(now);
   for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
     confirmations_.add_trip(trip.record, trip.event, now);
@@ -109,7 +110,7 @@ void Substation::process_timer(TimePoint now) {
   write_files(now);
 }
 
-void Substation::write_files(TimePoint now) {
+void SubstationNode::write_files(TimePoint now) {
   if (journal_state_.start_write(now)) {
     counts_being_written_ = covered_counts_;
     actions_.writes.push_back(
@@ -120,7 +121,7 @@ void Substation::write_files(TimePoint now) {
   }
 }
 
-void Substation::handle_write_result(StoredFile file, bool is_durable, Duration monotonic) {
+void SubstationNode::handle_write_result(StoredFile file, bool is_durable, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
   (file == StoredFile::journal ? journal_state_ : default_state_).finish_write(is_durable, now);
   set_alarm(FieldAlarm::disk_failure, journal_state_.has_failed() || default_state_.has_failed());
@@ -133,12 +134,12 @@ void Substation::handle_write_result(StoredFile file, bool is_durable, Duration 
   }
 }
 
-TimePoint Substation::get_role_deadline() const {
+TimePoint SubstationNode::get_role_deadline() const {
   return std::min({release_at_, breakers_.get_deadline(), journal_state_.get_deadline(),
                    default_state_.get_deadline()});
 }
 
-void Substation::restart_role_timers(TimePoint now) {
+void SubstationNode::restart_role_timers(TimePoint now) {
   breakers_.restart_timers(now);
   journal_state_.restart_timer(now);
   default_state_.restart_timer(now);

@@ -22,12 +22,12 @@ struct StoredFiles {
 };
 
 /// Turns events into trips with no round trip, and executes the controllers' orders.
-class Substation final : public FieldNode {
+class SubstationNode final : public FieldNode {
  public:
   /// Throws InputError if provisioned_default has no valid section for the zone.
-  Substation(NodeId self, SchemeLayout layout, ZoneId zone, std::span<const FeederConfig> feeders,
-             const TableImage& provisioned_default, const StoredFiles& stored,
-             const ClockReading& clocks);
+  SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
+                 std::span<const FeederConfig> feeders, const TableImage& provisioned_default,
+                 const StoredFiles& stored, const ClockReading& clocks);
 
   bool is_redundant(const EventNotice& notice, Duration monotonic) const override;
   void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;

@@ -7,7 +7,7 @@
 
 namespace ras {
 
-void Substation::execute_trip_order(const BreakerOrder& order, TimePoint now) {
+void SubstationNode::execute_trip_order(const BreakerOrder& order, TimePoint now) {
   // Durable counts mean that the feeders may have been reclosed since the event.
   if (order.event && is_covered(durable_counts_, order.event->id)) {
     count_drop(DropCause::expired);
@@ -23,7 +23,7 @@ void Substation::execute_trip_order(const BreakerOrder& order, TimePoint now) {
   }
 }
 
-void Substation::execute_close_order(const BreakerOrder& order, TimePoint now) {
+void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint now) {
   const HeldTable* const newest = tables_.find_newest();
   if (newest == nullptr || newest->id < order.table) {
     table_receiver_.request_table(order.table, now);

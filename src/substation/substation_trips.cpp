@@ -11,19 +11,19 @@
 
 namespace ras {
 
-bool Substation::is_live(const EventRecord& event, TimePoint now) const {
+bool SubstationNode::is_live(const EventRecord& event, TimePoint now) const {
   // The allowance before the detection covers a time that is estimated from round trips.
   return now >= event.detected_at - timing::trip_deadline &&
          now < event.detected_at + timing::event_life && !is_covered(covered_counts_, event.id);
 }
 
-const Substation::LiveEvent* Substation::find_live_event(const EventId& event) const {
+const SubstationNode::LiveEvent* SubstationNode::find_live_event(const EventId& event) const {
   const auto live =
       std::ranges::find(live_events_, event, [](const LiveEvent& entry) { return entry.event.id; });
   return live == live_events_.end() ? nullptr : &*live;
 }
 
-bool Substation::is_redundant(const EventNotice& notice, Duration monotonic) const {
+bool SubstationNode::is_redundant(const EventNotice& notice, Duration monotonic) const {
   const LiveEvent* const live = find_live_event(notice.event.id);
   if (live == nullptr) {
     return false;
@@ -41,7 +41,7 @@ bool Substation::is_redundant(const EventNotice& notice, Duration monotonic) con
          });
 }
 
-void Substation::process_notice(const EventNotice& notice, TimePoint now) {
+void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {
   if (is_live(notice.event, now) && find_live_event(notice.event.id) == nullptr) {
     live_events_.push_back({notice.event});
   }
@@ -65,7 +65,7 @@ void Substation::process_notice(const EventNotice& notice, TimePoint now) {
   evaluate_events(now);
 }
 
-void Substation::evaluate_events(TimePoint now) {
+void SubstationNode::evaluate_events(TimePoint now) {
   release_at_ = no_deadline;
   std::erase_if(live_events_, [&](const LiveEvent& live) { return !is_live(live.event, now); });
   for (const EventRecord& event : events_.get_events()) {
@@ -85,7 +85,7 @@ void Substation::evaluate_events(TimePoint now) {
   }
 }
 
-bool Substation::is_released(std::span<const EventRecord> prefix, TimePoint now) {
+bool SubstationNode::is_released(std::span<const EventRecord> prefix, TimePoint now) {
   // The deadline outranks a hold, which an estimated time cannot place within its 15 ms of slack.
   // A degraded substation has no choice of version to wait for.
   if (clock_.is_estimated() || is_degraded(prefix.back().detected_at)) {
@@ -104,7 +104,7 @@ bool Substation::is_released(std::span<const EventRecord> prefix, TimePoint now)
   return held_until == now;
 }
 
-Version Substation::select_targets(std::span<const EventRecord> prefix, TimePoint now) {
+Version SubstationNode::select_targets(std::span<const EventRecord> prefix, TimePoint now) {
   const EventRecord& event = prefix.back();
   const TableId& pin = prefix.front().pin;
   const HeldTable* table = tables_.find(pin);
@@ -145,7 +145,7 @@ BreakerCommand make_trip_command(FeederId feeder, const EventRecord& event, Vers
 
 }  // namespace
 
-void Substation::trip_targets(std::span<const EventRecord> prefix, TimePoint now) {
+void SubstationNode::trip_targets(std::span<const EventRecord> prefix, TimePoint now) {
   const EventRecord& event = prefix.back();
   const Version version = select_targets(prefix, now);
   const auto episode = events_.find_episode(event.id);
@@ -162,7 +162,7 @@ void Substation::trip_targets(std::span<const EventRecord> prefix, TimePoint now
   }
 }
 
-void Substation::test_targets(const EventRecord& event, TimePoint now) {
+void SubstationNode::test_targets(const EventRecord& event, TimePoint now) {
   const Version version = select_targets({&event, 1}, now);
   for (const FeederId feeder : selection_) {
     // A test command would replace a real one that is still being published.

@@ -23,9 +23,9 @@ class SubstationTest : public FieldFixture {
       feeders.push_back({feeder});
     }
     feeders.push_back({9, UnderfrequencyStage{49, 100ms}});
-    node = std::make_unique<Substation>(NodeId{Role::substation, 0}, layout, 0, feeders,
-                                        make_image(0, make_table(0)), stored,
-                                        ClockReading{now, TimePoint(now)});
+    node = std::make_unique<SubstationNode>(NodeId{Role::substation, 0}, layout, 0, feeders,
+                                            make_image(0, make_table(0)), stored,
+                                            ClockReading{now, TimePoint(now)});
   }
 
   EventRecord make_event(ContingencyId contingency, Version version, Duration age = 20ms,

@@ -84,6 +84,7 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const
     if (split.malformed_line) {
       throw InputError("{}:{}: a quotation mark is unbalanced", file_name_, *split.malformed_line);
     }
+    delimiter_ = delimiter;
     read_header(*header, columns);
     for (auto row = header + 1; row != split.rows.end(); ++row) {
       add_row(std::move(*row), *header);
@@ -132,6 +133,7 @@ void CsvTable::add_row(CsvRow row, const CsvRow& header) {
   for (MatchedColumn& column : columns_) {
     const std::string_view text = get_text(row, column.name);
     column.has_decimal_comma |= text.find(',') != std::string::npos && !may_be_thousands(text, ',');
+    column.has_decimal_point |= text.find('.') != std::string::npos && !may_be_thousands(text, '.');
   }
   rows_.push_back(std::move(row));
 }
@@ -169,9 +171,14 @@ double CsvTable::get_number(const CsvRow& row, std::string_view column, double m
                             double max) const {
   require_column({column});
   std::string text(get_text(row, column));
-  if (may_be_thousands(text, find_column(column)->has_decimal_comma ? '.' : ',')) {
+  const MatchedColumn& match = *find_column(column);
+  // Spreadsheets save semicolons in the locales where a point groups thousands.
+  const bool is_point_decimal =
+      !match.has_decimal_comma && (match.has_decimal_point || delimiter_ != ';');
+  if ((may_be_thousands(text, '.') && !is_point_decimal) ||
+      (may_be_thousands(text, ',') && !match.has_decimal_comma)) {
     throw_error(row, column,
-                "which is ambiguous; use a decimal point, and no thousands separators");
+                "which is ambiguous; write a fourth decimal, or no thousands separator");
   }
   std::ranges::replace(text, ',', '.');
   const char* const end = text.data() + text.size();

@@ -58,8 +58,9 @@ class CsvTable {
   struct MatchedColumn {
     std::string_view name;
     std::size_t index = 0;
-    /// Whether some cell has a comma that cannot be a thousands separator.
+    /// Whether some cell has this separator where it cannot group thousands.
     bool has_decimal_comma = false;
+    bool has_decimal_point = false;
   };
 
   void read_header(const CsvRow& header, std::span<const CsvColumn> columns);
@@ -67,6 +68,7 @@ class CsvTable {
   const MatchedColumn* find_column(std::string_view column) const;
 
   std::string file_name_;
+  char delimiter_ = ',';
   std::size_t header_line_ = 0;
   std::vector<MatchedColumn> columns_;
   std::vector<std::string> unknown_headers_;

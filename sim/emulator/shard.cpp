@@ -9,9 +9,24 @@ namespace ras::sim {
 namespace {
 
 constexpr std::size_t max_inbox_size = 500'000;
-constexpr std::size_t max_batched_delivery_count = 4096;
-/// Small, so that the lateness of each delivery is measured soon after it is sent.
-constexpr std::size_t max_immediate_delivery_count = 16;
+constexpr std::size_t max_due_count = 4096;
+/// Protection traffic is sent to the nodes of this many of the earliest deliveries at a time.
+constexpr std::size_t leading_delivery_count = 4;
+
+/// Moves to batch the earliest deliveries, with all others for the same nodes. When a shard is
+/// behind, further copies for a node then cost little: its socket is already in the cache.
+void take_leading_nodes(std::vector<Delivery>& due, std::vector<Delivery>& batch) {
+  const auto leading_count =
+      static_cast<std::ptrdiff_t>(std::min(due.size(), leading_delivery_count));
+  std::move(due.begin(), due.begin() + leading_count, std::back_inserter(batch));
+  for (Delivery& delivery : std::span(due).subspan(leading_count)) {
+    if (std::ranges::count(batch.begin(), batch.begin() + leading_count, delivery.destination,
+                           &Delivery::destination) > 0) {
+      batch.push_back(std::move(delivery));
+    }
+  }
+  std::erase_if(due, [](const Delivery& delivery) { return !delivery.packet; });
+}
 
 auto get_segment_key(const Delivery& delivery) {
   return std::tuple(delivery.destination, delivery.packet->plane, delivery.packet->payload.size());
@@ -94,7 +109,8 @@ void Shard::submit(std::span<const std::shared_ptr<const Packet>> packets) {
 bool Shard::wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets) {
   const auto is_ready = [this] { return is_stopping_ || !inbox_.empty(); };
   std::unique_lock lock(mutex_);
-  if (const auto due_time = queue_.get_next_due_time(); !due_time) {
+  const auto due_time = due_.empty() ? queue_.get_next_due_time() : due_.front().due;
+  if (!due_time) {
     has_work_.wait(lock, is_ready);
   } else if (*due_time > read_link_clock()) {
     has_work_.wait_until(lock, std::chrono::steady_clock::time_point(*due_time), is_ready);
@@ -106,11 +122,9 @@ bool Shard::wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets) {
 
 void Shard::run() {
   configure_thread(policy_, "shard");
-  const std::size_t max_count =
-      policy_.is_batched() ? max_batched_delivery_count : max_immediate_delivery_count;
   SharedNetwork::ModelCache cache;
   std::vector<std::shared_ptr<const Packet>> packets;
-  std::vector<Delivery> deliveries;
+  std::vector<Delivery> batch;
   while (wait_for_work(packets)) {
     const auto start = std::chrono::steady_clock::now();
     const NetworkModel& model = network_.get_model(cache);
@@ -121,12 +135,17 @@ void Shard::run() {
         }
       }
     }
-    queue_.take_due(model, read_link_clock(), max_count, deliveries);
-    send_deliveries(deliveries);
-    if (policy_.is_batched() && deliveries.size() < max_count) {
+    queue_.take_due(model, read_link_clock(), max_due_count, due_);
+    if (policy_.is_batched()) {
+      batch.swap(due_);
+    } else {
+      take_leading_nodes(due_, batch);
+    }
+    send_deliveries(batch);
+    if (policy_.is_batched() && batch.size() < max_due_count) {
       std::this_thread::sleep_until(start + policy_.batch_period);
     }
-    deliveries.clear();
+    batch.clear();
   }
 }
 
@@ -149,11 +168,11 @@ OutgoingDatagram Shard::join_deliveries(std::span<const Delivery> deliveries) {
 }
 
 void Shard::send_deliveries(std::vector<Delivery>& deliveries) {
-  if (policy_.is_batched()) {
-    std::ranges::sort(deliveries, {}, [](const Delivery& delivery) {
-      return std::pair(get_segment_key(delivery), delivery.due);
-    });
-  }
+  std::ranges::sort(deliveries, {}, [&](const Delivery& delivery) {
+    // Grouping by size reorders a path, which only the batched classes can afford.
+    const std::size_t size = policy_.is_batched() ? delivery.packet->payload.size() : 0;
+    return std::tuple(delivery.destination, delivery.packet->plane, size, delivery.due);
+  });
   std::size_t total_size = 0;
   for (const Delivery& delivery : deliveries) {
     total_size += delivery.packet->payload.size();

@@ -40,6 +40,8 @@ class Shard {
   UdpSocket socket_;
   Counters counters_;
   DeliveryQueue queue_;
+  /// Deliveries that are due and not yet sent, earliest first.
+  std::vector<Delivery> due_;
   std::vector<OutgoingDatagram> datagrams_;
   Bytes joined_payloads_;
 

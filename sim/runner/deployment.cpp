@@ -5,6 +5,7 @@
 #include "goose/standard_mapping.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/matpower_import.hpp"
+#include "sim/emulator/placement.hpp"
 #include "sim/equipment/record_file.hpp"
 #include "sim/runner/console_output.hpp"
 
@@ -143,11 +144,17 @@ std::filesystem::path Deployment::get_test_bed_path(const std::string& name) con
   return output_.get_cluster_path() / "test_bed" / name;
 }
 
+std::optional<int> Deployment::find_core(NodeId node) const {
+  return node.role == Role::controller ? std::nullopt
+                                       : find_home_core(get_plan().get_node_number(node));
+}
+
 ProcessCommand Deployment::make_node_command(NodeId node) const {
   const std::filesystem::path directory = get_node_directory(get_path(), node);
   return {.arguments = {node_programs_.at(static_cast<std::size_t>(node.role)), "--config",
                         directory / file_names::node},
-          .error_file = directory / "stderr.log"};
+          .error_file = directory / "stderr.log",
+          .core = find_core(node)};
 }
 
 ProcessCommand Deployment::make_test_bed_command(const std::string& subcommand,
@@ -156,6 +163,8 @@ ProcessCommand Deployment::make_test_bed_command(const std::string& subcommand,
   ProcessCommand command{{own_program_, subcommand, "--config", config_file}};
   if (index) {
     command.arguments.insert(command.arguments.end(), {"--index", std::to_string(*index)});
+    command.core = find_core(subcommand == "relay" ? NodeId{Role::detector, 2 * *index}
+                                                   : NodeId{Role::substation, *index});
   }
   command.error_file = get_test_bed_path(fmt::format("{}-{}.log", subcommand, index.value_or(0)));
   return command;

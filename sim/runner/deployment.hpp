@@ -45,6 +45,7 @@ class Deployment {
  private:
   DeploymentPlan make_deployment_plan() const;
   ApiEndpoint get_api_endpoint(std::uint32_t controller) const;
+  std::optional<int> find_core(NodeId node) const;
   void write_grid_records() const;
 
   const Scenario& scenario_;

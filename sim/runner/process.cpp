@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "common/file_descriptor.hpp"
+#include "transport/scheduling.hpp"
 
 namespace ras::sim {
 namespace {
@@ -24,6 +25,7 @@ struct ChildContext {
   int output_descriptor = -1;
   int error_descriptor = -1;
   pid_t parent = 0;
+  std::optional<int> core;
   int exec_error = 0;
 };
 
@@ -35,6 +37,9 @@ struct ChildContext {
     return 1;
   }
   setpgid(0, 0);
+  if (context.core) {
+    pin_to_core(*context.core);
+  }
   dup2(context.output_descriptor, STDOUT_FILENO);
   dup2(context.error_descriptor, STDERR_FILENO);
   // A child that kept one of the runner's sockets or locks would hold it open.
@@ -75,8 +80,12 @@ pid_t spawn_process(const ProcessCommand& command, int output_descriptor) {
   const FileDescriptor error_file(check_system_call(
       open(command.error_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
       "cannot open " + command.error_file.string()));
-  ChildContext context{get_pointers(command.arguments), merge_environment(command.environment),
-                       output_descriptor, error_file.get(), getpid()};
+  ChildContext context{get_pointers(command.arguments),
+                       merge_environment(command.environment),
+                       output_descriptor,
+                       error_file.get(),
+                       getpid(),
+                       command.core};
   context.arguments.push_back(nullptr);
   context.environment.push_back(nullptr);
 

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,8 @@ struct ProcessCommand {
   std::vector<std::string> environment;
   /// Standard error is appended to this file.
   std::filesystem::path error_file;
+  /// If set, the only core that the process runs on.
+  std::optional<int> core;
 };
 
 /// Starts a process in its own process group, so that a terminal's signals reach the runner only.

@@ -31,15 +31,14 @@ std::array<FileDescriptor, 2> open_log_pipe() {
   return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
-const Deployment& block_runner_signals(const Deployment& deployment) {
-  block_signals({SIGINT, SIGTERM, SIGHUP, SIGCHLD, SIGPIPE});
-  return deployment;
-}
-
 }  // namespace
 
+Cluster::SignalMask::SignalMask() {
+  block_signals({SIGINT, SIGTERM, SIGHUP, SIGCHLD, SIGPIPE});
+}
+
 Cluster::Cluster(const Deployment& deployment)
-    : deployment_(block_runner_signals(deployment)),
+    : deployment_(deployment),
       log_pipe_(open_log_pipe()),
       monitor_(deployment.get_output().get_path(),
                {[this](NodeId node) { nodes_.handle_start(node); },

@@ -58,6 +58,10 @@ class Cluster {
   void handle_unexpected_exit(Supervisor::ProcessIndex index, const std::string& message);
   void update_api_candidates();
 
+  /// The first member, so that the threads of the others inherit the mask.
+  struct SignalMask {
+    SignalMask();
+  } signal_mask_;
   const Deployment& deployment_;
   EventLoop loop_;
   TaskQueue tasks_{loop_};

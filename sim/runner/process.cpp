@@ -30,7 +30,7 @@ struct ChildContext {
 };
 
 /// Shares the parent's memory until execve, so it makes system calls only.
-[[gnu::no_sanitize("address", "thread")]] int execute_child(void* argument) {
+__attribute__((no_sanitize("address", "thread"))) int execute_child(void* argument) {
   auto& context = *static_cast<ChildContext*>(argument);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != context.parent) {

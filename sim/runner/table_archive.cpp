@@ -62,6 +62,9 @@ void TableArchive::fetch_pushed_table(const TablePush& push) {
     const auto json = fetch_table(push.version, push.activation_time);
     if (json && json->at("default_digest") != default_digest_ && fetch_table(default_version, {})) {
       default_digest_ = json->at("default_digest");
+      // A change of settings replaces the default, but earlier trips may have used this one.
+      std::filesystem::copy_file(get_path(default_version),
+                                 directory_ / fmt::format("0.{}.json", push.version));
     }
   } catch (const std::exception&) {
     tasks_.post_exception();
@@ -88,18 +91,19 @@ void TableArchive::remove_expired_tables(TimePoint now) {
 }
 
 const FetchedTable& TableArchive::get_active_table(TimePoint now) const {
-  for (auto item = tables_.rbegin(); item != tables_.rend(); ++item) {
-    const Duration active_time = now - item->second.activation_time;
+  const FetchedTable* active = &get_default_table();
+  for (const auto& [version, entry] : tables_) {
+    const Duration active_time = now - entry.activation_time;
     if (active_time >= 0s && active_time + timing::snapshot_lead <= timing::table_life) {
-      return *item->second.table;
+      active = entry.table.get();
     }
   }
-  return get_default_table();
+  return *active;
 }
 
 std::vector<Version> TableArchive::keep_only(const std::set<Version>& versions) {
   worker_.reset();
-  std::set<std::filesystem::path> kept_paths = {get_path(default_version)};
+  std::set<std::filesystem::path> kept_paths;
   std::vector<Version> missing_versions;
   for (const Version version : versions) {
     kept_paths.insert(get_path(version));
@@ -108,7 +112,7 @@ std::vector<Version> TableArchive::keep_only(const std::set<Version>& versions) 
     }
   }
   for (const auto& file : std::filesystem::directory_iterator(directory_)) {
-    if (!kept_paths.contains(file.path())) {
+    if (!kept_paths.contains(file.path()) && !file.path().filename().string().starts_with("0.")) {
       std::filesystem::remove(file.path());
     }
   }

@@ -30,7 +30,7 @@ class TableArchive {
   const FetchedTable& get_active_table(TimePoint now) const;
   const FetchedTable& get_default_table() const { return *tables_.at(default_version).table; }
 
-  /// Leaves exactly these versions and the local default in tables/, and returns the ones that no
+  /// Leaves exactly these versions and the local defaults in tables/, and returns the ones that no
   /// controller has. It blocks, and no push may follow.
   std::vector<Version> keep_only(const std::set<Version>& versions);
 

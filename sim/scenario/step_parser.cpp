@@ -79,11 +79,11 @@ Action parse_trip(const TomlValue& table) {
     }
     trip.count = trip.contingencies.size();
   } else {
-    using enum TripSelection;
-    trip.selection = parse_choice<TripSelection>(table.get("select"), {{"largest", largest},
-                                                                       {"overlapping", overlapping},
-                                                                       {"random", random},
-                                                                       {"previous", previous}});
+    trip.selection = parse_choice<TripSelection>(table.get("select"),
+                                                 {{"largest", TripSelection::largest},
+                                                  {"overlapping", TripSelection::overlapping},
+                                                  {"random", TripSelection::random},
+                                                  {"previous", TripSelection::previous}});
   }
   for (const TomlValue& offset : table.find_array("offsets_ms")) {
     trip.offsets.push_back(parse_milliseconds(offset, 0, max_offset_ms));

@@ -85,6 +85,8 @@ Reply get_table(Context& context, const Request& request) {
   return {json_content_type, table->table_document.get([&] {
             Json document = convert_table_to_json(table->get_computed());
             document.update(convert_version(*table->stored));
+            document["default_digest"] =
+                fmt::format("{:016x}", table->stored->image.header.default_table.digest_prefix);
             return serialize_json(document);
           })};
 }

@@ -1,0 +1,117 @@
+"""Runs a campaign of rated-size scenarios, one after another, and totals their audits."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+from campaign_scenarios import (
+    Table,
+    format_scenario,
+    make_fault_scenarios,
+    make_rated_scenario,
+    make_sweep_scenarios,
+)
+
+CONFIDENCE = 0.95
+LATENCIES = ("trip_latency_ms", "event_overhead_ms", "report_latency_ms")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("campaign", choices=["rated", "triples", "faults"])
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--seed-count", type=int, default=5, help="for rated")
+    parser.add_argument("--case", type=Path, help="for rated: a MATPOWER case as the grid")
+    parser.add_argument("--event-count", type=int, default=1000, help="for faults")
+    parser.add_argument(
+        "--only-seed", type=int, action="append", help="run and total these runs alone"
+    )
+    parser.add_argument(
+        "--resume", action="store_true", help="keep the finished runs in the output directory"
+    )
+    return parser.parse_args()
+
+
+def make_scenarios(arguments: argparse.Namespace) -> list[Table]:
+    if arguments.campaign == "triples":
+        return make_sweep_scenarios(arguments.first_seed)
+    if arguments.campaign == "faults":
+        return make_fault_scenarios(arguments.first_seed, arguments.event_count)
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+    return [make_rated_scenario(seed, arguments.case) for seed in seeds]
+
+
+def run_scenario(scenario: Table, directory: Path) -> Table:
+    """Returns the run's summary, with its exit status and its counts."""
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "scenario.toml").write_text(format_scenario(scenario))
+    program = Path(os.environ.get("RAS_BIN_DIRECTORY", "build/bin")) / "ras-sim"
+    with (directory / "output.txt").open("w") as output:
+        status = subprocess.call(
+            [program, "run", directory / "scenario.toml", "-o", directory],
+            stdout=output,
+            stderr=output,
+        )
+    result: Table = {"seed": scenario["seed"], "exit_status": status}
+    if (directory / "summary.json").exists():
+        result |= json.loads((directory / "summary.json").read_text())
+        result["armed_after_s"] = json.loads((directory / "run.json").read_text())["armed_after_s"]
+        for name in ("detections", "episodes"):
+            result[name] = len((directory / f"{name}.jsonl").read_text().splitlines())
+    (directory / "result.json").write_text(json.dumps(result))
+    return result
+
+
+def describe_run(result: Table) -> str:
+    text = f"seed {result['seed']}: exit status {result['exit_status']}"
+    if "promises" not in result:
+        return f"{text}, no audit"
+    text += f", armed after {result['armed_after_s']:.1f} s, {result['detections']} events"
+    text += f", {result['telemetry_received_per_s']:.0f} telemetry/s"
+    return text + "".join(f", max {name} {result[name]['max']}" for name in LATENCIES)
+
+
+def print_totals(results: list[Table]) -> None:
+    checked: Counter[str] = Counter()
+    violated: Counter[str] = Counter()
+    for result in results:
+        for name, counts in result.get("promises", {}).items():
+            checked[name] += counts["checked"]
+            violated[name] += counts["violated"]
+    for name in checked:
+        print(f"  {name:32} {checked[name]:9} checked {violated[name]:7} violated")
+    failed_count = sum(result["exit_status"] != 0 for result in results)
+    print(f"{len(results) - failed_count} of {len(results)} runs passed")
+    for unit, key in (("event", "detections"), ("episode", "episodes")):
+        count = sum(result.get(key, 0) for result in results)
+        if failed_count == 0 and count > 0:
+            # The exact one-sided binomial bound for no failure in `count` independent trials.
+            bound = 1 - (1 - CONFIDENCE) ** (1 / count)
+            print(f"{count} {unit}s: under {bound:.2%} fail, at {CONFIDENCE:.0%} confidence")
+        else:
+            print(f"{count} {unit}s")
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    results = []
+    for scenario in make_scenarios(arguments):
+        if arguments.only_seed and scenario["seed"] not in arguments.only_seed:
+            continue
+        directory = arguments.output_directory / f"{arguments.campaign}-{scenario['seed']}"
+        if arguments.resume and (directory / "result.json").exists():
+            results.append(json.loads((directory / "result.json").read_text()))
+        else:
+            results.append(run_scenario(scenario, directory))
+        print(describe_run(results[-1]), flush=True)
+    print_totals(results)
+    return int(not results or any(result["exit_status"] != 0 for result in results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -79,7 +79,7 @@ type Matrix = {
   table: Version;
   contingencies: MatrixRow[];
   verified_case_count: number;
-  alarmed_cases: number[][];
+  alarmed_case_count: number;
 };
 
 type Entry = {

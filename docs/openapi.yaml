@@ -696,7 +696,7 @@ components:
               flow_mw: {type: number}
               zone_mw: {type: array, items: {type: number}, description: By zone.}
         verified_case_count: {type: integer}
-        alarmed_cases: {type: array, items: *ids, description: The minimal sets that no armed shed secures.}
+        alarmed_case_count: {type: integer, description: How many minimal sets the table lists as insecure.}
 
     Entry:
       type: object

@@ -61,7 +61,7 @@ export function createMatrixPage(context) {
     return [
       createParagraph(
         `Version ${matrix.table.version}, settings revision ${matrix.table.settings_revision}. All values are MW. ` +
-          `${formatInteger(matrix.verified_case_count)} cases verified by power flow; ${formatInteger(matrix.alarmed_cases.length)} cannot be secured.`,
+          `${formatInteger(matrix.verified_case_count)} cases verified by power flow; ${formatInteger(matrix.alarmed_case_count)} cannot be secured.`,
         "muted",
       ),
       createElement(

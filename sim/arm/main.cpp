@@ -57,7 +57,7 @@ void print_table(const Arguments& arguments) {
       arguments.is_default
           ? compute_default_table(model, settings, arguments.thread_count)
           : compute_table(model, make_nominal_snapshot(model, arguments.load_scale), settings,
-                          nullptr, {.thread_count = arguments.thread_count});
+                          {.thread_count = arguments.thread_count});
   const std::chrono::duration<double, std::milli> elapsed = read_monotonic_clock() - start;
 
   Json document = convert_table_to_json(computed);

@@ -67,7 +67,7 @@ Json convert_matrix(const GridModel& grid, CachedTable& table) {
   return {{"table", convert_version(*table.stored)},
           {"contingencies", std::move(rows)},
           {"verified_case_count", computed.details.verified_case_count},
-          {"alarmed_cases", computed.details.alarmed_cases}};
+          {"alarmed_case_count", computed.details.alarmed_cases.size()}};
 }
 
 }  // namespace

@@ -9,8 +9,8 @@ constexpr double max_cost = 25;
 
 }  // namespace
 
-CaseVerifier::CaseVerifier(const DraftTable& table)
-    : table_(table), entry_(table.make_case_entry()) {}
+CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies)
+    : table_(table), remedies_(remedies), entry_(table.make_case_entry()) {}
 
 bool CaseVerifier::is_balance_covered(const ContingencySet& contingencies) const {
   const CommonSection& common = table_.get_common();
@@ -25,21 +25,13 @@ bool CaseVerifier::is_balance_covered(const ContingencySet& contingencies) const
 }
 
 bool CaseVerifier::verify_case(const ContingencySet& contingencies, VerificationResults& results) {
-  ++results.case_count;
   const OutageModel& outages = table_.get_outages();
   const Outage outage(outages, contingencies);
   bool is_secure = !outage.splits_grid() && is_balance_covered(contingencies);
   if (is_secure) {
     table_.compute_entry(contingencies, entry_);
     if (const auto overload = outage.find_overload(entry_.shed.effect, flows_)) {
-      Amendment amendment{contingencies};
-      is_secure = contingencies.size() > 1 && (deepen_relief_lists(outage, *overload, amendment) ||
-                                               add_explicit_entry(outage, amendment));
-      if (is_secure) {
-        results.amendments.push_back(std::move(amendment));
-      } else if (!outages.has_unit_gains()) {
-        table_.compute_entry(contingencies, entry_);
-      }
+      is_secure = remedies_.can_amend && amend_entry(outage, contingencies, *overload, results);
     }
     // The gains size the shed, but the real flows decide whether it is secure.
     if (!outages.has_unit_gains()) {
@@ -48,6 +40,9 @@ bool CaseVerifier::verify_case(const ContingencySet& contingencies, Verification
   }
   if (!is_secure) {
     results.insecure_cases.push_back(contingencies);
+  } else if (contingencies.size() == 2) {
+    extract_interactions(outages, table_.get_singles(), contingencies, flows_,
+                         results.interactions);
   }
   return is_secure;
 }
@@ -56,8 +51,8 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
                                        Amendment& amendment) {
   const ShedOrder& order = table_.get_order();
   for (int step = 0; step < max_list_step_count; ++step) {
-    const std::uint32_t index = table_.find_relief_list(overload);
-    const DraftConstraint& list = table_.get_constraints()[index];
+    const DraftConstraint& list =
+        table_.get_relief_lists().find_list(amendment.contingencies, overload);
     const Outage::Sensitivity sensitivity = outage.make_sensitivity(overload);
     double excess_mw = sensitivity.get_excess_mw(entry_.shed.effect);
     std::size_t depth = 0;
@@ -71,12 +66,13 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
       return false;
     }
 
-    auto weight = std::ranges::find(amendment.weights, index, &ConstraintWeight::constraint);
+    auto weight = std::ranges::find(amendment.weights, &list, &ListWeight::list);
     if (weight == amendment.weights.end()) {
-      weight = amendment.weights.insert(weight, {index});
+      weight = amendment.weights.insert(weight, {&list});
     }
     const std::uint64_t level = std::uint64_t{list.thresholds[depth - 1]} + 1;
-    weight->weight = level - entry_.levels[index];
+    weight->level = level;
+    weight->weight = level - table_.get_level(list, entry_);
     entry_.shed.add_feeders(table_.get_outages(), order,
                             {list.ranks.data(), list.get_depth(level)});
 
@@ -89,12 +85,28 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
   return false;
 }
 
-bool CaseVerifier::add_explicit_entry(const Outage& outage, Amendment& amendment) {
-  amendment.weights.clear();
-  table_.compute_entry(amendment.contingencies, entry_);
-  amendment.plan =
-      optimize_shed(table_.get_outages(), table_.get_order(), outage, 0, max_cost, entry_.shed);
-  return !outage.find_overload(entry_.shed.effect, flows_);
+bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& contingencies,
+                               const Loading& overload, VerificationResults& results) {
+  Amendment amendment{contingencies};
+  if (deepen_relief_lists(outage, overload, amendment)) {
+    results.amendments.push_back(std::move(amendment));
+    return true;
+  }
+  table_.compute_entry(contingencies, entry_);
+  if (!remedies_.can_optimize) {
+    return false;
+  }
+  ++results.optimization_count;
+  Shed shed = entry_.shed;
+  ShedPlan plan =
+      optimize_shed(table_.get_outages(), table_.get_order(), outage, {.max_cost = max_cost}, shed);
+  const auto remaining = outage.find_overload(shed.effect, flows_);
+  // A pair that cannot be secured still gets a shed that lessens its overload.
+  if (!remaining || (contingencies.size() == 2 && remaining->fraction < overload.fraction)) {
+    results.amendments.push_back({contingencies, {}, std::move(plan)});
+    entry_.shed = std::move(shed);
+  }
+  return !remaining;
 }
 
 }  // namespace ras

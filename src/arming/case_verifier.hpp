@@ -1,32 +1,44 @@
 #pragma once
 
 #include "arming/draft_table.hpp"
+#include "arming/triple_screen.hpp"
 
 namespace ras {
 
 struct VerificationResults {
   std::vector<Amendment> amendments;
+  /// Of the secure pairs.
+  std::vector<Interaction> interactions;
   /// Insecure even with its amendment.
   std::vector<ContingencySet> insecure_cases;
-  std::size_t case_count = 0;
+  std::size_t optimization_count = 0;
+};
+
+struct Remedies {
+  bool can_amend = false;
+  /// Whether an amendment may be an explicit entry, from the linear program.
+  bool can_optimize = false;
 };
 
 /// Runs the power flow of one set's entry, and amends the entry if it falls short. Holds scratch
 /// space, so each thread needs its own.
 class CaseVerifier {
  public:
-  explicit CaseVerifier(const DraftTable& table);
+  CaseVerifier(const DraftTable& table, Remedies remedies);
 
   /// Returns whether the case is secure.
   bool verify_case(const ContingencySet& contingencies, VerificationResults& results);
 
  private:
   bool is_balance_covered(const ContingencySet& contingencies) const;
-  /// Each leaves the amended shed in entry_, and returns whether it is secure.
+  /// Leaves the resulting shed in entry_, and returns whether it is secure.
+  bool amend_entry(const Outage& outage, const ContingencySet& contingencies,
+                   const Loading& overload, VerificationResults& results);
+  /// Returns whether the lists secure the case.
   bool deepen_relief_lists(const Outage& outage, Loading overload, Amendment& amendment);
-  bool add_explicit_entry(const Outage& outage, Amendment& amendment);
 
   const DraftTable& table_;
+  Remedies remedies_;
   CaseEntry entry_;
   FlowVector flows_;
 };

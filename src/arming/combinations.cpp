@@ -1,114 +1,184 @@
 #include "arming/combinations.hpp"
 
-#include <numeric>
-
+#include "arming/coupled_triples.hpp"
+#include "arming/pair_filter.hpp"
 #include "arming/parallel_for.hpp"
+#include "arming/sort_unique.hpp"
 
 namespace ras {
 namespace {
 
-/// A triple is coupled if two of its members are among this many nearest to the third.
-constexpr std::size_t neighbor_count = 16;
-/// The flow changes below this fraction of a branch's limit play no part in nearness.
-constexpr float min_influence = 0.02F;
-constexpr std::size_t cases_per_task = 256;
+constexpr std::size_t cases_per_task = 64;
+constexpr std::size_t tasks_per_batch = 32;
 
-void verify_cases(DraftTable& table, const std::vector<ContingencySet>& cases,
-                  std::size_t thread_count, VerificationResults& results) {
-  std::vector<VerificationResults> tasks((cases.size() + cases_per_task - 1) / cases_per_task);
-  run_parallel_for(tasks.size(), thread_count, [&](std::size_t task) {
-    CaseVerifier verifier(table);
-    const std::size_t end = std::min(cases.size(), (task + 1) * cases_per_task);
-    for (std::size_t index = task * cases_per_task; index < end; ++index) {
-      verifier.verify_case(cases[index], tasks[task]);
-    }
-  });
-  for (const VerificationResults& task : tasks) {
-    for (const Amendment& amendment : task.amendments) {
-      table.add_amendment(amendment);
-    }
-    results.insecure_cases.insert(results.insecure_cases.end(), task.insecure_cases.begin(),
-                                  task.insecure_cases.end());
-  }
-  results.case_count += cases.size();
+// Budgets, for each participant. They bound the time and the size of the table on any grid; a
+// case that they leave insecure is alarmed.
+constexpr std::size_t max_optimization_count = 10;
+/// In terms. A term takes about as many bytes as feeders_per_term feeders of an explicit entry.
+constexpr std::size_t max_amendment_size = 100;
+constexpr std::size_t feeders_per_term = 8;
+/// With more predicted overloads than this, they are alarmed without a power flow.
+constexpr std::size_t max_verified_prediction_count = 10;
+/// With more than this, every case is alarmed.
+constexpr std::size_t max_prediction_count = 1000;
+
+template <typename T>
+void append(std::vector<T>& values, const std::vector<T>& more) {
+  values.insert(values.end(), more.begin(), more.end());
 }
 
-std::vector<ContingencySet> list_pairs(const std::vector<ContingencyId>& participants) {
-  std::vector<ContingencySet> pairs;
-  for (auto first = participants.begin(); first != participants.end(); ++first) {
-    for (auto second = first + 1; second != participants.end(); ++second) {
-      pairs.push_back({*first, *second});
+class CombinationSearch {
+ public:
+  CombinationSearch(const GridModel& model, DraftTable& table,
+                    const std::vector<ContingencyId>& participants, std::size_t thread_count,
+                    VerificationSummary& summary)
+      : model_(model),
+        table_(table),
+        participants_(participants),
+        thread_count_(thread_count),
+        summary_(summary),
+        screen_(table.get_outages(), table.get_singles(), participants),
+        is_pair_insecure_(table.get_singles().size(),
+                          std::vector<bool>(table.get_singles().size())) {}
+
+  void run() {
+    // The prediction is exact for a triple with a member that is independent of the other two.
+    const std::vector<ContingencySet> pairs = list_dependent_pairs();
+    verify_cases(pairs);
+    summary_.case_count += participants_.size() * (participants_.size() - 1) / 2 - pairs.size();
+    std::vector<ContingencySet> coupled =
+        list_coupled_triples(model_, table_.get_outages(), list_partners(pairs), thread_count_);
+    std::erase_if(coupled, [&](const ContingencySet& triple) { return has_insecure_pair(triple); });
+    verify_cases(coupled);
+
+    auto predicted = screen_.predict_overloads(get_budget(max_prediction_count), thread_count_);
+    if (!predicted) {
+      summary_.insecure_cases.emplace_back();
+      return;
+    }
+    std::erase_if(*predicted, [&](const ContingencySet& triple) {
+      return has_insecure_pair(triple) || std::ranges::binary_search(coupled, triple);
+    });
+    if (predicted->size() <= get_budget(max_verified_prediction_count)) {
+      verify_cases(*predicted);
+    } else {
+      append(summary_.insecure_cases, *predicted);
     }
   }
-  return pairs;
-}
 
-/// For two contingencies, the sum over the branches of the product of their flow changes.
-Eigen::MatrixXf compute_nearness(const DraftTable& table) {
-  const OutageModel& outages = table.get_outages();
-  const auto level = static_cast<std::uint32_t>(outages.get_levels().size() - 1);
-  const FlowVector no_shed = outages.make_zero_vector();
-  FlowVector base;
-  FlowVector flows;
-  Outage(outages, {}).compute_flows(level, no_shed, base);
-  std::vector<std::vector<std::pair<ContingencyId, float>>> influences(base.size());
-  for (const ContingencyId contingency : table.get_participants()) {
-    Outage(outages, {contingency}).compute_flows(level, no_shed, flows);
-    for (Eigen::Index row = 0; row < base.size(); ++row) {
-      if (const float change = std::abs(flows[row] - base[row]); change > min_influence) {
-        influences[row].emplace_back(contingency, change);
+ private:
+  std::size_t get_budget(std::size_t count_per_participant) const {
+    // A small grid is cheap in any case, and its cases are all coupled.
+    constexpr std::size_t min_participant_count = 100;
+    return count_per_participant * std::max(participants_.size(), min_participant_count);
+  }
+
+  bool has_insecure_pair(const ContingencySet& triple) const {
+    return is_pair_insecure_[triple[0]][triple[1]] || is_pair_insecure_[triple[0]][triple[2]] ||
+           is_pair_insecure_[triple[1]][triple[2]];
+  }
+
+  /// The budgets are checked between batches, so the result does not depend on the threads.
+  void verify_cases(std::span<const ContingencySet> cases) {
+    summary_.case_count += cases.size();
+    while (!cases.empty()) {
+      const auto batch = cases.first(std::min(cases.size(), cases_per_task * tasks_per_batch));
+      cases = cases.subspan(batch.size());
+      const Remedies remedies = {
+          .can_amend = amendment_size_ < get_budget(max_amendment_size),
+          .can_optimize = optimization_count_ < get_budget(max_optimization_count)};
+      std::vector<VerificationResults> tasks((batch.size() + cases_per_task - 1) / cases_per_task);
+      run_parallel_for(tasks.size(), thread_count_, [&](std::size_t task) {
+        CaseVerifier verifier(table_, remedies);
+        const auto rest = batch.subspan(task * cases_per_task);
+        for (const ContingencySet& contingencies :
+             rest.first(std::min(rest.size(), cases_per_task))) {
+          verifier.verify_case(contingencies, tasks[task]);
+        }
+      });
+      for (const VerificationResults& results : tasks) {
+        apply_results(results);
       }
     }
   }
-  const Eigen::Index count = std::ssize(table.get_singles());
-  Eigen::MatrixXf nearness = Eigen::MatrixXf::Zero(count, count);
-  for (const auto& row : influences) {
-    for (const auto& [first, first_change] : row) {
-      for (const auto& [second, second_change] : row) {
-        nearness(second, first) += first_change * second_change;
+
+  void apply_results(const VerificationResults& results) {
+    for (const Amendment& amendment : results.amendments) {
+      table_.add_amendment(amendment);
+      amendment_size_ += amendment.weights.size() + amendment.plan.ranks.size() / feeders_per_term;
+    }
+    for (const ContingencySet& insecure : results.insecure_cases) {
+      if (insecure.size() == 2) {
+        is_pair_insecure_[insecure[0]][insecure[1]] = true;
       }
     }
+    append(summary_.insecure_cases, results.insecure_cases);
+    screen_.add_interactions(results.interactions);
+    optimization_count_ += results.optimization_count;
   }
-  return nearness;
-}
 
-/// Leaves out the triples that contain an insecure pair; insecure_cases is sorted.
-std::vector<ContingencySet> list_coupled_triples(
-    const DraftTable& table, const std::vector<ContingencySet>& insecure_cases) {
-  const auto is_secure = [&](ContingencyId first, ContingencyId second) {
-    return !std::ranges::binary_search(insecure_cases, ContingencySet{first, second});
-  };
-  const Eigen::MatrixXf nearness = compute_nearness(table);
-  std::vector<ContingencySet> triples;
-  for (const ContingencyId center : table.get_participants()) {
-    std::vector<ContingencyId> neighbors = table.get_participants();
-    std::erase_if(neighbors, [&](ContingencyId other) {
-      return other == center || !is_secure(center, other);
-    });
-    const auto end =
-        neighbors.begin() + std::min<std::ptrdiff_t>(std::ssize(neighbors), neighbor_count);
-    std::ranges::partial_sort(neighbors, end, {}, [&](ContingencyId other) {
-      return std::pair(-nearness(other, center), other);
-    });
-    for (auto first = neighbors.begin(); first != end; ++first) {
-      for (auto second = first + 1; second != end; ++second) {
-        if (is_secure(*first, *second)) {
-          triples.push_back({center, *first, *second});
+  std::vector<ContingencySet> list_dependent_pairs() const {
+    const PairFilter filter(table_, participants_);
+    std::vector<std::vector<ContingencySet>> pairs(participants_.size());
+    run_parallel_for(participants_.size(), thread_count_, [&](std::size_t first) {
+      for (std::size_t second = first + 1; second < participants_.size(); ++second) {
+        if (const ContingencySet pair = {participants_[first], participants_[second]};
+            !filter.is_independent(pair)) {
+          pairs[first].push_back(pair);
         }
       }
-    }
+    });
+    return merge_unique(pairs);
   }
-  std::ranges::sort(triples);
-  triples.erase(std::ranges::unique(triples).begin(), triples.end());
-  return triples;
-}
+
+  /// For each contingency, the other members of its secure pairs.
+  std::vector<std::vector<ContingencyId>> list_partners(
+      const std::vector<ContingencySet>& pairs) const {
+    std::vector<std::vector<ContingencyId>> partners(model_.contingencies.size());
+    for (const ContingencySet& pair : pairs) {
+      if (!is_pair_insecure_[pair[0]][pair[1]]) {
+        partners[pair[0]].push_back(pair[1]);
+        partners[pair[1]].push_back(pair[0]);
+      }
+    }
+    return partners;
+  }
+
+  const GridModel& model_;
+  DraftTable& table_;
+  const std::vector<ContingencyId>& participants_;
+  std::size_t thread_count_;
+  VerificationSummary& summary_;
+  TripleScreen screen_;
+  /// By the lower ID, and then the higher.
+  std::vector<std::vector<bool>> is_pair_insecure_;
+  std::size_t amendment_size_ = 0;
+  std::size_t optimization_count_ = 0;
+};
 
 }  // namespace
 
-void secure_combinations(DraftTable& table, std::size_t thread_count,
-                         VerificationResults& results) {
-  verify_cases(table, list_pairs(table.get_participants()), thread_count, results);
-  verify_cases(table, list_coupled_triples(table, results.insecure_cases), thread_count, results);
+VerificationSummary secure_table(const GridModel& model, DraftTable& table,
+                                 const Settings& settings, const ComputeOptions& options) {
+  // Only armed, secure contingencies are combined: a set with an insecure one is alarmed already.
+  VerificationSummary summary;
+  VerificationResults results;
+  std::vector<ContingencyId> participants;
+  CaseVerifier verifier(table, {});
+  for (ContingencyId id = 0; id < settings.modes.size(); ++id) {
+    if (table.get_common().contingencies[id].state == ContingencyState::armed) {
+      ++summary.case_count;
+      if (verifier.verify_case({id}, results) && settings.modes[id] == ContingencyMode::armed) {
+        participants.push_back(id);
+      }
+    }
+  }
+  summary.insecure_cases = std::move(results.insecure_cases);
+  if (options.includes_combinations && participants.size() > 1) {
+    CombinationSearch(model, table, participants, options.thread_count, summary).run();
+  }
+  std::ranges::sort(summary.insecure_cases);
+  return summary;
 }
 
 }  // namespace ras

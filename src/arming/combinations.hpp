@@ -1,12 +1,21 @@
 #pragma once
 
 #include "arming/case_verifier.hpp"
+#include "arming/compute_table.hpp"
 
 namespace ras {
 
-/// Verifies every pair of the table's participants and then their coupled triples, and amends the
-/// table. A term changes only the entries of its supersets, so a verified entry stays as it is.
-/// Appends the minimal insecure sets to results.
-void secure_combinations(DraftTable& table, std::size_t thread_count, VerificationResults& results);
+struct VerificationSummary {
+  /// The minimal sets that are insecure or are predicted to be, in ascending order.
+  std::vector<ContingencySet> insecure_cases;
+  /// How many sets had a power flow, in full or by superposition.
+  std::size_t case_count = 0;
+};
+
+/// Verifies every single, every pair, and then the triples that are coupled or are predicted to
+/// overload, and amends the table for them. A term changes only the entries of its supersets, so a
+/// verified entry stays as it is.
+VerificationSummary secure_table(const GridModel& model, DraftTable& table,
+                                 const Settings& settings, const ComputeOptions& options);
 
 }  // namespace ras

@@ -65,18 +65,13 @@ class TableCalculation {
     std::vector<SingleEntry> singles = compute_singles(outages, order, common);
     DraftTable draft(outages, order, std::move(common), std::move(singles));
 
-    VerificationResults results;
-    const std::vector<ContingencyId> participants = verify_singles(draft, results);
-    if (options_.includes_combinations && participants.size() > 1) {
-      draft.add_branch_constraints(participants, options_.thread_count);
-      secure_combinations(draft, options_.thread_count, results);
-    }
+    const VerificationSummary summary = secure_table(model_, draft, settings_, options_);
 
     ComputedTable computed;
     export_table(draft, computed);
     apply_modes(computed.table.common);
     describe_state(computed.details);
-    report_table(model_, settings_, solution_, draft, results, computed.details);
+    report_table(model_, settings_, solution_, draft, summary, computed.details);
     return computed;
   }
 
@@ -173,21 +168,6 @@ class TableCalculation {
     return singles;
   }
 
-  /// Returns the contingencies that are armed and secure. Only those are combined: any set with
-  /// an insecure member is alarmed already.
-  std::vector<ContingencyId> verify_singles(const DraftTable& draft,
-                                            VerificationResults& results) const {
-    std::vector<ContingencyId> participants;
-    CaseVerifier verifier(draft);
-    for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
-      if (draft.get_common().contingencies[id].state == ContingencyState::armed &&
-          verifier.verify_case({id}, results) && settings_.modes[id] == ContingencyMode::armed) {
-        participants.push_back(id);
-      }
-    }
-    return participants;
-  }
-
   void apply_modes(CommonSection& common) const {
     for (ContingencyId id = 0; id < common.contingencies.size(); ++id) {
       ContingencyState& state = common.contingencies[id].state;
@@ -227,8 +207,7 @@ class TableCalculation {
 }  // namespace
 
 ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
-                            const Settings& settings, const ComputedTable* /*previous*/,
-                            const ComputeOptions& options) {
+                            const Settings& settings, const ComputeOptions& options) {
   const TableCalculation calculation(model, snapshot, settings, options);
   return calculation.compute({calculation.get_present_level()});
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 // The arming calculation; docs/arming.md describes it. The result depends only on the model,
-// the snapshot, the settings and the given tables, never on time or on thread_count.
+// the snapshot, the settings and the default table, never on time or on thread_count.
 
 #include "arming/grid_snapshot.hpp"
 #include "arming/settings.hpp"
@@ -19,14 +19,12 @@ struct ComputeOptions {
   bool includes_combinations = true;
 };
 
-/// The settings must be valid for the model. previous may be null; it keeps the choice between
-/// equivalent feeders stable from one version to the next.
+/// The settings must be valid for the model.
 ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
-                            const Settings& settings, const ComputedTable* previous = nullptr,
-                            const ComputeOptions& options = {});
+                            const Settings& settings, const ComputeOptions& options = {});
 
 /// The local default: one table for every load from light to peak. Its details are for nominal
-/// load. It takes about three times as long as compute_table.
+/// load. It takes about twice as long as compute_table.
 ComputedTable compute_default_table(const GridModel& model, const Settings& settings,
                                     std::size_t thread_count = 1);
 

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "arming/parallel_for.hpp"
 #include "table/entry.hpp"
 
 namespace ras {
@@ -13,57 +12,37 @@ DraftTable::DraftTable(const OutageModel& outages, const ShedOrder& order, Commo
       order_(order),
       common_(std::move(common)),
       singles_(std::move(singles)),
-      constraints_(2 * outages.get_monitored().size()),
-      build_flags_(constraints_.size()),
-      single_weights_(singles_.size()),
+      relief_lists_(outages, order, singles_),
       pair_weights_(singles_.size()) {}
 
-void DraftTable::add_branch_constraints(std::vector<ContingencyId> participants,
-                                        std::size_t thread_count) {
-  participants_ = std::move(participants);
-  builder_.emplace(outages_, order_, singles_, participants_);
-  run_parallel_for(outages_.get_monitored().size(), thread_count, [&](std::uint32_t row) {
-    for (const float direction : {1.0F, -1.0F}) {
-      if (builder_->needs_terms(row, direction)) {
-        find_relief_list({.row = row, .direction = direction});
-      }
-    }
-  });
-  for (std::uint32_t constraint = 0; constraint < constraints_.size(); ++constraint) {
-    for (const Term& term : constraints_[constraint].terms) {
-      index_term(constraint, term);
-    }
-  }
+std::uint64_t DraftTable::get_level(const DraftConstraint& list, const CaseEntry& entry) const {
+  const auto index = list_indices_.find(&list);
+  return index == list_indices_.end() ? 0 : entry.levels[index->second];
 }
 
-std::uint32_t DraftTable::find_relief_list(const Loading& loading) const {
-  const std::uint32_t index = 2 * loading.row + (loading.direction < 0 ? 1 : 0);
-  std::call_once(build_flags_[index],
-                 [&] { constraints_[index] = builder_->build(loading.row, loading.direction); });
-  return index;
-}
-
-void DraftTable::index_term(std::uint32_t constraint, const Term& term) {
-  const ConstraintWeight weight{constraint, term.weight};
-  if (term.contingencies.size() == 1) {
-    single_weights_[term.contingencies[0]].push_back(weight);
-  } else if (term.contingencies.size() == 2) {
+void DraftTable::index_last_term(std::uint32_t constraint) {
+  const Term& term = constraints_[constraint].terms.back().term;
+  if (term.contingencies.size() == 2) {
     auto& weights = pair_weights_[term.contingencies[0]];
     const ContingencyId second = term.contingencies[1];
     weights.insert(std::ranges::upper_bound(weights, second, {}, &PairWeight::second),
-                   {second, weight});
+                   {second, constraint, term.weight});
   }
 }
 
 void DraftTable::add_amendment(const Amendment& amendment) {
-  for (const auto [constraint, weight] : amendment.weights) {
-    constraints_[constraint].terms.push_back({amendment.contingencies, weight});
-    index_term(constraint, constraints_[constraint].terms.back());
+  for (const auto& [list, weight, level] : amendment.weights) {
+    const auto [index, is_new] = list_indices_.try_emplace(list, constraints_.size());
+    if (is_new) {
+      constraints_.push_back(*list);
+    }
+    constraints_[index->second].terms.push_back({{amendment.contingencies, weight}, level});
+    index_last_term(index->second);
   }
   if (!amendment.plan.ranks.empty()) {
     constraints_.push_back(make_explicit_entry(amendment.contingencies, amendment.plan.ranks,
                                                amendment.plan.binding_branches));
-    index_term(constraints_.size() - 1, constraints_.back().terms.front());
+    index_last_term(constraints_.size() - 1);
   }
 }
 
@@ -73,19 +52,15 @@ void DraftTable::compute_levels(const ContingencySet& contingencies, CaseEntry& 
     entry.levels[constraint] = 0;
   }
   entry.active_constraints.clear();
-  const auto add_weight = [&](const ConstraintWeight& weight) {
-    if (entry.levels[weight.constraint] == 0) {
-      entry.active_constraints.push_back(weight.constraint);
-    }
-    entry.levels[weight.constraint] += weight.weight;
-  };
   for (std::size_t first = 0; first < contingencies.size(); ++first) {
-    std::ranges::for_each(single_weights_[contingencies[first]], add_weight);
     for (std::size_t second = first + 1; second < contingencies.size(); ++second) {
       for (const PairWeight& pair :
            std::ranges::equal_range(pair_weights_[contingencies[first]], contingencies[second], {},
                                     &PairWeight::second)) {
-        add_weight(pair.weight);
+        if (entry.levels[pair.constraint] == 0) {
+          entry.active_constraints.push_back(pair.constraint);
+        }
+        entry.levels[pair.constraint] += pair.weight;
       }
     }
   }
@@ -132,6 +107,9 @@ void DraftTable::compute_effect(const ContingencySet& contingencies, std::size_t
 
   EffectAccumulator accumulator(outages_, shed.effect);
   for (std::size_t index = 0; index < shed.members.words.size(); ++index) {
+    if (shed.members.words[index] == 0 && index * RankSet::word_size >= checkpoint * interval) {
+      continue;
+    }
     // The correction of each of the 64 ranks, from -3 to 3, as three bit planes in two's
     // complement.
     std::array<std::uint64_t, 3> planes = {shed.members.words[index], 0, 0};

@@ -1,21 +1,21 @@
 #pragma once
 
-#include <memory>
-#include <mutex>
-
 #include "arming/relief_list.hpp"
 
 namespace ras {
 
-struct ConstraintWeight {
-  std::uint32_t constraint = 0;
+struct ListWeight {
+  /// From ReliefLists.
+  const DraftConstraint* list = nullptr;
   std::uint32_t weight = 0;
+  /// With the weight added.
+  std::uint64_t level = 0;
 };
 
-/// What one pair or triple needs beyond what its subsets and the additive rule shed.
+/// What one pair or triple needs beyond what the terms of its subsets shed.
 struct Amendment {
   ContingencySet contingencies;
-  std::vector<ConstraintWeight> weights;
+  std::vector<ListWeight> weights;
   /// An explicit entry, if it is not empty.
   ShedPlan plan;
 };
@@ -44,15 +44,10 @@ class DraftTable {
   const ShedOrder& get_order() const { return order_; }
   const CommonSection& get_common() const { return common_; }
   const std::vector<SingleEntry>& get_singles() const { return singles_; }
-  const std::vector<ContingencyId>& get_participants() const { return participants_; }
-  /// Includes empty slots.
   const std::vector<DraftConstraint>& get_constraints() const { return constraints_; }
-
-  /// Adds the additive rule for the participants, which must not be empty. Call it once, before
-  /// find_relief_list.
-  void add_branch_constraints(std::vector<ContingencyId> participants, std::size_t thread_count);
-  /// The index of the constraint that relieves the loading. Builds its list on first use.
-  std::uint32_t find_relief_list(const Loading& loading) const;
+  ReliefLists& get_relief_lists() const { return relief_lists_; }
+  /// The level that entry has reached in one of the relief lists.
+  std::uint64_t get_level(const DraftConstraint& list, const CaseEntry& entry) const;
 
   CaseEntry make_case_entry() const { return {Shed(outages_, order_)}; }
   /// Applies the entry rule, as table/entry.hpp will to the finished table. The terms of triples
@@ -64,10 +59,11 @@ class DraftTable {
  private:
   struct PairWeight {
     ContingencyId second = 0;
-    ConstraintWeight weight;
+    std::uint32_t constraint = 0;
+    std::uint32_t weight = 0;
   };
 
-  void index_term(std::uint32_t constraint, const Term& term);
+  void index_last_term(std::uint32_t constraint);
   void compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const;
   void compute_effect(const ContingencySet& contingencies, std::size_t balance_depth,
                       Shed& shed) const;
@@ -76,12 +72,10 @@ class DraftTable {
   const ShedOrder& order_;
   CommonSection common_;
   std::vector<SingleEntry> singles_;
-  std::vector<ContingencyId> participants_;
-  std::optional<ReliefListBuilder> builder_;
-  /// Two relief lists for each monitored branch, and then the explicit entries.
-  mutable std::vector<DraftConstraint> constraints_;
-  mutable std::vector<std::once_flag> build_flags_;
-  std::vector<std::vector<ConstraintWeight>> single_weights_;
+  mutable ReliefLists relief_lists_;
+  std::vector<DraftConstraint> constraints_;
+  /// For each relief list that has a term, the index of its copy in constraints_.
+  std::map<const DraftConstraint*, std::uint32_t> list_indices_;
   /// By the first contingency, in ascending order of the second.
   std::vector<std::vector<PairWeight>> pair_weights_;
 };

@@ -35,25 +35,25 @@ Eigen::Vector3d Outage::get_interrupted_mw(std::uint32_t level) const {
   for (std::size_t member = 0; member < contingencies_.size(); ++member) {
     const double gain = applies_gains_ ? model_->gains_[contingencies_[member]] : 1;
     interrupted_mw[Eigen::Index(member)] =
-        gain * model_->base_flows_[level][get_element_row(member)];
+        gain * model_->level_flows_[level][get_element_row(member)];
   }
   return interrupted_mw;
 }
 
-void Outage::compute_flows(std::uint32_t level, const FlowVector& shed_effect,
-                           FlowVector& flows) const {
-  const auto scale = static_cast<float>(model_->levels_[level].feeder_scale);
-  Eigen::Vector3d interrupted_mw = get_interrupted_mw(level);
-  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
-    interrupted_mw[Eigen::Index(member)] += scale * shed_effect[get_element_row(member)];
-  }
-  const Eigen::Vector3f transfers = (inverse_coupling_ * interrupted_mw).cast<float>();
+void Outage::compute_flows(const FlowVector& shed_effect, FlowVector& flows) const {
   const Eigen::Index count = std::ssize(model_->monitored_);
-  const auto before = model_->base_flows_[level].head(count) + scale * shed_effect.head(count);
-  if (contingencies_.size() == 0) {
-    flows = before;
-    return;
+  flows.resize(model_->base_flows_.size());
+  for (std::uint32_t level = 0; level < model_->levels_.size(); ++level) {
+    compute_level_flows(level, shed_effect, flows.segment(level * count, count));
   }
+}
+
+void Outage::compute_level_flows(std::uint32_t level, const FlowVector& shed_effect,
+                                 Eigen::Ref<FlowVector> flows) const {
+  const auto scale = static_cast<float>(model_->levels_[level].feeder_scale);
+  const Eigen::Vector3f transfers = compute_transfers(level, shed_effect).cast<float>();
+  const Eigen::Index count = std::ssize(model_->monitored_);
+  const auto before = model_->level_flows_[level].head(count) + scale * shed_effect.head(count);
   // One fused pass. An absent member has a transfer of 0, and reads the first member's column.
   const auto scale_column = [&](std::size_t member) {
     const ContingencyId contingency = contingencies_[member < contingencies_.size() ? member : 0];
@@ -69,42 +69,40 @@ void Outage::compute_flows(std::uint32_t level, const FlowVector& shed_effect,
 
 std::optional<Loading> Outage::find_overload(const FlowVector& shed_effect,
                                              FlowVector& flows) const {
-  std::optional<Loading> worst;
-  for (std::uint32_t level = 0; level < model_->levels_.size(); ++level) {
-    compute_flows(level, shed_effect, flows);
-    const float maximum = flows.size() == 0 ? 0 : flows.cwiseAbs().maxCoeff();
-    if (maximum > (worst ? worst->fraction : 1)) {
-      std::uint32_t row = 0;
-      while (std::abs(flows[row]) < maximum) {
-        ++row;
-      }
-      worst = Loading{row, level, std::copysign(1.0F, flows[row]), maximum};
-    }
+  compute_flows(shed_effect, flows);
+  const float maximum = flows.size() == 0 ? 0 : flows.cwiseAbs().maxCoeff();
+  if (!(maximum > 1)) {
+    return std::nullopt;
   }
-  return worst;
+  Eigen::Index index = 0;
+  while (std::abs(flows[index]) < maximum) {
+    ++index;
+  }
+  return make_loading(flows, index);
 }
 
 Outage::Sensitivity Outage::make_sensitivity(const Loading& loading) const {
-  const MonitoredBranch& monitored = model_->monitored_[loading.row];
+  const MonitoredBranch& monitored = model_->get_monitored(loading);
+  const std::uint32_t row = model_->get_row(loading);
+  const std::uint32_t level = model_->get_level(loading);
   Eigen::Vector3d distribution = Eigen::Vector3d::Zero();
   for (std::size_t member = 0; member < contingencies_.size(); ++member) {
-    distribution[Eigen::Index(member)] =
-        model_->outage_columns_(loading.row, contingencies_[member]);
+    distribution[Eigen::Index(member)] = model_->outage_columns_(row, contingencies_[member]);
   }
   distribution = inverse_coupling_.transpose() * distribution;
 
   const double unit_mw = loading.direction * monitored.limit_mw;
-  const double shed_unit_mw = unit_mw * model_->levels_[loading.level].feeder_scale;
+  const double shed_unit_mw = unit_mw * model_->levels_[level].feeder_scale;
   Sensitivity sensitivity;
   sensitivity.model_ = model_;
-  sensitivity.rows_.fill(loading.row);
+  sensitivity.rows_.fill(row);
   sensitivity.weights_[0] = shed_unit_mw;
   for (std::size_t member = 0; member < contingencies_.size(); ++member) {
     sensitivity.rows_[1 + member] = get_element_row(member);
     sensitivity.weights_[1 + member] = shed_unit_mw * distribution[Eigen::Index(member)];
   }
-  const double unshed = model_->base_flows_[loading.level][loading.row] +
-                        distribution.dot(get_interrupted_mw(loading.level));
+  const double unshed =
+      model_->level_flows_[level][row] + distribution.dot(get_interrupted_mw(level));
   sensitivity.unshed_excess_mw_ = unit_mw * unshed - monitored.target * monitored.limit_mw;
   return sensitivity;
 }

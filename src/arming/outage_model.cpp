@@ -67,6 +67,14 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
   compute_columns(model, power_flow, thread_count);
 }
 
+float OutageModel::compute_max_effect(ContingencyId contingency) const {
+  FlowVector effects = outage_columns_.col(contingency).head(std::ssize(monitored_));
+  if (const auto row = own_rows_[contingency]) {
+    effects[*row] = 0;
+  }
+  return effects.lpNorm<Eigen::Infinity>();
+}
+
 void OutageModel::select_monitored_branches(const GridModel& model, const Topology& topology,
                                             double margin) {
   std::vector<std::optional<std::uint32_t>> branch_rows(model.branches.size());
@@ -86,7 +94,8 @@ void OutageModel::select_monitored_branches(const GridModel& model, const Topolo
       base_overloads_.push_back(branch);
     }
     branch_rows[branch] = monitored_.size();
-    monitored_.push_back({branch, limit_mw, static_cast<float>(target_mw / limit_mw)});
+    monitored_.push_back({branch, limit_mw, static_cast<float>(target_mw / limit_mw),
+                          static_cast<float>(std::max(1.0, rating_mw / limit_mw))});
   }
   for (const Contingency& contingency : model.contingencies) {
     const bool is_line = contingency.kind == ContingencyKind::line;
@@ -99,7 +108,13 @@ void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power
   const RowMapper mapper(model, monitored_);
   const Eigen::Index row_count = std::ssize(monitored_) + std::ssize(model.contingencies);
   for (const LoadLevel& level : levels_) {
-    mapper.fill(level.solution, 1, base_flows_.emplace_back(row_count));
+    mapper.fill(level.solution, 1, level_flows_.emplace_back(row_count));
+  }
+  base_flows_.resize(std::ssize(levels_) * std::ssize(monitored_));
+  targets_.resize(base_flows_.size());
+  for (std::uint32_t index = 0; index < base_flows_.size(); ++index) {
+    base_flows_[index] = level_flows_[get_level({index})][get_row({index})];
+    targets_[index] = get_monitored({index}).target;
   }
 
   const auto slack_responses = compute_slack_responses(model, power_flow);

@@ -31,38 +31,55 @@ struct MonitoredBranch {
   std::uint32_t branch = 0;
   /// A case is secure up to this flow.
   double limit_mw = 0;
-  /// A shed aims for this fraction of the limit.
+  /// What a shed aims for, and the emergency rating, as fractions of the limit.
   float target = 1;
+  float rating = 1;
 };
 
 /// One branch, in one direction, at one load level.
 struct Loading {
-  std::uint32_t row = 0;
-  std::uint32_t level = 0;
+  /// Index into a vector of monitored flows.
+  std::uint32_t flow_index = 0;
   /// +1 or -1.
   float direction = 1;
   /// The flow in that direction, as a fraction of the limit.
   float fraction = 0;
 };
 
+inline Loading make_loading(const FlowVector& flows, Eigen::Index index) {
+  return {static_cast<std::uint32_t>(index), std::copysign(1.0F, flows[index]),
+          std::abs(flows[index])};
+}
+
 class OutageModel {
  public:
   OutageModel(const GridModel& model, const PowerFlow& power_flow, std::vector<LoadLevel> levels,
               const Settings& settings, std::size_t thread_count);
 
-  const std::vector<MonitoredBranch>& get_monitored() const { return monitored_; }
+  /// A vector of monitored flows has the monitored rows of each load level in turn.
+  const FlowVector& get_base_flows() const { return base_flows_; }
+  const FlowVector& get_targets() const { return targets_; }
+  const MonitoredBranch& get_monitored(const Loading& loading) const {
+    return monitored_[loading.flow_index % monitored_.size()];
+  }
+  std::uint32_t get_row(const Loading& loading) const {
+    return loading.flow_index % monitored_.size();
+  }
+  std::uint32_t get_level(const Loading& loading) const {
+    return loading.flow_index / monitored_.size();
+  }
   const std::vector<LoadLevel>& get_levels() const { return levels_; }
   /// Branches that are too close to their rating, or above it, with no contingency. Their limit
   /// is raised to their flow, so that an unrelated contingency does not shed for them.
   const std::vector<std::uint32_t>& get_base_overloads() const { return base_overloads_; }
+  double get_gain(ContingencyId contingency) const { return gains_[contingency]; }
   bool has_unit_gains() const { return has_unit_gains_; }
 
   FlowVector make_zero_vector() const { return FlowVector::Zero(bus_columns_.rows()); }
   /// The effect of shedding 1 MW at a bus that has feeders.
   auto get_bus_column(BusIndex bus) const { return bus_columns_.col(bus_column_indices_[bus]); }
-  auto get_outage_column(ContingencyId contingency) const {
-    return outage_columns_.col(contingency);
-  }
+  /// The largest change of another monitored row for each MW of the contingency's transfer.
+  float compute_max_effect(ContingencyId contingency) const;
 
  private:
   friend class Outage;
@@ -79,13 +96,16 @@ class OutageModel {
   std::vector<std::uint8_t> splits_grid_;
   std::vector<double> gains_;
   bool has_unit_gains_ = true;
-  std::vector<FlowVector> base_flows_;
+  /// By load level: the whole flow vector with no outage and no shed.
+  std::vector<FlowVector> level_flows_;
+  FlowVector base_flows_;
+  FlowVector targets_;
   std::vector<std::uint32_t> bus_column_indices_;
   Eigen::MatrixXf bus_columns_;
   Eigen::MatrixXf outage_columns_;
 };
 
-/// The grid after up to three contingencies. The OutageModel must outlive it.
+/// The grid after one to three contingencies. The OutageModel must outlive it.
 class Outage {
  public:
   /// With applies_gains, each element interrupts its gain times its real power.
@@ -94,9 +114,20 @@ class Outage {
   /// Whether the outages island a bus or remove the last governor. No other method applies then.
   bool splits_grid() const { return splits_grid_; }
 
-  /// Replaces flows with the monitored rows after the outages and the shed.
-  void compute_flows(std::uint32_t level, const FlowVector& shed_effect, FlowVector& flows) const;
-  /// The highest loading over all load levels, if it is above the limit. flows is scratch space.
+  /// The vector t, padded with 0. shed_effect is a FlowVector, or an expression of them.
+  template <typename Effect>
+  Eigen::Vector3d compute_transfers(std::uint32_t level, const Effect& shed_effect) const {
+    Eigen::Vector3d interrupted_mw = get_interrupted_mw(level);
+    for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+      interrupted_mw[Eigen::Index(member)] +=
+          model_->levels_[level].feeder_scale * shed_effect[get_element_row(member)];
+    }
+    return inverse_coupling_ * interrupted_mw;
+  }
+
+  /// Replaces flows with the monitored flows after the outages and the shed.
+  void compute_flows(const FlowVector& shed_effect, FlowVector& flows) const;
+  /// Calls compute_flows, and returns the highest loading if it is above the limit.
   std::optional<Loading> find_overload(const FlowVector& shed_effect, FlowVector& flows) const;
 
   /// A linear function of the shed, for one Loading.
@@ -120,6 +151,8 @@ class Outage {
   Sensitivity make_sensitivity(const Loading& loading) const;
 
  private:
+  void compute_level_flows(std::uint32_t level, const FlowVector& shed_effect,
+                           Eigen::Ref<FlowVector> flows) const;
   Eigen::Index get_element_row(std::size_t member) const;
   /// The element rows with no shed, gains included.
   Eigen::Vector3d get_interrupted_mw(std::uint32_t level) const;

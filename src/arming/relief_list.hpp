@@ -1,15 +1,24 @@
 #pragma once
 
+#include <map>
+#include <mutex>
+
 #include "arming/single_entries.hpp"
 
 namespace ras {
+
+struct DraftTerm {
+  Term term;
+  /// The constraint's level for exactly the term's contingencies.
+  std::uint64_t level = 0;
+};
 
 /// A Constraint of the table before it is split by zone.
 struct DraftConstraint {
   std::vector<Rank> ranks;
   /// One for each rank, in ascending order.
   std::vector<std::uint32_t> thresholds;
-  std::vector<Term> terms;
+  std::vector<DraftTerm> terms;
   std::vector<std::uint32_t> branches;
 
   /// How many of the ranks a level selects.
@@ -22,39 +31,33 @@ struct DraftConstraint {
 DraftConstraint make_explicit_entry(const ContingencySet& contingencies, std::vector<Rank> ranks,
                                     std::vector<std::uint32_t> branches);
 
-/// Builds the constraint of one monitored branch in one direction: its feeders in order of relief
-/// for each unit of cost, and a term for each contingency that loads it.
-class ReliefListBuilder {
+/// Lists of the feeders that relieve one branch, in one direction, beyond the entry of the
+/// contingency that loads it most. Each is in order of relief for its cost, and is built on first
+/// use. A list depends on its key alone, so the order of use does not matter. Thread-safe.
+class ReliefLists {
  public:
-  /// Only the participants get terms. Every argument must outlive the builder.
-  ReliefListBuilder(const OutageModel& outages, const ShedOrder& order,
-                    const std::vector<SingleEntry>& singles,
-                    const std::vector<ContingencyId>& participants);
+  /// Every argument must outlive this.
+  ReliefLists(const OutageModel& outages, const ShedOrder& order,
+              const std::vector<SingleEntry>& singles)
+      : outages_(outages), order_(order), singles_(singles) {}
 
-  /// Whether three single entries, superposed, overload the branch.
-  bool needs_terms(std::uint32_t row, float direction) const;
-  DraftConstraint build(std::uint32_t row, float direction) const;
+  /// The list has no terms, and lives as long as this.
+  const DraftConstraint& find_list(const ContingencySet& contingencies, const Loading& loading);
 
  private:
-  /// The flow changes of one branch, as fractions of its limit, at its most exposed load level.
-  struct Exposure {
-    Loading loading;
-    /// By participant.
-    Eigen::VectorXf changes;
-    float worst_total = 0;
+  struct Slot {
+    std::once_flag build_flag;
+    DraftConstraint list;
   };
 
-  Exposure compute_exposure(std::uint32_t row, float direction) const;
-  std::vector<Rank> order_feeders(const Outage::Sensitivity& sensitivity, const RankSet& first,
-                                  double max_relief_mw) const;
+  DraftConstraint build_list(ContingencyId dominant, const Loading& loading) const;
 
   const OutageModel& outages_;
   const ShedOrder& order_;
   const std::vector<SingleEntry>& singles_;
-  const std::vector<ContingencyId>& participants_;
-  std::vector<FlowVector> base_flows_;
-  /// For each load level: participants by monitored rows.
-  std::vector<Eigen::MatrixXf> changes_;
+  std::mutex mutex_;
+  /// By row, direction and dominant contingency.
+  std::map<std::tuple<std::uint32_t, bool, ContingencyId>, Slot> slots_;
 };
 
 }  // namespace ras

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "arming/sort_unique.hpp"
 #include "common/errors.hpp"
 
 namespace ras {
@@ -111,8 +112,7 @@ void patch_array(std::string_view name, const Json& value, std::vector<Element>&
 
 void parse_feeder_set(std::string_view name, const Json& value, std::vector<FeederId>& out) {
   parse_array(name, value, out);
-  std::ranges::sort(out);
-  out.erase(std::ranges::unique(out).begin(), out.end());
+  sort_unique(out);
 }
 
 void patch_field(const std::string& name, const Json& value, Settings& settings) {

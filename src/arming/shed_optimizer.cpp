@@ -12,17 +12,23 @@ namespace ras {
 namespace {
 
 constexpr double tolerance_mw = 1e-3;
+constexpr float target_tolerance = 1e-4F;
 /// Rounding can load a branch that the optimum had at its target; each round starts from the last.
 constexpr int max_round_count = 4;
+/// Up to this size, rounding matters enough to try a cheaper feeder in place of each one.
+constexpr std::size_t max_exchange_count = 12;
 
 class ShedProblem {
  public:
-  ShedProblem(const OutageModel& outages, const ShedOrder& order, const Shed& shed, double max_cost)
+  ShedProblem(const OutageModel& outages, const ShedOrder& order, const Shed& shed,
+              const ShedGoal& goal)
       : outages_(outages),
         order_(order),
         shed_(shed),
+        nesting_weight_(goal.prefers_nesting ? 1 : 0),
         free_mw_(compute_free_loads()),
-        program_(get_costs(), free_mw_, max_cost) {}
+        program_(get_costs(), free_mw_, goal.max_cost),
+        taken_(shed.members) {}
 
   void solve(const Outage& outage, double deficit_mw) {
     if (deficit_mw > 0) {
@@ -56,40 +62,34 @@ class ShedProblem {
     plan.shortfall_mw = program_.get_total_shortfall();
     for (Eigen::Index index = 0; index < program_.get_row_count(); ++index) {
       if (rows_[index].loading && program_.is_binding(index)) {
-        plan.binding_branches.push_back(outages_.get_monitored()[rows_[index].loading->row].branch);
+        plan.binding_branches.push_back(outages_.get_monitored(*rows_[index].loading).branch);
       }
     }
   }
 
   /// Takes the feeders that fit within the optimum. The gap that is left is closed by the cheapest
-  /// single feeder of the same zones, or else by the rest of the partly shed buses.
+  /// single feeder, or else by the rest of the partly shed buses.
   std::vector<Rank> round_to_feeders() {
     for (Row& row : rows_) {
       row.requirement_mw = std::min(row.requirement_mw, row.relief.dot(program_.get_values()));
     }
-    RankSet chosen = shed_.members;
-    std::vector<Rank> ranks;
-    const auto choose = [&](const Candidate& candidate) {
-      chosen.insert(candidate.rank);
-      ranks.push_back(candidate.rank);
-      for (Row& row : rows_) {
-        row.requirement_mw -= row.relief[candidate.group] * order_.feeders[candidate.rank].load_mw;
-      }
-    };
     std::vector<Candidate> spares;
-    std::set<ZoneId> zones;
     for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
       if (program_.get_values()[group] > tolerance_mw) {
-        zones.insert(order_.feeders[order_.groups[group].ranks.front()].zone);
-        split_group(group, choose, spares);
+        zones_.insert(order_.feeders[order_.groups[group].ranks.front()].zone);
+        split_group(group, spares);
       }
     }
     for (const Candidate& spare : spares) {
-      if (closes_gap(0, 0)) {
-        break;
+      if (!closes_gap(0, 0) && !taken_.contains(spare.rank)) {
+        add_feeder(find_closing_feeder().value_or(spare));
       }
-      choose(find_closing_feeder(chosen, zones).value_or(spare));
     }
+    if (chosen_.size() <= max_exchange_count && closes_gap(0, 0)) {
+      exchange_feeders();
+    }
+    std::vector<Rank> ranks;
+    std::ranges::transform(chosen_, std::back_inserter(ranks), &Candidate::rank);
     return ranks;
   }
 
@@ -108,8 +108,9 @@ class ShedProblem {
   };
 
   Eigen::VectorXd get_costs() const {
-    return Eigen::VectorXd::NullaryExpr(
-        free_mw_.size(), [&](Eigen::Index group) { return order_.groups[group].cost; });
+    return Eigen::VectorXd::NullaryExpr(free_mw_.size(), [&](Eigen::Index group) {
+      return order_.groups[group].cost + nesting_weight_ * order_.groups[group].nesting_cost;
+    });
   }
 
   Eigen::VectorXd compute_free_loads() const {
@@ -130,31 +131,25 @@ class ShedProblem {
 
   /// The loading furthest above its target, among those that are not rows yet.
   std::optional<Loading> find_next_loading(const Outage& outage, const FlowVector& effect) const {
-    std::optional<Loading> worst;
-    float worst_excess = 1e-4F;
     FlowVector flows;
-    for (std::uint32_t level = 0; level < outages_.get_levels().size(); ++level) {
-      outage.compute_flows(level, effect, flows);
-      for (const Row& row : rows_) {
-        if (row.loading && row.loading->level == level &&
-            flows[row.loading->row] * row.loading->direction > 0) {
-          flows[row.loading->row] = 0;
-        }
-      }
-      for (std::uint32_t row = 0; row < flows.size(); ++row) {
-        const float excess = std::abs(flows[row]) - outages_.get_monitored()[row].target;
-        if (excess > worst_excess) {
-          worst_excess = excess;
-          worst = Loading{row, level, std::copysign(1.0F, flows[row]), std::abs(flows[row])};
-        }
+    outage.compute_flows(effect, flows);
+    for (const Row& row : rows_) {
+      if (row.loading && flows[row.loading->flow_index] * row.loading->direction > 0) {
+        flows[row.loading->flow_index] = 0;
       }
     }
-    return worst;
+    const auto excesses = flows.cwiseAbs() - outages_.get_targets();
+    if (flows.size() == 0 || excesses.maxCoeff() < target_tolerance) {
+      return std::nullopt;
+    }
+    Eigen::Index index = 0;
+    excesses.maxCoeff(&index);
+    return make_loading(flows, index);
   }
 
   /// Chooses the group's feeders, largest first, while they fit within its optimum. Appends one of
   /// the others, the smallest, to spares: it exceeds what is left.
-  void split_group(Eigen::Index group, const auto& choose, std::vector<Candidate>& spares) const {
+  void split_group(Eigen::Index group, std::vector<Candidate>& spares) {
     std::vector<Rank> ranks = order_.groups[group].ranks;
     std::erase_if(ranks, [&](Rank rank) { return shed_.members.contains(rank); });
     std::ranges::sort(ranks, std::greater{},
@@ -164,7 +159,7 @@ class ShedProblem {
     for (const Rank rank : ranks) {
       if (order_.feeders[rank].load_mw <= remaining_mw + tolerance_mw) {
         remaining_mw -= order_.feeders[rank].load_mw;
-        choose({group, rank});
+        add_feeder({group, rank});
       } else {
         spare = rank;
       }
@@ -180,18 +175,42 @@ class ShedProblem {
     });
   }
 
-  std::optional<Candidate> find_closing_feeder(const RankSet& chosen,
-                                               const std::set<ZoneId>& zones) const {
+  void count_relief(const Candidate& candidate, double sign) {
+    for (Row& row : rows_) {
+      row.requirement_mw -=
+          sign * row.relief[candidate.group] * order_.feeders[candidate.rank].load_mw;
+    }
+  }
+
+  void add_feeder(const Candidate& candidate) {
+    taken_.insert(candidate.rank);
+    chosen_.push_back(candidate);
+    count_relief(candidate, 1);
+  }
+
+  void exchange_feeders() {
+    for (std::size_t count = chosen_.size(); count > 0; --count) {
+      const Candidate removed = chosen_.front();
+      chosen_.erase(chosen_.begin());
+      taken_.erase(removed.rank);
+      count_relief(removed, -1);
+      if (!closes_gap(0, 0)) {
+        add_feeder(find_closing_feeder().value_or(removed));
+      }
+    }
+  }
+
+  std::optional<Candidate> find_closing_feeder() const {
     std::optional<Candidate> best;
     double best_cost = std::numeric_limits<double>::max();
     for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
       const BusGroup& bus = order_.groups[group];
-      if (!zones.contains(order_.feeders[bus.ranks.front()].zone)) {
+      if (!zones_.contains(order_.feeders[bus.ranks.front()].zone)) {
         continue;
       }
       for (const Rank rank : bus.ranks) {
         const double load_mw = order_.feeders[rank].load_mw;
-        if (bus.cost * load_mw < best_cost && !chosen.contains(rank) &&
+        if (bus.cost * load_mw < best_cost && !taken_.contains(rank) &&
             closes_gap(group, load_mw)) {
           best_cost = bus.cost * load_mw;
           best = Candidate{group, rank};
@@ -204,28 +223,32 @@ class ShedProblem {
   const OutageModel& outages_;
   const ShedOrder& order_;
   const Shed& shed_;
+  double nesting_weight_;
   /// By bus group: the load that is not shed yet.
   Eigen::VectorXd free_mw_;
   CoveringLp program_;
   std::vector<Row> rows_;
+  RankSet taken_;
+  std::vector<Candidate> chosen_;
+  std::set<ZoneId> zones_;
 };
 
 }  // namespace
 
 ShedPlan optimize_shed(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
-                       double deficit_mw, double max_cost, Shed& shed) {
+                       ShedGoal goal, Shed& shed) {
   ShedPlan plan;
   FlowVector flows;
   for (int round = 0; round < max_round_count; ++round) {
-    ShedProblem problem(outages, order, shed, max_cost);
-    problem.solve(outage, deficit_mw);
+    ShedProblem problem(outages, order, shed, goal);
+    problem.solve(outage, goal.deficit_mw);
     if (round == 0) {
       problem.describe_optimum(plan);
     }
     const std::vector<Rank> ranks = problem.round_to_feeders();
     shed.add_feeders(outages, order, ranks);
     for (const Rank rank : ranks) {
-      deficit_mw -= order.feeders[rank].load_mw;
+      goal.deficit_mw -= order.feeders[rank].load_mw;
       plan.ranks.push_back(rank);
     }
     if (plan.has_shortfall() || ranks.empty() || !outage.find_overload(shed.effect, flows)) {

@@ -17,9 +17,17 @@ struct ShedPlan {
   bool has_shortfall() const { return shortfall_mw > 1e-3; }
 };
 
-/// Extends shed at the least cost until it adds deficit_mw and every branch is at its target.
-/// An overload is left if relieving it costs more than max_cost for each MW.
+struct ShedGoal {
+  /// The load to add for the power balance.
+  double deficit_mw = 0;
+  /// An overload is left if relieving it costs more than this for each MW.
+  double max_cost = 0;
+  /// Whether BusGroup::nesting_cost applies.
+  bool prefers_nesting = true;
+};
+
+/// Extends shed at the least cost until it covers the deficit and every branch is at its target.
 ShedPlan optimize_shed(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
-                       double deficit_mw, double max_cost, Shed& shed);
+                       ShedGoal goal, Shed& shed);
 
 }  // namespace ras

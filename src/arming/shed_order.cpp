@@ -14,14 +14,16 @@ constexpr float max_list_loading = 0.85F;
 constexpr float max_list_increase = 0.05F;
 constexpr double units_per_feeder = 16;
 constexpr double tie_break_cost = 1e-3;
+/// The largest BusGroup::nesting_cost. Weighed in journal/entry-rule.md.
+constexpr double nesting_cost = 0.25;
 
 /// Moves the feeders of harmful buses to the end, keeping the order otherwise.
 void defer_harmful_feeders(const OutageModel& outages, double max_depth_mw,
                            std::vector<RankedFeeder>& feeders) {
-  const auto level = static_cast<std::uint32_t>(outages.get_levels().size() - 1);
-  const double scale = outages.get_levels()[level].feeder_scale;
-  FlowVector flows;
-  Outage(outages, {}).compute_flows(level, outages.make_zero_vector(), flows);
+  // The last load level is the highest.
+  const double scale = outages.get_levels().back().feeder_scale;
+  FlowVector flows = outages.get_base_flows().tail(outages.get_base_flows().size() /
+                                                   std::ssize(outages.get_levels()));
   const Eigen::ArrayXf bounds = (flows.array().abs() + max_list_increase).max(max_list_loading);
 
   std::vector<RankedFeeder> accepted;
@@ -72,14 +74,23 @@ void assign_segments(ShedOrder& order) {
 }
 
 void group_by_bus(const GridModel& model, const std::vector<float>& zone_costs, ShedOrder& order) {
+  const auto available = std::span(order.feeders).first(order.available_count);
+  std::vector<double> zone_sizes(model.zones.size());
+  for (const RankedFeeder& feeder : available) {
+    ++zone_sizes[feeder.zone];
+  }
+  std::vector<double> zone_positions(model.zones.size());
   std::vector<std::optional<std::size_t>> group_indices(model.buses.size());
-  for (Rank rank = 0; rank < order.available_count; ++rank) {
-    const RankedFeeder& feeder = order.feeders[rank];
+  for (Rank rank = 0; rank < available.size(); ++rank) {
+    const RankedFeeder& feeder = available[rank];
     if (!group_indices[feeder.bus]) {
       group_indices[feeder.bus] = order.groups.size();
-      const double tie_break = tie_break_cost * rank / static_cast<double>(order.available_count);
-      order.groups.push_back({feeder.bus, zone_costs[feeder.zone] + tie_break});
+      const double position = zone_positions[feeder.zone] / zone_sizes[feeder.zone];
+      const double tie_break = tie_break_cost * rank / static_cast<double>(available.size());
+      order.groups.push_back(
+          {feeder.bus, zone_costs[feeder.zone] + tie_break, nesting_cost * position});
     }
+    ++zone_positions[feeder.zone];
     order.groups[*group_indices[feeder.bus]].ranks.push_back(rank);
   }
 }

@@ -19,6 +19,7 @@ class RankSet {
     return ((words[rank / word_size] >> (rank % word_size)) & 1) != 0;
   }
   void insert(Rank rank) { words[rank / word_size] |= std::uint64_t{1} << (rank % word_size); }
+  void erase(Rank rank) { words[rank / word_size] &= ~(std::uint64_t{1} << (rank % word_size)); }
   std::vector<Rank> list_ranks() const;
 
   /// Word word_index of the set of all ranks below depth.
@@ -43,6 +44,9 @@ struct BusGroup {
   BusIndex bus = 0;
   /// Of 1 MW: the zone's cost, plus a trace of the rank, which breaks ties the same way each time.
   double cost = 1;
+  /// Rises through each zone. Added to the cost of relieving a branch, it makes the entries of
+  /// nearby contingencies prefer the same feeders, so that their union is smaller.
+  double nesting_cost = 0;
   std::vector<Rank> ranks;
 };
 

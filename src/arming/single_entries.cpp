@@ -27,6 +27,20 @@ std::size_t find_closest_checkpoint(const ShedOrder& order, const RankSet& membe
   return closest;
 }
 
+/// Extends the entry's shed, and replaces its plan.
+void plan_shed(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
+               double deficit_mw, SingleEntry& entry) {
+  const Shed initial = entry.shed;
+  // The balance is restored in strict order of priority, which a nesting cost would blur.
+  ShedGoal goal{deficit_mw, max_cost, deficit_mw <= 0};
+  entry.plan = optimize_shed(outages, order, outage, goal, entry.shed);
+  if (entry.plan.has_shortfall()) {
+    entry.shed = initial;
+    goal.max_cost = max_best_effort_cost;
+    entry.plan = optimize_shed(outages, order, outage, goal, entry.shed);
+  }
+}
+
 }  // namespace
 
 SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& order,
@@ -42,15 +56,16 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
     entry.credited_mw += order.feeders[rank].load_mw;
   }
   const Shed credited = entry.shed;
-  deficit_mw -= entry.credited_mw;
-  entry.plan = optimize_shed(outages, order, outage, deficit_mw, max_cost, entry.shed);
-  if (entry.plan.has_shortfall()) {
+  plan_shed(outages, order, outage, deficit_mw - entry.credited_mw, entry);
+
+  // A gain above 1 is there for safety. If the larger shed would itself overload a branch under
+  // the real flows, the gain applies to the balance alone.
+  const Outage real_outage(outages, {contingency}, false);
+  if (real_outage.find_overload(entry.shed.effect, entry.flows) &&
+      outages.get_gain(contingency) > 1) {
     entry.shed = credited;
-    entry.plan =
-        optimize_shed(outages, order, outage, deficit_mw, max_best_effort_cost, entry.shed);
-  }
-  for (std::uint32_t level = 0; level < outages.get_levels().size(); ++level) {
-    outage.compute_flows(level, entry.shed.effect, entry.flows.emplace_back());
+    plan_shed(outages, order, real_outage, deficit_mw - entry.credited_mw, entry);
+    real_outage.compute_flows(entry.shed.effect, entry.flows);
   }
   entry.checkpoint = find_closest_checkpoint(order, entry.shed.members);
   if (!entry.plan.ranks.empty() || !credited_ranks.empty()) {

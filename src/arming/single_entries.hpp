@@ -10,8 +10,8 @@ struct SingleEntry {
   ShedPlan plan;
   /// The load of the feeders that were shed before the plan: those that the default sheds.
   double credited_mw = 0;
-  /// For each load level, the monitored flows after the outage and the shed.
-  std::vector<FlowVector> flows;
+  /// The monitored flows after the outage and the shed, with no gain.
+  FlowVector flows;
   /// The checkpoint of the balance list that is closest to the entry.
   std::size_t checkpoint = 0;
   /// The entry's effect minus that checkpoint's; empty if they are the same set.

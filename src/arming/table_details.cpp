@@ -33,11 +33,9 @@ double get_total_mw(const TableDetails& details, std::span<const FeederId> feede
 }
 
 bool is_alarmed(const TableDetails& details, std::span<const ContingencyId> contingencies) {
-  std::vector<ContingencyId> sorted(contingencies.begin(), contingencies.end());
-  std::ranges::sort(sorted);
-  return std::ranges::any_of(details.alarmed_cases, [&](const auto& alarmed) {
-    return std::ranges::includes(sorted, alarmed);
-  });
+  return std::ranges::any_of(
+      details.alarmed_cases.list_cases(),
+      [&](const ContingencySet& alarmed) { return alarmed.is_subset_of(contingencies); });
 }
 
 }  // namespace ras

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "arming/arming_alarm.hpp"
+#include "arming/case_list.hpp"
 #include "common/bytes.hpp"
 #include "table/arming_table.hpp"
 
@@ -48,8 +49,8 @@ struct TableDetails {
   std::vector<ContingencyDetails> contingencies;
   /// Indexed by Constraint::id.
   std::vector<ConstraintDetails> constraints;
-  /// The minimal sets whose entry leaves the grid insecure, each in ascending order.
-  std::vector<std::vector<ContingencyId>> alarmed_cases;
+  /// The minimal sets whose entry leaves the grid insecure, or is predicted to.
+  CaseList alarmed_cases;
   std::uint32_t verified_case_count = 0;
   /// The supply deficit that needs no shed.
   float balance_headroom_mw = 0;

@@ -5,23 +5,31 @@
 namespace ras {
 namespace {
 
-/// A relief list reaches as deep as this many of its contingencies need together.
-constexpr std::size_t list_contingency_count = 4;
+/// The highest level that any three contingencies reach. A list is cut off there.
+std::uint64_t compute_max_level(const std::vector<DraftTerm>& terms) {
+  std::uint64_t max_level = 0;
+  std::vector<std::uint64_t> pair_weights;
+  for (const auto& [term, level] : terms) {
+    max_level = std::max(max_level, level);
+    if (term.contingencies.size() == 2) {
+      pair_weights.push_back(term.weight);
+    }
+  }
+  std::array<std::uint64_t, 3> largest{};
+  std::ranges::partial_sort_copy(pair_weights, largest, std::greater{});
+  return std::max(max_level, std::reduce(largest.begin(), largest.end()));
+}
 
-/// An upper bound on the level that any three contingencies reach, or more for a cascade.
-std::uint64_t compute_max_level(const std::vector<Term>& terms) {
-  std::array<std::vector<std::uint64_t>, ContingencySet::max_size> weights;
-  for (const Term& term : terms) {
-    weights[term.contingencies.size() - 1].push_back(term.weight);
+/// A zone whose feeders start at first_threshold needs no term of a triple that stops short of it.
+std::vector<Term> select_terms(const std::vector<DraftTerm>& terms, std::uint32_t first_threshold) {
+  std::vector<Term> selected;
+  for (const auto& [term, level] : terms) {
+    if (term.contingencies.size() < ContingencySet::max_size || level > first_threshold) {
+      selected.push_back(term);
+    }
   }
-  const std::array<std::size_t, ContingencySet::max_size> counts = {list_contingency_count, 3, 1};
-  std::uint64_t level = 0;
-  for (std::size_t index = 0; index < weights.size(); ++index) {
-    std::ranges::sort(weights[index], std::greater{});
-    weights[index].resize(counts[index]);
-    level = std::accumulate(weights[index].begin(), weights[index].end(), level);
-  }
-  return level;
+  std::ranges::sort(selected);
+  return selected;
 }
 
 void add_constraint(const ShedOrder& order, const DraftConstraint& draft, ComputedTable& computed) {
@@ -31,13 +39,11 @@ void add_constraint(const ShedOrder& order, const DraftConstraint& draft, Comput
   }
   const auto id = static_cast<std::uint32_t>(computed.details.constraints.size());
   computed.details.constraints.push_back({draft.branches});
-  std::vector<Term> terms = draft.terms;
-  std::ranges::sort(terms);
   for (std::size_t index = 0; index < depth; ++index) {
     const RankedFeeder& feeder = order.feeders[draft.ranks[index]];
     auto& constraints = computed.table.zones[feeder.zone].constraints;
     if (constraints.empty() || constraints.back().id != id) {
-      constraints.push_back({id, terms});
+      constraints.push_back({id, select_terms(draft.terms, draft.thresholds[index])});
     }
     constraints.back().feeders.push_back({feeder.feeder, draft.thresholds[index]});
   }

@@ -16,6 +16,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConstraintDetails, branches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExplainedFeeder, feeder, load_mw, constraint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExplainedZone, zone, load_mw, feeders)
 
+void to_json(Json& json, const ContingencySet& contingencies) {
+  json = Json::array_t(contingencies.begin(), contingencies.end());
+}
+
 namespace {
 
 constexpr int json_format_version = 1;
@@ -48,9 +52,7 @@ Json convert_zone(const ZoneSection& zone) {
   for (const Constraint& constraint : zone.constraints) {
     Json terms = Json::array();
     for (const Term& term : constraint.terms) {
-      terms.push_back(
-          {{"contingencies", std::vector(term.contingencies.begin(), term.contingencies.end())},
-           {"weight", term.weight}});
+      terms.push_back({{"contingencies", term.contingencies}, {"weight", term.weight}});
     }
     constraints.push_back({{"id", constraint.id},
                            {"terms", std::move(terms)},
@@ -77,7 +79,7 @@ Json convert_details(const TableDetails& details) {
           {"open_branches", details.open_branches},
           {"contingencies", details.contingencies},
           {"constraints", details.constraints},
-          {"alarmed_cases", details.alarmed_cases},
+          {"alarmed_cases", details.alarmed_cases.list_cases()},
           {"verified_case_count", details.verified_case_count},
           {"balance_headroom_mw", details.balance_headroom_mw},
           {"import_mw", details.import_mw},

@@ -64,23 +64,24 @@ void report_import_limit(const GridModel& model, const Settings& settings,
 }  // namespace
 
 void report_table(const GridModel& model, const Settings& settings, const FlowSolution& solution,
-                  const DraftTable& draft, const VerificationResults& results,
+                  const DraftTable& draft, const VerificationSummary& summary,
                   TableDetails& details) {
   for (const std::uint32_t branch : draft.get_outages().get_base_overloads()) {
     add_alarm_item(details.alarms, ArmingAlarmKind::base_overload,
                    [&] { return describe_branch(model, branch); });
   }
+  std::vector<ContingencySet> alarmed_cases = summary.insecure_cases;
   if (!draft.get_outages().get_base_overloads().empty()) {
-    details.alarmed_cases.emplace_back();
+    alarmed_cases.emplace_back();
   }
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-    const bool is_secure = !std::ranges::binary_search(results.insecure_cases, ContingencySet{id});
+    const bool is_secure = !std::ranges::binary_search(summary.insecure_cases, ContingencySet{id});
     const ContingencyDetails& contingency = details.contingencies.emplace_back(
         describe_contingency(draft, draft.get_singles()[id],
                              get_element_flow_mw(model.contingencies[id], solution), is_secure));
     const bool is_armed = settings.modes[id] == ContingencyMode::armed;
-    if (!is_secure || (!is_armed && contingency.feeder_count > 0)) {
-      details.alarmed_cases.push_back({id});
+    if (!is_armed && contingency.feeder_count > 0) {
+      alarmed_cases.push_back({id});
     }
     if (!is_secure && is_armed) {
       add_alarm_item(details.alarms, ArmingAlarmKind::shortfall, [&] {
@@ -88,14 +89,16 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
       });
     }
   }
-  for (const ContingencySet& insecure : results.insecure_cases) {
-    if (insecure.size() > 1) {
-      details.alarmed_cases.emplace_back(insecure.begin(), insecure.end());
-      add_alarm_item(details.alarms, ArmingAlarmKind::insecure_combination,
-                     [&] { return fmt::format("contingencies {}", fmt::join(insecure, "+")); });
+  for (const ContingencySet& insecure : summary.insecure_cases) {
+    if (insecure.size() != 1) {
+      add_alarm_item(details.alarms, ArmingAlarmKind::insecure_combination, [&] {
+        return insecure.size() == 0 ? "too many triples to list"
+                                    : fmt::format("contingencies {}", fmt::join(insecure, "+"));
+      });
     }
   }
-  details.verified_case_count = results.case_count;
+  details.alarmed_cases = CaseList(alarmed_cases);
+  details.verified_case_count = summary.case_count;
   details.balance_headroom_mw =
       float(draft.get_common().balance_headroom * draft.get_order().unit_mw);
   report_import_limit(model, settings, solution, draft.get_order().available_mw, details);

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "arming/case_verifier.hpp"
+#include "arming/combinations.hpp"
 
 namespace ras {
 
 /// Fills the contingencies, the alarmed cases, the import limit and their alarms in details.
 /// solution is the power flow of the state that details is for.
 void report_table(const GridModel& model, const Settings& settings, const FlowSolution& solution,
-                  const DraftTable& draft, const VerificationResults& results,
+                  const DraftTable& draft, const VerificationSummary& summary,
                   TableDetails& details);
 
 /// Raises flow_mismatch for the branches whose measured flow the model does not reproduce.

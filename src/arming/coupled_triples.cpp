@@ -1,0 +1,103 @@
+#include "arming/coupled_triples.hpp"
+
+#include <Eigen/SparseCore>
+
+#include "arming/parallel_for.hpp"
+#include "arming/sort_unique.hpp"
+
+namespace ras {
+namespace {
+
+/// For each measure.
+constexpr std::ptrdiff_t neighbor_count = 14;
+/// Smaller flow changes are ignored. As a fraction of the branch's limit.
+constexpr float min_influence = 0.02F;
+/// Elements that are further apart count as this far.
+constexpr int max_hop_count = 12;
+
+/// Column c has the magnitudes of the flow changes of contingency c, scaled to unit length.
+Eigen::SparseMatrix<float> compute_influences(const OutageModel& outages,
+                                              Eigen::Index contingency_count) {
+  const FlowVector no_shed = outages.make_zero_vector();
+  Eigen::SparseMatrix<float> influences(outages.get_base_flows().size(), contingency_count);
+  FlowVector flows;
+  for (ContingencyId id = 0; id < contingency_count; ++id) {
+    Outage(outages, {id}).compute_flows(no_shed, flows);
+    flows = (flows - outages.get_base_flows()).cwiseAbs();
+    flows = (flows.array() > min_influence).select(flows, 0);
+    influences.col(id) = flows.normalized().sparseView();
+  }
+  return influences;
+}
+
+std::array<BusIndex, 2> get_ends(const GridModel& model, ContingencyId id) {
+  const std::uint32_t element = model.contingencies[id].element;
+  return model.contingencies[id].kind == ContingencyKind::line
+             ? std::array{model.branches[element].from_bus, model.branches[element].to_bus}
+             : std::array{model.generators[element].bus, model.generators[element].bus};
+}
+
+/// By bus: the number of branches to the nearer of the origins.
+std::vector<int> count_hops(const std::vector<std::vector<BusIndex>>& adjacent_buses,
+                            const std::array<BusIndex, 2>& origins) {
+  std::vector<int> hop_counts(adjacent_buses.size(), max_hop_count);
+  std::vector<BusIndex> queue(origins.begin(), origins.end());
+  hop_counts[origins[0]] = hop_counts[origins[1]] = 0;
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    const int hop_count = hop_counts[queue[index]] + 1;
+    for (const BusIndex bus : adjacent_buses[queue[index]]) {
+      if (hop_counts[bus] > hop_count) {
+        hop_counts[bus] = hop_count;
+        queue.push_back(bus);
+      }
+    }
+  }
+  return hop_counts;
+}
+
+void add_nearest_triples(ContingencyId center, const std::vector<ContingencyId>& partners,
+                         const auto& get_distance, std::vector<ContingencySet>& triples) {
+  std::vector<std::pair<float, ContingencyId>> neighbors;
+  neighbors.reserve(partners.size());
+  for (const ContingencyId partner : partners) {
+    neighbors.emplace_back(get_distance(partner), partner);
+  }
+  const auto end = neighbors.begin() + std::min(std::ssize(neighbors), neighbor_count);
+  std::ranges::partial_sort(neighbors, end);
+  for (auto first = neighbors.begin(); first != end; ++first) {
+    for (auto second = first + 1; second != end; ++second) {
+      triples.push_back({center, first->second, second->second});
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<ContingencySet> list_coupled_triples(
+    const GridModel& model, const OutageModel& outages,
+    const std::vector<std::vector<ContingencyId>>& partners, std::size_t thread_count) {
+  const Eigen::SparseMatrix<float> influences = compute_influences(outages, std::ssize(partners));
+  std::vector<std::vector<BusIndex>> adjacent_buses(model.buses.size());
+  for (const Branch& branch : model.branches) {
+    adjacent_buses[branch.from_bus].push_back(branch.to_bus);
+    adjacent_buses[branch.to_bus].push_back(branch.from_bus);
+  }
+  std::vector<std::vector<ContingencySet>> center_triples(partners.size());
+  run_parallel_for(partners.size(), thread_count, [&](ContingencyId center) {
+    const FlowVector influence = influences.col(center);
+    const auto get_dissimilarity = [&](ContingencyId id) {
+      return -influences.col(id).dot(influence);
+    };
+    add_nearest_triples(center, partners[center], get_dissimilarity, center_triples[center]);
+
+    const std::vector<int> hop_counts = count_hops(adjacent_buses, get_ends(model, center));
+    const auto get_hop_distance = [&](ContingencyId id) {
+      const auto [from_bus, to_bus] = get_ends(model, id);
+      return static_cast<float>(hop_counts[from_bus] + hop_counts[to_bus]);
+    };
+    add_nearest_triples(center, partners[center], get_hop_distance, center_triples[center]);
+  });
+  return merge_unique(center_triples);
+}
+
+}  // namespace ras

@@ -1,0 +1,48 @@
+#pragma once
+
+// Most pairs are far apart, and a full power flow would only confirm that. If a pair's entry is
+// the disjoint union of its single entries, its flows are exactly
+//
+//   flows(a) + flows(b) - base + sum over both of (change of its transfer) * its outage column
+//
+// When the last part is provably small, a branch can be overloaded only if one of the singles takes
+// about half of its headroom, and there are few such branches to check.
+
+#include "arming/draft_table.hpp"
+
+namespace ras {
+
+class PairFilter {
+ public:
+  /// The table must outlive the filter.
+  PairFilter(const DraftTable& table, const std::vector<ContingencyId>& participants);
+
+  /// True only if the pair is secure as it is, and has no interaction above min_interaction.
+  bool is_independent(const ContingencySet& pair) const;
+
+ private:
+  /// One single, with or without its gain.
+  struct Single {
+    FlowVector flows;
+    /// By load level.
+    std::vector<double> transfers_mw;
+    /// The largest effect of 1 MW of its transfer on another branch.
+    float max_effect = 0;
+    /// The flows that take about half of their headroom or more.
+    std::vector<std::uint32_t> exposed_flows;
+  };
+
+  struct View {
+    bool applies_gains = true;
+    std::vector<Single> singles;
+  };
+
+  Single describe_single(ContingencyId contingency, bool applies_gains) const;
+  bool has_disjoint_union_entry(const ContingencySet& pair) const;
+  bool is_secure_by_superposition(const View& view, const ContingencySet& pair) const;
+
+  const DraftTable& table_;
+  std::vector<View> views_;
+};
+
+}  // namespace ras

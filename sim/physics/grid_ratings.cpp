@@ -101,7 +101,7 @@ void rate_corridors(GridLayout& layout, const PowerFlow& base, const FlowSolutio
     const double single_circuit_mw = std::abs(base_flows.branch_flow_mw[second]) *
                                      (1 + (*base.compute_lodf_column(first))[second]);
     const double rating_mw =
-        std::max(compute_min_rating_mw(first), single_circuit_mw * random.draw_uniform(0.72, 0.9));
+        std::max(compute_min_rating_mw(first), single_circuit_mw * random.draw_uniform(0.82, 0.92));
     layout.model.branches[first].emergency_rating_mw = rating_mw;
     layout.model.branches[second].emergency_rating_mw = rating_mw;
     layout.model.branches[corridor.transformer].emergency_rating_mw =

@@ -26,7 +26,8 @@ double sum(const std::vector<double>& values) {
 GridSimulation::GridSimulation(const GridModel& model, const SimulationOptions& options,
                                TimePoint start)
     : model_(&model),
-      power_flow_(model, Topology(model)),
+      intact_power_flow_(model, Topology(model)),
+      power_flow_(intact_power_flow_),
       start_(start),
       now_(start),
       drift_rad_per_s_(options.load_drift_percent_per_s / 100 / max_drift),
@@ -61,9 +62,9 @@ void GridSimulation::update_demand() {
   const double dispatch_scale = nominal_mw > 0 ? sum(demand_mw_) / nominal_mw : 1;
   for (std::size_t index = 0; index < setpoint_mw_.size(); ++index) {
     const Generator& generator = model_->generators[index];
-    setpoint_mw_[index] = std::min(generator.output_mw * dispatch_scale,
-                                   std::max(generator.capacity_mw, generator.output_mw));
+    setpoint_mw_[index] = generator.output_mw * (generator.is_interconnector ? 1 : dispatch_scale);
   }
+  setpoint_mw_ = intact_power_flow_.solve(demand_mw_, setpoint_mw_).generator_output_mw;
   demand_updated_at_ = now_;
   discard_solutions();
 }
@@ -116,7 +117,7 @@ bool GridSimulation::restore_element(ContingencyId contingency) {
   if (!set_element_in_service(contingency, true)) {
     return false;
   }
-  if (power_flow_.get_topology() == Topology(*model_)) {
+  if (power_flow_.get_topology() == intact_power_flow_.get_topology()) {
     frequency_ = {};
     deficit_mw_ = 0;
   }

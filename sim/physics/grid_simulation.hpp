@@ -76,6 +76,8 @@ class GridSimulation {
   const FrequencyResponse& get_response() const;
 
   const GridModel* model_;
+  /// Dispatch is scheduled for the grid with every element in service and every feeder closed.
+  PowerFlow intact_power_flow_;
   PowerFlow power_flow_;
   TimePoint start_;
   TimePoint now_;

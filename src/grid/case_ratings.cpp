@@ -13,6 +13,8 @@ namespace {
 /// Multiples of a branch's flow.
 constexpr double raised_rating_margin = 1.15;
 constexpr double missing_rating_margin = 2;
+/// A branch with less margin than this may be overloaded by drift or by the error of the DC model.
+constexpr double min_base_margin = 1.05;
 
 /// The flows after the interconnector is lost and every sheddable feeder is cut pro rata.
 std::vector<double> compute_flows_without_import(const GridModel& model, const PowerFlow& base,
@@ -56,7 +58,7 @@ void derive_ratings(ImportedGrid& grid, std::optional<std::uint32_t> interconnec
     if (rating_mw == 0) {
       rating_mw = std::max(missing_rating_margin * flow_mw, max_flow_mw);
       ++missing_count;
-    } else if (rating_mw < (is_stressed ? raised_rating_margin : 1) * flow_mw) {
+    } else if (rating_mw < (is_stressed ? raised_rating_margin : min_base_margin) * flow_mw) {
       rating_mw = raised_rating_margin * flow_mw;
       ++raised_count;
     }
@@ -68,7 +70,7 @@ void derive_ratings(ImportedGrid& grid, std::optional<std::uint32_t> interconnec
     grid.notes.push_back(
         fmt::format("Raised the ratings of {} branches that {} to 115% of that flow.", raised_count,
                     is_stressed ? "lack margin in the base case or without the interconnector"
-                                : "the base case overloads"));
+                                : "the base case loads above 95%"));
   }
 }
 

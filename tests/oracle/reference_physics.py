@@ -14,7 +14,7 @@ def _to_columns(records):
 
 
 class Grid:
-    """A grid file at one load level, dispatched as the simulator does."""
+    """A grid file with one island, at one load level, dispatched as the simulator does."""
 
     def __init__(self, document, load_scale=1.0):
         self.document = document
@@ -28,9 +28,10 @@ class Grid:
         self.bus_zones = substation_zones[_to_columns(document["buses"])["substation"]]
         self.load_mw = self.feeders["load_mw"] * load_scale
         self.is_sheddable = (self.load_mw > 0) & ~self.feeders["is_protected"]
-        nominal_mw = self.generators["output_mw"]
-        limit_mw = np.maximum(self.generators["capacity_mw"], nominal_mw)
-        self.setpoint_mw = np.minimum(nominal_mw * load_scale, limit_mw)
+        scales = np.where(self.generators["is_interconnector"], 1, load_scale)
+        self.setpoint_mw = self.generators["output_mw"] * scales * self.generators["is_in_service"]
+        weights = self.generators["participation"] * self.generators["is_in_service"]
+        self.setpoint_mw += (self.load_mw.sum() - self.setpoint_mw.sum()) * weights / weights.sum()
         rating_mw = self.branches["emergency_rating_mw"]
         self.rating_mw = np.where(rating_mw > 0, rating_mw, np.inf)
         self.base = Outage(self, ())

@@ -18,6 +18,10 @@ def read_role(process: Path) -> str:
     return subcommand if role == "sim" else role
 
 
+def read_parent_id(process: Path) -> int:
+    return int((process / "stat").read_text().rpartition(")")[2].split()[1])
+
+
 def read_resident_kib(process: Path) -> int:
     return int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") // 1024
 
@@ -52,11 +56,10 @@ class UsageSampler:
     def read_children(self) -> tuple[Counter[str], dict[str, int]]:
         times: Counter[str] = Counter()
         resident_kib: dict[str, int] = {}
-        for children_file in Path(f"/proc/{self.runner.pid}/task").glob("*/children"):
-            for child in children_file.read_text().split():
-                # A scenario may kill the child meanwhile.
-                with suppress(OSError, ValueError):
-                    process = Path("/proc", child)
+        for process in Path("/proc").glob("[0-9]*"):
+            # Any process may exit meanwhile.
+            with suppress(OSError, ValueError):
+                if read_parent_id(process) == self.runner.pid:
                     role = read_role(process)
                     times.update(read_thread_times(process, role))
                     resident_kib[role] = max(resident_kib.get(role, 0), read_resident_kib(process))

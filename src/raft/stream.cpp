@@ -63,7 +63,7 @@ Fragment SendStream::take_fragment(Duration now) {
 bool ReceiveStream::add_fragment(Fragment fragment) {
   const std::uint64_t sequence = fragment.sequence;
   if (sequence < next_sequence_ || sequence - next_sequence_ >= stream_window ||
-      !early_fragments_.try_emplace(sequence, std::move(fragment)).second) {
+      !early_fragments_.emplace(sequence, std::move(fragment)).second) {
     return false;
   }
   assemble_messages();

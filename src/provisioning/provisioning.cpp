@@ -17,15 +17,13 @@
 #include "provisioning/deployment_users.hpp"
 #include "provisioning/file_writer.hpp"
 #include "provisioning/key_rotation.hpp"
-#include "table/table_codec.hpp"
+#include "provisioning/node_setup.hpp"
 
 namespace ras {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// Long enough to ride through a swing, and for the scheme's own shed to act first.
-constexpr Duration underfrequency_delay = 200ms;
 constexpr unsigned max_thread_count = 8;
 
 NodeCounts count_nodes(const GridModel& grid, const DeploymentPlan& plan) {
@@ -43,42 +41,12 @@ NodeCounts count_nodes(const GridModel& grid, const DeploymentPlan& plan) {
   return counts;
 }
 
-SchemeLayout make_layout(const GridModel& grid, const NodeCounts& counts) {
-  SchemeLayout layout{
-      counts.controllers, counts.detectors, static_cast<std::uint32_t>(grid.feeders.size()), {}};
-  for (const Contingency& contingency : grid.contingencies) {
-    layout.contingency_sites.push_back(contingency.detector_site);
-  }
-  return layout;
-}
-
-std::vector<std::vector<FeederConfig>> group_feeders_by_substation(const GridModel& grid) {
-  std::vector<std::vector<FeederConfig>> feeders(grid.substations.size());
-  for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
-    FeederConfig config{feeder, {}};
-    if (const auto stage = grid.feeders[feeder].underfrequency_stage) {
-      config.underfrequency = UnderfrequencyStage{
-          static_cast<float>(grid.frequency.underfrequency_stages_hz.at(*stage)),
-          underfrequency_delay};
-    }
-    feeders[grid.get_feeder_substation(feeder)].push_back(config);
-  }
-  return feeders;
-}
-
-/// The snapshot time is the epoch, so that every default that the controllers commit is newer.
-Bytes encode_default_table(const ArmingTable& table) {
-  TableImage image = make_table_image(table);
-  image.id.digest_prefix = get_digest_prefix(compute_digest(encode_table_image(image)));
-  return encode_table_image(image);
-}
-
 void write_node_files(const GridModel& grid, const Settings& settings, const DeploymentPlan& plan,
                       const SchemeLayout& layout, const fs::path& deployment) {
   const auto feeders = group_feeders_by_substation(grid);
   const ComputedTable computed = compute_default_table(
       grid, settings, std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count));
-  const Bytes default_table = encode_default_table(computed.table);
+  const Bytes default_table = encode_table_image(make_default_image(computed.table));
   const Bytes default_details = encode_table_details(computed.details);
   FileWriter writer;
   for (const NodePlan& node : plan.nodes) {
@@ -152,7 +120,8 @@ InitialCredentials provision_deployment(const GridModel& grid, const Settings& s
     fs::create_directories(get_authority_directory(output_directory));
     fs::permissions(get_authority_directory(output_directory), fs::perms::owner_all);
     save_node_counts(output_directory, counts);
-    write_node_files(grid, settings, plan, make_layout(grid, counts), output_directory);
+    write_node_files(grid, settings, plan, make_scheme_layout(grid, counts.controllers),
+                     output_directory);
     write_controller_files(grid, settings, plan, output_directory);
     create_keys(output_directory);
     return create_initial_user(plan, output_directory);

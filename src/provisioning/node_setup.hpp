@@ -1,0 +1,17 @@
+#pragma once
+
+// What each node is given from the grid model, apart from files, keys and addresses.
+
+#include "config/node_config.hpp"
+#include "grid/grid_model.hpp"
+#include "protocol/table_fragments.hpp"
+#include "table/arming_table.hpp"
+
+namespace ras {
+
+SchemeLayout make_scheme_layout(const GridModel& grid, std::uint32_t controller_count);
+std::vector<std::vector<FeederConfig>> group_feeders_by_substation(const GridModel& grid);
+/// The snapshot time is the epoch, so that every default that the controllers commit is newer.
+TableImage make_default_image(const ArmingTable& table);
+
+}  // namespace ras

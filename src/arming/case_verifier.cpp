@@ -12,39 +12,32 @@ constexpr double max_cost = 25;
 CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies)
     : table_(table), remedies_(remedies), entry_(table.make_case_entry()) {}
 
-bool CaseVerifier::is_balance_covered(const ContingencySet& contingencies) const {
-  const CommonSection& common = table_.get_common();
-  const ShedOrder& order = table_.get_order();
-  double deficit_mw = -order.unit_mw * common.balance_headroom;
-  double credited_mw = 0;
-  for (const ContingencyId contingency : contingencies) {
-    deficit_mw += order.unit_mw * common.contingencies[contingency].loss;
-    credited_mw = std::max(credited_mw, table_.get_singles()[contingency].credited_mw);
-  }
-  return deficit_mw <= order.available_mw + credited_mw;
-}
-
 bool CaseVerifier::verify_case(const ContingencySet& contingencies, VerificationResults& results) {
-  const OutageModel& outages = table_.get_outages();
-  const Outage outage(outages, contingencies);
-  bool is_secure = !outage.splits_grid() && is_balance_covered(contingencies);
-  if (is_secure) {
-    table_.compute_entry(contingencies, entry_);
-    if (const auto overload = outage.find_overload(entry_.shed.effect, flows_)) {
-      is_secure = remedies_.can_amend && amend_entry(outage, contingencies, *overload, results);
-    }
-    // The gains size the shed, but the real flows decide whether it is secure.
-    if (!outages.has_unit_gains()) {
-      is_secure = !Outage(outages, contingencies, false).find_overload(entry_.shed.effect, flows_);
-    }
-  }
+  const bool is_secure = secure_branches(contingencies, results);
   if (!is_secure) {
     results.insecure_cases.push_back(contingencies);
   } else if (contingencies.size() == 2) {
-    extract_interactions(outages, table_.get_singles(), contingencies, flows_,
+    extract_interactions(table_.get_outages(), table_.get_singles(), contingencies, flows_,
                          results.interactions);
   }
   return is_secure;
+}
+
+bool CaseVerifier::secure_branches(const ContingencySet& contingencies,
+                                   VerificationResults& results) {
+  const OutageModel& outages = table_.get_outages();
+  const Outage real_outage(outages, contingencies, false);
+  if (real_outage.splits_grid()) {
+    return false;
+  }
+  table_.compute_entry(contingencies, entry_);
+  // The gains size the shed where that is feasible, but the real flows decide whether it is secure.
+  if (!outages.has_unit_gains() &&
+      amend_entry(Outage(outages, contingencies), contingencies, false, results)) {
+    return !real_outage.find_overload(entry_.shed.effect, flows_);
+  }
+  // A pair that cannot be secured still gets a shed that lessens its overload.
+  return amend_entry(real_outage, contingencies, contingencies.size() == 2, results);
 }
 
 bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
@@ -86,9 +79,13 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
 }
 
 bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& contingencies,
-                               const Loading& overload, VerificationResults& results) {
+                               bool keeps_partial_relief, VerificationResults& results) {
+  const auto overload = outage.find_overload(entry_.shed.effect, flows_);
+  if (!overload || !remedies_.can_amend) {
+    return !overload;
+  }
   Amendment amendment{contingencies};
-  if (deepen_relief_lists(outage, overload, amendment)) {
+  if (deepen_relief_lists(outage, *overload, amendment)) {
     results.amendments.push_back(std::move(amendment));
     return true;
   }
@@ -101,8 +98,7 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
   ShedPlan plan =
       optimize_shed(table_.get_outages(), table_.get_order(), outage, {.max_cost = max_cost}, shed);
   const auto remaining = outage.find_overload(shed.effect, flows_);
-  // A pair that cannot be secured still gets a shed that lessens its overload.
-  if (!remaining || (contingencies.size() == 2 && remaining->fraction < overload.fraction)) {
+  if (!remaining || (keeps_partial_relief && remaining->fraction < overload->fraction)) {
     results.amendments.push_back({contingencies, {}, std::move(plan)});
     entry_.shed = std::move(shed);
   }

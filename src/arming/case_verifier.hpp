@@ -26,14 +26,15 @@ class CaseVerifier {
  public:
   CaseVerifier(const DraftTable& table, Remedies remedies);
 
-  /// Returns whether the case is secure.
+  /// Returns whether every branch is secure.
   bool verify_case(const ContingencySet& contingencies, VerificationResults& results);
 
  private:
-  bool is_balance_covered(const ContingencySet& contingencies) const;
-  /// Leaves the resulting shed in entry_, and returns whether it is secure.
+  /// If it returns true, flows_ holds the real flows.
+  bool secure_branches(const ContingencySet& contingencies, VerificationResults& results);
+  /// Amends entry_ if it leaves an overload, and returns whether none is left.
   bool amend_entry(const Outage& outage, const ContingencySet& contingencies,
-                   const Loading& overload, VerificationResults& results);
+                   bool keeps_partial_relief, VerificationResults& results);
   /// Returns whether the lists secure the case.
   bool deepen_relief_lists(const Outage& outage, Loading overload, Amendment& amendment);
 

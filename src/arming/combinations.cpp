@@ -42,13 +42,10 @@ class CombinationSearch {
                           std::vector<bool>(table.get_singles().size())) {}
 
   void run() {
-    // The prediction is exact for a triple with a member that is independent of the other two.
     const std::vector<ContingencySet> pairs = list_dependent_pairs();
     verify_cases(pairs);
     summary_.case_count += participants_.size() * (participants_.size() - 1) / 2 - pairs.size();
-    std::vector<ContingencySet> coupled =
-        list_coupled_triples(model_, table_.get_outages(), list_partners(pairs), thread_count_);
-    std::erase_if(coupled, [&](const ContingencySet& triple) { return has_insecure_pair(triple); });
+    const std::vector<ContingencySet> coupled = list_coupled_triples(pairs);
     verify_cases(coupled);
 
     auto predicted = screen_.predict_overloads(get_budget(max_prediction_count), thread_count_);
@@ -131,17 +128,23 @@ class CombinationSearch {
     return merge_unique(pairs);
   }
 
-  /// For each contingency, the other members of its secure pairs.
-  std::vector<std::vector<ContingencyId>> list_partners(
-      const std::vector<ContingencySet>& pairs) const {
-    std::vector<std::vector<ContingencyId>> partners(model_.contingencies.size());
-    for (const ContingencySet& pair : pairs) {
-      if (!is_pair_insecure_[pair[0]][pair[1]]) {
-        partners[pair[0]].push_back(pair[1]);
-        partners[pair[1]].push_back(pair[0]);
-      }
-    }
-    return partners;
+  /// In ascending order, as dependent_pairs is. A close triple with a member that is independent of
+  /// both others is left to the screen, which predicts it well.
+  std::vector<ContingencySet> list_coupled_triples(
+      const std::vector<ContingencySet>& dependent_pairs) const {
+    const auto count_dependent = [&](ContingencyId first, ContingencyId second) {
+      return std::ranges::binary_search(dependent_pairs, ContingencySet{first, second}) ? 1 : 0;
+    };
+    auto triples = list_close_triples(model_, table_.get_outages(), participants_, thread_count_);
+    std::erase_if(triples, [&](const ContingencySet& triple) {
+      return count_dependent(triple[0], triple[1]) + count_dependent(triple[0], triple[2]) +
+                 count_dependent(triple[1], triple[2]) <
+             2;
+    });
+    append(triples, list_supply_triples(table_.get_common(), participants_));
+    std::erase_if(triples, [&](const ContingencySet& triple) { return has_insecure_pair(triple); });
+    sort_unique(triples);
+    return triples;
   }
 
   const GridModel& model_;
@@ -159,7 +162,8 @@ class CombinationSearch {
 }  // namespace
 
 VerificationSummary secure_table(const GridModel& model, DraftTable& table,
-                                 const Settings& settings, const ComputeOptions& options) {
+                                 const Settings& settings, const ComputeOptions& options,
+                                 const std::vector<ContingencySet>& unbalanced_cases) {
   // Only armed, secure contingencies are combined: a set with an insecure one is alarmed already.
   VerificationSummary summary;
   VerificationResults results;
@@ -168,7 +172,8 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
   for (ContingencyId id = 0; id < settings.modes.size(); ++id) {
     if (table.get_common().contingencies[id].state == ContingencyState::armed) {
       ++summary.case_count;
-      if (verifier.verify_case({id}, results) && settings.modes[id] == ContingencyMode::armed) {
+      if (verifier.verify_case({id}, results) && settings.modes[id] == ContingencyMode::armed &&
+          !std::ranges::binary_search(unbalanced_cases, ContingencySet{id})) {
         participants.push_back(id);
       }
     }
@@ -177,7 +182,8 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
   if (options.includes_combinations && participants.size() > 1) {
     CombinationSearch(model, table, participants, options.thread_count, summary).run();
   }
-  std::ranges::sort(summary.insecure_cases);
+  append(summary.insecure_cases, unbalanced_cases);
+  sort_unique(summary.insecure_cases);
   return summary;
 }
 

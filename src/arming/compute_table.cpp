@@ -1,13 +1,12 @@
 #include "arming/compute_table.hpp"
 
 #include <cmath>
-#include <numeric>
 
+#include "arming/balance_constraint.hpp"
 #include "arming/combinations.hpp"
 #include "arming/parallel_for.hpp"
 #include "arming/table_export.hpp"
 #include "arming/table_report.hpp"
-#include "grid/frequency_response.hpp"
 #include "table/entry.hpp"
 
 namespace ras {
@@ -15,25 +14,8 @@ namespace {
 
 /// Below this load a feeder is not worth a trip, and may be about to export.
 constexpr double min_feeder_mw = 0.001;
-/// Between these drops of frequency the balance headroom falls to 0: an earlier loss is using it.
-constexpr double full_headroom_drop_hz = 0.02;
-constexpr double no_headroom_drop_hz = 0.1;
 
-/// The balance constraint, in MW of the operating point's feeders, for every load level.
-struct Balance {
-  double headroom_mw = std::numeric_limits<double>::max();
-  /// By contingency.
-  std::vector<double> loss_mw;
-
-  /// The deficit of the largest triple.
-  double compute_max_deficit_mw() const {
-    std::array<double, ContingencySet::max_size> largest{};
-    std::ranges::partial_sort_copy(loss_mw, largest, std::greater{});
-    return std::max(0.0, std::accumulate(largest.begin(), largest.end(), -headroom_mw));
-  }
-};
-
-/// One run of the calculation. The first load level need not be the operating point itself.
+/// One run of the calculation.
 class TableCalculation {
  public:
   TableCalculation(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
@@ -56,7 +38,7 @@ class TableCalculation {
   }
 
   ComputedTable compute(std::vector<LoadLevel> levels) const {
-    const Balance balance = compute_balance(levels);
+    const BalanceConstraint balance(model_, point_, snapshot_.frequency_hz, levels, settings_);
     const OutageModel outages(model_, power_flow_, std::move(levels), settings_,
                               options_.thread_count);
     const ShedOrder order = make_shed_order(model_, outages, settings_, point_.feeder_mw, uses_,
@@ -65,7 +47,8 @@ class TableCalculation {
     std::vector<SingleEntry> singles = compute_singles(outages, order, common);
     DraftTable draft(outages, order, std::move(common), std::move(singles));
 
-    const VerificationSummary summary = secure_table(model_, draft, settings_, options_);
+    const VerificationSummary summary = secure_table(
+        model_, draft, settings_, options_, balance.list_insecure_cases(order.available_mw));
 
     ComputedTable computed;
     export_table(draft, computed);
@@ -96,46 +79,21 @@ class TableCalculation {
     return uses;
   }
 
-  Balance compute_balance(const std::vector<LoadLevel>& levels) const {
-    const FrequencyModel& frequency = model_.frequency;
-    const double drop_hz = frequency.nominal_hz - snapshot_.frequency_hz;
-    const double usable_fraction =
-        (1 - settings_.balance_margin_percent / 100) *
-        std::clamp((no_headroom_drop_hz - drop_hz) / (no_headroom_drop_hz - full_headroom_drop_hz),
-                   0.0, 1.0);
-    const double load_mw = std::reduce(point_.feeder_mw.begin(), point_.feeder_mw.end());
-    Balance balance{.loss_mw = std::vector<double>(model_.contingencies.size())};
-    for (const LoadLevel& level : levels) {
-      const double headroom_mw = compute_max_loss_mw(
-          compute_frequency_response(model_, point_.topology, level.feeder_scale * load_mw),
-          frequency.nominal_hz - frequency.security_limit_hz);
-      balance.headroom_mw =
-          std::min(balance.headroom_mw, usable_fraction * headroom_mw / level.feeder_scale);
-      for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
-        if (model_.contingencies[id].kind != ContingencyKind::line) {
-          const double loss_mw = settings_.gains[id] * settings_.gain_scale *
-                                 get_element_flow_mw(model_.contingencies[id], level.solution);
-          balance.loss_mw[id] = std::max(balance.loss_mw[id], loss_mw / level.feeder_scale);
-        }
-      }
-    }
-    return balance;
-  }
-
   /// Everything in service is armed until apply_modes, so that each has its single entry.
-  CommonSection make_common_section(const ShedOrder& order, const Balance& balance) const {
+  CommonSection make_common_section(const ShedOrder& order,
+                                    const BalanceConstraint& balance) const {
     const auto convert_to_units = [&](double power_mw) {
       return static_cast<std::uint32_t>(std::clamp(std::round(power_mw / order.unit_mw), 0.0, 4e9));
     };
     CommonSection common{.feeder_count = static_cast<std::uint32_t>(model_.feeders.size()),
                          .zone_count = static_cast<std::uint32_t>(model_.zones.size()),
-                         .balance_headroom = convert_to_units(balance.headroom_mw),
+                         .balance_headroom = convert_to_units(balance.get_headroom_mw()),
                          .segment_sizes = order.segment_sizes};
     for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
       const bool is_in_service = point_.topology.is_in_service(model_.contingencies[id]);
       common.contingencies.push_back(
           {is_in_service ? ContingencyState::armed : ContingencyState::out_of_service,
-           convert_to_units(balance.loss_mw[id])});
+           convert_to_units(balance.get_loss_mw(id))});
     }
     return common;
   }

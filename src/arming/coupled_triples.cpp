@@ -10,6 +10,7 @@ namespace {
 
 /// For each measure.
 constexpr std::ptrdiff_t neighbor_count = 14;
+constexpr std::size_t supply_contingency_count = 24;
 /// Smaller flow changes are ignored. As a fraction of the branch's limit.
 constexpr float min_influence = 0.02F;
 /// Elements that are further apart count as this far.
@@ -55,12 +56,14 @@ std::vector<int> count_hops(const std::vector<std::vector<BusIndex>>& adjacent_b
   return hop_counts;
 }
 
-void add_nearest_triples(ContingencyId center, const std::vector<ContingencyId>& partners,
+void add_nearest_triples(ContingencyId center, const std::vector<ContingencyId>& participants,
                          const auto& get_distance, std::vector<ContingencySet>& triples) {
   std::vector<std::pair<float, ContingencyId>> neighbors;
-  neighbors.reserve(partners.size());
-  for (const ContingencyId partner : partners) {
-    neighbors.emplace_back(get_distance(partner), partner);
+  neighbors.reserve(participants.size());
+  for (const ContingencyId other : participants) {
+    if (other != center) {
+      neighbors.emplace_back(get_distance(other), other);
+    }
   }
   const auto end = neighbors.begin() + std::min(std::ssize(neighbors), neighbor_count);
   std::ranges::partial_sort(neighbors, end);
@@ -73,31 +76,54 @@ void add_nearest_triples(ContingencyId center, const std::vector<ContingencyId>&
 
 }  // namespace
 
-std::vector<ContingencySet> list_coupled_triples(
-    const GridModel& model, const OutageModel& outages,
-    const std::vector<std::vector<ContingencyId>>& partners, std::size_t thread_count) {
-  const Eigen::SparseMatrix<float> influences = compute_influences(outages, std::ssize(partners));
+std::vector<ContingencySet> list_close_triples(const GridModel& model, const OutageModel& outages,
+                                               const std::vector<ContingencyId>& participants,
+                                               std::size_t thread_count) {
+  const Eigen::SparseMatrix<float> influences =
+      compute_influences(outages, std::ssize(model.contingencies));
   std::vector<std::vector<BusIndex>> adjacent_buses(model.buses.size());
   for (const Branch& branch : model.branches) {
     adjacent_buses[branch.from_bus].push_back(branch.to_bus);
     adjacent_buses[branch.to_bus].push_back(branch.from_bus);
   }
-  std::vector<std::vector<ContingencySet>> center_triples(partners.size());
-  run_parallel_for(partners.size(), thread_count, [&](ContingencyId center) {
+  std::vector<std::vector<ContingencySet>> center_triples(participants.size());
+  run_parallel_for(participants.size(), thread_count, [&](std::size_t index) {
+    const ContingencyId center = participants[index];
     const FlowVector influence = influences.col(center);
     const auto get_dissimilarity = [&](ContingencyId id) {
       return -influences.col(id).dot(influence);
     };
-    add_nearest_triples(center, partners[center], get_dissimilarity, center_triples[center]);
+    add_nearest_triples(center, participants, get_dissimilarity, center_triples[index]);
 
     const std::vector<int> hop_counts = count_hops(adjacent_buses, get_ends(model, center));
     const auto get_hop_distance = [&](ContingencyId id) {
       const auto [from_bus, to_bus] = get_ends(model, id);
       return static_cast<float>(hop_counts[from_bus] + hop_counts[to_bus]);
     };
-    add_nearest_triples(center, partners[center], get_hop_distance, center_triples[center]);
+    add_nearest_triples(center, participants, get_hop_distance, center_triples[index]);
   });
   return merge_unique(center_triples);
+}
+
+std::vector<ContingencySet> list_supply_triples(const CommonSection& common,
+                                                std::vector<ContingencyId> participants) {
+  const auto get_loss = [&](ContingencyId id) -> std::uint64_t {
+    return common.contingencies[id].loss;
+  };
+  std::erase_if(participants, [&](ContingencyId id) { return get_loss(id) == 0; });
+  std::ranges::stable_sort(participants, std::greater{}, get_loss);
+  participants.resize(std::min(participants.size(), supply_contingency_count));
+  std::vector<ContingencySet> triples;
+  for (auto first = participants.begin(); first != participants.end(); ++first) {
+    for (auto second = first + 1; second != participants.end(); ++second) {
+      for (auto third = second + 1; third != participants.end(); ++third) {
+        if (get_loss(*first) + get_loss(*second) + get_loss(*third) > common.balance_headroom) {
+          triples.push_back({*first, *second, *third});
+        }
+      }
+    }
+  }
+  return triples;
 }
 
 }  // namespace ras

@@ -1,14 +1,19 @@
 #pragma once
 
-#include "arming/outage_model.hpp"
+#include "arming/draft_table.hpp"
 
 namespace ras {
 
-/// The triples in which two members are among the nearest to the third, by either of two measures:
-/// how alike their flow changes are, or how few branches lie between their elements. Only a
-/// contingency's partners, which are indexed by contingency, count as near it. In ascending order.
-std::vector<ContingencySet> list_coupled_triples(
-    const GridModel& model, const OutageModel& outages,
-    const std::vector<std::vector<ContingencyId>>& partners, std::size_t thread_count);
+/// The triples of participants in which two members are among the nearest to the third, by either
+/// of two measures: how alike their flow changes are, or how few branches lie between their
+/// elements. In ascending order.
+std::vector<ContingencySet> list_close_triples(const GridModel& model, const OutageModel& outages,
+                                               const std::vector<ContingencyId>& participants,
+                                               std::size_t thread_count);
+
+/// The triples of the largest losses of supply that need a shed for the balance. Such a triple can
+/// shed feeders that none of its pairs does.
+std::vector<ContingencySet> list_supply_triples(const CommonSection& common,
+                                                std::vector<ContingencyId> participants);
 
 }  // namespace ras

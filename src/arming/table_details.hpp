@@ -49,7 +49,7 @@ struct TableDetails {
   std::vector<ContingencyDetails> contingencies;
   /// Indexed by Constraint::id.
   std::vector<ConstraintDetails> constraints;
-  /// The minimal sets whose entry leaves the grid insecure, or is predicted to.
+  /// The sets whose entry leaves the grid insecure, or is predicted to. Supersets are implied.
   CaseList alarmed_cases;
   std::uint32_t verified_case_count = 0;
   /// The supply deficit that needs no shed.

@@ -222,10 +222,7 @@ void check_trip_causes(const Audit& audit) {
 }
 
 void check_security(const Audit& audit) {
-  const FrequencyModel& frequency = audit.run.grid.frequency;
-  const double limit_hz = frequency.underfrequency_stages_hz.empty()
-                              ? frequency.security_limit_hz
-                              : frequency.underfrequency_stages_hz.front();
+  const double limit_hz = audit.run.grid.frequency.get_first_stage_hz();
   for (const PhysicsRecord& record : audit.run.physics) {
     const bool is_secure = record.max_loading_percent <= 100 && record.min_frequency_hz > limit_hz;
     if (const char* const reason = is_secure ? nullptr : find_security_exception(audit, record)) {

@@ -86,6 +86,11 @@ struct FrequencyModel {
   /// Relative change of load for each relative change of frequency.
   double load_damping_pu = 1;
   double agc_time_constant_s = 60;
+
+  /// The security limit if there is no stage.
+  double get_first_stage_hz() const {
+    return underfrequency_stages_hz.empty() ? security_limit_hz : underfrequency_stages_hz.front();
+  }
 };
 
 /// The static description of a grid. Every ID is an index into its vector.

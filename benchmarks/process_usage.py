@@ -11,6 +11,11 @@ from typing import Any
 SAMPLE_DURATION_S = 2
 
 
+def read_stolen_time_s() -> float:
+    """Return how long this virtual machine's cores have waited for the hypervisor."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def read_role(process: Path) -> str:
     """Return "substation" for ras-substation, and "feeder" for `ras-sim feeder`."""
     program, subcommand = (process / "cmdline").read_text().split("\0")[:2]

@@ -10,7 +10,7 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(REPOSITORY))
 
-from benchmarks import cluster_cases, fanout_cases  # noqa: E402
+from benchmarks import cluster_cases, fanout_cases, process_usage  # noqa: E402
 
 CASE_NAMES = [*fanout_cases.CASES, *cluster_cases.CASES]
 
@@ -29,11 +29,14 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_case(name: str, seed: int, arguments: argparse.Namespace) -> dict[str, Any]:
+    stolen_time_s = process_usage.read_stolen_time_s()
     if name in fanout_cases.CASES:
-        return fanout_cases.run_case(name, arguments.bin_directory, seed)
-    return cluster_cases.run_case(
-        name, arguments.bin_directory, seed, arguments.episodes, arguments.output_directory
-    )
+        result = fanout_cases.run_case(name, arguments.bin_directory, seed)
+    else:
+        result = cluster_cases.run_case(
+            name, arguments.bin_directory, seed, arguments.episodes, arguments.output_directory
+        )
+    return result | {"stolen_time_s": process_usage.read_stolen_time_s() - stolen_time_s}
 
 
 def format_row(name: str, seed: int, result: dict[str, Any]) -> str:
@@ -44,9 +47,9 @@ def format_row(name: str, seed: int, result: dict[str, Any]) -> str:
         for key in ("event_overhead_ms", "event_latency_ms")
         for quantile in ("p50", "p99")
     )
+    load = f"{result['telemetry_received_per_s']:12}{result['stolen_time_s']:9.1f}"
     violations = result.get("violations") or ""
-    telemetry_per_s = result["telemetry_received_per_s"]
-    return f"{name:26}{seed:5}{result['event_count']:7}{figures}{telemetry_per_s:12} {violations}"
+    return f"{name:26}{seed:5}{result['event_count']:7}{figures}{load} {violations}"
 
 
 def main() -> int:
@@ -55,7 +58,7 @@ def main() -> int:
     results_file = arguments.output_directory / "results.jsonl"
     print(f"{len(os.sched_getaffinity(0))} cores; every figure is in {results_file}")
     print(f"{'':38}{'overhead ms':>16}{'latency ms':>16}")
-    print(f"{'case':26} seed events{'     p50     p99' * 2} telemetry/s")
+    print(f"{'case':26} seed events{'     p50     p99' * 2} telemetry/s stolen s")
     has_error = False
     with results_file.open("w") as results:
         for seed in arguments.seeds:

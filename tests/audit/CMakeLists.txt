@@ -1,0 +1,1 @@
+ras_add_test(audit_test ras_report)

@@ -1,0 +1,116 @@
+// Each exception applies only with its own evidence.
+
+#include "sim/audit/episode_analysis.hpp"
+#include "tests/audit/recorded_run.hpp"
+
+namespace ras::sim {
+namespace {
+
+using testing::ElementsAre;
+
+class StatedExceptionTest : public RecordedRunTest {
+ protected:
+  void cut_off_substation(int substation) {
+    change_records("paths", {{"substation", substation}}, {{"floor_us", nullptr}});
+    fail_target(substation, "unreachable");
+  }
+};
+
+TEST_F(StatedExceptionTest, UnreachableTargetMustBeReported) {
+  cut_off_substation(3);
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  erase_records("reports", {{"feeder", 3}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P3"));
+}
+
+TEST_F(StatedExceptionTest, ShortfallNeedsMakeupOrAnAlarm) {
+  cut_off_substation(0);
+  cut_off_substation(3);
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
+  add_alarm(6000, "controller:1", "shed_incomplete/1-1");
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+
+  records_["alarms"].clear();
+  add_trip(5700, 4, "1-1", {{"cause", "makeup"}});
+  records_["episodes"][0]["tripped_feeders"].push_back(4);
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
+TEST_F(StatedExceptionTest, AlarmDoesNotExcuseAShortfallWithEveryTargetOpen) {
+  add_alarm(6000, "controller:1", "shed_incomplete/1-1");
+  change_records("breakers", json::object(), {{"load_mw", 1}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
+}
+
+TEST_F(StatedExceptionTest, JammedBreakerWasCommandedOnTime) {
+  fail_target(3, "breaker_failed");
+  add_trip(5084, 3, "1-1", {{"operated", false}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
+TEST_F(StatedExceptionTest, FeederWasOpenAlready) {
+  change_records("frequency", {{"time_us", 1'000'000}}, {{"frequency_hz", 48.5}});
+  change_records("breakers", {{"feeder", 3}},
+                 {{"time_us", 1'100'000}, {"event_id", nullptr}, {"cause", "underfrequency"}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  EXPECT_EQ(summary_["events"][0]["episode_entry_mw"], 30);
+}
+
+TEST_F(StatedExceptionTest, LabelledDefaultTripsAreBoundedByADefaultOfTheRun) {
+  add_alarm(4000, "substation:4", "degraded");
+  add_trip(5040, 4, "0-1", {{"version", 0}, {"cause", "default"}, {"load_mw", 30}});
+  records_["episodes"][0]["tripped_feeders"].push_back(4);
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
+  tables_["0.replaced"] = make_example_table();
+  tables_["0.replaced"]["zones"][0]["constraints"][0]["feeders"][0]["feeder"] = 4;
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
+TEST_F(StatedExceptionTest, MixedVersionsNeedAPartitionAndAnAlarm) {
+  add_version(4000, 8, "cc");
+  change_records("breakers", {{"feeder", 3}}, {{"version", 8}});
+  add_alarm(5500, "controller:0", "mixed_versions/0-1");
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P1"));
+  add_step(4000, "partition", {{"nodes", {"substation:3"}}, {"from", {"detector:0"}}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  records_["alarms"].clear();
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P1"));
+}
+
+TEST_F(StatedExceptionTest, MissIsExcusedOnlyOutsideTheLossEnvelope) {
+  fail_target(3, "unreachable");
+  description_["network"]["loss_percent"] = 20;
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P2"));
+  add_step(1000, "set_network", {{"loss_burst_ms", 100}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
+TEST_F(StatedExceptionTest, ControllerThatIsStoppedOrNotReachedNeedNotReport) {
+  erase_records("reports", {{"controller", 1}});
+  erase_records("reports", {{"controller", 2}});
+  add_step(1000, "kill", {{"nodes", {"controller:1"}}});
+  add_step(1000, "partition", json::parse(R"({"nodes": ["controller:2"],
+      "from": ["detector:0", "detector:1"], "one_way": true})"));
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P3"));
+  records_["steps"].back()["one_way"] = false;
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  add_step(2000, "restart", {{"nodes", {"controller:1"}}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P3"));
+}
+
+TEST_F(StatedExceptionTest, InsecureCaseWasAlarmedByTheTable) {
+  records_["physics"][0]["max_loading_percent"] = 130;
+  tables_["7"]["details"]["alarmed_cases"] = {{1}};
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
+TEST(LossEnvelopeTest, ToleratesOnlyAPlausibleNumberOfLosses) {
+  EXPECT_EQ(audit::count_tolerated_losses(0), 0);
+  EXPECT_EQ(audit::count_tolerated_losses(9e-6), 0);
+  EXPECT_EQ(audit::count_tolerated_losses(1e-3), 1);
+  EXPECT_EQ(audit::count_tolerated_losses(1), 8);
+  EXPECT_NEAR(audit::count_tolerated_losses(1000), 1138, 2);
+}
+
+}  // namespace
+}  // namespace ras::sim

@@ -1,0 +1,1 @@
+ras_add_test(grid_test ras_grid)

@@ -1,0 +1,54 @@
+# The scenario runner
+
+## Problem
+
+One command must start about 2,700 processes, disturb them on a millisecond schedule, and leave
+none behind however it ends. Its records are the ground truth for every promise, so a mistake in
+the runner shows up as a fault of the system, or hides one.
+
+## Starting and ending processes
+
+| option | verdict |
+| --- | --- |
+| A process group that the runner kills on exit | Does nothing if the runner gets SIGKILL or crashes. |
+| A PID namespace or a cgroup | Needs privileges that an ordinary user or a container may lack. |
+| A pipe whose end each child watches | Puts test-bed code in the daemons, and a paused child reads nothing. |
+| `PR_SET_PDEATHSIG` with SIGKILL | Chosen. The kernel does it, for paused processes too. |
+
+`posix_spawn` cannot set that signal, so the runner calls `clone(CLONE_VM | CLONE_VFORK)` itself. The
+signal follows the death of the parent *thread*, which usually is a trap. Here it is the clean-up:
+the supervisor's destructor joins its eight worker threads and reaps.
+
+## One thread owns the state
+
+The first sketch had a thread for each slow step. That makes `restart` at 5.0 s and `kill` at 5.1 s
+on the same 1,200 nodes a race. Instead a step only sets the state that a process should be in, and
+workers converge on it, one job for each process at a time. Requests to the operator API run on
+their own workers and post their results back.
+
+A `restore` is retried only until the next `trip`. Otherwise a request that was refused during one
+episode would succeed after the next, and reclose feeders while that element is still out.
+
+## Time 0
+
+"Every node has a table" is too early: the first tables are computed while substations are still
+starting, and arm nothing at those that were silent. Time 0 therefore waits for a snapshot taken
+2.2 s after the last node started.
+
+It is also 250 ms after that table's activation rather than on it. Tables switch every 2 s, so
+otherwise every step at an even second would fall inside the 85 ms guard, and ordinary scenarios
+would measure held events only. Scenarios that are about the switch use `align`.
+
+## Reachability
+
+`floor_us` could be read from the network at the instant of detection. Then a substation killed
+10 ms later, before any datagram could arrive, would count as a reachable target that was missed.
+Treating any fault within the 100 ms as an excuse would hide real misses, for example behind a
+detector that died 60 ms after it should have sent. So each party must last only as long as it is
+needed: the detector for 20 ms, the path for its delay, and the substation until the deadline.
+
+## Copying a running node's disk
+
+`snapshot_disk` must give a state that the disk really had. Stopping the node during the copy is a
+pause that the scenario did not ask for. The runner reads the directory until two readings in a row
+are equal.

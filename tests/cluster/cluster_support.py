@@ -1,0 +1,117 @@
+"""Runs ras-sim on small clusters and reads its records."""
+
+import json
+import os
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+SCENARIO_DIRECTORY = REPOSITORY / "scenarios"
+BIN_DIRECTORY = Path(os.environ.get("RAS_BIN_DIRECTORY", REPOSITORY / "build/bin")).resolve()
+RAS_SIM = BIN_DIRECTORY / "ras-sim"
+RUN_TIMEOUT_S = 400
+
+SMALL_GRID = {"substations": 60, "zones": 6, "feeders": 300, "contingencies": 20}
+RATED_TELEMETRY_PER_S = 60000
+SMALL_TELEMETRY_PER_S = 900
+
+
+def format_keys(table):
+    return "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
+
+
+def write_small_scenario(path, scenario):
+    """Writes the scenario with a small grid and telemetry to match. Its steps are unchanged."""
+    text = format_keys({key: scenario[key] for key in ("duration_s", "seed") if key in scenario})
+    tables = {
+        "grid": SMALL_GRID | scenario.get("grid", {}),
+        "system": {"telemetry_per_s": SMALL_TELEMETRY_PER_S} | scenario.get("system", {}),
+        "network": scenario.get("network", {}),
+        "expect": scenario.get("expect", {}),
+    }
+    for name, table in tables.items():
+        text += f"[{name}]\n{format_keys(table)}"
+    for step in scenario.get("step", []):
+        if "telemetry_per_s" in step:
+            scale = SMALL_TELEMETRY_PER_S / RATED_TELEMETRY_PER_S
+            step = step | {"telemetry_per_s": step["telemetry_per_s"] * scale}
+        text += f"[[step]]\n{format_keys(step)}"
+    path.write_text(text)
+    return path
+
+
+def load_scenario(name):
+    return tomllib.loads((SCENARIO_DIRECTORY / f"{name}.toml").read_text())
+
+
+def run_ras_sim(*arguments, **options):
+    return subprocess.run(
+        [RAS_SIM, *arguments], capture_output=True, text=True, timeout=RUN_TIMEOUT_S, **options
+    )
+
+
+def wait_until(condition, timeout_s=150):
+    deadline = time.monotonic() + timeout_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"the condition was still false after {timeout_s} s"
+        time.sleep(0.05)
+    return result
+
+
+def list_processes(output_directory):
+    """Maps the pid of each process that was started on files of the directory to its arguments."""
+    processes = {}
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        try:
+            command = path.read_text(errors="replace").replace("\0", " ")
+        except OSError:
+            continue
+        if f"{output_directory}/cluster/" in command:
+            processes[int(path.parent.name)] = command
+    return processes
+
+
+class RunRecords:
+    """The output directory of a finished run."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.summary = self.read_json("summary.json")
+
+    def read_json(self, name):
+        return json.loads((self.directory / name).read_text())
+
+    def find_records(self, name, **fields):
+        """The lines of NAME.jsonl that have these values."""
+        records = map(json.loads, (self.directory / f"{name}.jsonl").read_text().splitlines())
+        return [r for r in records if all(r.get(key) == fields[key] for key in fields)]
+
+    def find_trips(self, **fields):
+        return self.find_records("breakers", command="trip", operated=True, **fields)
+
+    def find_alarms(self, name):
+        """The times at which the alarm was raised, whatever its subject."""
+        raised = self.find_records("alarms", active=True)
+        return [record["time_us"] for record in raised if record["alarm"].split("/")[0] == name]
+
+    def get_trip_steps(self):
+        return self.find_records("steps", action="trip")
+
+
+def check_logical_promises(result, directory):
+    """Fails on any violation but a missed deadline, which a busy host can cause by itself."""
+    output = result.stdout + result.stderr
+    assert (directory / "summary.json").exists(), output
+    records = RunRecords(directory)
+    assert records.summary["passed"] or records.summary["has_only_timing_violations"], output
+    assert result.returncode in ((0, 3) if records.summary["passed"] else (1, 3)), output
+    assert not list_processes(directory)
+    return records
+
+
+def run_small_scenario(tmp_path, scenario):
+    path = write_small_scenario(tmp_path / "scenario.toml", scenario)
+    result = run_ras_sim("run", path, "--output-directory", tmp_path / "output")
+    return check_logical_promises(result, tmp_path / "output")

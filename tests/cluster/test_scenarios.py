@@ -1,0 +1,136 @@
+"""Plays a small version of each scenario. The audit checks the promises; a scenario's own check
+below shows that its fault took effect, or what the system must do beyond the promises."""
+
+import os
+from pathlib import Path
+
+import pytest
+from cluster_support import SCENARIO_DIRECTORY, load_scenario, run_small_scenario
+
+
+def get_entry(records, index):
+    return set(records.find_records("episodes")[index]["entry_feeders"])
+
+
+def check_last_event_trips_in_full(records):
+    episode = records.find_records("episodes")[-1]
+    assert episode["entry_feeders"]
+    assert set(episode["entry_feeders"]) <= set(episode["tripped_feeders"])
+
+
+def check_makeup(records):
+    assert records.find_trips(cause="makeup")
+
+
+def check_no_makeup(records):
+    assert records.find_trips(cause="table")
+    assert not records.find_trips(cause="makeup")
+
+
+def check_local_default(records):
+    assert records.find_alarms("degraded")
+    assert records.find_trips(cause="default", version=0)
+    assert not records.find_trips(cause="table")
+
+
+def check_underfrequency(records):
+    assert {trip["cause"] for trip in records.find_trips()} == {"underfrequency"}
+
+
+def check_nothing_trips(records):
+    assert not records.find_records("breakers")
+
+
+def check_gain_change(records):
+    before, after = records.find_records("episodes")
+    assert after["entry_mw"] > 1.1 * before["entry_mw"]
+
+
+def check_telemetry_alarms(records):
+    for alarm in ("telemetry_frozen", "telemetry_spike", "telemetry_invalid"):
+        assert records.find_alarms(alarm), alarm
+
+
+def check_partitioned_zone(records):
+    zone = {feeder["feeder"] for feeder in records.find_records("feeders", zone=1)}
+    reported = {
+        report["feeder"] for report in records.find_records("reports", status="unreachable")
+    }
+    assert get_entry(records, 0) & zone
+    assert get_entry(records, 0) & zone <= reported
+    assert not records.find_trips(zone=1)
+
+
+def make_alarm_check(alarm):
+    def check_alarm_precedes_last_event(records):
+        assert records.find_alarms(alarm)[0] < records.get_trip_steps()[-1]["time_us"]
+
+    return check_alarm_precedes_last_event
+
+
+def check_no_exporter_trips(records):
+    assert min(trip["load_mw"] for trip in records.find_trips()) >= 0
+
+
+def check_protected_feeders(records):
+    protected = set(records.find_records("steps", action="set_settings")[0]["protected_feeders"])
+    assert records.find_trips(cause="table") and records.find_trips(cause="default")
+    assert not protected & {trip["feeder"] for trip in records.find_trips()}
+
+
+def check_settings_survive(records):
+    before, after = records.find_records("episodes")
+    assert after["entry_mw"] == pytest.approx(before["entry_mw"], rel=0.05)
+    assert len(get_entry(records, 0) & get_entry(records, 1)) > 0.8 * len(get_entry(records, 0))
+
+
+CHECKS = {
+    "degraded/no_controllers_light_load": check_local_default,
+    "degraded/no_controllers_peak_load": check_local_default,
+    "degraded/some_substations": make_alarm_check("degraded"),
+    "degraded/underfrequency": check_underfrequency,
+    "faults/controller_full_disk": make_alarm_check("disk_failure"),
+    "faults/detector_side_lost": check_last_event_trips_in_full,
+    "faults/field_clocks_wrong": make_alarm_check("clock_suspect"),
+    "faults/field_old_and_empty_disks": check_last_event_trips_in_full,
+    "faults/leader_killed_before_event": check_last_event_trips_in_full,
+    "faults/nodes_paused_across_restore": check_last_event_trips_in_full,
+    "faults/plane_lost": check_last_event_trips_in_full,
+    "faults/zone_partitioned": check_partitioned_zone,
+    "incidents/argentina_2019": make_alarm_check("topology_change"),
+    "incidents/basslink_2025": make_alarm_check("substation_silent"),
+    "incidents/chile_2025_embedded_generation": check_no_exporter_trips,
+    "incidents/chile_2025_side_down": make_alarm_check("detector_side_lost"),
+    "incidents/hokkaido_2018": make_alarm_check("shortfall"),
+    "incidents/hornsdale_2019": check_settings_survive,
+    "incidents/loose_card": check_nothing_trips,
+    "incidents/texas_2021": check_protected_feeders,
+    "makeup/jammed_breakers": check_makeup,
+    "makeup/lost_confirmations": check_no_makeup,
+    "makeup/unreachable_targets": check_makeup,
+    "overlap/gain_change": check_gain_change,
+    "telemetry/corrupt_values": check_telemetry_alarms,
+}
+NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in SCENARIO_DIRECTORY.glob("*/*.toml"))
+
+
+def test_every_check_has_a_scenario():
+    assert set(CHECKS) <= set(NAMES)
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_scenario(name, tmp_path):
+    records = run_small_scenario(tmp_path, load_scenario(name))
+    if name in CHECKS:
+        CHECKS[name](records)
+
+
+@pytest.mark.skipif("RAS_GRID_DIRECTORY" not in os.environ, reason="RAS_GRID_DIRECTORY is unset")
+def test_imported_case_relative_to_the_scenario(tmp_path):
+    case = Path(os.environ["RAS_GRID_DIRECTORY"]).resolve() / "case_ACTIVSg200.m"
+    scenario = {
+        "duration_s": 3,
+        "grid": {"case": os.path.relpath(case, tmp_path)},
+        "step": [{"at_s": 0.5, "action": "trip", "select": "largest"}],
+    }
+    check_last_event_trips_in_full(run_small_scenario(tmp_path, scenario))

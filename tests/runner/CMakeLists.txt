@@ -1,0 +1,1 @@
+ras_add_test(runner_test ras_runner)

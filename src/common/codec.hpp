@@ -4,6 +4,8 @@
 // a variant is [index, value], an enum is its integer, and a time is a count of microseconds.
 // This header is slow to compile: include it in .cpp files only.
 
+#include <algorithm>
+#include <array>
 #include <msgpack.hpp>
 #include <variant>
 
@@ -72,6 +74,19 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   struct convert<T, std::enable_if_t<std::is_enum_v<T>>> {
     const auto& operator()(const msgpack::object& object, T& value) const {
       value = static_cast<T>(object.as<std::underlying_type_t<T>>());
+      return object;
+    }
+  };
+
+  /// Replaces msgpack-cxx's adaptor, which reads Size bytes even from a shorter value.
+  template <std::size_t Size>
+  struct convert<std::array<std::uint8_t, Size>> {
+    const auto& operator()(const msgpack::object& object,
+                           std::array<std::uint8_t, Size>& value) const {
+      if (object.type != msgpack::type::BIN || object.via.bin.size != Size) {
+        throw msgpack::type_error();
+      }
+      std::copy_n(object.via.bin.ptr, Size, value.begin());
       return object;
     }
   };

@@ -38,5 +38,12 @@ TEST(Ids, ParseWhatTheyFormat) {
   EXPECT_FALSE(parse_event_id("17"));
 }
 
+TEST(Codec, RefusesAByteArrayOfAnotherSize) {
+  using Key = std::array<std::uint8_t, 4>;
+  EXPECT_EQ(decode<Key>(encode(Bytes{1, 2, 3, 200})), (Key{1, 2, 3, 200}));
+  EXPECT_FALSE(decode<Key>(encode(Bytes{1, 2, 3})));
+  EXPECT_FALSE(decode<Key>(encode(Bytes{1, 2, 3, 4, 5})));
+}
+
 }  // namespace
 }  // namespace ras

@@ -149,6 +149,7 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   const bool has_moved = sample.is_closed != record.is_closed || record.value == 0;
   record.is_closed = sample.is_closed;
   record.position_at = sample.measured_at;
+  record.operation_count = sample.operation_count;
   const float value = sample.is_closed ? sample.value : 0;
   if (!std::isfinite(value)) {
     record.fault = ArmingAlarmKind::telemetry_invalid;

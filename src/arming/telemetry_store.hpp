@@ -15,6 +15,8 @@ struct PointRecord {
   TimePoint position_at{};
   /// When the latest sample was received, whatever its quality; the epoch if none was.
   TimePoint received_at{};
+  /// Contingency points: the breaker's count of openings in the latest valid sample.
+  std::uint32_t operation_count = 0;
 
   // Screening state.
   TimePoint measured_at{};

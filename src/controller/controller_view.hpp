@@ -23,6 +23,8 @@ struct ControllerStatus {
   /// The duration of this controller's latest table computation.
   Duration table_computation_time{};
   DropCounts drop_counts{};
+  /// From list_key_epochs.
+  Bytes key_epochs;
 };
 
 /// A substation or detector, as its heartbeats describe it.

@@ -7,6 +7,7 @@
 
 namespace ras {
 
+/// A target's status only ever moves to a later value.
 enum class TargetStatus : std::uint8_t { unconfirmed, unreachable, breaker_failed, tripped };
 inline constexpr std::array<std::string_view, 4> target_status_names = {
     "unconfirmed", "unreachable", "breaker_failed", "tripped"};

@@ -17,19 +17,6 @@ constexpr std::size_t max_queued_writes = 2;
 
 }  // namespace
 
-ClockReading read_clocks() {
-  constexpr Duration max_read_time = 20us;
-  constexpr int max_attempt_count = 8;
-  ClockReading clocks;
-  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
-    clocks = {read_monotonic_clock(), read_wall_clock()};
-    if (read_monotonic_clock() - clocks.monotonic <= max_read_time) {
-      break;
-    }
-  }
-  return clocks;
-}
-
 std::filesystem::path get_stored_file_path(const NodeConfig& config, StoredFile file) {
   return config.data_directory / (file == StoredFile::journal ? "journal" : "default.table");
 }

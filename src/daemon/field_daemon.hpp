@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "daemon/daemon_program.hpp"
 #include "field/field_node.hpp"
 #include "goose/station_lan.hpp"
 #include "transport/background_worker.hpp"
@@ -10,9 +11,6 @@
 #include "transport/wan.hpp"
 
 namespace ras {
-
-/// Reads both clocks, again if the thread was interrupted between the two.
-ClockReading read_clocks();
 
 std::filesystem::path get_stored_file_path(const NodeConfig& config, StoredFile file);
 

@@ -9,8 +9,7 @@ namespace ras {
 using FieldNodeFactory = std::function<std::unique_ptr<FieldNode>(
     const NodeConfig& config, const TableImage& provisioned_default)>;
 
-/// The main function of ras-detector and ras-substation. Returns the exit status: 0 after a
-/// signal, 2 for invalid arguments or configuration, and 1 for any other failure.
+/// The main function of ras-detector and ras-substation. Returns the exit status.
 int run_field_program(int argument_count, char** arguments, Role role,
                       const std::string& description, const FieldNodeFactory& create_node);
 

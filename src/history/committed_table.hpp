@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "arming/table_details.hpp"
@@ -28,8 +29,21 @@ StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
 /// Decompresses a table, which takes milliseconds at rated size. Aborts if it is malformed: it
 /// comes from the authenticated log.
 ComputedTable decode_stored_table(const StoredTable& stored);
+TableDetails decode_stored_details(const StoredTable& stored);
+
+/// Wraps the local default that provisioning wrote, keeping its ID.
+StoredTable make_provisioned_table(TableImage image, Bytes details);
 
 /// 32 hexadecimal digits.
 std::string format_digest(const Digest& digest);
+
+/// The few tables that were decoded last.
+class DecodedTableCache {
+ public:
+  std::shared_ptr<const ComputedTable> get_table(const StoredTable& stored);
+
+ private:
+  std::deque<std::pair<TableId, std::shared_ptr<const ComputedTable>>> tables_;
+};
 
 }  // namespace ras

@@ -34,8 +34,10 @@ struct History {
 
   /// The events of the episode that contains the event, in detection order; empty if unknown.
   std::vector<EventPointer> find_episode(const EventId& event) const;
-  /// Every episode of real events, oldest first.
-  std::vector<std::vector<EventPointer>> get_episodes() const;
+  /// The latest episodes of real events, oldest first.
+  std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
+
+  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions)
 };
 
 }  // namespace ras

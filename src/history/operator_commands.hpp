@@ -69,9 +69,9 @@ struct OverrideRecovery {
 };
 
 /// The index of an alternative is stored: append only.
-using OperatorCommand = std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest,
-                                     ShedManually, RestoreFeeders, AcknowledgeAlarm,
-                                     OverrideRecovery>;
+using OperatorCommand =
+    std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest, ShedManually,
+                 RestoreFeeders, AcknowledgeAlarm, OverrideRecovery>;
 
 /// Who asked for a change, when and why.
 struct Attribution {

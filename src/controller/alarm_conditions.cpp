@@ -1,0 +1,162 @@
+#include "controller/alarm_conditions.hpp"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <ranges>
+
+#include "controller/event_summary.hpp"
+#include "controller/field_monitor.hpp"
+#include "history/feeder_set.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t max_named_count = 8;
+constexpr std::size_t reviewed_episode_count = 32;
+/// By then the confirmations and any make-up have been committed.
+constexpr Duration review_delay = 3s;
+constexpr double min_shed_fraction = 0.95;
+
+template <typename Items>
+std::string list_first_items(const Items& items) {
+  const auto named = std::span(items).first(std::min(items.size(), max_named_count));
+  return fmt::format("{}{}", fmt::join(named, ", "),
+                     items.size() > named.size() ? fmt::format(" ({} in all)", items.size()) : "");
+}
+
+/// The nodes that each (alarm name, zone) is about.
+using NodeGroups = std::map<std::pair<std::string, ZoneId>, std::vector<std::string>>;
+
+void add_node_conditions(const NodeHealth& node, ZoneId zone, TimePoint now, NodeGroups& groups) {
+  for (std::size_t alarm = 0; alarm < field_alarm_names.size(); ++alarm) {
+    if (node.has_alarm(static_cast<FieldAlarm>(alarm))) {
+      groups[{fmt::format("node_{}", field_alarm_names[alarm]), zone}].push_back(
+          to_string(node.node));
+    }
+  }
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    // Twice the silence time, so that a few lost heartbeats on one plane raise nothing.
+    if (now - node.heard_at[plane] > 2 * FieldMonitor::silence_time &&
+        now - node.heard_at[1 - plane] < FieldMonitor::silence_time / 2) {
+      groups[{std::string(alarm_names::plane_lost), zone}].push_back(
+          fmt::format("{} plane {}", to_string(node.node), plane == 0 ? 'A' : 'B'));
+    }
+  }
+}
+
+std::vector<Alarm> review_episode(std::span<const EventPointer> episode) {
+  const EpisodeSummary summary = summarize_episode(episode);
+  const std::string subject = to_string(summary.events.front().id);
+  std::vector<Alarm> alarms;
+  std::set<Version> versions;
+  std::set<FeederId> failed;
+  for (const EventPointer& event : episode) {
+    if (!event->entry.is_known) {
+      add_alarm(alarms, alarm_names::unknown_event, to_string(event->record.id),
+                fmt::format("its table, version {}, is not held", event->entry.table.version));
+    } else if (event->entry.table.version == default_version &&
+               event->record.pin.version != default_version) {
+      add_alarm(alarms, alarm_names::unknown_event, to_string(event->record.id),
+                "the episode's table had no entry for it, so the local default acted");
+    }
+    for (const StoredTrip& stored : event->trips) {
+      if (stored.trip.version != default_version) {
+        versions.insert({stored.trip.version, summary.table.version});
+      }
+      if (!std::ranges::binary_search(summary.tripped_feeders, stored.trip.feeder)) {
+        failed.insert(stored.trip.feeder);
+      }
+    }
+  }
+  if (versions.size() > 1) {
+    add_alarm(alarms, alarm_names::mixed_versions, subject,
+              fmt::format("versions {}", fmt::join(versions, ", ")));
+  }
+  if (!failed.empty()) {
+    add_alarm(alarms, alarm_names::breaker_failed, subject,
+              "feeders " + list_first_items(std::vector(failed.begin(), failed.end())));
+  }
+  const PrefixEntry& entry = summary.prefix_entries.back();
+  const auto missing = subtract_feeders(entry.feeders, summary.tripped_feeders);
+  const bool is_made_up = subtract_feeders(missing, summary.excluded_feeders).empty() &&
+                          summary.tripped_mw >= min_shed_fraction * entry.load_mw;
+  if (!missing.empty() && !is_made_up) {
+    add_alarm(alarms, alarm_names::shed_incomplete, subject,
+              fmt::format("{:.1f} of {:.1f} MW is known to be shed; no trip of feeders {}",
+                          summary.tripped_mw, entry.load_mw, list_first_items(missing)));
+  }
+  return alarms;
+}
+
+}  // namespace
+
+void add_alarm(std::vector<Alarm>& alarms, std::string_view name, std::string subject,
+               std::string detail) {
+  alarms.push_back({std::string(name), std::move(subject), std::move(detail)});
+}
+
+void add_field_alarms(const GridModel& model, const FieldHealth& health, TimePoint now,
+                      std::vector<Alarm>& alarms) {
+  NodeGroups groups;
+  const auto add_node = [&](const NodeHealth& node, SubstationId site, std::string_view if_silent) {
+    const ZoneId zone = model.substations[site].zone;
+    if (node.is_silent) {
+      groups[{std::string(if_silent), zone}].push_back(to_string(node.node));
+    } else {
+      add_node_conditions(node, zone, now, groups);
+    }
+  };
+  for (const NodeHealth& node : health.substations) {
+    add_node(node, node.node.index, alarm_names::node_silent);
+  }
+  for (const NodeHealth& node : health.detectors) {
+    const bool is_twin_silent = health.detectors[node.node.index ^ 1U].is_silent;
+    add_node(node, model.detector_sites[node.node.index / 2],
+             is_twin_silent ? alarm_names::detector_site_lost : alarm_names::detector_side_lost);
+  }
+  for (const auto& [key, nodes] : groups) {
+    add_alarm(alarms, key.first, fmt::format("zone:{}", key.second), list_first_items(nodes));
+  }
+}
+
+void add_consensus_alarms(const raft::Status& consensus, std::uint32_t controller_count,
+                          bool is_leader_overdue, std::vector<Alarm>& alarms) {
+  const int reachable_count = std::popcount(consensus.reachable_mask);
+  if (consensus.role == raft::NodeRole::recovering) {
+    add_alarm(alarms, alarm_names::recovering, "", "waiting for its peers' logs");
+  }
+  if (is_leader_overdue) {
+    add_alarm(alarms, alarm_names::no_quorum, "",
+              fmt::format("no leader; {} of {} controllers are heard", reachable_count,
+                          controller_count));
+  }
+  for (std::uint32_t peer = 0; peer < controller_count; ++peer) {
+    if ((consensus.reachable_mask >> peer & 1U) == 0) {
+      add_alarm(alarms, alarm_names::peer_lost, to_string(NodeId{Role::controller, peer}), "");
+    }
+  }
+}
+
+void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegistry& registry,
+                               TimePoint now, std::vector<Alarm>& alarms) {
+  for (const EventId& event : registry.get_uncorroborated_events(now)) {
+    add_alarm(alarms, alarm_names::unknown_event, to_string(event),
+              "one substation names it, and no detector or relay does");
+  }
+  const auto& acknowledgements = context.state.get_orders().alarm_acknowledgements;
+  auto previous = std::exchange(findings_, {});
+  for (const auto& episode : context.get_history().get_episodes(reviewed_episode_count)) {
+    if (now < episode.back()->record.detected_at + review_delay) {
+      continue;
+    }
+    const auto cached = previous.find(episode);
+    findings_[episode] =
+        cached != previous.end() ? std::move(cached->second) : review_episode(episode);
+    std::ranges::copy_if(findings_[episode], std::back_inserter(alarms), [&](const Alarm& alarm) {
+      return !acknowledgements.contains(alarm.get_key());
+    });
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,31 @@
+#pragma once
+
+// The conditions of the alarms in docs/alarms.md. Each function appends those that hold.
+
+#include "controller/controller_view.hpp"
+#include "controller/event_registry.hpp"
+
+namespace ras {
+
+void add_alarm(std::vector<Alarm>& alarms, std::string_view name, std::string subject,
+               std::string detail);
+
+/// Field nodes are grouped by zone, so that a lost zone is a few alarms and not a flood.
+void add_field_alarms(const GridModel& model, const FieldHealth& health, TimePoint now,
+                      std::vector<Alarm>& alarms);
+
+void add_consensus_alarms(const raft::Status& consensus, std::uint32_t controller_count,
+                          bool is_leader_overdue, std::vector<Alarm>& alarms);
+
+/// What went wrong in the latest episodes. Each alarm stands until it is acknowledged.
+class EpisodeAlarms {
+ public:
+  void add_alarms(const ControllerContext& context, const EventRegistry& registry, TimePoint now,
+                  std::vector<Alarm>& alarms);
+
+ private:
+  /// The findings for each episode, kept until one of its records is replaced.
+  std::map<std::vector<EventPointer>, std::vector<Alarm>> findings_;
+};
+
+}  // namespace ras

@@ -1,0 +1,31 @@
+#pragma once
+
+// Work that takes too long for the thread that reports. The controller hands it out and is given
+// the result.
+
+#include <functional>
+
+#include "history/log_command.hpp"
+
+namespace ras {
+
+/// At most one computation of each kind is outstanding. Kinds must not wait for each other.
+enum class ComputationKind : std::uint8_t { table, local_default, makeup };
+inline constexpr std::size_t computation_kind_count = 3;
+
+struct ComputationResult {
+  ComputationKind kind = ComputationKind::table;
+  /// What to propose; absent for a follower's table.
+  std::optional<LogCommand> command;
+  /// A follower's own table, to check the leader's against.
+  std::optional<TableDetails> details;
+};
+
+struct Computation {
+  ComputationKind kind = ComputationKind::table;
+  /// A pure function of immutable inputs, so any thread may call it. The result does not depend
+  /// on thread_count. The controller's grid model must still exist.
+  std::function<ComputationResult(std::size_t thread_count)> run;
+};
+
+}  // namespace ras

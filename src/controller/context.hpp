@@ -1,0 +1,78 @@
+#pragma once
+
+// What the parts of a Controller share. They read the state and append to the outbox.
+
+#include <algorithm>
+#include <utility>
+
+#include "arming/telemetry_store.hpp"
+#include "controller/computation.hpp"
+#include "controller/feed_item.hpp"
+#include "controller/peer_message.hpp"
+#include "history/replicated_state.hpp"
+#include "protocol/routing.hpp"
+#include "raft/node.hpp"
+
+namespace ras {
+
+struct Outbox {
+  std::vector<OutgoingMessage> messages;
+  std::vector<FeedContent> feed;
+  /// Dropped unless this controller leads, so whoever proposes also retries.
+  std::vector<LogCommand> proposals;
+  std::vector<std::pair<raft::PeerId, PeerMessage>> peer_messages;
+  std::vector<Computation> computations;
+};
+
+struct ControllerContext {
+  std::uint32_t index = 0;
+  const GridModel& model;
+  const ReplicatedState& state;
+  const TelemetryStore& telemetry;
+  const raft::Status& consensus;
+  Outbox& outbox;
+
+  const History& get_history() const { return state.get_history(); }
+  const PointRecord& get_feeder_point(FeederId feeder) const {
+    return *telemetry.find_point({PointKind::feeder, feeder});
+  }
+  /// Whether telemetry that was measured at or after the time shows the breaker in the position.
+  bool is_breaker_shown(FeederId feeder, bool is_closed, TimePoint since) const {
+    const PointRecord& point = get_feeder_point(feeder);
+    return point.is_closed == is_closed && point.position_at >= since && point.received_at >= since;
+  }
+  bool is_shown_open(FeederId feeder, TimePoint since) const {
+    return is_breaker_shown(feeder, false, since);
+  }
+  bool is_shown_closed(FeederId feeder, TimePoint since) const {
+    return is_breaker_shown(feeder, true, since);
+  }
+  /// Every substation sends telemetry at least four times a second.
+  bool is_silent(SubstationId substation, TimePoint now) const {
+    return telemetry.get_last_heard(substation) < now - 600ms;
+  }
+};
+
+/// Limits how often something happens. A correction of the clock never suspends it.
+class RateLimit {
+ public:
+  explicit RateLimit(Duration interval) : interval_(interval) {}
+
+  bool is_due(TimePoint now) const { return now >= last_at_ + interval_ || now < last_at_; }
+  /// Returns whether the interval has passed, and if so starts the next one.
+  bool try_acquire(TimePoint now) {
+    if (!is_due(now)) {
+      return false;
+    }
+    last_at_ = now;
+    return true;
+  }
+  void restart(TimePoint now) { last_at_ = now; }
+  void reset() { last_at_ = {}; }
+
+ private:
+  Duration interval_;
+  TimePoint last_at_{};
+};
+
+}  // namespace ras

@@ -1,0 +1,114 @@
+// Controller: the replicated log.
+
+#include "controller/controller.hpp"
+
+namespace ras {
+
+void Controller::handle_write_result(bool is_durable, Duration monotonic) {
+  raft_.handle_write_result(is_durable, TimePoint(monotonic));
+}
+
+void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& output) {
+  for (const LogCommand& command : std::exchange(outbox_.proposals, {})) {
+    if (consensus_.is_ready_leader) {
+      raft_.propose(encode_log_command(command));
+    }
+  }
+  for (const auto& [peer, message] : std::exchange(outbox_.peer_messages, {})) {
+    raft_.send_message(peer, encode_peer_message(message));
+  }
+  // Consensus runs on the monotonic clock, so that a correction of the time costs no election.
+  handle_consensus_output(raft_.take_output(TimePoint(monotonic)), get_time(monotonic), output);
+  const raft::Status before = std::exchange(consensus_, raft_.get_status());
+  if (consensus_.term != before.term || consensus_.is_ready_leader != before.is_ready_leader) {
+    intake_.restart_submissions();
+  }
+  if (consensus_.role == raft::NodeRole::leader &&
+      (before.role != raft::NodeRole::leader || consensus_.term != before.term)) {
+    output.milestones.emplace_back(BecameLeader{consensus_.term});
+  }
+}
+
+void Controller::handle_consensus_output(raft::Output consensus_output, TimePoint now,
+                                         ControllerOutput& output) {
+  for (raft::PeerBytes& packet : consensus_output.packets) {
+    outbox_.messages.push_back({Destination::to_node({Role::controller, packet.peer}),
+                                PeerPacket{std::move(packet.bytes)}});
+  }
+  if (consensus_output.write) {
+    output.write = std::move(consensus_output.write);
+  }
+  for (const raft::Entry& entry : consensus_output.durable_entries) {
+    const LogCommand command = decode_log_command(*entry.payload);
+    const auto* const commit = std::get_if<CommitTable>(&command);
+    if (commit != nullptr && commit->table.image.id.version != default_version) {
+      const VersionStored stored{commit->table.image.id.version, commit->table.digest};
+      scheduler_.reserve_version(stored.version);
+      output.milestones.emplace_back(stored);
+    }
+  }
+  if (consensus_output.snapshot_to_install) {
+    state_.install_snapshot(*consensus_output.snapshot_to_install->data);
+  }
+  for (const raft::Entry& entry : consensus_output.committed_entries) {
+    apply_entry(entry, now);
+  }
+  if (consensus_output.snapshot_to_install || !consensus_output.committed_entries.empty()) {
+    intake_.acknowledge_committed();
+    is_tick_requested_ = true;
+  }
+  // Encoding the whole history takes milliseconds that a live event's reports cannot spare.
+  if (consensus_output.is_snapshot_due &&
+      !registry_.has_event_within(TargetTracker::first_report_delay + 20ms, now)) {
+    raft_.save_snapshot(state_.encode_snapshot());
+  }
+  for (const raft::PeerBytes& message : consensus_output.messages) {
+    handle_peer_message(message, now);
+  }
+}
+
+void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
+  const StateChanges changes = state_.apply_command(decode_log_command(*entry.payload));
+  for (const EventRecord& event : changes.events) {
+    registry_.add_committed(event, now);
+  }
+  for (const TripRecord& trip : changes.trips) {
+    tracker_.add_committed_trip(trip, now);
+  }
+  if (changes.makeup) {
+    tracker_.add_makeup(*changes.makeup, now);
+  }
+  if (changes.answer) {
+    broker_.handle_answer({changes.answer->first, changes.answer->second});
+    update_alarms(clock_.get_monotonic(now));
+  }
+  if (changes.makeup || changes.answer) {
+    dispatcher_.expedite();
+  }
+  // A replay of the log after a start is no news.
+  if (consensus_.is_caught_up) {
+    publish_changes(changes);
+  }
+}
+
+void Controller::publish_changes(const StateChanges& changes) {
+  if (const TablePointer& table = changes.table) {
+    outbox_.feed.emplace_back(VersionCommitted{table->image.id, table->digest,
+                                               table->image.header.activation_time,
+                                               table->settings_revision});
+  }
+  AcknowledgementBatch batch;
+  for (const EventRecord& event : changes.events) {
+    batch.items.push_back({event.id});
+  }
+  for (const TripRecord& trip : changes.trips) {
+    if (trip.event && trip.outcome == TripOutcome::tripped) {
+      batch.items.push_back({*trip.event, trip.feeder});
+    }
+  }
+  if (!batch.items.empty()) {
+    outbox_.feed.emplace_back(std::move(batch));
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,98 @@
+#include "controller/field_monitor.hpp"
+
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// One on each tick. A detector that misses them all only holds its events.
+constexpr std::size_t settlement_copy_count = 3;
+
+TimePoint get_last_heard(const NodeHealth& node) {
+  return std::ranges::max(node.heard_at);
+}
+
+}  // namespace
+
+FieldMonitor::FieldMonitor(const ControllerContext& context, TimePoint now)
+    : context_(context), started_at_(now) {
+  for (std::uint32_t index = 0; index < context.model.substations.size(); ++index) {
+    health_.substations.push_back({{Role::substation, index}});
+  }
+  for (std::uint32_t index = 0; index < 2 * context.model.detector_sites.size(); ++index) {
+    health_.detectors.push_back({{Role::detector, index}});
+  }
+}
+
+bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std::size_t plane,
+                                 TimePoint now) {
+  NodeHealth& node =
+      (sender.role == Role::substation ? health_.substations : health_.detectors).at(sender.index);
+  // The time of receipt bounds the last sent_at, in case the sender's clock was ahead.
+  if (heartbeat.sent_at < std::min(node.heartbeat.sent_at, get_last_heard(node))) {
+    return false;
+  }
+  node.heartbeat = heartbeat;
+  node.heard_at.at(plane) = now;
+  node.is_silent = false;
+  return true;
+}
+
+void FieldMonitor::shift_times(Duration step) {
+  started_at_ += step;
+  for (auto* const nodes : {&health_.substations, &health_.detectors}) {
+    for (NodeHealth& node : *nodes) {
+      for (TimePoint& heard_at : node.heard_at) {
+        heard_at += heard_at == TimePoint{} ? Duration{} : step;
+      }
+    }
+  }
+}
+
+void FieldMonitor::advance(TimePoint now) {
+  if (silence_checks_.try_acquire(now)) {
+    for (auto* const nodes : {&health_.substations, &health_.detectors}) {
+      for (NodeHealth& node : *nodes) {
+        node.is_silent = now - get_last_heard(node) > silence_time;
+      }
+    }
+  }
+  const TablePointer newest = context_.get_history().find_newest_table();
+  if (!context_.consensus.is_ready_leader || !newest) {
+    return;
+  }
+  if (settlement_.table != newest->image.id) {
+    const auto settled_at = find_settlement_time(newest->image.id, now);
+    if (!settled_at) {
+      return;
+    }
+    settlement_ = {newest->image.id, *settled_at};
+    settlement_send_count_ = 0;
+  }
+  if (settlement_send_count_ < settlement_copy_count) {
+    ++settlement_send_count_;
+    context_.outbox.messages.push_back({Destination::to_detectors(), settlement_});
+  }
+}
+
+std::optional<TimePoint> FieldMonitor::find_settlement_time(const TableId& table,
+                                                            TimePoint now) const {
+  TimePoint settled_at = table.snapshot_time;
+  for (const NodeHealth& detector : health_.detectors) {
+    if (detector.heartbeat.newest_table >= table) {
+      settled_at = std::max(settled_at, detector.heartbeat.newest_table_received_at);
+      continue;
+    }
+    // It can pin an older table until that expires. One that was never heard may have been
+    // running when this controller started.
+    const TimePoint expires_at =
+        std::max(get_last_heard(detector), started_at_) + timing::table_life;
+    if (now < expires_at) {
+      return std::nullopt;
+    }
+    settled_at = std::max(settled_at, expires_at);
+  }
+  return settled_at;
+}
+
+}  // namespace ras

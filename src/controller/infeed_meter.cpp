@@ -1,0 +1,233 @@
+#include "controller/infeed_meter.hpp"
+
+#include <cmath>
+#include <ranges>
+#include <set>
+
+#include "history/feeder_set.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t max_baseline_count = 32;
+constexpr Duration max_baseline_age = 1500ms;
+/// The uncertainty of an estimate: a share of the area's load, a share more for each second
+/// since the baseline, and a share of the pick-up that was not measured.
+constexpr double load_error = 0.003;
+constexpr double load_error_per_s = 0.002;
+constexpr double pickup_error = 0.05;
+
+double get_median(std::vector<double> values) {
+  if (values.empty()) {
+    return 0;
+  }
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+}  // namespace
+
+struct InfeedMeter::Comparison {
+  const Readings& before;
+  Readings after;
+  std::set<std::uint32_t> lost_generators;
+  double load_drift = 0;
+  double pickup_mw_per_participation = 0;
+
+  /// NaN unless the point was measured both times.
+  double get_change_mw(PointId point) const { return after.get_mw(point) - before.get_mw(point); }
+
+  double get_baseline_mw(PointId point, double nominal_mw) const {
+    return std::isnan(before.get_mw(point)) ? nominal_mw : before.get_mw(point);
+  }
+
+  void estimate_trends(const GridModel& model) {
+    std::vector<double> drifts;
+    for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+      const PointId point{PointKind::feeder, feeder};
+      if (before.get_mw(point) > 0 && after.get_mw(point) > 0) {
+        drifts.push_back(get_change_mw(point) / before.get_mw(point));
+      }
+    }
+    load_drift = get_median(std::move(drifts));
+    std::vector<double> pickups;
+    for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
+      const PointId point{PointKind::generator, index};
+      const double participation = model.generators[index].participation;
+      if (participation > 0 && after.get_mw(point) != 0 && !std::isnan(get_change_mw(point))) {
+        pickups.push_back(get_change_mw(point) / participation);
+      }
+    }
+    pickup_mw_per_participation = get_median(std::move(pickups));
+  }
+};
+
+struct InfeedMeter::Area {
+  std::vector<FeederId> feeders;
+  bool has_measured_tie = false;
+  /// The load that has gone, beyond what the area's own telemetry shows.
+  double unexplained_shed_mw = 0;
+  double unmeasured_load_mw = 0;
+  double unmeasured_pickup_mw = 0;
+};
+
+InfeedMeter::InfeedMeter(const ControllerContext& context)
+    : context_(context), equipment_(context.model.substations.size()) {
+  const GridModel& model = context.model;
+  for (std::uint32_t index = 0; index < model.branches.size(); ++index) {
+    const SubstationId from = model.buses[model.branches[index].from_bus].substation;
+    const SubstationId to = model.buses[model.branches[index].to_bus].substation;
+    if (from != to && model.branches[index].is_in_service) {
+      equipment_[from].ties.push_back({to, {PointKind::branch_to, index}});
+      equipment_[to].ties.push_back({from, {PointKind::branch_from, index}});
+    }
+  }
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    equipment_[model.get_feeder_substation(feeder)].feeders.push_back(feeder);
+  }
+  for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
+    if (model.generators[index].is_in_service) {
+      equipment_[model.buses[model.generators[index].bus].substation].generators.push_back(index);
+    }
+  }
+}
+
+void InfeedMeter::advance(TimePoint now) {
+  if (!sampling_.try_acquire(now)) {
+    return;
+  }
+  if (baselines_.size() == max_baseline_count) {
+    baselines_.pop_front();
+  }
+  baselines_.push_back(take_readings(now - max_baseline_age, now));
+}
+
+InfeedMeter::Readings InfeedMeter::take_readings(TimePoint measured_since, TimePoint now) const {
+  Readings readings{now};
+  for (std::size_t kind = 0; kind < readings.mw.size(); ++kind) {
+    PointId id{static_cast<PointKind>(kind), 0};
+    for (; const PointRecord* const point = context_.telemetry.find_point(id); ++id.index) {
+      const TimePoint measured_at = point->is_closed ? point->value_at : point->position_at;
+      const bool is_usable = measured_at >= measured_since && !(point->is_closed && point->fault);
+      readings.mw[kind].push_back(!is_usable ? NAN : point->is_closed ? point->value : 0);
+    }
+  }
+  return readings;
+}
+
+InfeedMeter::Area InfeedMeter::measure_area(SubstationId start,
+                                            const Comparison& comparison) const {
+  // The area grows across every tie whose far end is not measured.
+  std::set<SubstationId> members{start};
+  for (std::vector<SubstationId> frontier{start}; !frontier.empty();) {
+    const SubstationId substation = frontier.back();
+    frontier.pop_back();
+    for (const Tie& tie : equipment_[substation].ties) {
+      if (std::isnan(comparison.get_change_mw(tie.far_end)) &&
+          members.insert(tie.far_substation).second) {
+        frontier.push_back(tie.far_substation);
+      }
+    }
+  }
+  Area area;
+  for (const SubstationId substation : members) {
+    measure_equipment(equipment_[substation], comparison, area);
+    for (const Tie& tie : equipment_[substation].ties) {
+      if (!members.contains(tie.far_substation)) {
+        const double change_mw = comparison.get_change_mw(tie.far_end);
+        area.unexplained_shed_mw -=
+            tie.far_end.kind == PointKind::branch_from ? change_mw : -change_mw;
+        area.has_measured_tie = true;
+      }
+    }
+  }
+  std::ranges::sort(area.feeders);
+  return area;
+}
+
+void InfeedMeter::measure_equipment(const Equipment& equipment, const Comparison& comparison,
+                                    Area& area) const {
+  for (const FeederId feeder : equipment.feeders) {
+    const PointId point{PointKind::feeder, feeder};
+    double change_mw = comparison.get_change_mw(point);
+    if (std::isnan(change_mw)) {
+      const double load_mw =
+          comparison.get_baseline_mw(point, context_.model.feeders[feeder].load_mw);
+      change_mw = load_mw * comparison.load_drift;
+      area.unmeasured_load_mw += std::abs(load_mw);
+      area.feeders.push_back(feeder);
+    }
+    area.unexplained_shed_mw += change_mw;
+  }
+  for (const std::uint32_t index : equipment.generators) {
+    const Generator& generator = context_.model.generators[index];
+    const PointId point{PointKind::generator, index};
+    double change_mw = comparison.get_change_mw(point);
+    if (std::isnan(change_mw)) {
+      const double output_mw = comparison.get_baseline_mw(point, generator.output_mw);
+      const bool is_lost = comparison.lost_generators.contains(index) ||
+                           !context_.telemetry.find_point(point)->is_closed;
+      change_mw =
+          is_lost ? -output_mw : generator.participation * comparison.pickup_mw_per_participation;
+      area.unmeasured_pickup_mw += is_lost ? 0 : std::abs(change_mw);
+    }
+    area.unexplained_shed_mw -= change_mw;
+  }
+}
+
+std::vector<FeederId> InfeedMeter::find_connected_feeders(std::span<const FeederId> suspects,
+                                                          std::span<const EventPointer> episode,
+                                                          TimePoint settled_at,
+                                                          TimePoint now) const {
+  const GridModel& model = context_.model;
+  auto newest_first = baselines_ | std::views::reverse;
+  const auto baseline = std::ranges::find_if(newest_first, [&](const Readings& readings) {
+    return readings.taken_at < episode.front()->record.detected_at;
+  });
+  if (suspects.empty() || baseline == newest_first.end()) {
+    return {};
+  }
+  Comparison comparison{*baseline, take_readings(settled_at, now)};
+  comparison.estimate_trends(model);
+  for (const EventPointer& event : episode) {
+    const Contingency& contingency = model.contingencies[event->record.id.contingency];
+    if (contingency.kind != ContingencyKind::line) {
+      comparison.lost_generators.insert(contingency.element);
+    }
+  }
+  const auto get_load_mw = [&](FeederId feeder) {
+    return comparison.get_baseline_mw({PointKind::feeder, feeder}, model.feeders[feeder].load_mw);
+  };
+  const double elapsed_s = std::chrono::duration<double>(now - baseline->taken_at).count();
+  std::vector<FeederId> connected;
+  for (std::vector<FeederId> remaining(suspects.begin(), suspects.end()); !remaining.empty();) {
+    const Area area = measure_area(model.get_feeder_substation(remaining.front()), comparison);
+    std::vector<FeederId> members;
+    std::ranges::set_intersection(remaining, area.feeders, std::back_inserter(members));
+    remaining = subtract_feeders(std::span(remaining).subspan(1), members);
+    double expected_mw = 0;
+    for (const FeederId feeder : members) {
+      expected_mw += get_load_mw(feeder);
+    }
+    const double error_mw = area.unmeasured_load_mw * (load_error + load_error_per_s * elapsed_s) +
+                            area.unmeasured_pickup_mw * pickup_error;
+    // A load that has risen beyond the error means that the balance is not to be trusted.
+    if (!area.has_measured_tie || expected_mw < 3 * error_mw ||
+        area.unexplained_shed_mw < -std::max(error_mw, expected_mw / 2)) {
+      continue;
+    }
+    const bool has_shed_nothing = area.unexplained_shed_mw <= error_mw;
+    double missing_mw = expected_mw - area.unexplained_shed_mw - error_mw;
+    for (const FeederId feeder : members) {
+      if (has_shed_nothing || get_load_mw(feeder) <= missing_mw) {
+        connected.push_back(feeder);
+        missing_mw -= get_load_mw(feeder);
+      }
+    }
+  }
+  std::ranges::sort(connected);
+  return connected;
+}
+
+}  // namespace ras

@@ -1,0 +1,164 @@
+#include "controller/makeup_planner.hpp"
+
+#include "arming/makeup.hpp"
+#include "history/feeder_set.hpp"
+#include "protocol/timing.hpp"
+#include "table/episode_entry.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration order_life = 1500ms;
+/// A breaker that was commanded just before the command expired has opened after this time.
+constexpr Duration opening_time = 100ms;
+/// Long enough to span a change of leader. After it the newer tables and the operators take over.
+constexpr Duration planning_window = 8s;
+
+bool has_breaker_failed(std::span<const EventPointer> episode, FeederId feeder) {
+  return std::ranges::any_of(episode, [&](const EventPointer& event) {
+    return std::ranges::binary_search(event->trips, feeder, {},
+                                      [](const StoredTrip& stored) { return stored.trip.feeder; });
+  });
+}
+
+}  // namespace
+
+void MakeupPlanner::advance(TimePoint now) {
+  infeed_meter_.advance(now);
+  if (!context_.consensus.is_ready_leader || is_computing_ ||
+      !registry_.has_event_within(planning_window, now) || !checks_.try_acquire(now)) {
+    return;
+  }
+  const auto episodes = context_.get_history().get_episodes(1);
+  if (episodes.empty() || !may_plan(episodes.back(), now)) {
+    return;
+  }
+  const std::vector<EventPointer>& episode = episodes.back();
+  const EventRecord& latest = episode.back()->record;
+  const std::pair basis(latest.id, count_makeup_feeders(episode));
+  if (basis == proposal_basis_ && !proposals_.is_due(now)) {
+    return;
+  }
+  const EpisodeSummary summary = summarize_episode(episode);
+  std::vector<FeederId> failed = find_failed_targets(episode, summary, now);
+  const bool needs_replanning = !summary.excluded_feeders.empty() &&
+                                replanned_event_ != latest.id &&
+                                count_makeup_feeders({&episode.back(), 1}) == 0;
+  if (failed.empty() && !needs_replanning) {
+    return;
+  }
+  proposal_basis_ = basis;
+  start_computation(
+      summary,
+      {basis.second, std::move(failed), {.event = latest, .version = summary.table.version}}, now);
+}
+
+void MakeupPlanner::start_computation(EpisodeSummary summary, CommitMakeup command, TimePoint now) {
+  is_computing_ = true;
+  std::vector<FeederId> avoided =
+      unite_feeders(unite_feeders(summary.excluded_feeders, command.excluded_feeders),
+                    list_unusable_feeders(summary, now));
+  auto table = context_.state.get_decoded_tables().get_table(
+      *context_.get_history().find_table(summary.table));
+  context_.outbox.computations.push_back(
+      {ComputationKind::makeup,
+       [&model = context_.model, table = std::move(table), summary = std::move(summary),
+        avoided = std::move(avoided), command = std::move(command)](std::size_t /*thread_count*/) {
+         std::vector<ContingencyId> contingencies;
+         list_contingencies(summary.events, contingencies);
+         CommitMakeup result = command;
+         result.order.feeders =
+             get_makeup_feeders(model, *table, contingencies, avoided, summary.makeup_feeders);
+         return ComputationResult{ComputationKind::makeup, std::move(result)};
+       }});
+}
+
+void MakeupPlanner::handle_result(ComputationResult result, TimePoint now) {
+  is_computing_ = false;
+  auto& command = std::get<CommitMakeup>(*result.command);
+  if (command.excluded_feeders.empty() && command.order.feeders.empty()) {
+    replanned_event_ = command.order.event->id;
+    return;
+  }
+  // After a pause, or a later event, the evidence is out of date.
+  const auto episode = context_.get_history().find_episode(command.order.event->id);
+  if (!episode.empty() && may_plan(episode, now)) {
+    command.order.issued_at = now;
+    command.order.expires_at = now + order_life;
+    proposals_.restart(now);
+    context_.outbox.proposals.emplace_back(std::move(command));
+  }
+}
+
+bool MakeupPlanner::may_plan(std::span<const EventPointer> episode, TimePoint now) const {
+  const StoredEvent& latest = *episode.back();
+  const Duration age = now - latest.record.detected_at;
+  const bool was_restored = std::ranges::any_of(
+      context_.state.get_orders().restorations,
+      [&](const auto& restoration) { return restoration.second > latest.record.detected_at; });
+  const auto known = registry_.get_log().get_events();
+  // The local default has a margin of its own, and no measured loads to match.
+  return age >= timing::event_life && age < planning_window && !was_restored && !known.empty() &&
+         known.back().id == latest.record.id && latest.entry.table.version != default_version &&
+         context_.get_history().find_table(latest.entry.table) != nullptr;
+}
+
+std::vector<FeederId> MakeupPlanner::find_failed_targets(std::span<const EventPointer> episode,
+                                                         const EpisodeSummary& summary,
+                                                         TimePoint now) const {
+  const TimePoint expired_at = summary.events.back().detected_at + timing::event_life;
+  std::vector<FeederId> unresolved =
+      subtract_feeders(unite_feeders(summary.prefix_entries.back().feeders, summary.makeup_feeders),
+                       unite_feeders(summary.tripped_feeders, summary.excluded_feeders));
+  // Flows are comparable only if all were measured after the last breaker has moved.
+  TimePoint settled_at = expired_at;
+  std::map<FeederId, TimePoint> order_expiries;
+  for (const TripOrder& order : context_.state.get_orders().trips) {
+    settled_at = std::max(settled_at, order.expires_at);
+    for (const FeederId feeder : order.feeders) {
+      order_expiries[feeder] = order.expires_at;
+    }
+  }
+  std::vector<FeederId> failed;
+  std::vector<FeederId> suspects;
+  for (const FeederId feeder : unresolved) {
+    if (context_.is_shown_open(feeder, summary.table.snapshot_time)) {
+      continue;
+    }
+    const auto order = order_expiries.find(feeder);
+    const TimePoint deadline =
+        order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);
+    // Every stored trip of a feeder that is not in tripped_feeders is a failure.
+    if (has_breaker_failed(episode, feeder) ||
+        context_.is_shown_closed(feeder, deadline + opening_time)) {
+      failed.push_back(feeder);
+    } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now)) {
+      suspects.push_back(feeder);
+    }
+  }
+  if (suspects.empty() || now < settled_at) {
+    return failed;
+  }
+  return unite_feeders(failed,
+                       infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now));
+}
+
+std::vector<FeederId> MakeupPlanner::list_unusable_feeders(const EpisodeSummary& summary,
+                                                           TimePoint now) const {
+  const GridModel& model = context_.model;
+  // A feeder that cannot be reached or is already open is no replacement. It is passed over
+  // without being committed as excluded: a later event may select it, and it may then open.
+  std::vector<FeederId> unusable;
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    const SubstationId substation = model.get_feeder_substation(feeder);
+    if (!context_.get_feeder_point(feeder).is_closed || context_.is_silent(substation, now) ||
+        context_.telemetry.get_last_heard(substation) <
+            summary.events.back().detected_at + timing::arrival_bound) {
+      unusable.push_back(feeder);
+    }
+  }
+  return subtract_feeders(
+      unusable, unite_feeders(summary.prefix_entries.back().feeders, summary.makeup_feeders));
+}
+
+}  // namespace ras

@@ -1,0 +1,59 @@
+#include "controller/sender_checks.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "grid/measurement_points.hpp"
+
+namespace ras {
+namespace {
+
+bool owns_contingency(const GridModel& model, NodeId sender, ContingencyId contingency) {
+  return sender.role == Role::detector && contingency < model.contingencies.size() &&
+         model.contingencies[contingency].detector_site == sender.index / 2;
+}
+
+bool owns_point(const GridModel& model, NodeId sender, PointId point) {
+  return sender.role == Role::substation && find_point_substation(model, point) == sender.index;
+}
+
+bool has_known_contingencies(const GridModel& model, std::span<const EventRecord> events) {
+  return std::ranges::all_of(events, [&](const EventRecord& event) {
+    return event.id.contingency < model.contingencies.size();
+  });
+}
+
+}  // namespace
+
+bool is_field_node(const GridModel& model, NodeId node) {
+  return (node.role == Role::substation && node.index < model.substations.size()) ||
+         (node.role == Role::detector && node.index < 2 * model.detector_sites.size());
+}
+
+bool may_send(const GridModel& model, NodeId sender, const EventNotice& notice) {
+  return owns_contingency(model, sender, notice.event.id.contingency) &&
+         has_known_contingencies(model, notice.episode);
+}
+
+bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirmation) {
+  if (sender.role == Role::detector) {
+    return confirmation.trips.empty() &&
+           std::ranges::all_of(confirmation.events, [&](const EventRecord& event) {
+             return owns_contingency(model, sender, event.id.contingency);
+           });
+  }
+  return !confirmation.trips.empty() && has_known_contingencies(model, confirmation.events) &&
+         std::ranges::all_of(confirmation.trips, [&](const TripRecord& trip) {
+           return owns_point(model, sender, {PointKind::feeder, trip.feeder}) &&
+                  trip.cause <= TripCause::manual && trip.outcome <= TripOutcome::breaker_failed &&
+                  std::isfinite(trip.load_mw);
+         });
+}
+
+bool may_send(const GridModel& model, NodeId sender, const PointSample& sample) {
+  return sample.point.kind == PointKind::contingency
+             ? owns_contingency(model, sender, sample.point.index)
+             : owns_point(model, sender, sample.point);
+}
+
+}  // namespace ras

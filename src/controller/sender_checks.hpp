@@ -1,0 +1,20 @@
+#pragma once
+
+// Whether an authenticated sender owns what its message names, and whether the IDs exist. They
+// confine a stolen key to its own node's data.
+
+#include "grid/grid_model.hpp"
+#include "protocol/messages.hpp"
+
+namespace ras {
+
+bool is_field_node(const GridModel& model, NodeId node);
+
+/// The event is one of the sending detector's site, and the rest of its episode exists.
+bool may_send(const GridModel& model, NodeId sender, const EventNotice& notice);
+/// A detector confirms its site's events, and a substation the trips of its own feeders.
+bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirmation);
+/// A detector measures its site's contingencies, and a substation its own other points.
+bool may_send(const GridModel& model, NodeId sender, const PointSample& sample);
+
+}  // namespace ras

@@ -1,0 +1,170 @@
+#include "controller/table_scheduler.hpp"
+
+#include "arming/compute_table.hpp"
+#include "arming/explain.hpp"
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// A new leader still takes a slot this close to its activation: a table that is a little late
+/// only makes events wait for their hold, while none for another period ages the one in use.
+constexpr Duration min_snapshot_lead = 600ms;
+/// Two snapshots further apart than this are not of the same grid.
+constexpr Duration max_comparable_skew = 200ms;
+/// An event between two controllers' snapshots makes them differ once.
+constexpr std::size_t alarmed_difference_count = 3;
+/// More than a century of versions. A larger claim comes from a faulty node.
+constexpr Version max_version_jump = Version{1} << 31;
+constexpr Version max_reserved_version = Version{1} << 52;
+
+TimePoint get_next_activation(TimePoint now) {
+  return now - now.time_since_epoch() % timing::table_period + timing::table_period;
+}
+
+}  // namespace
+
+ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
+                                     const Settings& settings, const StoredTable& local_default) {
+  const ComputedTable credited = decode_stored_table(local_default);
+  return compute_table(model, snapshot, settings,
+                       {.default_table = &credited.table, .includes_combinations = false});
+}
+
+void TableScheduler::reserve_version(Version version) {
+  if (version <= std::min(highest_version_ + max_version_jump, max_reserved_version)) {
+    highest_version_ = std::max(highest_version_, version);
+  }
+}
+
+void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
+  if (!context_.consensus.is_caught_up) {
+    return;
+  }
+  const TablePointer newest = context_.get_history().find_newest_table();
+  if (newest && (!newest_ || newest_->snapshot_time != newest->image.id.snapshot_time)) {
+    newest_ = {newest->image.id.snapshot_time, decode_stored_details(*newest)};
+    highest_version_ = std::max(highest_version_, newest->image.id.version);
+  }
+  compare_with_leader();
+  if (has_good_inputs && !is_computing_table_) {
+    start_table(now);
+  }
+  if (context_.consensus.is_ready_leader && !is_computing_default_) {
+    start_default_table(now);
+  }
+}
+
+void TableScheduler::start_table(TimePoint now) {
+  const Slot slot{get_next_activation(now), now,
+                  context_.consensus.is_ready_leader ? context_.consensus.term : 0};
+  const Duration lead = slot.activation_time - now;
+  const TablePointer newest = context_.get_history().find_newest_table();
+  const bool is_started =
+      slot.activation_time == slot_.activation_time && (slot.term == slot_.term || slot.term == 0);
+  const bool is_committed =
+      slot.term != 0 && newest && newest->image.header.activation_time >= slot.activation_time;
+  if (lead > timing::snapshot_lead || lead < min_snapshot_lead || is_started || is_committed) {
+    return;
+  }
+  slot_ = slot;
+  is_computing_table_ = true;
+  latest_snapshot_ = std::make_shared<const GridSnapshot>(context_.telemetry.take_snapshot(now));
+  if (slot.term != 0) {
+    context_.outbox.computations.push_back(make_proposal(slot));
+    return;
+  }
+  const History& history = context_.get_history();
+  context_.outbox.computations.push_back(
+      {ComputationKind::table,
+       [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
+        local_default = history.default_table](std::size_t /*thread_count*/) {
+         return ComputationResult{
+             .details = compute_single_entries(model, *snapshot, settings->settings, *local_default)
+                            .details};
+       }});
+}
+
+Computation TableScheduler::make_proposal(const Slot& slot) const {
+  const History& history = context_.get_history();
+  const TablePointer previous = history.find_newest_table();
+  const TableId id{slot.snapshot_time, highest_version_ + 1};
+  TableHeader header{slot.activation_time, slot.snapshot_time - timing::settling_time,
+                     previous ? previous->image.header.covered_counts : OperationCounts{},
+                     history.default_table->image.id};
+  registry_.count_events_before(header.covered_until, header.covered_counts);
+  return {ComputationKind::table,
+          [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
+           local_default = history.default_table, id,
+           header = std::move(header)](std::size_t thread_count) {
+            const ComputedTable credited = decode_stored_table(*local_default);
+            const ComputedTable computed = compute_table(model, *snapshot, settings->settings,
+                                                         {&credited.table, thread_count});
+            return ComputationResult{.command = CommitTable{make_stored_table(computed, id, header,
+                                                                              settings->revision)}};
+          }};
+}
+
+void TableScheduler::start_default_table(TimePoint now) {
+  const History& history = context_.get_history();
+  const auto& settings = history.settings.back();
+  if (history.default_table->settings_revision == settings->revision) {
+    computed_default_.reset();
+    return;
+  }
+  const TimePoint earliest_time = history.default_table->image.id.snapshot_time + 1us;
+  if (computed_default_ && computed_default_->table.settings_revision == settings->revision &&
+      computed_default_->table.image.id.snapshot_time >= earliest_time) {
+    if (default_proposals_.try_acquire(now)) {
+      context_.outbox.proposals.emplace_back(*computed_default_);
+    }
+    return;
+  }
+  is_computing_default_ = true;
+  context_.outbox.computations.push_back(
+      {ComputationKind::local_default,
+       [&model = context_.model, settings,
+        id = TableId{std::max(now, earliest_time)}](std::size_t thread_count) {
+         const ComputedTable computed =
+             compute_default_table(model, settings->settings, thread_count);
+         return ComputationResult{
+             ComputationKind::local_default,
+             CommitTable{make_stored_table(computed, id, {}, settings->revision)}};
+       }});
+}
+
+void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
+  if (result.kind == ComputationKind::local_default) {
+    is_computing_default_ = false;
+    computed_default_ = std::get<CommitTable>(std::move(*result.command));
+    default_proposals_.reset();
+    return;
+  }
+  is_computing_table_ = false;
+  computation_time_ = now - slot_.snapshot_time;
+  if (result.details) {
+    own_ = {slot_.snapshot_time, std::move(*result.details)};
+  } else if (context_.consensus.is_ready_leader && context_.consensus.term == slot_.term &&
+             computation_time_ < timing::table_life - timing::table_period) {
+    reserve_version(std::get<CommitTable>(*result.command).table.image.id.version);
+    context_.outbox.proposals.push_back(std::move(*result.command));
+    difference_count_ = 0;
+  }
+}
+
+void TableScheduler::compare_with_leader() {
+  if (!own_ || !newest_ ||
+      std::chrono::abs(own_->snapshot_time - newest_->snapshot_time) > max_comparable_skew) {
+    return;
+  }
+  const auto difference = compare_tables(newest_->details, own_->details);
+  difference_ = difference.value_or("");
+  difference_count_ = difference ? difference_count_ + 1 : 0;
+  own_.reset();
+}
+
+std::optional<std::string> TableScheduler::get_disagreement() const {
+  return difference_count_ >= alarmed_difference_count ? std::optional(difference_) : std::nullopt;
+}
+
+}  // namespace ras

@@ -1,0 +1,262 @@
+#include "controller/target_tracker.hpp"
+
+#include "history/feeder_set.hpp"
+#include "history/prefix_entry.hpp"
+#include "protocol/target_bitmap.hpp"
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// After every confirmation of a healthy substation has arrived, and early enough to arrive
+/// before the event expires.
+constexpr std::array<Duration, 2> repeat_delays = {200ms, 290ms};
+
+TargetStatus to_status(TripOutcome outcome) {
+  return outcome == TripOutcome::tripped ? TargetStatus::tripped : TargetStatus::breaker_failed;
+}
+
+std::vector<FeederId> list_feeders(const TargetBitmap& bitmap, std::size_t feeder_count) {
+  std::vector<FeederId> feeders;
+  const std::size_t end = std::min(feeder_count, bitmap.first_feeder + 8 * bitmap.bits.size());
+  for (FeederId feeder = bitmap.first_feeder; feeder < end; ++feeder) {
+    if (contains_feeder(bitmap, feeder)) {
+      feeders.push_back(feeder);
+    }
+  }
+  return feeders;
+}
+
+}  // namespace
+
+void TargetTracker::add_notice(const EventNotice& notice, TimePoint now) {
+  if (registry_revision_ != registry_.get_revision()) {
+    synchronize_events(now);
+  }
+  const auto event = events_.find(notice.event.id);
+  if (event == events_.end() || event->second.progress.record.pin != notice.event.pin) {
+    return;
+  }
+  EventNotice& held = event->second.notices[notice.targets.first_feeder];
+  if (held.targets.bits.empty() || !notice.targets.bits.empty()) {
+    held = notice;
+  }
+}
+
+void TargetTracker::add_confirmed_trip(const TripRecord& trip, TimePoint now) {
+  if (registry_revision_ != registry_.get_revision()) {
+    synchronize_events(now);
+  }
+  const auto event = trip.event ? events_.find(*trip.event) : events_.end();
+  if (event == events_.end()) {
+    return;
+  }
+  TripOutcome& outcome =
+      event->second.outcomes.try_emplace(trip.feeder, trip.outcome).first->second;
+  outcome = trip.outcome == TripOutcome::tripped ? trip.outcome : outcome;
+  // A feeder is also reported under the event that its command names, target of it or not.
+  add_target(event->second, trip.feeder, {now, now});
+}
+
+void TargetTracker::add_committed_trip(const TripRecord& trip, TimePoint now) {
+  add_confirmed_trip(trip, now);
+  if (trip.event && !events_.contains(*trip.event) && context_.consensus.is_caught_up) {
+    reports_.push_back({*trip.event, trip.feeder, to_status(trip.outcome)});
+    is_busy_ = true;
+  }
+}
+
+void TargetTracker::add_makeup(const TripOrder& order, TimePoint now) {
+  synchronize_events(now);
+  const auto event = events_.find(order.event->id);
+  if (event == events_.end()) {
+    return;
+  }
+  event->second.makeup_feeders = unite_feeders(event->second.makeup_feeders, order.feeders);
+  const TimePoint report_at = std::max(order.expires_at, now + final_report_delay);
+  for (const FeederId feeder : order.feeders) {
+    add_target(event->second, feeder, {report_at, report_at});
+  }
+}
+
+void TargetTracker::synchronize_events(TimePoint now) {
+  registry_revision_ = registry_.get_revision();
+  has_unknown_entry_ = false;
+  const auto& known_events = registry_.get_events();
+  std::erase_if(events_, [&](const auto& event) { return !known_events.contains(event.first); });
+  const PrefixEntry no_entry;
+  const PrefixEntry* earlier = &no_entry;
+  for (const EventRecord& record : registry_.get_log().get_events()) {
+    const auto prefix = registry_.get_log().find_prefix(record.id);
+    Event* const event = find_or_track(known_events.at(record.id), now);
+    if (event != nullptr) {
+      update_entry(*event, prefix, prefix.size() == 1 ? no_entry : *earlier, now);
+    }
+    earlier = event != nullptr ? &event->entry : &no_entry;
+  }
+  for (const auto& [id, known] : known_events) {
+    if (Event* const event = id.is_test ? find_or_track(known, now) : nullptr) {
+      update_entry(*event, {&known.record, 1}, no_entry, now);
+    }
+  }
+}
+
+TargetTracker::Event* TargetTracker::find_or_track(const EventRegistry::KnownEvent& known,
+                                                   TimePoint now) {
+  if (!events_.contains(known.record.id)) {
+    if (now >= known.record.detected_at + EventRegistry::horizon) {
+      return nullptr;
+    }
+    events_[known.record.id].progress = {known.record, known.heard_at};
+    context_.outbox.feed.emplace_back(EventHeard{known.record});
+    is_busy_ = true;
+  }
+  return &events_.at(known.record.id);
+}
+
+void TargetTracker::update_entry(Event& event, std::span<const EventRecord> prefix,
+                                 const PrefixEntry& earlier, TimePoint now) {
+  if (event.entry.is_known && std::ranges::equal(event.prefix, prefix)) {
+    return;
+  }
+  const EventRecord& record = prefix.back();
+  std::erase_if(event.notices,
+                [&](const auto& held) { return held.second.event.pin != record.pin; });
+  event.prefix.assign(prefix.begin(), prefix.end());
+  event.progress.record = record;
+  event.entry = compute_prefix_entry(prefix, earlier, context_.get_history(),
+                                     context_.state.get_decoded_tables());
+  if (!event.entry.is_known) {
+    has_unknown_entry_ = true;
+    for (const auto& [first_feeder, notice] : event.notices) {
+      event.entry.feeders = unite_feeders(
+          event.entry.feeders, list_feeders(notice.targets, context_.model.feeders.size()));
+    }
+  }
+  const std::vector<FeederId> targets = subtract_feeders(event.entry.feeders, earlier.feeders);
+  // Another copy or an earlier event can deselect a feeder. One that was reported stays.
+  std::erase_if(event.progress.targets, [&](const auto& target) {
+    const bool is_kept = target.second.status || event.outcomes.contains(target.first) ||
+                         std::ranges::binary_search(targets, target.first) ||
+                         std::ranges::binary_search(event.makeup_feeders, target.first);
+    return !is_kept && event.pending.erase(target.first) > 0;
+  });
+  Deadlines deadlines{record.detected_at + first_report_delay,
+                      record.detected_at + final_report_delay};
+  if (now >= deadlines.final_report_at) {
+    // Too late to be unconfirmed: wait for the confirmations that are being repeated.
+    deadlines = {now + final_report_delay, now + final_report_delay};
+  }
+  for (const FeederId feeder : targets) {
+    add_target(event, feeder, deadlines);
+  }
+  event.view.reset();
+}
+
+void TargetTracker::add_target(Event& event, FeederId feeder, const Deadlines& deadlines) {
+  if (event.progress.targets[feeder].status != TargetStatus::tripped) {
+    event.pending.try_emplace(feeder, deadlines);
+    is_busy_ = true;
+  }
+}
+
+void TargetTracker::advance(TimePoint now) {
+  if (has_unknown_entry_ || registry_revision_ != registry_.get_revision()) {
+    synchronize_events(now);
+  }
+  is_busy_ = false;
+  for (auto& [id, event] : events_) {
+    is_busy_ |= std::chrono::abs(now - event.progress.record.detected_at) < first_report_delay;
+    if (!event.pending.empty()) {
+      update_targets(event, now);
+      repeat_event(event, now);
+    }
+  }
+  if (!reports_.empty()) {
+    context_.outbox.feed.emplace_back(ReportBatch{std::exchange(reports_, {})});
+  }
+}
+
+void TargetTracker::update_targets(Event& event, TimePoint now) {
+  const EventRecord& record = event.progress.record;
+  const auto episode = registry_.get_log().find_episode(record.id);
+  std::vector<const Event*> siblings{&event};
+  for (const EventRecord& other : episode) {
+    if (other.id != record.id && events_.contains(other.id)) {
+      siblings.push_back(&events_.at(other.id));
+    }
+  }
+  // An open breaker says nothing about a test, or about an episode that a later one has followed.
+  const bool trusts_telemetry =
+      !episode.empty() && episode.back().id == registry_.get_log().get_events().back().id;
+  std::erase_if(event.pending, [&](const auto& target) {
+    const auto& [feeder, deadlines] = target;
+    std::optional<TargetStatus> status = event.progress.targets.at(feeder).status;
+    for (const Event* const sibling : siblings) {
+      if (const auto outcome = sibling->outcomes.find(feeder); outcome != sibling->outcomes.end()) {
+        status = std::max(status, std::optional(to_status(outcome->second)));
+      }
+    }
+    if (trusts_telemetry && context_.is_shown_open(feeder, record.detected_at)) {
+      status = TargetStatus::tripped;
+    } else if (now >= deadlines.first_report_at) {
+      const bool is_unreachable =
+          now >= deadlines.final_report_at ||
+          context_.is_silent(context_.model.get_feeder_substation(feeder), now);
+      status = std::max(status, std::optional(is_unreachable ? TargetStatus::unreachable
+                                                             : TargetStatus::unconfirmed));
+    }
+    if (status) {
+      report_status(event, feeder, *status, now);
+    }
+    is_busy_ |= status <= TargetStatus::unconfirmed;
+    return status == TargetStatus::tripped;
+  });
+}
+
+void TargetTracker::report_status(Event& event, FeederId feeder, TargetStatus status,
+                                  TimePoint now) {
+  TargetProgress& target = event.progress.targets.at(feeder);
+  if (target.status != status) {
+    target = {status, target.status ? target.first_reported_at : now, now};
+    reports_.push_back({event.progress.record.id, feeder, status});
+    event.view.reset();
+  }
+}
+
+void TargetTracker::repeat_event(Event& event, TimePoint now) {
+  const Duration age = now - event.progress.record.detected_at;
+  if (event.repeat_count == repeat_delays.size() || age >= timing::event_life ||
+      event.notices.empty()) {
+    return;
+  }
+  is_busy_ = true;
+  if (age < repeat_delays[event.repeat_count]) {
+    return;
+  }
+  ++event.repeat_count;
+  std::set<SubstationId> substations;
+  for (const auto& [feeder, deadlines] : event.pending) {
+    const SubstationId substation = context_.model.get_feeder_substation(feeder);
+    if (event.progress.targets.at(feeder).status < TargetStatus::breaker_failed &&
+        substations.insert(substation).second) {
+      const auto next = event.notices.upper_bound(feeder);
+      context_.outbox.messages.push_back(
+          {Destination::to_node({Role::substation, substation}),
+           (next == event.notices.begin() ? next : std::prev(next))->second});
+    }
+  }
+}
+
+std::map<EventId, std::shared_ptr<const TrackedEvent>> TargetTracker::get_views() {
+  std::map<EventId, std::shared_ptr<const TrackedEvent>> views;
+  for (auto& [id, event] : events_) {
+    if (!event.view) {
+      event.view = std::make_shared<const TrackedEvent>(event.progress);
+    }
+    views.emplace(id, event.view);
+  }
+  return views;
+}
+
+}  // namespace ras

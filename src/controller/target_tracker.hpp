@@ -1,0 +1,76 @@
+#pragma once
+
+#include "controller/controller_view.hpp"
+#include "controller/event_registry.hpp"
+
+namespace ras {
+
+/// Follows every target of the recent events to a final status, and reports each change. It needs
+/// neither a leader nor, given a notice with a bitmap, the table.
+class TargetTracker {
+ public:
+  /// Every target has a status this long after the detection, plus at most one tick.
+  static constexpr Duration first_report_delay = 130ms;
+  /// From this long after the detection no target is unconfirmed.
+  static constexpr Duration final_report_delay = 900ms;
+
+  TargetTracker(const ControllerContext& context, const EventRegistry& registry)
+      : context_(context), registry_(registry) {}
+
+  /// The registry must have been given the notice's events.
+  void add_notice(const EventNotice& notice, TimePoint now);
+  void add_confirmed_trip(const TripRecord& trip, TimePoint now);
+  /// As add_confirmed_trip, but also reports a trip whose event is too old to be tracked.
+  void add_committed_trip(const TripRecord& trip, TimePoint now);
+  void add_makeup(const TripOrder& order, TimePoint now);
+
+  /// Publishes the reports that are due, and repeats live events to unconfirmed substations.
+  void advance(TimePoint now);
+  /// Whether a report or a deadline is pending, so that advance must be called at a fast rate.
+  bool is_busy() const { return is_busy_; }
+
+  std::map<EventId, std::shared_ptr<const TrackedEvent>> get_views();
+
+ private:
+  struct Deadlines {
+    TimePoint first_report_at{};
+    TimePoint final_report_at{};
+  };
+
+  struct Event {
+    TrackedEvent progress;
+    /// Null while progress has changed since the last copy.
+    std::shared_ptr<const TrackedEvent> view;
+    /// The records from which entry was computed.
+    std::vector<EventRecord> prefix;
+    PrefixEntry entry;
+    /// The latest notice for each first feeder of a bitmap, under the event's present pin.
+    std::map<FeederId, EventNotice> notices;
+    /// The targets that are not known to have tripped.
+    std::map<FeederId, Deadlines> pending;
+    /// The outcomes of the commands that name this event.
+    std::map<FeederId, TripOutcome> outcomes;
+    std::vector<FeederId> makeup_feeders;
+    std::size_t repeat_count = 0;
+  };
+
+  void synchronize_events(TimePoint now);
+  Event* find_or_track(const EventRegistry::KnownEvent& known, TimePoint now);
+  void update_entry(Event& event, std::span<const EventRecord> prefix, const PrefixEntry& earlier,
+                    TimePoint now);
+  void add_target(Event& event, FeederId feeder, const Deadlines& deadlines);
+  void update_targets(Event& event, TimePoint now);
+  void report_status(Event& event, FeederId feeder, TargetStatus status, TimePoint now);
+  void repeat_event(Event& event, TimePoint now);
+
+  const ControllerContext& context_;
+  const EventRegistry& registry_;
+  std::map<EventId, Event> events_;
+  std::vector<TargetReport> reports_;
+  std::uint64_t registry_revision_ = 0;
+  /// Some entry rests on bitmaps, so a new notice or table may change it.
+  bool has_unknown_entry_ = false;
+  bool is_busy_ = false;
+};
+
+}  // namespace ras

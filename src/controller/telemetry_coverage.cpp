@@ -1,0 +1,79 @@
+#include "controller/telemetry_coverage.hpp"
+
+namespace ras {
+namespace {
+
+/// With points missing, the start is over once no new one has been heard for this long. The
+/// first table of all waits longer: the substations may be starting too, and none is at risk of
+/// losing a table.
+constexpr Duration warmup_quiet_time = 1500ms;
+constexpr Duration first_table_quiet_time = 5s;
+/// Below this share the local defaults protect the grid better than a table could.
+constexpr double min_heard_fraction = 0.25;
+/// A leader yields to a follower that hears this much more of the grid.
+constexpr double outdone_fraction = 0.1;
+constexpr Duration report_life = 1500ms;
+/// Longer than a report is old, so that a partition that every controller sees deposes none.
+constexpr Duration abdication_delay = 1500ms;
+
+}  // namespace
+
+void TelemetryCoverage::advance(TimePoint now) {
+  const std::size_t substation_count = context_.model.substations.size();
+  heard_substation_count_ = 0;
+  for (SubstationId substation = 0; substation < substation_count; ++substation) {
+    heard_substation_count_ += context_.is_silent(substation, now) ? 0 : 1;
+  }
+  if (!is_warm_) {
+    update_warmup(now);
+  }
+  const auto leader = context_.consensus.leader;
+  if (leader && leader != context_.index && reports_.try_acquire(now)) {
+    context_.outbox.peer_messages.emplace_back(*leader, CoverageReport{heard_substation_count_});
+  }
+  const double threshold =
+      heard_substation_count_ + outdone_fraction * static_cast<double>(substation_count);
+  const bool is_outdone = std::ranges::any_of(peers_, [&](const auto& peer) {
+    return std::chrono::abs(now - peer.second.reported_at) < report_life &&
+           peer.second.heard_substation_count > threshold;
+  });
+  outdone_since_ = is_outdone ? std::optional(outdone_since_.value_or(now)) : std::nullopt;
+}
+
+void TelemetryCoverage::update_warmup(TimePoint now) {
+  std::size_t point_count = 0;
+  std::size_t heard_count = 0;
+  for (const PointKind kind : {PointKind::feeder, PointKind::generator}) {
+    for (PointId id{kind, 0}; const PointRecord* const point = context_.telemetry.find_point(id);
+         ++id.index) {
+      ++point_count;
+      heard_count += point->received_at != TimePoint{} ? 1 : 0;
+    }
+  }
+  if (heard_count > std::exchange(heard_point_count_, heard_count) || now < grown_at_) {
+    grown_at_ = now;
+  }
+  const Duration quiet_time =
+      context_.get_history().find_newest_table() ? warmup_quiet_time : first_table_quiet_time;
+  is_warm_ = (heard_count == point_count &&
+              heard_substation_count_ == context_.model.substations.size()) ||
+             (heard_count > 0 && now >= grown_at_ + quiet_time);
+}
+
+void TelemetryCoverage::handle_report(raft::PeerId peer, const CoverageReport& report,
+                                      TimePoint now) {
+  peers_[peer] = {report.heard_substation_count, now};
+}
+
+bool TelemetryCoverage::is_sufficient() const {
+  return is_warm_ && !outdone_since_ &&
+         heard_substation_count_ >=
+             min_heard_fraction * static_cast<double>(context_.model.substations.size());
+}
+
+bool TelemetryCoverage::should_abdicate(TimePoint now) const {
+  return context_.consensus.is_ready_leader && outdone_since_ &&
+         now >= *outdone_since_ + abdication_delay;
+}
+
+}  // namespace ras

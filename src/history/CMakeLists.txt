@@ -1,0 +1,1 @@
+ras_add_library(ras_history ras_arming ras_table ras_protocol)

@@ -1,0 +1,95 @@
+#pragma once
+
+#include "grid/grid_model.hpp"
+#include "history/log_command.hpp"
+#include "history/retention.hpp"
+#include "history/shed_ledger.hpp"
+
+namespace ras {
+
+/// What operators and make-ups have ordered. Every controller carries these out.
+struct StandingOrders {
+  /// Those that had not expired when the latest was issued.
+  std::vector<TripOrder> trips;
+  /// By zone: the latest restoration. It applies to the feeders that were opened before it.
+  std::map<ZoneId, TimePoint> restorations;
+  /// The latest functional test. Tests are numbered from 1.
+  TestOrder test;
+  std::map<std::string, Attribution> alarm_acknowledgements;
+
+  RAS_FIELDS(trips, restorations, test, alarm_acknowledgements)
+};
+
+/// What one command added.
+struct StateChanges {
+  TablePointer table;
+  /// New or replaced.
+  std::vector<EventRecord> events;
+  std::vector<TripRecord> trips;
+  std::optional<TripOrder> makeup;
+  /// For an operator request: its ID and its result.
+  std::optional<std::pair<std::string, CommandResult>> answer;
+};
+
+/// The state machine of the replicated log. It depends on the commands alone, so every controller
+/// that has applied the same entries holds the same state.
+class ReplicatedState {
+ public:
+  /// The model must outlive the state.
+  ReplicatedState(const GridModel& model, Settings initial_settings,
+                  TablePointer provisioned_default, const RetentionLimits& limits = {});
+
+  StateChanges apply_command(const LogCommand& command);
+
+  Bytes encode_snapshot() const;
+  /// Throws InputError for an unknown format version.
+  void install_snapshot(ByteView snapshot);
+
+  const History& get_history() const { return history_; }
+  const ShedLedger& get_ledger() const { return ledger_; }
+  const StandingOrders& get_orders() const { return orders_; }
+  /// Increases with every change.
+  std::uint64_t get_revision() const { return revision_; }
+  /// A cache, and no part of the state.
+  DecodedTableCache& get_decoded_tables() const { return decoded_tables_; }
+
+  /// Whether storing the confirmed trip would change nothing.
+  bool has_trip(const TripRecord& trip) const;
+
+ private:
+  void apply(const CommitTable& command, StateChanges& changes);
+  void apply(const RecordTrips& command, StateChanges& changes);
+  void apply(const CommitMakeup& command, StateChanges& changes);
+  void apply(const RecordClosedFeeders& command, StateChanges& changes);
+  void apply(const CommitOperatorRequest& command, StateChanges& changes);
+
+  bool store_event(const EventRecord& record);
+  /// Recomputes the episodes and entries around history_.events[first] to [last].
+  void regroup_events(std::size_t first, std::size_t last, const EventId& changed);
+  void record_targets(const StoredEvent& event, std::span<const FeederId> feeders, TripCause cause,
+                      TimePoint time);
+  void store_event_trips(const EventId& event, std::span<const StoredTrip> trips,
+                         StateChanges& changes);
+  void store_other_trips(std::span<const StoredTrip> trips, StateChanges& changes);
+  void replace_event(StoredEvent event);
+  void add_trip_order(const TripOrder& order);
+
+  /// Returns the description of the action; sets result.status if it cannot take effect.
+  std::string execute_request(const CommitOperatorRequest& command, CommandResult& result);
+  void revise_settings(std::uint64_t expected_revision, const Settings& settings,
+                       const Attribution& attribution, CommandResult& result);
+  void acknowledge_alarm(const std::string& key, const Attribution& attribution);
+
+  const GridModel* model_;
+  RetentionLimits limits_;
+  History history_;
+  ShedLedger ledger_;
+  StandingOrders orders_;
+  std::uint64_t revision_ = 1;
+  mutable DecodedTableCache decoded_tables_;
+};
+
+/// The excluded and the ordered feeders of an episode, for CommitMakeup::expected_feeder_count.
+std::uint64_t count_makeup_feeders(std::span<const EventPointer> episode);
+
+}  // namespace ras

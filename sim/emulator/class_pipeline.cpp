@@ -44,7 +44,7 @@ void ClassPipeline::run_ingress(Ingress& ingress) {
   Packets packets;
   ingress.loop.watch(ingress.socket.get_descriptor(), 0, [&] {
     const std::span<const Datagram> datagrams = ingress.socket.receive(batch);
-    const NetworkModel& model = network_.get_model(cache);
+    const auto& model = network_.get_model(cache);
     // A packet's delay runs from the kernel's timestamp, so the time until it is read is hidden.
     const TimePoint wall_time = read_wall_clock();
     const LinkTime now = read_link_clock();
@@ -57,8 +57,11 @@ void ClassPipeline::run_ingress(Ingress& ingress) {
     submit_to_shards(packets);
     record_history(packets);
     packets.clear();
-    if (policy_.is_batched() && datagrams.size() < ingress_batch_size) {
-      std::this_thread::sleep_for(policy_.batch_period);
+    // While this thread sleeps, a sender does not pay for waking it.
+    if (datagrams.size() < ingress_batch_size) {
+      std::this_thread::sleep_for(policy_.is_batched()
+                                      ? policy_.batch_period
+                                      : std::min<Duration>(model->get_min_delay() / 10, 1ms));
     }
   });
   while (!ingress.loop.is_stopped()) {
@@ -66,29 +69,29 @@ void ClassPipeline::run_ingress(Ingress& ingress) {
   }
 }
 
-std::shared_ptr<const Packet> ClassPipeline::admit_datagram(const NetworkModel& model,
-                                                            const Datagram& datagram,
-                                                            LinkTime sent_at, Counters& counters) {
+std::shared_ptr<const Packet> ClassPipeline::admit_datagram(
+    const std::shared_ptr<const NetworkModel>& model, const Datagram& datagram, LinkTime sent_at,
+    Counters& counters) {
   counters.received.add();
-  const AddressPlan& plan = model.get_plan();
+  const AddressPlan& plan = model->get_plan();
   const auto source = plan.decode_address(datagram.source.address);
   const auto target = plan.decode_address(datagram.destination_address);
   if (!source || !target || source->destination.kind != Destination::Kind::node ||
       source->plane != target->plane ||
-      (target->destination.kind != Destination::Kind::node && !model.get_settings().multicast)) {
+      (target->destination.kind != Destination::Kind::node && !model->get_settings().multicast)) {
     counters.unroutable.add();
     return nullptr;
   }
   const std::uint32_t number = plan.get_node_number(source->destination.node);
   const auto departure = network_.uplinks[number][source->plane].transmit(
-      policy_.traffic_class, sent_at, datagram.payload.size(), model.get_link_rate_mbit_s(number));
+      policy_.traffic_class, sent_at, datagram.payload.size(), model->get_link_rate_mbit_s(number));
   if (!departure) {
     counters.link_queue_drops.add();
     return nullptr;
   }
   return std::make_shared<const Packet>(
       Packet{number, source->plane, target->destination, *departure,
-             Bytes(datagram.payload.begin(), datagram.payload.end())});
+             Bytes(datagram.payload.begin(), datagram.payload.end()), model});
 }
 
 void ClassPipeline::submit_to_shards(const Packets& packets) {
@@ -118,10 +121,12 @@ void ClassPipeline::replay_packets(Duration age) {
     std::ranges::copy_if(history_, std::back_inserter(packets),
                          [&](const auto& packet) { return packet->departure >= now - age; });
   }
+  SharedNetwork::ModelCache cache;
   LinkTime departure = now;
   for (auto& packet : packets) {
     Packet copy = *packet;
     copy.departure = departure;
+    copy.model = network_.get_model(cache);
     const bool is_for_everyone = copy.destination.kind == Destination::Kind::everyone;
     const AddressPlan& plan = network_.config.plan;
     departure +=

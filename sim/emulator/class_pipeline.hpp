@@ -32,8 +32,9 @@ class ClassPipeline {
 
   void run_ingress(Ingress& ingress);
   /// Returns nullptr, and counts the cause, if the datagram goes no further.
-  std::shared_ptr<const Packet> admit_datagram(const NetworkModel& model, const Datagram& datagram,
-                                               LinkTime sent_at, Counters& counters);
+  std::shared_ptr<const Packet> admit_datagram(const std::shared_ptr<const NetworkModel>& model,
+                                               const Datagram& datagram, LinkTime sent_at,
+                                               Counters& counters);
   void submit_to_shards(const Packets& packets);
   void record_history(const Packets& packets);
 

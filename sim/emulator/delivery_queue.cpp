@@ -7,10 +7,9 @@
 namespace ras::sim {
 namespace {
 
-LinkTime get_downlink_time(const NetworkModel& model, const Packet& packet,
-                           std::uint32_t destination) {
+LinkTime get_downlink_time(const Packet& packet, std::uint32_t destination) {
   return AccessLink::get_transmission_time(packet.payload.size(),
-                                           model.get_link_rate_mbit_s(destination));
+                                           packet.model->get_link_rate_mbit_s(destination));
 }
 
 }  // namespace
@@ -35,8 +34,8 @@ void DeliveryQueue::push(Delivery delivery) {
   std::ranges::push_heap(heap_, std::greater(), &Delivery::due);
 }
 
-void DeliveryQueue::add(const NetworkModel& model, const std::shared_ptr<const Packet>& packet,
-                        std::uint32_t destination) {
+void DeliveryQueue::add(const std::shared_ptr<const Packet>& packet, std::uint32_t destination) {
+  const NetworkModel& model = *packet->model;
   const Path path{packet->source, destination, packet->plane};
   if (model.is_partitioned(path)) {
     counters_.partitioned.add();
@@ -46,7 +45,7 @@ void DeliveryQueue::add(const NetworkModel& model, const std::shared_ptr<const P
     counters_.lost.add();
     return;
   }
-  const LinkTime link_time = get_downlink_time(model, *packet, destination);
+  const LinkTime link_time = get_downlink_time(*packet, destination);
   const int copy_count = draw_fraction() * 100 < model.get_settings().duplicate_percent ? 2 : 1;
   for (int copy = 0; copy < copy_count; ++copy) {
     const LinkTime arrival = packet->departure + model.get_packet_delay(path, draw_fraction());
@@ -54,12 +53,12 @@ void DeliveryQueue::add(const NetworkModel& model, const std::shared_ptr<const P
   }
 }
 
-bool DeliveryQueue::cross_downlink(const NetworkModel& model, Delivery& delivery) {
+bool DeliveryQueue::cross_downlink(Delivery& delivery) {
   const Packet& packet = *delivery.packet;
-  const LinkTime arrival = delivery.due - get_downlink_time(model, packet, delivery.destination);
+  const LinkTime arrival = delivery.due - get_downlink_time(packet, delivery.destination);
   const auto departure = downlinks_[delivery.destination][packet.plane].transmit(
       traffic_class_, arrival, packet.payload.size(),
-      model.get_link_rate_mbit_s(delivery.destination));
+      packet.model->get_link_rate_mbit_s(delivery.destination));
   if (!departure) {
     counters_.link_queue_drops.add();
     return false;
@@ -71,13 +70,12 @@ bool DeliveryQueue::cross_downlink(const NetworkModel& model, Delivery& delivery
 
 // A packet enters the link's queue only when it could have left an idle link, so that the usual
 // case takes one timer and not two.
-void DeliveryQueue::take_due(const NetworkModel& model, LinkTime now, std::size_t max_count,
-                             std::vector<Delivery>& due) {
+void DeliveryQueue::take_due(LinkTime now, std::size_t max_count, std::vector<Delivery>& due) {
   while (!heap_.empty() && heap_.front().due <= now && due.size() < max_count) {
     std::ranges::pop_heap(heap_, std::greater(), &Delivery::due);
     Delivery delivery = std::move(heap_.back());
     heap_.pop_back();
-    if (!delivery.has_crossed_link && !cross_downlink(model, delivery)) {
+    if (!delivery.has_crossed_link && !cross_downlink(delivery)) {
       continue;
     }
     if (delivery.due <= now) {

@@ -15,6 +15,8 @@ struct Packet {
   Destination destination;
   LinkTime departure{};
   Bytes payload;
+  /// The network when the packet was sent.
+  std::shared_ptr<const NetworkModel> model;
 };
 
 /// One copy of a packet on its way to one node.
@@ -36,12 +38,10 @@ class DeliveryQueue {
                 std::uint64_t seed);
 
   /// Draws the fate of the packet's copy for one node.
-  void add(const NetworkModel& model, const std::shared_ptr<const Packet>& packet,
-           std::uint32_t destination);
+  void add(const std::shared_ptr<const Packet>& packet, std::uint32_t destination);
 
   /// Moves the deliveries that are due at now to due, earliest first, until it has max_count.
-  void take_due(const NetworkModel& model, LinkTime now, std::size_t max_count,
-                std::vector<Delivery>& due);
+  void take_due(LinkTime now, std::size_t max_count, std::vector<Delivery>& due);
 
   /// When take_due next has work, or nullopt if nothing is in flight.
   std::optional<LinkTime> get_next_due_time() const;
@@ -50,7 +50,7 @@ class DeliveryQueue {
   double draw_fraction();
   void push(Delivery delivery);
   /// Sets the final due time. Returns false if the link drops the packet.
-  bool cross_downlink(const NetworkModel& model, Delivery& delivery);
+  bool cross_downlink(Delivery& delivery);
 
   TrafficClass traffic_class_;
   AccessLinks& downlinks_;

@@ -34,6 +34,10 @@ std::uint64_t NetworkModel::hash_path(const Path& path) const {
                                             std::uint64_t{path.destination} << 1 | path.plane));
 }
 
+Duration NetworkModel::get_min_delay() const {
+  return from_milliseconds(config_.settings.min_delay_ms);
+}
+
 Duration NetworkModel::get_delay(const Path& path) const {
   return from_milliseconds(std::lerp(config_.settings.min_delay_ms, config_.settings.max_delay_ms,
                                      to_fraction(hash_path(path))));

@@ -36,6 +36,7 @@ class NetworkModel {
   void add_partition(const Partition& partition);
   void remove_partitions() { partitions_.clear(); }
 
+  Duration get_min_delay() const;
   /// The fixed delay, without jitter or time on the access links.
   Duration get_delay(const Path& path) const;
   bool is_partitioned(const Path& path) const;

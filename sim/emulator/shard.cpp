@@ -87,6 +87,7 @@ std::span<const std::uint32_t> Shard::find_members(const Destination& destinatio
 
 void Shard::submit(std::span<const std::shared_ptr<const Packet>> packets) {
   std::unique_lock lock(mutex_, std::defer_lock);
+  bool should_wake = false;
   for (const auto& packet : packets) {
     if (find_members(packet->destination).empty()) {
       continue;
@@ -96,11 +97,13 @@ void Shard::submit(std::span<const std::shared_ptr<const Packet>> packets) {
     }
     if (inbox_.size() < max_inbox_size) {
       inbox_.push_back(packet);
+      // Waking a core is costly, and pointless if its timer fires before the packet can be due.
+      should_wake |= packet->departure + packet->model->get_min_delay() < wake_time_;
     } else {
       ++inbox_drop_count_;
     }
   }
-  if (lock) {
+  if (should_wake) {
     lock.unlock();
     has_work_.notify_one();
   }
@@ -109,11 +112,10 @@ void Shard::submit(std::span<const std::shared_ptr<const Packet>> packets) {
 bool Shard::wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets) {
   const auto is_ready = [this] { return is_stopping_ || !inbox_.empty(); };
   std::unique_lock lock(mutex_);
-  const auto due_time = due_.empty() ? queue_.get_next_due_time() : due_.front().due;
-  if (!due_time) {
-    has_work_.wait(lock, is_ready);
-  } else if (*due_time > read_link_clock()) {
-    has_work_.wait_until(lock, std::chrono::steady_clock::time_point(*due_time), is_ready);
+  wake_time_ =
+      due_.empty() ? queue_.get_next_due_time().value_or(LinkTime::max()) : due_.front().due;
+  if (wake_time_ > read_link_clock()) {
+    has_work_.wait_until(lock, std::chrono::steady_clock::time_point(wake_time_), is_ready);
   }
   packets.clear();
   packets.swap(inbox_);
@@ -122,20 +124,18 @@ bool Shard::wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets) {
 
 void Shard::run() {
   configure_thread(policy_, "shard");
-  SharedNetwork::ModelCache cache;
   std::vector<std::shared_ptr<const Packet>> packets;
   std::vector<Delivery> batch;
   while (wait_for_work(packets)) {
     const auto start = std::chrono::steady_clock::now();
-    const NetworkModel& model = network_.get_model(cache);
     for (const auto& packet : packets) {
       for (const std::uint32_t member : find_members(packet->destination)) {
         if (member != packet->source) {
-          queue_.add(model, packet, member);
+          queue_.add(packet, member);
         }
       }
     }
-    queue_.take_due(model, read_link_clock(), max_due_count, due_);
+    queue_.take_due(read_link_clock(), max_due_count, due_);
     if (policy_.is_batched()) {
       batch.swap(due_);
     } else {

@@ -49,6 +49,8 @@ class Shard {
   std::condition_variable has_work_;
   std::vector<std::shared_ptr<const Packet>> inbox_;
   std::atomic<std::uint64_t> inbox_drop_count_ = 0;
+  /// When the thread will next read the inbox without being woken.
+  LinkTime wake_time_{};
   bool is_stopping_ = false;
   std::thread thread_;
 };

@@ -36,12 +36,12 @@ class SharedNetwork {
   }
 
   /// Takes a lock only for the first call after a change.
-  const NetworkModel& get_model(ModelCache& cache) {
+  const std::shared_ptr<const NetworkModel>& get_model(ModelCache& cache) {
     if (cache.generation != generation_) {
       const std::lock_guard lock(mutex_);
       cache = {generation_, model_};
     }
-    return *cache.model;
+    return cache.model;
   }
 
   const EmulatorConfig config;

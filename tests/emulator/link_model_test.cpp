@@ -116,11 +116,13 @@ struct QueueFixture {
   DeliveryQueue queue{TrafficClass::protection, downlinks, counters, 1};
 
   void add_packet(const NetworkModel& model, LinkTime departure) {
-    queue.add(model, std::make_shared<Packet>(Packet{1, 0, {}, departure, Bytes(payload_size)}), 3);
+    queue.add(std::make_shared<Packet>(Packet{
+                  1, 0, {}, departure, Bytes(payload_size), std::make_shared<NetworkModel>(model)}),
+              3);
   }
-  std::size_t take_due(const NetworkModel& model, LinkTime now) {
+  std::size_t take_due(LinkTime now) {
     std::vector<Delivery> due;
-    queue.take_due(model, now, 1'000'000, due);
+    queue.take_due(now, 1'000'000, due);
     return due.size();
   }
 };
@@ -131,9 +133,9 @@ TEST(DeliveryQueue, DeliversNothingBeforeTheDelayAndTheDownlink) {
   QueueFixture fixture;
   fixture.add_packet(model, start);
   fixture.add_packet(model, start);
-  EXPECT_EQ(fixture.take_due(model, start + 80'999us), 0);
-  EXPECT_EQ(fixture.take_due(model, start + 81'999us), 1);
-  EXPECT_EQ(fixture.take_due(model, start + 82'001us), 1);
+  EXPECT_EQ(fixture.take_due(start + 80'999us), 0);
+  EXPECT_EQ(fixture.take_due(start + 81'999us), 1);
+  EXPECT_EQ(fixture.take_due(start + 82'001us), 1);
   EXPECT_EQ(fixture.queue.get_next_due_time(), std::nullopt);
 }
 
@@ -143,7 +145,7 @@ TEST(DeliveryQueue, LosesAndDuplicatesTheConfiguredShares) {
   for (int count = 0; count < 20'000; ++count) {
     fixture.add_packet(model, start + count * 10ms);
   }
-  EXPECT_NEAR(fixture.take_due(model, 2 * start), 20'000 * 0.9 * 1.5, 400);
+  EXPECT_NEAR(fixture.take_due(2 * start), 20'000 * 0.9 * 1.5, 400);
   EXPECT_NEAR(fixture.counters.lost.get(), 2000, 200);
 }
 

@@ -81,11 +81,11 @@ class ShedProblem {
       }
     }
     for (const Candidate& spare : spares) {
-      if (!closes_gap(0, 0) && !taken_.contains(spare.rank)) {
+      if (!is_gap_closed() && !taken_.contains(spare.rank)) {
         add_feeder(find_closing_feeder().value_or(spare));
       }
     }
-    if (chosen_.size() <= max_exchange_count && closes_gap(0, 0)) {
+    if (chosen_.size() <= max_exchange_count && is_gap_closed()) {
       exchange_feeders();
     }
     std::vector<Rank> ranks;
@@ -169,6 +169,11 @@ class ShedProblem {
     }
   }
 
+  bool is_gap_closed() const {
+    return std::ranges::all_of(rows_,
+                               [](const Row& row) { return row.requirement_mw <= tolerance_mw; });
+  }
+
   bool closes_gap(Eigen::Index group, double load_mw) const {
     return std::ranges::all_of(rows_, [&](const Row& row) {
       return row.relief[group] * load_mw >= row.requirement_mw - tolerance_mw;
@@ -194,7 +199,7 @@ class ShedProblem {
       chosen_.erase(chosen_.begin());
       taken_.erase(removed.rank);
       count_relief(removed, -1);
-      if (!closes_gap(0, 0)) {
+      if (!is_gap_closed()) {
         add_feeder(find_closing_feeder().value_or(removed));
       }
     }

@@ -1,6 +1,6 @@
 ras_add_library(ras_cli ras_runner)
 ras_add_program(ras-sim main.cpp ras_cli CLI11::CLI11)
-add_dependencies(ras-sim ras-detector ras-substation)
+add_dependencies(ras-sim ras-controller ras-detector ras-substation)
 
 # The demo's scenarios have the same path relative to the program in both trees.
 foreach(name rated small)

@@ -1,0 +1,226 @@
+#include "sim/deterministic/analysis.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "arming/table_json.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+/// A real pin beats version 0, and an older one a newer. Equal pins keep the earlier open_since.
+EventRecord combine_timely_copies(std::span<const RecordCopy> copies, TimePoint detected_at) {
+  const auto get_rank = [](const EventRecord& record) {
+    return std::tuple(record.pin.version == default_version, record.pin.snapshot_time,
+                      record.open_since);
+  };
+  EventRecord best = copies.front().record;
+  for (const RecordCopy& copy : copies) {
+    if (copy.time <= detected_at + limits::trip_deadline &&
+        get_rank(copy.record) < get_rank(best)) {
+      best = copy.record;
+    }
+  }
+  return best;
+}
+
+bool is_same_record(const EventRecord& first, const EventRecord& second) {
+  return first.pin == second.pin && first.open_since == second.open_since;
+}
+
+/// When the start of the node that ran at the time first had the event's combined record. A copy
+/// after the trip deadline does not replace another.
+TimePoint find_learning_time(const NodeTrace& node, const AnalyzedEvent& event, TimePoint time) {
+  const TimePoint correction_deadline =
+      event.detection->time + limits::trip_deadline - limits::clock_tolerance;
+  bool is_first = true;
+  for (const RecordCopy& copy : get_copies(node.received_copies, event.record.id)) {
+    if (copy.time < node.started_at.get_value(time)) {
+      continue;
+    }
+    const bool can_correct = copy.time <= correction_deadline &&
+                             node.clock_quality.get_value(copy.time) == ClockQuality::exact;
+    if (is_same_record(copy.record, event.record) && (is_first || can_correct)) {
+      return copy.time;
+    }
+    is_first = false;
+  }
+  return no_deadline;
+}
+
+template <typename Predicate>
+Certainty find_receipt(const NodeTrace& node, TimePoint time, Predicate matches_table) {
+  Certainty certainty = Certainty::no;
+  const TimePoint started_at = node.started_at.get_value(time);
+  for (const TableReceipt& receipt : node.tables) {
+    if (receipt.time >= started_at && receipt.time <= time && matches_table(receipt.table)) {
+      certainty = std::max(certainty, receipt.is_certain ? Certainty::yes : Certainty::possible);
+    }
+  }
+  return certainty;
+}
+
+}  // namespace
+
+bool Prefix::contains(const std::optional<EventId>& event) const {
+  return std::ranges::any_of(*this, [&](const auto& member) { return member.record.id == event; });
+}
+
+std::set<ContingencyId> Prefix::list_contingencies() const {
+  std::set<ContingencyId> contingencies;
+  for (const AnalyzedEvent& event : *this) {
+    contingencies.insert(event.record.id.contingency);
+  }
+  return contingencies;
+}
+
+Analysis::Analysis(const Trace& run_trace) : trace(run_trace) {
+  for (const DetectionTrace& detection : trace.detections) {
+    if (const auto copies = get_copies(trace.sent_copies, detection.id); !copies.empty()) {
+      events_.push_back({&detection, combine_timely_copies(copies, detection.time)});
+    }
+  }
+  std::ranges::sort(events_, {}, [](const AnalyzedEvent& event) {
+    return std::pair(event.detection->time, event.record.id);
+  });
+  for (const AnalyzedEvent& event : events_) {
+    if (episodes_.empty() || episodes_.back().get_last_time() < event.record.open_since) {
+      episodes_.emplace_back(&event, 1);
+    } else {
+      episodes_.back() = Prefix(episodes_.back().data(), episodes_.back().size() + 1);
+    }
+    prefixes_.push_back(episodes_.back());
+  }
+}
+
+const Prefix* Analysis::find_prefix(const EventId& event) const {
+  const auto prefix = std::ranges::find(prefixes_, event, &Prefix::get_last_id);
+  return prefix == prefixes_.end() ? nullptr : &*prefix;
+}
+
+const DetectionTrace* Analysis::find_detection(const EventId& event) const {
+  const auto detection = std::ranges::find(trace.detections, event, &DetectionTrace::id);
+  return detection == trace.detections.end() ? nullptr : &*detection;
+}
+
+std::vector<TableId> Analysis::list_tables(Version version, TimePoint until) const {
+  std::vector<TableId> tables;
+  for (const auto& [id, table] : trace.tables) {
+    // A controller uses a new local default even if no field node has requested it.
+    if (id.version == version &&
+        (version == default_version ? table.first_stored_at <= until
+                                    : table.holder_mask_at_release.has_value())) {
+      tables.push_back(id);
+    }
+  }
+  return tables;
+}
+
+const ReferenceTable& Analysis::get_table(const TableId& table) const {
+  auto known = reference_tables_.find(table);
+  if (known == reference_tables_.end()) {
+    known = reference_tables_.emplace(table, convert_table_to_json(trace.tables.at(table).content))
+                .first;
+  }
+  return known->second;
+}
+
+FeederSet Analysis::compute_entry(const TableId& table,
+                                  const std::set<ContingencyId>& contingencies) const {
+  FeederSet entry;
+  for (const FeederId feeder : get_table(table).compute_entry(contingencies)) {
+    entry.set(feeder);
+  }
+  return entry;
+}
+
+FeederSet Analysis::compute_common_default_entry(const Prefix& prefix) const {
+  FeederSet entry = ~FeederSet();
+  for (const TableId& table :
+       list_tables(default_version, prefix.get_last_time() + limits::report_deadline)) {
+    entry &= compute_entry(table, prefix.list_contingencies());
+  }
+  return entry;
+}
+
+bool Analysis::uses_default(const Prefix& prefix) const {
+  const TableId& pin = prefix.get_pin();
+  return pin.version == default_version ||
+         prefix.get_last_time() > pin.snapshot_time + limits::table_life ||
+         std::ranges::any_of(prefix.list_contingencies(), [&](ContingencyId contingency) {
+           return trace.tables.at(pin).content.table.common.contingencies[contingency].state ==
+                  ContingencyState::out_of_service;
+         });
+}
+
+FeederSet Analysis::compute_targets(const Prefix& prefix) const {
+  return uses_default(prefix) ? compute_common_default_entry(prefix)
+                              : compute_entry(prefix.get_pin(), prefix.list_contingencies());
+}
+
+bool Analysis::knows_prefix(const NodeTrace& node, const Prefix& prefix, TimePoint time) {
+  return std::ranges::all_of(prefix, [&](const AnalyzedEvent& event) {
+    return find_learning_time(node, event, time) <= time;
+  });
+}
+
+bool Analysis::has_heard_in_time(const NodeTrace& node, const Prefix& prefix) const {
+  const TimePoint end = prefix.get_last_time() + limits::trip_deadline;
+  const auto is_heard = [&](const AnalyzedEvent& event) {
+    const TimePoint time = event.detection->time;
+    const auto has_exact_sender = [&](const RecordCopy& copy) {
+      return trace.get_node(copy.sender).clock_quality.get_value(copy.time) == ClockQuality::exact;
+    };
+    return find_learning_time(node, event, end) <= time + limits::max_delay &&
+           std::ranges::all_of(get_copies(trace.sent_copies, event.record.id), has_exact_sender);
+  };
+  return is_working(node, prefix.get_first_time(), end, ClockQuality::exact) &&
+         std::ranges::all_of(prefix, is_heard);
+}
+
+bool Analysis::has_bitmap(const NodeTrace& node, const Prefix& prefix, TimePoint time) {
+  return std::ranges::any_of(
+      get_copies(node.received_copies, prefix.get_last_id()), [&](const RecordCopy& copy) {
+        return copy.time <= time && copy.bitmap_version == prefix.get_pin().version;
+      });
+}
+
+bool Analysis::has_fault(std::initializer_list<FaultKind> kinds, TimePoint from,
+                         TimePoint to) const {
+  return std::ranges::any_of(trace.faults, [&](const FaultTrace& fault) {
+    return std::ranges::count(kinds, fault.kind) > 0 && fault.from <= to && fault.to >= from;
+  });
+}
+
+bool is_working(const NodeTrace& node, TimePoint from, TimePoint to, ClockQuality quality) {
+  return !node.is_active.is_ever(from, to, std::logical_not()) &&
+         node.started_at.get_value(to) < from &&
+         !node.clock_quality.is_ever(from, to, [&](ClockQuality found) { return found < quality; });
+}
+
+Certainty holds_table(const NodeTrace& node, const TableId& table, TimePoint time) {
+  return find_receipt(node, time, [&](const TableId& held) { return held == table; });
+}
+
+Certainty holds_fresh_table(const NodeTrace& node, TimePoint known_at, TimePoint judged_at) {
+  return find_receipt(node, known_at, [&](const TableId& held) {
+    return held.version != default_version && judged_at <= held.snapshot_time + limits::table_life;
+  });
+}
+
+std::span<const RecordCopy> get_copies(const std::map<EventId, std::vector<RecordCopy>>& copies,
+                                       const EventId& event) {
+  const auto found = copies.find(event);
+  return found == copies.end() ? std::span<const RecordCopy>() : found->second;
+}
+
+std::vector<FeederId> list_feeders(const FeederSet& feeders) {
+  std::vector<FeederId> list;
+  for (FeederId feeder = 0; feeder < feeders.size(); ++feeder) {
+    if (feeders[feeder]) {
+      list.push_back(feeder);
+    }
+  }
+  return list;
+}
+
+}  // namespace ras::sim::deterministic

@@ -1,0 +1,111 @@
+#include "sim/deterministic/controller_process.hpp"
+
+#include "sim/deterministic/world.hpp"
+
+namespace ras::sim::deterministic {
+
+ControllerProcess& get_controller_process(World& world, std::uint32_t index) {
+  return static_cast<ControllerProcess&>(world.get_process({Role::controller, index}));
+}
+
+void ControllerProcess::start_program(DiskContent disk) {
+  if (disk != DiskContent::intact) {
+    disk_ = disk == DiskContent::old ? old_disk_ : raft::StoredState{};
+    may_lack_commits_ = true;
+  }
+  const raft::Config consensus{
+      .self = id_.index,
+      .peer_count = world_.layout.controller_count,
+      .seed = world_.random.draw_bits(),
+      .snapshot_threshold_entries = world_.random.draw_one_of<std::size_t>({15, 60, 10'000})};
+  const ClockReading clocks = read_clocks();
+  controller_ = std::make_unique<Controller>(
+      ControllerSetup{consensus, world_.trace.model, world_.initial_settings,
+                      world_.provisioned_default, [](std::span<TableFragment>) {}},
+      disk_, clocks.monotonic, clocks.wall);
+}
+
+void ControllerProcess::submit_command(OperatorCommand command) {
+  OperatorRequest request{
+      fmt::format("{}-{}", id_.index, ++request_count_), {"operator"}, std::move(command)};
+  run_local_input([this, request = std::move(request)] {
+    controller_->submit_request(request, read_monotonic());
+    execute_output();
+  });
+}
+
+void ControllerProcess::handle_message(const ReceivedMessage& message, std::size_t plane) {
+  controller_->handle_message(message, plane, read_monotonic());
+  // Telemetry only changes what the next tick reads.
+  if (!std::holds_alternative<Telemetry>(message.message)) {
+    execute_output();
+  }
+}
+
+void ControllerProcess::handle_timer() {
+  const ClockReading clocks = read_clocks();
+  controller_->observe_wall_clock(clocks.monotonic, clocks.wall);
+  execute_output();
+}
+
+void ControllerProcess::write_to_disk(const raft::WriteRequest& request) {
+  raft::apply_write(disk_, request);
+  for (const raft::Entry& entry : request.entries) {
+    if (entry.payload->empty()) {
+      continue;
+    }
+    const LogCommand command = decode_log_command(*entry.payload);
+    if (const auto* const commit = std::get_if<CommitTable>(&command)) {
+      world_.record_table(commit->table).holder_mask |= 1U << id_.index;
+    }
+  }
+}
+
+void ControllerProcess::record_feed(const FeedContent& content) {
+  const TimePoint now = world_.get_time();
+  if (const auto* const reports = std::get_if<ReportBatch>(&content)) {
+    for (const TargetReport& report : reports->reports) {
+      trace_.reports[report.event].push_back({now, report});
+    }
+  } else if (const auto* const acknowledgements = std::get_if<AcknowledgementBatch>(&content)) {
+    for (const AcknowledgedItem& item : acknowledgements->items) {
+      world_.trace.acknowledged_items.emplace(item.event, item.feeder);
+    }
+  } else if (const auto* const committed = std::get_if<VersionCommitted>(&content)) {
+    trace_.tables.push_back({now, committed->table});
+  }
+}
+
+void ControllerProcess::execute_output() {
+  ControllerOutput output = controller_->take_output(read_monotonic());
+  for (const FeedContent& content : output.feed) {
+    record_feed(content);
+  }
+  for (OutgoingMessage& message : output.messages) {
+    world_.network.send_message(id_, std::move(message));
+  }
+  if (output.write) {
+    start_write([this, request = std::move(*output.write)] { write_to_disk(request); },
+                [this](bool is_durable) {
+                  controller_->handle_write_result(is_durable, read_monotonic());
+                  execute_output();
+                });
+  }
+  for (Computation& computation : output.computations) {
+    schedule_local_input(world_.random.draw_duration(1ms, 200ms),
+                         [this, run = std::move(computation.run)] {
+                           controller_->handle_computation_result(run(1), read_monotonic());
+                           execute_output();
+                         });
+  }
+  for (const Milestone& milestone : output.milestones) {
+    if (const auto* const pushed = std::get_if<VersionPushed>(&milestone)) {
+      world_.log("{} pushes version {} for {:.3f}", to_string(id_), pushed->version,
+                 to_run_seconds(pushed->activation_time));
+    }
+  }
+  may_lack_commits_ &= controller_->get_consensus_status().role == raft::NodeRole::recovering;
+  update_timer();
+}
+
+}  // namespace ras::sim::deterministic

@@ -1,0 +1,148 @@
+#include "sim/deterministic/plant.hpp"
+
+#include <utility>
+
+#include "grid/measurement_points.hpp"
+#include "sim/deterministic/checkers.hpp"
+#include "sim/deterministic/field_process.hpp"
+#include "sim/deterministic/world.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+/// Feeders and relays publish at every second and every fourth of these periods.
+constexpr Duration publication_period = 250ms;
+constexpr Duration max_lan_delay = 500us;
+constexpr Duration max_breaker_time = 50ms;
+/// The deadline, plus the breaker's time and a margin.
+constexpr Duration shed_completion_time = 160ms;
+
+FieldProcess& get_field_process(World& world, NodeId node) {
+  return static_cast<FieldProcess&>(world.get_process(node));
+}
+
+}  // namespace
+
+Plant::Plant(World& world)
+    : world_(world),
+      grid_(world.model, {world.random.draw_bits()}, simulation_start),
+      breaker_time_(world.random.draw_one_of({max_lan_delay, max_breaker_time})),
+      all_points_(list_substation_points(world.model)),
+      station_points_(all_points_) {
+  for (std::vector<PointId>& points : station_points_) {
+    std::erase_if(points, [](const PointId& point) { return point.kind == PointKind::feeder; });
+  }
+  world.scheduler.schedule_after(world.random.draw_duration(0ms, publication_period),
+                                 [this] { publish_measurements(); });
+}
+
+void Plant::publish_points(NodeId node, std::span<const PointId> points) {
+  std::vector<PointSample> samples;
+  samples.reserve(points.size());
+  for (const PointId& point : points) {
+    samples.push_back(grid_.measure_point(point));
+  }
+  get_field_process(world_, node).receive_samples(std::move(samples));
+}
+
+void Plant::publish_relay_sample(const PointSample& sample) {
+  const std::uint32_t site = world_.model.contingencies[sample.point.index].detector_site;
+  for (const std::uint32_t detector : {2 * site, 2 * site + 1}) {
+    world_.scheduler.schedule_after(max_lan_delay, [this, detector, sample] {
+      get_field_process(world_, {Role::detector, detector}).receive_samples({sample});
+    });
+  }
+}
+
+void Plant::publish_measurements() {
+  grid_.advance_to(world_.get_time());
+  world_.trace.frequency_drop_hz.set_value(
+      world_.get_time(), world_.model.frequency.nominal_hz - grid_.get_frequency_hz());
+  ++publication_count_;
+  const auto& points = publication_count_ % 2 == 0 ? all_points_ : station_points_;
+  for (SubstationId substation = 0; substation < points.size(); ++substation) {
+    publish_points({Role::substation, substation}, points[substation]);
+  }
+  for (ContingencyId contingency = publication_count_ % 4;
+       contingency < world_.model.contingencies.size(); contingency += 4) {
+    publish_relay_sample(grid_.measure_point({PointKind::contingency, contingency}));
+  }
+  world_.scheduler.schedule_after(publication_period, [this] { publish_measurements(); });
+}
+
+void Plant::trip_element(ContingencyId contingency) {
+  grid_.advance_to(world_.get_time());
+  if (state_.lost_elements.empty()) {
+    grid_.reset_min_frequency();
+  }
+  if (!grid_.trip_element(contingency)) {
+    return;
+  }
+  const PointSample sample = grid_.measure_point({PointKind::contingency, contingency});
+  auto& detections = world_.trace.detections;
+  detections.push_back({{contingency, sample.operation_count}, world_.get_time(), state_});
+  world_.log("EVENT {}", to_string(detections.back().id));
+  state_.lost_elements.insert(contingency);
+  publish_relay_sample(sample);
+  world_.scheduler.schedule_after(shed_completion_time,
+                                  [this, index = detections.size() - 1] { record_outcome(index); });
+}
+
+void Plant::record_outcome(std::size_t detection_index) {
+  grid_.advance_to(world_.get_time());
+  DetectionTrace& detection = world_.trace.detections[detection_index];
+  detection.state_after = state_;
+  detection.max_loading_percent = grid_.get_max_loading_percent();
+  detection.min_frequency_hz =
+      std::min(grid_.get_min_frequency_hz(), grid_.predict_min_frequency_hz());
+}
+
+void Plant::restore_elements() {
+  grid_.advance_to(world_.get_time());
+  for (const ContingencyId contingency : std::exchange(state_.lost_elements, {})) {
+    world_.log("element {} returns", contingency);
+    grid_.restore_element(contingency);
+    publish_relay_sample(grid_.measure_point({PointKind::contingency, contingency}));
+  }
+}
+
+void Plant::send_false_signal(ContingencyId contingency) {
+  grid_.advance_to(world_.get_time());
+  const PointSample sample = grid_.measure_point({PointKind::contingency, contingency});
+  PointSample false_sample = sample;
+  false_sample.is_closed = false;
+  false_sample.measured_at = sample.is_closed ? world_.get_time() : sample.measured_at;
+  // A counter that follows the contact leaves the flow as the only true input.
+  false_sample.operation_count += sample.is_closed && std::abs(sample.value) > 1 ? 1 : 0;
+  publish_relay_sample(false_sample);
+  publish_relay_sample(sample);
+}
+
+void Plant::execute_command(const BreakerCommand& command) {
+  auto& commands = world_.trace.commands;
+  commands.push_back({world_.get_time(), command});
+  if (world_.is_verbose) {
+    world_.log("substation:{} commands {}", world_.model.get_feeder_substation(command.feeder),
+               describe_command(commands.back()));
+  }
+  world_.scheduler.schedule_after(breaker_time_,
+                                  [this, index = commands.size() - 1] { move_breaker(index); });
+}
+
+void Plant::move_breaker(std::size_t command_index) {
+  CommandTrace& trace = world_.trace.commands[command_index];
+  const FeederId feeder = trace.command.feeder;
+  const bool is_trip = trace.command.action == BreakerAction::trip;
+  grid_.advance_to(world_.get_time());
+  trace.load_mw = grid_.get_feeder_load_mw(feeder);
+  if ((is_trip && jammed_feeders_[feeder]) || !grid_.set_feeder_closed(feeder, !is_trip)) {
+    return;
+  }
+  trace.has_operated = true;
+  state_.open_feeders[feeder] = is_trip;
+  world_.trace.open_feeders.set_value(world_.get_time(), state_.open_feeders);
+  publish_points({Role::substation, world_.model.get_feeder_substation(feeder)},
+                 std::array{PointId{PointKind::feeder, feeder}});
+}
+
+}  // namespace ras::sim::deterministic

@@ -1,0 +1,201 @@
+#pragma once
+
+// The ground truth of one run: what the simulated world saw at the edges of the production state
+// machines. The checkers read nothing else.
+
+#include <bitset>
+#include <set>
+
+#include "arming/table_details.hpp"
+#include "controller/feed_item.hpp"
+#include "grid/grid_model.hpp"
+#include "protocol/table_fragments.hpp"
+
+namespace ras::sim::deterministic {
+
+inline constexpr std::size_t max_feeder_count = 128;
+using FeederSet = std::bitset<max_feeder_count>;
+
+/// Nodes are numbered consecutively: controllers, detectors, substations.
+using NodeIndex = std::uint32_t;
+
+struct NodeNumbering {
+  std::uint32_t controller_count = 0;
+  std::uint32_t detector_count = 0;
+  std::uint32_t substation_count = 0;
+
+  std::uint32_t get_count() const { return controller_count + detector_count + substation_count; }
+  NodeIndex get_index(NodeId node) const;
+  NodeId get_id(NodeIndex index) const;
+};
+
+/// A value as a function of time. It starts as T().
+template <typename T>
+class Timeline {
+ public:
+  /// Times must not decrease.
+  void set_value(TimePoint time, T value) { changes_.emplace_back(time, std::move(value)); }
+  const T& get_value(TimePoint time) const { return find_change(time)->second; }
+
+  template <typename Predicate>
+  bool is_ever(TimePoint from, TimePoint to, Predicate predicate) const {
+    return std::any_of(find_change(from), find_change(std::max(from, to)) + 1,
+                       [&](const auto& change) { return predicate(change.second); });
+  }
+
+ private:
+  auto find_change(TimePoint time) const {
+    return std::ranges::upper_bound(changes_, time, {}, &std::pair<TimePoint, T>::first) - 1;
+  }
+
+  std::vector<std::pair<TimePoint, T>> changes_{{TimePoint::min(), T()}};
+};
+
+/// In ascending order of accuracy.
+enum class ClockQuality : std::uint8_t {
+  wrong,
+  /// Started on a wrong wall clock, and corrected to within what round trips can show.
+  estimated,
+  exact,
+};
+
+/// One event record in a notice.
+struct RecordCopy {
+  TimePoint time{};
+  EventRecord record;
+  NodeId sender;
+  /// The notice is about this event, and not about a later one of its episode.
+  bool is_subject = false;
+  /// Present if the notice is about this event and has a bitmap.
+  std::optional<Version> bitmap_version;
+};
+
+/// A field node has been given every fragment that it needs, or a controller has applied the table.
+struct TableReceipt {
+  TimePoint time{};
+  TableId table;
+  /// False if the fragments came so far apart that the node may have discarded the first.
+  bool is_certain = true;
+};
+
+struct ReportRecord {
+  TimePoint time{};
+  TargetReport report;
+};
+
+struct NodeTrace {
+  /// Running and not paused.
+  Timeline<bool> is_active;
+  Timeline<TimePoint> started_at;
+  Timeline<ClockQuality> clock_quality;
+  /// When the node last started on an old or empty disk.
+  Timeline<TimePoint> disk_lost_at;
+  Timeline<bool> has_degraded_alarm;
+  std::vector<TableReceipt> tables;
+  std::map<EventId, std::vector<RecordCopy>> received_copies;
+  /// Copies that the network dropped on their way to this node.
+  std::map<EventId, std::vector<RecordCopy>> lost_copies;
+  std::map<EventId, std::vector<ReportRecord>> reports;
+};
+
+/// A table that some controller has stored. It may never have committed.
+struct TableTrace {
+  TableHeader header;
+  ComputedTable content;
+  /// The section of each fragment, by leaf index.
+  std::vector<std::uint32_t> fragment_sections;
+  TimePoint first_stored_at{};
+  /// Bit n is set once controller n has stored it durably.
+  std::uint32_t holder_mask = 0;
+  /// holder_mask when its first fragment left a controller.
+  std::optional<std::uint32_t> holder_mask_at_release;
+};
+
+struct GridState {
+  FeederSet open_feeders;
+  std::set<ContingencyId> lost_elements;
+};
+
+struct DetectionTrace {
+  EventId id;
+  TimePoint time{};
+  GridState state_before;
+  // Once the shed is complete.
+  GridState state_after;
+  double max_loading_percent = 0;
+  double min_frequency_hz = 0;
+};
+
+struct CommandTrace {
+  TimePoint time{};
+  BreakerCommand command;
+  bool has_operated = false;
+  double load_mw = 0;
+};
+
+enum class FaultKind : std::uint8_t {
+  kill,
+  pause,
+  power_loss,
+  lost_disk,
+  slow_disk,
+  full_disk,
+  partition,
+  loss_storm,
+  missed_push,
+  clock_step,
+  wrong_clock_start,
+  replay,
+  replay_at_past_time,
+  jammed_breakers,
+  false_signal,
+};
+inline constexpr std::array<std::string_view, 15> fault_kind_names = {"kill",
+                                                                      "pause",
+                                                                      "power_loss",
+                                                                      "lost_disk",
+                                                                      "slow_disk",
+                                                                      "full_disk",
+                                                                      "partition",
+                                                                      "loss_storm",
+                                                                      "missed_push",
+                                                                      "clock_step",
+                                                                      "wrong_clock_start",
+                                                                      "replay",
+                                                                      "replay_at_past_time",
+                                                                      "jammed_breakers",
+                                                                      "false_signal"};
+
+struct FaultTrace {
+  FaultKind kind = FaultKind::kill;
+  TimePoint from{};
+  TimePoint to{};
+};
+
+/// An event, or with a feeder one of its trips.
+using HistoryItem = std::pair<EventId, std::optional<FeederId>>;
+
+struct Trace {
+  std::shared_ptr<const GridModel> model;
+  NodeNumbering numbering;
+  std::vector<NodeTrace> nodes;
+  std::map<TableId, TableTrace> tables;
+  /// In order of time, as are the commands.
+  std::vector<DetectionTrace> detections;
+  /// The copies that each event's own detectors sent.
+  std::map<EventId, std::vector<RecordCopy>> sent_copies;
+  std::vector<CommandTrace> commands;
+  Timeline<FeederSet> open_feeders;
+  Timeline<double> frequency_drop_hz;
+  std::vector<FaultTrace> faults;
+  std::set<HistoryItem> acknowledged_items;
+  /// Each controller's history after the final power loss; nullopt if it did not recover.
+  std::vector<std::optional<std::set<HistoryItem>>> final_histories;
+
+  const NodeTrace& get_node(NodeId node) const { return nodes[numbering.get_index(node)]; }
+  const NodeTrace& get_feeder_node(FeederId feeder) const {
+    return get_node({Role::substation, model->get_feeder_substation(feeder)});
+  }
+};
+
+}  // namespace ras::sim::deterministic

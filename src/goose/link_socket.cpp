@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "goose/ethernet_frame.hpp"
+#include "transport/socket_address.hpp"
 
 namespace ras::goose {
 namespace {
@@ -42,12 +43,6 @@ int find_interface_index(const std::string& name) {
   return check_system_call(index == 0 ? -1 : index, "station LAN: interface " + name);
 }
 
-sockaddr_in make_socket_address(const Endpoint& endpoint) {
-  return {.sin_family = AF_INET,
-          .sin_port = htons(endpoint.port),
-          .sin_addr = {htonl(endpoint.address)}};
-}
-
 LinkSocket open_socket(const UdpLink& link) {
   LinkSocket result{create_socket(AF_INET, SOCK_DGRAM, "a UDP socket")};
   const FileDescriptor& socket = result.descriptor;
@@ -62,14 +57,14 @@ LinkSocket open_socket(const UdpLink& link) {
     // Detectors A and B, or a detector and a substation, can share a host and a port.
     set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1, "share the port");
   }
-  bind_socket(socket, make_socket_address(link.listen), to_string(link.listen));
+  bind_socket(socket, to_socket_address(link.listen), to_string(link.listen));
   for (const std::uint32_t group : link.groups) {
-    const ip_mreqn request{.imr_multiaddr = make_socket_address({group}).sin_addr,
+    const ip_mreqn request{.imr_multiaddr = to_socket_address({group}).sin_addr,
                            .imr_ifindex = interface_index};
     set_option(socket, IPPROTO_IP, IP_ADD_MEMBERSHIP, request, "join " + format_address(group));
   }
   if (link.destination.port != 0) {
-    const sockaddr_in destination = make_socket_address(link.destination);
+    const sockaddr_in destination = to_socket_address(link.destination);
     std::memcpy(&result.destination, &destination, sizeof destination);
     result.destination_size = sizeof destination;
   }

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "config/toml_endpoints.hpp"
 #include "goose/data_set.hpp"
 #include "goose/station_lan_file.hpp"
-#include "toml_file/toml_file.hpp"
 
 namespace ras {
 namespace {
@@ -18,22 +18,6 @@ constexpr std::size_t max_key_size = 64;
 constexpr std::uint16_t max_vlan_id = 4094;
 constexpr std::uint8_t max_vlan_priority = 7;
 constexpr std::int64_t max_interval_ms = 60'000;
-
-std::uint32_t read_group_address(const TomlValue& value) {
-  const auto address = parse_address(value.as_string());
-  if (!address || !Endpoint{*address}.is_multicast()) {
-    value.throw_error("must be an IPv4 multicast address such as \"239.192.0.1\"");
-  }
-  return *address;
-}
-
-Endpoint read_endpoint(const TomlValue& value) {
-  const auto endpoint = parse_endpoint(value.as_string());
-  if (!endpoint) {
-    value.throw_error("must be an IPv4 address and a port, such as \"192.0.2.1:102\"");
-  }
-  return *endpoint;
-}
 
 Bytes read_key(const TomlValue& value) {
   const std::string& text = value.as_string();
@@ -55,7 +39,10 @@ UdpLink read_udp_link(const TomlValue& table, bool has_publications) {
     link.destination = read_endpoint(table.get("destination"));
   }
   for (const TomlValue& group : table.find_array("groups")) {
-    link.groups.push_back(read_group_address(group));
+    link.groups.push_back(read_address(group));
+    if (!Endpoint{link.groups.back()}.is_multicast()) {
+      group.throw_error("must be a multicast address");
+    }
     if (link.listen.address != 0) {
       group.throw_error("requires the address of listen to be 0.0.0.0");
     }

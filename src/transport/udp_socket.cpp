@@ -8,16 +8,10 @@
 #include <array>
 #include <cstring>
 
+#include "transport/socket_address.hpp"
+
 namespace ras {
 namespace {
-
-sockaddr_in to_socket_address(const Endpoint& endpoint) {
-  return {AF_INET, htons(endpoint.port), {htonl(endpoint.address)}};
-}
-
-Endpoint to_endpoint(const sockaddr_in& address) {
-  return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
-}
 
 template <typename Value>
 void set_option(int descriptor, int level, int name, const Value& value, const char* description) {
@@ -196,11 +190,7 @@ std::size_t UdpSocket::send(std::span<const OutgoingDatagram> datagrams) const {
 }
 
 Endpoint UdpSocket::get_local_endpoint() const {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  check_system_call(getsockname(descriptor_.get(), reinterpret_cast<sockaddr*>(&address), &size),
-                    "getsockname");
-  return to_endpoint(address);
+  return get_socket_endpoint(descriptor_.get());
 }
 
 std::uint32_t UdpSocket::get_overflow_count() const {

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+
+#include "iec104/asdu.hpp"
+
+namespace ras::iec104 {
+
+/// The current points, and a bounded log of the changes of the single points. Sessions keep only
+/// cursors into it, so a slow master costs no memory and delays no other.
+class ProcessImage {
+ public:
+  explicit ProcessImage(std::size_t event_capacity = 65'536) : event_capacity_(event_capacity) {}
+
+  /// Every call must list the same addresses in the same order. A point whose value and quality
+  /// are unchanged keeps its time. The first call logs no event.
+  void update_points(std::span<const Point> points);
+
+  std::span<const Point> get_points() const { return points_; }
+  /// Counts the calls of update_points that changed a measurement.
+  std::uint64_t get_revision() const { return revision_; }
+  /// The revision at which a measurement last changed; 0 for a single point.
+  std::uint64_t get_point_revision(std::size_t index) const { return point_revisions_[index]; }
+
+  /// Events are numbered from 0. Those from get_first_event to before get_end_event are held.
+  std::uint64_t get_first_event() const { return first_event_; }
+  std::uint64_t get_end_event() const { return first_event_ + events_.size(); }
+  const Point& get_event(std::uint64_t number) const { return events_.at(number - first_event_); }
+
+ private:
+  std::size_t event_capacity_;
+  std::vector<Point> points_;
+  std::vector<std::uint64_t> point_revisions_;
+  std::uint64_t revision_ = 0;
+  std::deque<Point> events_;
+  std::uint64_t first_event_ = 0;
+};
+
+}  // namespace ras::iec104

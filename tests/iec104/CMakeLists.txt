@@ -1,0 +1,1 @@
+ras_add_test(iec104_test ras_iec104)

@@ -1,0 +1,2 @@
+add_subdirectory(targets)
+ras_add_test(fuzz_seeds_test ras_fuzz_targets)

@@ -1,0 +1,61 @@
+#include "tests/fuzz/targets/sample_data.hpp"
+
+#include "protocol/timing.hpp"
+#include "sim/physics/grid_generator.hpp"
+
+namespace ras::fuzz {
+
+const GridModel& get_sample_grid() {
+  static const GridModel grid = sim::generate_grid({6, 2, 12, 3}, 1);
+  return grid;
+}
+
+ArmingTable make_sample_table() {
+  const ContingencyRule rule{.loss = 3, .credits = {{0, 1}}};
+  return {{.feeder_count = 10, .zone_count = 1, .segment_sizes = {2, 4}, .contingencies = {rule, rule, {}}},
+          {{.feeders = {0, 1, 2, 5},
+            .balance_feeders = {{3, 0}, {0, 2}},
+            .constraints = {{0, {{{0}, 1}}, {{0, 0}}}, {2, {{{0, 1}, 2}}, {{1, 0}, {2, 1}}}}}}};
+}
+
+TableId make_sample_table_id(Version version) {
+  return {TimePoint(timing::table_period * static_cast<int>(version) - timing::snapshot_lead), version, version};
+}
+
+std::vector<Message> make_sample_messages() {
+  const TableId table = make_sample_table_id(5);
+  const EventRecord first{{0, 1}, sample_time, table, table.snapshot_time};
+  const EventRecord second{{1, 1}, sample_time + 5ms, table, table.snapshot_time, 85ms};
+  const EventRecord test{{0, 1, true}, sample_time, table};
+  const TripRecord trip{.event = first.id, .version = 5, .commanded_at = sample_time};
+  return {EventNotice{first, {}, {5, 0, {0x03}}},
+          EventNotice{second, {first}, {5, 0, {0x07}}},
+          EventNotice{test},
+          Telemetry{{{.value = 2, .measured_at = sample_time}}},
+          Confirmation{{first}, {trip}},
+          Acknowledgement{{first.id}, {trip}},
+          BreakerOrder{BreakerAction::trip, TripCause::makeup, {7}, sample_time, sample_time + 1s, first, 5},
+          BreakerOrder{BreakerAction::close, {}, {0, 1}, sample_time + 1s, sample_time + 9s, {}, 0, table},
+          TestOrder{{1, 2, true}, sample_time + 200ms},
+          Heartbeat{sample_time, 1s, table},
+          TimeReply{sample_time.time_since_epoch(), sample_time},
+          Settlement{table, sample_time - 1s},
+          TableRequest{sample_time, table, {{0, {0}}, {1, {}}}},
+          PeerPacket{{1, 2, 3}}};
+}
+
+KeyRing make_sample_keys(NodeId node) {
+  const SecretKey master{42};
+  const auto get_public_key = [&](NodeId owner) {
+    return derive_public_key(derive_node_secret(master, owner));
+  };
+  KeyEpoch epoch{1, node.role == Role::controller ? master : derive_node_secret(master, node),
+                 get_public_key({})};
+  for (std::uint32_t index = 0; index < 4; ++index) {
+    epoch.detector_public_keys.push_back(get_public_key({Role::detector, index}));
+  }
+  epoch.substation_public_keys.push_back(get_public_key({Role::substation, 0}));
+  return {1, {epoch}};
+}
+
+}  // namespace ras::fuzz

@@ -1,0 +1,23 @@
+#pragma once
+
+// Small valid objects from which the seeds are encoded.
+
+#include "grid/grid_model.hpp"
+#include "protocol/envelope.hpp"
+#include "table/arming_table.hpp"
+
+namespace ras::fuzz {
+
+/// When version 5 is active.
+inline constexpr TimePoint sample_time{10'500ms};
+
+const GridModel& get_sample_grid();
+/// One zone, ten feeders and three contingencies.
+ArmingTable make_sample_table();
+TableId make_sample_table_id(Version version);
+/// One or more of each type but TableFragment.
+std::vector<Message> make_sample_messages();
+/// The keys of a scheme with four detectors and one substation.
+KeyRing make_sample_keys(NodeId node);
+
+}  // namespace ras::fuzz

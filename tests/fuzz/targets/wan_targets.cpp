@@ -1,0 +1,152 @@
+// The WAN's decoders. Where a signature, checksum or compression would stop every mutation, the
+// target also applies it to the input, so that the decoder behind it is reached.
+
+#include "api_client/event_stream_parser.hpp"
+#include "arming/table_details.hpp"
+#include "common/codec.hpp"
+#include "controller/peer_message.hpp"
+#include "protocol/table_fragments.hpp"
+#include "raft/link.hpp"
+#include "table/compression.hpp"
+#include "table/entry.hpp"
+#include "table/table_codec.hpp"
+#include "tests/fuzz/targets/fuzz_target.hpp"
+#include "tests/fuzz/targets/sample_data.hpp"
+
+namespace ras::fuzz {
+namespace {
+
+constexpr NodeId substation{Role::substation, 0};
+
+bool run_envelope(ByteView input) {
+  static Authenticator controller_side({}, make_sample_keys({}));
+  static Authenticator substation_side(substation, make_sample_keys(substation));
+  peek_event_notice(input);
+  const bool is_accepted = std::holds_alternative<ReceivedMessage>(controller_side.open(input));
+  return std::holds_alternative<ReceivedMessage>(substation_side.open(input)) || is_accepted;
+}
+
+std::vector<Bytes> make_envelope_seeds() {
+  Authenticator controller_side({}, make_sample_keys({}));
+  Authenticator substation_side(substation, make_sample_keys(substation));
+  std::vector<TableFragment> fragments = split_into_fragments(make_table_image(make_sample_table()));
+  controller_side.sign_fragments(fragments);
+  std::vector<Message> messages = make_sample_messages();
+  messages.insert(messages.end(), fragments.begin(), fragments.end());
+  std::vector<Bytes> seeds;
+  for (const Message& message : messages) {
+    const bool is_report =
+        std::holds_alternative<Telemetry>(message) || std::holds_alternative<Confirmation>(message);
+    const NodeId recipient = is_report || std::holds_alternative<PeerPacket>(message) ? NodeId{} : substation;
+    (is_report ? substation_side : controller_side)
+        .seal(Destination::to_node(recipient), message, seeds.emplace_back());
+  }
+  return seeds;
+}
+
+/// The uncompressed common section, zone section and details.
+using TableInput = std::array<Bytes, 3>;
+
+bool run_table(ByteView input) {
+  decode_common_section(input);
+  const auto sections = decode<TableInput>(input);
+  if (!sections) {
+    return false;
+  }
+  const auto& [common, zone, details] = *sections;
+  const bool has_details = decode_table_details(compress_bytes(details)).has_value();
+  const auto table = decode_arming_table({.common = compress_bytes(common), .zones = {compress_bytes(zone)}});
+  if (table) {
+    get_entry(*table, std::vector<ContingencyId>{2, 0, 1, 9});
+    get_test_entry(*table, 0);
+  }
+  return table && has_details;
+}
+
+std::vector<Bytes> make_table_seeds() {
+  const auto expand = [](ByteView frame) { return decompress_bytes(frame, 1 << 20).value(); };
+  const TableImage image = make_table_image(make_sample_table());
+  const TableDetails details{.feeder_kw = {1, 2}, .contingencies = {{1, 2}}, .alarms = {{{}, 1, "text"}}};
+  return {encode(TableInput{expand(image.common), expand(image.zones[0]), expand(encode_table_details(details))})};
+}
+
+constexpr std::uint64_t link_incarnation = 1000;
+
+/// Answers a packet as the link under test, and returns its packets.
+std::vector<raft::PeerBytes> step_link(raft::Link& link, ByteView packet, Duration now, bool& is_valid) {
+  const raft::LinkInput input = link.handle_packet(packet, now);
+  is_valid &= !input.is_malformed;
+  const auto& [segments, peer_messages] = input.messages;
+  for (const Bytes& segment : segments) {
+    is_valid &= decode<raft::LogSegment>(segment).has_value();
+  }
+  for (const Bytes& message : peer_messages) {
+    is_valid &= decode_peer_message(message).has_value();
+    link.get_stream(raft::Channel::host).push_message(message);
+  }
+  std::vector<raft::PeerBytes> packets;
+  link.set_status({}, 100ms, now);
+  link.take_packets(now, packets);
+  return packets;
+}
+
+/// The input is a list of packets from one peer. The consensus core is not behind the link: it
+/// assumes that authenticated peers are correct, and the deterministic simulation tests it.
+bool run_raft_link(ByteView input) {
+  const auto packets = decode<std::vector<Bytes>>(input);
+  raft::Link link(1, link_incarnation);
+  bool is_valid = packets.has_value();
+  Duration now{};
+  for (const Bytes& packet : packets.value_or(std::vector<Bytes>{})) {
+    step_link(link, packet, now += 5ms, is_valid);
+  }
+  return is_valid;
+}
+
+std::vector<Bytes> make_raft_link_seeds() {
+  raft::Link link(1, link_incarnation);
+  raft::Link peer(0, 2 * link_incarnation);
+  std::vector<Bytes> recorded;
+  bool is_valid = true;
+  for (int round = 0; round < 12; ++round) {
+    const Duration now = 5ms * static_cast<int>(recorded.size() + round);
+    if (round == 6) {
+      peer.get_stream(raft::Channel::log).push_message(encode(raft::LogSegment{.entries = {{1, Bytes(1200, 1)}}}));
+      peer.get_stream(raft::Channel::host).push_message(encode_peer_message(OperatorRequest{}));
+      peer.get_stream(raft::Channel::host).push_message(encode_peer_message(RecordTrips{}));
+    }
+    std::vector<raft::PeerBytes> packets;
+    peer.set_status({.term = static_cast<raft::Term>(round)}, 100ms, now);
+    peer.take_packets(now, packets);
+    for (const raft::PeerBytes& packet : packets) {
+      recorded.push_back(packet.bytes);
+      for (const raft::PeerBytes& reply : step_link(link, packet.bytes, now, is_valid)) {
+        peer.handle_packet(reply.bytes, now);
+      }
+    }
+  }
+  return {encode(recorded)};
+}
+
+bool run_event_stream(ByteView input) {
+  const std::string text(input.begin(), input.end());
+  EventStreamParser parser;
+  const std::size_t count = parser.parse(text.substr(0, text.size() / 2)).size();
+  return count + parser.parse(text.substr(text.size() / 2)).size() > 0;
+}
+
+std::vector<Bytes> make_event_stream_seeds() {
+  constexpr std::string_view text = ": comment\nid: 1-2\nevent: report\ndata: [1,\ndata: 2]\n\n";
+  return {Bytes(text.begin(), text.end())};
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> list_wan_targets() {
+  return {{"envelope", run_envelope, make_envelope_seeds},
+          {"table", run_table, make_table_seeds},
+          {"raft_link", run_raft_link, make_raft_link_seeds},
+          {"event_stream", run_event_stream, make_event_stream_seeds}};
+}
+
+}  // namespace ras::fuzz

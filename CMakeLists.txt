@@ -12,6 +12,7 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 option(RAS_BUILD_TESTS "Build the unit tests and the benchmarks" ON)
+option(RAS_BUILD_FUZZER "Build ras-fuzz; needs clang. tests/fuzz/run-fuzzers sets it" OFF)
 set(RAS_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
 include(GNUInstallDirs)

@@ -53,14 +53,16 @@ TableImage make_image(const TablePush& push) {
 /// Acts as the daemon does.
 class NodeDriver {
  public:
-  NodeDriver(FieldNode& node, Authenticator& authenticator) : node_(node), authenticator_(authenticator) {}
+  NodeDriver(FieldNode& node, Authenticator& authenticator)
+      : node_(node), authenticator_(authenticator) {}
 
   void run_step(const Step& step) {
     constexpr int max_timers_per_instant = 100;
     const Duration end = now_ + std::chrono::milliseconds(step.delay_ms % 4096);
     for (int count = 0; node_.get_deadline() <= end; ++count) {
       count = node_.get_deadline() > now_ ? 0 : count;
-      RAS_CHECK(count < max_timers_per_instant, "the deadline stays at {} us", node_.get_deadline().count());
+      RAS_CHECK(count < max_timers_per_instant, "the deadline stays at {} us",
+                node_.get_deadline().count());
       now_ = std::max(now_, node_.get_deadline());
       node_.handle_timer({now_, TimePoint(now_)});
       execute_actions();
@@ -76,7 +78,8 @@ class NodeDriver {
     const auto* const notice = std::get_if<EventNotice>(&message);
     const auto* const fragment = std::get_if<TableFragment>(&message);
     if (encode(message).size() + min_envelope_size <= max_datagram_size &&
-        (!fragment || has_valid_proof(*fragment)) && (!notice || !node_.is_redundant(*notice, now_))) {
+        (!fragment || has_valid_proof(*fragment)) &&
+        (!notice || !node_.is_redundant(*notice, now_))) {
       node_.handle_message({sender_, message}, now_);
     }
   }
@@ -111,7 +114,8 @@ class NodeDriver {
 
 bool run_script(const Script& script, FieldNode& node, Authenticator& authenticator) {
   NodeDriver driver(node, authenticator);
-  for (const Step& step : std::span(script.steps).first(std::min(script.steps.size(), max_step_count))) {
+  for (const Step& step :
+       std::span(script.steps).first(std::min(script.steps.size(), max_step_count))) {
     driver.run_step(step);
   }
   return true;
@@ -144,9 +148,10 @@ std::vector<Bytes> make_script_seeds() {
     const TableId id = make_sample_table_id(version);
     return TablePush{id, {TimePoint(2s * static_cast<int>(version)), id.snapshot_time, covered}};
   };
-  const std::vector<PointSample> samples = {{{PointKind::contingency, 0}, 0, false, true, 1, sample_time},
-                                            {{PointKind::feeder, 0}, 0, false},
-                                            {{PointKind::frequency, 0}, 48.5}};
+  const std::vector<PointSample> samples = {
+      {{PointKind::contingency, 0}, 0, false, true, 1, sample_time},
+      {{PointKind::feeder, 0}, 0, false},
+      {{PointKind::frequency, 0}, 48.5}};
   const Bytes journal = encode(SubstationJournal{{{2, 1}}, {{}}});
   const std::vector<Message> messages = make_sample_messages();
   std::vector<Bytes> seeds;
@@ -165,7 +170,8 @@ std::vector<Bytes> make_script_seeds() {
 }  // namespace
 
 std::vector<FuzzTarget> list_field_node_targets() {
-  return {{"detector", run_detector, make_script_seeds}, {"substation", run_substation, make_script_seeds}};
+  return {{"detector", run_detector, make_script_seeds},
+          {"substation", run_substation, make_script_seeds}};
 }
 
 }  // namespace ras::fuzz

@@ -120,15 +120,17 @@ Texts make_node_texts() {
 
 Texts make_scheme_texts() {
   const PlaneEndpoints endpoints = {Endpoint{1, 7400}, Endpoint{2, 7400}};
-  const WanConfig wan{.peers = {{{}, 1, endpoints}, {{Role::detector, 0}, 2, endpoints}},
-                      .groups = {{Destination::to_everyone(), endpoints}, {Destination::to_zone(1), endpoints}}};
+  const WanConfig wan{
+      .peers = {{{}, 1, endpoints}, {{Role::detector, 0}, 2, endpoints}},
+      .groups = {{Destination::to_everyone(), endpoints}, {Destination::to_zone(1), endpoints}}};
   return {format_scheme_file({1, 2, 10, {0, 0}}, wan)};
 }
 
 Texts make_station_lan_texts() {
   const UdpLink udp{{0, 102}, {1, 102}, {make_address(239, 1, 1, 1)}, "eth1", Bytes(16, 1), 1};
   return {format_station_lan_config(make_substation_lan_config(get_sample_grid(), 0, udp)),
-          format_station_lan_config(make_detector_lan_config(get_sample_grid(), 0, EthernetLink{.interface = "eth1", .vlan_id = 1}))};
+          format_station_lan_config(make_detector_lan_config(
+              get_sample_grid(), 0, EthernetLink{.interface = "eth1", .vlan_id = 1}))};
 }
 
 Texts make_users_texts() {
@@ -139,31 +141,42 @@ Texts make_users_texts() {
 }  // namespace
 
 std::vector<FuzzTarget> list_file_targets() {
-  return {
-      make_file_target(
-          "matpower",
-          [](const Path& path) { import_matpower_case(path, {12, 3, 2, std::filesystem::file_size(path) % 2 == 0}); },
-          [] { return Texts{matpower_text, std::string(matpower_text) + "\n"}; }),
-      make_file_target("grid", load_grid, [] { return Texts{format_grid(get_sample_grid())}; }),
-      make_file_target("settings", load_settings,
-                       [] {
-                         return Texts{convert_settings_to_json(make_default_settings(get_sample_grid())).dump(),
-                                      R"({"gains": {"1": 1.2}, "modes": {"0": "test"}})"};
-                       }),
-      make_file_target("scenario", sim::load_scenario, [] { return Texts{scenario_text}; }),
-      make_file_target("node_file", load_node_file, make_node_texts),
-      make_file_target("scheme_file", load_scheme_file, make_scheme_texts),
-      make_file_target("secrets_file", load_secrets, [] { return Texts{format_secrets(make_sample_keys({}))}; }),
-      make_file_target("users_file", load_users_file, make_users_texts),
-      make_file_target("profile_file", load_client_profile,
-                       [] { return Texts{format_client_profile({{"https://host:443"}, "ca.pem", "token"})}; }),
-      make_file_target("station_lan_file", load_station_lan_config, make_station_lan_texts),
-      make_file_target("iec104_file", iec104::load_server_config, [] { return Texts{iec104_text}; }),
-      make_file_target("inventory", [](const Path& path) { load_inventory(path, get_sample_grid()); },
-                       [] { return Texts{format_inventory_template(get_sample_grid())}; }),
-      make_register_target("feeder_csv", get_feeder_register()),
-      make_register_target("contingency_csv", get_contingency_register()),
-      make_register_target("priority_csv", get_priority_register())};
+  return {make_file_target(
+              "matpower",
+              [](const Path& path) {
+                import_matpower_case(path, {12, 3, 2, std::filesystem::file_size(path) % 2 == 0});
+              },
+              [] {
+                return Texts{matpower_text, std::string(matpower_text) + "\n"};
+              }),
+          make_file_target("grid", load_grid, [] { return Texts{format_grid(get_sample_grid())}; }),
+          make_file_target(
+              "settings", load_settings,
+              [] {
+                return Texts{
+                    convert_settings_to_json(make_default_settings(get_sample_grid())).dump(),
+                    R"({"gains": {"1": 1.2}, "modes": {"0": "test"}})"};
+              }),
+          make_file_target("scenario", sim::load_scenario, [] { return Texts{scenario_text}; }),
+          make_file_target("node_file", load_node_file, make_node_texts),
+          make_file_target("scheme_file", load_scheme_file, make_scheme_texts),
+          make_file_target("secrets_file", load_secrets,
+                           [] { return Texts{format_secrets(make_sample_keys({}), "controller:0")}; }),
+          make_file_target("users_file", load_users_file, make_users_texts),
+          make_file_target(
+              "profile_file", load_client_profile,
+              [] {
+                return Texts{format_client_profile({{"https://host:443"}, "ca.pem", "token"})};
+              }),
+          make_file_target("station_lan_file", load_station_lan_config, make_station_lan_texts),
+          make_file_target("iec104_file", iec104::load_server_config,
+                           [] { return Texts{iec104_text}; }),
+          make_file_target(
+              "inventory", [](const Path& path) { load_inventory(path, get_sample_grid()); },
+              [] { return Texts{format_inventory_template(get_sample_grid())}; }),
+          make_register_target("feeder_csv", get_feeder_register()),
+          make_register_target("contingency_csv", get_contingency_register()),
+          make_register_target("priority_csv", get_priority_register())};
 }
 
 }  // namespace ras::fuzz

@@ -28,7 +28,8 @@ extern "C" int LLVMFuzzerInitialize(int* /*argument_count*/, char*** /*arguments
   if (const char* const directory = std::getenv("RAS_FUZZ_SEED_DIRECTORY")) {
     std::size_t index = 0;
     for (const ras::Bytes& seed : target->make_seeds()) {
-      ras::write_file_durably(std::filesystem::path(directory) / ("seed-" + std::to_string(index++)), seed);
+      ras::write_file_durably(
+          std::filesystem::path(directory) / ("seed-" + std::to_string(index++)), seed);
     }
   }
   return 0;

@@ -12,14 +12,18 @@ const GridModel& get_sample_grid() {
 
 ArmingTable make_sample_table() {
   const ContingencyRule rule{.loss = 3, .credits = {{0, 1}}};
-  return {{.feeder_count = 10, .zone_count = 1, .segment_sizes = {2, 4}, .contingencies = {rule, rule, {}}},
+  return {{.feeder_count = 10,
+           .zone_count = 1,
+           .segment_sizes = {2, 4},
+           .contingencies = {rule, rule, {}}},
           {{.feeders = {0, 1, 2, 5},
             .balance_feeders = {{3, 0}, {0, 2}},
             .constraints = {{0, {{{0}, 1}}, {{0, 0}}}, {2, {{{0, 1}, 2}}, {{1, 0}, {2, 1}}}}}}};
 }
 
 TableId make_sample_table_id(Version version) {
-  return {TimePoint(timing::table_period * static_cast<int>(version) - timing::snapshot_lead), version, version};
+  return {TimePoint(timing::table_period * static_cast<int>(version) - timing::snapshot_lead),
+          version, version};
 }
 
 std::vector<Message> make_sample_messages() {
@@ -34,8 +38,10 @@ std::vector<Message> make_sample_messages() {
           Telemetry{{{.value = 2, .measured_at = sample_time}}},
           Confirmation{{first}, {trip}},
           Acknowledgement{{first.id}, {trip}},
-          BreakerOrder{BreakerAction::trip, TripCause::makeup, {7}, sample_time, sample_time + 1s, first, 5},
-          BreakerOrder{BreakerAction::close, {}, {0, 1}, sample_time + 1s, sample_time + 9s, {}, 0, table},
+          BreakerOrder{
+              BreakerAction::trip, TripCause::makeup, {7}, sample_time, sample_time + 1s, first, 5},
+          BreakerOrder{
+              BreakerAction::close, {}, {0, 1}, sample_time + 1s, sample_time + 9s, {}, 0, table},
           TestOrder{{1, 2, true}, sample_time + 200ms},
           Heartbeat{sample_time, 1s, table},
           TimeReply{sample_time.time_since_epoch(), sample_time},

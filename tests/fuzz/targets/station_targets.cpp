@@ -64,7 +64,8 @@ bool run_iec104(ByteView input) {
   change_points();
   Duration now{};
   iec104::OutstationSession session(image, {}, 1, 0, now);
-  for (goose::ByteReader reader(input); !reader.get_remaining().empty() && !session.get_close_reason();) {
+  for (goose::ByteReader reader(input);
+       !reader.get_remaining().empty() && !session.get_close_reason();) {
     const std::uint8_t control = reader.read_byte();
     now += std::chrono::seconds(control & 0x1FU);
     if (control >= 0x80) {

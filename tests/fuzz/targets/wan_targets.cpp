@@ -29,7 +29,8 @@ bool run_envelope(ByteView input) {
 std::vector<Bytes> make_envelope_seeds() {
   Authenticator controller_side({}, make_sample_keys({}));
   Authenticator substation_side(substation, make_sample_keys(substation));
-  std::vector<TableFragment> fragments = split_into_fragments(make_table_image(make_sample_table()));
+  std::vector<TableFragment> fragments =
+      split_into_fragments(make_table_image(make_sample_table()));
   controller_side.sign_fragments(fragments);
   std::vector<Message> messages = make_sample_messages();
   messages.insert(messages.end(), fragments.begin(), fragments.end());
@@ -37,7 +38,8 @@ std::vector<Bytes> make_envelope_seeds() {
   for (const Message& message : messages) {
     const bool is_report =
         std::holds_alternative<Telemetry>(message) || std::holds_alternative<Confirmation>(message);
-    const NodeId recipient = is_report || std::holds_alternative<PeerPacket>(message) ? NodeId{} : substation;
+    const NodeId recipient =
+        is_report || std::holds_alternative<PeerPacket>(message) ? NodeId{} : substation;
     (is_report ? substation_side : controller_side)
         .seal(Destination::to_node(recipient), message, seeds.emplace_back());
   }
@@ -55,7 +57,8 @@ bool run_table(ByteView input) {
   }
   const auto& [common, zone, details] = *sections;
   const bool has_details = decode_table_details(compress_bytes(details)).has_value();
-  const auto table = decode_arming_table({.common = compress_bytes(common), .zones = {compress_bytes(zone)}});
+  const auto table =
+      decode_arming_table({.common = compress_bytes(common), .zones = {compress_bytes(zone)}});
   if (table) {
     get_entry(*table, std::vector<ContingencyId>{2, 0, 1, 9});
     get_test_entry(*table, 0);
@@ -66,14 +69,17 @@ bool run_table(ByteView input) {
 std::vector<Bytes> make_table_seeds() {
   const auto expand = [](ByteView frame) { return decompress_bytes(frame, 1 << 20).value(); };
   const TableImage image = make_table_image(make_sample_table());
-  const TableDetails details{.feeder_kw = {1, 2}, .contingencies = {{1, 2}}, .alarms = {{{}, 1, "text"}}};
-  return {encode(TableInput{expand(image.common), expand(image.zones[0]), expand(encode_table_details(details))})};
+  const TableDetails details{
+      .feeder_kw = {1, 2}, .contingencies = {{1, 2}}, .alarms = {{{}, 1, "text"}}};
+  return {encode(TableInput{expand(image.common), expand(image.zones[0]),
+                            expand(encode_table_details(details))})};
 }
 
 constexpr std::uint64_t link_incarnation = 1000;
 
 /// Answers a packet as the link under test, and returns its packets.
-std::vector<raft::PeerBytes> step_link(raft::Link& link, ByteView packet, Duration now, bool& is_valid) {
+std::vector<raft::PeerBytes> step_link(raft::Link& link, ByteView packet, Duration now,
+                                       bool& is_valid) {
   const raft::LinkInput input = link.handle_packet(packet, now);
   is_valid &= !input.is_malformed;
   const auto& [segments, peer_messages] = input.messages;
@@ -111,7 +117,8 @@ std::vector<Bytes> make_raft_link_seeds() {
   for (int round = 0; round < 12; ++round) {
     const Duration now = 5ms * static_cast<int>(recorded.size() + round);
     if (round == 6) {
-      peer.get_stream(raft::Channel::log).push_message(encode(raft::LogSegment{.entries = {{1, Bytes(1200, 1)}}}));
+      peer.get_stream(raft::Channel::log)
+          .push_message(encode(raft::LogSegment{.entries = {{1, Bytes(1200, 1)}}}));
       peer.get_stream(raft::Channel::host).push_message(encode_peer_message(OperatorRequest{}));
       peer.get_stream(raft::Channel::host).push_message(encode_peer_message(RecordTrips{}));
     }

@@ -1,0 +1,11 @@
+import pytest
+from network_namespace import NamespaceRefusedError, NetworkNamespace
+
+
+@pytest.fixture
+def namespace():
+    try:
+        with NetworkNamespace() as created:
+            yield created
+    except NamespaceRefusedError as error:
+        pytest.skip(f"cannot create a network namespace: {error}")

@@ -1,0 +1,110 @@
+"""The meters, relay and breakers of the test grid, on a thread, driven by station_lan.toml."""
+
+import random
+import select
+import threading
+import time
+
+import goose_wire
+from goose_wire import encode_element
+
+FEEDER_COUNT, FEEDER_MW, IMPORT_MW = 8, 50.0, 200.0
+MEMBERS_PER_COMMAND = 8
+
+
+class FieldEquipment:
+    """A context manager. `trips` maps each opened feeder to its command's members."""
+
+    def __init__(self, wire, configs):
+        self.wire = wire
+        self.configs = configs
+        self.publications = {
+            block["app_id"]: block for config in configs for block in config.get("publication", [])
+        }
+        self.trips = {}
+        self.tripped_at = None
+        self.state_number = 0
+        self.lock = threading.Lock()
+        self.is_running = True
+        self.thread = threading.Thread(target=self.run_loop)
+
+    def __enter__(self):
+        self.thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.is_running = False
+        self.thread.join()
+        self.wire.socket.close()
+
+    def trip_interconnector(self):
+        with self.lock:
+            self.tripped_at = time.time()
+            self.publish_all()
+
+    def send_false_trip(self, quality=goose_wire.QUALITY_GOOD, is_simulated=False, **overrides):
+        """Sends the relay's message for a trip once, with some fields of its block replaced."""
+        with self.lock:
+            for config, block in self.list_blocks():
+                if block["points"][0]["kind"] == "contingency":
+                    members = self.encode_point(block["points"][0], time.time(), quality)
+                    self.send_state(config, block | overrides, members, is_simulated)
+
+    def run_loop(self):
+        while self.is_running:
+            if select.select([self.wire.socket], [], [], 0.1)[0]:
+                self.handle_command(*self.wire.receive_pdu())
+            with self.lock:
+                self.publish_all()
+
+    def handle_command(self, app_id, pdu):
+        members = goose_wire.decode_members(pdu)
+        publication = self.publications[app_id]
+        for index, feeder in enumerate(publication["feeders"]):
+            command = members[MEMBERS_PER_COMMAND * index :][:MEMBERS_PER_COMMAND]
+            if command[0] != b"\x00" and not publication["test"]:
+                self.trips.setdefault(feeder, command)
+
+    def list_blocks(self):
+        return [(config, block) for config in self.configs for block in config["subscription"]]
+
+    def publish_all(self):
+        for config, block in self.list_blocks():
+            points = block["points"]
+            members = [
+                member for point in points for member in self.encode_point(point, self.tripped_at)
+            ]
+            self.send_state(config, block, members)
+
+    def send_state(self, config, block, members, is_simulated=False):
+        self.state_number += 1
+        pdu = goose_wire.encode_pdu(block, self.state_number, time.time(), members, is_simulated)
+        self.wire.send_pdu(config, block["app_id"], pdu)
+
+    def read_point(self, point, has_tripped):
+        """Returns the value, and whether the breaker is closed."""
+        load_mw = FEEDER_MW * (FEEDER_COUNT - len(self.trips))
+        import_mw = 0 if has_tripped else IMPORT_MW
+        match point["kind"], point["index"]:
+            case "feeder", feeder:
+                return (0, False) if feeder in self.trips else (FEEDER_MW, True)
+            case ("contingency", _) | ("generator", 1):
+                return import_mw, not has_tripped
+            case "generator", _:
+                return load_mw - import_mw, True
+            case "frequency", _:
+                return 50, True
+        return load_mw, True
+
+    def encode_point(self, point, tripped_at, quality=goose_wire.QUALITY_GOOD):
+        """Returns the standard mapping's members, wrapped in a structure as a data object is."""
+        value, is_closed = self.read_point(point, tripped_at is not None)
+        members = [goose_wire.encode_float(value * random.uniform(0.9999, 1.0001))]
+        if "position" in point:
+            position = goose_wire.POSITION_CLOSED if is_closed else goose_wire.POSITION_OPEN
+            members.append(encode_element(0x84, position))
+        members.append(encode_element(0x84, quality))
+        if point["kind"] == "contingency":
+            members.append(goose_wire.encode_time(0x91, tripped_at or 0))
+            members.append(goose_wire.encode_integer(0x86, 41 if is_closed else 42))
+        return [encode_element(0xA2, b"".join(members))]

@@ -1,0 +1,80 @@
+"""The shipped daemons against equipment that speaks GOOSE, with tshark as the judge."""
+
+import pytest
+from cluster_support import wait_until
+from field_equipment import FEEDER_COUNT, MEMBERS_PER_COMMAND
+from field_site import EQUIPMENT_ADDRESS, VLAN_ID, FieldSite
+from goose_wire import QUALITY_TEST
+from network_namespace import DAEMON_INTERFACE
+from packet_capture import PacketCapture
+
+COMMANDS = 'goose.gocbRef == "S1RAS0/LLN0$GO$Command"'
+TESTS = 'goose.gocbRef == "S1RAS0/LLN0$GO$Test"'
+
+
+def start_capture(namespace, link, path):
+    if link == "routable":
+        return PacketCapture(namespace, "lo", f"udp and dst host {EQUIPMENT_ADDRESS[0]}", path)
+    return PacketCapture(namespace, DAEMON_INTERFACE, "outbound", path)
+
+
+@pytest.mark.parametrize("link", ["ethernet", "vlan", "routable"])
+def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, tmp_path, link):
+    site = FieldSite(namespace, tmp_path, link)
+    capture = start_capture(namespace, link, tmp_path / "goose.pcapng")
+    with site.run_with_equipment() as equipment:
+        equipment.trip_interconnector()
+        wait_until(lambda: equipment.trips)
+        fields = ["stNum", "sqNum", "boolean", "integer", "unsigned", "numDatSetEntries", "confRev"]
+        state, sequence, booleans, integers, unsigneds, entry_count, revision = (
+            capture.wait_for_fields(
+                f"{COMMANDS} and goose.boolean == 1", *(f"goose.{field}" for field in fields)
+            )
+        )
+        (withdrawn,) = capture.wait_for_fields(f"{COMMANDS} and goose.stNum == 3", "goose.boolean")
+
+    tripped = [feeder for feeder in range(FEEDER_COUNT) if booleans[2 * feeder] == "1"]
+    assert tripped == sorted(equipment.trips) and len(tripped) < FEEDER_COUNT
+    assert (state, sequence, revision) == (["2"], ["0"], ["1"])
+    assert entry_count == [str(FEEDER_COUNT * MEMBERS_PER_COMMAND)]
+    for feeder in tripped:
+        contingency, cause = integers[2 * feeder :][:2]
+        operation_count, version = unsigneds[2 * feeder :][:2]
+        assert (contingency, operation_count, cause) == ("0", "42", "0") and int(version) > 0
+    assert set(withdrawn) == {"0"}
+    repeats = capture.read_fields(f"{COMMANDS} and goose.stNum == 2", "goose.sqNum")
+    assert [int(row[0][0]) for row in repeats] == list(range(len(repeats))) and len(repeats) > 1
+
+    framing = {
+        "ethernet": "eth.dst == 01:0c:cd:01:00:00 and goose.appid == 0x8000 and not vlan",
+        "vlan": f"vlan.id == {VLAN_ID} and vlan.priority == 4 and goose.appid == 0x8000",
+        "routable": "rgoose.appid == 0x8000 and rgoose.version == 2 and rgoose.key_id == 1",
+    }
+    assert capture.read_fields(f"{COMMANDS} and not ({framing[link]})", "frame.number") == []
+    assert capture.wait_for_fields(TESTS, "goose.simulation") == [["1"]]
+    assert capture.list_faulty_packets() == []
+
+
+def test_simulated_test_quality_and_reconfigured_trips_open_nothing(namespace, tmp_path):
+    site = FieldSite(namespace, tmp_path, "ethernet")
+    with site.run_with_equipment() as equipment:
+        equipment.send_false_trip(quality=QUALITY_TEST)
+        equipment.send_false_trip(is_simulated=True)
+        equipment.send_false_trip(revision=2)
+        wait_until(
+            lambda: any(
+                record.get("station_simulated") and record.get("station_wrong_configuration")
+                for record in site.read_log("detector-0", "counters")
+            )
+        )
+        assert equipment.trips == {}
+        equipment.trip_interconnector()
+        wait_until(lambda: equipment.trips)
+
+    # With the equipment stopped, each time-to-live expires.
+    wait_until(
+        lambda: any(
+            record["alarm"] == "station_lan_failure" and record["active"]
+            for record in site.read_log("substation-1", "alarm")
+        )
+    )

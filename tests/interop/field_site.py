@@ -32,7 +32,7 @@ def make_grid():
             "nominal_hz": 50,
             "security_limit_hz": 49.2,
             "underfrequency_stages_hz": [49],
-            "droop_pu": 0.05,
+            "droop_pu": 0.2,
             "governor_fast_fraction": 0.3,
             "governor_time_constant_s": 8,
             "load_damping_pu": 1,
@@ -68,8 +68,8 @@ def make_inventory(link):
     for host, table in enumerate(tables, 1):
         text += f'{table}\nlisten = ["127.0.1.{host}:7400", "127.0.2.{host}:7400"]\n'
         if host > 1 and link == "routable":
-            destination = "{}:{}".format(*EQUIPMENT_ADDRESS)
-            text += f'station_lan = {{ listen = "127.0.3.{host}:102", destination = "{destination}" }}\n'
+            text += f'station_lan.listen = "127.0.3.{host}:102"\n'
+            text += 'station_lan.destination = "{}:{}"\n'.format(*EQUIPMENT_ADDRESS)
         elif host > 1:
             text += f'station_lan = {{ interface = "{DAEMON_INTERFACE}" }}\n'
     return text
@@ -86,8 +86,9 @@ class FieldSite:
         self.processes = {}
         (directory / "grid.json").write_text(json.dumps(make_grid()))
         (directory / "inventory.toml").write_text(make_inventory(link))
-        arguments = "init --grid grid.json --inventory inventory.toml -o deployment".split()
-        subprocess.run([BIN_DIRECTORY / "rasctl", *arguments], cwd=directory, check=True)
+        inputs = ["--grid", "grid.json", "--inventory", "inventory.toml"]
+        command = [BIN_DIRECTORY / "rasctl", "init", *inputs, "-o", "deployment"]
+        subprocess.run(command, cwd=directory, check=True)
         self.configs = [self.edit_station_lan(node) for node in FIELD_NODES]
         host, port = IEC104_ADDRESS
         (self.nodes / "controller-0" / "iec104.toml").write_text(

@@ -1,5 +1,7 @@
 #include "config/node_config.hpp"
 
+#include <algorithm>
+
 #include "config/file_names.hpp"
 #include "config/key_files.hpp"
 #include "config/node_file.hpp"
@@ -20,6 +22,36 @@ void check_consistency(const NodeConfig& config, const std::filesystem::path& pa
     if (feeder.feeder >= config.layout.feeder_count) {
       throw InputError("{}: feeder id {} is not below feeder_count {} of {}", path.string(),
                        feeder.feeder, config.layout.feeder_count, file_names::scheme);
+    }
+  }
+}
+
+/// A gap in the mapping would otherwise show only when an event fails to trip.
+void check_station_mapping(const NodeConfig& config, const std::filesystem::path& path) {
+  const auto require_point = [&](PointId point) {
+    if (std::ranges::none_of(config.station_lan.subscriptions, [&](const Subscription& block) {
+          return std::ranges::count(block.points, point, &PointMapping::point) > 0;
+        })) {
+      throw InputError("{}: no subscription has the point of {} {}", path.string(),
+                       point_kind_names.at(static_cast<std::size_t>(point.kind)), point.index);
+    }
+  };
+  for (const FeederConfig& feeder : config.feeders) {
+    require_point({PointKind::feeder, feeder.feeder});
+    if (feeder.underfrequency) {
+      require_point({PointKind::frequency, config.node.index});
+    }
+    if (std::ranges::none_of(config.station_lan.publications, [&](const Publication& block) {
+          return !block.is_test && std::ranges::count(block.feeders, feeder.feeder) > 0;
+        })) {
+      throw InputError("{}: no publication has the command of feeder {}", path.string(),
+                       feeder.feeder);
+    }
+  }
+  const std::vector<std::uint32_t>& sites = config.layout.contingency_sites;
+  for (ContingencyId contingency = 0; contingency < sites.size(); ++contingency) {
+    if (config.node.role == Role::detector && sites[contingency] == config.node.index / 2) {
+      require_point({PointKind::contingency, contingency});
     }
   }
 }
@@ -45,6 +77,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   config.zone = file.zone;
   config.feeders = std::move(file.feeders);
   check_consistency(config, path);
+  check_station_mapping(config, directory / file_names::station_lan);
   return config;
 }
 

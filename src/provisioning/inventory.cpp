@@ -5,6 +5,7 @@
 
 #include "config/node_file.hpp"
 #include "config/scheme_file.hpp"
+#include "config/toml_endpoints.hpp"
 #include "goose/standard_mapping.hpp"
 #include "registers/name_index.hpp"
 
@@ -14,22 +15,14 @@ namespace {
 constexpr int file_format = 1;
 constexpr std::array<std::string_view, 2> side_names = {"A", "B"};
 
-Endpoint parse_station_endpoint(const TomlValue& value) {
-  const auto endpoint = parse_endpoint(value.as_string());
-  if (!endpoint) {
-    value.throw_error(fmt::format("is '{}', not ADDRESS:PORT", value.as_string()));
-  }
-  return *endpoint;
-}
-
 StationLink parse_station_link(const TomlValue& table, Role role) {
   if (!table.find("listen")) {
     return EthernetLink{table.check_keys({"interface", "listen"}).get("interface").as_string()};
   }
   table.check_keys({"listen", "destination"});
-  UdpLink link{parse_station_endpoint(table.get("listen"))};
+  UdpLink link{read_endpoint(table.get("listen"))};
   if (role == Role::substation || table.find("destination")) {
-    link.destination = parse_station_endpoint(table.get("destination"));
+    link.destination = read_endpoint(table.get("destination"));
   }
   return link;
 }

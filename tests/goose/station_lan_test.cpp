@@ -1,0 +1,110 @@
+#include "goose/station_lan.hpp"
+
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include <thread>
+
+#include "goose/port.hpp"
+#include "sim/emulator/address_plan.hpp"
+#include "tests/goose/goose_fixtures.hpp"
+
+namespace {
+
+thread_local std::size_t allocation_count = 0;
+
+}  // namespace
+
+// The linker redirects operator new to this function: see CMakeLists.txt.
+extern "C" void* allocate_unwrapped(std::size_t size) asm("__real__Znwm");
+extern "C" void* allocate_and_count(std::size_t size) asm("__wrap__Znwm");
+extern "C" void* allocate_and_count(std::size_t size) {
+  ++allocation_count;
+  return allocate_unwrapped(size);
+}
+
+namespace ras::goose {
+namespace {
+
+void wait_until_readable(int descriptor) {
+  pollfd input{.fd = descriptor, .events = POLLIN};
+  ASSERT_EQ(poll(&input, 1, 20'000), 1);
+}
+
+/// A StationLan on virtual time, and a device's port, on loopback.
+class StationLanTest : public testing::Test {
+ protected:
+  UdpLink make_link(std::uint32_t local_host, std::uint32_t remote_host) const {
+    const std::uint16_t port = ports_.get_base_port() + sim::AddressPlan::wan_port_count;
+    return {.listen = {make_address(127, 0, 0, local_host), port},
+            .destination = {make_address(127, 0, 0, remote_host), port},
+            .key = Bytes(32, 1),
+            .key_id = 1};
+  }
+
+  void send_measurement(double flow_mw) {
+    relay_.set_state(make_relay_members(flow_mw), start_time);
+    device.queue_message(relay_.emit_message(start_time));
+    device.flush_messages();
+    wait_until_readable(lan.get_descriptor());
+  }
+
+ private:
+  sim::PortReservation ports_;
+  Publisher relay_{make_relay_block(), 5, {4ms, 1s}};
+  StationDropCounts device_drops_{};
+
+ protected:
+  Port device{make_link(2, 1), device_drops_};
+  StationLan lan{{.link = make_link(1, 2),
+                  .subscriptions = {make_relay_subscription()},
+                  .publications = {{{"Ras/LLN0$GO$Command", "Ras/LLN0$Command"}, false, {10, 11}}}},
+                 start_time};
+};
+
+TEST_F(StationLanTest, ReturnsEachMessageOfABatchWithItsTimeInTheQueue) {
+  // The kernel enables receive timestamps asynchronously, after the first socket requests them.
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    send_measurement(1);
+    send_measurement(2);
+    std::this_thread::sleep_for(20ms);
+    const auto messages = lan.receive(start_time);
+    if (messages.size() == 2 && messages[0].age >= 20ms) {
+      EXPECT_EQ(messages[0].samples[0].value, 1);
+      EXPECT_EQ(messages[1].samples[0].value, 2);
+      return;
+    }
+  }
+  FAIL() << "no batch had two messages with an age of 20 ms";
+}
+
+TEST_F(StationLanTest, ABackwardClockStepDoesNotPostponeAnExpiry) {
+  send_measurement(1);
+  lan.receive(start_time);
+  EXPECT_TRUE(lan.handle_timers(start_time - 37s).empty());
+  EXPECT_FALSE(lan.has_expired_subscription());
+  const auto messages = lan.handle_timers(start_time - 37s + 3s);
+  ASSERT_EQ(messages.size(), 1);
+  EXPECT_FALSE(messages[0].samples[0].is_valid);
+  EXPECT_TRUE(lan.has_expired_subscription());
+}
+
+TEST_F(StationLanTest, SendsAllCommandsInOneDatagramAndNeverAllocates) {
+  send_measurement(1);
+  const TimePoint expires_at = start_time + 400ms;
+  const std::array<BreakerCommand, 3> commands = {{{.feeder = 10, .expires_at = expires_at},
+                                                   {.feeder = 11, .expires_at = expires_at},
+                                                   {.feeder = 12, .expires_at = expires_at}}};
+  const std::size_t initial_count = allocation_count;
+  EXPECT_EQ(lan.receive(start_time).size(), 1);
+  lan.publish(commands, start_time);
+  wait_until_readable(device.get_descriptor());
+  EXPECT_EQ(device.receive_messages().size(), 1);
+  EXPECT_EQ(lan.handle_timers(start_time + 1min).size(), 1);
+  EXPECT_EQ(allocation_count, initial_count);
+  EXPECT_GT(initial_count, 0);
+  EXPECT_EQ(lan.get_drop_counts().at(static_cast<std::size_t>(StationDrop::unmapped_command)), 1);
+}
+
+}  // namespace
+}  // namespace ras::goose

@@ -160,8 +160,9 @@ std::vector<FuzzTarget> list_file_targets() {
           make_file_target("scenario", sim::load_scenario, [] { return Texts{scenario_text}; }),
           make_file_target("node_file", load_node_file, make_node_texts),
           make_file_target("scheme_file", load_scheme_file, make_scheme_texts),
-          make_file_target("secrets_file", load_secrets,
-                           [] { return Texts{format_secrets(make_sample_keys({}), "controller:0")}; }),
+          make_file_target(
+              "secrets_file", [](const Path& path) { load_secrets(path, "controller:0"); },
+              [] { return Texts{format_secrets(make_sample_keys({}), "controller:0")}; }),
           make_file_target("users_file", load_users_file, make_users_texts),
           make_file_target(
               "profile_file", load_client_profile,

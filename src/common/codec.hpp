@@ -78,7 +78,7 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
     }
   };
 
-  /// Replaces msgpack-cxx's adaptor, which reads Size bytes even from a shorter value.
+  /// Replaces msgpack-cxx's adaptor, which reads Size bytes from a shorter string.
   template <std::size_t Size>
   struct convert<std::array<std::uint8_t, Size>> {
     const auto& operator()(const msgpack::object& object,

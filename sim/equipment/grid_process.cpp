@@ -122,7 +122,7 @@ class GridProcess {
       simulation_.restore_element(index);
     } else {
       if (!episode_) {
-        episode_.emplace();
+        episode_ = Episode{};
         simulation_.reset_min_frequency();
       }
       episode_->event_ids.push_back(

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <random>
+#include <ranges>
 
 namespace ras::sim {
 
@@ -16,10 +17,10 @@ std::vector<double> compute_telemetry_rates(std::size_t feeder_count, double tot
   // From the lowest weight up, a feeder whose share is below 1 takes 1 from the rest's total.
   double remaining_weight = std::reduce(rates.begin(), rates.end());
   double remaining_per_s = total_per_s;
-  for (auto rate = rates.rbegin(); rate != rates.rend(); ++rate) {
-    const double weight = *rate;
-    *rate = std::max(1.0, remaining_per_s * weight / remaining_weight);
-    remaining_per_s -= *rate;
+  for (double& rate : rates | std::views::reverse) {
+    const double weight = rate;
+    rate = std::max(1.0, remaining_per_s * weight / remaining_weight);
+    remaining_per_s -= rate;
     remaining_weight -= weight;
   }
   std::ranges::shuffle(rates, std::mt19937_64(seed));

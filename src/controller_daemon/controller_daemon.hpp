@@ -19,6 +19,7 @@ class ControllerDaemon {
   ControllerDaemon(std::filesystem::path config_path, const ControllerConfig& config);
 
   OperatorService& get_operator_service() { return gateway_; }
+  Log& get_log() { return log_; }
   /// Returns on SIGTERM or SIGINT. SIGHUP reloads the keys.
   void run();
 

@@ -54,10 +54,6 @@ Server::~Server() {
   thread_.join();
 }
 
-Endpoint Server::get_local_endpoint() const {
-  return get_socket_endpoint(listener_.get());
-}
-
 void Server::run_loop() {
   Duration deadline{};
   while (!loop_.is_stopped()) {

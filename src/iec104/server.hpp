@@ -19,8 +19,6 @@ class Server {
   Server(ServerConfig config, const OperatorService& service, Log& log);
   ~Server();
 
-  Endpoint get_local_endpoint() const;
-
  private:
   struct Connection {
     FileDescriptor socket;

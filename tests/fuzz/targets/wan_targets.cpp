@@ -57,8 +57,10 @@ bool run_table(ByteView input) {
   }
   const auto& [common, zone, details] = *sections;
   const bool has_details = decode_table_details(compress_bytes(details)).has_value();
-  const auto table =
-      decode_arming_table({.common = compress_bytes(common), .zones = {compress_bytes(zone)}});
+  TableImage image;
+  image.common = compress_bytes(common);
+  image.zones.push_back(compress_bytes(zone));
+  const auto table = decode_arming_table(image);
   if (table) {
     get_entry(*table, std::vector<ContingencyId>{2, 0, 1, 9});
     get_test_entry(*table, 0);

@@ -137,8 +137,8 @@ std::vector<Episode> analyze_episodes(const RunRecords& run, Findings& findings)
 }
 
 bool is_agreement_waived(const RunRecords& run, const std::vector<const Event*>& events) {
-  const auto [first, last] = std::ranges::minmax(events, {}, &Event::time);
-  const Interval interval{first->time, last->time + trip_deadline};
+  const auto [first, last] = std::ranges::minmax_element(events, {}, &Event::time);
+  const Interval interval{(*first)->time, (*last)->time + trip_deadline};
   const double path_failure = run.faults.compute_path_failure_probability(interval);
   const auto receiver_count = static_cast<double>(run.grid.substations.size());
   return run.faults.has_partition(interval) ||

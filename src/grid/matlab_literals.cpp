@@ -182,6 +182,9 @@ MatlabFields parse_matlab_fields(std::string_view text, std::string_view source_
   if (text.find('\0') != std::string_view::npos) {
     lexer.fail(1, "the file contains NUL bytes: save it as a MATPOWER .m file in UTF-8");
   }
+  if (text.find('\r') != std::string_view::npos && text.find('\n') == std::string_view::npos) {
+    lexer.fail(1, "lines end in CR alone: save the file with LF or CRLF line endings");
+  }
   MatlabFields fields;
   std::string prefix = "mpc.";
   for (Token token = lexer.read_token(); token.kind != Token::Kind::end;

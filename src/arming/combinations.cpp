@@ -19,7 +19,7 @@ constexpr std::size_t max_amendment_size = 100;
 constexpr std::size_t feeders_per_term = 8;
 /// With more predicted overloads than this, they are alarmed without a power flow.
 constexpr std::size_t max_verified_prediction_count = 10;
-/// With more than this, every case is alarmed.
+/// With more than this, pairs are alarmed in place of their triples.
 constexpr std::size_t max_prediction_count = 1000;
 
 template <typename T>
@@ -49,18 +49,16 @@ class CombinationSearch {
     verify_cases(coupled);
 
     auto predicted = screen_.predict_overloads(get_budget(max_prediction_count), thread_count_);
-    if (!predicted) {
-      summary_.insecure_cases.emplace_back();
-      return;
-    }
-    std::erase_if(*predicted, [&](const ContingencySet& triple) {
-      return has_insecure_pair(triple) || std::ranges::binary_search(coupled, triple);
+    std::erase_if(predicted, [&](const ContingencySet& set) {
+      return set.size() == 3 &&
+             (has_insecure_pair(set) || std::ranges::binary_search(coupled, set));
     });
-    if (predicted->size() <= get_budget(max_verified_prediction_count)) {
-      verify_cases(*predicted);
-    } else {
-      append(summary_.insecure_cases, *predicted);
+    const auto triples = std::ranges::find(predicted, 3, &ContingencySet::size);
+    if (predicted.size() <= get_budget(max_verified_prediction_count)) {
+      verify_cases({triples, predicted.end()});
+      predicted.erase(triples, predicted.end());
     }
+    append(summary_.insecure_cases, predicted);
   }
 
  private:
@@ -128,19 +126,11 @@ class CombinationSearch {
     return merge_unique(pairs);
   }
 
-  /// In ascending order, as dependent_pairs is. A close triple with a member that is independent of
-  /// both others is left to the screen, which predicts it well.
+  /// In ascending order.
   std::vector<ContingencySet> list_coupled_triples(
       const std::vector<ContingencySet>& dependent_pairs) const {
-    const auto count_dependent = [&](ContingencyId first, ContingencyId second) {
-      return std::ranges::binary_search(dependent_pairs, ContingencySet{first, second}) ? 1 : 0;
-    };
-    auto triples = list_close_triples(model_, table_.get_outages(), participants_, thread_count_);
-    std::erase_if(triples, [&](const ContingencySet& triple) {
-      return count_dependent(triple[0], triple[1]) + count_dependent(triple[0], triple[2]) +
-                 count_dependent(triple[1], triple[2]) <
-             2;
-    });
+    auto triples = list_close_triples(model_, table_.get_outages(), participants_, dependent_pairs,
+                                      thread_count_);
     append(triples, list_supply_triples(table_.get_common(), participants_));
     std::erase_if(triples, [&](const ContingencySet& triple) { return has_insecure_pair(triple); });
     sort_unique(triples);

@@ -63,13 +63,16 @@ class TableCalculation {
     std::vector<FeederUse> uses(model_.feeders.size(), FeederUse::unavailable);
     for (FeederId feeder = 0; feeder < uses.size(); ++feeder) {
       const SubstationHealth health = snapshot_.substations[model_.get_feeder_substation(feeder)];
-      if (point_.feeder_mw[feeder] < min_feeder_mw || !snapshot_.feeders[feeder].is_trusted ||
-          health == SubstationHealth::silent ||
+      if (point_.feeder_mw[feeder] < min_feeder_mw || health == SubstationHealth::silent ||
           !power_flow_.is_energized(model_.feeders[feeder].bus)) {
         continue;
       }
-      uses[feeder] =
-          health == SubstationHealth::healthy ? FeederUse::available : FeederUse::credited;
+      if (health == SubstationHealth::degraded) {
+        uses[feeder] = FeederUse::credited;
+      } else {
+        uses[feeder] =
+            snapshot_.feeders[feeder].is_trusted ? FeederUse::available : FeederUse::estimated;
+      }
     }
     for (const auto* list : {&settings_.protected_feeders, &settings_.inhibited_feeders}) {
       for (const FeederId feeder : *list) {
@@ -141,7 +144,7 @@ class TableCalculation {
     details.zone_costs = compute_zone_costs(settings_);
     details.zone_sheddable_mw.resize(model_.zones.size());
     for (FeederId feeder = 0; feeder < uses_.size(); ++feeder) {
-      if (uses_[feeder] == FeederUse::available) {
+      if (is_available(uses_[feeder])) {
         details.zone_sheddable_mw[model_.get_feeder_zone(feeder)] +=
             float(point_.feeder_mw[feeder]);
       } else {

@@ -13,6 +13,7 @@ constexpr std::ptrdiff_t neighbor_count = 14;
 constexpr std::size_t supply_contingency_count = 24;
 /// Smaller flow changes are ignored. As a fraction of the branch's limit.
 constexpr float min_influence = 0.02F;
+constexpr float min_cosine = 0.01F;
 /// Elements that are further apart count as this far.
 constexpr int max_hop_count = 12;
 
@@ -56,13 +57,14 @@ std::vector<int> count_hops(const std::vector<std::vector<BusIndex>>& adjacent_b
   return hop_counts;
 }
 
+/// get_distance returns nullopt for a contingency that is no neighbor.
 void add_nearest_triples(ContingencyId center, const std::vector<ContingencyId>& participants,
                          const auto& get_distance, std::vector<ContingencySet>& triples) {
   std::vector<std::pair<float, ContingencyId>> neighbors;
   neighbors.reserve(participants.size());
   for (const ContingencyId other : participants) {
-    if (other != center) {
-      neighbors.emplace_back(get_distance(other), other);
+    if (const auto distance = other == center ? std::nullopt : get_distance(other)) {
+      neighbors.emplace_back(*distance, other);
     }
   }
   const auto end = neighbors.begin() + std::min(std::ssize(neighbors), neighbor_count);
@@ -78,6 +80,7 @@ void add_nearest_triples(ContingencyId center, const std::vector<ContingencyId>&
 
 std::vector<ContingencySet> list_close_triples(const GridModel& model, const OutageModel& outages,
                                                const std::vector<ContingencyId>& participants,
+                                               const std::vector<ContingencySet>& dependent_pairs,
                                                std::size_t thread_count) {
   const Eigen::SparseMatrix<float> influences =
       compute_influences(outages, std::ssize(model.contingencies));
@@ -91,14 +94,17 @@ std::vector<ContingencySet> list_close_triples(const GridModel& model, const Out
     const ContingencyId center = participants[index];
     const FlowVector influence = influences.col(center);
     const auto get_dissimilarity = [&](ContingencyId id) {
-      return -influences.col(id).dot(influence);
+      const float cosine = influences.col(id).dot(influence);
+      return cosine < min_cosine ? std::nullopt : std::optional(-cosine);
     };
     add_nearest_triples(center, participants, get_dissimilarity, center_triples[index]);
 
     const std::vector<int> hop_counts = count_hops(adjacent_buses, get_ends(model, center));
     const auto get_hop_distance = [&](ContingencyId id) {
       const auto [from_bus, to_bus] = get_ends(model, id);
-      return static_cast<float>(hop_counts[from_bus] + hop_counts[to_bus]);
+      return std::ranges::binary_search(dependent_pairs, ContingencySet{center, id})
+                 ? std::optional<float>(hop_counts[from_bus] + hop_counts[to_bus])
+                 : std::nullopt;
     };
     add_nearest_triples(center, participants, get_hop_distance, center_triples[index]);
   });

@@ -1,6 +1,6 @@
 // Make-up is a greedy search. Each step takes the feeder with the most relief for its cost, for
-// the branch that is furthest above its allowance. With no such branch it follows the priorities,
-// until the lost load is replaced.
+// the branch that is furthest above its allowance. With no such branch it replaces the rest of the
+// lost load: in priority order for the balance, and otherwise where that load would have helped.
 
 #include "arming/makeup.hpp"
 
@@ -14,10 +14,13 @@
 namespace ras {
 namespace {
 
-/// The total may exceed the entry by 5%; the rest of that is left for load drift.
+/// The total may exceed the entry by 5%, of which the rest is left for load drift, or by about half
+/// a feeder if that is more.
 constexpr double max_excess_fraction = 0.03;
 /// Make-up may load a branch up to this fraction of its rating, or as far as the entry does.
 constexpr double allowed_loading = 0.99;
+/// A branch above this fraction of its rating is taken to be one that the entry was sized for.
+constexpr double binding_loading = 0.9;
 constexpr double min_sensitivity = 0.02;
 
 /// The available feeders that are in none of the lists, in priority order.
@@ -52,13 +55,16 @@ class MakeupSearch {
       : model_(model),
         details_(details),
         power_flow_(physics.get_power_flow()),
-        allowances_mw_(physics.solve_after_shed(entry).branch_flow_mw),
+        has_deficit_(physics.get_deficit_mw() > 0),
+        entry_flows_mw_(physics.solve_after_shed(entry).branch_flow_mw),
+        allowances_mw_(entry_flows_mw_.size()),
         flows_mw_(physics.solve_after_shed(shed_feeders).branch_flow_mw),
         missing_mw_(get_total_mw(details, entry) - get_total_mw(details, shed_feeders)),
-        max_excess_mw_(max_excess_fraction * get_total_mw(details, entry)) {
+        max_excess_mw_(get_total_mw(details, entry) *
+                       std::max(max_excess_fraction, 0.5 / static_cast<double>(entry.size() + 1))) {
     for (std::size_t branch = 0; branch < allowances_mw_.size(); ++branch) {
       allowances_mw_[branch] =
-          std::max(std::abs(allowances_mw_[branch]) + 1e-6,
+          std::max(std::abs(entry_flows_mw_[branch]) + 1e-6,
                    allowed_loading * model.branches[branch].emergency_rating_mw);
     }
   }
@@ -69,7 +75,10 @@ class MakeupSearch {
       std::erase_if(candidates, [&](FeederId feeder) {
         return get_load_mw(feeder) > missing_mw_ + max_excess_mw_;
       });
-      auto next = find_best_relief(candidates);
+      auto next = find_best_relief(find_worst_branch(flows_mw_).first, candidates);
+      if (next == candidates.end() && missing_mw_ > 0 && !has_deficit_) {
+        next = find_best_relief(find_most_affected_branch(), candidates);
+      }
       if (next == candidates.end() && missing_mw_ > 0) {
         next = find_harmless(candidates);
       }
@@ -115,8 +124,24 @@ class MakeupSearch {
     return flows_mw;
   }
 
-  Iterator find_best_relief(std::vector<FeederId>& candidates) {
-    const auto branch = find_worst_branch(flows_mw_).first;
+  /// The binding branch whose loading is furthest above that with the whole entry shed.
+  std::optional<std::uint32_t> find_most_affected_branch() const {
+    std::optional<std::uint32_t> most_affected;
+    double max_increase = 0;
+    for (std::uint32_t branch = 0; branch < flows_mw_.size(); ++branch) {
+      const double rating_mw = model_.branches[branch].emergency_rating_mw;
+      const double increase_mw = std::abs(flows_mw_[branch]) - std::abs(entry_flows_mw_[branch]);
+      if (rating_mw > 0 && std::abs(flows_mw_[branch]) > binding_loading * rating_mw &&
+          increase_mw > max_increase * rating_mw) {
+        most_affected = branch;
+        max_increase = increase_mw / rating_mw;
+      }
+    }
+    return most_affected;
+  }
+
+  Iterator find_best_relief(std::optional<std::uint32_t> branch,
+                            std::vector<FeederId>& candidates) {
     if (!branch || candidates.empty()) {
       return candidates.end();
     }
@@ -144,6 +169,8 @@ class MakeupSearch {
   const GridModel& model_;
   const TableDetails& details_;
   const PowerFlow& power_flow_;
+  bool has_deficit_;
+  std::vector<double> entry_flows_mw_;
   std::vector<double> allowances_mw_;
   std::vector<double> flows_mw_;
   /// The entry's load minus the load that is shed or selected.

@@ -79,19 +79,22 @@ void group_by_bus(const GridModel& model, const std::vector<float>& zone_costs, 
   for (const RankedFeeder& feeder : available) {
     ++zone_sizes[feeder.zone];
   }
+  const double max_zone_cost = std::ranges::max(zone_costs);
   std::vector<double> zone_positions(model.zones.size());
-  std::vector<std::optional<std::size_t>> group_indices(model.buses.size());
+  std::vector<std::optional<std::size_t>> group_indices(2 * model.buses.size());
   for (Rank rank = 0; rank < available.size(); ++rank) {
     const RankedFeeder& feeder = available[rank];
-    if (!group_indices[feeder.bus]) {
-      group_indices[feeder.bus] = order.groups.size();
+    auto& group_index = group_indices[2 * feeder.bus + (feeder.is_estimated ? 1 : 0)];
+    if (!group_index) {
+      group_index = order.groups.size();
       const double position = zone_positions[feeder.zone] / zone_sizes[feeder.zone];
+      const double surcharge = feeder.is_estimated ? max_zone_cost : 0;
       const double tie_break = tie_break_cost * rank / static_cast<double>(available.size());
       order.groups.push_back(
-          {feeder.bus, zone_costs[feeder.zone] + tie_break, nesting_cost * position});
+          {feeder.bus, zone_costs[feeder.zone] + surcharge + tie_break, nesting_cost * position});
     }
     ++zone_positions[feeder.zone];
-    order.groups[*group_indices[feeder.bus]].ranks.push_back(rank);
+    order.groups[*group_index].ranks.push_back(rank);
   }
 }
 
@@ -143,8 +146,9 @@ ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
   std::vector<RankedFeeder> credited;
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
     const RankedFeeder ranked{feeder, model.feeders[feeder].bus, model.get_feeder_zone(feeder),
-                              static_cast<float>(feeder_mw[feeder])};
-    if (uses[feeder] == FeederUse::available) {
+                              static_cast<float>(feeder_mw[feeder]),
+                              uses[feeder] == FeederUse::estimated};
+    if (is_available(uses[feeder])) {
       order.feeders.push_back(ranked);
       order.available_mw += ranked.load_mw;
     } else if (uses[feeder] == FeederUse::credited) {
@@ -152,8 +156,8 @@ ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
     }
   }
   const auto get_sort_key = [&](const RankedFeeder& feeder) {
-    return std::tuple(settings.zone_priorities[feeder.zone], feeder.zone, feeder.bus,
-                      feeder.feeder);
+    return std::tuple(feeder.is_estimated, settings.zone_priorities[feeder.zone], feeder.zone,
+                      feeder.bus, feeder.feeder);
   };
   std::ranges::sort(order.feeders, {}, get_sort_key);
   std::ranges::sort(credited, {}, get_sort_key);

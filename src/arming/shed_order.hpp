@@ -36,10 +36,11 @@ struct RankedFeeder {
   BusIndex bus = 0;
   ZoneId zone = 0;
   float load_mw = 0;
+  bool is_estimated = false;
   std::uint32_t segment = 0;
 };
 
-/// The available feeders of one bus, which all have the same effect for each MW.
+/// The measured or the estimated feeders of one bus, which all have the same effect for each MW.
 struct BusGroup {
   BusIndex bus = 0;
   /// Of 1 MW: the zone's cost, plus a trace of the rank, which breaks ties the same way each time.
@@ -53,14 +54,20 @@ struct BusGroup {
 enum class FeederUse : std::uint8_t {
   unavailable,
   available,
+  /// Its load is not measured: used only where measured feeders cannot do the job.
+  estimated,
   /// At a degraded substation: armed only where the local default sheds it anyway.
   credited,
 };
 
+inline bool is_available(FeederUse use) {
+  return use == FeederUse::available || use == FeederUse::estimated;
+}
+
 struct ShedOrder {
   static constexpr std::size_t checkpoint_interval = 16;
 
-  /// The available feeders, and then the credited ones.
+  /// The available and estimated feeders, available_count in all, and then the credited ones.
   std::vector<RankedFeeder> feeders;
   std::size_t available_count = 0;
   /// By FeederId.
@@ -82,8 +89,9 @@ struct ShedOrder {
 /// The cost of a MW in each zone, from 1 for the first priority upwards.
 std::vector<float> compute_zone_costs(const Settings& settings);
 
-/// Orders by zone priority and then by ID. Within the first max_depth_mw, a feeder whose shed
-/// would push a heavily loaded branch further is moved to the end.
+/// Orders by zone priority and then by bus, with the estimated feeders last. Within the first
+/// max_depth_mw, a feeder whose shed would push a heavily loaded branch further is moved to the
+/// end.
 ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
                           const Settings& settings, std::span<const double> feeder_mw,
                           std::span<const FeederUse> uses, double max_depth_mw);

@@ -9,7 +9,7 @@
 namespace ras {
 namespace {
 
-/// The measured total over the nominal total; 1 with no measurement.
+/// The measured total over the nominal total.
 struct LoadRatio {
   double measured_mw = 0;
   double nominal_mw = 0;
@@ -20,35 +20,42 @@ struct LoadRatio {
       nominal_mw += point_nominal_mw;
     }
   }
-  double get_value(double fallback = 1) const {
-    return nominal_mw > 0 ? measured_mw / nominal_mw : fallback;
+  bool is_known() const { return nominal_mw > 0; }
+  float scale(double value_mw) const {
+    return static_cast<float>(value_mw * measured_mw / nominal_mw);
   }
 };
 
-/// An untrusted feeder follows the trusted ones of its zone, or else those of the whole grid.
-void substitute_feeders(const GridModel& model, std::vector<PointState>& feeders) {
+/// An untrusted feeder follows the trusted ones of its zone, or else those of the whole grid. With
+/// none, it keeps its last good value. Returns the ratio of the whole grid.
+LoadRatio substitute_feeders(const GridModel& model, std::vector<PointState>& feeders) {
   LoadRatio grid_ratio;
   std::vector<LoadRatio> zone_ratios(model.zones.size());
   for (FeederId feeder = 0; feeder < feeders.size(); ++feeder) {
     grid_ratio.add(feeders[feeder], model.feeders[feeder].load_mw);
     zone_ratios[model.get_feeder_zone(feeder)].add(feeders[feeder], model.feeders[feeder].load_mw);
   }
-  for (FeederId feeder = 0; feeder < feeders.size(); ++feeder) {
+  for (FeederId feeder = 0; feeder < feeders.size() && grid_ratio.is_known(); ++feeder) {
     if (!feeders[feeder].is_trusted && feeders[feeder].is_closed) {
-      const double ratio =
-          zone_ratios[model.get_feeder_zone(feeder)].get_value(grid_ratio.get_value());
-      feeders[feeder].mw = static_cast<float>(ratio * model.feeders[feeder].load_mw);
+      const LoadRatio& zone_ratio = zone_ratios[model.get_feeder_zone(feeder)];
+      feeders[feeder].mw =
+          (zone_ratio.is_known() ? zone_ratio : grid_ratio).scale(model.feeders[feeder].load_mw);
     }
   }
+  return grid_ratio;
 }
 
-/// An untrusted unit keeps its last good value. One that has none since it closed gets its
-/// nominal output, so that its loss is still armed.
-void substitute_generators(const GridModel& model, std::vector<PointState>& generators) {
+/// An untrusted unit gets the higher of its last good value and its nominal output at the present
+/// load, so that its loss is not underestimated.
+void substitute_generators(const GridModel& model, const LoadRatio& load_ratio,
+                           std::vector<PointState>& generators) {
   for (std::size_t index = 0; index < generators.size(); ++index) {
+    const Generator& generator = model.generators[index];
     PointState& state = generators[index];
-    if (!state.is_trusted && state.is_closed && state.mw == 0) {
-      state.mw = static_cast<float>(model.generators[index].output_mw);
+    if (!state.is_trusted && state.is_closed) {
+      const bool follows_load = !generator.is_interconnector && load_ratio.is_known();
+      state.mw = std::max(state.mw, follows_load ? load_ratio.scale(generator.output_mw)
+                                                 : static_cast<float>(generator.output_mw));
     }
   }
 }
@@ -93,11 +100,18 @@ void report_topology_changes(std::string_view name, const std::vector<Element>& 
 
 void complete_snapshot(const GridModel& model, std::span<const PointState> from_ends,
                        std::span<const PointState> to_ends, std::span<const PointState> frequencies,
-                       GridSnapshot& snapshot) {
-  substitute_feeders(model, snapshot.feeders);
-  substitute_generators(model, snapshot.generators);
+                       std::span<const ContingencyId> open_relays, GridSnapshot& snapshot) {
+  substitute_generators(model, substitute_feeders(model, snapshot.feeders), snapshot.generators);
   std::ranges::transform(from_ends, to_ends, std::back_inserter(snapshot.branches),
                          merge_branch_ends);
+  for (const ContingencyId id : open_relays) {
+    const Contingency& contingency = model.contingencies[id];
+    auto& elements =
+        contingency.kind == ContingencyKind::line ? snapshot.branches : snapshot.generators;
+    if (!elements[contingency.element].is_trusted) {
+      elements[contingency.element] = {.is_closed = false, .is_trusted = false};
+    }
+  }
   snapshot.frequency_hz = compute_median_hz(model, frequencies);
   report_topology_changes("branch", model.branches, snapshot.branches, snapshot.alarms);
   report_topology_changes("generator", model.generators, snapshot.generators, snapshot.alarms);

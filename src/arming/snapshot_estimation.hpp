@@ -8,8 +8,9 @@ namespace ras {
 
 /// Completes a snapshot whose feeders and generators are screened: replaces their untrusted
 /// values, merges the two ends of each branch, sets the frequency and alarms topology changes.
+/// open_relays report their element open, which counts where its own points are not trusted.
 void complete_snapshot(const GridModel& model, std::span<const PointState> from_ends,
                        std::span<const PointState> to_ends, std::span<const PointState> frequencies,
-                       GridSnapshot& snapshot);
+                       std::span<const ContingencyId> open_relays, GridSnapshot& snapshot);
 
 }  // namespace ras

@@ -90,11 +90,9 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
     }
   }
   for (const ContingencySet& insecure : summary.insecure_cases) {
-    if (insecure.size() != 1) {
-      add_alarm_item(details.alarms, ArmingAlarmKind::insecure_combination, [&] {
-        return insecure.size() == 0 ? "too many triples to list"
-                                    : fmt::format("contingencies {}", fmt::join(insecure, "+"));
-      });
+    if (insecure.size() > 1) {
+      add_alarm_item(details.alarms, ArmingAlarmKind::insecure_combination,
+                     [&] { return fmt::format("contingencies {}", fmt::join(insecure, "+")); });
     }
   }
   details.alarmed_cases = CaseList(alarmed_cases);

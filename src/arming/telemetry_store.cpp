@@ -21,14 +21,15 @@ constexpr Duration max_value_age = 3500ms;
 constexpr Duration silence_time = 1500ms;
 /// A sample from further in the future has a wrong clock, and would mask the samples after it.
 constexpr Duration max_clock_lead = 500ms;
-/// A live feeder measurement never repeats bit for bit for this long.
+/// A live measurement of a load or a unit never repeats bit for bit for this long.
 constexpr Duration frozen_time = 5s;
 /// A jump is believed once the new value has persisted for this long.
 constexpr Duration step_confirmation_time = 400ms;
 /// In multiples of PointRecord::scale.
 constexpr float max_jump = 0.3F;
-constexpr float max_feeder_magnitude = 2.5F;
+constexpr float max_injection_magnitude = 2.5F;
 constexpr float max_magnitude = 5;
+constexpr float max_open_flow_mw = 0.5F;
 constexpr float min_scale_mw = 0.05F;
 constexpr float frequency_scale_hz = 2;
 
@@ -42,7 +43,8 @@ std::size_t get_kind_index(PointKind kind) {
 bool is_plausible(const GridModel& model, const PointSample& sample, float scale) {
   switch (sample.point.kind) {
     case PointKind::feeder:
-      return std::abs(sample.value) <= max_feeder_magnitude * scale;
+    case PointKind::generator:
+      return std::abs(sample.value) <= max_injection_magnitude * scale;
     case PointKind::frequency:
       return std::abs(sample.value - model.frequency.nominal_hz) <= max_magnitude * scale;
     default:
@@ -65,8 +67,7 @@ bool confirm_value(PointRecord& record, const PointSample& sample, bool has_move
   return sample.measured_at - record.suspect_since >= step_confirmation_time;
 }
 
-std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, PointKind kind,
-                                          TimePoint now) {
+std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint now) {
   if (now - record.received_at > max_value_age) {
     return ArmingAlarmKind::telemetry_missing;
   }
@@ -76,8 +77,7 @@ std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, PointKind k
   if (now - record.value_at > max_value_age) {
     return ArmingAlarmKind::telemetry_late;
   }
-  if (kind == PointKind::feeder && record.value != 0 &&
-      record.value_at - record.changed_at > frozen_time) {
+  if (record.can_freeze && record.value != 0 && record.value_at - record.changed_at > frozen_time) {
     return ArmingAlarmKind::telemetry_frozen;
   }
   return std::nullopt;
@@ -98,12 +98,14 @@ TelemetryStore::TelemetryStore(const GridModel& model)
   double total_mw = 0;
   for (const Feeder& feeder : model.feeders) {
     add_point(PointKind::feeder, feeder.load_mw, feeder.load_mw, true);
+    points_[get_kind_index(PointKind::feeder)].back().can_freeze = true;
     total_mw += std::abs(feeder.load_mw);
   }
   for (const Generator& generator : model.generators) {
     add_point(PointKind::generator, generator.output_mw,
               std::max(generator.capacity_mw, std::abs(generator.output_mw)),
               generator.is_in_service);
+    points_[get_kind_index(PointKind::generator)].back().can_freeze = !generator.is_interconnector;
   }
   for (const Branch& branch : model.branches) {
     const double scale = branch.emergency_rating_mw > 0 ? branch.emergency_rating_mw : total_mw;
@@ -141,7 +143,9 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
     return;
   }
   record.measured_at = sample.measured_at;
-  if (!sample.is_valid) {
+  // A contact that reads open while the element carries power is a false signal.
+  if (!sample.is_valid || (sample.point.kind == PointKind::contingency && !sample.is_closed &&
+                           !(std::abs(sample.value) <= max_open_flow_mw))) {
     record.fault = ArmingAlarmKind::telemetry_invalid;
     return;
   }
@@ -187,7 +191,14 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   const auto from_ends = screen_points(PointKind::branch_from, snapshot);
   const auto to_ends = screen_points(PointKind::branch_to, snapshot);
   const auto frequencies = screen_points(PointKind::frequency, snapshot);
-  complete_snapshot(*model_, from_ends, to_ends, frequencies, snapshot);
+  std::vector<ContingencyId> open_relays;
+  for (ContingencyId id = 0; id < model_->contingencies.size(); ++id) {
+    const PointRecord& relay = points_[get_kind_index(PointKind::contingency)][id];
+    if (!relay.is_closed && !relay.fault && now - relay.received_at <= max_value_age) {
+      open_relays.push_back(id);
+    }
+  }
+  complete_snapshot(*model_, from_ends, to_ends, frequencies, open_relays, snapshot);
   return snapshot;
 }
 
@@ -196,7 +207,7 @@ std::vector<PointState> TelemetryStore::screen_points(PointKind kind,
   std::vector<PointState> states;
   states.reserve(points_[get_kind_index(kind)].size());
   for (const PointRecord& record : points_[get_kind_index(kind)]) {
-    const auto fault = find_fault(record, kind, snapshot.time);
+    const auto fault = find_fault(record, snapshot.time);
     if (fault && snapshot.substations[record.substation] != SubstationHealth::silent) {
       add_alarm_item(snapshot.alarms, *fault, [&] {
         return fmt::format("{} {}", point_kind_names[get_kind_index(kind)], states.size());

@@ -25,6 +25,8 @@ struct PointRecord {
   float suspect_value = 0;
   /// Nominal magnitude, against which a jump is judged.
   float scale = 0;
+  /// False where a constant value is normal.
+  bool can_freeze = false;
   std::optional<ArmingAlarmKind> fault;
   SubstationId substation = 0;
 };

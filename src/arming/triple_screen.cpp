@@ -14,8 +14,9 @@ constexpr float excluded = -1e6F;
 /// Searches one monitored flow at a time.
 class FlowSearch {
  public:
-  FlowSearch(Eigen::Index contingency_count, std::size_t max_count)
+  FlowSearch(Eigen::Index contingency_count, std::size_t max_third_count, std::size_t max_count)
       : matrix_(Eigen::MatrixXf::Zero(contingency_count, contingency_count)),
+        max_third_count_(max_third_count),
         max_count_(max_count) {
     matrix_.diagonal().setConstant(excluded);
   }
@@ -73,12 +74,18 @@ class FlowSearch {
                   const Eigen::VectorXf& changes, std::vector<ContingencySet>& triples) const {
     const float slack = headroom - changes[first] - changes[second] - matrix_(first, second);
     const auto additions = changes + matrix_.col(first) + matrix_.col(second);
-    if (additions.maxCoeff() > slack) {
-      for (ContingencyId third = 0; third < changes.size(); ++third) {
-        if (additions[third] > slack) {
-          triples.push_back({first, second, third});
-        }
+    if (additions.maxCoeff() <= slack) {
+      return;
+    }
+    const std::size_t size = triples.size();
+    for (ContingencyId third = 0; third < changes.size(); ++third) {
+      if (additions[third] > slack) {
+        triples.push_back({first, second, third});
       }
+    }
+    if (triples.size() - size > max_third_count_) {
+      triples.resize(size);
+      triples.push_back({first, second});
     }
   }
 
@@ -90,6 +97,7 @@ class FlowSearch {
 
   /// The interactions of the flow that is being searched; otherwise 0 off the diagonal.
   Eigen::MatrixXf matrix_;
+  std::size_t max_third_count_;
   std::size_t max_count_;
 };
 
@@ -120,15 +128,25 @@ void TripleScreen::add_interactions(const std::vector<Interaction>& interactions
   }
 }
 
-std::optional<std::vector<ContingencySet>> TripleScreen::predict_overloads(
-    std::size_t max_count, std::size_t thread_count) const {
+std::vector<ContingencySet> TripleScreen::predict_overloads(std::size_t max_count,
+                                                            std::size_t thread_count) const {
+  for (const std::size_t max_third_count : {singles_.size(), singles_.size() / 8}) {
+    if (auto cases = search_flows(max_third_count, max_count, thread_count)) {
+      return std::move(*cases);
+    }
+  }
+  return *search_flows(0, SIZE_MAX / 4, thread_count);
+}
+
+std::optional<std::vector<ContingencySet>> TripleScreen::search_flows(
+    std::size_t max_third_count, std::size_t max_count, std::size_t thread_count) const {
   const FlowVector& base = outages_.get_base_flows();
   const std::size_t task_count = std::min(thread_count, interactions_.size());
   std::vector<std::vector<ContingencySet>> task_triples(task_count);
   std::atomic<std::uint32_t> next_index = 0;
   std::atomic<std::size_t> found_count = 0;
   run_parallel_for(task_count, thread_count, [&](std::size_t task) {
-    FlowSearch search(std::ssize(singles_), max_count);
+    FlowSearch search(std::ssize(singles_), max_third_count, max_count);
     Eigen::VectorXf changes = Eigen::VectorXf::Constant(std::ssize(singles_), excluded);
     for (std::uint32_t index = next_index++; index < base.size() && found_count <= max_count;
          index = next_index++) {

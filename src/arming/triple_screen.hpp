@@ -42,12 +42,17 @@ class TripleScreen {
 
   void add_interactions(const std::vector<Interaction>& interactions);
 
-  /// The triples of participants that are predicted to exceed a rating, in ascending order;
-  /// nullopt if the search finds more than about max_count.
-  std::optional<std::vector<ContingencySet>> predict_overloads(std::size_t max_count,
-                                                               std::size_t thread_count) const;
+  /// The triples of participants that are predicted to exceed a rating, in ascending order. If
+  /// there are more than max_count, a pair stands for its triples wherever it has many.
+  std::vector<ContingencySet> predict_overloads(std::size_t max_count,
+                                                std::size_t thread_count) const;
 
  private:
+  /// Lists a pair in place of more than max_third_count triples. nullopt beyond max_count sets.
+  std::optional<std::vector<ContingencySet>> search_flows(std::size_t max_third_count,
+                                                          std::size_t max_count,
+                                                          std::size_t thread_count) const;
+
   const OutageModel& outages_;
   const std::vector<SingleEntry>& singles_;
   const std::vector<ContingencyId>& participants_;

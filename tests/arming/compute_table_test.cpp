@@ -1,0 +1,229 @@
+#include <rapidcheck.h>
+
+#include <nlohmann/json.hpp>
+
+#include "arming/entry_physics.hpp"
+#include "arming/table_json.hpp"
+#include "table/table_codec.hpp"
+#include "tests/arming/arming_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::IsEmpty;
+using testing::Not;
+
+class ComputeTable : public ArmingTest {
+ protected:
+  /// Judges the table by a full power flow of each case, on the state that state describes.
+  void expect_secure_or_alarmed(const ComputedTable& computed, const TableDetails& state) const {
+    const ComputedTable judged{computed.table, state};
+    std::size_t alarmed_count = 0;
+    const std::vector<Contingencies> cases = list_all_cases();
+    for (const Contingencies& ids : cases) {
+      if (is_alarmed(computed.details, ids)) {
+        ++alarmed_count;
+      } else {
+        EXPECT_TRUE(explain_entry(model, judged, ids).is_secure) << testing::PrintToString(ids);
+      }
+    }
+    EXPECT_LT(alarmed_count, cases.size() / 10);
+  }
+};
+
+TEST_F(ComputeTable, SecuresEverySinglePairAndTriple) {
+  const ComputedTable computed = compute();
+  expect_secure_or_alarmed(computed, computed.details);
+  EXPECT_THAT(computed.details.alarms, Not(has_alarm(ArmingAlarmKind::shortfall)));
+}
+
+TEST_F(ComputeTable, SecuresEveryCaseWithGainsAndWithAnElementOut) {
+  settings.gain_scale = 1.3;
+  snapshot.generators[model.contingencies[3].element] = {.is_closed = false};
+  const ComputedTable computed = compute();
+  expect_secure_or_alarmed(computed, computed.details);
+  EXPECT_EQ(computed.table.common.contingencies[3].state, ContingencyState::out_of_service);
+  EXPECT_THAT(get_test_entry(computed.table, 3), IsEmpty());
+}
+
+TEST_F(ComputeTable, DefaultSecuresEveryCaseFromLightToPeakLoad) {
+  const ComputedTable computed = compute_default_table(model, settings);
+  for (const double load_scale : {0.7, 0.9, 1.1}) {
+    snapshot = make_nominal_snapshot(model, load_scale);
+    TableDetails state = compute({.includes_combinations = false}).details;
+    state.constraints = computed.details.constraints;
+    expect_secure_or_alarmed(computed, state);
+  }
+}
+
+TEST_F(ComputeTable, ShedsTheDeficitToWithinTwoFeeders) {
+  const ComputedTable computed = compute();
+  const double max_feeder_mw = std::ranges::max(computed.details.feeder_kw) / 1000.0;
+  for (const Contingencies& ids : {Contingencies{0}, {0, 1}, {1, 2, 3}}) {
+    const double deficit_mw = EntryPhysics(model, computed.details, ids).get_deficit_mw();
+    EXPECT_GE(get_entry_mw(computed, ids), deficit_mw * 0.998);
+    EXPECT_LE(get_entry_mw(computed, ids), deficit_mw + 2 * max_feeder_mw);
+  }
+}
+
+TEST_F(ComputeTable, DoesNotDependOnTheThreadCount) {
+  model = sim::generate_grid({200, 10, 1000, 80}, 2);
+  settings = make_default_settings(model);
+  snapshot = make_nominal_snapshot(model, 1.05);
+  EXPECT_TRUE(compute() == compute({.thread_count = 5}));
+}
+
+TEST_F(ComputeTable, ReversedPrioritiesShedOtherFeeders) {
+  const std::vector<FeederId> before = list_entry(compute(), {0});
+  std::ranges::reverse(settings.zone_priorities);
+  const std::vector<FeederId> after = list_entry(compute(), {0});
+  EXPECT_EQ(model.get_feeder_zone(before.front()), 0);
+  EXPECT_EQ(model.get_feeder_zone(after.back()), 3);
+  EXPECT_EQ(std::ranges::find_first_of(before, after), before.end());
+}
+
+TEST_F(ComputeTable, GainScalesTheInterruptedPower) {
+  const ComputedTable before = compute();
+  const ContingencyId line = find_largest_line(before);
+  settings.gains[0] = settings.gains[line] = 1.3;
+  const ComputedTable after = compute();
+  const ContingencyDetails& largest = before.details.contingencies[0];
+  EXPECT_NEAR(after.details.contingencies[0].required_mw,
+              largest.required_mw + 0.3 * largest.flow_mw, 1);
+  EXPECT_GT(get_entry_mw(after, {line}), 1.2 * get_entry_mw(before, {line}));
+  EXPECT_EQ(list_entry(after, {1}), list_entry(before, {1}));
+}
+
+TEST_F(ComputeTable, GainThatIsTooLowIsAlarmed) {
+  const ContingencyId line = find_largest_line(compute());
+  settings.gains[0] = settings.gains[line] = 0.5;
+  const ComputedTable computed = compute();
+  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{0}));
+  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{line}));
+  EXPECT_FALSE(is_alarmed(computed.details, Contingencies{1}));
+}
+
+TEST_F(ComputeTable, DisarmedContingencyShedsNothingAndIsListedAsInsecure) {
+  const std::vector<FeederId> armed_entry = list_entry(compute(), {0});
+  settings.modes[0] = ContingencyMode::test;
+  const ComputedTable computed = compute();
+  EXPECT_THAT(list_entry(computed, {0}), IsEmpty());
+  EXPECT_EQ(get_test_entry(computed.table, 0), armed_entry);
+  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{5, 0}));
+  EXPECT_THAT(computed.details.alarms, Not(has_alarm(ArmingAlarmKind::shortfall)));
+}
+
+TEST_F(ComputeTable, LowFrequencyUsesUpTheBalanceHeadroom) {
+  snapshot.frequency_hz = model.frequency.nominal_hz - 0.2;
+  const TableDetails details = compute().details;
+  EXPECT_EQ(details.balance_headroom_mw, 0);
+  EXPECT_NEAR(details.contingencies[0].required_mw, details.contingencies[0].flow_mw, 1);
+}
+
+TEST_F(ComputeTable, CreditsTheDefaultShedOfDegradedSubstations) {
+  const ComputedTable local_default = compute_default_table(model, settings);
+  for (std::size_t substation = 0; substation < snapshot.substations.size(); substation += 3) {
+    snapshot.substations[substation] = SubstationHealth::degraded;
+  }
+  const auto is_degraded = [&](FeederId feeder) {
+    return model.get_feeder_substation(feeder) % 3 == 0;
+  };
+  const auto compute_total_mw = [&](const ComputedTable& computed) {
+    std::vector<FeederId> shed = list_entry(computed, {0});
+    std::erase_if(shed, is_degraded);
+    std::ranges::copy_if(list_entry(local_default, {0}), std::back_inserter(shed), is_degraded);
+    return get_total_mw(computed.details, shed);
+  };
+  const ComputedTable credited = compute({.default_table = &local_default.table});
+  const double required_mw = credited.details.contingencies[0].required_mw;
+  EXPECT_GT(compute_total_mw(compute()), 1.25 * required_mw);
+  EXPECT_NEAR(compute_total_mw(credited), required_mw, 0.03 * required_mw);
+  // A substation that recovers before the event sheds the same feeders from the table.
+  EXPECT_DOUBLE_EQ(get_entry_mw(credited, {0}), compute_total_mw(credited));
+}
+
+TEST_F(ComputeTable, BaseOverloadAlarmsEveryCaseButUnrelatedOnesDoNotShedForIt) {
+  const ComputedTable before = compute();
+  const ContingencyId line = find_largest_line(before);
+  model.branches[model.contingencies[line].element].emergency_rating_mw =
+      0.95 * before.details.contingencies[line].flow_mw;
+  const ComputedTable computed = compute();
+  EXPECT_THAT(computed.details.alarms, has_alarm(ArmingAlarmKind::base_overload));
+  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{1}));
+  const ZoneId zone = model.get_feeder_zone(list_entry(before, {line}).front());
+  std::size_t unrelated_count = 0;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (model.contingencies[id].kind == ContingencyKind::line &&
+        model.get_feeder_zone(list_entry(before, {id}).at(0)) != zone) {
+      EXPECT_LT(get_entry_mw(computed, {id}), 1.2 * get_entry_mw(before, {id})) << id;
+      ++unrelated_count;
+    }
+  }
+  EXPECT_GT(unrelated_count, 0);
+}
+
+TEST_F(ComputeTable, GridWithNothingToShedGivesAnEmptyAlarmedTable) {
+  std::ranges::fill(snapshot.substations, SubstationHealth::silent);
+  const ComputedTable computed = compute();
+  EXPECT_THAT(list_entry(computed, {0, 1, 20}), IsEmpty());
+  EXPECT_THAT(computed.details.alarms, has_alarm(ArmingAlarmKind::shortfall));
+  EXPECT_TRUE(decode_arming_table(make_table_image(computed.table)));
+}
+
+TEST_F(ComputeTable, SurvivesEncodingAndJson) {
+  settings.modes[2] = ContingencyMode::disarmed;
+  const ComputedTable computed = compute();
+  EXPECT_TRUE(decode_arming_table(make_table_image(computed.table)) == computed.table);
+  EXPECT_TRUE(decode_table_details(encode_table_details(computed.details)) == computed.details);
+  EXPECT_TRUE(convert_table_from_json(convert_table_to_json(computed)) == computed.table);
+  EXPECT_FALSE(decode_table_details(Bytes{1, 2, 3}));
+}
+
+TEST_F(ComputeTable, FollowerToleratesDriftButNotAWrongTable) {
+  const TableDetails leader = compute().details;
+  snapshot = make_nominal_snapshot(model, 1.01);
+  EXPECT_EQ(compare_tables(leader, compute({.includes_combinations = false}).details),
+            std::nullopt);
+  snapshot.generators[model.contingencies[0].element].mw *= 1.5;
+  EXPECT_THAT(compare_tables(leader, compute().details).value_or(""),
+              testing::HasSubstr("contingency 0 "));
+}
+
+TEST_F(ComputeTable, ExplanationNamesTheConstraint) {
+  const ComputedTable computed = compute();
+  const ContingencyId line = find_largest_line(computed);
+  const auto get_reason = [&](ContingencyId id) {
+    return explain_entry(model, computed, {&id, 1}).zones.at(0).feeders.at(0).constraint;
+  };
+  EXPECT_EQ(get_reason(0), "power balance");
+  EXPECT_THAT(get_reason(line), testing::StartsWith("branch "));
+  const Contingencies ids = {0, 1, line};
+  const auto explanation = convert_explanation_to_json(explain_entry(model, computed, ids));
+  EXPECT_EQ(explanation["feeders"], list_entry(computed, ids));
+  EXPECT_EQ(explanation["load_mw"], get_entry_mw(computed, ids));
+}
+
+TEST(ComputeTableProperty, AnyStateGivesAValidTableWhoseSinglesAreSecureOrAlarmed) {
+  EXPECT_TRUE(rc::check([](std::uint8_t seed) {
+    const auto draw_index = [](std::size_t end) {
+      return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<std::size_t>(0, end));
+    };
+    const GridModel model = sim::generate_grid({16, 4, 80, 12}, seed);
+    GridSnapshot snapshot = make_nominal_snapshot(model, 0.5 + double(draw_index(80)) / 100);
+    for (std::size_t count = draw_index(12); count > 0; --count) {
+      snapshot.branches[draw_index(model.branches.size())].is_closed = false;
+      snapshot.feeders[draw_index(model.feeders.size())].is_closed = false;
+      snapshot.feeders[draw_index(model.feeders.size())].is_trusted = false;
+      snapshot.substations[draw_index(16)] = SubstationHealth(draw_index(3));
+    }
+    const ComputedTable computed = compute_table(model, snapshot, make_default_settings(model));
+    RC_ASSERT(decode_arming_table(make_table_image(computed.table)).has_value());
+    for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+      const EntryExplanation explanation = explain_entry(model, computed, {&id, 1});
+      RC_ASSERT(explanation.is_alarmed || explanation.is_secure);
+    }
+  }));
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,202 @@
+#include "arming/telemetry_store.hpp"
+#include "grid/measurement_points.hpp"
+#include "sim/physics/grid_simulation.hpp"
+#include "tests/arming/arming_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::IsEmpty;
+using testing::Not;
+
+class Telemetry : public ArmingTest {
+ protected:
+  /// Changes a sample, or returns false to lose it.
+  using Fault = std::function<bool(PointSample&)>;
+
+  /// Reports every point four times a second, and then takes a snapshot.
+  void run_for(Duration duration, const Fault& fault = {}) {
+    for (const TimePoint end = now + duration; now < end;) {
+      now += 250ms;
+      simulation.advance_to(now);
+      for (const auto& lists : {list_substation_points(model), list_detector_site_points(model)}) {
+        for (const PointId point : lists | std::views::join) {
+          if (PointSample sample = simulation.measure_point(point); !fault || fault(sample)) {
+            store.add_sample(sample, now);
+          }
+        }
+      }
+    }
+    snapshot = store.take_snapshot(now);
+  }
+
+  static Fault on_first_feeder(const std::function<void(PointSample&)>& change) {
+    return [change](PointSample& sample) {
+      if (sample.point == PointId{PointKind::feeder, 0}) {
+        change(sample);
+      }
+      return true;
+    };
+  }
+
+  Fault silence(SubstationId substation) const {
+    return [this, substation](PointSample& sample) {
+      return sample.point.kind == PointKind::contingency ||
+             find_point_substation(model, sample.point) != substation;
+    };
+  }
+
+  /// Feeder 0 is the first that a table arms.
+  void expect_first_feeder_substituted(ArmingAlarmKind kind) const {
+    ASSERT_THAT(snapshot.alarms, testing::ElementsAre(ArmingAlarm{kind, 1, "feeder 0"}));
+    EXPECT_FALSE(snapshot.feeders[0].is_trusted);
+    EXPECT_NEAR(snapshot.feeders[0].mw / simulation.get_feeder_load_mw(0), 1, 0.04);
+    EXPECT_THAT(list_entry(compute(), {0}), Not(testing::Contains(0)));
+  }
+
+  TimePoint now{1'800'000'000s};
+  sim::GridSimulation simulation{model, {}, now};
+  TelemetryStore store{model};
+};
+
+TEST_F(Telemetry, HealthyGridRaisesNoAlarm) {
+  run_for(8s);
+  EXPECT_THAT(snapshot.alarms, IsEmpty());
+  EXPECT_FLOAT_EQ(snapshot.feeders[5].mw, simulation.get_feeder_load_mw(5));
+  EXPECT_THAT(compute().details.alarms, Not(has_alarm(ArmingAlarmKind::flow_mismatch)));
+  EXPECT_THAT(list_entry(compute(), {0}), testing::Contains(0));
+}
+
+TEST_F(Telemetry, EntryMatchesTheActualLoadAtTheEndOfTheTableLife) {
+  run_for(1s);
+  const ComputedTable computed = compute();
+  simulation.advance_to(now + 10s);
+  for (const ContingencyId id : {0U, find_largest_line(computed)}) {
+    double actual_mw = 0;
+    for (const FeederId feeder : list_entry(computed, {id})) {
+      actual_mw += simulation.get_feeder_load_mw(feeder);
+    }
+    EXPECT_NEAR(actual_mw / get_entry_mw(computed, {id}), 1, 0.05);
+  }
+}
+
+TEST_F(Telemetry, FrozenValueIsSubstituted) {
+  const auto frozen_mw = static_cast<float>(model.feeders[0].load_mw);
+  simulation.step_load(8);
+  run_for(6s, on_first_feeder([&](PointSample& sample) { sample.value = frozen_mw; }));
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_frozen);
+}
+
+TEST_F(Telemetry, SpikeIsSubstitutedHoweverLongItLasts) {
+  run_for(1s);
+  run_for(2s, on_first_feeder([](PointSample& sample) { sample.value *= 10; }));
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_spike);
+  run_for(250ms);
+  EXPECT_THAT(snapshot.alarms, IsEmpty());
+}
+
+TEST_F(Telemetry, PlausibleStepIsBelievedOnceItPersists) {
+  run_for(1s);
+  const Fault step = on_first_feeder([](PointSample& sample) { sample.value *= 1.5F; });
+  run_for(250ms, step);
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_spike);
+  run_for(500ms, step);
+  EXPECT_FLOAT_EQ(snapshot.feeders[0].mw, 1.5 * simulation.get_feeder_load_mw(0));
+}
+
+TEST_F(Telemetry, NanAndBadQualityAreSubstituted) {
+  run_for(1s, on_first_feeder([](PointSample& sample) { sample.value = std::nanf(""); }));
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_invalid);
+  run_for(1s,
+          on_first_feeder([](PointSample& sample) { sample.is_valid = sample.is_closed = false; }));
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_invalid);
+}
+
+TEST_F(Telemetry, MissingValueIsSubstituted) {
+  run_for(1s);
+  run_for(4s, [](PointSample& sample) { return sample.point != PointId{PointKind::feeder, 0}; });
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_missing);
+}
+
+// Basslink, 2025: values that were stamped on receipt lagged by 16 s.
+TEST_F(Telemetry, DelayedValueIsNotFresh) {
+  run_for(2s, on_first_feeder([](PointSample& sample) { sample.measured_at -= 16s; }));
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_late);
+}
+
+TEST_F(Telemetry, SampleFromTheFutureDoesNotMaskLaterOnes) {
+  run_for(1s, on_first_feeder([](PointSample& sample) { sample.measured_at += 37s; }));
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_late);
+  run_for(250ms);
+  EXPECT_THAT(snapshot.alarms, IsEmpty());
+}
+
+TEST_F(Telemetry, ReorderedSampleAndUnknownPointAreIgnored) {
+  run_for(1s);
+  store.add_sample({.point = {PointKind::feeder, 0}, .is_closed = false, .measured_at = now - 1ms},
+                   now);
+  store.add_sample({.point = {PointKind::feeder, 480}, .measured_at = now}, now);
+  store.add_sample({.point = {PointKind{77}, 0}, .measured_at = now}, now);
+  EXPECT_TRUE(store.take_snapshot(now).feeders[0].is_closed);
+}
+
+TEST_F(Telemetry, TableStaysArmedWhenEveryValueIsNan) {
+  run_for(1s);
+  const double required_mw = compute().details.contingencies[0].required_mw;
+  run_for(5s, [](PointSample& sample) {
+    sample.value = std::nanf("");
+    return true;
+  });
+  const ComputedTable computed = compute();
+  EXPECT_THAT(computed.details.alarms, has_alarm(ArmingAlarmKind::telemetry_invalid));
+  EXPECT_NEAR(get_entry_mw(computed, {0}) / required_mw, 1, 0.03);
+}
+
+TEST_F(Telemetry, SilentAndDegradedSubstationsAndOpenFeedersAreNotArmed) {
+  const FeederId open_feeder = list_entry(compute(), {0}).back();
+  simulation.set_feeder_closed(open_feeder, false);
+  store.set_degraded(1, true);
+  run_for(1s);
+  run_for(2s, silence(0));
+  EXPECT_THAT(snapshot.alarms, testing::Contains(ArmingAlarm{ArmingAlarmKind::substation_silent, 1,
+                                                             "substation 0"}));
+  for (const FeederId feeder : list_entry(compute(), {0, 1, 2})) {
+    EXPECT_GT(model.get_feeder_substation(feeder), 1);
+    EXPECT_NE(feeder, open_feeder);
+  }
+}
+
+TEST_F(Telemetry, RelayReportsALossAtASilentSubstationButAFalseContactDoesNot) {
+  const Fault silent =
+      silence(model.buses[model.generators[model.contingencies[0].element].bus].substation);
+  run_for(4s, [&](PointSample& sample) {
+    sample.is_closed = sample.point != PointId{PointKind::contingency, 0};
+    return silent(sample);
+  });
+  EXPECT_NE(get_contingency_state(compute().table.common, 0), ContingencyState::out_of_service);
+  simulation.trip_element(0);
+  run_for(1s, silent);
+  EXPECT_EQ(get_contingency_state(compute().table.common, 0), ContingencyState::out_of_service);
+}
+
+// Argentina, 2019: a change of the network was never programmed into the scheme.
+TEST_F(Telemetry, TopologyChangeRearmsTheTableAndIsAlarmed) {
+  run_for(1s);
+  const ComputedTable before = compute();
+  const ContingencyId line = find_largest_line(before);
+  simulation.trip_element(line);
+  run_for(1s);
+  const ComputedTable after = compute();
+  EXPECT_THAT(after.details.alarms, has_alarm(ArmingAlarmKind::topology_change));
+  EXPECT_EQ(after.details.open_branches, std::vector{model.contingencies[line].element});
+  EXPECT_THAT(list_entry(after, {line}), IsEmpty());
+}
+
+TEST_F(Telemetry, NetworkThatDiffersFromTheModelIsAlarmed) {
+  run_for(1s);
+  model.branches[model.contingencies[find_largest_line(compute())].element].reactance_pu /= 3;
+  EXPECT_THAT(compute().details.alarms, has_alarm(ArmingAlarmKind::flow_mismatch));
+}
+
+}  // namespace
+}  // namespace ras

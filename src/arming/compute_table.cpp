@@ -85,18 +85,19 @@ class TableCalculation {
   /// Everything in service is armed until apply_modes, so that each has its single entry.
   CommonSection make_common_section(const ShedOrder& order,
                                     const BalanceConstraint& balance) const {
-    const auto convert_to_units = [&](double power_mw) {
-      return static_cast<std::uint32_t>(std::clamp(std::round(power_mw / order.unit_mw), 0.0, 4e9));
+    // Losses round up and the headroom rounds down, so rounding never reduces a shed.
+    const auto convert_to_units = [&](double power_mw, double (*round)(double)) {
+      return static_cast<std::uint32_t>(std::clamp(round(power_mw / order.unit_mw), 0.0, 4e9));
     };
     CommonSection common{.feeder_count = static_cast<std::uint32_t>(model_.feeders.size()),
                          .zone_count = static_cast<std::uint32_t>(model_.zones.size()),
-                         .balance_headroom = convert_to_units(balance.get_headroom_mw()),
+                         .balance_headroom = convert_to_units(balance.get_headroom_mw(), std::floor),
                          .segment_sizes = order.segment_sizes};
     for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
       const bool is_in_service = point_.topology.is_in_service(model_.contingencies[id]);
       common.contingencies.push_back(
           {is_in_service ? ContingencyState::armed : ContingencyState::out_of_service,
-           convert_to_units(balance.get_loss_mw(id))});
+           convert_to_units(balance.get_loss_mw(id), std::ceil)});
     }
     return common;
   }

@@ -220,6 +220,8 @@ TEST(ComputeTableProperty, AnyStateGivesAValidTableWhoseSinglesAreSecureOrAlarme
     RC_ASSERT(decode_arming_table(make_table_image(computed.table)).has_value());
     for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
       const EntryExplanation explanation = explain_entry(model, computed, {&id, 1});
+      RC_LOG() << "contingency " << id << ": " << explanation.load_mw << " MW, loading "
+               << explanation.max_loading_percent << "%\n";
       RC_ASSERT(explanation.is_alarmed || explanation.is_secure);
     }
   }));

@@ -15,20 +15,20 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
     return std::clamp<std::size_t>(core_count / cores_per_thread, 1, max_count);
   };
   if (traffic_class == TrafficClass::protection) {
-    return {traffic_class, 1, core_count, 0us};
+    return {traffic_class, 1, core_count, 0us, protection_network_priority};
   }
-  const std::size_t ingress_count =
-      traffic_class == TrafficClass::telemetry ? scale_threads(16, 4) : 1;
-  return {traffic_class, ingress_count, scale_threads(6, 5), 1ms};
+  if (traffic_class == TrafficClass::control) {
+    return {traffic_class, 1, scale_threads(4, 16), 1ms, control_network_priority};
+  }
+  return {traffic_class, scale_threads(16, 4), scale_threads(6, 5), 1ms,
+          telemetry_network_priority};
 }
 
 void configure_thread(const ClassPolicy& policy, std::string_view job) {
   const std::string name = fmt::format("{}-{}", job, static_cast<int>(policy.traffic_class));
   pthread_setname_np(pthread_self(), name.c_str());
   minimize_timer_slack();
-  if (!policy.is_batched()) {
-    request_realtime_priority(network_priority);
-  }
+  request_realtime_priority(policy.priority);
 }
 
 }  // namespace ras::sim

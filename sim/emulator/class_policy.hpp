@@ -10,8 +10,9 @@ struct ClassPolicy {
   std::size_t ingress_count = 1;
   std::size_t shard_count = 1;
   /// If not 0, the threads work at most once in this period, and what is then due for one node is
-  /// sent together. If 0, they run at real-time priority and send each datagram when it is due.
+  /// sent together. If 0, they send each datagram when it is due.
   Duration batch_period{};
+  int priority = 0;
 
   bool is_batched() const { return batch_period > 0us; }
 };

@@ -5,8 +5,12 @@
 
 namespace ras::sim {
 
-/// A network does not wait for its hosts, so this is above the nodes' real-time priority.
-inline constexpr int network_priority = 20;
+// Real-time priorities of the test bed, on the scale of transport/scheduling.hpp. The network and
+// the equipment are hardware in the field, so other work on the host must not delay them.
+inline constexpr int protection_network_priority = 20;
+inline constexpr int control_network_priority = 8;
+inline constexpr int feeder_priority = 6;
+inline constexpr int telemetry_network_priority = 5;
 
 /// The core that a field node, its station equipment and the protection shard that delivers to it
 /// should share, so that a delivery wakes no other core. It is nullopt if this process may not

@@ -5,11 +5,13 @@
 #include <algorithm>
 
 #include "common/time_units.hpp"
+#include "sim/emulator/placement.hpp"
 #include "sim/equipment/breaker_panel.hpp"
 #include "sim/equipment/equipment.hpp"
 #include "sim/equipment/equipment_config.hpp"
 #include "sim/equipment/measurement_block.hpp"
 #include "sim/equipment/process_control.hpp"
+#include "transport/scheduling.hpp"
 
 namespace ras::sim {
 namespace {
@@ -154,6 +156,7 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
   FeederBay bay(config, shared, substation,
                 load_equipment_side(config, {Role::substation, substation}));
   wait_for_first_step(shared);
+  request_realtime_priority(feeder_priority);
   Duration next_tick = bay.compute_next_tick(read_monotonic_clock());
   Duration last_tick = next_tick;
   while (!is_stop_requested()) {

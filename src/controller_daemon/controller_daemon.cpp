@@ -84,7 +84,7 @@ Controller ControllerDaemon::create_controller(ControllerSetup setup, RaftStore&
 
 void ControllerDaemon::run() {
   minimize_timer_slack();
-  log_.write("started");
+  log_.write("started", {{"is_realtime", request_realtime_priority(report_path_priority)}});
   Duration statistics_due_at = read_monotonic_clock() + statistics_interval;
   for (Duration woken_at = read_monotonic_clock(); !loop_.is_stopped();) {
     mailbox_.run_calls();

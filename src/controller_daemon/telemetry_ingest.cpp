@@ -1,5 +1,7 @@
 #include "controller_daemon/telemetry_ingest.hpp"
 
+#include <pthread.h>
+
 namespace ras {
 namespace {
 
@@ -27,6 +29,7 @@ TelemetryIngest::TelemetryIngest(const Wan& wan, NodeId self, const KeyRing& key
 }
 
 void TelemetryIngest::receive_plane(const std::stop_token& stop, Planes plane) {
+  pthread_setname_np(pthread_self(), "telemetry");
   ReceiveBatch buffers = Wan::make_batch(TrafficClass::telemetry);
   TelemetryBatch received;
   std::shared_ptr<const KeyRing> keys = hand_over(received);

@@ -4,12 +4,17 @@
 
 namespace ras {
 
+/// Detectors and substations.
+inline constexpr int trip_path_priority = 10;
+/// A controller's main thread, which reports trips but which no trip waits for.
+inline constexpr int report_path_priority = 7;
+
 /// Asks the kernel to run the calling thread ahead of ordinary work, and returns whether it got
 /// the real-time class (which needs CAP_SYS_NICE or RLIMIT_RTPRIO). Otherwise the thread gets
 /// what any user may have: the shortest time slice, which preempts on wake-up from Linux 6.12.
 /// Threads that it starts later are ordinary. Use it only on threads whose work is brief.
 /// The priority, 1 to 99, orders real-time threads among themselves.
-bool request_realtime_priority(int priority = 10);
+bool request_realtime_priority(int priority = trip_path_priority);
 
 /// Makes the calling thread's sleeps and timed waits end on time; the default slack is 50 us.
 void minimize_timer_slack();

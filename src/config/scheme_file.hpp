@@ -8,7 +8,7 @@
 
 namespace ras {
 
-inline constexpr std::uint32_t max_controller_count = 9;
+inline constexpr std::uint32_t max_controller_count = 7;
 
 struct SchemeFile {
   SchemeLayout layout;

@@ -1,0 +1,36 @@
+"""A key rotation on a running cluster, with an event in the middle of each step."""
+
+import json
+import os
+import signal
+
+
+def reload_keys(cluster, nodes):
+    for node in nodes:
+        os.kill(cluster.description["pids"][node], signal.SIGHUP)
+
+
+def test_every_target_trips_while_half_the_nodes_are_a_step_behind(cluster):
+    nodes = sorted(cluster.description["pids"])
+    # Both detectors of a site reload together, so that neither can cover for the other.
+    detectors = [node for node in nodes if node.startswith("detector")]
+    half = detectors + [node for node in nodes if node not in detectors][::2]
+    for step in ("accept", "send", "retire"):
+        cluster.manage_deployment("keys", step)
+        reload_keys(cluster, half)
+        assert "have not loaded" in cluster.manage_deployment("keys", "retire", status=1)
+
+        event = cluster.trip_largest()
+        operations = cluster.list_operations(event_id=event["event_id"])
+        assert sorted(r["feeder"] for r in operations) == event["episode"]["entry_feeders"]
+        assert event["version"] != 0 and {r["version"] for r in operations} == {event["version"]}
+        cluster.restore_grid()
+
+        reload_keys(cluster, set(nodes) - set(half))
+        status = json.loads(cluster.manage_deployment("keys", "status", "--wait", 30, "--json"))
+
+    assert status["expected_epochs"] == [2]
+    cluster.check_rasctl("status", "--wait-healthy", 30)
+    for controller in range(len(cluster.urls)):
+        drop_counts = cluster.read_api("/status", controller)["drop_counts"]
+        assert drop_counts["unknown_key"] == drop_counts["bad_authenticator"] == 0

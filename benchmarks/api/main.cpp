@@ -1,0 +1,132 @@
+// Times provisioning, API reads and the stream at rated size, over TLS on loopback.
+
+#include <latch>
+#include <thread>
+
+#include "common/errors.hpp"
+#include "provisioning/inventory.hpp"
+#include "tests/support/api_fixture.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::uint32_t stored_trip_count = 100'000;
+constexpr std::uint32_t trips_per_event = 800;
+constexpr int sample_count = 30;
+
+class Samples {
+ public:
+  void add_since(Duration start) { durations_.push_back(read_monotonic_clock() - start); }
+
+  void print(std::string_view label) {
+    std::ranges::sort(durations_);
+    fmt::print("{:<52} {:>8.2f} {:>8.2f}\n", label, durations_[durations_.size() / 2] / 1.0ms,
+               durations_.back() / 1.0ms);
+  }
+
+ private:
+  std::vector<Duration> durations_;
+};
+
+void time_provisioning(const GridModel& grid) {
+  const TemporaryDirectory directory;
+  const auto inventory = directory.get_path() / "inventory.toml";
+  FileWriter::write(inventory, format_inventory_template(grid));
+  const DeploymentPlan plan = load_inventory(inventory, grid);
+  Samples provisioning;
+  for (const char* const name : {"a", "b", "c"}) {
+    const Duration start = read_monotonic_clock();
+    provision_deployment(grid, make_default_settings(grid), plan, directory.get_path() / name);
+    provisioning.add_since(start);
+  }
+  provisioning.print(fmt::format("provision {} nodes", plan.nodes.size()));
+  Samples loading;
+  for (std::uint32_t index = 0; index < grid.substations.size(); ++index) {
+    const auto path = get_node_directory(directory.get_path() / "a", {Role::substation, index});
+    const Duration start = read_monotonic_clock();
+    load_node_config(path / "node.toml");
+    loading.add_since(start);
+  }
+  loading.print("load a substation's configuration");
+}
+
+/// Each read is the first after a new version, so none finds its answer in a cache.
+void time_reads(ApiFixture& fixture) {
+  for (std::uint32_t count = 0; count < stored_trip_count; count += trips_per_event) {
+    fixture.add_event(trips_per_event);
+  }
+  ApiClient client = fixture.make_client();
+  for (const std::string path :
+       {"status", "grid", "health", "zones", "matrix", "entry?contingencies=0,1,2", "tables/active",
+        "settings", "episodes", "events", "events/0-1", "events/0-1/sequence.csv", "trips",
+        "trips?limit=1000", "metrics"}) {
+    Samples samples;
+    std::size_t body_size = 0;
+    for (int sample = 0; sample < sample_count; ++sample) {
+      fixture.activate_next_version();
+      const Duration start = read_monotonic_clock();
+      const ApiResponse response = client.get("/api/v1/" + path);
+      samples.add_since(start);
+      RAS_CHECK(response.is_success(), "{}: {}", path, response.body);
+      body_size = response.body.size();
+    }
+    samples.print(fmt::format("GET {} ({} kB)", path, body_size / 1000));
+  }
+}
+
+/// From the publication of one event's reports to their arrival at the last client that reads.
+void time_stream(ApiFixture& fixture, int reader_count, bool has_stalled_client) {
+  std::latch connected(reader_count + (has_stalled_client ? 1 : 0));
+  std::latch finished(1);
+  std::atomic<int> delivery_count = 0;
+  std::vector<std::jthread> clients;
+  const auto read_stream = [&](bool is_stalled) {
+    int batch_count = 0;
+    bool is_connected = false;
+    fixture.make_client().read_stream("", [&](const StreamEvent& event) {
+      if (!std::exchange(is_connected, true)) {
+        connected.count_down();
+      }
+      if (is_stalled) {
+        finished.wait();
+      } else if (event.type == "report") {
+        ++batch_count;
+        ++delivery_count;
+        delivery_count.notify_one();
+      }
+      return !is_stalled && batch_count < 10 * sample_count;
+    });
+  };
+  for (int index = has_stalled_client ? -1 : 0; index < reader_count; ++index) {
+    clients.emplace_back(read_stream, index < 0);
+  }
+  connected.wait();
+  Samples samples;
+  const ReportBatch batch{std::vector<TargetReport>(trips_per_event, {{17, 3}, 1234})};
+  // 12 MB for each client, which fills the sockets of the stalled one.
+  for (int sample = 1; sample <= 10 * sample_count; ++sample) {
+    std::this_thread::sleep_for(10ms);
+    const Duration start = read_monotonic_clock();
+    fixture.feed.publish({batch}, {});
+    for (int count = 0; count < sample * reader_count; count = delivery_count) {
+      delivery_count.wait(count);
+    }
+    samples.add_since(start);
+  }
+  finished.count_down();
+  samples.print(fmt::format("{} reports to {} streams{}", trips_per_event, reader_count,
+                            has_stalled_client ? ", beside a stalled one" : ""));
+}
+
+}  // namespace
+}  // namespace ras
+
+int main() {
+  ras::ApiFixture fixture({}, 16'384);
+  fmt::print("{:<52} {:>8} {:>8}\n", "ms", "median", "max");
+  ras::time_provisioning(fixture.grid);
+  ras::time_reads(fixture);
+  ras::time_stream(fixture, 1, false);
+  ras::time_stream(fixture, 1, true);
+  ras::time_stream(fixture, 49, true);
+}

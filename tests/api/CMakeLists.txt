@@ -1,0 +1,1 @@
+ras_add_test(api_test ras_api ras_api_client ras_emulator ras_physics ras_provisioning)

@@ -53,7 +53,8 @@ std::string summarize_zones(const GridModel& grid, const Json& zone_mw) {
 void print_matrix(const GridModel& grid, const Json& matrix) {
   fmt::print("Version {}: {} cases verified, {} alarmed\n\n",
              format_value(matrix.at("table").at("version")),
-             format_value(matrix.at("verified_case_count")), format_value(matrix.at("alarmed_case_count")));
+             format_value(matrix.at("verified_case_count")),
+             format_value(matrix.at("alarmed_case_count")));
   TextTable table({"ID", "CONTINGENCY", "STATE", "FLOW MW", "REQUIRED MW", "ARMED MW",
                    "SHORTFALL MW", "FEEDERS", "MW BY ZONE"});
   for (const Json& row : matrix.at("contingencies")) {

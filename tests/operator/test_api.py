@@ -171,4 +171,6 @@ def test_the_alert_rules_use_metrics_that_exist(cluster):
     source = (REPOSITORY / "src/api/metrics.cpp").read_text()
     assert all(f'"{name}"' in source for name in re.findall(r"\bras_(\w+)", rules))
     metrics = cluster.check_rasctl("metrics")
-    assert "\nras_armed 1\n" in metrics and 'ras_nodes{role="substation",state="current"}' in metrics
+    assert (
+        "\nras_armed 1\n" in metrics and 'ras_nodes{role="substation",state="current"}' in metrics
+    )

@@ -28,7 +28,9 @@ def test_the_registers_reach_the_nodes(examples):
     controller = examples / "deployment/nodes/controller-0"
     grid = json.loads((controller / "grid.json").read_text())
     settings = json.loads((controller / "initial_settings.json").read_text())
-    assert [grid["feeders"][index]["name"] for index in settings["protected_feeders"]] == ["Hospital"]
+    assert [grid["feeders"][index]["name"] for index in settings["protected_feeders"]] == [
+        "Hospital"
+    ]
     assert [item["name"] for item in grid["contingencies"]] == ["North import", "North-City 2"]
     assert settings["gains"] == [1.1, 1] and settings["zone_priorities"] == [2, 1]
 

@@ -68,7 +68,9 @@ def test_a_setting_is_previewed_applied_and_recorded(cluster, largest):
     cluster.wait_for_settings_in_table()
     assert feeder not in cluster.read_rasctl("table", "entry", largest)["feeders"]
     wait_until(
-        lambda: feeder not in cluster.read_api(f"/entry?version=0&contingencies={largest}")["feeders"]
+        lambda: (
+            feeder not in cluster.read_api(f"/entry?version=0&contingencies={largest}")["feeders"]
+        )
     )
 
 

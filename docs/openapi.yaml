@@ -578,6 +578,7 @@ components:
         shed_feeder_count: {type: integer}
         telemetry_received_per_s: {type: number}
         table_computation_ms: {type: number}
+        key_epochs: &key_epochs {type: array, items: {type: integer}, description: "The accepted epochs, starting with the sending one."}
         drop_counts: {type: object, additionalProperties: {type: integer}, description: By cause.}
 
     Grid:
@@ -613,7 +614,7 @@ components:
         newest_version: {type: integer}
         heard_at_us: {type: array, items: {type: integer}, description: On planes A and B; 0 for never.}
         alarms: {type: array, items: {type: string}}
-        key_epochs: {type: array, items: {type: integer}, description: "The accepted epochs, starting with the sending one."}
+        key_epochs: *key_epochs
 
     Health:
       type: object

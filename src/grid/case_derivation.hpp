@@ -13,7 +13,7 @@ void derive_substations(ImportedGrid& grid, const MatpowerCase& source, std::uin
 void derive_feeders(ImportedGrid& grid, const MatpowerCase& source, const ImportOptions& options);
 
 /// Balances the dispatch, and sets the dynamics and the interconnector. Returns its index.
-std::optional<std::uint32_t> derive_generation(ImportedGrid& grid, bool is_stressed);
+std::optional<std::uint32_t> derive_generation(ImportedGrid& grid, const ImportOptions& options);
 
 void derive_ratings(ImportedGrid& grid, std::optional<std::uint32_t> interconnector,
                     bool is_stressed);

@@ -66,7 +66,7 @@ void derive_feeders(ImportedGrid& grid, const MatpowerCase& source, const Import
   for (const BusIndex bus : order) {
     add_bus_feeders(model, source.buses[bus], bus, counts[bus], options.is_stressed);
   }
-  if (model.feeders.size() != options.feeder_count) {
+  if (options.feeder_count != 0 && model.feeders.size() != options.feeder_count) {
     grid.notes.push_back(fmt::format("Made {} feeders, one for each bus with load, instead of {}.",
                                      model.feeders.size(), options.feeder_count));
   }

@@ -97,7 +97,8 @@ std::uint32_t merge_units(ImportedGrid& grid, std::span<const std::uint32_t> uni
 
 }  // namespace
 
-std::optional<std::uint32_t> derive_generation(ImportedGrid& grid, bool is_stressed) {
+std::optional<std::uint32_t> derive_generation(ImportedGrid& grid, const ImportOptions& options) {
+  const bool is_stressed = options.is_stressed;
   GridModel& model = grid.model;
   if (is_stressed) {
     model.frequency.droop_pu = stressed_droop_pu;
@@ -115,7 +116,7 @@ std::optional<std::uint32_t> derive_generation(ImportedGrid& grid, bool is_stres
     throw InputError("the main island needs load, and a generator in service with a positive PG");
   }
   balance_dispatch(grid);
-  if (units.size() < 2) {
+  if (units.size() < 2 || options.omits_contingencies) {
     return std::nullopt;
   }
   if (is_stressed) {

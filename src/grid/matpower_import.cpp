@@ -44,8 +44,10 @@ ImportedGrid derive_grid(const MatpowerCase& source, const ImportOptions& option
   copy_equipment(grid, source);
   derive_substations(grid, source, options.zone_count);
   derive_feeders(grid, source, options);
-  derive_ratings(grid, derive_generation(grid, options.is_stressed), options.is_stressed);
-  derive_contingencies(grid, options);
+  derive_ratings(grid, derive_generation(grid, options), options.is_stressed);
+  if (!options.omits_contingencies) {
+    derive_contingencies(grid, options);
+  }
   validate_grid(grid.model);
   return grid;
 }

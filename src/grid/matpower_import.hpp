@@ -9,7 +9,7 @@
 namespace ras {
 
 struct ImportOptions {
-  /// Raised to the number of load buses, if there are more.
+  /// Raised to the number of load buses, if there are more; 0 requests that number.
   std::uint32_t feeder_count = 6000;
   /// Lowered to the number of eligible elements, if there are fewer.
   std::uint32_t contingency_count = 300;
@@ -18,6 +18,8 @@ struct ImportOptions {
   /// For the test bed: turns the case, which is usually secure with no scheme, into one that needs
   /// shedding. Never set it for a real grid.
   bool is_stressed = false;
+  /// The caller adds the contingencies, so none is derived and no unit becomes an interconnector.
+  bool omits_contingencies = false;
 };
 
 struct ImportedGrid {

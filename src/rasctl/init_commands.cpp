@@ -25,7 +25,7 @@ double get_total_load_mw(const GridModel& grid) {
 
 /// The case, with the equipment and the settings of the registers.
 std::pair<GridModel, Settings> load_scheme(const InitArguments& arguments) {
-  GridModel grid = load_case(arguments.grid_file);
+  GridModel grid = load_case(arguments.grid_file, !arguments.contingencies_file.empty());
   const double case_load_mw = get_total_load_mw(grid);
   std::vector<std::pair<const Register*, CsvTable>> tables;
   for (const auto& [kind, path] :

@@ -58,12 +58,13 @@ void add_encoding_option(CLI::App& command, std::string& encoding) {
       ->capture_default_str();
 }
 
-GridModel load_case(const std::filesystem::path& path) {
+GridModel load_case(const std::filesystem::path& path, bool omits_contingencies) {
   if (fold_name(path.extension().string()) == ".json") {
     return load_grid(path);
   }
   // One feeder for each load bus: any finer division must come from the feeder register.
-  ImportedGrid imported = import_matpower_case(path, {.feeder_count = 1});
+  ImportedGrid imported =
+      import_matpower_case(path, {.feeder_count = 0, .omits_contingencies = omits_contingencies});
   for (const std::string& note : imported.notes) {
     fmt::print(stderr, "note: {}: {}\n", path.string(), note);
   }

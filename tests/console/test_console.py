@@ -1,0 +1,144 @@
+"""An operator's work, in Chromium, on a running cluster."""
+
+import json
+
+import pytest
+from browser import Console
+from cluster_support import SCENARIO_DIRECTORY, wait_until
+from live_cluster import LiveCluster
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LiveCluster(SCENARIO_DIRECTORY / "small.toml", tmp_path / "run") as live_cluster:
+        yield live_cluster
+
+
+@pytest.fixture
+def console(cluster):
+    browser = Console()
+    try:
+        browser.driver.get(cluster.urls[0])
+        browser.log_in(cluster.description["user"], "incorrect")
+        browser.retry_until(lambda: browser.get_text("[role=alert].critical"))
+        browser.log_in(cluster.description["user"], cluster.description["password"])
+        browser.wait_for_text("Safe import limit")
+        yield browser
+        assert browser.list_script_errors() == []
+    finally:
+        browser.driver.quit()
+
+
+def list_operations(cluster, command):
+    lines = (cluster.output_directory / "breakers.jsonl").read_text().splitlines()
+    records = map(json.loads, lines)
+    return [record for record in records if record["operated"] and record["command"] == command]
+
+
+def read_zone_cell(console, contingency, zone):
+    selector = f".matrix tbody tr:nth-child({contingency + 1}) td:nth-child({zone + 8})"
+    return int(console.get_text(selector) or 0)
+
+
+def test_priority_trip_report_failover_and_restoration(cluster, console):
+    rows = cluster.read_api("/matrix")["contingencies"]
+    largest = max(rows, key=lambda row: row["feeder_count"])
+    contingency = largest["contingency"]
+    zone = largest["zone_mw"].index(max(largest["zone_mw"]))
+    console.open_page("matrix")
+    initial_mw = read_zone_cell(console, contingency, zone)
+
+    console.open_page("settings")
+    console.fill(f"zone_priorities.{zone}", 99)
+    console.click("Preview changes")
+    console.wait_for_text("→ 99", "dialog")
+    console.confirm_dialog("<b>hospital</b>")
+    console.wait_for_text("<b>hospital</b>")
+    console.open_page("matrix")
+    console.wait_for_text("settings revision 1")
+    assert read_zone_cell(console, contingency, zone) < initial_mw
+
+    cluster.run_step("trip", f"contingencies=[{contingency}]")
+    console.open_page("events")
+    console.click(f"{contingency}-1")
+    console.wait_for_text("The record is committed")
+    console.wait_for_text("Not tripped\n0")
+    trip_count = len(list_operations(cluster, "trip"))
+    assert trip_count > 0
+    console.wait_for_text(f"Targets\n{trip_count}")
+    console.wait_for_text("deadline", ".timeline")
+
+    cluster.run_step("kill", "nodes=controller:0")
+    console.retry_until(lambda: not console.driver.current_url.startswith(cluster.urls[0] + "/"))
+    console.wait_for_text(f"Targets\n{trip_count}")
+    console.open_page("operations")
+    console.retry_until(lambda: "Episode open" not in console.get_text("#status"))
+    console.retry_until(lambda: "no leader" not in console.get_text("#status"))
+    console.click("Restore zone")
+    console.confirm_dialog()
+    wait_until(lambda: list_operations(cluster, "close"))
+    assert len({record["zone"] for record in list_operations(cluster, "close")}) == 1
+    console.click("Restore all")
+    console.confirm_dialog()
+    console.wait_for_text("No feeder is shed")
+    wait_until(lambda: len(list_operations(cluster, "close")) == trip_count)
+
+
+def test_invalid_setting_conflict_and_rollback(cluster, console):
+    console.open_page("settings")
+    console.fill("gains.1", -4)
+    console.click("Preview changes")
+    console.wait_for_text("gains[1]", "dialog")
+    console.click("Cancel")
+
+    console.fill("gains.1", 1.2)
+    cluster.run_step("set_settings", "gain_scale=1.1")
+    console.wait_for_text("while you were editing")
+    console.click("Preview changes")
+    console.click("Confirm")
+    console.wait_for_text("revision", "dialog [role=alert]")
+    console.click("Cancel")
+    assert cluster.read_api("/settings")["settings"]["gains"][1] == 1
+
+    console.click("Discard edits")
+    console.retry_until(lambda: "while you were editing" not in console.get_text())
+    console.click("Roll back")
+    console.confirm_dialog()
+    console.wait_for_text("gain scale: 1.1 → 1")
+
+
+def test_functional_test_what_if_and_manual_shed(cluster, console):
+    rows = cluster.read_api("/matrix")["contingencies"]
+    first, second = sorted(rows, key=lambda row: -row["feeder_count"])[:2]
+    console.open_page(f"what-if/{first['contingency']},{second['contingency']}")
+    console.wait_for_text("Called for by")
+
+    console.open_page("operations")
+    console.find_element(f"[name=contingency] [value='{first['contingency']}']").click()
+    console.click("Run test")
+    console.confirm_dialog()
+    console.wait_for_text("no breaker was opened")
+    console.wait_for_text("Commanded after")
+    console.wait_for_text("Not tripped\n0")
+    assert list_operations(cluster, "trip") == []
+
+    console.open_page("operations")
+    console.fill("load_mw", 30)
+    console.click("Shed load")
+    console.confirm_dialog("drill")
+    console.wait_for_text("feeders shed", "#status")
+    wait_until(lambda: sum(trip["load_mw"] for trip in list_operations(cluster, "trip")) > 27)
+
+
+def test_lost_detector_alarm_and_stale_display(cluster, console):
+    cluster.run_step("kill", "nodes=detectors:A")
+    console.open_page("health")
+    console.wait_for_text("silent")
+    console.open_page("alarms")
+    console.click("Acknowledge")
+    console.wait_for_text(f"by {cluster.description['user']}")
+
+    cluster.run_step("pause", "nodes=controllers")
+    console.wait_for_text("STALE DATA", "#stale")
+    cluster.run_step("resume", "nodes=down")
+    console.retry_until(lambda: console.get_text("#stale") == "")

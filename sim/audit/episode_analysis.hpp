@@ -16,6 +16,8 @@ inline constexpr Duration table_life = 10s;
 inline constexpr Duration start_up_time = 2s;
 /// The time after an event that its make-up and its records may take.
 inline constexpr Duration follow_up_time = 2s;
+/// On a path that fails less often than this, a message that is repeated arrives within a second.
+inline constexpr double max_reliable_failure_probability = 1e-3;
 
 /// One event with the events before it in its episode.
 struct Prefix {

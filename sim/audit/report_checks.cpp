@@ -95,6 +95,25 @@ void check_controller(const Audit& audit, const Episode& episode, std::span<cons
   }
 }
 
+/// A controller that no detector reaches learns of a trip from the substation's confirmation.
+void check_confirmed_trips(const Audit& audit, const Episode& episode, const Event& event,
+                           NodeId controller) {
+  const RunRecords& run = audit.run;
+  for (const auto& [feeder, command] : episode.trips) {
+    const Interval interval{command->time, command->time + final_report_deadline};
+    const NodeId substation{Role::substation, run.grid.get_feeder_substation(feeder)};
+    if (command->has_operated && command->event_id == event.id && interval.to <= run.span.to &&
+        run.faults.is_running(controller, {interval.from - start_up_time, interval.to}) &&
+        run.faults.count_paths(substation, controller, interval) > 0 &&
+        run.faults.compute_path_failure_probability(interval) < max_reliable_failure_probability) {
+      const std::vector<const Report*> reports = list_reports(episode, controller.index, feeder);
+      audit.findings.check(Promise::p3, !reports.empty() && reports.front()->time <= interval.to,
+                           "event {}: controller {} had not reported feeder {} 1 s after its trip",
+                           event.id, controller.index, feeder);
+    }
+  }
+}
+
 void check_tripped_reports(const Audit& audit, const Episode& episode, const Event& event) {
   for (const auto& [feeder, reports] : event.reports) {
     TimePoint opened_at =
@@ -128,6 +147,7 @@ void check_reports(const Audit& audit) {
           check_controller(audit, episode, prefixes, node);
         } else {
           audit.findings.add_exception(Promise::p3, "controller stopped, starting or not reached");
+          check_confirmed_trips(audit, episode, *prefixes.back().event, node);
         }
       }
     }

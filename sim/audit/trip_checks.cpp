@@ -38,9 +38,20 @@ bool may_lack_combined_entry(const RunRecords& run, std::span<const Prefix> pref
                              [&](Interval cut_off) { return cut_off.overlaps(distribution); });
 }
 
+/// A substation that has tripped on the episode's version alone is held to its entry.
+bool may_use_other_version(const RunRecords& run, const Episode& episode, SubstationId substation) {
+  std::set<Version> versions;
+  for (const auto& [feeder, command] : episode.trips) {
+    if (run.grid.get_feeder_substation(feeder) == substation) {
+      versions.insert(command->version);
+    }
+  }
+  return episode.has_mixed_versions() && versions != std::set{episode.record->version};
+}
+
 const char* find_exception(const RunRecords& run, const Episode& episode,
                            std::span<const Prefix> prefixes, FeederId feeder) {
-  if (episode.has_mixed_versions()) {
+  if (may_use_other_version(run, episode, run.grid.get_feeder_substation(feeder))) {
     return "episode with mixed versions, judged under P1";
   }
   return may_lack_combined_entry(run, prefixes, feeder)
@@ -114,10 +125,32 @@ void check_prefix(const Audit& audit, const Episode& episode, std::span<const Pr
   }
 }
 
+/// Each side of a partition must shed on time, whichever version it uses.
+void check_trips_on_other_versions(const Audit& audit, const Episode& episode) {
+  for (const auto& [feeder, command] : episode.trips) {
+    if (!command->has_operated || command->cause != "table" ||
+        command->version == episode.record->version) {
+      continue;
+    }
+    const Event& event = audit.run.events.at(command->event_id);
+    const std::array prefixes = {Prefix{&event}};
+    const NodeId node{Role::substation, audit.run.grid.get_feeder_substation(feeder)};
+    if (is_reachable(prefixes, node.index) &&
+        count_tolerated_losses(compute_miss_probability(audit.run, prefixes, node)) == 0) {
+      const Duration latency = command->time - event.time;
+      audit.findings.late_count += latency > trip_deadline ? 1 : 0;
+      audit.findings.check(Promise::p2, latency <= trip_deadline,
+                           "event {}: feeder {} was commanded on version {} after {:.1f} ms",
+                           event.id, feeder, command->version, to_milliseconds(latency));
+    }
+  }
+}
+
 }  // namespace
 
 void check_trip_deadlines(const Audit& audit) {
   for (const Episode& episode : audit.episodes) {
+    check_trips_on_other_versions(audit, episode);
     for (std::size_t count = 1; count <= episode.prefixes.size(); ++count) {
       check_prefix(audit, episode, std::span(episode.prefixes).first(count));
     }

@@ -106,9 +106,10 @@ bool may_be_unknown(const RunRecords& run, const Event& event) {
 void check_recorded_trips(const Audit& audit, const Episode& episode) {
   const RunRecords& run = audit.run;
   const Interval follow_up{episode.span.from, episode.span.to + follow_up_time};
-  const bool is_undisturbed = follow_up.to <= run.span.to && !run.faults.has_partition(follow_up) &&
-                              !run.faults.has_stopped_node(follow_up) &&
-                              run.faults.compute_path_failure_probability(follow_up) < 1e-3;
+  const bool is_undisturbed =
+      follow_up.to <= run.span.to && !run.faults.has_partition(follow_up) &&
+      !run.faults.has_stopped_node(follow_up) &&
+      run.faults.compute_path_failure_probability(follow_up) < max_reliable_failure_probability;
   for (const auto& [feeder, command] : episode.trips) {
     const auto acknowledged = run.acknowledgements.find(command->event_id);
     const bool is_acknowledged =

@@ -137,9 +137,10 @@ std::string render_physics(const std::filesystem::path& directory) {
                               record.at("max_loading_percent") > 100),
                     format_member(record, "max_loading_without_shed_percent")});
   });
-  return render_table("Grid after each episode",
-                      {"events", "shed, MW", "nadir, Hz", "highest loading, %", "with no shed, %"},
-                      rows);
+  return render_table(
+      "Grid after each episode",
+      {"events", "shed, MW", "nadir if not restored, Hz", "highest loading, %", "with no shed, %"},
+      rows);
 }
 
 double get_scenario_time_s(const json& record, TimePoint start) {

@@ -77,6 +77,15 @@ TEST_F(StatedExceptionTest, MixedVersionsNeedAPartitionAndAnAlarm) {
   EXPECT_THAT(list_violated_promises(), ElementsAre("P1"));
 }
 
+TEST_F(StatedExceptionTest, SideWithAnotherVersionMustStillShedOnTime) {
+  add_version(4000, 8, "cc");
+  add_step(4000, "partition", {{"nodes", {"substation:3"}}, {"from", {"detector:0"}}});
+  add_alarm(5500, "controller:0", "mixed_versions/0-1");
+  change_records("reports", {{"feeder", 3}}, {{"time_us", 5'190'000}});
+  change_records("breakers", {{"feeder", 3}}, {{"version", 8}, {"time_us", 5'160'000}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P2"));
+}
+
 TEST_F(StatedExceptionTest, MissIsExcusedOnlyOutsideTheLossEnvelope) {
   fail_target(3, "unreachable");
   description_["network"]["loss_percent"] = 20;
@@ -85,16 +94,24 @@ TEST_F(StatedExceptionTest, MissIsExcusedOnlyOutsideTheLossEnvelope) {
   EXPECT_THAT(list_violated_promises(), ElementsAre());
 }
 
-TEST_F(StatedExceptionTest, ControllerThatIsStoppedOrNotReachedNeedNotReport) {
+TEST_F(StatedExceptionTest, ControllerThatIsNotReachedReportsFromConfirmations) {
   erase_records("reports", {{"controller", 1}});
-  erase_records("reports", {{"controller", 2}});
+  change_records("reports", {{"controller", 2}}, {{"time_us", 5'300'000}});
   add_step(1000, "kill", {{"nodes", {"controller:1"}}});
   add_step(1000, "partition", json::parse(R"({"nodes": ["controller:2"],
       "from": ["detector:0", "detector:1"], "one_way": true})"));
   EXPECT_THAT(list_violated_promises(), ElementsAre("P3"));
   records_["steps"].back()["one_way"] = false;
   EXPECT_THAT(list_violated_promises(), ElementsAre());
-  add_step(2000, "restart", {{"nodes", {"controller:1"}}});
+  erase_records("reports", {{"controller", 2}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P3"));
+}
+
+TEST_F(StatedExceptionTest, RestartedControllerMustReportOnceItHasStarted) {
+  erase_records("reports", {{"controller", 1}});
+  add_step(4000, "restart", {{"nodes", {"controller:1"}}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  records_["steps"].back()["time_us"] = 2'000'000;
   EXPECT_THAT(list_violated_promises(), ElementsAre("P3"));
 }
 

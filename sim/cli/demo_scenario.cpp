@@ -1,12 +1,12 @@
 #include "sim/cli/demo_scenario.hpp"
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "sim/runner/console_output.hpp"
 #include "sim/runner/process.hpp"
+#include "transport/scheduling.hpp"
 
 namespace ras::sim {
 namespace {
@@ -17,11 +17,8 @@ constexpr double bytes_per_gib = 1 << 30;
 
 // A container sees the whole host; its own limits are in the cgroup files, "max" if unlimited.
 
-double count_usable_cores() {
-  cpu_set_t cores;
-  CPU_ZERO(&cores);
-  sched_getaffinity(0, sizeof cores, &cores);
-  const double core_count = CPU_COUNT(&cores);
+double get_core_allowance() {
+  const auto core_count = static_cast<double>(count_usable_cores());
   double quota = 0;
   double period = 0;
   return std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period
@@ -39,7 +36,7 @@ double get_usable_memory_gib() {
 }  // namespace
 
 std::filesystem::path choose_demo_scenario() {
-  const double core_count = count_usable_cores();
+  const double core_count = get_core_allowance();
   const double memory_gib = get_usable_memory_gib();
   if (core_count >= rated_core_count && memory_gib >= rated_memory_gib) {
     return find_installed_file("../share/ras/scenarios/rated.toml");

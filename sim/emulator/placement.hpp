@@ -11,6 +11,8 @@ inline constexpr int protection_network_priority = 20;
 inline constexpr int control_network_priority = 8;
 inline constexpr int feeder_priority = 6;
 inline constexpr int telemetry_network_priority = 5;
+/// The threads that time the steps and stamp the records.
+inline constexpr int runner_priority = 6;
 
 /// The core that a field node, its station equipment and the protection shard that delivers to it
 /// should share, so that a delivery wakes no other core. It is nullopt if this process may not

@@ -1,6 +1,8 @@
 #include "sim/runner/step_player.hpp"
 
+#include "sim/emulator/placement.hpp"
 #include "sim/runner/console_output.hpp"
+#include "transport/scheduling.hpp"
 
 namespace ras::sim {
 namespace {
@@ -44,7 +46,13 @@ StepPlayer::StepPlayer(Cluster& cluster)
       load_meter_(cluster),
       operator_actions_(cluster),
       steps_(cluster.get_deployment().get_output().get_path(), "steps.jsonl") {
+  request_realtime_priority(runner_priority);
   cluster.set_push_handler([this](const TablePush& push) { schedule_.add_push(push); });
+}
+
+StepPlayer::~StepPlayer() {
+  cluster_.set_push_handler({});
+  release_realtime_priority();
 }
 
 void StepPlayer::schedule_step(Step step, TimePoint origin) {

@@ -11,7 +11,7 @@ namespace ras::sim {
 class StepPlayer {
  public:
   explicit StepPlayer(Cluster& cluster);
-  ~StepPlayer() { cluster_.set_push_handler({}); }
+  ~StepPlayer();
 
   TimePoint get_start_time() const { return start_time_; }
   LoadMeter& get_load_meter() { return load_meter_; }

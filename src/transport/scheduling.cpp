@@ -41,6 +41,10 @@ bool request_realtime_priority(int priority) {
   return false;
 }
 
+void release_realtime_priority() {
+  set_scheduling({.nice = getpriority(PRIO_PROCESS, 0)});
+}
+
 void minimize_timer_slack() {
   prctl(PR_SET_TIMERSLACK, 1);
 }

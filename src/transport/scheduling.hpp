@@ -15,6 +15,8 @@ inline constexpr int report_path_priority = 7;
 /// Threads that it starts later are ordinary. Use it only on threads whose work is brief.
 /// The priority, 1 to 99, orders real-time threads among themselves.
 bool request_realtime_priority(int priority = trip_path_priority);
+/// Makes the calling thread an ordinary one again.
+void release_realtime_priority();
 
 /// Makes the calling thread's sleeps and timed waits end on time; the default slack is 50 us.
 void minimize_timer_slack();

@@ -8,6 +8,7 @@ import struct
 from network_namespace import EQUIPMENT_INTERFACE
 
 ETHER_TYPE = 0x88B8
+EQUIPMENT_MAC = "02:00:00:00:00:01"
 POSITION_CLOSED, POSITION_OPEN = b"\x06\x80", b"\x06\x40"
 QUALITY_GOOD, QUALITY_TEST = b"\x03\x00\x00", b"\x03\x00\x10"
 
@@ -75,7 +76,8 @@ class EthernetWire:
 
     def send_pdu(self, _config, app_id, pdu):
         header = struct.pack(">HHHI", ETHER_TYPE, app_id, len(pdu) + 8, 0)
-        self.socket.send(bytes.fromhex("010ccd010001 020000000001") + self.tag + header + pdu)
+        addresses = bytes.fromhex("010ccd010001" + EQUIPMENT_MAC.replace(":", ""))
+        self.socket.send(addresses + self.tag + header + pdu)
 
     def receive_pdu(self):
         """Returns the APPID and the PDU."""

@@ -4,7 +4,7 @@ import pytest
 from cluster_support import wait_until
 from field_equipment import FEEDER_COUNT, MEMBERS_PER_COMMAND
 from field_site import EQUIPMENT_ADDRESS, VLAN_ID, FieldSite
-from goose_wire import QUALITY_TEST
+from goose_wire import EQUIPMENT_MAC, QUALITY_TEST, EthernetWire, encode_float, encode_pdu
 from network_namespace import DAEMON_INTERFACE
 from packet_capture import PacketCapture
 
@@ -15,7 +15,7 @@ TESTS = 'goose.gocbRef == "S1RAS0/LLN0$GO$Test"'
 def start_capture(namespace, link, path):
     if link == "routable":
         return PacketCapture(namespace, "lo", f"udp and dst host {EQUIPMENT_ADDRESS[0]}", path)
-    return PacketCapture(namespace, DAEMON_INTERFACE, "outbound", path)
+    return PacketCapture(namespace, DAEMON_INTERFACE, f"not ether src {EQUIPMENT_MAC}", path)
 
 
 @pytest.mark.parametrize("link", ["ethernet", "vlan", "routable"])
@@ -78,3 +78,12 @@ def test_simulated_test_quality_and_reconfigured_trips_open_nothing(namespace, t
             for record in site.read_log("substation-1", "alarm")
         )
     )
+
+
+def test_the_capture_reports_a_malformed_frame(namespace, tmp_path):
+    capture = PacketCapture(
+        namespace, DAEMON_INTERFACE, f"ether src {EQUIPMENT_MAC}", tmp_path / "goose.pcapng"
+    )
+    block = {"reference": "Block", "data_set": "Set", "revision": 1}
+    EthernetWire(namespace, None).send_pdu(None, 1, encode_pdu(block, 1, 0, [encode_float(1)])[:-3])
+    wait_until(capture.list_faulty_packets)

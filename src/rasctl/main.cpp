@@ -20,8 +20,8 @@ void add_global_options(CLI::App& app, GlobalOptions& options) {
   app.add_option("--ca-file", options.ca_file, "The deployment's ca.pem");
   app.add_option("--token-file", options.token_file, "A file that holds your token");
   app.add_option("--controller", options.controller, "Use only this controller of the profile");
-  app.add_flag("--json", options.is_json, "Print JSON, as docs/openapi.yaml specifies it");
-  app.set_version_flag("-V,--program-version", RAS_VERSION);
+  app.add_flag("--json", options.is_json, "Print JSON, for scripts");
+  app.set_version_flag("--version", RAS_VERSION);
 }
 
 ExitStatus report_error(ExitStatus status, const std::exception& error) {
@@ -47,6 +47,9 @@ ExitStatus run_rasctl(int argument_count, char** arguments) {
       throw std::system_error(errno, std::generic_category(), "write to standard output");
     }
     return session.exit_status;
+  } catch (const CLI::RequiredError& error) {
+    fmt::print(stderr, "{}\nrasctl: {}\n", app.help(), error.what());
+    return ExitStatus::invalid_input;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? ExitStatus::success : ExitStatus::invalid_input;
   } catch (const CommandError& error) {

@@ -3,9 +3,10 @@
 import csv
 import io
 import json
+import subprocess
 
 import pytest
-from cluster_support import wait_until
+from cluster_support import BIN_DIRECTORY, wait_until
 
 
 @pytest.fixture
@@ -137,6 +138,20 @@ def test_an_event_is_explained(cluster):
     assert sorted(int(row["feeder"]) for row in trips) == opened
     assert [row["time_utc"] for row in trips] == sorted(row["time_utc"] for row in trips)
     cluster.restore_grid()
+
+
+def test_watch_continues_on_another_controller(cluster):
+    command = [BIN_DIRECTORY / "rasctl", "--profile", cluster.description["profile_file"]]
+    with subprocess.Popen([*command, "watch", "--json"], stdout=subprocess.PIPE) as watch:
+        try:
+            events = map(json.loads, watch.stdout)
+            assert next(events)["data"]["controller"] == 0
+            cluster.run_step("restart", "nodes=controller:0")
+            assert any(event["type"] == "reset" for event in events)
+            assert any(event["type"] == "version" for event in events)
+        finally:
+            watch.terminate()
+    cluster.check_rasctl("status", "--controller", 0, "--wait-healthy", 60)
 
 
 def test_rasctl_fails_over_and_an_alarm_is_acknowledged(cluster):

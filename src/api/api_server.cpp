@@ -6,6 +6,7 @@
 #include "api/event_stream.hpp"
 #include "api/http_request.hpp"
 #include "api/static_content.hpp"
+#include "transport/scheduling.hpp"
 
 namespace ras {
 
@@ -22,6 +23,9 @@ class ApiServer::Dispatcher {
  private:
   /// How often a stream's thread checks whether the server is stopping.
   static constexpr Duration stream_poll_period = 200ms;
+  /// A report has a deadline, so a stream runs ahead of the table computation and of API reads, and
+  /// behind every other real-time thread.
+  static constexpr int stream_priority = 1;
 
   void handle_request(const httplib::Request& http, httplib::Response& response) {
     try {
@@ -121,7 +125,12 @@ class ApiServer::Dispatcher {
       throw HttpError(http_status::unavailable, "{} streams are open, which is the limit",
                       max_stream_count);
     }
-    const auto send_events = [this, stream, credentials](std::size_t, httplib::DataSink& sink) {
+    const auto send_events = [this, stream, credentials](std::size_t offset,
+                                                         httplib::DataSink& sink) {
+      // The thread serves nothing after its stream.
+      if (offset == 0) {
+        request_realtime_priority(stream_priority);
+      }
       try {
         const std::string text = stream->read_text(stream_poll_period);
         if (!text.empty() && !sink.write(text.data(), text.size())) {

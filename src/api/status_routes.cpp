@@ -113,7 +113,7 @@ Json make_status_document(const Context& context, const ControllerView& view) {
           {"telemetry_received_per_s", std::round(status.telemetry_received_per_s)},
           {"table_computation_ms", to_milliseconds(status.table_computation_time)},
           {"key_epochs", status.key_epochs},
-      {"drop_counts", convert_counts(drop_cause_names, status.drop_counts)}};
+          {"drop_counts", convert_counts(drop_cause_names, status.drop_counts)}};
 }
 
 Reply get_status(Context& context, const Request& request) {

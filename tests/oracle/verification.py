@@ -60,6 +60,7 @@ class Verdict:
     is_secure: bool
     is_secure_without_shed: bool
     is_alarmed: bool
+    splits_grid: bool
     #: Whether any shed could secure the case; only computed if it is alarmed.
     is_securable: bool = True
     #: The linear program's MW, without and with the entries of the proper subsets forced.
@@ -78,6 +79,7 @@ def judge_case(grid, table, contingencies, computes_minimum=True):
         outage.is_secure(bus_shed_mw),
         outage.is_secure(np.zeros(grid.bus_count)),
         table.is_alarmed(contingencies),
+        not outage.is_main_island.all(),
     )
     costs = table.details["zone_costs"]
     if verdict.is_alarmed:
@@ -99,7 +101,9 @@ def list_silent_failures(verdicts):
 
 
 def list_needless_alarms(verdicts):
-    return [item.contingencies for item in verdicts if item.is_alarmed and item.is_securable]
+    """An outage that splits the grid deserves its alarm, whatever is shed."""
+    alarmed = [item for item in verdicts if item.is_alarmed and not item.splits_grid]
+    return [item.contingencies for item in alarmed if item.is_securable]
 
 
 def compute_ratio_percentiles(verdicts, attribute):

@@ -16,7 +16,7 @@ from reference_physics import Grid  # noqa: E402
 
 LARGE_CASES = ("case_ACTIVSg2000", "case1354pegase")
 HEADER = (
-    "| grid | table | cases | count | insecure with no shed | alarmed | alarmed, LP feasible "
+    "| grid | table | cases | count | insecure with no shed | alarmed | alarmed, securable "
     "| insecure, not alarmed | shed / LP p50, p95 | shed / monotone LP p50, p95 |\n"
     + "| --- " * 10
     + "|"

@@ -27,7 +27,7 @@ export function formatIdentifier(identifier) {
 
 /** @param {{name: string}[]} items @param {number} id */
 export function formatName(items, id) {
-  return `${id} ${items[id]?.name ?? "(unknown)"}`;
+  return `${items[id]?.name ?? "unknown"} (${id})`;
 }
 
 /**

@@ -28,7 +28,7 @@ function createMatrixRow(grid, row) {
     createCell(row.feeder_count, "number"),
     row.zone_mw.map((loadMw) =>
       loadMw > 0
-        ? createCell(Math.ceil(loadMw), `number level-${Math.ceil((3 * loadMw) / peakMw)}`)
+        ? createCell(Math.ceil(loadMw), `number level-${Math.ceil(3 * (loadMw / peakMw))}`)
         : createElement("td"),
     ),
   );

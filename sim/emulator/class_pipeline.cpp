@@ -38,7 +38,7 @@ ClassPipeline::~ClassPipeline() {
 }
 
 void ClassPipeline::run_ingress(Ingress& ingress) {
-  configure_thread(policy_, "ingress");
+  configure_thread(policy_, "ingress", policy_.ingress_priority);
   ReceiveBatch batch(ingress_batch_size);
   SharedNetwork::ModelCache cache;
   Packets packets;

@@ -15,20 +15,22 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
     return std::clamp<std::size_t>(core_count / cores_per_thread, 1, max_count);
   };
   if (traffic_class == TrafficClass::protection) {
-    return {traffic_class, 1, core_count, 0us, protection_network_priority};
+    return {
+        traffic_class, 1, core_count, 0us, protection_ingress_priority, protection_shard_priority};
   }
   if (traffic_class == TrafficClass::control) {
-    return {traffic_class, 1, scale_threads(4, 16), 1ms, control_network_priority};
+    return {traffic_class,           1, scale_threads(4, 16), 1ms, control_network_priority,
+            control_network_priority};
   }
-  return {traffic_class, scale_threads(16, 4), scale_threads(6, 5), 1ms,
-          telemetry_network_priority};
+  return {traffic_class, scale_threads(16, 4),       scale_threads(6, 5),
+          1ms,           telemetry_network_priority, telemetry_network_priority};
 }
 
-void configure_thread(const ClassPolicy& policy, std::string_view job) {
+bool configure_thread(const ClassPolicy& policy, std::string_view job, int priority) {
   const std::string name = fmt::format("{}-{}", job, static_cast<int>(policy.traffic_class));
   pthread_setname_np(pthread_self(), name.c_str());
   minimize_timer_slack();
-  request_realtime_priority(policy.priority);
+  return request_realtime_priority(priority);
 }
 
 }  // namespace ras::sim

@@ -12,14 +12,16 @@ struct ClassPolicy {
   /// If not 0, the threads work at most once in this period, and what is then due for one node is
   /// sent together. If 0, they send each datagram when it is due.
   Duration batch_period{};
-  int priority = 0;
+  int ingress_priority = 0;
+  int shard_priority = 0;
 
   bool is_batched() const { return batch_period > 0us; }
 };
 
 ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count);
 
-/// Names the calling thread, and sets its priority and timer slack.
-void configure_thread(const ClassPolicy& policy, std::string_view job);
+/// Names the calling thread, and sets its timer slack. Returns whether it got the real-time
+/// priority.
+bool configure_thread(const ClassPolicy& policy, std::string_view job, int priority);
 
 }  // namespace ras::sim

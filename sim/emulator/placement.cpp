@@ -2,14 +2,12 @@
 
 #include <future>
 
-#include "transport/scheduling.hpp"
-
 namespace ras::sim {
 
 std::optional<int> find_home_core(std::uint32_t node_number) {
   static const std::vector<int> cores = list_usable_cores();
   static const bool has_realtime_priority =
-      std::async(std::launch::async, request_realtime_priority, protection_network_priority).get();
+      std::async(std::launch::async, request_realtime_priority, protection_ingress_priority).get();
   return has_realtime_priority ? std::optional(cores[node_number % cores.size()]) : std::nullopt;
 }
 

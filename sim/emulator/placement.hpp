@@ -3,11 +3,16 @@
 #include <cstdint>
 #include <optional>
 
+#include "transport/scheduling.hpp"
+
 namespace ras::sim {
 
 // Real-time priorities of the test bed, on the scale of transport/scheduling.hpp. The network and
 // the equipment are hardware in the field, so other work on the host must not delay them.
-inline constexpr int protection_network_priority = 20;
+inline constexpr int protection_ingress_priority = 20;
+/// A shard takes turns with the nodes on its core. When the core is behind, they finish with first
+/// copies before repeats are sent, and later copies reach a node together, in one wake-up.
+inline constexpr int protection_shard_priority = trip_path_priority;
 inline constexpr int control_network_priority = 8;
 inline constexpr int feeder_priority = 6;
 inline constexpr int telemetry_network_priority = 5;

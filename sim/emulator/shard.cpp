@@ -123,7 +123,7 @@ bool Shard::wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets) {
 }
 
 void Shard::run() {
-  configure_thread(policy_, "shard");
+  const bool is_realtime = configure_thread(policy_, "shard", policy_.shard_priority);
   std::vector<std::shared_ptr<const Packet>> packets;
   std::vector<Delivery> batch;
   while (wait_for_work(packets)) {
@@ -144,6 +144,8 @@ void Shard::run() {
     send_deliveries(batch);
     if (policy_.is_batched() && batch.size() < max_due_count) {
       std::this_thread::sleep_until(start + policy_.batch_period);
+    } else if (is_realtime && !due_.empty()) {
+      std::this_thread::yield();
     }
     batch.clear();
   }

@@ -7,7 +7,7 @@
 
 namespace ras {
 
-/// The alarms that a controller raises itself; docs/controller.md gives each one's condition. It
+/// The alarms that a controller raises itself; docs/alarms.md gives each one's condition. It
 /// also shows those of arming/arming_alarm.hpp, and each FieldAlarm with the prefix "node_".
 namespace alarm_names {
 inline constexpr std::string_view no_quorum = "no_quorum";
@@ -25,6 +25,10 @@ inline constexpr std::string_view mixed_versions = "mixed_versions";
 inline constexpr std::string_view unknown_event = "unknown_event";
 inline constexpr std::string_view shed_incomplete = "shed_incomplete";
 inline constexpr std::string_view breaker_failed = "breaker_failed";
+inline constexpr std::array all = {
+    no_quorum,   recovering,         peer_lost,     disk_failure,       clock_suspect,
+    table_stale, table_disagreement, node_silent,   detector_side_lost, detector_site_lost,
+    plane_lost,  mixed_versions,     unknown_event, shed_incomplete,    breaker_failed};
 }  // namespace alarm_names
 
 struct Alarm {

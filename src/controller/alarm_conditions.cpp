@@ -14,8 +14,9 @@ namespace {
 
 constexpr std::size_t max_named_count = 8;
 constexpr std::size_t reviewed_episode_count = 32;
-/// By then the confirmations and any make-up have been committed.
-constexpr Duration review_delay = 3s;
+/// By then the confirmations have been committed. A make-up that is still under way is alarmed
+/// until it is confirmed.
+constexpr Duration review_delay = 900ms;
 constexpr double min_shed_fraction = 0.95;
 
 template <typename Items>
@@ -80,8 +81,10 @@ std::vector<Alarm> review_episode(std::span<const EventPointer> episode) {
   const PrefixEntry& entry = summary.prefix_entries.back();
   const auto missing = subtract_feeders(entry.feeders, summary.tripped_feeders);
   const bool is_made_up = subtract_feeders(missing, summary.excluded_feeders).empty() &&
+                          episode.back()->is_makeup_sufficient &&
                           summary.tripped_mw >= min_shed_fraction * entry.load_mw;
-  if (!missing.empty() && !is_made_up) {
+  // The local default also selects feeders that were open already.
+  if (entry.table.version != default_version && !missing.empty() && !is_made_up) {
     add_alarm(alarms, alarm_names::shed_incomplete, subject,
               fmt::format("{:.1f} of {:.1f} MW is known to be shed; no trip of feeders {}",
                           summary.tripped_mw, entry.load_mw, list_first_items(missing)));

@@ -168,6 +168,11 @@ void Controller::update_alarms(Duration monotonic) {
   if (auto difference = scheduler_.get_disagreement()) {
     add_alarm(alarms, alarm_names::table_disagreement, "", std::move(*difference));
   }
+  if (coverage_.is_mostly_silent()) {
+    add_alarm(alarms, arming_alarm_names[static_cast<std::size_t>(ArmingAlarmKind::shortfall)], "",
+              fmt::format("only {} of {} substations are heard, so no table is computed",
+                          coverage_.get_heard_substation_count(), model_->substations.size()));
+  }
   if (const TableDetails* const details = scheduler_.get_newest_details()) {
     for (const ArmingAlarm& alarm : details->alarms) {
       add_alarm(alarms, arming_alarm_names.at(static_cast<std::size_t>(alarm.kind)), "",

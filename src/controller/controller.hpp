@@ -156,7 +156,7 @@ class Controller {
   /// When a leader was last known, on the monotonic clock.
   Duration leader_known_at_;
   RateLimit time_requests_{1s};
-  RateLimit alarm_updates_{500ms};
+  RateLimit alarm_updates_{250ms};
   RateLimit field_views_{500ms};
   bool was_armed_ = false;
 

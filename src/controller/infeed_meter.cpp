@@ -16,10 +16,14 @@ constexpr Duration max_baseline_age = 1500ms;
 constexpr double load_error = 0.003;
 constexpr double load_error_per_s = 0.002;
 constexpr double pickup_error = 0.05;
+/// Until this long after the flows have settled, some healthy points are still to be measured. An
+/// area is then larger and less certain than it will be, so only a clear result counts.
+constexpr Duration measurement_delay = 700ms;
 
+/// NaN if there is no value. An estimate that needs it is then NaN too, and proves nothing.
 double get_median(std::vector<double> values) {
   if (values.empty()) {
-    return 0;
+    return NAN;
   }
   const auto middle = values.begin() + std::ssize(values) / 2;
   std::ranges::nth_element(values, middle);
@@ -70,6 +74,32 @@ struct InfeedMeter::Area {
   double unexplained_shed_mw = 0;
   double unmeasured_load_mw = 0;
   double unmeasured_pickup_mw = 0;
+
+  std::vector<FeederId> select_connected(std::vector<FeederId> suspects, const auto& get_load_mw,
+                                         double elapsed_s, bool accepts_partial_shed) const {
+    double expected_mw = 0;
+    for (const FeederId feeder : suspects) {
+      expected_mw += get_load_mw(feeder);
+    }
+    const double error_mw = unmeasured_load_mw * (load_error + load_error_per_s * elapsed_s) +
+                            unmeasured_pickup_mw * pickup_error;
+    // A load that seems to have risen by much means that the balance is not to be trusted.
+    const bool is_conclusive =
+        has_measured_tie && expected_mw >= 3 * error_mw && unexplained_shed_mw >= -expected_mw / 2;
+    if (is_conclusive && unexplained_shed_mw <= error_mw) {
+      return suspects;
+    }
+    if (!is_conclusive || !accepts_partial_shed) {
+      return {};
+    }
+    double missing_mw = expected_mw - unexplained_shed_mw - error_mw;
+    std::erase_if(suspects, [&](FeederId feeder) {
+      const bool fits = get_load_mw(feeder) <= missing_mw;
+      missing_mw -= fits ? get_load_mw(feeder) : 0;
+      return !fits;
+    });
+    return suspects;
+  }
 };
 
 InfeedMeter::InfeedMeter(const ControllerContext& context)
@@ -168,9 +198,12 @@ void InfeedMeter::measure_equipment(const Equipment& equipment, const Comparison
       const double output_mw = comparison.get_baseline_mw(point, generator.output_mw);
       const bool is_lost = comparison.lost_generators.contains(index) ||
                            !context_.telemetry.find_point(point)->is_closed;
-      change_mw =
-          is_lost ? -output_mw : generator.participation * comparison.pickup_mw_per_participation;
-      area.unmeasured_pickup_mw += is_lost ? 0 : std::abs(change_mw);
+      const double pickup_mw =
+          is_lost || generator.participation == 0
+              ? 0
+              : generator.participation * comparison.pickup_mw_per_participation;
+      change_mw = is_lost ? -output_mw : pickup_mw;
+      area.unmeasured_pickup_mw += std::abs(pickup_mw);
     }
     area.unexplained_shed_mw -= change_mw;
   }
@@ -206,25 +239,9 @@ std::vector<FeederId> InfeedMeter::find_connected_feeders(std::span<const Feeder
     std::vector<FeederId> members;
     std::ranges::set_intersection(remaining, area.feeders, std::back_inserter(members));
     remaining = subtract_feeders(std::span(remaining).subspan(1), members);
-    double expected_mw = 0;
-    for (const FeederId feeder : members) {
-      expected_mw += get_load_mw(feeder);
-    }
-    const double error_mw = area.unmeasured_load_mw * (load_error + load_error_per_s * elapsed_s) +
-                            area.unmeasured_pickup_mw * pickup_error;
-    // A load that has risen beyond the error means that the balance is not to be trusted.
-    if (!area.has_measured_tie || expected_mw < 3 * error_mw ||
-        area.unexplained_shed_mw < -std::max(error_mw, expected_mw / 2)) {
-      continue;
-    }
-    const bool has_shed_nothing = area.unexplained_shed_mw <= error_mw;
-    double missing_mw = expected_mw - area.unexplained_shed_mw - error_mw;
-    for (const FeederId feeder : members) {
-      if (has_shed_nothing || get_load_mw(feeder) <= missing_mw) {
-        connected.push_back(feeder);
-        missing_mw -= get_load_mw(feeder);
-      }
-    }
+    std::ranges::copy(area.select_connected(members, get_load_mw, elapsed_s,
+                                            now >= settled_at + measurement_delay),
+                      std::back_inserter(connected));
   }
   std::ranges::sort(connected);
   return connected;

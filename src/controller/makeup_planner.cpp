@@ -1,5 +1,6 @@
 #include "controller/makeup_planner.hpp"
 
+#include "arming/entry_physics.hpp"
 #include "arming/makeup.hpp"
 #include "history/feeder_set.hpp"
 #include "protocol/timing.hpp"
@@ -13,12 +14,29 @@ constexpr Duration order_life = 1500ms;
 constexpr Duration opening_time = 100ms;
 /// Long enough to span a change of leader. After it the newer tables and the operators take over.
 constexpr Duration planning_window = 8s;
+/// Of the emergency rating, less a margin for the drift of the load since the snapshot.
+constexpr double max_loading_percent = 99.5;
 
 bool has_breaker_failed(std::span<const EventPointer> episode, FeederId feeder) {
   return std::ranges::any_of(episode, [&](const EventPointer& event) {
     return std::ranges::binary_search(event->trips, feeder, {},
                                       [](const StoredTrip& stored) { return stored.trip.feeder; });
   });
+}
+
+/// Whether shedding the planned feeders loads no branch beyond its rating, or beyond what the entry
+/// itself would have.
+bool has_same_relief(const GridModel& model, const TableDetails& details,
+                     std::span<const ContingencyId> contingencies, std::span<const FeederId> entry,
+                     std::span<const FeederId> planned) {
+  const EntryPhysics physics(model, details, contingencies);
+  const auto get_loading_percent = [&](std::span<const FeederId> feeders) {
+    return compute_max_loading_percent(model, physics.solve_after_shed(feeders).branch_flow_mw);
+  };
+  return get_loading_percent(planned) <=
+             std::max(max_loading_percent, get_loading_percent(entry)) &&
+         get_total_mw(details, planned) >=
+             std::min(physics.get_deficit_mw(), get_total_mw(details, entry));
 }
 
 }  // namespace
@@ -69,6 +87,12 @@ void MakeupPlanner::start_computation(EpisodeSummary summary, CommitMakeup comma
          CommitMakeup result = command;
          result.order.feeders =
              get_makeup_feeders(model, *table, contingencies, avoided, summary.makeup_feeders);
+         const std::vector<FeederId>& entry = summary.prefix_entries.back().feeders;
+         const std::vector<FeederId> planned = subtract_feeders(
+             unite_feeders(entry, unite_feeders(summary.makeup_feeders, result.order.feeders)),
+             avoided);
+         result.is_sufficient =
+             has_same_relief(model, table->details, contingencies, entry, planned);
          return ComputationResult{ComputationKind::makeup, std::move(result)};
        }});
 }
@@ -78,7 +102,9 @@ void MakeupPlanner::handle_result(ComputationResult result, TimePoint now) {
   auto& command = std::get<CommitMakeup>(*result.command);
   if (command.excluded_feeders.empty() && command.order.feeders.empty()) {
     replanned_event_ = command.order.event->id;
-    return;
+    if (command.is_sufficient) {
+      return;
+    }
   }
   // After a pause, or a later event, the evidence is out of date.
   const auto episode = context_.get_history().find_episode(command.order.event->id);

@@ -65,9 +65,9 @@ void TelemetryCoverage::handle_report(raft::PeerId peer, const CoverageReport& r
   peers_[peer] = {report.heard_substation_count, now};
 }
 
-bool TelemetryCoverage::is_sufficient() const {
-  return is_warm_ && !outdone_since_ &&
-         heard_substation_count_ >=
+bool TelemetryCoverage::is_mostly_silent() const {
+  return is_warm_ &&
+         heard_substation_count_ <
              min_heard_fraction * static_cast<double>(context_.model.substations.size());
 }
 

@@ -15,7 +15,10 @@ class TelemetryCoverage {
   void advance(TimePoint now);
   void handle_report(raft::PeerId peer, const CoverageReport& report, TimePoint now);
 
-  bool is_sufficient() const;
+  bool is_sufficient() const { return is_warm_ && !outdone_since_ && !is_mostly_silent(); }
+  /// Whether, after the start, too few substations are heard to compute a table.
+  bool is_mostly_silent() const;
+  std::uint32_t get_heard_substation_count() const { return heard_substation_count_; }
   /// Whether this leader has for a while heard much less than a follower, which should lead.
   bool should_abdicate(TimePoint now) const;
 

@@ -41,8 +41,10 @@ struct CommitMakeup {
   std::uint64_t expected_feeder_count = 0;
   std::vector<FeederId> excluded_feeders;
   TripOrder order;
+  /// False if a power flow shows that the order does not give back the lost relief.
+  bool is_sufficient = true;
 
-  RAS_FIELDS(expected_feeder_count, excluded_feeders, order)
+  RAS_FIELDS(expected_feeder_count, excluded_feeders, order, is_sufficient)
 };
 
 /// Telemetry has shown these feeders closed, each at the given time.

@@ -62,8 +62,9 @@ struct StoredEvent {
   /// to have opened, and the feeders ordered in their place.
   std::vector<FeederId> excluded_feeders;
   std::vector<FeederId> makeup_feeders;
+  bool is_makeup_sufficient = true;
 
-  RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders)
+  RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders, is_makeup_sufficient)
 };
 
 using EventPointer = std::shared_ptr<const StoredEvent>;

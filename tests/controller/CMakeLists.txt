@@ -1,0 +1,2 @@
+ras_add_test(controller_test ras_controller ras_physics)
+target_compile_definitions(controller_test PRIVATE RAS_DOCS_DIRECTORY="${PROJECT_SOURCE_DIR}/docs")

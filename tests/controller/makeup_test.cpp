@@ -1,0 +1,136 @@
+#include "history/feeder_set.hpp"
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class Makeup : public ControllerCluster {
+ protected:
+  void SetUp() override {
+    run_until_armed();
+    event = trip_contingency(find_large_contingency());
+  }
+
+  /// Silences the zone of the first target, and returns the targets in it.
+  std::set<FeederId> silence_first_zone() {
+    std::set<FeederId> silenced;
+    const ZoneId zone = model.get_feeder_zone(targets.front());
+    for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+      if (model.substations[substation].zone == zone) {
+        silent_substations.insert(substation);
+      }
+    }
+    std::ranges::copy_if(targets, std::inserter(silenced, silenced.end()),
+                         [&](FeederId feeder) { return model.get_feeder_zone(feeder) == zone; });
+    return silenced;
+  }
+
+  EpisodeSummary get_summary() const {
+    return summarize_episode(get_history().find_episode(event.id));
+  }
+
+  /// The entry, without the excluded feeders and with the make-up, relative to the entry.
+  double get_planned_fraction() const {
+    const EpisodeSummary summary = get_summary();
+    const PrefixEntry& entry = summary.prefix_entries.back();
+    return get_total_mw(decode_stored_details(*get_history().find_table(summary.table)),
+                        subtract_feeders(unite_feeders(entry.feeders, summary.makeup_feeders),
+                                         summary.excluded_feeders)) /
+           entry.load_mw;
+  }
+
+  void open_ordered_feeders() {
+    for (const FeederId feeder : get_ordered_feeders(BreakerAction::trip)) {
+      grid.set_feeder_closed(feeder, false);
+    }
+  }
+
+  EventRecord event;
+};
+
+TEST_F(Makeup, FailedBreakersAreReplacedAfterTheExpiry) {
+  const std::set<FeederId> jammed(targets.begin(), targets.begin() + 8);
+  open_targets(event, jammed);
+  for (const FeederId feeder : jammed) {
+    confirm_trip(event, feeder, TripOutcome::breaker_failed);
+  }
+  run_for(399ms);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
+  run_for(200ms);
+  EXPECT_THAT(get_summary().excluded_feeders, ElementsAreArray(jammed));
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip),
+              ElementsAreArray(get_summary().makeup_feeders));
+  EXPECT_NEAR(get_planned_fraction(), 1, 0.05);
+  open_ordered_feeders();
+  run_for(4s);
+  EXPECT_TRUE(has_alarm(0, alarm_names::breaker_failed));
+  EXPECT_FALSE(has_alarm(0, alarm_names::shed_incomplete));
+}
+
+TEST_F(Makeup, SilentZoneThatDidNotShedIsReplacedOutsideIt) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  run_for(1200ms);
+  EXPECT_THAT(get_summary().excluded_feeders, ElementsAreArray(silenced));
+  EXPECT_NEAR(get_planned_fraction(), 1, 0.05);
+  for (const FeederId feeder : get_summary().makeup_feeders) {
+    EXPECT_FALSE(silent_substations.contains(get_substation(feeder).index));
+  }
+}
+
+TEST_F(Makeup, SilentZoneThatDidShedCausesOnlyAnAlarm) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  for (const FeederId feeder : silenced) {
+    grid.set_feeder_closed(feeder, false);
+  }
+  run_for(9s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
+  EXPECT_TRUE(has_alarm(0, alarm_names::shed_incomplete));
+}
+
+TEST_F(Makeup, SilentZoneThatShedHalfIsNotOvercompensated) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  std::vector<FeederId> still_closed;
+  for (const FeederId feeder : silenced) {
+    if (feeder % 2 == 0) {
+      grid.set_feeder_closed(feeder, false);
+    } else {
+      still_closed.push_back(feeder);
+    }
+  }
+  run_for(1200ms);
+  open_ordered_feeders();
+  run_for(8s);
+  const TableDetails details = decode_stored_details(*get_history().find_table(event.pin));
+  EXPECT_NEAR(get_total_mw(details, get_summary().makeup_feeders),
+              get_total_mw(details, still_closed), 0.05 * get_total_mw(details, targets));
+}
+
+TEST_F(Makeup, IsRecomputedAfterALaterEvent) {
+  const std::set<FeederId> jammed(targets.begin(), targets.begin() + 12);
+  open_targets(event, jammed);
+  run_for(1s);
+  const std::vector<FeederId> first_makeup = get_summary().makeup_feeders;
+  open_ordered_feeders();
+  open_targets(trip_contingency(find_large_contingency(1)), jammed);
+  run_for(1s);
+  ASSERT_THAT(get_summary().events, SizeIs(2));
+  EXPECT_THAT(get_summary().makeup_feeders, IsSupersetOf(first_makeup));
+  EXPECT_GT(get_summary().makeup_feeders.size(), first_makeup.size());
+  EXPECT_NEAR(get_planned_fraction(), 1, 0.05);
+}
+
+TEST_F(Makeup, SurvivesTheLossOfTheLeader) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  nodes[get_leader()].controller.reset();
+  run_until([&] { return !get_ordered_feeders(BreakerAction::trip).empty(); }, 5s);
+  EXPECT_NEAR(get_planned_fraction(), 1, 0.05);
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,114 @@
+#include "arming/compute_table.hpp"
+#include "common/errors.hpp"
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+constexpr TimePoint start_time{1'800'000'000s};
+
+ReplicatedState make_state(const RetentionLimits& limits = {}) {
+  const GridModel& model = *get_test_model();
+  return {model, make_default_settings(model), get_test_default_table(), limits};
+}
+
+CommitTable make_table(Version version, Duration snapshot_offset) {
+  const GridModel& model = *get_test_model();
+  static const ComputedTable computed =
+      compute_table(model, make_nominal_snapshot(model), make_default_settings(model));
+  return {make_stored_table(computed, {start_time + snapshot_offset, version}, {}, 0)};
+}
+
+EventRecord make_event(ContingencyId contingency, const CommitTable& table, Duration offset) {
+  const TableId& pin = table.table.image.id;
+  return {{contingency, static_cast<std::uint32_t>(pin.version)},
+          pin.snapshot_time + offset,
+          pin,
+          pin.snapshot_time};
+}
+
+TEST(ReplicatedState, AVersionNumberNeverGetsASecondContent) {
+  ReplicatedState state = make_state();
+  const CommitTable first = make_table(1, 0s);
+  state.apply_command(first);
+  EXPECT_EQ(state.apply_command(make_table(1, 2s)).table, nullptr);
+  EXPECT_EQ(state.get_history().find_version(1)->digest, first.table.digest);
+}
+
+TEST(ReplicatedState, EpisodesDoNotDependOnTheOrderOfCommits) {
+  const std::array tables = {make_table(1, 0s), make_table(2, 2s), make_table(3, 6s)};
+  std::vector events = {make_event(0, tables[0], 1500ms), make_event(1, tables[0], 2500ms),
+                        make_event(2, tables[1], 1500ms), make_event(3, tables[2], 1500ms)};
+  std::optional<std::vector<PrefixEntry>> expected;
+  do {
+    ReplicatedState state = make_state();
+    for (const CommitTable& table : tables) {
+      state.apply_command(table);
+    }
+    for (const EventRecord& event : events) {
+      state.apply_command(RecordTrips{{event}});
+    }
+    const auto episodes = state.get_history().get_episodes();
+    ASSERT_THAT(episodes, ElementsAre(SizeIs(3), SizeIs(1)));
+    const auto entries = summarize_episode(episodes[0]).prefix_entries;
+    EXPECT_THAT(entries, Each(Field(&PrefixEntry::table, tables[0].table.image.id)));
+    EXPECT_EQ(entries, expected.value_or(entries));
+    expected = entries;
+  } while (std::ranges::next_permutation(events, {}, &EventRecord::id).found);
+}
+
+TEST(ReplicatedState, SecondMakeupForTheSameDeficitIsVoid) {
+  ReplicatedState state = make_state();
+  const CommitTable table = make_table(1, 0s);
+  const EventRecord event = make_event(0, table, 2s);
+  state.apply_command(table);
+  state.apply_command(RecordTrips{{event}});
+  EXPECT_TRUE(state.apply_command(CommitMakeup{0, {1}, {.feeders = {2}, .event = event}}).makeup);
+  EXPECT_FALSE(state.apply_command(CommitMakeup{0, {1}, {.feeders = {3}, .event = event}}).makeup);
+  EXPECT_THAT(state.get_history().events[0]->makeup_feeders, ElementsAre(2));
+}
+
+TEST(ReplicatedState, SnapshotSizeStopsGrowingAndRetainedEpisodesKeepTheirTables) {
+  ReplicatedState state = make_state({.event_count = 5, .recent_table_count = 2});
+  std::vector<std::size_t> sizes;
+  for (Version version = 1; version <= 60; ++version) {
+    const CommitTable table = make_table(version, version * 4s);
+    state.apply_command(table);
+    if (version % 2 == 0) {
+      state.apply_command(RecordTrips{{make_event(0, table, 2s)}});
+      sizes.push_back(state.encode_snapshot().size());
+    }
+  }
+  EXPECT_LT(sizes.back(), sizes[10] + sizes[10] / 50);
+  ReplicatedState copy = make_state();
+  copy.install_snapshot(state.encode_snapshot());
+  EXPECT_EQ(copy.encode_snapshot(), state.encode_snapshot());
+  EXPECT_THAT(copy.get_history().events, SizeIs(6));
+  for (const EventPointer& event : copy.get_history().events) {
+    EXPECT_NE(copy.get_history().find_table(event->entry.table), nullptr);
+  }
+}
+
+TEST(ReplicatedState, UnknownFormatVersionsAreRefused) {
+  ReplicatedState state = make_state();
+  Bytes snapshot = state.encode_snapshot();
+  Bytes command = encode_log_command(RecordTrips{});
+  ++snapshot[0];
+  ++command[0];
+  EXPECT_THROW(state.install_snapshot(snapshot), InputError);
+  EXPECT_THROW(decode_log_command(command), InputError);
+}
+
+TEST(ShedLedger, ConfirmationThatArrivesAfterTheRecloseChangesNothing) {
+  ShedLedger ledger;
+  ledger.record_closed(7, start_time + 5s);
+  ledger.record_trip({.feeder = 7, .commanded_at = start_time});
+  EXPECT_THAT(ledger.get_shed_feeders(), IsEmpty());
+  ledger.record_trip({.feeder = 7, .commanded_at = start_time + 6s});
+  EXPECT_THAT(ledger.get_shed_feeders(), ElementsAre(7));
+}
+
+}  // namespace
+}  // namespace ras

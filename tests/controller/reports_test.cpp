@@ -1,0 +1,134 @@
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class Reports : public ControllerCluster {
+ protected:
+  void SetUp() override { run_until_armed(); }
+};
+
+TEST_F(Reports, EveryControllerReportsEveryTargetBy135MsAndResolvesItWithinOneSecond) {
+  const EventRecord event = trip_contingency(find_large_contingency());
+  const FeederId lost = targets.front();
+  open_targets(event, {lost});
+  run_for(135ms);
+  for (const Node& node : nodes) {
+    auto statuses = node.record.get_statuses(event.id);
+    EXPECT_EQ(statuses.size(), targets.size());
+    EXPECT_EQ(statuses.extract(lost).mapped(), TargetStatus::unconfirmed);
+    EXPECT_THAT(statuses, Each(Pair(_, TargetStatus::tripped)));
+  }
+  run_for(800ms);
+  EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(lost), TargetStatus::unreachable);
+  confirm_trip(event, lost);
+  run_for(10ms);
+  EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(lost), TargetStatus::tripped);
+}
+
+TEST_F(Reports, RecoveringControllerReportsFromTheBitmap) {
+  const std::uint32_t index = get_follower();
+  nodes[index].disk = {};
+  nodes[index].is_cut_from_peers = true;
+  start_controller(index);
+  const EventRecord event = trip_contingency(find_large_contingency());
+  run_for(135ms);
+  EXPECT_EQ(get_view(index)->status.consensus.role, raft::NodeRole::recovering);
+  EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
+}
+
+TEST_F(Reports, EventIsRepeatedOnlyToUnconfirmedSubstations) {
+  const EventRecord event = trip_contingency(find_large_contingency());
+  open_targets(event, {targets.back()});
+  run_for(1s);
+  std::vector<NodeId> recipients;
+  for (const OutgoingMessage& outgoing : nodes[0].record.messages) {
+    if (std::holds_alternative<EventNotice>(outgoing.message)) {
+      recipients.push_back(outgoing.destination.node);
+    }
+  }
+  EXPECT_THAT(recipients, AllOf(SizeIs(2), Each(get_substation(targets.back()))));
+}
+
+TEST_F(Reports, NothingIsAcknowledgedWithoutAMajority) {
+  const std::uint32_t leader = get_leader();
+  nodes[leader].is_cut_from_peers = true;
+  const EventRecord event = trip_contingency(find_large_contingency());
+  open_targets(event);
+  run_for(6s);
+  EXPECT_THAT(nodes[leader].record.acknowledged, IsEmpty());
+  EXPECT_THAT(nodes[leader].record.get_messages<Acknowledgement>(), IsEmpty());
+  // The others had heard the same confirmations, and commit them under their new leader.
+  EXPECT_THAT(nodes[get_leader()].record.acknowledged, SizeIs(targets.size() + 1));
+  EXPECT_THAT(nodes[get_leader()].record.get_messages<Acknowledgement>(), SizeIs(targets.size()));
+}
+
+TEST_F(Reports, FollowerForwardsWhatTheLeaderDidNotHear) {
+  const std::uint32_t leader = get_leader();
+  nodes[leader].is_cut_from_field = true;
+  const EventRecord event = trip_contingency(find_large_contingency());
+  open_targets(event);
+  nodes[leader].is_cut_from_field = false;
+  run_for(1200ms);
+  ASSERT_EQ(get_leader(), leader);
+  EXPECT_EQ(summarize_episode(get_history().find_episode(event.id)).tripped_feeders, targets);
+}
+
+TEST_F(Reports, TripOfASubstationThatDiedIsInferredAndThenCorrected) {
+  const EventRecord event = trip_contingency(find_large_contingency());
+  const FeederId feeder = targets.front();
+  silent_substations = {get_substation(feeder).index};
+  open_targets(event, {feeder});
+  grid.set_feeder_closed(feeder, false);
+  run_for(70s);
+  silent_substations.clear();
+  run_for(2s);
+  const auto get_trip = [&] {
+    return summarize_event(*get_view(get_follower()), event.id)->targets.front().trip;
+  };
+  ASSERT_TRUE(get_trip());
+  EXPECT_TRUE(get_trip()->is_inferred);
+  EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(feeder), TargetStatus::tripped);
+  confirm_trip(event, feeder);
+  run_for(200ms);
+  EXPECT_FALSE(get_trip()->is_inferred);
+  EXPECT_THAT(get_history().find_event(event.id)->trips, SizeIs(targets.size()));
+}
+
+TEST_F(Reports, OneSubstationCannotForgeAnEvent) {
+  const EventRecord forged{{0, 7}, get_now(), get_history().find_newest_table()->image.id};
+  confirm_trip(forged, 0);
+  run_for(3s);
+  EXPECT_THAT(get_history().events, IsEmpty());
+  EXPECT_THAT(get_history().find_newest_table()->image.header.covered_counts, IsEmpty());
+  EXPECT_THAT(nodes[0].record.reports, IsEmpty());
+  EXPECT_TRUE(has_alarm(0, alarm_names::unknown_event));
+}
+
+TEST_F(Reports, SubstationsCorrectTheRecordOfAnEvent) {
+  run_for(2s);
+  EventRecord event = trip_contingency(find_large_contingency());
+  run_for(300ms);
+  event.pin = get_history().find_version(event.pin.version - 1)->image.id;
+  open_targets(event);
+  run_for(300ms);
+  EXPECT_EQ(get_history().find_event(event.id)->entry.table, event.pin);
+}
+
+TEST_F(Reports, DataOfAnotherNodeIsDroppedAndCounted) {
+  const NodeId stranger{Role::substation, (get_substation(0).index + 1) % 60};
+  const NodeId other_detector{Role::detector, get_detector({}).index ^ 2U};
+  send_to_controllers(stranger, Confirmation{{}, {{.feeder = 0}}});
+  send_to_controllers(stranger, Telemetry{{{.point = {PointKind::feeder, 0}}}});
+  send_to_controllers(other_detector, EventNotice{{{0, 1}, get_now()}});
+  run_for(500ms);
+  const auto view = get_view(0);
+  EXPECT_EQ(view->status.drop_counts[static_cast<std::size_t>(DropCause::unauthorized)], 3);
+  EXPECT_THAT(view->tracked_events, IsEmpty());
+  EXPECT_THAT(*view->history->other_trips, IsEmpty());
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,161 @@
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class Requests : public ControllerCluster {
+ protected:
+  void SetUp() override { run_until_armed(); }
+
+  ChangeSettings make_gain_change(std::uint64_t expected_revision, double gain_scale) const {
+    Settings settings = make_default_settings(model);
+    settings.gain_scale = gain_scale;
+    return {expected_revision, settings};
+  }
+
+  void clear_messages() {
+    for (Node& node : nodes) {
+      node.record.messages.clear();
+    }
+  }
+
+  void shed_and_wait_for_cover() {
+    open_targets(trip_contingency(find_large_contingency()));
+    run_for(200ms);
+    EXPECT_EQ(execute(get_follower(), RestoreFeeders{}).status, CommandStatus::refused);
+    run_until([&] { return !get_view(get_leader())->status.is_episode_open; });
+  }
+};
+
+TEST_F(Requests, FollowerAnswersAChangeOnceItCanBeReadThere) {
+  const std::uint32_t follower = get_follower();
+  EXPECT_EQ(execute(follower, make_gain_change(0, 1.2)).settings_revision, 1);
+  const SettingsRevision stored = *get_view(follower)->history->settings.back();
+  EXPECT_EQ(stored.settings.gain_scale, 1.2);
+  EXPECT_EQ(stored.attribution.user, "engineer");
+  run_for(4s);
+  const TablePointer newest = get_history().find_newest_table();
+  EXPECT_EQ(newest->settings_revision, 1);
+  EXPECT_EQ(get_history().default_table->settings_revision, 1);
+  EXPECT_EQ(newest->image.header.default_table, get_history().default_table->image.id);
+}
+
+TEST_F(Requests, RepeatReturnsTheFirstResultAndAConcurrentEditConflicts) {
+  EXPECT_EQ(execute(0, make_gain_change(0, 1.2), "first").status, CommandStatus::committed);
+  EXPECT_EQ(execute(1, make_gain_change(0, 1.2), "first").status, CommandStatus::committed);
+  EXPECT_EQ(execute(2, make_gain_change(0, 1.3)).status, CommandStatus::conflict);
+  EXPECT_EQ(execute(2, RollBackSettings{1, 0}).settings_revision, 2);
+  EXPECT_EQ(get_history().settings.back()->settings, make_default_settings(model));
+  EXPECT_THAT(get_history().actions, SizeIs(2));
+}
+
+TEST_F(Requests, InvalidValuesAreRefusedByName) {
+  EXPECT_THAT(execute(0, make_gain_change(0, -1)).message, HasSubstr("gain_scale"));
+  EXPECT_THAT(execute(0, RestoreFeeders{6}).message, HasSubstr("zone is 6"));
+  EXPECT_THAT(execute(0, ShedManually{-5}).message, HasSubstr("load_mw is -5"));
+  EXPECT_THAT(execute(0, ShedManually{1e9}).message, HasSubstr("can be shed"));
+  EXPECT_THAT(execute(0, RollBackSettings{0, 9}).message, HasSubstr("revision 9"));
+  EXPECT_THAT(execute(0, AcknowledgeAlarm{"none"}).message, HasSubstr("not active"));
+  EXPECT_EQ(execute(0, OverrideRecovery{}).status, CommandStatus::refused);
+  EXPECT_THAT(get_history().actions, IsEmpty());
+}
+
+TEST_F(Requests, WithoutALeaderTheAnswerIsUnavailable) {
+  nodes[0].is_cut_from_peers = true;
+  EXPECT_EQ(execute(0, make_gain_change(0, 1.2)).status, CommandStatus::unavailable);
+}
+
+TEST_F(Requests, RestorationIsRepeatedUntilEachBreakerShowsClosed) {
+  const FeederId opened_by_hand = 299;
+  grid.set_feeder_closed(opened_by_hand, false);
+  run_for(4s);
+  shed_and_wait_for_cover();
+  EXPECT_EQ(execute(get_follower(), RestoreFeeders{}).feeders, targets);
+  run_for(50ms);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), ElementsAreArray(targets));
+  for (const FeederId feeder : std::span(targets).subspan(1)) {
+    grid.set_feeder_closed(feeder, true);
+  }
+  run_for(500ms);
+  clear_messages();
+  run_for(3s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), ElementsAre(targets.front()));
+  EXPECT_THAT(*get_view(0)->shed_feeders, ElementsAre(targets.front()));
+}
+
+TEST_F(Requests, RestorationOfOneZoneEndsAtTheNextEvent) {
+  shed_and_wait_for_cover();
+  const ZoneId zone = model.get_feeder_zone(targets.front());
+  execute(0, RestoreFeeders{zone});
+  run_for(50ms);
+  EXPECT_THAT(
+      get_ordered_feeders(BreakerAction::close),
+      AllOf(Not(IsEmpty()),
+            Each(ResultOf([&](FeederId feeder) { return model.get_feeder_zone(feeder); }, zone))));
+  open_targets(trip_contingency(find_large_contingency()));
+  clear_messages();
+  run_for(6s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), IsEmpty());
+}
+
+TEST_F(Requests, TwoManualShedsOpenDifferentFeeders) {
+  const CommandResult first = execute(0, ShedManually{50});
+  const CommandResult second = execute(1, ShedManually{50});
+  run_for(50ms);
+  EXPECT_GE(first.load_mw, 50);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip),
+              SizeIs(first.feeders.size() + second.feeders.size()));
+}
+
+TEST_F(Requests, FunctionalTestIsOrderedAtBothDetectorsAndOpensNoEpisode) {
+  const ContingencyId contingency = find_large_contingency();
+  const EventId test = *execute(get_follower(), StartFunctionalTest{contingency}).test_event;
+  EXPECT_EQ(execute(0, StartFunctionalTest{contingency}).status, CommandStatus::refused);
+  const auto orders = nodes[get_leader()].record.get_messages<TestOrder>();
+  ASSERT_GE(orders.size(), 2);
+  run_for(orders[0].detected_at - get_now());
+  const TableId pin = get_history().find_active_table(get_now())->image.id;
+  send_to_controllers(get_detector(test), EventNotice{{test, get_now(), pin}});
+  run_for(1s);
+  const auto summary = summarize_event(*get_view(0), test);
+  EXPECT_TRUE(summary->is_acknowledged);
+  EXPECT_THAT(summary->targets, Not(IsEmpty()));
+  EXPECT_THAT(get_history().get_episodes(), IsEmpty());
+  EXPECT_THAT(*get_view(0)->shed_feeders, IsEmpty());
+}
+
+TEST_F(Requests, AcknowledgementReachesEveryControllerAndEndsWithTheOccurrence) {
+  const auto is_acknowledged = [&](std::uint32_t index) {
+    const auto alarms = get_view(index)->alarms;
+    const auto alarm = std::ranges::find(*alarms, "substation_silent", &Alarm::name);
+    return alarm != alarms->end() && alarm->acknowledgement;
+  };
+  silent_substations = {1};
+  run_for(5s);
+  EXPECT_EQ(execute(0, AcknowledgeAlarm{"substation_silent"}).status, CommandStatus::committed);
+  run_for(100ms);
+  EXPECT_TRUE(is_acknowledged(0) && is_acknowledged(2));
+  silent_substations = {};
+  run_for(5s);
+  silent_substations = {1};
+  run_for(5s);
+  EXPECT_TRUE(has_alarm(0, "substation_silent"));
+  EXPECT_FALSE(is_acknowledged(0));
+}
+
+TEST_F(Requests, RecoveryOverrideEndsAStallAndIsRecorded) {
+  nodes[2].controller.reset();
+  start_controller(0);
+  run_for(12s);
+  ASSERT_TRUE(has_alarm(0, alarm_names::recovering));
+  EXPECT_EQ(execute(0, OverrideRecovery{}).status, CommandStatus::committed);
+  run_until_armed();
+  run_for(1s);
+  ASSERT_THAT(get_history().actions, SizeIs(1));
+  EXPECT_EQ(get_history().actions[0]->description, "override the recovery of controller 0");
+}
+
+}  // namespace
+}  // namespace ras

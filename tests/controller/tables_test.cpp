@@ -1,0 +1,168 @@
+#include "protocol/timing.hpp"
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class Tables : public ControllerCluster {
+ protected:
+  const TableId& get_newest_id() const { return get_history().find_newest_table()->image.id; }
+
+  void send_detector_heartbeats(const TableId& table, std::uint32_t first_detector) {
+    for (auto index = first_detector; index < 2 * model.detector_sites.size(); ++index) {
+      send_to_controllers({Role::detector, index}, Heartbeat{get_now(), {}, table, get_now()});
+    }
+  }
+
+  bool is_armed_in_newest_table(SubstationId substation) const {
+    const auto unavailable =
+        decode_stored_details(*get_history().find_newest_table()).unavailable_feeders;
+    for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+      if (get_substation(feeder).index == substation &&
+          !std::ranges::binary_search(unavailable, feeder)) {
+        return true;
+      }
+    }
+    return false;
+  }
+};
+
+TEST_F(Tables, OneVersionIsCommittedAndPushedForEachSlot) {
+  run_for(11s);
+  std::vector<VersionPushed> pushes;
+  for (const Milestone& milestone : nodes[get_leader()].record.milestones) {
+    if (const auto* const pushed = std::get_if<VersionPushed>(&milestone)) {
+      pushes.push_back(*pushed);
+    }
+  }
+  ASSERT_GE(pushes.size(), 4);
+  for (std::size_t index = 0; index < pushes.size(); ++index) {
+    EXPECT_EQ(pushes[index].version, index + 1);
+    EXPECT_EQ(pushes[index].activation_time, pushes[0].activation_time + index * 2s);
+  }
+  EXPECT_THAT(nodes[get_follower()].record.get_messages<TableFragment>(), IsEmpty());
+  EXPECT_FALSE(has_alarm(get_follower(), alarm_names::table_disagreement));
+}
+
+TEST_F(Tables, FirstTableWaitsForLateSubstations) {
+  silent_substations = {3, 4};
+  run_for(3s);
+  EXPECT_EQ(get_history().find_newest_table(), nullptr);
+  silent_substations = {3};
+  run_until_armed();
+  EXPECT_TRUE(is_armed_in_newest_table(4));
+  EXPECT_FALSE(is_armed_in_newest_table(3));
+}
+
+TEST_F(Tables, NewLeaderPushesAgainAndActivatesAVersionWithinFiveSeconds) {
+  run_until_armed();
+  const Version version = get_newest_id().version;
+  nodes[get_leader()].controller.reset();
+  run_for(5s);
+  EXPECT_GT(get_history().find_active_table(get_now())->image.id.version, version);
+  const auto fragments = nodes[get_leader()].record.get_messages<TableFragment>();
+  EXPECT_EQ(fragments.at(0).manifest.table.version, version);
+}
+
+TEST_F(Tables, LeaderThatHearsNoTelemetryYields) {
+  run_until_armed();
+  const std::uint32_t deaf = get_leader();
+  nodes[deaf].is_cut_from_field = true;
+  run_for(8s);
+  EXPECT_NE(get_leader(), deaf);
+  for (const auto& [id, table] : get_history().tables) {
+    EXPECT_LT(decode_stored_details(*table).unavailable_feeders.size(), model.feeders.size() / 2);
+  }
+  EXPECT_LT(get_now() - get_newest_id().snapshot_time, timing::table_period + 100ms);
+}
+
+TEST_F(Tables, SubstationsDegradedByAnOutageOfTheControllersAreArmedAgain) {
+  const Heartbeat degraded{.alarm_mask = 1U << static_cast<unsigned>(FieldAlarm::degraded)};
+  const auto send_degraded = [&] {
+    Heartbeat heartbeat = degraded;
+    heartbeat.sent_at = get_now();
+    send_to_controllers({Role::substation, 4}, heartbeat);
+  };
+  send_degraded();
+  run_until_armed();
+  EXPECT_TRUE(is_armed_in_newest_table(4));
+  send_degraded();
+  run_for(2s);
+  EXPECT_FALSE(is_armed_in_newest_table(4));
+}
+
+TEST_F(Tables, VersionsStayAboveThoseInTheField) {
+  send_to_controllers({Role::substation, 0}, Heartbeat{get_now(), {}, {get_now() - 5s, 500}});
+  send_to_controllers({Role::substation, 1}, Heartbeat{get_now(), {}, {get_now(), UINT64_MAX}});
+  run_until_armed();
+  EXPECT_EQ(get_newest_id().version, 501);
+}
+
+TEST_F(Tables, SettlementWaitsForEveryDetector) {
+  run_until_armed();
+  const ControllerRecord& record = nodes[get_leader()].record;
+  send_detector_heartbeats(get_newest_id(), 1);
+  run_for(200ms);
+  EXPECT_THAT(record.get_messages<Settlement>(), IsEmpty());
+  const TimePoint received_at = get_now();
+  send_to_controllers({Role::detector, 0}, Heartbeat{get_now(), {}, get_newest_id(), received_at});
+  run_for(200ms);
+  EXPECT_THAT(record.get_messages<Settlement>(),
+              AllOf(SizeIs(3), Each(Field(&Settlement::settled_at, received_at))));
+}
+
+TEST_F(Tables, SilentDetectorStopsBlockingSettlementOnceItsTablesHaveExpired) {
+  run_for(timing::table_life + 1s);
+  send_detector_heartbeats(get_newest_id(), 1);
+  run_for(600ms);
+  EXPECT_THAT(nodes[get_leader()].record.get_messages<Settlement>(), Not(IsEmpty()));
+  EXPECT_TRUE(has_alarm(0, alarm_names::detector_side_lost));
+  EXPECT_FALSE(has_alarm(0, alarm_names::detector_site_lost));
+}
+
+TEST_F(Tables, ControllerWithAWrongClockAdoptsThePeersTime) {
+  start_controller(0, 37s);
+  run_until_armed();
+  EXPECT_LT(std::chrono::abs(get_view(0)->status.time - get_now()), 2 * peer_delay);
+  EXPECT_LT(get_newest_id().snapshot_time, get_now() + 2 * peer_delay);
+  EXPECT_TRUE(has_alarm(0, alarm_names::clock_suspect));
+}
+
+TEST_F(Tables, FullDiskAndLostQuorumAreAlarmed) {
+  run_until_armed();
+  const std::uint32_t full = get_follower();
+  nodes[full].is_disk_full = true;
+  run_for(3s);
+  EXPECT_TRUE(has_alarm(full, alarm_names::disk_failure));
+  nodes[full].is_cut_from_peers = true;
+  run_for(15s);
+  EXPECT_TRUE(has_alarm(full, alarm_names::no_quorum));
+  EXPECT_TRUE(has_alarm(full, alarm_names::table_stale));
+  EXPECT_TRUE(has_alarm(get_leader(), alarm_names::peer_lost));
+  EXPECT_FALSE(has_alarm(get_leader(), alarm_names::no_quorum));
+}
+
+TEST_F(Tables, EmptyDiskGetsTheHistoryAndItsTablesFromASnapshot) {
+  snapshot_threshold_entries = 8;
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_until_armed();
+  const EventRecord event = trip_contingency(find_large_contingency());
+  open_targets(event);
+  run_for(80s);
+  const std::uint32_t index = get_follower();
+  ASSERT_LT(nodes[index].disk.entries.size(), 20);
+  nodes[index].disk = {};
+  start_controller(index);
+  run_until_armed();
+  const auto history = get_view(index)->history;
+  EXPECT_EQ(summarize_episode(history->find_episode(event.id)).tripped_feeders, targets);
+  EXPECT_NE(history->find_table(event.pin), nullptr);
+  EXPECT_EQ(history->tables.size(), RetentionLimits().recent_table_count + 1);
+}
+
+}  // namespace
+}  // namespace ras

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -37,6 +38,9 @@ __attribute__((no_sanitize("address", "thread"))) int execute_child(void* argume
     return 1;
   }
   setpgid(0, 0);
+  // Processes of one program that share a core also share its branch predictor only if their
+  // code is at the same addresses; journal/trip-path.md has the gain. A refusal costs only speed.
+  personality(ADDR_NO_RANDOMIZE);
   if (context.core) {
     pin_to_core(*context.core);
   }

@@ -28,7 +28,7 @@ struct Options {
   /// The events of one episode, from its start.
   std::vector<double> event_offsets_ms = {0};
   /// The rounds of one event, from its detection.
-  std::vector<double> repeat_offsets_ms = {0, 4, 11};
+  std::vector<double> repeat_offsets_ms = {0, 1, 11};
   std::size_t event_size_bytes = 130;
   std::uint32_t telemetry_per_s = 60'000;
   bool is_realtime = true;

@@ -18,9 +18,10 @@ struct Round {
 };
 
 /// Three rounds fit in the 20 ms that the longest path leaves; the rest outlast a burst of loss.
+/// The second follows closely, so that one lost copy costs little and one wake-up often reads both.
 /// journal/event-repeats.md has the alternatives.
 constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none},
-                                          {4ms, BitmapPlanes::own},
+                                          {1ms, BitmapPlanes::own},
                                           {11ms, BitmapPlanes::other},
                                           {40ms, BitmapPlanes::both},
                                           {160ms, BitmapPlanes::both}}};

@@ -9,12 +9,12 @@ namespace ras {
 struct RetentionLimits {
   std::size_t event_count = 10'000;
   /// Trips and entry feeders, over all events.
-  std::size_t feeder_record_count = 1'000'000;
+  std::size_t feeder_record_count = 600'000;
   std::size_t other_trip_count = 20'000;
   /// The newest versions are kept for events whose confirmations are late.
   std::size_t recent_table_count = 32;
   /// For the older tables that episodes used, newest first.
-  std::size_t episode_table_bytes = std::size_t{32} << 20;
+  std::size_t episode_table_bytes = std::size_t{16} << 20;
   std::size_t settings_revision_count = 256;
   std::size_t action_count = 4096;
 };

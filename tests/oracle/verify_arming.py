@@ -51,10 +51,21 @@ def verify_live_table(name, document, options):
     rows, errors = [], []
     if count := verification.count_rule_disagreements(table, rule_sets):
         errors.append(f"{name}: the two rules disagree on {count} of {len(rule_sets)} sets")
-    for label, sets in (("singles", singles), ("close sets", close_sets)):
-        verdicts = [verification.judge_case(grid, table, case) for case in sets]
+    triples, cascades = (
+        verification.draw_random_sets(grid, size, options.close_sets // 4, options.seed)
+        for size in (3, 10)
+    )
+    for label, sets in (
+        ("singles", singles),
+        ("close sets", close_sets),
+        ("random triples", triples),
+        ("random tens", cascades),
+    ):
+        # A table verifies sets of up to three, so larger ones are measured but not required.
+        is_required = sets is not cascades
+        verdicts = [verification.judge_case(grid, table, case, is_required) for case in sets]
         rows.append(format_row((name, "live", label), verdicts))
-        if cases := verification.list_silent_failures(verdicts):
+        if is_required and (cases := verification.list_silent_failures(verdicts)):
             errors.append(f"{name}: insecure and not alarmed: {cases[:20]}")
         if sets is singles and (cases := verification.list_needless_alarms(verdicts)):
             errors.append(f"{name}: singles alarmed although a shed exists: {cases[:20]}")

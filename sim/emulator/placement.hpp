@@ -9,6 +9,7 @@ namespace ras::sim {
 
 // Real-time priorities of the test bed, on the scale of transport/scheduling.hpp. The network and
 // the equipment are hardware in the field, so other work on the host must not delay them.
+inline constexpr int relay_priority = 21;
 inline constexpr int protection_ingress_priority = 20;
 /// A shard takes turns with the nodes on its core. When the core is behind, they finish with first
 /// copies before repeats are sent, and later copies reach a node together, in one wake-up.

@@ -31,7 +31,7 @@ class FeederBay {
             const StationLanConfig& station_lan)
       : shared_(shared),
         substation_(substation),
-        port_(station_lan.link, drop_counts_),
+        port_(station_lan.link, drop_counts_, goose::max_pdus_per_datagram),
         breakers_(station_lan.publications, shared, substation, config.record_directory) {
     for (const Subscription& subscription : station_lan.subscriptions) {
       meters_.push_back({MeasurementBlock(subscription, config.seed)});

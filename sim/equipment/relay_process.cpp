@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "goose/port.hpp"
+#include "sim/emulator/placement.hpp"
 #include "sim/equipment/equipment.hpp"
 #include "sim/equipment/equipment_config.hpp"
 #include "sim/equipment/measurement_block.hpp"
@@ -145,7 +146,7 @@ int run_relay(const std::filesystem::path& config_file, std::uint32_t detector_s
   RelaySite site(config, shared, detector_site);
   ChangeSignal& signal = shared.get_site_signals()[detector_site];
   wait_for_first_step(shared);
-  request_realtime_priority();
+  request_realtime_priority(relay_priority);
   minimize_timer_slack();
   while (!is_stop_requested()) {
     const std::uint32_t seen_count = signal.get_count();

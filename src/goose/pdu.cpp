@@ -67,6 +67,12 @@ class FieldReader {
 
 }  // namespace
 
+std::size_t get_max_encoded_size(const Pdu& pdu) {
+  // The tags and lengths, five numbers, two flags and the time.
+  constexpr std::size_t max_overhead = 17 + 5 * 7 + 2 * 3 + 10;
+  return max_overhead + 2 * pdu.reference.size() + pdu.data_set.size() + pdu.data.size();
+}
+
 void append_pdu(Bytes& bytes, const Pdu& pdu) {
   const std::size_t content_offset = begin_ber_element(bytes, pdu_tag);
   append_ber_element(bytes, reference_tag, as_byte_view(pdu.reference));

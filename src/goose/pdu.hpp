@@ -33,6 +33,8 @@ struct Pdu {
   ByteView data;
 };
 
+/// An upper bound on what append_pdu appends.
+std::size_t get_max_encoded_size(const Pdu& pdu);
 void append_pdu(Bytes& bytes, const Pdu& pdu);
 /// Reads a goosePdu, leaving app_id 0 and data unchecked.
 std::optional<Pdu> read_pdu(ByteReader& reader);

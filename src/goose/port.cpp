@@ -1,5 +1,6 @@
 #include "goose/port.hpp"
 
+#include <algorithm>
 #include <cstring>
 
 #include "goose/ethernet_frame.hpp"
@@ -9,6 +10,8 @@ namespace {
 
 /// A full Ethernet frame with a VLAN tag.
 constexpr std::size_t max_packet_size = 1536;
+/// With the element header, the signature and the IP and UDP headers, this fits in 1,500 bytes.
+constexpr std::size_t max_shared_datagram_size = 1440;
 
 struct alignas(cmsghdr) TimestampBuffer {
   std::array<char, CMSG_SPACE(sizeof(timespec))> bytes;
@@ -26,9 +29,10 @@ TimePoint get_receive_time(const msghdr& header) {
 
 }  // namespace
 
-Port::Port(StationLink link, StationDropCounts& drop_counts)
+Port::Port(StationLink link, StationDropCounts& drop_counts, std::size_t messages_per_datagram)
     : link_(std::move(link)),
       drop_counts_(drop_counts),
+      messages_per_datagram_(messages_per_datagram),
       socket_(open_link_socket(link_)),
       receive_buffer_(
           std::make_unique_for_overwrite<std::uint8_t[]>(batch_size * max_packet_size)) {
@@ -80,18 +84,38 @@ void Port::decode_packet(ByteView packet, TimePoint received_at) {
 }
 
 void Port::queue_message(const Pdu& pdu) {
-  Bytes& packet = queued_[queued_count_++];
+  if (queued_[queued_count_].size() + get_max_encoded_size(pdu) > max_shared_datagram_size) {
+    finish_packet();
+  }
+  Bytes& packet = queued_[queued_count_];
   if (session_) {
-    session_->encode_datagram(pdu, packet);
+    session_->append_message(pdu, packet);
   } else {
     encode_ethernet_frame(pdu, std::get<EthernetLink>(link_), socket_.source_address, packet);
   }
-  if (queued_count_ == batch_size) {
-    flush_messages();
+  if (++unfinished_message_count_ == messages_per_datagram_ || !session_) {
+    finish_packet();
   }
 }
 
 void Port::flush_messages() {
+  finish_packet();
+  send_packets();
+}
+
+void Port::finish_packet() {
+  if (std::exchange(unfinished_message_count_, 0) == 0) {
+    return;
+  }
+  if (session_) {
+    session_->finish_datagram(queued_[queued_count_]);
+  }
+  if (++queued_count_ == batch_size) {
+    send_packets();
+  }
+}
+
+void Port::send_packets() {
   std::array<iovec, batch_size> vectors{};
   std::array<mmsghdr, batch_size> headers{};
   for (std::size_t index = 0; index < queued_count_; ++index) {
@@ -110,6 +134,7 @@ void Port::flush_messages() {
     }
     index += std::max(count, 1);
   }
+  std::ranges::for_each(queued_, &Bytes::clear);
   queued_count_ = 0;
 }
 

@@ -20,8 +20,10 @@ class Port {
   static constexpr std::size_t batch_size = 16;
   static constexpr std::size_t max_received_pdus = batch_size * max_pdus_per_datagram;
 
-  /// Throws std::system_error. drop_counts must outlive the port.
-  Port(StationLink link, StationDropCounts& drop_counts);
+  /// Throws std::system_error. drop_counts must outlive the port. On a UDP link, up to
+  /// messages_per_datagram queued messages share a datagram. That saves the receiver a wake-up for
+  /// each (journal/station-lan.md), but not every device reads more than the first.
+  Port(StationLink link, StationDropCounts& drop_counts, std::size_t messages_per_datagram = 1);
 
   int get_descriptor() const { return socket_.descriptor.get(); }
 
@@ -34,9 +36,12 @@ class Port {
 
  private:
   void decode_packet(ByteView packet, TimePoint received_at);
+  void finish_packet();
+  void send_packets();
 
   StationLink link_;
   StationDropCounts& drop_counts_;
+  std::size_t messages_per_datagram_;
   LinkSocket socket_;
   /// Present on a UDP link.
   std::optional<RoutableSession> session_;
@@ -44,7 +49,9 @@ class Port {
   std::vector<Pdu> decoded_;
   std::vector<ReceivedPdu> received_;
   std::array<Bytes, batch_size> queued_;
+  /// The finished packets, and the messages in the one after them.
   std::size_t queued_count_ = 0;
+  std::size_t unfinished_message_count_ = 0;
 };
 
 }  // namespace ras::goose

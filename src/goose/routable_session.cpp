@@ -15,11 +15,28 @@ constexpr std::uint8_t goose_payload_tag = 0x81;
 constexpr std::uint8_t signature_tag = 0x85;
 constexpr std::uint8_t sent_signature_size = 16;
 constexpr std::size_t apdu_length_size = 2;
+/// In a sent datagram. Each follows the four-byte length that counts from it.
+constexpr std::size_t spdu_offset = 10;
+constexpr std::size_t payload_offset = 6 + common_header_size + 4;
 
 struct SessionHeader {
   std::uint32_t key_id = 0;
   std::size_t payload_size = 0;
 };
+
+void append_session_header(Bytes& datagram, std::uint32_t datagram_number, std::uint32_t key_id) {
+  append_big_endian(datagram, datagram_prefix, 3);
+  datagram.push_back(common_header_size + 2);
+  datagram.push_back(common_header_tag);
+  datagram.push_back(common_header_size);
+  append_big_endian(datagram, 0, 4);  // SPDU length.
+  append_big_endian(datagram, datagram_number, 4);
+  append_big_endian(datagram, sent_version, 2);
+  append_big_endian(datagram, 0, 4 + 2);  // Key times: the key is static.
+  append_big_endian(datagram, key_id, 4);
+  datagram.push_back(0);              // No initialization vector.
+  append_big_endian(datagram, 0, 4);  // Payload length.
+}
 
 /// Implementations disagree on what the header's three length fields count, so none is used.
 std::optional<SessionHeader> read_session_header(ByteReader& reader) {
@@ -69,38 +86,35 @@ RoutableSession::RoutableSession(ByteView key, std::uint32_t key_id) : key_id_(k
   }
 }
 
-void RoutableSession::encode_datagram(const Pdu& pdu, Bytes& datagram) {
-  datagram.clear();
-  append_big_endian(datagram, datagram_prefix, 3);
-  datagram.push_back(common_header_size + 2);
-  datagram.push_back(common_header_tag);
-  datagram.push_back(common_header_size);
-  append_big_endian(datagram, 0, 4);
-  const std::size_t spdu_offset = datagram.size();
-  append_big_endian(datagram, datagram_number_++, 4);
-  append_big_endian(datagram, sent_version, 2);
-  append_big_endian(datagram, 0, 4 + 2);  // Key times: the key is static.
-  append_big_endian(datagram, key_id_, 4);
-  datagram.push_back(0);
-  append_big_endian(datagram, 0, 4);
-  const std::size_t payload_offset = datagram.size();
+void RoutableSession::append_message(const Pdu& pdu, Bytes& datagram) {
+  if (datagram.empty()) {
+    append_session_header(datagram, datagram_number_++, key_id_);
+  }
   datagram.push_back(goose_payload_tag);
   datagram.push_back(pdu.is_simulated ? 1 : 0);
   append_big_endian(datagram, pdu.app_id, 2);
   const std::size_t apdu_offset = datagram.size();
   append_big_endian(datagram, 0, apdu_length_size);
   append_pdu(datagram, pdu);
+  // libiec61850 requires this length to count its own field; Wireshark accepts either.
+  overwrite_big_endian(datagram, apdu_offset, datagram.size() - apdu_offset, apdu_length_size);
+}
 
+void RoutableSession::finish_datagram(Bytes& datagram) const {
   const std::size_t size = datagram.size();
   const std::size_t trailer_size = keyed_state_ ? 2 + sent_signature_size : 0;
-  // libiec61850 requires this length to count its own field; Wireshark accepts either.
-  overwrite_big_endian(datagram, apdu_offset, size - apdu_offset, apdu_length_size);
   overwrite_big_endian(datagram, payload_offset - 4, size - payload_offset, 4);
   overwrite_big_endian(datagram, spdu_offset - 4, size + trailer_size - spdu_offset, 4);
   if (keyed_state_) {
     const Hmac hmac = compute_hmac(datagram);
     append_ber_element(datagram, signature_tag, ByteView(hmac).first(sent_signature_size));
   }
+}
+
+void RoutableSession::encode_datagram(const Pdu& pdu, Bytes& datagram) {
+  datagram.clear();
+  append_message(pdu, datagram);
+  finish_datagram(datagram);
 }
 
 std::optional<StationDrop> RoutableSession::decode_datagram(ByteView datagram,

@@ -17,7 +17,11 @@ class RoutableSession {
   /// With an empty key, nothing is signed and no signature is checked.
   RoutableSession(ByteView key, std::uint32_t key_id);
 
-  /// Replaces the content of datagram. The signature is HMAC-SHA256 truncated to 128 bits.
+  /// Adds a message to a datagram that is empty or not yet finished.
+  void append_message(const Pdu& pdu, Bytes& datagram);
+  /// Sets the lengths, and appends the signature: HMAC-SHA256 truncated to 128 bits.
+  void finish_datagram(Bytes& datagram) const;
+  /// Replaces the content of datagram with one message.
   void encode_datagram(const Pdu& pdu, Bytes& datagram);
 
   /// Appends all of the datagram's messages to pdus, or none of them and returns the cause.

@@ -149,6 +149,20 @@ TEST_F(FramingTest, ASignedDatagramIsRefusedAfterAnyBitFlip) {
   EXPECT_EQ(decoded[0].app_id, 0x8001);
 }
 
+TEST_F(FramingTest, MessagesShareADatagramUpToTheLimit) {
+  RoutableSession session(key, 9);
+  for (std::size_t count = 1; count <= max_pdus_per_datagram + 1; ++count) {
+    pdu.sequence_number = count;
+    session.append_message(pdu, packet);
+    Bytes finished = packet;
+    session.finish_datagram(finished);
+    decoded.clear();
+    session.decode_datagram(finished, decoded);
+    ASSERT_EQ(decoded.size(), count <= max_pdus_per_datagram ? count : 0);
+    EXPECT_TRUE(decoded.empty() || decoded.back().sequence_number == count);
+  }
+}
+
 TEST_F(FramingTest, AReceiverWithAKeyRefusesUnsignedAndWronglyKeyedDatagrams) {
   const RoutableSession receiver(key, 9);
   for (RoutableSession sender :

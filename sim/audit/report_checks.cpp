@@ -116,13 +116,7 @@ void check_confirmed_trips(const Audit& audit, const Episode& episode, const Eve
 
 void check_tripped_reports(const Audit& audit, const Episode& episode, const Event& event) {
   for (const auto& [feeder, reports] : event.reports) {
-    TimePoint opened_at =
-        audit.run.is_open(feeder, episode.span.from) ? episode.span.from : TimePoint::max();
-    for (const Command& command : audit.run.commands[feeder]) {
-      if (command.is_trip && command.has_operated && command.time >= episode.span.from) {
-        opened_at = std::min(opened_at, command.time);
-      }
-    }
+    const TimePoint opened_at = audit.run.find_open_time(feeder, episode.span.from);
     for (const Report& report : reports) {
       if (report.status == "tripped") {
         audit.findings.check(

@@ -1,8 +1,18 @@
 #include "sim/audit/run_records.hpp"
 
 #include <algorithm>
+#include <functional>
 
 namespace ras::sim::audit {
+namespace {
+
+const Command* find_command(const std::vector<Command>& commands, TimePoint from, auto predicate) {
+  const auto command = std::find_if(std::ranges::lower_bound(commands, from, {}, &Command::time),
+                                    commands.end(), predicate);
+  return command == commands.end() ? nullptr : &*command;
+}
+
+}  // namespace
 
 bool RunRecords::has_alarm(std::string_view name, NodeId node, Interval interval) const {
   const auto nodes = alarms.find(name);
@@ -38,20 +48,27 @@ std::optional<TimePoint> RunRecords::find_majority_time(const StoreTimes& stores
 }
 
 bool RunRecords::is_open(FeederId feeder, TimePoint time) const {
-  bool is_open = false;
-  for (const Command& command : commands[feeder]) {
-    if (command.time <= time && command.has_operated) {
-      is_open = command.is_trip;
-    }
-  }
-  return is_open;
+  const std::vector<Command>& all = commands[feeder];
+  const auto end = std::ranges::upper_bound(all, time, {}, &Command::time);
+  const auto last = std::find_if(std::make_reverse_iterator(end), all.rend(),
+                                 std::mem_fn(&Command::has_operated));
+  return last != all.rend() && last->is_trip;
 }
 
 const Command* RunRecords::find_trip_command(FeederId feeder, TimePoint from) const {
-  const auto command = std::ranges::find_if(commands[feeder], [&](const Command& item) {
-    return item.time >= from && item.is_trip && !item.is_test && !item.is_expired;
+  return find_command(commands[feeder], from, [](const Command& command) {
+    return command.is_trip && !command.is_test && !command.is_expired;
   });
-  return command == commands[feeder].end() ? nullptr : &*command;
+}
+
+TimePoint RunRecords::find_open_time(FeederId feeder, TimePoint from) const {
+  if (is_open(feeder, from)) {
+    return from;
+  }
+  const Command* const opening = find_command(commands[feeder], from, [](const Command& command) {
+    return command.is_trip && command.has_operated;
+  });
+  return opening == nullptr ? TimePoint::max() : opening->time;
 }
 
 std::array<NodeId, 2> RunRecords::get_detectors(const Event& event) const {

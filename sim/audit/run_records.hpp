@@ -97,6 +97,8 @@ struct RunRecords {
   bool is_open(FeederId feeder, TimePoint time) const;
   /// The first trip command from the time on that a breaker could act on, or nullptr.
   const Command* find_trip_command(FeederId feeder, TimePoint from) const;
+  /// The first instant, from the time on, at which the breaker is open; TimePoint::max() if none.
+  TimePoint find_open_time(FeederId feeder, TimePoint from) const;
   /// Detectors A and B of the event's site.
   std::array<NodeId, 2> get_detectors(const Event& event) const;
   /// The paths from the event's detectors that last for the duration after its detection.

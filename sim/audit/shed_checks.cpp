@@ -19,11 +19,7 @@ constexpr Duration frequency_period = 150ms;
 double compute_unshed_mw(const RunRecords& run, const Episode& episode, TimePoint time) {
   double unshed_mw = 0;
   for (const auto& [feeder, load_mw] : episode.entry_mw) {
-    const bool has_opened = std::ranges::any_of(run.commands[feeder], [&](const Command& command) {
-      return command.is_trip && command.has_operated && command.time >= episode.span.from &&
-             command.time <= time;
-    });
-    unshed_mw += has_opened || run.is_open(feeder, episode.span.from) ? 0 : load_mw;
+    unshed_mw += run.find_open_time(feeder, episode.span.from) <= time ? 0 : load_mw;
   }
   return unshed_mw;
 }

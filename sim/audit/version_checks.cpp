@@ -122,10 +122,8 @@ void check_recorded_trips(const Audit& audit, const Episode& episode) {
     }
   }
   for (const FeederId feeder : episode.record->tripped_feeders) {
-    const bool has_opened = std::ranges::any_of(run.commands[feeder], [&](const Command& command) {
-      return command.is_trip && command.has_operated && command.time >= episode.span.from;
-    });
-    audit.findings.check(Promise::p7, has_opened || run.is_open(feeder, episode.span.from),
+    audit.findings.check(Promise::p7,
+                         run.find_open_time(feeder, episode.span.from) != TimePoint::max(),
                          "the history of episode {} has feeder {} as tripped, but it never opened",
                          episode.get_name(), feeder);
   }

@@ -65,6 +65,11 @@ void ControllerProcess::record_feed(const FeedContent& content) {
   const TimePoint now = world_.get_time();
   if (const auto* const reports = std::get_if<ReportBatch>(&content)) {
     for (const TargetReport& report : reports->reports) {
+      if (world_.is_verbose) {
+        world_.log("{} reports feeder {} of {} as {}", to_string(id_), report.feeder,
+                   to_string(report.event),
+                   target_status_names[static_cast<std::size_t>(report.status)]);
+      }
       trace_.reports[report.event].push_back({now, report});
     }
   } else if (const auto* const acknowledgements = std::get_if<AcknowledgementBatch>(&content)) {

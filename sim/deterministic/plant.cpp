@@ -81,7 +81,8 @@ void Plant::trip_element(ContingencyId contingency) {
   const PointSample sample = grid_.measure_point({PointKind::contingency, contingency});
   auto& detections = world_.trace.detections;
   detections.push_back({{contingency, sample.operation_count}, world_.get_time(), state_});
-  world_.log("EVENT {}", to_string(detections.back().id));
+  world_.log("EVENT {}, with {} feeders open", to_string(detections.back().id),
+ state_.open_feeders.count());
   state_.lost_elements.insert(contingency);
   publish_relay_sample(sample);
   world_.scheduler.schedule_after(shed_completion_time,

@@ -101,6 +101,11 @@ void Process::receive_message(const SharedMessage& message, std::size_t plane) {
     deferred_messages_.emplace_back(message, plane);
   } else if (is_active()) {
     if (const auto* const notice = std::get_if<EventNotice>(&message->message)) {
+      if (world_.is_verbose) {
+        world_.log("{} hears {} from {}: {} earlier events, bitmap of {} bytes, version {}",
+                   to_string(id_), to_string(notice->event.id), to_string(message->sender),
+                   notice->episode.size(), notice->targets.bits.size(), notice->targets.version);
+      }
       record_copies(*notice, message->sender, world_.get_time(), trace_.received_copies);
     }
     handle_message(*message, plane);

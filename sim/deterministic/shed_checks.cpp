@@ -176,9 +176,9 @@ void check_grid_security(const Analysis& analysis, const Prefix& episode, Findin
                  last.max_loading_percent <= 100 &&
                      last.min_frequency_hz > model.frequency.underfrequency_stages_hz.front(),
                  [&] {
-                   return fmt::format("loading {:.1f}% and {:.2f} Hz after {}, version {}",
+                   return fmt::format("loading {:.1f}% and {:.2f} Hz after {}, version {}, {} feeders open before",
                                       last.max_loading_percent, last.min_frequency_hz,
-                                      describe_event(last), table.version);
+                                      describe_event(last), table.version, before.open_feeders.count());
                  });
 }
 

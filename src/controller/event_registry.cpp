@@ -55,8 +55,13 @@ void EventRegistry::add_witness(SubstationId substation, const EventRecord& copy
 }
 
 void EventRegistry::add_committed(const EventRecord& record, TimePoint now) {
-  if (events_.contains(record.id) || now < record.detected_at + horizon) {
-    set_record(record, now);
+  const auto known = events_.find(record.id);
+  if (known != events_.end() || now < record.detected_at + horizon) {
+    // The leader may have missed the copy with the older pin, which the substations follow.
+    const bool is_witnessed = std::ranges::count(claims_, record, &Claim::record) > 0;
+    set_record(known == events_.end() || is_witnessed ? record
+                                                      : merge_copies(record, known->second.record),
+               now);
     apply_claims(record.id, now);
   }
 }

@@ -35,6 +35,7 @@ void OrderDispatcher::advance(TimePoint now) {
   if (context_.consensus.is_caught_up && queue_.empty()) {
     if (trip_rounds_.try_acquire(now)) {
       queue_trip_orders(now);
+      queue_exclusions(now);
       send_test_order(now);
     }
     if (close_rounds_.try_acquire(now)) {
@@ -68,6 +69,24 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
                          order.event,
                          order.version},
                         feeders);
+  }
+}
+
+void OrderDispatcher::queue_exclusions(TimePoint now) {
+  // A substation that comes back must not open replaced feeders at the episode's next event.
+  if (!registry_.has_event_within(timing::table_life, now) || !registry_.is_episode_open(now)) {
+    return;
+  }
+  for (const auto& episode : context_.get_history().get_episodes(1)) {
+    for (const EventPointer& event : episode) {
+      if (!event->makeup_feeders.empty()) {
+        queue_by_substation({.issued_at = now,
+                             .expires_at = now + timing::event_life,
+                             .event = event->record,
+                             .is_exclusion = true},
+                            event->excluded_feeders);
+      }
+    }
   }
 }
 

@@ -193,7 +193,9 @@ void TargetTracker::update_targets(Event& event, TimePoint now) {
     const auto& [feeder, deadlines] = target;
     std::optional<TargetStatus> status = event.progress.targets.at(feeder).status;
     for (const Event* const sibling : siblings) {
-      if (const auto outcome = sibling->outcomes.find(feeder); outcome != sibling->outcomes.end()) {
+      const auto outcome = sibling->outcomes.find(feeder);
+      if (outcome != sibling->outcomes.end() &&
+          !may_have_reclosed(feeder, sibling->progress.record, record)) {
         status = std::max(status, std::optional(to_status(outcome->second)));
       }
     }
@@ -212,6 +214,19 @@ void TargetTracker::update_targets(Event& event, TimePoint now) {
     is_busy_ |= status <= TargetStatus::unconfirmed;
     return status == TargetStatus::tripped;
   });
+}
+
+bool TargetTracker::may_have_reclosed(FeederId feeder, const EventRecord& tripping_event,
+                                      const EventRecord& event) const {
+  // A detector that lacks the current table can join an event to an episode that was restored.
+  const TimePoint covered_at = tripping_event.detected_at + timing::settling_time;
+  if (event.detected_at < covered_at) {
+    return false;
+  }
+  const auto& restorations = context_.state.get_orders().restorations;
+  const auto restoration = restorations.find(context_.model.get_feeder_zone(feeder));
+  return !context_.consensus.is_caught_up || context_.is_shown_closed(feeder, covered_at) ||
+         (restoration != restorations.end() && restoration->second > covered_at);
 }
 
 void TargetTracker::report_status(Event& event, FeederId feeder, TargetStatus status,

@@ -119,8 +119,11 @@ struct BreakerOrder {
   /// order is refused until the substation holds that table or a later one that covers every
   /// event that it knows.
   TableId table;
+  /// Make-up only: these feeders have been replaced. They are not opened, now or by a later event
+  /// of the episode.
+  bool is_exclusion = false;
 
-  RAS_FIELDS(action, cause, feeders, issued_at, expires_at, event, version, table)
+  RAS_FIELDS(action, cause, feeders, issued_at, expires_at, event, version, table, is_exclusion)
 };
 
 /// Controller to both detectors of a contingency: emit this test event at detected_at.

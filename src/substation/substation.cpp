@@ -11,6 +11,8 @@ namespace {
 
 /// A trip is journalled once the other substations' trips are past their deadline.
 constexpr Duration journal_delay = timing::trip_deadline;
+/// A sample that has waited longer, as during a pause, may show an excursion that has ended.
+constexpr Duration max_frequency_age = 250ms;
 
 }  // namespace
 
@@ -80,15 +82,17 @@ bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint 
   return true;
 }
 
-void SubstationNode::process_samples(std::span<const PointSample> samples,
-                                     TimePoint /*received_at*/, TimePoint now) {
+void SubstationNode::process_samples(std::span<const PointSample> samples, TimePoint received_at,
+                                     TimePoint now) {
   bool has_changed = false;
   for (const PointSample& sample : samples) {
     has_changed |= breakers_.observe(sample, now);
     if (sample.point.kind != PointKind::frequency) {
       continue;
     }
-    for (const FeederId feeder : underfrequency_relay_.observe(sample, now)) {
+    PointSample frequency = sample;
+    frequency.is_valid = sample.is_valid && now - received_at <= max_frequency_age;
+    for (const FeederId feeder : underfrequency_relay_.observe(frequency, now)) {
       // Opening a feeder that exports would deepen the deficit.
       if (breakers_.get_load_mw(feeder) >= 0) {
         breakers_.trip({.feeder = feeder,

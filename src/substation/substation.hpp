@@ -76,6 +76,8 @@ class SubstationNode final : public FieldNode {
   Bytes local_default_file_;
   std::vector<LiveEvent> live_events_;
   TimePoint release_at_ = no_deadline;
+  /// For each feeder that a make-up has replaced, an event of that episode.
+  std::map<FeederId, EventId> exclusions_;
 
   FileState journal_state_;
   FileState default_state_;

@@ -156,7 +156,10 @@ void SubstationNode::trip_targets(std::span<const EventRecord> prefix, TimePoint
         std::ranges::count(episode, last_trip->event->id, &EventRecord::id) > 0;
     // The local default was computed earlier, and a feeder may have started to export since.
     const bool is_exporting = version == default_version && breakers_.get_load_mw(feeder) < 0;
-    if (!is_commanded && !is_exporting) {
+    const auto exclusion = exclusions_.find(feeder);
+    const bool is_replaced = version != default_version && exclusion != exclusions_.end() &&
+                             std::ranges::count(episode, exclusion->second, &EventRecord::id) > 0;
+    if (!is_commanded && !is_exporting && !is_replaced) {
       breakers_.trip(make_trip_command(feeder, event, version), event, now, actions_.commands);
     }
   }

@@ -50,6 +50,20 @@ TEST_F(TrippedSubstationTest, BreakerFailureIsReportedAndCorrected) {
   EXPECT_EQ(take_messages<Confirmation>().at(0).trips.at(0).outcome, TripOutcome::tripped);
 }
 
+TEST_F(SubstationTest, LaterEventSkipsFeederThatMakeupHasReplaced) {
+  const EventRecord missed = make_event(0, 5, 600ms);
+  deliver(controller, BreakerOrder{.feeders = {0},
+                                   .issued_at = TimePoint(now),
+                                   .expires_at = TimePoint(now + 1s),
+                                   .event = missed,
+                                   .is_exclusion = true});
+  EXPECT_THAT(take_commands(), IsEmpty());
+  deliver(detector_a, EventNotice{make_event(1, 5), {missed}});
+  EXPECT_THAT(take_commands(),
+              testing::AllOf(testing::Not(IsEmpty()),
+                             testing::Each(testing::Not(testing::StartsWith("0 ")))));
+}
+
 TEST_F(TrippedSubstationTest, UnknownPositionIsNotBreakerFailure) {
   report_feeder(0, true, 0, false);
   advance_to(now + 1s);

@@ -122,6 +122,14 @@ TEST_F(SubstationTest, FunctionalTestLeavesRealEventsUnaffected) {
   EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1"));
 }
 
+TEST_F(SubstationTest, FrequencySampleFromDuringAPauseTripsNothing) {
+  const PointSample low_frequency{{PointKind::frequency, 0}, 48.9F};
+  deliver_sample(low_frequency);
+  advance_to(now + 5s);
+  node->handle_samples({&low_frequency, 1}, 4950ms, now);
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
 TEST_F(SubstationTest, UnderfrequencyTripsAfterItsDelayOnly) {
   for (const float frequency_hz : {48.9F, 50.0F, 0.0F, 0.0F, 0.0F, 48.9F}) {
     deliver_sample({{PointKind::frequency, 0}, frequency_hz});

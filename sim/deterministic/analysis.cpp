@@ -184,6 +184,35 @@ bool Analysis::has_bitmap(const NodeTrace& node, const Prefix& prefix, TimePoint
       });
 }
 
+FeederSet Analysis::find_excluded_feeders(const Prefix& prefix, TimePoint time) const {
+  FeederSet feeders;
+  for (const NodeTrace& node : trace.nodes) {
+    for (const Exclusion& exclusion : node.exclusions) {
+      if (exclusion.time <= time && exclusion.time >= node.started_at.get_value(time) &&
+          prefix.contains(exclusion.event)) {
+        feeders.set(exclusion.feeder);
+      }
+    }
+  }
+  return feeders;
+}
+
+bool Analysis::is_unanimous(const Prefix& prefix) const {
+  for (SubstationId index = 0; index < trace.numbering.substation_count; ++index) {
+    const NodeTrace& node = trace.get_node({Role::substation, index});
+    for (const AnalyzedEvent& event : prefix) {
+      for (const RecordCopy& copy : get_copies(node.received_copies, event.record.id)) {
+        if (!is_same_record(copy.record, event.record) &&
+            find_learning_time(node, event, copy.time) >
+                std::max(copy.time, event.detection->time + limits::max_delay)) {
+          return false;
+        }
+      }
+    }
+  }
+  return true;
+}
+
 bool Analysis::has_fault(std::initializer_list<FaultKind> kinds, TimePoint from,
                          TimePoint to) const {
   return std::ranges::any_of(trace.faults, [&](const FaultTrace& fault) {

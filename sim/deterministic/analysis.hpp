@@ -73,6 +73,10 @@ class Analysis {
   bool has_heard_in_time(const NodeTrace& node, const Prefix& prefix) const;
   /// Whether a bitmap of the prefix's table had reached the node by the time.
   static bool has_bitmap(const NodeTrace& node, const Prefix& prefix, TimePoint time);
+  /// The feeders whose substation had been told by the time that a make-up has replaced them.
+  FeederSet find_excluded_feeders(const Prefix& prefix, TimePoint time) const;
+  /// Whether every substation that heard of the prefix's events at all had their combined records.
+  bool is_unanimous(const Prefix& prefix) const;
   bool has_fault(std::initializer_list<FaultKind> kinds, TimePoint from, TimePoint to) const;
 
  private:

@@ -36,7 +36,9 @@ void check_report_deadlines(const Analysis& analysis, const Prefix& episode, con
           ? analysis.list_tables(default_version, time + limits::report_deadline).size() == 1
           : holds_table(controller, prefix.get_pin(), prefix.get_first_time()) == Certainty::yes ||
                 (prefix.size() == 1 && Analysis::has_bitmap(controller, prefix, heard_by));
-  const bool is_informed = can_know_targets && analysis.has_heard_in_time(controller, prefix);
+  // The substations' confirmations outvote a controller's own record of an event.
+  const bool is_informed = can_know_targets && analysis.has_heard_in_time(controller, prefix) &&
+                           analysis.is_unanimous(prefix);
   for (const auto& [rule, delay, min_status] :
        {std::tuple("P3 first report", limits::report_deadline, TargetStatus::unconfirmed),
         std::tuple("P3 final report", limits::final_report_deadline, TargetStatus::unreachable)}) {

@@ -57,6 +57,12 @@ void FieldProcess::handle_message(const ReceivedMessage& message, std::size_t /*
   if (const auto* const fragment = std::get_if<TableFragment>(&message.message)) {
     record_fragment(*fragment);
   }
+  if (const auto* const order = std::get_if<BreakerOrder>(&message.message);
+      order != nullptr && order->is_exclusion && get_program_time() <= order->expires_at) {
+    for (const FeederId feeder : order->feeders) {
+      trace_.exclusions.push_back({world_.get_time(), feeder, order->event->id});
+    }
+  }
   const auto* const notice = std::get_if<EventNotice>(&message.message);
   if (notice == nullptr || !node_->is_redundant(*notice, read_monotonic())) {
     node_->handle_message(message, read_monotonic());

@@ -40,7 +40,7 @@ void Process::start(DiskContent disk) {
              wall_clock_error_ / 1ms);
   const TimePoint now = world_.get_time();
   is_running_ = true;
-  has_started_on_wrong_clock_ = wall_clock_error_ != 0us;
+  start_clock_error_ = wall_clock_error_;
   trace_.is_active.set_value(now, true);
   trace_.started_at.set_value(now, now);
   trace_.has_degraded_alarm.set_value(now, false);
@@ -173,12 +173,16 @@ void Process::run_timer() {
 void Process::record_clock_quality() {
   // A node that started on a right clock gets no allowance, so following a step is a violation.
   ClockQuality quality = ClockQuality::exact;
-  if (has_started_on_wrong_clock_) {
+  if (start_clock_error_ != 0us) {
     const Duration error = get_program_time() - world_.get_time() - wall_clock_bias_;
-    has_started_on_wrong_clock_ = error != 0us;
-    if (has_started_on_wrong_clock_) {
-      quality = std::chrono::abs(error) <= max_estimate_error ? ClockQuality::estimated
-                                                              : ClockQuality::wrong;
+    if (error == 0us) {
+      start_clock_error_ = 0us;
+    } else {
+      // Round trips cannot expose a small error, so a node may keep one without knowing it.
+      const bool is_corrected = error != start_clock_error_;
+      quality = is_corrected && std::chrono::abs(error) <= max_estimate_error
+                    ? ClockQuality::estimated
+                    : ClockQuality::wrong;
     }
   }
   if (std::exchange(clock_quality_, quality) != quality) {

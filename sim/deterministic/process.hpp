@@ -76,7 +76,8 @@ class Process {
   /// The error of a healthy clock.
   const Duration wall_clock_bias_;
   Duration wall_clock_error_{};
-  bool has_started_on_wrong_clock_ = false;
+  /// The wall clock's error at the start, until the program's time is exact.
+  Duration start_clock_error_{};
   ClockQuality clock_quality_ = ClockQuality::wrong;
 
   Duration sync_time_ = normal_sync_time;

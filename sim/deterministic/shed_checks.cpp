@@ -6,8 +6,9 @@ namespace ras::sim::deterministic {
 namespace {
 
 constexpr double shed_tolerance = 0.05;
-/// An event's life of 400 ms, plus the error of an estimated clock.
-constexpr Duration max_trip_age = 500ms;
+constexpr Duration event_life = 400ms;
+/// With the error of an estimated clock.
+constexpr Duration max_trip_age = event_life + 100ms;
 constexpr Duration max_makeup_age = 10s;
 /// A shed has settled by this long after its event.
 constexpr Duration settling_time = 500ms;
@@ -23,33 +24,42 @@ double sum_table_mw(const ReferenceTable& table, const FeederSet& feeders) {
 }
 
 struct Shed {
+  /// The actual load of each feeder that operated, once even if a restoration came in between.
   double total_mw = 0;
-  double largest_feeder_mw = 0;
-  FeederSet operated_feeders;
+  FeederSet feeders;
+  /// Targets that were replaced by a make-up, and opened before their substation heard of that.
+  FeederSet late_feeders;
   /// Every command came from the episode's table, or from a make-up.
   bool is_from_one_table = true;
 };
 
-Shed measure_shed(const Analysis& analysis, const Prefix& episode, const FeederSet& entry) {
+bool is_late_target(const Analysis& analysis, const Prefix& episode, const CommandTrace& trace) {
+  const auto expired_count = std::ranges::count_if(episode, [&](const AnalyzedEvent& event) {
+    return event.detection->time + event_life <= trace.time;
+  });
+  const Prefix expired(episode.data(), expired_count);
+  return trace.command.cause == TripCause::table && !expired.empty() &&
+         analysis.compute_targets(expired)[trace.command.feeder] &&
+         !analysis.find_excluded_feeders(episode, trace.time)[trace.command.feeder];
+}
+
+Shed measure_shed(const Analysis& analysis, const Prefix& episode) {
   Shed shed;
-  for (const FeederId feeder : list_feeders(entry)) {
-    shed.largest_feeder_mw = std::max(shed.largest_feeder_mw,
-                                      analysis.get_table(episode.get_pin()).get_feeder_mw(feeder));
-  }
   for (const CommandTrace& trace : analysis.trace.commands) {
     const BreakerCommand& command = trace.command;
     if (!episode.contains(command.event)) {
       continue;
     }
-    // P1 and P6 judge a trip from another table, if its substation was within their assumptions.
+    // Within the assumptions of P1, a trip from another version counts against this episode.
+    const NodeTrace& node = analysis.trace.get_feeder_node(command.feeder);
     shed.is_from_one_table &=
         command.version == episode.get_pin().version ||
-        (command.cause == TripCause::table &&
-         analysis.has_heard_in_time(analysis.trace.get_feeder_node(command.feeder), episode));
-    if (trace.has_operated) {
+        (command.cause == TripCause::table && analysis.has_heard_in_time(node, episode) &&
+         node.started_at.get_value(trace.time) < episode.get_first_time());
+    if (trace.has_operated && !shed.feeders[command.feeder]) {
       shed.total_mw += trace.load_mw;
-      shed.largest_feeder_mw = std::max(shed.largest_feeder_mw, trace.load_mw);
-      shed.operated_feeders.set(command.feeder);
+      shed.feeders.set(command.feeder);
+      shed.late_feeders[command.feeder] = is_late_target(analysis, episode, trace);
     }
   }
   return shed;
@@ -81,24 +91,32 @@ void check_episode_total(const Analysis& analysis, const Prefix& episode, Findin
   }
   const ReferenceTable& table = analysis.get_table(episode.get_pin());
   const FeederSet entry = analysis.compute_targets(episode);
-  const Shed shed = measure_shed(analysis, episode, entry);
+  const Shed shed = measure_shed(analysis, episode);
   const double entry_mw = sum_table_mw(table, entry);
-  const double tolerance_mw = std::max(shed_tolerance * entry_mw, shed.largest_feeder_mw);
-  const auto describe = [&] {
-    return fmt::format("{:.1f} MW for an entry of {:.1f} MW, from {}", shed.total_mw, entry_mw,
-                       describe_event(*episode.front().detection));
+  double largest_feeder_mw = 0;
+  for (const FeederId feeder : list_feeders(entry | shed.feeders)) {
+    largest_feeder_mw = std::max(largest_feeder_mw, table.get_feeder_mw(feeder));
+  }
+  // Within 5% in actual load, or within one feeder in the table's loads. sign is 1 for an excess.
+  const auto check_bound = [&](std::string_view rule, double sign, const FeederSet& allowance) {
+    const double limit_mw = entry_mw + sign * sum_table_mw(table, allowance);
+    findings.check(
+        rule,
+        sign * (shed.total_mw - limit_mw) <= shed_tolerance * entry_mw ||
+            sign * (sum_table_mw(table, shed.feeders) - limit_mw) <= largest_feeder_mw + 1e-6,
+        [&] {
+          return fmt::format("{:.1f} MW for an entry of {:.1f} MW, from {}", shed.total_mw,
+                             entry_mw, describe_event(*episode.front().detection));
+        });
   };
   if (findings.assume("P5 upper bound", shed.is_from_one_table)) {
-    findings.check("P5 upper bound", shed.total_mw <= entry_mw + tolerance_mw, describe);
+    check_bound("P5 upper bound", 1, shed.late_feeders);
   }
   if (findings.assume("P5 lower bound",
                       shed.is_from_one_table && can_shed_in_full(analysis, episode))) {
-    const FeederSet otherwise_open = entry & ~shed.operated_feeders &
-                                     (episode.front().detection->state_before.open_feeders |
-                                      episode.back().detection->state_after.open_feeders);
-    findings.check("P5 lower bound",
-                   shed.total_mw + sum_table_mw(table, otherwise_open) >= entry_mw - tolerance_mw,
-                   describe);
+    const FeederSet open_feeders = episode.front().detection->state_before.open_feeders |
+                                   episode.back().detection->state_after.open_feeders;
+    check_bound("P5 lower bound", -1, entry & open_feeders & ~shed.feeders);
   }
 }
 
@@ -153,6 +171,16 @@ bool matches_state(const GridModel& model, const TableDetails& details, const Gr
          details.open_generators.empty();
 }
 
+bool is_shed_on_time(const Analysis& analysis, const Prefix& episode, const TableId& table) {
+  std::set<ContingencyId> contingencies;
+  return std::ranges::all_of(episode, [&](const AnalyzedEvent& event) {
+    contingencies.insert(event.record.id.contingency);
+    return (analysis.compute_entry(table, contingencies) &
+            ~event.detection->state_after.open_feeders)
+        .none();
+  });
+}
+
 void check_grid_security(const Analysis& analysis, const Prefix& episode, Findings& findings) {
   const GridModel& model = *analysis.trace.model;
   const GridState& before = episode.front().detection->state_before;
@@ -165,21 +193,27 @@ void check_grid_security(const Analysis& analysis, const Prefix& episode, Findin
       matches_state(model, analysis.trace.tables.at(table).content.details, before) &&
       contingencies.size() == episode.size() && last.state_after.lost_elements == contingencies &&
       last.state_after.open_feeders ==
-          (before.open_feeders | analysis.compute_entry(table, contingencies));
+          (before.open_feeders | analysis.compute_entry(table, contingencies)) &&
+      is_shed_on_time(analysis, episode, table);
   // Arming verifies singles, pairs and triples.
-  if (!findings.assume("P8 secure grid",
+  if (!findings.assume("P8 branch ratings",
                        is_as_planned && episode.size() <= 3 &&
                            !analysis.get_table(table).is_alarmed(contingencies))) {
     return;
   }
-  findings.check("P8 secure grid",
-                 last.max_loading_percent <= 100 &&
-                     last.min_frequency_hz > model.frequency.underfrequency_stages_hz.front(),
-                 [&] {
-                   return fmt::format("loading {:.1f}% and {:.2f} Hz after {}, version {}, {} feeders open before",
-                                      last.max_loading_percent, last.min_frequency_hz,
-                                      describe_event(last), table.version, before.open_feeders.count());
-                 });
+  const auto describe = [&] {
+    return fmt::format("loading {:.1f}% and {:.2f} Hz after {}, version {}",
+                       last.max_loading_percent, last.min_frequency_hz, describe_event(last),
+                       table.version);
+  };
+  findings.check("P8 branch ratings", last.max_loading_percent <= 100, describe);
+  // The frequency model has no redispatch for load that is still shed: it takes a lost unit's
+  // scheduled output, where the power flow and the table have its reduced one.
+  if (findings.assume("P8 frequency", before.open_feeders.none())) {
+    findings.check("P8 frequency",
+                   last.min_frequency_hz > model.frequency.underfrequency_stages_hz.front(),
+                   describe);
+  }
 }
 
 }  // namespace

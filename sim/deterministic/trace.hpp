@@ -83,6 +83,13 @@ struct ReportRecord {
   TargetReport report;
 };
 
+/// A substation has received the order that a make-up has replaced this feeder.
+struct Exclusion {
+  TimePoint time{};
+  FeederId feeder = 0;
+  EventId event;
+};
+
 struct NodeTrace {
   /// Running and not paused.
   Timeline<bool> is_active;
@@ -96,6 +103,7 @@ struct NodeTrace {
   /// Copies that the network dropped on their way to this node.
   std::map<EventId, std::vector<RecordCopy>> lost_copies;
   std::map<EventId, std::vector<ReportRecord>> reports;
+  std::vector<Exclusion> exclusions;
 };
 
 /// A table that some controller has stored. It may never have committed.

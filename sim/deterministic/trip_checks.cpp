@@ -93,14 +93,23 @@ void check_targets(const Analysis& analysis, const Prefix& prefix, SubstationId 
     return;
   }
   const TimePoint deadline = prefix.get_last_time() + limits::trip_deadline;
-  auto missed =
-      list_feeders(*targets & ~find_tripped_feeders(trace, prefix.get_first_time(), deadline));
+  auto missed = list_feeders(*targets & ~analysis.find_excluded_feeders(prefix, deadline) &
+                             ~find_tripped_feeders(trace, prefix.get_first_time(), deadline));
   std::erase_if(missed, [&](FeederId feeder) {
     return trace.model->get_feeder_substation(feeder) != substation;
   });
   findings.check("P2 trip deadline", missed.empty(), [&] {
     return fmt::format("substation {} missed feeder {} for {}", substation, missed.front(),
                        describe_event(*prefix.back().detection));
+  });
+}
+
+bool is_covered_by_then(const Trace& trace, const EventId& event, TimePoint time) {
+  return std::ranges::any_of(trace.tables, [&](const auto& entry) {
+    const TableHeader& header = entry.second.header;
+    const auto count = header.covered_counts.find(event.contingency);
+    return entry.second.holder_mask_at_release && header.activation_time <= time &&
+           count != header.covered_counts.end() && count->second >= event.operation_count;
   });
 }
 
@@ -127,14 +136,25 @@ void check_single_operation(const Analysis& analysis, Findings& findings) {
   for (const CommandTrace& trace : analysis.trace.commands) {
     const BreakerCommand& command = trace.command;
     FeederHistory& history = histories[command.feeder];
+    const NodeTrace& node = analysis.trace.get_feeder_node(command.feeder);
     if (command.action == BreakerAction::close && trace.has_operated) {
+      for (const auto& opening : history.open_events) {
+        // If no controller has heard of the event, only the substation's memory refuses the close.
+        if (!findings.assume("P4 closed episode",
+                             node.started_at.get_value(trace.time) < opening.second)) {
+          continue;
+        }
+        findings.check(
+            "P4 closed episode", is_covered_by_then(analysis.trace, opening.first, trace.time),
+            [&] { return describe_command(trace) + " precedes a table that covers its event"; });
+      }
       history.closed_events.merge(history.open_events);
     }
     if (!command.event) {
       continue;
     }
     // Either the disk or the clock must be right.
-    const NodeTrace& node = analysis.trace.get_feeder_node(command.feeder);
+
     const auto earlier = history.closed_events.find(*command.event);
     const bool is_first = earlier == history.closed_events.end();
     if (findings.assume("P4 single operation",

@@ -34,11 +34,18 @@ std::set<ContingencyId> list_earlier_contingencies(const Trace& trace, const Tab
                                                    TimePoint time) {
   std::set<ContingencyId> contingencies;
   for (const DetectionTrace& detection : trace.detections) {
-    if (detection.time <= time && detection.time >= table.snapshot_time) {
+    if (detection.time <= time &&
+        (table.version == default_version || detection.time >= table.snapshot_time)) {
       contingencies.insert(detection.id.contingency);
     }
   }
   return contingencies;
+}
+
+bool has_acted_informed(const Analysis& analysis, const CommandTrace& trace, const Prefix& prefix) {
+  const NodeTrace& node = analysis.trace.get_feeder_node(trace.command.feeder);
+  return analysis.has_heard_in_time(node, prefix) &&
+         node.started_at.get_value(trace.time) < prefix.get_first_time();
 }
 
 void check_command_version(const Analysis& analysis, const CommandTrace& trace,
@@ -57,10 +64,9 @@ void check_command_version(const Analysis& analysis, const CommandTrace& trace,
   findings.check("P1 committed entry",
                  std::ranges::any_of(analysis.list_tables(command.version), is_selected_by),
                  describe);
-  const NodeTrace& node = analysis.trace.get_feeder_node(command.feeder);
   if (command.cause == TripCause::table &&
       findings.assume("P1 one version", prefix.get_pin().version != default_version &&
-                                            analysis.has_heard_in_time(node, prefix))) {
+                                            has_acted_informed(analysis, trace, prefix))) {
     findings.check(
         "P1 one version",
         command.version == prefix.get_pin().version &&
@@ -146,7 +152,7 @@ void check_degraded_operation(const Analysis& analysis, Findings& findings) {
                      std::ranges::any_of(analysis.list_tables(command.version), is_alive),
                      describe);
     } else if (command.cause == TripCause::local_default &&
-               findings.assume("P6 needed default", analysis.has_heard_in_time(node, prefix))) {
+               findings.assume("P6 needed default", has_acted_informed(analysis, trace, prefix))) {
       findings.check("P6 needed default",
                      analysis.uses_default(prefix) ||
                          holds_fresh_table(node, trace.time - 1us, time) != Certainty::yes,

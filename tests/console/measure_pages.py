@@ -30,7 +30,7 @@ def store_trips(cluster):
         if result.returncode == 0:
             trip_count += len(json.loads(result.stdout)["feeders"])
         time.sleep(1)
-        cluster.run_rasctl("restore", "--all", "--yes")
+        cluster.run_rasctl("restore", "--all", "--interval-s", "0", "--yes")
         wait_until(lambda: count_shed_feeders(cluster) == 0)
     return sum(1 for _ in list_trips(cluster))
 

@@ -1,4 +1,4 @@
-ras_add_library(ras_cli ras_runner)
+ras_add_library(ras_cli ras_multihost ras_runner)
 ras_add_program(ras-sim main.cpp ras_cli CLI11::CLI11)
 add_dependencies(ras-sim ras-controller ras-detector ras-substation)
 

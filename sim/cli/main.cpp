@@ -4,6 +4,8 @@
 #include "sim/cli/demo_scenario.hpp"
 #include "sim/emulator/emulator.hpp"
 #include "sim/equipment/equipment.hpp"
+#include "sim/multihost/host_run.hpp"
+#include "sim/multihost/merge_run.hpp"
 #include "sim/report/html_report.hpp"
 #include "sim/runner/console_output.hpp"
 #include "sim/runner/interactive_run.hpp"
@@ -24,6 +26,9 @@ struct Arguments {
   std::vector<std::string> assignments;
   std::string config_file;
   std::uint32_t index = 0;
+  std::uint32_t start_time_s = 0;
+  HostOptions host;
+  MergeOptions merge;
 };
 
 class CommandLine {
@@ -36,6 +41,7 @@ class CommandLine {
         "3 the test bed could not start or could not deliver the load.");
     add_run_commands();
     add_record_commands();
+    add_multihost_commands();
     add_process_commands();
   }
 
@@ -100,18 +106,48 @@ class CommandLine {
     }
   }
 
+  int audit_records() const {
+    const std::filesystem::path directory = arguments_.output_directory;
+    const AuditResult audit = audit_run(directory, read_expectations(directory));
+    write_html_report(directory);
+    print_line("{}", audit.text);
+    return static_cast<int>(audit.has_passed ? ExitStatus::passed : ExitStatus::promise_violated);
+  }
+
   void add_record_commands() {
     add_command("audit", "Audit the records of a finished run again",
-                [this] {
-                  const std::filesystem::path directory = arguments_.output_directory;
-                  const AuditResult audit = audit_run(directory, read_expectations(directory));
-                  write_html_report(directory);
-                  print_line("{}", audit.text);
-                  return static_cast<int>(audit.has_passed ? ExitStatus::passed
-                                                           : ExitStatus::promise_violated);
-                })
+                [this] { return audit_records(); })
         ->add_option("directory", arguments_.output_directory, "The run's output directory")
         ->required();
+  }
+
+  void add_multihost_commands() {
+    auto* const host = add_command("host", "Run this host's part of a scenario", [this] {
+      arguments_.host.start_time = TimePoint(std::chrono::seconds(arguments_.start_time_s));
+      run_host(load_chosen_scenario(), arguments_.host, arguments_.output_directory);
+      return 0;
+    });
+    auto* const merge = add_command("merge", "Merge the hosts' records and audit them", [this] {
+      merge_run(load_chosen_scenario(), arguments_.merge, arguments_.output_directory);
+      return audit_records();
+    });
+    for (const auto& [command, inventory] :
+         {std::pair(host, &arguments_.host.inventory), {merge, &arguments_.merge.inventory}}) {
+      command->group("Runs on several hosts");
+      command->add_option("scenario", arguments_.scenario, "The scenario file")->required();
+      command->add_option("--inventory", *inventory, "Assigns the nodes to hosts")->required();
+      command->add_option("-o,--output-directory", arguments_.output_directory, "Holds the records")
+          ->required();
+    }
+    host->add_option("--name", arguments_.host.host, "This host's name in the inventory")
+        ->required();
+    host->add_option("--start-at", arguments_.start_time_s, "Scenario time 0, in Unix seconds")
+        ->required();
+    host->add_option("--data-directory", arguments_.host.data_directory, "Holds the nodes' data")
+        ->required();
+    merge->add_option("directories", arguments_.merge.directories, "The hosts' output directories")
+        ->required();
+    merge->add_option("--faults", arguments_.merge.faults, "Lists the faults applied to the hosts");
   }
 
   void add_process_commands() {

@@ -15,6 +15,9 @@ ClassPipeline::ClassPipeline(SharedNetwork& network, const ClassPolicy& policy)
   for (std::size_t index = 0; index < policy.shard_count; ++index) {
     shards_.emplace_back(network, policy, index);
   }
+  if (!network.config.hosts.endpoints.empty()) {
+    trunk_.emplace(network, policy, [this](const Packets& packets) { submit_to_shards(packets); });
+  }
   const auto port = static_cast<std::uint16_t>(network.config.plan.get_emulator_port() +
                                                static_cast<int>(policy.traffic_class));
   const UdpOptions options{.receive_buffer_bytes = 64 << 20,
@@ -53,6 +56,9 @@ void ClassPipeline::run_ingress(Ingress& ingress) {
       if (auto packet = admit_datagram(model, datagram, now - age, ingress.counters)) {
         packets.push_back(std::move(packet));
       }
+    }
+    if (trunk_) {
+      trunk_->forward_packets(packets);
     }
     submit_to_shards(packets);
     record_history(packets);
@@ -138,7 +144,7 @@ void ClassPipeline::replay_packets(Duration age) {
 
 ClassStatistics ClassPipeline::get_statistics() const {
   std::vector<const Counters*> counters;
-  std::uint64_t overflow_count = 0;
+  std::uint64_t overflow_count = trunk_ ? trunk_->get_drop_count() : 0;
   for (const Ingress& ingress : ingresses_) {
     counters.push_back(&ingress.counters);
     overflow_count += ingress.socket.get_overflow_count();

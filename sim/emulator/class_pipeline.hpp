@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sim/emulator/shard.hpp"
+#include "sim/emulator/trunk.hpp"
 #include "transport/event_loop.hpp"
 
 namespace ras::sim {
@@ -19,7 +20,7 @@ class ClassPipeline {
   ClassStatistics get_statistics() const;
 
  private:
-  using Packets = std::vector<std::shared_ptr<const Packet>>;
+  using Packets = Trunk::Packets;
 
   struct Ingress {
     explicit Ingress(UdpSocket bound_socket) : socket(std::move(bound_socket)) {}
@@ -41,6 +42,8 @@ class ClassPipeline {
   SharedNetwork& network_;
   const ClassPolicy policy_;
   std::deque<Shard> shards_;
+  /// Only in a run on several hosts.
+  std::optional<Trunk> trunk_;
   std::deque<Ingress> ingresses_;
   std::mutex history_mutex_;
   std::deque<std::shared_ptr<const Packet>> history_;

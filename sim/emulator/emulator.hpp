@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "sim/emulator/address_plan.hpp"
+#include "sim/emulator/host_map.hpp"
 #include "sim/emulator/network_settings.hpp"
 
 namespace ras::sim {
@@ -11,8 +12,9 @@ struct EmulatorConfig {
   AddressPlan plan;
   NetworkSettings settings;
   std::uint64_t seed = 1;
+  HostMap hosts;
 
-  RAS_FIELDS(plan, settings, seed)
+  RAS_FIELDS(plan, settings, seed, hosts)
 };
 
 void write_emulator_config(const std::filesystem::path& config_file, const EmulatorConfig& config);

@@ -57,6 +57,9 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
                  static_cast<std::uint64_t>(policy.traffic_class)) {
   const AddressPlan& plan = network.config.plan;
   for (std::uint32_t number = index; number < plan.get_node_count(); number += policy.shard_count) {
+    if (!network.config.hosts.is_local(number)) {
+      continue;
+    }
     const NodeId node = plan.get_node(number);
     members_[Destination::to_node(node)] = {number};
     for (const Destination& group : plan.list_node_groups(node)) {

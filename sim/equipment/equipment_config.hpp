@@ -20,9 +20,11 @@ struct EquipmentConfig {
   double telemetry_skew = 0;
   /// Set by EquipmentControl.
   std::string shared_memory_path;
+  /// The origin of the load drift, which replicas of the grid share. By default the start.
+  std::optional<TimePoint> started_at;
 
   RAS_FIELDS(grid_file, deployment_directory, record_directory, seed, load_drift_percent_per_s,
-             telemetry_per_s, telemetry_skew, shared_memory_path)
+             telemetry_per_s, telemetry_skew, shared_memory_path, started_at)
 };
 
 void save_equipment_config(const std::filesystem::path& path, const EquipmentConfig& config);

@@ -17,10 +17,15 @@ class EquipmentControl {
 
   /// One file serves the grid and every relay and feeder process.
   void write_config(const std::filesystem::path& config_file) const;
+  std::filesystem::path get_shared_memory_path() const { return shared_.get_path(); }
 
   /// Schedules the trip for a wall clock time, and returns its event; nullopt if the element is
   /// out of service or already scheduled.
   std::optional<EventId> trip_element(ContingencyId contingency, TimePoint time);
+  /// Counts a trip and its restoration that were over before these processes started.
+  void count_past_operation(ContingencyId contingency) {
+    ++shared_.get_elements()[contingency].operation_count;
+  }
   /// Returns every tripped element to service, but recloses no feeder. Blocks for about 40 ms.
   void restore_elements();
   /// Blocks for about 20 ms.

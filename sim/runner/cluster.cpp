@@ -79,19 +79,27 @@ void Cluster::start_test_bed() {
   // The controllers elect a leader while the others start.
   nodes_.start_nodes(Role::controller);
   for (std::uint32_t site = 0; site < deployment_.get_grid().detector_sites.size(); ++site) {
-    start("relay", equipment_file, site);
+    if (deployment_.is_local({Role::detector, 2 * site})) {
+      start("relay", equipment_file, site);
+    }
   }
   for (SubstationId id = 0; id < deployment_.get_grid().substations.size(); ++id) {
-    start("feeder", equipment_file, id);
+    if (deployment_.is_local({Role::substation, id})) {
+      start("feeder", equipment_file, id);
+    }
   }
 }
 
-void Cluster::start_processes() {
+void Cluster::start_local_processes() {
   raise_resource_limits();
   start_test_bed();
   nodes_.start_nodes(Role::detector);
   nodes_.start_nodes(Role::substation);
   streams_.emplace(api_.get_controllers(), deployment_.get_output().get_path(), tasks_);
+}
+
+void Cluster::start_processes() {
+  start_local_processes();
   wait_until_armed();
   is_armed_ = true;
   monitor_.start_recording_alarms();

@@ -23,6 +23,8 @@ class Cluster {
 
   /// Starts every process, and returns once all nodes are armed from complete telemetry.
   void start_processes();
+  /// Starts the processes of this host, and does not wait for them.
+  void start_local_processes();
   /// Ends every process in an orderly way, which completes the records.
   void stop_processes();
 
@@ -38,6 +40,10 @@ class Cluster {
 
   const Deployment& get_deployment() const { return deployment_; }
   std::size_t get_process_count() const { return supervisor_.get_process_count(); }
+  std::size_t get_started_process_count() const {
+    return get_process_count() - deployment_.get_plan().get_node_count() +
+           deployment_.count_local_nodes();
+  }
   EventLoop& get_loop() { return loop_; }
   TaskQueue& get_tasks() { return tasks_; }
   NodeControl& get_nodes() { return nodes_; }

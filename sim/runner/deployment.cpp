@@ -38,16 +38,6 @@ GridModel generate_scenario_grid(const Scenario& scenario) {
   }
 }
 
-AddressPlan make_address_plan(const GridModel& grid, std::uint32_t controller_count,
-                              std::uint16_t base_port) {
-  AddressPlan plan{base_port, controller_count,
-                   static_cast<std::uint32_t>(2 * grid.detector_sites.size())};
-  for (const Substation& substation : grid.substations) {
-    plan.substation_zones.push_back(substation.zone);
-  }
-  return plan;
-}
-
 StationLanConfig make_station_lan(const GridModel& grid, const AddressPlan& plan, NodeId node) {
   const std::uint32_t address = plan.get_listen_endpoints(node)[0].address;
   const UdpLink link{{address, static_cast<std::uint16_t>(plan.base_port + node_lan_port)},
@@ -66,21 +56,43 @@ GridModel build_grid(const Scenario& scenario) {
   return grid;
 }
 
+AddressPlan make_address_plan(const GridModel& grid, std::uint32_t controller_count,
+                              std::uint16_t base_port) {
+  AddressPlan plan{base_port, controller_count,
+                   static_cast<std::uint32_t>(2 * grid.detector_sites.size())};
+  for (const Substation& substation : grid.substations) {
+    plan.substation_zones.push_back(substation.zone);
+  }
+  return plan;
+}
+
+void write_grid_records(const GridModel& grid, const std::filesystem::path& directory) {
+  save_grid(grid, directory / "grid.json");
+  RecordFile feeders(directory, "feeders.jsonl");
+  for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
+    feeders.add_record({{"feeder", feeder},
+                        {"substation", grid.get_feeder_substation(feeder)},
+                        {"zone", grid.get_feeder_zone(feeder)}});
+  }
+  feeders.flush_records();
+}
+
 Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
-                       const OutputDirectory& output)
+                       const OutputDirectory& output, std::optional<HostPart> part)
     : scenario_(scenario),
       grid_(grid),
       output_(output),
+      part_(std::move(part)),
       node_programs_{find_installed_file("ras-controller"), find_installed_file("ras-detector"),
                      find_installed_file("ras-substation")},
       own_program_(find_installed_file("ras-sim")),
       emulator_{make_address_plan(grid, scenario.controller_count, ports_.get_base_port()),
-                scenario.network, scenario.seed} {
+                scenario.network, scenario.seed, part_ ? part_->hosts : HostMap{}} {
   std::filesystem::create_directory(get_test_bed_path(""));
   print_line("Provisioning {} controllers, {} detectors and {} substations ({} feeders, seed {})",
              scenario.controller_count, get_plan().detector_count, grid.substations.size(),
              grid.feeders.size(), scenario.seed);
-  write_grid_records();
+  write_grid_records(grid, output.get_path());
   credentials_ =
       provision_deployment(grid, make_default_settings(grid), make_deployment_plan(), get_path());
 }
@@ -91,6 +103,10 @@ DeploymentPlan Deployment::make_deployment_plan() const {
   for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
     const NodeId node = get_plan().get_node(number);
     deployment.nodes.push_back({node, get_plan().make_wan_config(node, has_multicast)});
+    if (part_) {
+      deployment.master_secret = part_->master_secret;
+      deployment.nodes.back().data_directory = get_data_path(node);
+    }
     if (node.role == Role::controller) {
       deployment.api_endpoints.push_back(get_api_endpoint(node.index));
     } else {
@@ -100,15 +116,13 @@ DeploymentPlan Deployment::make_deployment_plan() const {
   return deployment;
 }
 
-void Deployment::write_grid_records() const {
-  save_grid(grid_, output_.get_path() / "grid.json");
-  RecordFile feeders(output_.get_path(), "feeders.jsonl");
-  for (FeederId feeder = 0; feeder < grid_.feeders.size(); ++feeder) {
-    feeders.add_record({{"feeder", feeder},
-                        {"substation", grid_.get_feeder_substation(feeder)},
-                        {"zone", grid_.get_feeder_zone(feeder)}});
+std::size_t Deployment::count_local_nodes(std::optional<Role> role) const {
+  std::size_t count = 0;
+  for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
+    const NodeId node = get_plan().get_node(number);
+    count += is_local(node) && node.role == role.value_or(node.role) ? 1 : 0;
   }
-  feeders.flush_records();
+  return count;
 }
 
 ApiEndpoint Deployment::get_api_endpoint(std::uint32_t controller) const {
@@ -120,8 +134,9 @@ std::vector<ApiClientOptions> Deployment::make_api_options() const {
   std::vector<ApiClientOptions> options;
   options.reserve(scenario_.controller_count);
   for (std::uint32_t controller = 0; controller < scenario_.controller_count; ++controller) {
-    options.push_back(
-        {get_api_endpoint(controller).get_url(), credentials_.ca_file, credentials_.token});
+    const bool has_url = is_local({Role::controller, controller});
+    options.push_back({has_url ? get_api_endpoint(controller).get_url() : "", credentials_.ca_file,
+                       credentials_.token});
   }
   return options;
 }
@@ -133,11 +148,13 @@ EquipmentConfig Deployment::make_equipment_config() const {
           .seed = scenario_.seed,
           .load_drift_percent_per_s = scenario_.load_drift_percent_per_s,
           .telemetry_per_s = scenario_.telemetry_per_s,
-          .telemetry_skew = scenario_.telemetry_skew};
+          .telemetry_skew = scenario_.telemetry_skew,
+          .started_at = part_ ? std::optional(part_->grid_started_at) : std::nullopt};
 }
 
 std::filesystem::path Deployment::get_data_path(NodeId node) const {
-  return get_node_directory(get_path(), node) / NodePlan().data_directory;
+  return part_ ? get_node_directory(part_->data_directory, node)
+               : get_node_directory(get_path(), node) / NodePlan().data_directory;
 }
 
 std::filesystem::path Deployment::get_test_bed_path(const std::string& name) const {

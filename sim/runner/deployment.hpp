@@ -15,11 +15,27 @@ namespace ras::sim {
 /// Generates or imports the scenario's grid, and checks the steps against it. Throws InputError.
 GridModel build_grid(const Scenario& scenario);
 
+AddressPlan make_address_plan(const GridModel& grid, std::uint32_t controller_count,
+                              std::uint16_t base_port = 0);
+
+/// Writes grid.json and feeders.jsonl.
+void write_grid_records(const GridModel& grid, const std::filesystem::path& directory);
+
+/// What makes a deployment one part of a run on several hosts.
+struct HostPart {
+  HostMap hosts;
+  SecretKey master_secret{};
+  TimePoint grid_started_at{};
+  /// Holds the nodes' data directories.
+  std::filesystem::path data_directory;
+};
+
 /// The files and addresses of one run's processes. The arguments must outlive it.
 class Deployment {
  public:
   /// Provisions every node, and writes grid.json and feeders.jsonl.
-  Deployment(const Scenario& scenario, const GridModel& grid, const OutputDirectory& output);
+  Deployment(const Scenario& scenario, const GridModel& grid, const OutputDirectory& output,
+             std::optional<HostPart> part = {});
 
   const Scenario& get_scenario() const { return scenario_; }
   const GridModel& get_grid() const { return grid_; }
@@ -27,7 +43,13 @@ class Deployment {
   const AddressPlan& get_plan() const { return emulator_.plan; }
   const EmulatorConfig& get_emulator_config() const { return emulator_; }
   const InitialCredentials& get_credentials() const { return credentials_; }
+  bool is_local(NodeId node) const {
+    return emulator_.hosts.is_local(get_plan().get_node_number(node));
+  }
+  std::size_t count_local_nodes(std::optional<Role> role = {}) const;
+
   EquipmentConfig make_equipment_config() const;
+  /// The URL of a controller on another host is empty.
   std::vector<ApiClientOptions> make_api_options() const;
 
   /// The output of provisioning.
@@ -46,11 +68,11 @@ class Deployment {
   DeploymentPlan make_deployment_plan() const;
   ApiEndpoint get_api_endpoint(std::uint32_t controller) const;
   std::optional<int> find_core(NodeId node) const;
-  void write_grid_records() const;
 
   const Scenario& scenario_;
   const GridModel& grid_;
   const OutputDirectory& output_;
+  const std::optional<HostPart> part_;
   /// Indexed by Role.
   std::array<std::filesystem::path, 3> node_programs_;
   std::filesystem::path own_program_;

@@ -71,7 +71,9 @@ void NodeControl::record_state(NodeId node) {
 
 void NodeControl::start_nodes(Role role) {
   for (NodeId node{role, 0}; node.index < deployment_.get_plan().get_count(role); ++node.index) {
-    supervisor_.start_process(get_index(node));
+    if (deployment_.is_local(node)) {
+      supervisor_.start_process(get_index(node));
+    }
   }
 }
 
@@ -90,7 +92,8 @@ void NodeControl::handle_crash(NodeId node) {
 std::set<NodeId> NodeControl::list_down_nodes() const {
   std::set<NodeId> nodes;
   for (std::uint32_t number = 0; number < deployment_.get_plan().get_node_count(); ++number) {
-    if (!supervisor_.should_run(number) || supervisor_.is_paused(number)) {
+    if (deployment_.get_emulator_config().hosts.is_local(number) &&
+        (!supervisor_.should_run(number) || supervisor_.is_paused(number))) {
       nodes.insert(deployment_.get_plan().get_node(number));
     }
   }

@@ -16,14 +16,8 @@ constexpr Duration answer_timeout = 45s;
 constexpr Duration completion_timeout = 8s;
 constexpr Duration poll_interval = 200ms;
 
-/// Skips a last line that is still being written.
-std::vector<json> read_records(const Cluster& cluster, const char* name) {
-  std::ifstream file(cluster.get_deployment().get_output().get_path() / name);
-  std::vector<json> records;
-  for (std::string line; std::getline(file, line) && !file.eof();) {
-    records.push_back(json::parse(line));
-  }
-  return records;
+std::vector<json> read_own_records(const Cluster& cluster, const char* name) {
+  return read_records(cluster.get_deployment().get_output().get_path(), name);
 }
 
 void run_automatic_step(StepPlayer& player, Action action, json keys, NodeSelectors nodes = {}) {
@@ -93,8 +87,9 @@ bool is_history_complete(Cluster& cluster, const std::vector<json>& episodes) {
            !cluster.get_availability().is_up({Role::substation, command.at("substation")}) ||
            stored_trips[command.at("event_id")].contains(command.at("feeder"));
   };
-  return std::ranges::all_of(read_records(cluster, record_names::detections), is_event_stored) &&
-         std::ranges::all_of(read_records(cluster, record_names::breakers), is_trip_stored);
+  return std::ranges::all_of(read_own_records(cluster, record_names::detections),
+                             is_event_stored) &&
+         std::ranges::all_of(read_own_records(cluster, record_names::breakers), is_trip_stored);
 }
 
 std::vector<json> wait_for_episodes(Cluster& cluster) {
@@ -121,17 +116,26 @@ std::vector<json> wait_for_episodes(Cluster& cluster) {
 
 }  // namespace
 
+std::vector<json> read_records(const std::filesystem::path& directory, const char* name) {
+  std::ifstream file(directory / name);
+  std::vector<json> records;
+  for (std::string line; std::getline(file, line) && !file.eof();) {
+    records.push_back(json::parse(line));
+  }
+  return records;
+}
+
 void read_back_history(Cluster& cluster, StepPlayer& player) {
   player.stop_operator();
   undo_faults(cluster, player);
   RecordFile file(cluster.get_deployment().get_output().get_path(), "episodes.jsonl");
-  std::set<Version> versions;
+  std::set<Version> versions{default_version};
   for (const json& episode : wait_for_episodes(cluster)) {
     file.add_record(episode);
     versions.insert(episode.at("version").get<Version>());
   }
   file.flush_records();
-  for (const json& command : read_records(cluster, record_names::breakers)) {
+  for (const json& command : read_own_records(cluster, record_names::breakers)) {
     if (command.value("version", json()).is_number()) {
       versions.insert(command.at("version").get<Version>());
     }
@@ -141,14 +145,14 @@ void read_back_history(Cluster& cluster, StepPlayer& player) {
   }
 }
 
-void write_paths(Cluster& cluster) {
-  const GridModel& grid = cluster.get_deployment().get_grid();
-  RecordFile file(cluster.get_deployment().get_output().get_path(), "paths.jsonl");
-  for (const json& detection : read_records(cluster, record_names::detections)) {
+void write_paths(const std::filesystem::path& directory, const GridModel& grid,
+                 const AvailabilityHistory& availability) {
+  RecordFile file(directory, "paths.jsonl");
+  for (const json& detection : read_records(directory, record_names::detections)) {
     const std::uint32_t site = grid.contingencies.at(detection.at("contingency")).detector_site;
     const TimePoint time(Duration(detection.at("time_us").get<std::int64_t>()));
     for (SubstationId substation = 0; substation < grid.substations.size(); ++substation) {
-      const auto floor = cluster.get_availability().find_floor(site, substation, time);
+      const auto floor = availability.find_floor(site, substation, time);
       file.add_record({{"event_id", detection.at("event_id")},
                        {"substation", substation},
                        {"floor_us", floor ? json(floor->count()) : json()}});

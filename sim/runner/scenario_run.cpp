@@ -4,6 +4,7 @@
 #include "sim/report/html_report.hpp"
 #include "sim/runner/console_output.hpp"
 #include "sim/runner/read_back.hpp"
+#include "sim/runner/run_description.hpp"
 
 namespace ras::sim {
 namespace {
@@ -11,61 +12,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration progress_interval = 5s;
-
-json describe_network(const NetworkSettings& network) {
-  return {{"delay_ms", {network.min_delay_ms, network.max_delay_ms}},
-          {"jitter_ms", network.jitter_ms},
-          {"loss_percent", network.loss_percent},
-          {"loss_burst_ms", network.loss_burst_ms},
-          {"duplicate_percent", network.duplicate_percent},
-          {"multicast", network.multicast},
-          {"substation_link_mbit_s", network.substation_link_mbit_s},
-          {"controller_link_mbit_s", network.controller_link_mbit_s}};
-}
-
-json describe_expectations(const Expectations& expectations) {
-  json limits = json::object();
-  for (const auto& [key, limit] :
-       {std::pair{"min_events", expectations.min_events},
-        {"min_largest_event_trips", expectations.min_largest_event_trips},
-        {"max_default_trips", expectations.max_default_trips}}) {
-    if (limit) {
-      limits[key] = *limit;
-    }
-  }
-  return limits;
-}
-
-json describe_traffic(const ClassStatistics& traffic) {
-  return {{"received", traffic.received_count},
-          {"delivered", traffic.delivered_count},
-          {"lost", traffic.lost_count},
-          {"partitioned", traffic.partitioned_count},
-          {"link_queue_drops", traffic.link_queue_drop_count},
-          {"overload_drops", traffic.overload_drop_count},
-          {"lateness_p50_us", traffic.lateness_p50.count()},
-          {"lateness_p99_us", traffic.lateness_p99.count()},
-          {"lateness_max_us", traffic.lateness_max.count()}};
-}
-
-json describe_run(const Scenario& scenario, const LoadReport& load) {
-  std::vector<std::string> faults = load.shortfalls;
-  if (load.lateness) {
-    faults.push_back(*load.lateness);
-  }
-  const auto& [protection, control, telemetry] = load.emulator;
-  return {{"scenario", scenario.path.stem().string()},
-          {"seed", scenario.seed},
-          {"controllers", scenario.controller_count},
-          {"network", describe_network(scenario.network)},
-          {"expect", describe_expectations(scenario.expectations)},
-          {"telemetry_received_per_s", load.telemetry_received_per_s},
-          {"test_bed_faults", faults},
-          {"emulator",
-           {{"protection", describe_traffic(protection)},
-            {"control", describe_traffic(control)},
-            {"telemetry", describe_traffic(telemetry)}}}};
-}
 
 void play_steps(const Scenario& scenario, Cluster& cluster, StepPlayer& player) {
   const TimePoint start_time = player.get_start_time();
@@ -102,7 +48,8 @@ LoadReport run_cluster(const Deployment& deployment, TimePoint command_time) {
   print_line("Reading the history back from the controllers");
   read_back_history(cluster, player);
   cluster.stop_processes();
-  write_paths(cluster);
+  write_paths(deployment.get_output().get_path(), deployment.get_grid(),
+              cluster.get_availability());
 
   json run = describe_run(deployment.get_scenario(), load);
   run.update({{"start_time_us", to_microseconds(player.get_start_time())},
@@ -110,8 +57,7 @@ LoadReport run_cluster(const Deployment& deployment, TimePoint command_time) {
               {"armed_after_s", armed_after_s},
               {"process_count", cluster.get_process_count()},
               {"failures", cluster.get_failures()}});
-  write_text_file(deployment.get_output().get_path() / "run.json",
-                  run.dump(1, ' ', false, json::error_handler_t::replace) + "\n");
+  write_run_description(deployment.get_output().get_path(), run);
   return load;
 }
 

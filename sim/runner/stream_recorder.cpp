@@ -19,8 +19,10 @@ StreamRecorder::StreamRecorder(const std::vector<ApiClientOptions>& controllers,
       reports_(directory, "reports.jsonl"),
       acknowledgements_(directory, "acknowledgements.jsonl") {
   for (std::uint32_t controller = 0; controller < controllers.size(); ++controller) {
-    threads_.emplace_back(std::bind_front(&StreamRecorder::follow_stream, this),
-                          controllers[controller], controller);
+    if (!controllers[controller].url.empty()) {
+      threads_.emplace_back(std::bind_front(&StreamRecorder::follow_stream, this),
+                            controllers[controller], controller);
+    }
   }
 }
 

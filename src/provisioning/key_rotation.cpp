@@ -86,9 +86,9 @@ void advance_master_keys(KeyRing& master, RotationStep step) {
 
 }  // namespace
 
-void create_keys(const std::filesystem::path& deployment) {
+void create_keys(const std::filesystem::path& deployment, const SecretKey& master_secret) {
   const std::vector<NodeId> nodes = load_node_counts(deployment).list_nodes();
-  const KeyRing master{1, {{1, generate_master_secret()}}};
+  const KeyRing master{1, {{1, master_secret}}};
   FileWriter::write(get_master_path(deployment), format_secrets(master, master_owner),
                     FileAccess::owner_only);
   write_public_keys(deployment, nodes, master.epochs.front());

@@ -16,7 +16,7 @@ enum class RotationStep : std::uint8_t {
 };
 
 /// Creates the first epoch. The directory of each node must exist.
-void create_keys(const std::filesystem::path& deployment);
+void create_keys(const std::filesystem::path& deployment, const SecretKey& master_secret);
 
 /// The master secrets, oldest first.
 KeyRing load_master_keys(const std::filesystem::path& deployment);

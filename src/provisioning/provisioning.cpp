@@ -123,7 +123,7 @@ InitialCredentials provision_deployment(const GridModel& grid, const Settings& s
     write_node_files(grid, settings, plan, make_scheme_layout(grid, counts.controllers),
                      output_directory);
     write_controller_files(grid, settings, plan, output_directory);
-    create_keys(output_directory);
+    create_keys(output_directory, plan.master_secret.value_or(generate_master_secret()));
     return create_initial_user(plan, output_directory);
   } catch (const std::exception&) {
     std::error_code ignored_error;

@@ -23,6 +23,8 @@ struct DeploymentPlan {
   std::vector<NodePlan> nodes;
   /// One for each controller.
   std::vector<ApiEndpoint> api_endpoints;
+  /// Random if absent. The hosts of a test bed set it, so that each derives the same keys.
+  std::optional<SecretKey> master_secret;
 };
 
 /// The initial engineer account, which has random secrets.

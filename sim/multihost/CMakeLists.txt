@@ -1,0 +1,1 @@
+ras_add_library(ras_multihost ras_runner ras_toml_file)

@@ -1,0 +1,93 @@
+#include "sim/multihost/breaker_exchange.hpp"
+
+#include <functional>
+
+#include "common/codec.hpp"
+
+namespace ras::sim {
+namespace {
+
+constexpr Duration poll_interval = 10ms;
+constexpr Duration repeat_interval = 250ms;
+constexpr std::uint32_t exchange_format_version = 1;
+
+struct Positions {
+  std::uint32_t format_version = exchange_format_version;
+  std::uint32_t host = 0;
+  TimePoint sent_at{};
+  /// For the host's feeders, in order.
+  std::vector<bool> is_closed;
+
+  RAS_FIELDS(format_version, host, sent_at, is_closed)
+};
+
+}  // namespace
+
+BreakerExchange::BreakerExchange(const GridModel& grid, const EmulatorConfig& config,
+                                 const std::filesystem::path& shared_memory_path)
+    : hosts_(config.hosts),
+      feeders_(hosts_.endpoints.size()),
+      sent_times_(hosts_.endpoints.size()),
+      shared_(shared_memory_path),
+      socket_(get_endpoint(hosts_.own_host), {.receive_buffer_bytes = 4 << 20}) {
+  for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
+    const NodeId substation{Role::substation, grid.get_feeder_substation(feeder)};
+    feeders_[hosts_.node_hosts[config.plan.get_node_number(substation)]].push_back(feeder);
+  }
+  thread_ = std::jthread(std::bind_front(&BreakerExchange::run, this));
+}
+
+Endpoint BreakerExchange::get_endpoint(std::uint32_t host) const {
+  Endpoint endpoint = hosts_.endpoints[host];
+  endpoint.port += traffic_class_count;
+  return endpoint;
+}
+
+void BreakerExchange::run(const std::stop_token& stop) {
+  ReceiveBatch batch(64, max_udp_payload_size);
+  std::vector<bool> sent_positions;
+  for (TimePoint repeat_at; !stop.stop_requested(); std::this_thread::sleep_for(poll_interval)) {
+    std::vector<bool> positions;
+    for (const FeederId feeder : feeders_[hosts_.own_host]) {
+      positions.push_back(shared_.get_feeders()[feeder].is_closed);
+    }
+    if (positions != sent_positions || (!positions.empty() && read_wall_clock() >= repeat_at)) {
+      send_positions(positions);
+      sent_positions = std::move(positions);
+      repeat_at = read_wall_clock() + repeat_interval;
+    }
+    for (const Datagram& datagram : socket_.receive(batch)) {
+      apply_positions(datagram.payload);
+    }
+  }
+}
+
+void BreakerExchange::send_positions(const std::vector<bool>& positions) const {
+  const Bytes datagram = encode(
+      Positions{.host = hosts_.own_host, .sent_at = read_wall_clock(), .is_closed = positions});
+  for (std::uint32_t host = 0; host < hosts_.endpoints.size(); ++host) {
+    if (host != hosts_.own_host) {
+      socket_.send(get_endpoint(host), datagram);
+    }
+  }
+}
+
+void BreakerExchange::apply_positions(ByteView datagram) {
+  const auto positions = decode<Positions>(datagram);
+  if (!positions || positions->format_version != exchange_format_version ||
+      positions->host >= feeders_.size() || positions->host == hosts_.own_host ||
+      positions->is_closed.size() != feeders_[positions->host].size() ||
+      positions->sent_at <= sent_times_[positions->host]) {
+    return;
+  }
+  sent_times_[positions->host] = positions->sent_at;
+  for (std::size_t index = 0; index < positions->is_closed.size(); ++index) {
+    SharedFeeder& feeder = shared_.get_feeders()[feeders_[positions->host][index]];
+    if (feeder.is_closed != positions->is_closed[index]) {
+      feeder.moved_at = std::min(positions->sent_at, read_wall_clock());
+      feeder.is_closed = positions->is_closed[index];
+    }
+  }
+}
+
+}  // namespace ras::sim

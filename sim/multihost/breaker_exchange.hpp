@@ -1,0 +1,34 @@
+#pragma once
+
+#include <thread>
+
+#include "sim/emulator/emulator.hpp"
+#include "sim/equipment/shared_grid.hpp"
+#include "transport/udp_socket.hpp"
+
+namespace ras::sim {
+
+/// Keeps the hosts' replicas of the grid alike. Loads and element trips follow from the scenario,
+/// so only breaker positions are sent: each host's own, on a change and periodically.
+class BreakerExchange {
+ public:
+  BreakerExchange(const GridModel& grid, const EmulatorConfig& config,
+                  const std::filesystem::path& shared_memory_path);
+
+ private:
+  void run(const std::stop_token& stop);
+  Endpoint get_endpoint(std::uint32_t host) const;
+  void send_positions(const std::vector<bool>& positions) const;
+  void apply_positions(ByteView datagram);
+
+  const HostMap hosts_;
+  /// The feeders of each host.
+  std::vector<std::vector<FeederId>> feeders_;
+  /// When each host sent the positions that were last applied.
+  std::vector<TimePoint> sent_times_;
+  SharedGrid shared_;
+  UdpSocket socket_;
+  std::jthread thread_;
+};
+
+}  // namespace ras::sim

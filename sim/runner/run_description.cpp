@@ -1,0 +1,70 @@
+#include "sim/runner/run_description.hpp"
+
+namespace ras::sim {
+namespace {
+
+using nlohmann::json;
+
+json describe_network(const NetworkSettings& network) {
+  return {{"delay_ms", {network.min_delay_ms, network.max_delay_ms}},
+          {"jitter_ms", network.jitter_ms},
+          {"loss_percent", network.loss_percent},
+          {"loss_burst_ms", network.loss_burst_ms},
+          {"duplicate_percent", network.duplicate_percent},
+          {"multicast", network.multicast},
+          {"substation_link_mbit_s", network.substation_link_mbit_s},
+          {"controller_link_mbit_s", network.controller_link_mbit_s}};
+}
+
+json describe_expectations(const Expectations& expectations) {
+  json limits = json::object();
+  for (const auto& [key, limit] :
+       {std::pair{"min_events", expectations.min_events},
+        {"min_largest_event_trips", expectations.min_largest_event_trips},
+        {"max_default_trips", expectations.max_default_trips}}) {
+    if (limit) {
+      limits[key] = *limit;
+    }
+  }
+  return limits;
+}
+
+json describe_traffic(const ClassStatistics& traffic) {
+  return {{"received", traffic.received_count},
+          {"delivered", traffic.delivered_count},
+          {"lost", traffic.lost_count},
+          {"partitioned", traffic.partitioned_count},
+          {"link_queue_drops", traffic.link_queue_drop_count},
+          {"overload_drops", traffic.overload_drop_count},
+          {"lateness_p50_us", traffic.lateness_p50.count()},
+          {"lateness_p99_us", traffic.lateness_p99.count()},
+          {"lateness_max_us", traffic.lateness_max.count()}};
+}
+
+}  // namespace
+
+json describe_run(const Scenario& scenario, const LoadReport& load) {
+  std::vector<std::string> faults = load.shortfalls;
+  if (load.lateness) {
+    faults.push_back(*load.lateness);
+  }
+  const auto& [protection, control, telemetry] = load.emulator;
+  return {{"scenario", scenario.path.stem().string()},
+          {"seed", scenario.seed},
+          {"controllers", scenario.controller_count},
+          {"network", describe_network(scenario.network)},
+          {"expect", describe_expectations(scenario.expectations)},
+          {"telemetry_received_per_s", load.telemetry_received_per_s},
+          {"test_bed_faults", faults},
+          {"emulator",
+           {{"protection", describe_traffic(protection)},
+            {"control", describe_traffic(control)},
+            {"telemetry", describe_traffic(telemetry)}}}};
+}
+
+void write_run_description(const std::filesystem::path& directory, const json& description) {
+  write_text_file(directory / "run.json",
+                  description.dump(1, ' ', false, json::error_handler_t::replace) + "\n");
+}
+
+}  // namespace ras::sim

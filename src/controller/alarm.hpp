@@ -25,6 +25,7 @@ inline constexpr std::string_view mixed_versions = "mixed_versions";
 inline constexpr std::string_view unknown_event = "unknown_event";
 inline constexpr std::string_view shed_incomplete = "shed_incomplete";
 inline constexpr std::string_view breaker_failed = "breaker_failed";
+/// The order gives the IEC 104 addresses: append only.
 inline constexpr std::array all = {
     no_quorum,   recovering,         peer_lost,     disk_failure,       clock_suspect,
     table_stale, table_disagreement, node_silent,   detector_side_lost, detector_site_lost,

@@ -10,14 +10,6 @@
 namespace ras::iec104 {
 namespace {
 
-/// In address order: append only.
-constexpr std::array controller_alarm_names = {
-    alarm_names::no_quorum,          alarm_names::recovering,      alarm_names::peer_lost,
-    alarm_names::disk_failure,       alarm_names::clock_suspect,   alarm_names::table_stale,
-    alarm_names::table_disagreement, alarm_names::node_silent,     alarm_names::detector_side_lost,
-    alarm_names::detector_site_lost, alarm_names::plane_lost,      alarm_names::mixed_versions,
-    alarm_names::unknown_event,      alarm_names::shed_incomplete, alarm_names::breaker_failed};
-
 /// One point for each name, on while an alarm of that name is active for any subject.
 void append_alarms(const ControllerView& view, ObjectAddress address, const std::string& prefix,
                    std::span<const std::string_view> names, std::vector<Point>& points) {
@@ -88,7 +80,7 @@ std::vector<Point> SchemePoints::list_points(const ControllerView& view) {
   points.push_back({addresses::is_armed, view.status.is_armed, Quality::good, now});
   points.push_back({addresses::is_episode_open, view.status.is_episode_open, Quality::good, now});
   points.push_back({addresses::has_alarm, !view.alarms->empty(), Quality::good, now});
-  append_alarms(view, addresses::first_controller_alarm, "", controller_alarm_names, points);
+  append_alarms(view, addresses::first_controller_alarm, "", alarm_names::all, points);
   append_alarms(view, addresses::first_arming_alarm, "", arming_alarm_names, points);
   append_alarms(view, addresses::first_field_alarm, "node_", field_alarm_names, points);
   append_events(view, table, points);

@@ -1,1 +1,1 @@
-ras_add_test(iec104_test ras_iec104)
+ras_add_test(iec104_test ras_iec104 ras_physics)

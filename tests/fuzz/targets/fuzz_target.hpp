@@ -19,6 +19,7 @@ struct FuzzTarget {
 std::vector<FuzzTarget> list_station_targets();
 std::vector<FuzzTarget> list_wan_targets();
 std::vector<FuzzTarget> list_field_node_targets();
+std::vector<FuzzTarget> list_controller_targets();
 std::vector<FuzzTarget> list_file_targets();
 std::vector<FuzzTarget> list_targets();
 

@@ -6,7 +6,7 @@
 namespace ras::fuzz {
 
 const GridModel& get_sample_grid() {
-  static const GridModel grid = sim::generate_grid({6, 2, 12, 3}, 1);
+  static const GridModel grid = sim::generate_grid({sample_node_count, 2, 12, 3}, 1);
   return grid;
 }
 
@@ -57,10 +57,10 @@ KeyRing make_sample_keys(NodeId node) {
   };
   KeyEpoch epoch{1, node.role == Role::controller ? master : derive_node_secret(master, node),
                  get_public_key({})};
-  for (std::uint32_t index = 0; index < 4; ++index) {
+  for (std::uint32_t index = 0; index < sample_node_count; ++index) {
     epoch.detector_public_keys.push_back(get_public_key({Role::detector, index}));
+    epoch.substation_public_keys.push_back(get_public_key({Role::substation, index}));
   }
-  epoch.substation_public_keys.push_back(get_public_key({Role::substation, 0}));
   return {1, {epoch}};
 }
 

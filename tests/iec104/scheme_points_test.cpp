@@ -1,0 +1,102 @@
+#include "iec104/scheme_points.hpp"
+
+#include <gtest/gtest.h>
+
+#include "arming/compute_table.hpp"
+#include "protocol/timing.hpp"
+#include "sim/physics/grid_generator.hpp"
+
+namespace ras::iec104 {
+namespace {
+
+constexpr TimePoint start_time{1'800'000'000s};
+
+class SchemePointsTest : public testing::Test {
+ protected:
+  SchemePointsTest() {
+    view.status.time = start_time;
+    view.status.consensus.is_caught_up = true;
+    view.history = history;
+    view.alarms = alarms;
+    view.shed_feeders = shed_feeders;
+  }
+
+  void add_table(Version version, const OperationCounts& covered_counts = {}) {
+    const auto table = std::make_shared<const StoredTable>(make_stored_table(
+        computed, {view.status.time, version}, {view.status.time, {}, covered_counts}, 0));
+    history->tables.emplace(table->image.id, table);
+  }
+
+  Point find_point(ObjectAddress address) {
+    const std::vector<Point> points = scheme_points_.list_points(view);
+    return points.at(std::ranges::find(points, address, &Point::address) - points.begin());
+  }
+
+  const GridModel grid = sim::generate_grid({20, 2, 100, 6}, 1);
+  const ComputedTable computed = compute_default_table(grid, make_default_settings(grid));
+  std::shared_ptr<History> history = std::make_shared<History>();
+  std::shared_ptr<std::vector<Alarm>> alarms = std::make_shared<std::vector<Alarm>>();
+  std::shared_ptr<std::vector<FeederId>> shed_feeders = std::make_shared<std::vector<FeederId>>();
+  ControllerView view;
+
+ private:
+  SchemePoints scheme_points_{grid};
+};
+
+TEST_F(SchemePointsTest, MeasurementsAreInvalidWithoutATableAndNotTopicalPastItsLife) {
+  EXPECT_EQ(find_point(3).quality, Quality::invalid);
+  add_table(1);
+  EXPECT_EQ(find_point(3),
+            (Point{3, computed.details.safe_import_limit_mw, Quality::good, start_time}));
+  EXPECT_EQ(std::get<float>(find_point(100'000).value), computed.details.contingencies[0].armed_mw);
+  view.status.time += timing::table_life + 1us;
+  EXPECT_EQ(find_point(3).quality, Quality::not_topical);
+  view.status.consensus.is_caught_up = false;
+  EXPECT_EQ(find_point(3).quality, Quality::invalid);
+}
+
+TEST_F(SchemePointsTest, AlarmsKeepTheirPublishedAddresses) {
+  const std::map<ObjectAddress, std::string> published = {{1000, "no_quorum"},
+                                                          {1007, "node_silent"},
+                                                          {1014, "breaker_failed"},
+                                                          {1100, "telemetry_frozen"},
+                                                          {1111, "import_limit_exceeded"},
+                                                          {1200, "node_degraded"},
+                                                          {1204, "node_signal_disagreement"}};
+  for (const auto& [address, name] : published) {
+    EXPECT_FALSE(std::get<bool>(find_point(address).value));
+    *alarms = {{.name = name, .subject = "substation:3", .raised_at = start_time - 1s}};
+    EXPECT_EQ(find_point(address), (Point{address, true, Quality::good, start_time - 1s}));
+  }
+}
+
+TEST_F(SchemePointsTest, AnEventIsOnUntilATableCoversItAndATestNeverIs) {
+  for (const EventId id : {EventId{2, 1}, EventId{3, 1, true}}) {
+    view.tracked_events[id] = std::make_shared<TrackedEvent>(TrackedEvent{{id, start_time - 1s}});
+  }
+  EXPECT_EQ(find_point(200'002), (Point{200'002, true, Quality::good, start_time - 1s}));
+  EXPECT_FALSE(std::get<bool>(find_point(200'003).value));
+  add_table(1, {{2, 1}});
+  EXPECT_FALSE(std::get<bool>(find_point(200'002).value));
+}
+
+TEST_F(SchemePointsTest, AShedFeederHasTheTimeOfItsLatestRealTrip) {
+  const auto add_event = [&](EventId id, Duration age) {
+    StoredEvent event{{id}};
+    event.trips = {{{.feeder = 4, .commanded_at = start_time - age}},
+                   {{.feeder = 5, .commanded_at = start_time - age}}};
+    history->events.push_back(std::make_shared<StoredEvent>(event));
+  };
+  add_event({0, 1}, 60s);
+  add_event({0, 2}, 3s);
+  add_event({0, 1, true}, 1s);
+  history->other_trips = std::make_shared<std::vector<TripRecord>>(
+      1, TripRecord{.feeder = 5, .commanded_at = start_time - 2s});
+  *shed_feeders = {4, 5};
+  EXPECT_EQ(find_point(1'000'004), (Point{1'000'004, true, Quality::good, start_time - 3s}));
+  EXPECT_EQ(find_point(1'000'005).time, start_time - 2s);
+  EXPECT_FALSE(std::get<bool>(find_point(1'000'006).value));
+}
+
+}  // namespace
+}  // namespace ras::iec104

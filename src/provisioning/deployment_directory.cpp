@@ -1,6 +1,10 @@
 #include "provisioning/deployment_directory.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
+#include <cstring>
 
 #include "provisioning/file_writer.hpp"
 #include "toml_file/toml_file.hpp"
@@ -21,6 +25,16 @@ std::filesystem::path get_node_directory(const std::filesystem::path& deployment
 
 std::filesystem::path get_authority_directory(const std::filesystem::path& deployment) {
   return deployment / "authority";
+}
+
+FileDescriptor lock_deployment(const std::filesystem::path& deployment) {
+  const std::string path = get_authority_directory(deployment) / file_name;
+  FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0) {
+    throw InputError("{}: cannot read: {}", path, std::strerror(errno));
+  }
+  check_system_call(::flock(file.get(), LOCK_EX), "lock " + path);
+  return file;
 }
 
 std::vector<NodeId> NodeCounts::list_nodes() const {

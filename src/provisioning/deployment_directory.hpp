@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "common/file_descriptor.hpp"
 #include "common/ids.hpp"
 
 namespace ras {
@@ -14,6 +15,10 @@ std::filesystem::path get_node_directory(const std::filesystem::path& deployment
 
 /// Holds the master secrets, the users and the key of the certificate authority.
 std::filesystem::path get_authority_directory(const std::filesystem::path& deployment);
+
+/// Excludes other processes' changes of keys and users until the result is destroyed. Throws
+/// InputError if the directory is no deployment.
+FileDescriptor lock_deployment(const std::filesystem::path& deployment);
 
 /// The number of nodes of each role.
 struct NodeCounts {

@@ -67,6 +67,7 @@ void show_key_status(Session& session, const KeyArguments& arguments) {
 
 template <RotationStep step>
 void rotate_keys(Session& session, const KeyArguments& arguments) {
+  const FileDescriptor lock = lock_deployment(arguments.deployment);
   if (!arguments.is_forced) {
     const Json status = fetch_key_status(session, arguments.deployment);
     if (!is_step_loaded(status)) {

@@ -1,5 +1,5 @@
+#include "provisioning/deployment_directory.hpp"
 #include "provisioning/deployment_users.hpp"
-#include "provisioning/file_writer.hpp"
 #include "rasctl/command.hpp"
 
 namespace ras::rasctl {
@@ -11,21 +11,25 @@ struct UserArguments {
   std::string role;
 };
 
-User& get_user(UsersFile& file, const std::string& name) {
+std::vector<User>::iterator get_user(UsersFile& file, const std::string& name) {
   const auto user = std::ranges::find(file.users, name, &User::name);
   if (user == file.users.end()) {
     throw InputError("user '{}' does not exist", name);
   }
-  return *user;
+  return user;
 }
 
-void save_users(const Session& session, const UserArguments& arguments, const UsersFile& file,
-                const std::optional<UserSecrets>& secrets = {}) {
+using NewSecrets = std::optional<UserSecrets>;
+
+template <NewSecrets (*edit_users)(UsersFile&, const UserArguments&)>
+void change_users(Session& session, const UserArguments& arguments) {
+  const FileDescriptor lock = lock_deployment(arguments.deployment);
+  UsersFile file = load_deployment_users(arguments.deployment);
+  const NewSecrets secrets = edit_users(file, arguments);
   if (std::ranges::count(file.users, UserRole::engineer, &User::role) == 0) {
     throw InputError("'{}' is the last engineer", arguments.name);
   }
   save_deployment_users(arguments.deployment, file);
-  sync_file_system(arguments.deployment);
   Json result{{"user", arguments.name}};
   if (secrets) {
     result.update({{"password", secrets->password}, {"token", secrets->token}});
@@ -49,41 +53,35 @@ void list_users(Session& session, const UserArguments& arguments) {
   session.print_result(users, [&](const Json&) { table.print(); });
 }
 
-void add_user(Session& session, const UserArguments& arguments) {
+NewSecrets add_user(UsersFile& file, const UserArguments& arguments) {
   check_user_name(arguments.name);
-  UsersFile file = load_deployment_users(arguments.deployment);
   if (file.find_user(arguments.name) != nullptr) {
     throw InputError("user '{}' exists", arguments.name);
   }
   file.users.push_back({arguments.name, parse_user_role(arguments.role).value()});
-  const UserSecrets secrets = reset_secrets(file.users.back());
-  save_users(session, arguments, file, secrets);
+  return reset_secrets(file.users.back());
 }
 
-void remove_user(Session& session, const UserArguments& arguments) {
-  UsersFile file = load_deployment_users(arguments.deployment);
-  file.users.erase(file.users.begin() + (&get_user(file, arguments.name) - file.users.data()));
-  save_users(session, arguments, file);
+NewSecrets remove_user(UsersFile& file, const UserArguments& arguments) {
+  file.users.erase(get_user(file, arguments.name));
+  return std::nullopt;
 }
 
-void set_user_role(Session& session, const UserArguments& arguments) {
-  UsersFile file = load_deployment_users(arguments.deployment);
-  get_user(file, arguments.name).role = parse_user_role(arguments.role).value();
-  save_users(session, arguments, file);
+NewSecrets set_user_role(UsersFile& file, const UserArguments& arguments) {
+  get_user(file, arguments.name)->role = parse_user_role(arguments.role).value();
+  return std::nullopt;
 }
 
-void reset_user(Session& session, const UserArguments& arguments) {
-  UsersFile file = load_deployment_users(arguments.deployment);
-  const UserSecrets secrets = reset_secrets(get_user(file, arguments.name));
-  save_users(session, arguments, file, secrets);
+NewSecrets reset_user(UsersFile& file, const UserArguments& arguments) {
+  return reset_secrets(*get_user(file, arguments.name));
 }
 
 }  // namespace
 
 void add_user_commands(CLI::App& app, Session& session) {
   CLI::App& group = add_group(app, "user", "Manage the accounts in a deployment directory");
-  const auto add_user_command = [&](const char* name, const char* description, auto run,
-                                    bool has_role) {
+  const auto add_user_command = [&](const char* name, const char* description,
+                                    void (*run)(Session&, const UserArguments&), bool has_role) {
     auto [command, arguments] = add_command(group, name, description, session, run);
     add_deployment_option(command, arguments.deployment);
     if (run != list_users) {
@@ -96,10 +94,11 @@ void add_user_commands(CLI::App& app, Session& session) {
     }
   };
   add_user_command("list", "List the users", list_users, false);
-  add_user_command("add", "Add a user, with a random password and token", add_user, true);
-  add_user_command("set-role", "Change a user's role", set_user_role, true);
-  add_user_command("reset", "Replace a user's password and token", reset_user, false);
-  add_user_command("remove", "Remove a user", remove_user, false);
+  add_user_command("add", "Add a user, with a random password and token", change_users<add_user>,
+                   true);
+  add_user_command("set-role", "Change a user's role", change_users<set_user_role>, true);
+  add_user_command("reset", "Replace a user's password and token", change_users<reset_user>, false);
+  add_user_command("remove", "Remove a user", change_users<remove_user>, false);
 }
 
 }  // namespace ras::rasctl

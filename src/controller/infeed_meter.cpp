@@ -35,7 +35,8 @@ double get_median(std::vector<double> values) {
 struct InfeedMeter::Comparison {
   const Readings& before;
   Readings after;
-  std::set<std::uint32_t> lost_generators;
+  /// The episode's generators, and whether the relay has shown each to be still out.
+  std::map<std::uint32_t, bool> lost_generators;
   double load_drift = 0;
   double pickup_mw_per_participation = 0;
 
@@ -196,17 +197,32 @@ void InfeedMeter::measure_equipment(const Equipment& equipment, const Comparison
     double change_mw = comparison.get_change_mw(point);
     if (std::isnan(change_mw)) {
       const double output_mw = comparison.get_baseline_mw(point, generator.output_mw);
-      const bool is_lost = comparison.lost_generators.contains(index) ||
+      const auto lost = comparison.lost_generators.find(index);
+      const bool is_lost = lost != comparison.lost_generators.end() ||
                            !context_.telemetry.find_point(point)->is_closed;
       const double pickup_mw =
           is_lost || generator.participation == 0
               ? 0
               : generator.participation * comparison.pickup_mw_per_participation;
-      change_mw = is_lost ? -output_mw : pickup_mw;
+      const bool may_have_returned = lost != comparison.lost_generators.end() && !lost->second;
+      change_mw = may_have_returned ? NAN : is_lost ? -output_mw : pickup_mw;
       area.unmeasured_pickup_mw += std::abs(pickup_mw);
     }
     area.unexplained_shed_mw -= change_mw;
   }
+}
+
+bool InfeedMeter::has_reclose_since(TimePoint time) const {
+  const auto& restorations = context_.state.get_orders().restorations;
+  return std::ranges::any_of(restorations,
+                             [&](const auto& entry) { return entry.second >= time; }) ||
+         std::ranges::any_of(context_.state.get_ledger().get_entries(), [&](const auto& item) {
+           const auto& [feeder, entry] = item;
+           const auto restoration = restorations.find(context_.model.get_feeder_zone(feeder));
+           const bool is_ordered = entry.is_shed() && restoration != restorations.end() &&
+                                   entry.opened_at < restoration->second;
+           return is_ordered || entry.closed_at >= time;
+         });
 }
 
 std::vector<FeederId> InfeedMeter::find_connected_feeders(std::span<const FeederId> suspects,
@@ -218,7 +234,8 @@ std::vector<FeederId> InfeedMeter::find_connected_feeders(std::span<const Feeder
   const auto baseline = std::ranges::find_if(newest_first, [&](const Readings& readings) {
     return readings.taken_at < episode.front()->record.detected_at;
   });
-  if (suspects.empty() || baseline == newest_first.end()) {
+  if (suspects.empty() || baseline == newest_first.end() ||
+      has_reclose_since(baseline->taken_at - max_baseline_age)) {
     return {};
   }
   Comparison comparison{*baseline, take_readings(settled_at, now)};
@@ -226,7 +243,10 @@ std::vector<FeederId> InfeedMeter::find_connected_feeders(std::span<const Feeder
   for (const EventPointer& event : episode) {
     const Contingency& contingency = model.contingencies[event->record.id.contingency];
     if (contingency.kind != ContingencyKind::line) {
-      comparison.lost_generators.insert(contingency.element);
+      const PointRecord& relay =
+          *context_.telemetry.find_point({PointKind::contingency, event->record.id.contingency});
+      comparison.lost_generators[contingency.element] =
+          !relay.is_closed && relay.received_at >= settled_at;
     }
   }
   const auto get_load_mw = [&](FeederId feeder) {

@@ -57,6 +57,8 @@ class InfeedMeter {
   struct Area;
 
   Readings take_readings(TimePoint measured_since, TimePoint now) const;
+  /// Whether a feeder may have been closed since the time. Its load would hide a shed.
+  bool has_reclose_since(TimePoint time) const;
   Area measure_area(SubstationId start, const Comparison& comparison) const;
   void measure_equipment(const Equipment& equipment, const Comparison& comparison,
                          Area& area) const;

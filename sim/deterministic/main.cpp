@@ -12,7 +12,7 @@
 namespace ras::sim::deterministic {
 namespace {
 
-constexpr std::uint64_t max_printed_seed_count = 400;
+constexpr std::uint64_t max_printed_seed_count = 100;
 
 struct Options {
   std::uint64_t seed_count = 100;

@@ -32,6 +32,7 @@ Network::Network(World& world) : world_(world) {
   burst_duration_ = random.draw_one_of<Duration>({0ms, 0ms, 10ms, 100ms});
   duplicate_probability_ = random.draw_one_of({0.0, 0.05});
   replay_probability_ = random.draw_one_of({0.0, 0.002});
+  delivers_slower_copies_ = random.draw_chance(0.1);
   // Extreme delays separate the arrivals of two events the most.
   const int delay_profile = random.draw_one_of({0, 0, 0, 1, 2, 2});
   const std::uint32_t node_count = world.trace.numbering.get_count();
@@ -146,13 +147,15 @@ void Network::transmit(const SharedMessage& message, NodeIndex from, NodeIndex t
   if (get_traffic_class(message->message) == TrafficClass::protection) {
     protection_messages_.push_back({world_.get_time(), message, to});
   }
-  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+  const auto* const notice = std::get_if<EventNotice>(&message->message);
+  const std::size_t fast_plane = get_path(from, to, 1).delay < get_path(from, to, 0).delay ? 1 : 0;
+  for (const std::size_t plane : {fast_plane, 1 - fast_plane}) {
     if (!has_plane(planes, plane)) {
       continue;
     }
     Path& path = get_path(from, to, plane);
     if (is_dropped(path, message->message)) {
-      if (const auto* const notice = std::get_if<EventNotice>(&message->message)) {
+      if (notice != nullptr) {
         record_copies(*notice, message->sender, world_.get_time(),
                       world_.trace.nodes[to].lost_copies);
       }
@@ -164,6 +167,9 @@ void Network::transmit(const SharedMessage& message, NodeIndex from, NodeIndex t
     }
     if (random.draw_chance(replay_probability_)) {
       deliver_after(random.draw_log_duration(max_delay, max_replay_delay), message, to, plane);
+    }
+    if (notice == nullptr && !delivers_slower_copies_) {
+      return;
     }
   }
 }

@@ -57,6 +57,9 @@ class Network {
   Duration burst_duration_{};
   double duplicate_probability_ = 0;
   double replay_probability_ = 0;
+  /// Otherwise only a notice arrives on the slower plane as well as on the faster. The second
+  /// copies of the other messages are a third of a run's cost, and nearly always change nothing.
+  bool delivers_slower_copies_ = false;
   int loss_storm_count_ = 0;
   std::vector<SentMessage> protection_messages_;
 };

@@ -75,14 +75,16 @@ void Plant::trip_element(ContingencyId contingency) {
   if (state_.lost_elements.empty()) {
     grid_.reset_min_frequency();
   }
+  std::vector<double> generator_mw = grid_.get_flows().generator_output_mw;
   if (!grid_.trip_element(contingency)) {
     return;
   }
   const PointSample sample = grid_.measure_point({PointKind::contingency, contingency});
   auto& detections = world_.trace.detections;
-  detections.push_back({{contingency, sample.operation_count}, world_.get_time(), state_});
+  detections.push_back(
+      {{contingency, sample.operation_count}, world_.get_time(), state_, std::move(generator_mw)});
   world_.log("EVENT {}, with {} feeders open", to_string(detections.back().id),
- state_.open_feeders.count());
+             state_.open_feeders.count());
   state_.lost_elements.insert(contingency);
   publish_relay_sample(sample);
   world_.scheduler.schedule_after(shed_completion_time,

@@ -6,6 +6,8 @@ namespace ras::sim::deterministic {
 namespace {
 
 constexpr double shed_tolerance = 0.05;
+/// 0.2% each second, for the life of a table.
+constexpr double max_drift = 0.02;
 constexpr Duration event_life = 400ms;
 /// With the error of an estimated clock.
 constexpr Duration max_trip_age = event_life + 100ms;
@@ -171,6 +173,14 @@ bool matches_state(const GridModel& model, const TableDetails& details, const Gr
          details.open_generators.empty();
 }
 
+/// Measurements from before and after a reclose can meet in one snapshot.
+bool matches_generation(const TableDetails& details, const DetectionTrace& detection) {
+  return std::ranges::equal(details.generator_mw, detection.generator_mw_before,
+                            [](double table_mw, double true_mw) {
+                              return std::abs(table_mw - true_mw) <= max_drift * std::abs(true_mw);
+                            });
+}
+
 bool is_shed_on_time(const Analysis& analysis, const Prefix& episode, const TableId& table) {
   std::set<ContingencyId> contingencies;
   return std::ranges::all_of(episode, [&](const AnalyzedEvent& event) {
@@ -194,7 +204,10 @@ void check_grid_security(const Analysis& analysis, const Prefix& episode, Findin
       contingencies.size() == episode.size() && last.state_after.lost_elements == contingencies &&
       last.state_after.open_feeders ==
           (before.open_feeders | analysis.compute_entry(table, contingencies)) &&
-      is_shed_on_time(analysis, episode, table);
+      is_shed_on_time(analysis, episode, table) &&
+      (table.version == default_version ||
+       matches_generation(analysis.trace.tables.at(table).content.details,
+                          *episode.front().detection));
   // Arming verifies singles, pairs and triples.
   if (!findings.assume("P8 branch ratings",
                        is_as_planned && episode.size() <= 3 &&

@@ -128,6 +128,7 @@ struct DetectionTrace {
   EventId id;
   TimePoint time{};
   GridState state_before;
+  std::vector<double> generator_mw_before;
   // Once the shed is complete.
   GridState state_after;
   double max_loading_percent = 0;

@@ -1,5 +1,7 @@
 // P2 and P4: every target trips in time, and only once.
 
+#include <bit>
+
 #include "sim/deterministic/checkers.hpp"
 
 namespace ras::sim::deterministic {
@@ -108,7 +110,8 @@ bool is_covered_by_then(const Trace& trace, const EventId& event, TimePoint time
   return std::ranges::any_of(trace.tables, [&](const auto& entry) {
     const TableHeader& header = entry.second.header;
     const auto count = header.covered_counts.find(event.contingency);
-    return entry.second.holder_mask_at_release && header.activation_time <= time &&
+    return 2U * std::popcount(entry.second.holder_mask) > trace.numbering.controller_count &&
+           entry.second.first_stored_at <= time && header.activation_time <= time &&
            count != header.covered_counts.end() && count->second >= event.operation_count;
   });
 }

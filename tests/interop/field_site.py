@@ -12,7 +12,9 @@ from network_namespace import DAEMON_INTERFACE
 
 VLAN_ID = 5
 KEY = bytes(range(32))
-EQUIPMENT_ADDRESS = ("127.0.3.1", 102)
+# Where the substations send, for each UDP link.
+EQUIPMENT_ADDRESSES = {"routable": ("127.0.3.1", 102), "multicast": ("239.192.0.2", 103)}
+DAEMON_GROUP = "239.192.0.1"
 IEC104_ADDRESS = ("127.0.0.1", 2404)
 COMMON_ADDRESS = 7
 FIELD_NODES = ["detector-0", "detector-1", "substation-0", "substation-1"]
@@ -67,16 +69,17 @@ def make_inventory(link):
     text = 'format = 1\ndata_directory = "data"\n'
     for host, table in enumerate(tables, 1):
         text += f'{table}\nlisten = ["127.0.1.{host}:7400", "127.0.2.{host}:7400"]\n'
-        if host > 1 and link == "routable":
-            text += f'station_lan.listen = "127.0.3.{host}:102"\n'
-            text += 'station_lan.destination = "{}:{}"\n'.format(*EQUIPMENT_ADDRESS)
+        if host > 1 and link in EQUIPMENT_ADDRESSES:
+            address = "0.0.0.0" if link == "multicast" else f"127.0.3.{host}"
+            text += f'station_lan.listen = "{address}:102"\n'
+            text += 'station_lan.destination = "{}:{}"\n'.format(*EQUIPMENT_ADDRESSES[link])
         elif host > 1:
             text += f'station_lan = {{ interface = "{DAEMON_INTERFACE}" }}\n'
     return text
 
 
 class FieldSite:
-    """link is "ethernet", "vlan" or "routable"."""
+    """link is "ethernet", "vlan", "routable" or "multicast"."""
 
     def __init__(self, namespace, directory, link):
         self.namespace = namespace
@@ -101,6 +104,8 @@ class FieldSite:
         text = path.read_text().replace("[udp]", f'[udp]\nkey = "{KEY.hex()}"\nkey_id = 1')
         if self.link == "vlan":
             text = text.replace("[ethernet]", f"[ethernet]\nvlan_id = {VLAN_ID}")
+        if self.link == "multicast":
+            text = text.replace("[udp]", f'[udp]\ngroups = ["{DAEMON_GROUP}"]\ninterface = "lo"')
         path.write_text(text)
         return tomllib.loads(text)
 
@@ -116,8 +121,8 @@ class FieldSite:
 
     @contextlib.contextmanager
     def run_with_equipment(self):
-        if self.link == "routable":
-            wire = RoutableWire(self.namespace, EQUIPMENT_ADDRESS, KEY)
+        if self.link in EQUIPMENT_ADDRESSES:
+            wire = RoutableWire(self.namespace, EQUIPMENT_ADDRESSES[self.link], KEY)
         else:
             wire = EthernetWire(self.namespace, VLAN_ID if self.link == "vlan" else None)
         with FieldEquipment(wire, self.configs) as equipment:

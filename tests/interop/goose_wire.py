@@ -2,6 +2,7 @@
 
 import hashlib
 import hmac
+import ipaddress
 import socket
 import struct
 
@@ -93,6 +94,11 @@ class RoutableWire:
         self.key = key
         self.socket = namespace.create_socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.bind(address)
+        if ipaddress.ip_address(address[0]).is_multicast:
+            loopback = socket.inet_aton("127.0.0.1")
+            membership = socket.inet_aton(address[0]) + loopback
+            self.socket.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
+            self.socket.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, loopback)
 
     def compute_trailer(self, content):
         return encode_element(0x85, hmac.digest(self.key, content, hashlib.sha256)[:16])
@@ -102,6 +108,7 @@ class RoutableWire:
         header = struct.pack(">IIHIHBBI", len(payload) + 40, 0, 1, 0, 0, 0, 2, 1)
         content = bytes.fromhex("0140a1188016") + header + len(payload).to_bytes(4) + payload
         host, port = config["udp"]["listen"].split(":")
+        (host,) = config["udp"].get("groups", [host])
         self.socket.sendto(content + self.compute_trailer(content), (host, int(port)))
 
     def receive_pdu(self):

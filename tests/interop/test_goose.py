@@ -3,7 +3,7 @@
 import pytest
 from cluster_support import wait_until
 from field_equipment import FEEDER_COUNT, MEMBERS_PER_COMMAND
-from field_site import EQUIPMENT_ADDRESS, VLAN_ID, FieldSite
+from field_site import EQUIPMENT_ADDRESSES, VLAN_ID, FieldSite
 from goose_wire import EQUIPMENT_MAC, QUALITY_TEST, EthernetWire, encode_float, encode_pdu
 from network_namespace import DAEMON_INTERFACE
 from packet_capture import PacketCapture
@@ -13,12 +13,14 @@ TESTS = 'goose.gocbRef == "S1RAS0/LLN0$GO$Test"'
 
 
 def start_capture(namespace, link, path):
-    if link == "routable":
-        return PacketCapture(namespace, "lo", f"udp and dst host {EQUIPMENT_ADDRESS[0]}", path)
+    if link in EQUIPMENT_ADDRESSES:
+        return PacketCapture(
+            namespace, "lo", f"dst host {EQUIPMENT_ADDRESSES[link][0]} and udp", path
+        )
     return PacketCapture(namespace, DAEMON_INTERFACE, f"not ether src {EQUIPMENT_MAC}", path)
 
 
-@pytest.mark.parametrize("link", ["ethernet", "vlan", "routable"])
+@pytest.mark.parametrize("link", ["ethernet", "vlan", "routable", "multicast"])
 def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, tmp_path, link):
     site = FieldSite(namespace, tmp_path, link)
     capture = start_capture(namespace, link, tmp_path / "goose.pcapng")
@@ -49,6 +51,7 @@ def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, 
         "ethernet": "eth.dst == 01:0c:cd:01:00:00 and goose.appid == 0x8000 and not vlan",
         "vlan": f"vlan.id == {VLAN_ID} and vlan.priority == 4 and goose.appid == 0x8000",
         "routable": "rgoose.appid == 0x8000 and rgoose.version == 2 and rgoose.key_id == 1",
+        "multicast": "rgoose.appid == 0x8000 and ip.ttl == 32 and ip.dsfield.dscp == 46",
     }
     assert capture.read_fields(f"{COMMANDS} and not ({framing[link]})", "frame.number") == []
     assert capture.wait_for_fields(TESTS, "goose.simulation") == [["1"]]

@@ -220,7 +220,8 @@ bool InfeedMeter::has_reclose_since(TimePoint time) const {
            const auto& [feeder, entry] = item;
            const auto restoration = restorations.find(context_.model.get_feeder_zone(feeder));
            const bool is_ordered = entry.is_shed() && restoration != restorations.end() &&
-                                   entry.opened_at < restoration->second;
+                                   entry.opened_at < restoration->second &&
+                                   time < restoration->second + restoration_life;
            return is_ordered || entry.closed_at >= time;
          });
 }

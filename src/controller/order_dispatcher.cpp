@@ -10,9 +10,6 @@ constexpr std::size_t max_orders_per_tick = 48;
 constexpr std::size_t max_feeders_per_order = 128;
 constexpr Duration trip_follower_delay = 600ms;
 constexpr Duration close_follower_delay = 1500ms;
-/// A substation that returns later than this needs a new restoration: the operator who ordered
-/// the last one no longer expects its load.
-constexpr Duration restoration_life = 120s;
 /// A close order that is delayed or replayed beyond this time is void.
 constexpr Duration close_order_life = 1s;
 

@@ -1,0 +1,1 @@
+ras_add_test(deterministic_test ras_deterministic)

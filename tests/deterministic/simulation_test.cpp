@@ -1,0 +1,42 @@
+#include "sim/deterministic/simulation.hpp"
+
+#include <gmock/gmock.h>
+
+namespace ras::sim::deterministic {
+namespace {
+
+constexpr std::uint64_t seeds_per_test = 25;
+
+class QuickSeedsTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(QuickSeedsTest, KeepEveryPromise) {
+  std::map<std::string_view, RuleCounts> totals;
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + seeds_per_test; ++seed) {
+    const SeedResult result = simulate_seed(seed);
+    EXPECT_THAT(result.findings.violations, testing::IsEmpty()) << "seed " << seed;
+    for (const auto& [rule, counts] : result.findings.rules) {
+      totals[rule].checked += counts.checked;
+      totals[rule].skipped += counts.skipped;
+    }
+  }
+  // A scheme that does nothing would put every case outside the assumptions.
+  for (const auto& [rule, counts] : totals) {
+    EXPECT_GT(4 * counts.checked, counts.skipped) << rule;
+  }
+  EXPECT_GT(totals["P1 one version"].checked, 20 * seeds_per_test);
+  EXPECT_GT(totals["P7 acknowledged item"].checked, 100 * seeds_per_test);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, QuickSeedsTest,
+                         testing::Range<std::uint64_t>(1, 100, seeds_per_test));
+
+TEST(Simulation, ReplaysASeedExactly) {
+  const SeedResult first = simulate_seed(7);
+  EXPECT_NE(simulate_seed(8).action_count, first.action_count);
+  const SeedResult replay = simulate_seed(7);
+  EXPECT_EQ(replay.action_count, first.action_count);
+  EXPECT_EQ(replay.virtual_time, first.virtual_time);
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

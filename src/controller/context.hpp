@@ -10,6 +10,7 @@
 #include "controller/feed_item.hpp"
 #include "controller/peer_message.hpp"
 #include "history/replicated_state.hpp"
+#include "protocol/node_clock.hpp"
 #include "protocol/routing.hpp"
 #include "raft/node.hpp"
 
@@ -34,6 +35,7 @@ struct ControllerContext {
   const ReplicatedState& state;
   const TelemetryStore& telemetry;
   const raft::Status& consensus;
+  const NodeClock& clock;
   Outbox& outbox;
 
   const History& get_history() const { return state.get_history(); }

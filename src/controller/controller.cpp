@@ -26,7 +26,7 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       state_(*model_, std::move(setup.initial_settings), std::move(setup.provisioned_default),
              setup.retention),
       telemetry_(*model_),
-      context_{setup.consensus.self, *model_, state_, telemetry_, consensus_, outbox_},
+      context_{setup.consensus.self, *model_, state_, telemetry_, consensus_, clock_, outbox_},
       distributor_(context_, registry_, std::move(setup.sign_fragments)),
       field_monitor_(context_, wall),
       leader_known_at_(monotonic),
@@ -85,6 +85,9 @@ bool Controller::is_busy() const {
 }
 
 Duration Controller::get_deadline() const {
+  if (!unapplied_entries_.empty()) {
+    return started_at_;
+  }
   return std::min(raft_.get_deadline().time_since_epoch(),
                   is_busy() ? std::min(fast_tick_at_, slow_tick_at_) : slow_tick_at_);
 }

@@ -113,6 +113,7 @@ class Controller {
   void exchange_with_consensus(Duration monotonic, ControllerOutput& output);
   void handle_consensus_output(raft::Output consensus_output, TimePoint now,
                                ControllerOutput& output);
+  void apply_entries(TimePoint now);
   void apply_entry(const raft::Entry& entry, TimePoint now);
   void publish_changes(const StateChanges& changes);
 
@@ -130,6 +131,8 @@ class Controller {
   NodeClock clock_;
   raft::Node raft_;
   raft::Status consensus_;
+  /// Committed. Empty between calls, except while the log is replayed after a start.
+  std::deque<raft::Entry> unapplied_entries_;
   ReplicatedState state_;
   TelemetryStore telemetry_;
   Outbox outbox_;

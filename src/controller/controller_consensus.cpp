@@ -3,6 +3,12 @@
 #include "controller/controller.hpp"
 
 namespace ras {
+namespace {
+
+/// The replay of a whole log after a start takes up to a second, during which reports are due.
+constexpr std::size_t max_replayed_entries_per_call = 4;
+
+}  // namespace
 
 void Controller::handle_write_result(bool is_durable, Duration monotonic) {
   raft_.handle_write_result(is_durable, TimePoint(monotonic));
@@ -20,6 +26,10 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
   // Consensus runs on the monotonic clock, so that a correction of the time costs no election.
   handle_consensus_output(raft_.take_output(TimePoint(monotonic)), get_time(monotonic), output);
   const raft::Status before = std::exchange(consensus_, raft_.get_status());
+  if (!unapplied_entries_.empty()) {
+    consensus_.is_caught_up = false;
+    consensus_.is_ready_leader = false;
+  }
   if (consensus_.term != before.term || consensus_.is_ready_leader != before.is_ready_leader) {
     intake_.restart_submissions();
   }
@@ -49,22 +59,30 @@ void Controller::handle_consensus_output(raft::Output consensus_output, TimePoin
   }
   if (consensus_output.snapshot_to_install) {
     state_.install_snapshot(*consensus_output.snapshot_to_install->data);
+    unapplied_entries_.clear();
   }
-  for (const raft::Entry& entry : consensus_output.committed_entries) {
-    apply_entry(entry, now);
-  }
-  if (consensus_output.snapshot_to_install || !consensus_output.committed_entries.empty()) {
-    intake_.acknowledge_committed();
-    is_tick_requested_ = true;
+  std::ranges::move(consensus_output.committed_entries, std::back_inserter(unapplied_entries_));
+  if (consensus_output.snapshot_to_install || !unapplied_entries_.empty()) {
+    apply_entries(now);
   }
   // Encoding the whole history takes milliseconds that a live event's reports cannot spare.
-  if (consensus_output.is_snapshot_due &&
+  if (consensus_output.is_snapshot_due && unapplied_entries_.empty() &&
       !registry_.has_event_within(TargetTracker::first_report_delay + 20ms, now)) {
     raft_.save_snapshot(state_.encode_snapshot());
   }
   for (const raft::PeerBytes& message : consensus_output.messages) {
     handle_peer_message(message, now);
   }
+}
+
+void Controller::apply_entries(TimePoint now) {
+  const std::size_t max_count = consensus_.is_caught_up ? SIZE_MAX : max_replayed_entries_per_call;
+  for (std::size_t count = 0; count < max_count && !unapplied_entries_.empty(); ++count) {
+    apply_entry(unapplied_entries_.front(), now);
+    unapplied_entries_.pop_front();
+  }
+  intake_.acknowledge_committed();
+  is_tick_requested_ = true;
 }
 
 void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {

@@ -141,16 +141,24 @@ void TargetTracker::update_entry(Event& event, std::span<const EventRecord> pref
                          std::ranges::binary_search(event.makeup_feeders, target.first);
     return !is_kept && event.pending.erase(target.first) > 0;
   });
-  Deadlines deadlines{record.detected_at + first_report_delay,
-                      record.detected_at + final_report_delay};
-  if (now >= deadlines.final_report_at) {
-    // Too late to be unconfirmed: wait for the confirmations that are being repeated.
-    deadlines = {now + final_report_delay, now + final_report_delay};
-  }
+  const Deadlines deadlines = get_deadlines(event.progress, now);
   for (const FeederId feeder : targets) {
     add_target(event, feeder, deadlines);
   }
   event.view.reset();
+}
+
+TargetTracker::Deadlines TargetTracker::get_deadlines(const TrackedEvent& event,
+                                                      TimePoint now) const {
+  // An event is detected before it is heard, whatever the clocks say. A time that is estimated
+  // from round trips is too coarse for the deadline, so the longest delay is then assumed.
+  const Duration assumed_delay = context_.clock.is_estimated() ? timing::arrival_bound : 0us;
+  const TimePoint detected_at = std::min(event.record.detected_at, event.heard_at - assumed_delay);
+  if (now >= detected_at + final_report_delay) {
+    // Too late to be unconfirmed: wait for the confirmations that are being repeated.
+    return {now + final_report_delay, now + final_report_delay};
+  }
+  return {detected_at + first_report_delay, detected_at + final_report_delay};
 }
 
 void TargetTracker::add_target(Event& event, FeederId feeder, const Deadlines& deadlines) {

@@ -58,6 +58,7 @@ class TargetTracker {
   Event* find_or_track(const EventRegistry::KnownEvent& known, TimePoint now);
   void update_entry(Event& event, std::span<const EventRecord> prefix, const PrefixEntry& earlier,
                     TimePoint now);
+  Deadlines get_deadlines(const TrackedEvent& event, TimePoint now) const;
   void add_target(Event& event, FeederId feeder, const Deadlines& deadlines);
   void update_targets(Event& event, TimePoint now);
   /// Whether a feeder that one event has tripped may have been closed again before another.

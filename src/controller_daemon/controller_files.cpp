@@ -13,6 +13,9 @@
 namespace ras {
 namespace {
 
+/// About seven minutes of rated tables. It bounds the replay at a restart.
+constexpr std::size_t snapshot_threshold_bytes = std::size_t{8} << 20;
+
 Settings load_settings(const GridModel& model, const std::filesystem::path& path) {
   const std::string text = read_file(path);
   try {
@@ -48,7 +51,8 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
   std::random_device entropy;
   return {.consensus = {.self = config.node.node.index,
                         .peer_count = config.node.layout.controller_count,
-                        .seed = std::uniform_int_distribution<std::uint64_t>()(entropy)},
+                        .seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
+                        .snapshot_threshold_bytes = snapshot_threshold_bytes},
           .model = model,
           .initial_settings = load_settings(*model, config.initial_settings_path),
           .provisioned_default = std::make_shared<const StoredTable>(

@@ -16,7 +16,8 @@ StateChanges ReplicatedState::apply_command(const LogCommand& command) {
   StateChanges changes;
   std::visit([&](const auto& alternative) { apply(alternative, changes); }, command);
   // Pruning walks the whole history, so it runs with each table and not with each batch of trips.
-  if (!std::holds_alternative<RecordTrips>(command)) {
+  if (!std::holds_alternative<RecordTrips>(command) ||
+      history_.other_trips->size() > 2 * limits_.other_trip_count) {
     apply_retention(history_, limits_);
   }
   ++revision_;

@@ -39,6 +39,27 @@ TEST_F(Reports, RecoveringControllerReportsFromTheBitmap) {
   EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
 }
 
+TEST_F(Reports, ControllerReportsWhileItReplaysALongLog) {
+  run_for(120s);
+  const std::uint32_t index = get_follower();
+  start_controller(index);
+  run_until([&] { return get_view(index)->history->find_newest_table() != nullptr; });
+  EXPECT_FALSE(get_view(index)->status.consensus.is_caught_up);
+  const EventRecord event = trip_contingency(find_large_contingency());
+  run_for(135ms);
+  EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
+  EXPECT_TRUE(get_view(index)->status.is_armed);
+}
+
+TEST_F(Reports, ControllerWithAnEstimatedTimeDoesNotRelyOnIt) {
+  const std::uint32_t index = get_follower();
+  start_controller(index, -1s);
+  run_until_armed();
+  const EventRecord event = trip_contingency(find_large_contingency());
+  run_for(55ms);
+  EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
+}
+
 TEST_F(Reports, EventIsRepeatedOnlyToUnconfirmedSubstations) {
   const EventRecord event = trip_contingency(find_large_contingency());
   open_targets(event, {targets.back()});

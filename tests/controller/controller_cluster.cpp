@@ -263,7 +263,7 @@ std::set<FeederId> ControllerCluster::get_ordered_feeders(BreakerAction action) 
   std::set<FeederId> feeders;
   for (const Node& node : nodes) {
     for (const BreakerOrder& order : node.record.get_messages<BreakerOrder>()) {
-      if (order.action == action) {
+      if (order.action == action && !order.is_exclusion) {
         feeders.insert(order.feeders.begin(), order.feeders.end());
       }
     }

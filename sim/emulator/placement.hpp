@@ -17,7 +17,7 @@ inline constexpr int protection_shard_priority = trip_path_priority;
 inline constexpr int control_network_priority = 8;
 inline constexpr int feeder_priority = 6;
 inline constexpr int telemetry_network_priority = 5;
-/// The threads that time the steps and stamp the records.
+/// The thread that times the steps and stamps the log lines.
 inline constexpr int runner_priority = 6;
 
 /// The core that a field node, its station equipment and the protection shard that delivers to it

@@ -1,7 +1,6 @@
 #include "sim/runner/stream_recorder.hpp"
 
 #include "common/time_units.hpp"
-#include "sim/emulator/placement.hpp"
 #include "transport/background_worker.hpp"
 #include "transport/scheduling.hpp"
 
@@ -30,7 +29,7 @@ void StreamRecorder::follow_stream(const std::stop_token& stop, const ApiClientO
                                    std::uint32_t controller) {
   // Parsing and writing one batch must not delay the receipt of the next.
   BackgroundWorker writer(max_queued_batch_count);
-  request_realtime_priority(runner_priority);
+  request_realtime_priority(report_stream_priority);
   ApiClient client(options);
   const std::stop_callback interrupt_read(stop, [&] { client.stop(); });
   std::string last_event_id;

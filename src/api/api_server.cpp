@@ -23,9 +23,6 @@ class ApiServer::Dispatcher {
  private:
   /// How often a stream's thread checks whether the server is stopping.
   static constexpr Duration stream_poll_period = 200ms;
-  /// A report has a deadline, so a stream runs ahead of the table computation and of API reads, and
-  /// behind every other real-time thread.
-  static constexpr int stream_priority = 1;
 
   void handle_request(const httplib::Request& http, httplib::Response& response) {
     try {
@@ -129,7 +126,7 @@ class ApiServer::Dispatcher {
                                                          httplib::DataSink& sink) {
       // The thread serves nothing after its stream.
       if (offset == 0) {
-        request_realtime_priority(stream_priority);
+        request_realtime_priority(report_stream_priority);
       }
       try {
         const std::string text = stream->read_text(stream_poll_period);

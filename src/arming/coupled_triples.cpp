@@ -11,8 +11,8 @@ namespace {
 /// For each measure.
 constexpr std::ptrdiff_t neighbor_count = 14;
 constexpr std::size_t supply_contingency_count = 24;
-/// Smaller flow changes are ignored. As a fraction of the branch's limit.
-constexpr float min_influence = 0.02F;
+/// Smaller flow changes are ignored. As a fraction of the contingency's largest.
+constexpr float min_influence = 0.01F;
 constexpr float min_cosine = 0.01F;
 /// Elements that are further apart count as this far.
 constexpr int max_hop_count = 12;
@@ -26,7 +26,7 @@ Eigen::SparseMatrix<float> compute_influences(const OutageModel& outages,
   for (ContingencyId id = 0; id < contingency_count; ++id) {
     Outage(outages, {id}).compute_flows(no_shed, flows);
     flows = (flows - outages.get_base_flows()).cwiseAbs();
-    flows = (flows.array() > min_influence).select(flows, 0);
+    flows = (flows.array() > min_influence * flows.lpNorm<Eigen::Infinity>()).select(flows, 0);
     influences.col(id) = flows.normalized().sparseView();
   }
   return influences;

@@ -6,6 +6,8 @@ namespace {
 constexpr int max_list_step_count = 8;
 /// A combination is alarmed if securing it costs more than this for each MW of overload.
 constexpr double max_cost = 50;
+/// An explicit entry is the last resort, so it keeps close to the optimum.
+constexpr double nesting_weight = 0.25;
 
 }  // namespace
 
@@ -95,8 +97,8 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
   }
   ++results.optimization_count;
   Shed shed = entry_.shed;
-  ShedPlan plan =
-      optimize_shed(table_.get_outages(), table_.get_order(), outage, {.max_cost = max_cost}, shed);
+  ShedPlan plan = optimize_shed(table_.get_outages(), table_.get_order(), outage,
+                                {.max_cost = max_cost, .nesting_weight = nesting_weight}, shed);
   const auto remaining = outage.find_overload(shed.effect, flows_);
   if (!remaining || (keeps_partial_relief && remaining->fraction < overload->fraction)) {
     results.amendments.push_back({contingencies, {}, std::move(plan)});

@@ -39,7 +39,7 @@ class TableCalculation {
 
   ComputedTable compute(std::vector<LoadLevel> levels) const {
     const BalanceConstraint balance(model_, point_, snapshot_.frequency_hz, levels, settings_);
-    const OutageModel outages(model_, power_flow_, std::move(levels), settings_,
+    const OutageModel outages(model_, power_flow_, point_.feeder_mw, std::move(levels), settings_,
                               options_.thread_count);
     const ShedOrder order = make_shed_order(model_, outages, settings_, point_.feeder_mw, uses_,
                                             balance.compute_max_deficit_mw());
@@ -89,10 +89,11 @@ class TableCalculation {
     const auto convert_to_units = [&](double power_mw, double (*round)(double)) {
       return static_cast<std::uint32_t>(std::clamp(round(power_mw / order.unit_mw), 0.0, 4e9));
     };
-    CommonSection common{.feeder_count = static_cast<std::uint32_t>(model_.feeders.size()),
-                         .zone_count = static_cast<std::uint32_t>(model_.zones.size()),
-                         .balance_headroom = convert_to_units(balance.get_headroom_mw(), std::floor),
-                         .segment_sizes = order.segment_sizes};
+    CommonSection common{
+        .feeder_count = static_cast<std::uint32_t>(model_.feeders.size()),
+        .zone_count = static_cast<std::uint32_t>(model_.zones.size()),
+        .balance_headroom = convert_to_units(balance.get_headroom_mw(), std::floor),
+        .segment_sizes = order.segment_sizes};
     for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
       const bool is_in_service = point_.topology.is_in_service(model_.contingencies[id]);
       common.contingencies.push_back(

@@ -9,6 +9,9 @@ namespace {
 
 /// An element that takes this much of its own transfer has no parallel path.
 constexpr double max_self_coupling = 1 - 1e-6;
+/// A flow that is the difference of large contributions drifts faster than the load does, so the
+/// margin is a fraction of the exposure where that exceeds the rating, up to this many times.
+constexpr double max_margin_factor = 5;
 
 /// Converts power flow results into the rows of a FlowVector.
 class RowMapper {
@@ -56,15 +59,23 @@ std::vector<std::vector<double>> compute_slack_responses(const GridModel& model,
 }  // namespace
 
 OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
-                         std::vector<LoadLevel> levels, const Settings& settings,
-                         std::size_t thread_count)
+                         std::span<const double> feeder_mw, std::vector<LoadLevel> levels,
+                         const Settings& settings, std::size_t thread_count)
     : levels_(std::move(levels)) {
   for (const double gain : settings.gains) {
     gains_.push_back(gain * settings.gain_scale);
     has_unit_gains_ = has_unit_gains_ && gains_.back() == 1;
   }
-  select_monitored_branches(model, power_flow.get_topology(), settings.branch_margin_percent / 100);
+  select_monitored_branches(model, power_flow.get_topology());
   compute_columns(model, power_flow, thread_count);
+  apply_margins(compute_exposures(model, feeder_mw), settings.branch_margin_percent / 100);
+
+  base_flows_.resize(std::ssize(levels_) * std::ssize(monitored_));
+  targets_.resize(base_flows_.size());
+  for (std::uint32_t index = 0; index < base_flows_.size(); ++index) {
+    base_flows_[index] = level_flows_[get_level({index})][get_row({index})];
+    targets_[index] = get_monitored({index}).target;
+  }
 }
 
 float OutageModel::compute_max_effect(ContingencyId contingency) const {
@@ -75,27 +86,14 @@ float OutageModel::compute_max_effect(ContingencyId contingency) const {
   return effects.lpNorm<Eigen::Infinity>();
 }
 
-void OutageModel::select_monitored_branches(const GridModel& model, const Topology& topology,
-                                            double margin) {
+void OutageModel::select_monitored_branches(const GridModel& model, const Topology& topology) {
   std::vector<std::optional<std::uint32_t>> branch_rows(model.branches.size());
   for (std::uint32_t branch = 0; branch < model.branches.size(); ++branch) {
     const double rating_mw = model.branches[branch].emergency_rating_mw;
-    if (rating_mw <= 0 || !topology.branches[branch]) {
-      continue;
+    if (rating_mw > 0 && topology.branches[branch]) {
+      branch_rows[branch] = monitored_.size();
+      monitored_.push_back({branch, rating_mw});
     }
-    double flow_mw = 0;
-    for (const LoadLevel& level : levels_) {
-      flow_mw = std::max(flow_mw, std::abs(level.solution.branch_flow_mw[branch]));
-    }
-    const double margin_mw = margin * rating_mw;
-    const double target_mw = std::max(rating_mw - margin_mw, flow_mw + margin_mw / 4);
-    const double limit_mw = std::max(rating_mw - margin_mw / 2, target_mw + margin_mw / 4);
-    if (limit_mw > rating_mw) {
-      base_overloads_.push_back(branch);
-    }
-    branch_rows[branch] = monitored_.size();
-    monitored_.push_back({branch, limit_mw, static_cast<float>(target_mw / limit_mw),
-                          static_cast<float>(std::max(1.0, rating_mw / limit_mw))});
   }
   for (const Contingency& contingency : model.contingencies) {
     const bool is_line = contingency.kind == ContingencyKind::line;
@@ -109,12 +107,6 @@ void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power
   const Eigen::Index row_count = std::ssize(monitored_) + std::ssize(model.contingencies);
   for (const LoadLevel& level : levels_) {
     mapper.fill(level.solution, 1, level_flows_.emplace_back(row_count));
-  }
-  base_flows_.resize(std::ssize(levels_) * std::ssize(monitored_));
-  targets_.resize(base_flows_.size());
-  for (std::uint32_t index = 0; index < base_flows_.size(); ++index) {
-    base_flows_[index] = level_flows_[get_level({index})][get_row({index})];
-    targets_[index] = get_monitored({index}).target;
   }
 
   const auto slack_responses = compute_slack_responses(model, power_flow);
@@ -154,6 +146,49 @@ void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power
       mapper.fill(transfer, sign / (1 - self_coupling), outage_columns_.col(Eigen::Index(index)));
     }
   });
+}
+
+FlowVector OutageModel::compute_exposures(const GridModel& model,
+                                          std::span<const double> feeder_mw) const {
+  std::vector<double> bus_mw(model.buses.size());
+  for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
+    bus_mw[model.feeders[feeder].bus] += feeder_mw[feeder];
+  }
+  Eigen::MatrixXf zone_flows = Eigen::MatrixXf::Zero(bus_columns_.rows(), std::ssize(model.zones));
+  for (BusIndex bus = 0; bus < bus_mw.size(); ++bus) {
+    if (bus_mw[bus] != 0) {
+      zone_flows.col(model.substations[model.buses[bus].substation].zone) +=
+          static_cast<float>(bus_mw[bus]) * get_bus_column(bus);
+    }
+  }
+  return zone_flows.rowwise().norm();
+}
+
+/// Until here each monitored row is a fraction of the rating, and so is every quantity below.
+void OutageModel::apply_margins(const FlowVector& exposures, double margin_fraction) {
+  FlowVector scales = FlowVector::Ones(bus_columns_.rows());
+  for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
+    double flow = 0;
+    for (const FlowVector& flows : level_flows_) {
+      flow = std::max<double>(flow, std::abs(flows[row]));
+    }
+    const double margin =
+        margin_fraction * std::clamp<double>(exposures[row], 1, max_margin_factor);
+    const double target = std::max(1 - margin, flow + margin_fraction / 4);
+    const double limit = std::max(1 - margin / 2, target + margin_fraction / 4);
+    MonitoredBranch& monitored = monitored_[row];
+    if (limit > 1) {
+      base_overloads_.push_back(monitored.branch);
+    }
+    monitored = {monitored.branch, limit * monitored.limit_mw, static_cast<float>(target / limit),
+                 static_cast<float>(std::clamp(1 / limit, 1.0, 1 + margin_fraction / 2))};
+    scales[row] = static_cast<float>(1 / limit);
+  }
+  bus_columns_.array().colwise() *= scales.array();
+  outage_columns_.array().colwise() *= scales.array();
+  for (FlowVector& flows : level_flows_) {
+    flows.array() *= scales.array();
+  }
 }
 
 }  // namespace ras

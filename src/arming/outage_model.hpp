@@ -31,9 +31,11 @@ struct MonitoredBranch {
   std::uint32_t branch = 0;
   /// A case is secure up to this flow.
   double limit_mw = 0;
-  /// What a shed aims for, and the emergency rating, as fractions of the limit.
+  /// What a shed aims for, as a fraction of the limit.
   float target = 1;
-  float rating = 1;
+  /// A triple is predicted to be insecure above this fraction of the limit. Two pairs that are each
+  /// just within the limit add up to it, and it never exceeds the rating.
+  float prediction_limit = 1;
 };
 
 /// One branch, in one direction, at one load level.
@@ -53,7 +55,8 @@ inline Loading make_loading(const FlowVector& flows, Eigen::Index index) {
 
 class OutageModel {
  public:
-  OutageModel(const GridModel& model, const PowerFlow& power_flow, std::vector<LoadLevel> levels,
+  OutageModel(const GridModel& model, const PowerFlow& power_flow,
+              std::span<const double> feeder_mw, std::vector<LoadLevel> levels,
               const Settings& settings, std::size_t thread_count);
 
   /// A vector of monitored flows has the monitored rows of each load level in turn.
@@ -84,9 +87,14 @@ class OutageModel {
  private:
   friend class Outage;
 
-  void select_monitored_branches(const GridModel& model, const Topology& topology, double margin);
+  void select_monitored_branches(const GridModel& model, const Topology& topology);
   void compute_columns(const GridModel& model, const PowerFlow& power_flow,
                        std::size_t thread_count);
+
+  /// For each row, the root sum of squares of the zones' contributions: the loads of one zone drift
+  /// together, and zones drift independently.
+  FlowVector compute_exposures(const GridModel& model, std::span<const double> feeder_mw) const;
+  void apply_margins(const FlowVector& exposures, double margin_fraction);
 
   std::vector<LoadLevel> levels_;
   std::vector<MonitoredBranch> monitored_;

@@ -10,6 +10,8 @@ namespace {
 
 /// A feeder is listed if it relieves the branch by this fraction of its load.
 constexpr double min_sensitivity = 0.05;
+/// The cost of BusGroup::position.
+constexpr double nesting_weight = 1.5;
 constexpr std::size_t max_list_size = 400;
 /// A list ends once it can relieve this multiple of the branch's limit.
 constexpr double max_relief_fraction = 1.5;
@@ -46,7 +48,7 @@ DraftConstraint ReliefLists::build_list(ContingencyId dominant, const Loading& l
   for (const BusGroup& group : order_.groups) {
     if (const double relief = sensitivity.get_relief(group.bus);
         relief >= min_sensitivity * feeder_scale) {
-      scores.emplace_back(relief / (group.cost + group.nesting_cost), &group);
+      scores.emplace_back(relief / (group.cost + nesting_weight * group.position), &group);
     }
   }
   std::ranges::sort(scores, std::greater{});

@@ -4,8 +4,6 @@
 
 #include "arming/shed_optimizer.hpp"
 
-#include <set>
-
 #include "arming/covering_lp.hpp"
 
 namespace ras {
@@ -25,7 +23,7 @@ class ShedProblem {
       : outages_(outages),
         order_(order),
         shed_(shed),
-        nesting_weight_(goal.prefers_nesting ? 1 : 0),
+        goal_(goal),
         free_mw_(compute_free_loads()),
         program_(get_costs(), free_mw_, goal.max_cost),
         taken_(shed.members) {}
@@ -109,7 +107,7 @@ class ShedProblem {
 
   Eigen::VectorXd get_costs() const {
     return Eigen::VectorXd::NullaryExpr(free_mw_.size(), [&](Eigen::Index group) {
-      return order_.groups[group].cost + nesting_weight_ * order_.groups[group].nesting_cost;
+      return order_.groups[group].cost + goal_.nesting_weight * order_.groups[group].position;
     });
   }
 
@@ -117,7 +115,11 @@ class ShedProblem {
     return Eigen::VectorXd::NullaryExpr(std::ssize(order_.groups), [&](Eigen::Index group) {
       double load_mw = 0;
       for (const Rank rank : order_.groups[group].ranks) {
-        load_mw += shed_.members.contains(rank) ? 0 : order_.feeders[rank].load_mw;
+        const RankedFeeder& feeder = order_.feeders[rank];
+        if (!shed_.members.contains(rank) &&
+            (goal_.zones.empty() || goal_.zones.contains(feeder.zone))) {
+          load_mw += feeder.load_mw;
+        }
       }
       return load_mw;
     });
@@ -228,7 +230,7 @@ class ShedProblem {
   const OutageModel& outages_;
   const ShedOrder& order_;
   const Shed& shed_;
-  double nesting_weight_;
+  const ShedGoal& goal_;
   /// By bus group: the load that is not shed yet.
   Eigen::VectorXd free_mw_;
   CoveringLp program_;
@@ -252,10 +254,8 @@ ShedPlan optimize_shed(const OutageModel& outages, const ShedOrder& order, const
     }
     const std::vector<Rank> ranks = problem.round_to_feeders();
     shed.add_feeders(outages, order, ranks);
-    for (const Rank rank : ranks) {
-      goal.deficit_mw -= order.feeders[rank].load_mw;
-      plan.ranks.push_back(rank);
-    }
+    goal.deficit_mw -= order.compute_load_mw(ranks);
+    plan.ranks.insert(plan.ranks.end(), ranks.begin(), ranks.end());
     if (plan.has_shortfall() || ranks.empty() || !outage.find_overload(shed.effect, flows)) {
       break;
     }

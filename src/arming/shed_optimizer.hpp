@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "arming/shed_order.hpp"
 
 namespace ras {
@@ -22,8 +24,10 @@ struct ShedGoal {
   double deficit_mw = 0;
   /// An overload is left if relieving it costs more than this for each MW.
   double max_cost = 0;
-  /// Whether BusGroup::nesting_cost applies.
-  bool prefers_nesting = true;
+  /// BusGroup::position times this is added to the cost.
+  double nesting_weight = 0;
+  /// If not empty, only these zones shed.
+  std::set<ZoneId> zones;
 };
 
 /// Extends shed at the least cost until it covers the deficit and every branch is at its target.

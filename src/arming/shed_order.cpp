@@ -14,8 +14,6 @@ constexpr float max_list_loading = 0.85F;
 constexpr float max_list_increase = 0.05F;
 constexpr double units_per_feeder = 16;
 constexpr double tie_break_cost = 1e-3;
-/// The largest BusGroup::nesting_cost. Weighed in journal/entry-rule.md.
-constexpr double nesting_cost = 0.25;
 
 /// Moves the feeders of harmful buses to the end, keeping the order otherwise.
 void defer_harmful_feeders(const OutageModel& outages, double max_depth_mw,
@@ -91,7 +89,7 @@ void group_by_bus(const GridModel& model, const std::vector<float>& zone_costs, 
       const double surcharge = feeder.is_estimated ? max_zone_cost : 0;
       const double tie_break = tie_break_cost * rank / static_cast<double>(available.size());
       order.groups.push_back(
-          {feeder.bus, zone_costs[feeder.zone] + surcharge + tie_break, nesting_cost * position});
+          {feeder.bus, zone_costs[feeder.zone] + surcharge + tie_break, position});
     }
     ++zone_positions[feeder.zone];
     order.groups[*group_index].ranks.push_back(rank);
@@ -121,6 +119,14 @@ std::vector<Rank> RankSet::list_ranks() const {
     }
   }
   return ranks;
+}
+
+double ShedOrder::compute_load_mw(std::span<const Rank> shed_ranks) const {
+  double load_mw = 0;
+  for (const Rank rank : shed_ranks) {
+    load_mw += feeders[rank].load_mw;
+  }
+  return load_mw;
 }
 
 std::size_t ShedOrder::get_depth(std::uint64_t level) const {

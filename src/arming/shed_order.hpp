@@ -45,9 +45,9 @@ struct BusGroup {
   BusIndex bus = 0;
   /// Of 1 MW: the zone's cost, plus a trace of the rank, which breaks ties the same way each time.
   double cost = 1;
-  /// Rises through each zone. Added to the cost of relieving a branch, it makes the entries of
-  /// nearby contingencies prefer the same feeders, so that their union is smaller.
-  double nesting_cost = 0;
+  /// From 0 to 1 through each zone. As a cost, it makes the entries of nearby contingencies prefer
+  /// the same feeders, so that their union is smaller.
+  double position = 0;
   std::vector<Rank> ranks;
 };
 
@@ -82,6 +82,7 @@ struct ShedOrder {
   /// Element n is the effect of shedding the first n * checkpoint_interval ranks.
   std::vector<FlowVector> checkpoints;
 
+  double compute_load_mw(std::span<const Rank> shed_ranks) const;
   /// How many ranks a balance level selects.
   std::size_t get_depth(std::uint64_t level) const;
 };

@@ -10,6 +10,9 @@ namespace {
 /// feeders that relieve an overload by a tenth of their load or more.
 constexpr double max_cost = 1e4;
 constexpr double max_best_effort_cost = 12;
+/// Weighed in journal/feeder-order.md.
+constexpr std::array nesting_weights = {2.0, 1.0};
+constexpr double max_nesting_ratio = 1.3;
 
 std::size_t find_closest_checkpoint(const ShedOrder& order, const RankSet& members) {
   std::size_t closest = 0;
@@ -27,17 +30,40 @@ std::size_t find_closest_checkpoint(const ShedOrder& order, const RankSet& membe
   return closest;
 }
 
+/// Trips cannot be undone, so two events shed the union of their entries. Within the zones of its
+/// optimum, an entry therefore keeps as close to the common order as max_nesting_ratio allows.
+void nest_entry(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
+                const Shed& initial, SingleEntry& entry) {
+  ShedGoal goal{.max_cost = max_cost};
+  for (const Rank rank : entry.plan.ranks) {
+    goal.zones.insert(order.feeders[rank].zone);
+  }
+  FlowVector flows;
+  for (const double weight : nesting_weights) {
+    goal.nesting_weight = weight;
+    Shed shed = initial;
+    ShedPlan plan = optimize_shed(outages, order, outage, goal, shed);
+    if (order.compute_load_mw(plan.ranks) <= max_nesting_ratio * entry.plan.optimum_mw &&
+        !plan.has_shortfall() && !outage.find_overload(shed.effect, flows)) {
+      entry.shed = std::move(shed);
+      entry.plan.ranks = std::move(plan.ranks);
+      return;
+    }
+  }
+}
+
 /// Extends the entry's shed, and replaces its plan.
 void plan_shed(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
                double deficit_mw, SingleEntry& entry) {
   const Shed initial = entry.shed;
-  // The balance is restored in strict order of priority, which a nesting cost would blur.
-  ShedGoal goal{deficit_mw, max_cost, deficit_mw <= 0};
-  entry.plan = optimize_shed(outages, order, outage, goal, entry.shed);
+  entry.plan = optimize_shed(outages, order, outage, {deficit_mw, max_cost}, entry.shed);
   if (entry.plan.has_shortfall()) {
     entry.shed = initial;
-    goal.max_cost = max_best_effort_cost;
-    entry.plan = optimize_shed(outages, order, outage, goal, entry.shed);
+    entry.plan =
+        optimize_shed(outages, order, outage, {deficit_mw, max_best_effort_cost}, entry.shed);
+  } else if (deficit_mw <= 0 && !entry.plan.ranks.empty()) {
+    // The balance list is in the common order already.
+    nest_entry(outages, order, outage, initial, entry);
   }
 }
 
@@ -52,9 +78,7 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
     return entry;
   }
   entry.shed.add_feeders(outages, order, credited_ranks);
-  for (const Rank rank : credited_ranks) {
-    entry.credited_mw += order.feeders[rank].load_mw;
-  }
+  entry.credited_mw = order.compute_load_mw(credited_ranks);
   const Shed credited = entry.shed;
   plan_shed(outages, order, outage, deficit_mw - entry.credited_mw, entry);
 

@@ -15,10 +15,7 @@ constexpr double mismatch_rating_fraction = 0.1;
 ContingencyDetails describe_contingency(const DraftTable& draft, const SingleEntry& single,
                                         double flow_mw, bool is_secure) {
   const std::vector<Rank> ranks = single.shed.members.list_ranks();
-  double armed_mw = 0;
-  for (const Rank rank : ranks) {
-    armed_mw += draft.get_order().feeders[rank].load_mw;
-  }
+  const double armed_mw = draft.get_order().compute_load_mw(ranks);
   const double shortfall_mw = is_secure ? 0 : std::max(single.plan.shortfall_mw, min_shortfall_mw);
   const double required_mw =
       is_secure ? single.credited_mw + single.plan.optimum_mw : armed_mw + shortfall_mw;

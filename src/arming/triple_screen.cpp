@@ -154,7 +154,8 @@ std::optional<std::vector<ContingencySet>> TripleScreen::search_flows(
         for (const ContingencyId id : participants_) {
           changes[id] = direction * (singles_[id].flows[index] - base[index]);
         }
-        const float headroom = outages_.get_monitored({index}).rating - direction * base[index];
+        const float headroom =
+            outages_.get_monitored({index}).prediction_limit - direction * base[index];
         const auto triples =
             search.find_triples(direction, headroom, changes, interactions_[index]);
         found_count += triples.size();

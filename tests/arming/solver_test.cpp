@@ -66,8 +66,9 @@ TEST_F(Compensation, MatchesAFullPowerFlowForEveryCase) {
   const ComputedTable computed = compute();
   const OperatingPoint point = make_operating_point(model, computed.details);
   const PowerFlow power_flow(model, point.topology);
-  const OutageModel outages(
-      model, power_flow, {{1, power_flow.solve(point.feeder_mw, point.generator_mw)}}, settings, 1);
+  const OutageModel outages(model, power_flow, point.feeder_mw,
+                            {{1, power_flow.solve(point.feeder_mw, point.generator_mw)}}, settings,
+                            1);
   FlowVector flows;
   for (const Contingencies& ids : list_all_cases()) {
     const std::vector<FeederId> entry = list_entry(computed, ids);

@@ -26,19 +26,30 @@ A wrong first guess: guard from the activation time only. A detector that receiv
 pins the older one until that moment, so the guard must run from the latest receipt. `Settlement`
 carries that time.
 
-## Late copies
+## Which of A's and B's pins wins
 
-"The older pin wins" is unsafe without a time limit. A detector paused for 2 s wakes, reads the
-relay's message before the new table, and pins the previous version. Its copy would change the
-version of an episode that has already tripped. Two rules close this:
+The starting design says the older, since more substations hold it. We built that, and patched it
+three times before changing it:
 
-- Receivers ignore a second copy after the 100 ms deadline.
-- A detector that is over 5 ms late and whose table is overdue pins version 0, which loses to any
-  real pin. If its partner is dead, the default sheds: too much, but safely.
+1. A detector paused for 2 s wakes, reads the relay's message before the new table, and pins the
+   previous version. Its copy would change the version of an episode that has already tripped.
+   Patch: a late detector with an overdue table pins version 0, which loses.
+2. A restarted detector fetches two tables and for a moment holds only the older, while the leader
+   still counts its acknowledgement from before. Patch: do not pin a table that arrived superseded.
+3. The deterministic simulator then found a case with no patch. After a shed and a restoration, one
+   detector still lacks the covering table. Its older pin joins the next event to the closed episode,
+   and the first event's feeders trip again although its element is back in service.
 
-A restarted detector has the same hazard. It fetches two tables, and for a moment holds only the
-older, while the leader still counts its acknowledgement from before the restart. So it does not pin
-a table that was already superseded when it arrived.
+All three are one fault: the rule lets the less informed detector overrule the better informed one.
+Agreement needs only *some* fixed rule, because the two pins differ only when the event is held. So
+**the newer pin wins**. Both patches were deleted, version 0 loses with no special case, and the spin
+model holds as before. A substation that lacks the newer table trips from the bitmap.
+
+Case 3 remains if both detectors of a site lack the covering table, or one does and the other is
+dead. Refusing restoration until that table is settled would close most of it, but one dead detector
+anywhere would then keep customers off for up to 10 s more. It is a stated limit.
+
+Receivers also ignore a second copy that comes after the 100 ms deadline.
 
 ## Locking the version after the first trip
 

@@ -5,14 +5,14 @@
  * B may be dead. Each detector gets the new table at any time or never, and so with its
  * settlement. Each copy of an event reaches the substation within MAX_DELAY, in any order.
  *
- * Properties: the substation acts on the final version, which is the older pin of the earliest
+ * Properties: the substation acts on the final version, which is the newer pin of the earliest
  * event, so all substations agree; and it acts within MAX_DELAY of each detection.
  * Assumptions: exact clocks, and no partition.
  *
  * Each of these macros removes one mechanism, and must break the first property:
  *   NO_PIN           the substation uses the version that is active when it acts
  *   NO_EARLIEST_PIN  each event uses its own pin
- *   NO_OLDER_PIN     the first copy of an event to arrive wins
+ *   NO_NEWER_PIN     the first copy of an event to arrive wins
  *   NO_GUARD         a settled pin is not held just after its activation
  *   NO_HOLD          a pin that is not settled is not held
  */
@@ -39,7 +39,7 @@ byte table_holders;
 byte settled_at;
 byte detected_count;
 byte detected_at[EVENT_COUNT];
-byte final_version = NEW_VERSION;
+byte final_version;
 Record in_flight[DETECTOR_COUNT];
 Record known[EVENT_COUNT];
 bool has_acted[EVENT_COUNT];
@@ -68,13 +68,13 @@ inline stamp(detector) {
 #endif
   fi;
   final_version =
-      (detected_count == 0 -> MIN(final_version, in_flight[detector].pin) : final_version)
+      (detected_count == 0 -> MAX(final_version, in_flight[detector].pin) : final_version)
 }
 
-#ifdef NO_OLDER_PIN
+#ifdef NO_NEWER_PIN
 #define REPLACES(copy, record) (record.pin == NO_VERSION)
 #else
-#define REPLACES(copy, record) (record.pin == NO_VERSION || copy.pin < record.pin)
+#define REPLACES(copy, record) (copy.pin > record.pin)
 #endif
 
 proctype detector(byte self) {

@@ -7,11 +7,10 @@
 namespace ras::sim::deterministic {
 namespace {
 
-/// A real pin beats version 0, and an older one a newer. Equal pins keep the earlier open_since.
+/// The newer pin wins. Equal pins keep the earlier open_since.
 EventRecord combine_timely_copies(std::span<const RecordCopy> copies, TimePoint detected_at) {
   const auto get_rank = [](const EventRecord& record) {
-    return std::tuple(record.pin.version == default_version, record.pin.snapshot_time,
-                      record.open_since);
+    return std::tuple(-record.pin.snapshot_time.time_since_epoch(), record.open_since);
   };
   EventRecord best = copies.front().record;
   for (const RecordCopy& copy : copies) {

@@ -57,7 +57,7 @@ void EventRegistry::add_witness(SubstationId substation, const EventRecord& copy
 void EventRegistry::add_committed(const EventRecord& record, TimePoint now) {
   const auto known = events_.find(record.id);
   if (known != events_.end() || now < record.detected_at + horizon) {
-    // The leader may have missed the copy with the older pin, which the substations follow.
+    // The leader may have missed the copy with the newer pin, which the substations follow.
     const bool is_witnessed = std::ranges::count(claims_, record, &Claim::record) > 0;
     set_record(known == events_.end() || is_witnessed ? record
                                                       : merge_copies(record, known->second.record),

@@ -7,22 +7,7 @@
 namespace ras {
 namespace {
 
-/// The part of timing::arrival_bound that is not network delay.
-constexpr Duration max_sending_delay = 5ms;
 constexpr std::size_t max_settlement_count = 4;
-
-TimePoint get_successor_due_time(const HeldTable& table) {
-  return table.header.activation_time + timing::table_period;
-}
-
-/// An overdue pin beats the other detector's newer one. It is safe only if the controllers have
-/// held the other detectors' events for it, and if this copy arrives before that hold ends.
-bool can_pin(const HeldTable& table, TimePoint detected_at, TimePoint now) {
-  const TimePoint successor_due_at = get_successor_due_time(table);
-  return detected_at <= table.id.snapshot_time + timing::table_life &&
-         (detected_at < successor_due_at ||
-          (table.received_at < successor_due_at && now <= detected_at + max_sending_delay));
-}
 
 /// The start of the period whose events the table leaves open. Covering part of an episode closes
 /// none of it.
@@ -53,13 +38,13 @@ void EventStamper::add_settlement(const Settlement& settlement) {
 }
 
 EventRecord EventStamper::stamp(const Detection& detection, const TableStore& tables,
-                                const EventLog& events, TimePoint now) const {
+                                const EventLog& events) const {
   const HeldTable* const table = tables.find_active(detection.detected_at);
   EventRecord event{.id = detection.id,
                     .detected_at = detection.detected_at,
                     .open_since = get_open_since(table, events, detection.detected_at),
                     .hold = timing::arrival_bound};
-  if (table != nullptr && can_pin(*table, detection.detected_at, now)) {
+  if (table != nullptr && !has_outlived_table(event, table->id)) {
     event.pin = table->id;
     event.hold = get_hold(*table, detection.detected_at);
   }
@@ -68,7 +53,8 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
 
 Duration EventStamper::get_hold(const HeldTable& table, TimePoint detected_at) const {
   const auto settlement = settled_at_.find(table.id);
-  if (settlement == settled_at_.end() || detected_at >= get_successor_due_time(table)) {
+  if (settlement == settled_at_.end() ||
+      detected_at >= table.header.activation_time + timing::table_period) {
     return timing::arrival_bound;
   }
   const TimePoint unanimous_since = std::max(table.header.activation_time, settlement->second);

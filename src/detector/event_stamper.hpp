@@ -19,8 +19,8 @@ class EventStamper {
  public:
   void add_settlement(const Settlement& settlement);
 
-  EventRecord stamp(const Detection& detection, const TableStore& tables, const EventLog& events,
-                    TimePoint now) const;
+  EventRecord stamp(const Detection& detection, const TableStore& tables,
+                    const EventLog& events) const;
 
  private:
   Duration get_hold(const HeldTable& table, TimePoint detected_at) const;

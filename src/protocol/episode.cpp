@@ -11,15 +11,10 @@ auto get_detection_order(const EventRecord& event) {
   return std::pair(event.detected_at, event.id);
 }
 
-/// Lower wins: any real pin before the default, then the older.
-auto get_pin_order(const EventRecord& event) {
-  return std::pair(event.pin.version == default_version, event.pin);
-}
-
 }  // namespace
 
 EventRecord merge_copies(const EventRecord& first, const EventRecord& second) {
-  EventRecord merged = get_pin_order(second) < get_pin_order(first) ? second : first;
+  EventRecord merged = second.pin > first.pin ? second : first;
   merged.detected_at = std::min(first.detected_at, second.detected_at);
   if (first.pin == second.pin) {
     // Either detector's knowledge of an open episode, or of the pin's settlement, is enough.

@@ -10,7 +10,8 @@
 
 namespace ras {
 
-/// Combines two copies of one event: the older real pin wins. Commutative and idempotent.
+/// Combines two copies of one event: the newer pin wins, so any real one beats the default.
+/// Commutative and idempotent.
 EventRecord merge_copies(const EventRecord& first, const EventRecord& second);
 
 /// Real events in detection order.

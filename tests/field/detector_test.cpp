@@ -83,14 +83,12 @@ TEST_F(DetectorTest, UnsettledPinIsHeld) {
   EXPECT_EQ(trip().hold, 85ms);
 }
 
-TEST_F(DetectorTest, OverduePinIsHeldAndIsNotSentLate) {
+TEST_F(DetectorTest, OverduePinIsHeldFromTheRelaysDetectionTime) {
   advance_to(12'500ms);
-  const EventRecord timely = trip(0);
-  EXPECT_EQ(timely.pin.version, 5);
-  EXPECT_EQ(timely.hold, 85ms);
-  const EventRecord late = trip(1, 50ms);
-  EXPECT_EQ(late.pin.version, 0);
-  EXPECT_EQ(late.detected_at, TimePoint(now - 50ms));
+  const EventRecord event = trip(0, 50ms);
+  EXPECT_EQ(event.pin.version, 5);
+  EXPECT_EQ(event.hold, 85ms);
+  EXPECT_EQ(event.detected_at, TimePoint(now - 50ms));
 }
 
 TEST_F(DetectorTest, DegradedDetectorPinsTheDefault) {

@@ -18,12 +18,12 @@ EventRecord make_event(ContingencyId contingency, Duration detected_at, Version 
   return {{contingency, 1}, TimePoint(detected_at), make_pin(version), TimePoint(open_since), hold};
 }
 
-TEST(Episode, OlderPinWinsButAnyRealPinBeatsTheDefault) {
+TEST(Episode, NewerPinWins) {
   const auto merge_pins = [](Version first, Version second) {
     return merge_copies(make_event(1, 20s, first, 0s), make_event(1, 20s, second, 0s)).pin.version;
   };
-  EXPECT_EQ(merge_pins(5, 6), 5);
-  EXPECT_EQ(merge_pins(6, 5), 5);
+  EXPECT_EQ(merge_pins(5, 6), 6);
+  EXPECT_EQ(merge_pins(6, 5), 6);
   EXPECT_EQ(merge_pins(0, 6), 6);
   EXPECT_EQ(merge_pins(6, 0), 6);
 }
@@ -45,9 +45,17 @@ TEST(Episode, GroupingIsIndependentOfArrivalOrder) {
 
 TEST(Episode, CopyAfterTheDeadlineDoesNotChangeThePin) {
   EventLog log;
-  EXPECT_TRUE(log.add_received(make_event(1, 13s, 6, 11s), TimePoint(13'010ms)));
-  EXPECT_FALSE(log.add_received(make_event(1, 13s, 5, 9s), TimePoint(13'101ms)));
-  EXPECT_EQ(log.find({1, 1})->pin.version, 6);
+  EXPECT_TRUE(log.add_received(make_event(1, 13s, 5, 9s), TimePoint(13'010ms)));
+  EXPECT_FALSE(log.add_received(make_event(1, 13s, 6, 11s), TimePoint(13'101ms)));
+  EXPECT_EQ(log.find({1, 1})->pin.version, 5);
+}
+
+TEST(Episode, LaggingDetectorDoesNotReopenClosedEpisode) {
+  EventLog log;
+  log.add(make_event(1, 11s, 5, 9s));
+  log.add(make_event(2, 16s, 5, 9s, 85ms));
+  log.add(make_event(2, 16s, 7, 13s, 85ms));
+  EXPECT_EQ(log.find_episode({2, 1}).size(), 1);
 }
 
 TEST(Episode, OnlyWholeEpisodesAreErased) {

@@ -48,9 +48,12 @@ class Case:
 
 WORST_NETWORK: Table = {"delay_ms": [80, 80], "loss_percent": 5}
 TRIPLE = [make_trip("largest", [0, 10, 20], AFTER_GUARD)]
+CASCADE = [make_trip("random", list(range(0, 500, 50)), AFTER_GUARD)]
 CASES = {
     "rated": Case(),
     "rated_unprivileged": Case(is_realtime=False),
+    "cascade": Case(steps=CASCADE),
+    "cascade_unbatched": Case(network={"repeat_batch_ms": 0}, steps=CASCADE),
     "80ms": Case(network={"delay_ms": [80, 80]}),
     "80ms_triple": Case(network=WORST_NETWORK, steps=TRIPLE),
     "80ms_triple_unprivileged": Case(network=WORST_NETWORK, steps=TRIPLE, is_realtime=False),

@@ -161,12 +161,13 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--episode-interval-ms", options.episode_interval_ms);
   app.add_option("--event-offsets-ms", options.event_offsets_ms);
   app.add_option("--repeat-offsets-ms", options.repeat_offsets_ms);
-  app.add_option("--event-size-bytes", options.event_size_bytes)->check(CLI::Range(8, 1200));
+  app.add_option("--event-size-bytes", options.event_size_bytes)->check(CLI::Range(9, 1200));
   app.add_option("--telemetry-per-s", options.telemetry_per_s);
   app.add_option("--min-delay-ms", options.network.min_delay_ms);
   app.add_option("--max-delay-ms", options.network.max_delay_ms);
   app.add_option("--jitter-ms", options.network.jitter_ms);
   app.add_option("--loss-percent", options.network.loss_percent);
+  app.add_option("--repeat-batch-ms", options.network.repeat_batch_ms);
   app.add_option("--link-mbit-s", options.network.substation_link_mbit_s)
       ->check(CLI::PositiveNumber);
   app.add_option("--realtime", options.is_realtime, "Whether the nodes request priority");

@@ -35,6 +35,8 @@ class Node {
       for (; !rounds_.empty() && rounds_.begin()->first <= now; rounds_.erase(rounds_.begin())) {
         Bytes payload(options_.event_size_bytes);
         std::memcpy(payload.data(), &rounds_.begin()->second, sizeof(std::size_t));
+        // Like a signature, this makes each sender's copies differ from the other's.
+        payload.back() = static_cast<std::uint8_t>(node_.index);
         channel_->send_event(payload);
       }
       if (now >= telemetry_due_at_) {

@@ -9,6 +9,7 @@ namespace ras::sim {
 namespace {
 
 constexpr std::size_t max_inbox_size = 500'000;
+constexpr std::size_t max_repeat_batch_count = 256;
 constexpr std::size_t max_due_count = 4096;
 /// Protection traffic is sent to the nodes of this many of the earliest deliveries at a time.
 constexpr std::size_t leading_delivery_count = 4;
@@ -28,30 +29,13 @@ void take_leading_nodes(std::vector<Delivery>& due, std::vector<Delivery>& batch
   std::erase_if(due, [](const Delivery& delivery) { return !delivery.packet; });
 }
 
-auto get_segment_key(const Delivery& delivery) {
-  return std::tuple(delivery.destination, delivery.packet->plane, delivery.packet->payload.size());
-}
-
-/// How many of the leading deliveries one segmented send can carry.
-std::size_t count_joinable(std::span<const Delivery> deliveries) {
-  const std::size_t size = deliveries.front().packet->payload.size();
-  const std::size_t limit = size == 0
-                                ? 1
-                                : std::min({deliveries.size(), OutgoingDatagram::max_segment_count,
-                                            max_udp_payload_size / size});
-  std::size_t count = 1;
-  while (count < limit && get_segment_key(deliveries[count]) == get_segment_key(deliveries[0])) {
-    ++count;
-  }
-  return count;
-}
-
 }  // namespace
 
 Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t index)
     : network_(network),
       policy_(policy),
-      socket_({make_address(127, 0, 0, 1), 0}, {.send_buffer_bytes = 4 << 20}),
+      sender_(network.config.plan, policy.traffic_class, policy.is_batched(), counters_),
+      repeat_sender_(network.config.plan, policy.traffic_class, true, repeat_counters_),
       queue_(policy.traffic_class, network.downlinks, counters_,
              network.config.seed << 16 ^ index << 2 ^
                  static_cast<std::uint64_t>(policy.traffic_class)) {
@@ -69,6 +53,9 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
   thread_ = std::thread([this, core = find_home_core(index)] {
     if (core && !policy_.is_batched()) {
       pin_to_core(*core);
+    }
+    if (!policy_.is_batched()) {
+      repeat_worker_.emplace(max_repeat_batch_count);
     }
     run();
   });
@@ -117,6 +104,7 @@ bool Shard::wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets) {
   std::unique_lock lock(mutex_);
   wake_time_ =
       due_.empty() ? queue_.get_next_due_time().value_or(LinkTime::max()) : due_.front().due;
+  wake_time_ = std::min(wake_time_, repeats_.get_release_time());
   if (wake_time_ > read_link_clock()) {
     has_work_.wait_until(lock, std::chrono::steady_clock::time_point(wake_time_), is_ready);
   }
@@ -138,10 +126,11 @@ void Shard::run() {
         }
       }
     }
-    queue_.take_due(read_link_clock(), max_due_count, due_);
-    if (policy_.is_batched()) {
-      batch.swap(due_);
-    } else {
+    queue_.take_due(read_link_clock(), max_due_count - due_.size(), batch);
+    if (!policy_.is_batched()) {
+      divert_repeats(batch);
+      std::ranges::move(batch, std::back_inserter(due_));
+      batch.clear();
       take_leading_nodes(due_, batch);
     }
     send_deliveries(batch);
@@ -154,45 +143,22 @@ void Shard::run() {
   }
 }
 
-OutgoingDatagram Shard::join_deliveries(std::span<const Delivery> deliveries) {
-  const AddressPlan& plan = network_.config.plan;
-  const Packet& first = *deliveries.front().packet;
-  Endpoint endpoint =
-      plan.get_listen_endpoints(plan.get_node(deliveries.front().destination))[first.plane];
-  endpoint.port += static_cast<std::uint16_t>(policy_.traffic_class);
-  if (deliveries.size() == 1) {
-    return {endpoint, first.payload};
+void Shard::divert_repeats(std::vector<Delivery>& deliveries) {
+  repeats_.hold_repeats(deliveries);
+  if (repeats_.get_release_time() > read_link_clock()) {
+    return;
   }
-  const std::size_t begin = joined_payloads_.size();
-  for (const Delivery& delivery : deliveries) {
-    const Bytes& payload = delivery.packet->payload;
-    joined_payloads_.insert(joined_payloads_.end(), payload.begin(), payload.end());
+  std::vector<Delivery> repeats = repeats_.release_repeats();
+  const std::size_t count = repeats.size();
+  if (!repeat_worker_->try_submit([this, repeats = std::move(repeats)]() mutable {
+        repeat_sender_.send_deliveries(repeats);
+      })) {
+    counters_.overload_drops.add(count);
   }
-  return {endpoint, ByteView(joined_payloads_).subspan(begin),
-          static_cast<std::uint16_t>(first.payload.size())};
 }
 
 void Shard::send_deliveries(std::vector<Delivery>& deliveries) {
-  std::ranges::sort(deliveries, {}, [&](const Delivery& delivery) {
-    // Grouping by size reorders a path, which only the batched classes can afford.
-    const std::size_t size = policy_.is_batched() ? delivery.packet->payload.size() : 0;
-    return std::tuple(delivery.destination, delivery.packet->plane, size, delivery.due);
-  });
-  std::size_t total_size = 0;
-  for (const Delivery& delivery : deliveries) {
-    total_size += delivery.packet->payload.size();
-  }
-  // The datagrams point into joined_payloads_, so it must not grow while they are built.
-  joined_payloads_.clear();
-  joined_payloads_.reserve(total_size);
-  datagrams_.clear();
-  for (std::span<const Delivery> rest = deliveries; !rest.empty();) {
-    const std::size_t count = count_joinable(rest);
-    datagrams_.push_back(join_deliveries(rest.first(count)));
-    rest = rest.subspan(count);
-  }
-  counters_.overload_drops.add(datagrams_.size() - socket_.send(datagrams_));
-  counters_.delivered.add(deliveries.size());
+  sender_.send_deliveries(deliveries);
   const LinkTime now = read_link_clock();
   for (const Delivery& delivery : deliveries) {
     counters_.record_lateness(std::chrono::floor<Duration>(now - delivery.due));

@@ -5,9 +5,10 @@
 #include <thread>
 
 #include "sim/emulator/class_policy.hpp"
-#include "sim/emulator/delivery_queue.hpp"
+#include "sim/emulator/delivery_sender.hpp"
+#include "sim/emulator/repeat_batcher.hpp"
 #include "sim/emulator/shared_network.hpp"
-#include "transport/udp_socket.hpp"
+#include "transport/background_worker.hpp"
 
 namespace ras::sim {
 
@@ -21,7 +22,7 @@ class Shard {
   /// Queues those of the packets that are for this shard's nodes. Any thread may call it.
   void submit(std::span<const std::shared_ptr<const Packet>> packets);
 
-  const Counters& get_counters() const { return counters_; }
+  std::array<const Counters*, 2> get_counters() const { return {&counters_, &repeat_counters_}; }
   std::uint64_t get_inbox_drop_count() const { return inbox_drop_count_; }
 
  private:
@@ -31,19 +32,22 @@ class Shard {
   /// Swaps the inbox into packets once there is work. Returns false when the shard is stopping.
   bool wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets);
   void send_deliveries(std::vector<Delivery>& deliveries);
-  /// Joins deliveries that have one destination, plane and size into one segmented send.
-  OutgoingDatagram join_deliveries(std::span<const Delivery> deliveries);
+  /// Takes the repeats out of the deliveries, and passes those that are released to the worker.
+  void divert_repeats(std::vector<Delivery>& deliveries);
 
   SharedNetwork& network_;
   const ClassPolicy policy_;
   std::map<Destination, std::vector<std::uint32_t>> members_;
-  UdpSocket socket_;
   Counters counters_;
+  Counters repeat_counters_;
+  DeliverySender sender_;
+  DeliverySender repeat_sender_;
   DeliveryQueue queue_;
   /// Deliveries that are due and not yet sent, earliest first.
   std::vector<Delivery> due_;
-  std::vector<OutgoingDatagram> datagrams_;
-  Bytes joined_payloads_;
+  RepeatBatcher repeats_;
+  /// Sends the repeats from the same core at ordinary priority, so that they wait for everything.
+  std::optional<BackgroundWorker> repeat_worker_;
 
   std::mutex mutex_;
   std::condition_variable has_work_;

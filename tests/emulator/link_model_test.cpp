@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "sim/emulator/delivery_queue.hpp"
+#include "sim/emulator/repeat_batcher.hpp"
 
 namespace ras::sim {
 namespace {
@@ -147,6 +147,28 @@ TEST(DeliveryQueue, LosesAndDuplicatesTheConfiguredShares) {
   }
   EXPECT_NEAR(fixture.take_due(2 * start), 20'000 * 0.9 * 1.5, 400);
   EXPECT_NEAR(fixture.counters.lost.get(), 2000, 200);
+}
+
+TEST(RepeatBatcher, HoldsOnlyWhatAFieldNodeHasAlreadyBeenSent) {
+  const auto make_delivery = [](std::uint32_t node_number, std::uint8_t content,
+                                double batch_ms = 50) {
+    const auto model = std::make_shared<NetworkModel>(make_model({.repeat_batch_ms = batch_ms}));
+    return Delivery{start, node_number, true,
+                    std::make_shared<Packet>(Packet{.payload = {content}, .model = model})};
+  };
+  RepeatBatcher batcher;
+  std::vector deliveries = {make_delivery(3, 1), make_delivery(3, 2), make_delivery(4, 1),
+                            make_delivery(0, 1), make_delivery(0, 1), make_delivery(3, 1, 0)};
+  batcher.hold_repeats(deliveries);
+  EXPECT_EQ(deliveries.size(), 6);
+  EXPECT_EQ(batcher.get_release_time(), LinkTime::max());
+  deliveries = {make_delivery(3, 1), make_delivery(4, 2)};
+  batcher.hold_repeats(deliveries);
+  ASSERT_EQ(deliveries.size(), 1);
+  EXPECT_EQ(deliveries[0].destination, 4);
+  EXPECT_EQ(batcher.get_release_time(), start + 50ms);
+  EXPECT_EQ(batcher.release_repeats().size(), 1);
+  EXPECT_EQ(batcher.get_release_time(), LinkTime::max());
 }
 
 TEST(Counters, LatenessQuantilesAreCloseUpperBounds) {

@@ -8,7 +8,7 @@ from typing import Any
 
 Table = dict[str, Any]
 
-RATED_SCENARIO = Path(__file__).resolve().parents[2] / "scenarios/rated.toml"
+SCENARIO_DIRECTORY = Path(__file__).resolve().parents[2] / "scenarios"
 
 SWEEP_OFFSETS_MS = range(-250, 250, 10)
 SWEEP_CYCLE_S = 12
@@ -36,8 +36,13 @@ def make_step(at_s: float, action: str, **keys: Any) -> Table:
 
 
 def make_rated_scenario(seed: int, case: Path | None = None) -> Table:
-    scenario = tomllib.loads(RATED_SCENARIO.read_text()) | {"seed": seed}
+    scenario = tomllib.loads((SCENARIO_DIRECTORY / "rated.toml").read_text()) | {"seed": seed}
     return scenario | {"grid": {"case": str(case.resolve())}} if case else scenario
+
+
+def load_shipped_scenarios(seed: int) -> dict[str, Table]:
+    paths = sorted(SCENARIO_DIRECTORY.glob("*/*.toml"))
+    return {path.stem: tomllib.loads(path.read_text()) | {"seed": seed} for path in paths}
 
 
 def make_sweep_scenarios(first_seed: int) -> list[Table]:

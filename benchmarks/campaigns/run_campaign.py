@@ -11,6 +11,7 @@ from pathlib import Path
 from campaign_scenarios import (
     Table,
     format_scenario,
+    load_shipped_scenarios,
     make_fault_scenarios,
     make_rated_scenario,
     make_sweep_scenarios,
@@ -22,7 +23,7 @@ LATENCIES = ("trip_latency_ms", "event_overhead_ms", "report_latency_ms")
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("campaign", choices=["rated", "triples", "faults"])
+    parser.add_argument("campaign", choices=["rated", "triples", "faults", "shipped"])
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seed-count", type=int, default=5, help="for rated")
@@ -31,19 +32,26 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--only-seed", type=int, action="append", help="run and total these runs alone"
     )
+    parser.add_argument("--shard-count", type=int, default=1, help="hosts that share the runs")
+    parser.add_argument("--shard-index", type=int, default=0, help="this host, from 0")
     parser.add_argument(
         "--resume", action="store_true", help="keep the finished runs in the output directory"
     )
     return parser.parse_args()
 
 
-def make_scenarios(arguments: argparse.Namespace) -> list[Table]:
+def make_scenarios(arguments: argparse.Namespace) -> dict[str, Table]:
+    """By the name of the run's directory."""
+    if arguments.campaign == "shipped":
+        return load_shipped_scenarios(arguments.first_seed)
     if arguments.campaign == "triples":
-        return make_sweep_scenarios(arguments.first_seed)
-    if arguments.campaign == "faults":
-        return make_fault_scenarios(arguments.first_seed, arguments.event_count)
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    return [make_rated_scenario(seed, arguments.case) for seed in seeds]
+        scenarios = make_sweep_scenarios(arguments.first_seed)
+    elif arguments.campaign == "faults":
+        scenarios = make_fault_scenarios(arguments.first_seed, arguments.event_count)
+    else:
+        seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+        scenarios = [make_rated_scenario(seed, arguments.case) for seed in seeds]
+    return {f"{arguments.campaign}-{scenario['seed']}": scenario for scenario in scenarios}
 
 
 def run_scenario(scenario: Table, directory: Path) -> Table:
@@ -68,7 +76,7 @@ def run_scenario(scenario: Table, directory: Path) -> Table:
 
 
 def describe_run(result: Table) -> str:
-    text = f"seed {result['seed']}: exit status {result['exit_status']}"
+    text = f"exit status {result['exit_status']}"
     if "promises" not in result:
         return f"{text}, no audit"
     text += f", armed after {result['armed_after_s']:.1f} s, {result['detections']} events"
@@ -100,15 +108,16 @@ def print_totals(results: list[Table]) -> None:
 def main() -> int:
     arguments = parse_arguments()
     results = []
-    for scenario in make_scenarios(arguments):
+    scenarios = list(make_scenarios(arguments).items())
+    for name, scenario in scenarios[arguments.shard_index :: arguments.shard_count]:
         if arguments.only_seed and scenario["seed"] not in arguments.only_seed:
             continue
-        directory = arguments.output_directory / f"{arguments.campaign}-{scenario['seed']}"
+        directory = arguments.output_directory / name
         if arguments.resume and (directory / "result.json").exists():
             results.append(json.loads((directory / "result.json").read_text()))
         else:
             results.append(run_scenario(scenario, directory))
-        print(describe_run(results[-1]), flush=True)
+        print(f"{name}: {describe_run(results[-1])}", flush=True)
     print_totals(results)
     return int(not results or any(result["exit_status"] != 0 for result in results))
 

@@ -19,12 +19,4 @@ GridSnapshot make_nominal_snapshot(const GridModel& model, double load_scale) {
   return snapshot;
 }
 
-bool is_element_lost(const GridModel& model, const GridSnapshot& snapshot,
-                     ContingencyId contingency) {
-  const Contingency& monitored = model.contingencies[contingency];
-  const auto& elements =
-      monitored.kind == ContingencyKind::line ? snapshot.branches : snapshot.generators;
-  return !elements[monitored.element].is_closed;
-}
-
 }  // namespace ras

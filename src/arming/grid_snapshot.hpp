@@ -37,8 +37,4 @@ struct GridSnapshot {
 /// Interconnectors keep their import. Branch flows are left unmeasured.
 GridSnapshot make_nominal_snapshot(const GridModel& model, double load_scale = 1);
 
-/// Whether the element of a contingency is open already.
-bool is_element_lost(const GridModel& model, const GridSnapshot& snapshot,
-                     ContingencyId contingency);
-
 }  // namespace ras

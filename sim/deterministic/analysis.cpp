@@ -7,10 +7,12 @@
 namespace ras::sim::deterministic {
 namespace {
 
-/// The newer pin wins. Equal pins keep the earlier open_since.
+/// The newer pin wins. Then the later open_since does, or for version 0 the earlier.
 EventRecord combine_timely_copies(std::span<const RecordCopy> copies, TimePoint detected_at) {
   const auto get_rank = [](const EventRecord& record) {
-    return std::tuple(-record.pin.snapshot_time.time_since_epoch(), record.open_since);
+    const int sign = record.pin.version == default_version ? 1 : -1;
+    return std::tuple(-record.pin.snapshot_time.time_since_epoch(),
+                      sign * record.open_since.time_since_epoch());
   };
   EventRecord best = copies.front().record;
   for (const RecordCopy& copy : copies) {

@@ -18,7 +18,7 @@ TimePoint get_open_since(const HeldTable* table, const EventLog& events, TimePoi
       table != nullptr ? table->header.covered_until : detected_at - max_uncovered_age;
   const auto known = events.get_events();
   const auto later = std::ranges::upper_bound(known, detected_at, {}, &EventRecord::detected_at);
-  if (later == known.begin() || table == nullptr) {
+  if (later == known.begin() || table == nullptr || (later - 1)->detected_at >= covered_until) {
     return covered_until;
   }
   const auto previous_episode = events.find_prefix((later - 1)->id);
@@ -46,7 +46,10 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
                     .hold = timing::arrival_bound};
   if (table != nullptr && !has_outlived_table(event, table->id)) {
     event.pin = table->id;
-    event.hold = get_hold(*table, detection.detected_at);
+    // The partner may not know of the uncovered event, and its copy would then win.
+    if (event.open_since == table->header.covered_until) {
+      event.hold = get_hold(*table, detection.detected_at);
+    }
   }
   return event;
 }

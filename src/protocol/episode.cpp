@@ -11,16 +11,19 @@ auto get_detection_order(const EventRecord& event) {
   return std::pair(event.detected_at, event.id);
 }
 
+/// The highest wins. A copy that is not held must win, since a substation may have acted on it:
+/// among equal real pins that is the one with the table's own open_since, which is the later.
+auto get_copy_order(const EventRecord& event) {
+  const Duration open_since = event.open_since.time_since_epoch();
+  return std::tuple(event.pin, event.pin.version == default_version ? -open_since : open_since,
+                    -event.hold);
+}
+
 }  // namespace
 
 EventRecord merge_copies(const EventRecord& first, const EventRecord& second) {
-  EventRecord merged = second.pin > first.pin ? second : first;
+  EventRecord merged = get_copy_order(second) > get_copy_order(first) ? second : first;
   merged.detected_at = std::min(first.detected_at, second.detected_at);
-  if (first.pin == second.pin) {
-    // Either detector's knowledge of an open episode, or of the pin's settlement, is enough.
-    merged.open_since = std::min(first.open_since, second.open_since);
-    merged.hold = std::min(first.hold, second.hold);
-  }
   return merged;
 }
 

@@ -28,6 +28,13 @@ TEST(Episode, NewerPinWins) {
   EXPECT_EQ(merge_pins(6, 0), 6);
 }
 
+TEST(Episode, CopyThatIsNotHeldWinsAmongEqualPins) {
+  const EventRecord not_held = make_event(1, 20s, 9, 17s);
+  const EventRecord joined_to_earlier_episode = make_event(1, 20s, 9, 12s, 85ms);
+  EXPECT_EQ(merge_copies(not_held, joined_to_earlier_episode), not_held);
+  EXPECT_EQ(merge_copies(joined_to_earlier_episode, not_held), not_held);
+}
+
 TEST(Episode, GroupingIsIndependentOfArrivalOrder) {
   const std::vector<EventRecord> copies = {
       make_event(1, 11s, 5, 9s, 85ms),  make_event(1, 11s, 5, 9s),  make_event(2, 12s, 6, 11s),

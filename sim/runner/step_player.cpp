@@ -11,6 +11,8 @@ using nlohmann::json;
 
 /// Covers an event's final statuses, its make-up and its frequency nadir.
 constexpr Duration trip_settling_time = 2s;
+/// Comparing every pair of entries takes up to 35 ms on a large case, so it precedes the step.
+constexpr Duration selection_lead = 100ms;
 constexpr std::size_t max_printed_list_size = 10;
 
 json list_node_names(const std::vector<NodeId>& nodes) {
@@ -69,8 +71,22 @@ void StepPlayer::run_once(TimePoint deadline) {
                                      step->keys.at("align").get<std::string>(),
                                      alignment_timeout / 1s));
   }
-  cluster_.run_once(std::min(
-      {deadline, schedule_.get_deadline(), operator_actions_.handle_timers(read_wall_clock())}));
+  cluster_.run_once(std::min({deadline, prepare_next_step(read_wall_clock()),
+                              operator_actions_.handle_timers(read_wall_clock())}));
+}
+
+TimePoint StepPlayer::prepare_next_step(TimePoint now) {
+  const TimePoint due_at = schedule_.get_deadline();
+  const Step* const step = schedule_.find_next_step();
+  const auto* const trip = step != nullptr ? std::get_if<action::Trip>(&step->action) : nullptr;
+  if (trip == nullptr || trip->selection != TripSelection::overlapping) {
+    return due_at;
+  }
+  if (now < due_at - selection_lead) {
+    return due_at - selection_lead;
+  }
+  trip_planner_.reserve_contingencies(*trip, false);
+  return due_at;
 }
 
 bool StepPlayer::is_finished(TimePoint now) const {

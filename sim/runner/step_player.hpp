@@ -39,6 +39,8 @@ class StepPlayer {
     nlohmann::json record;
   };
 
+  /// Returns when to call it again, or when the step is due.
+  TimePoint prepare_next_step(TimePoint now);
   SelectorState get_selector_state(const Step& step);
   void record_network();
 

@@ -58,6 +58,11 @@ TimePoint StepSchedule::get_deadline() const {
   return first == entries_.end() ? no_deadline : first->get_deadline();
 }
 
+const Step* StepSchedule::find_next_step() const {
+  const auto first = std::ranges::min_element(entries_, {}, &Entry::get_deadline);
+  return first != entries_.end() && first->due_at ? &first->step : nullptr;
+}
+
 std::vector<const Step*> StepSchedule::get_upcoming_steps() const {
   std::multimap<TimePoint, const Step*> ordered;
   for (const Entry& entry : entries_) {

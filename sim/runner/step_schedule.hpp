@@ -28,6 +28,8 @@ class StepSchedule {
   TimePoint get_deadline() const;
   bool is_empty() const { return entries_.empty(); }
 
+  /// The step that get_deadline is for; nullptr if there is none, or it still awaits its table.
+  const Step* find_next_step() const;
   /// The remaining steps, in the order in which they are expected to run.
   std::vector<const Step*> get_upcoming_steps() const;
 

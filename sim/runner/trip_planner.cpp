@@ -47,6 +47,10 @@ std::vector<ContingencyId> TripPlanner::take_contingencies(const action::Trip& t
   return previous_choice_;
 }
 
+void TripPlanner::reserve_contingencies(const action::Trip& trip, bool is_restored) {
+  reservation_ = {trip.selection, trip.count, choose_contingencies(trip, is_restored)};
+}
+
 std::set<SubstationId> TripPlanner::find_target_substations(
     const std::vector<const Step*>& upcoming_steps) {
   bool is_restored = false;
@@ -56,7 +60,7 @@ std::set<SubstationId> TripPlanner::find_target_substations(
     if (trip == nullptr) {
       continue;
     }
-    reservation_ = {trip->selection, trip->count, choose_contingencies(*trip, is_restored)};
+    reserve_contingencies(*trip, is_restored);
     const TableArchive& tables = cluster_.get_tables();
     std::vector<FeederId> feeders =
         get_entry(tables.get_active_table(read_wall_clock()).table, reservation_->contingencies);

@@ -11,6 +11,8 @@ class TripPlanner {
 
   /// The elements of a trip step that runs now.
   std::vector<ContingencyId> take_contingencies(const action::Trip& trip);
+  /// Makes the choice for the next trip step now, unless it has been made.
+  void reserve_contingencies(const action::Trip& trip, bool is_restored);
   /// The substations that are armed for the first trip among the upcoming steps, which then uses
   /// the choice made here. Empty if there is no trip.
   std::set<SubstationId> find_target_substations(const std::vector<const Step*>& upcoming_steps);

@@ -68,3 +68,9 @@ option that provisioning never sets, and the verification covers both forms.
 **Wrong guess: raise only the ratings that the base case exceeds.** That left a branch of
 case1354pegase at 99.9%. It was inside the arming margin, so the table alarmed all 300 singles. The
 threshold is now 95%.
+
+**What the stressed case found.** The first rated run on it left one branch at 100.5% with no alarm.
+It was at 98.0% in the table's snapshot, and drifted 0.5% a second, since its flow is a small
+difference of large terms. No Bivarra branch behaves so. Recording the loading right after the shed,
+instead of at the end of the episode, would have passed the run (99.9%) and hidden the weakness. The
+arming margin was made to grow with a branch's exposure to drift instead.

@@ -1,5 +1,7 @@
 """The least-cost shed, as a linear program over continuous amounts at each bus."""
 
+from functools import cache
+
 import numpy as np
 from scipy.optimize import linprog
 
@@ -7,7 +9,21 @@ MAX_ROUND_COUNT = 100
 ROWS_PER_ROUND = 20
 
 
-def compute_minimum_shed_mw(outage, zone_costs, loading_limit, limit_hz, forced_feeders=()):
+@cache
+def compute_arming_limits_mw(grid, margin_percent):
+    """Return each branch's rating less the margin that docs/arming.md gives it."""
+    base = grid.base
+    base_mw = base.compute_flows_mw()
+    zone_flows_mw = [
+        base.compute_flows_mw(base.bus_load_mw * (grid.bus_zones == zone)) - base_mw
+        for zone in np.unique(grid.bus_zones)
+    ]
+    exposure = np.clip(np.linalg.norm(zone_flows_mw, axis=0) / grid.rating_mw, 1, 5)
+    limit_mw = grid.rating_mw * (1 - exposure * margin_percent / 100)
+    return np.maximum(limit_mw, np.abs(base_mw) + 0.005 * grid.rating_mw)
+
+
+def compute_minimum_shed_mw(outage, zone_costs, limit_mw, limit_hz, forced_feeders=()):
     """Return the MW of the cheapest shed that meets both limits, or None if there is none.
 
     A branch's constraint is added once a solution violates it.
@@ -18,7 +34,6 @@ def compute_minimum_shed_mw(outage, zone_costs, loading_limit, limit_hz, forced_
     buses = np.flatnonzero(upper_mw > 0)
     costs = np.asarray(zone_costs)[grid.bus_zones[buses]]
     unshed_flow_mw = outage.compute_flows_mw()
-    limit_mw = loading_limit * grid.rating_mw
 
     rows = [-1.0 * outage.is_main_island[buses]]
     bounds_mw = [outage.compute_headroom_mw(limit_hz) - outage.compute_loss_mw()]

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from itertools import combinations
 
 import numpy as np
-from minimum_shed import compute_minimum_shed_mw
+from minimum_shed import compute_arming_limits_mw, compute_minimum_shed_mw
 from reference_physics import Outage
 
 NEIGHBOUR_COUNT = 8
@@ -63,7 +63,9 @@ class Verdict:
     splits_grid: bool
     #: Whether any shed could secure the case; only computed if it is alarmed.
     is_securable: bool = True
-    #: The linear program's MW, without and with the entries of the proper subsets forced.
+    #: The linear program's MW with no margin on the branches.
+    bare_minimum_mw: float | None = None
+    #: Its MW with the table's margins, without and with the entries of the proper subsets forced.
     minimum_mw: float | None = None
     monotone_minimum_mw: float | None = None
 
@@ -84,10 +86,14 @@ def judge_case(grid, table, contingencies, computes_minimum=True):
     costs = table.details["zone_costs"]
     if verdict.is_alarmed:
         first_stage_hz = grid.frequency["underfrequency_stages_hz"][0]
-        verdict.is_securable = compute_minimum_shed_mw(outage, costs, 1, first_stage_hz) is not None
+        verdict.is_securable = (
+            compute_minimum_shed_mw(outage, costs, grid.rating_mw, first_stage_hz) is not None
+        )
     elif computes_minimum:
-        loading_limit = 1 - table.document["settings"]["branch_margin_percent"] / 100
-        limits = (costs, loading_limit, grid.frequency["security_limit_hz"])
+        limit_hz = grid.frequency["security_limit_hz"]
+        verdict.bare_minimum_mw = compute_minimum_shed_mw(outage, costs, grid.rating_mw, limit_hz)
+        margin_percent = table.document["settings"]["branch_margin_percent"]
+        limits = (costs, compute_arming_limits_mw(grid, margin_percent), limit_hz)
         verdict.minimum_mw = verdict.monotone_minimum_mw = compute_minimum_shed_mw(outage, *limits)
         if len(contingencies) > 1:
             subsets = combinations(contingencies, len(contingencies) - 1)

@@ -17,16 +17,14 @@ from reference_physics import Grid  # noqa: E402
 LARGE_CASES = ("case_ACTIVSg2000", "case1354pegase")
 HEADER = (
     "| grid | table | cases | count | insecure with no shed | alarmed | alarmed, securable "
-    "| insecure, not alarmed | shed / LP p50, p95 | shed / monotone LP p50, p95 |\n"
-    + "| --- " * 10
-    + "|"
+    "| insecure, not alarmed | / bare LP | / LP | / monotone LP |\n" + "| --- " * 11 + "|"
 )
 
 
 def format_row(labels, verdicts):
     ratios = [
         verification.compute_ratio_percentiles(verdicts, attribute)
-        for attribute in ("minimum_mw", "monotone_minimum_mw")
+        for attribute in ("bare_minimum_mw", "minimum_mw", "monotone_minimum_mw")
     ]
     cells = [
         *labels,

@@ -79,7 +79,7 @@ TEST(TableCodec, WhateverAlteredContentIsAcceptedSelectsValidFeeders) {
       std::vector<FeederId> feeders;
       select_feeders(table.common, *zone, draw_contingencies(), feeders);
       RC_ASSERT(std::ranges::is_sorted(feeders));
-      RC_ASSERT(feeders.empty() || feeders.back() < table.common.feeder_count);
+      RC_ASSERT(std::ranges::lower_bound(feeders, table.common.feeder_count) == feeders.end());
     }
   }));
 }

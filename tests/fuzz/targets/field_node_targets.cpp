@@ -155,6 +155,7 @@ std::vector<Bytes> make_script_seeds() {
   const Bytes journal = encode(SubstationJournal{{{2, 1}}, {{}}});
   const std::vector<Message> messages = make_sample_messages();
   std::vector<Bytes> seeds;
+  seeds.reserve(messages.size());
   for (const Message& message : messages) {
     seeds.push_back(encode(Script{journal,
                                   {{.input = make_push(5, {})},

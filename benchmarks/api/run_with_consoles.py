@@ -3,6 +3,7 @@
 import argparse
 import http.client
 import json
+import os
 import ssl
 import subprocess
 import tempfile
@@ -12,8 +13,8 @@ import tomllib
 from pathlib import Path
 from urllib.parse import urlsplit
 
-SCENARIO = Path(__file__).with_name("consoles.toml")
-RAS_SIM = Path(__file__).resolve().parents[2] / "build/bin/ras-sim"
+SCENARIO = Path(__file__).resolve().with_name("consoles.toml")
+RAS_SIM = Path(os.environ.get("RAS_BIN_DIRECTORY", SCENARIO.parents[2] / "build/bin"), "ras-sim")
 # What a console reads again after each kind of stream event.
 PATHS_BY_EVENT = {b"event: version\n": ["zones", "matrix", "health"], b"event: event\n": ["events"]}
 

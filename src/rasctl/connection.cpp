@@ -100,6 +100,16 @@ std::string Connection::fetch_text(const std::string& path) {
   return std::move(response.body);
 }
 
+Json Connection::fetch_status() {
+  Json status = fetch_json("/status");
+  for (std::size_t count = 1; count < clients_.size() && status.at("is_caught_up") == false;
+       ++count) {
+    preferred_client_ = (preferred_client_ + 1) % clients_.size();
+    status = fetch_json("/status");
+  }
+  return status;
+}
+
 std::optional<Json> Connection::find_json(const std::string& path) {
   const ApiResponse response = send_with_failover("GET", path, {});
   if (!response.is_success() && response.status != http_status::not_found) {

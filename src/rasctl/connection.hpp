@@ -30,6 +30,8 @@ class Connection {
 
   std::string fetch_text(const std::string& path);
   Json fetch_json(const std::string& path) { return Json::parse(fetch_text(path)); }
+  /// The status of a controller that has caught up, if there is one.
+  Json fetch_status();
   /// Returns nullopt for a resource that does not exist.
   std::optional<Json> find_json(const std::string& path);
   /// Follows the pages of a list until it has count items. path has no limit or cursor.

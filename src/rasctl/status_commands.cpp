@@ -68,8 +68,8 @@ void show_status(Session& session, const StatusArguments& arguments) {
     return arguments.timeout_s ? is_healthy(status) : status.at("is_armed") == true;
   };
   const Json status = poll_until(
-      arguments.timeout_s.value_or(0),
-      [&] { return session.get_connection().fetch_json("/status"); }, is_ready);
+      arguments.timeout_s.value_or(0), [&] { return session.get_connection().fetch_status(); },
+      is_ready);
   session.print_result(status, print_status);
   session.exit_status = is_ready(status) ? ExitStatus::success : ExitStatus::failure;
 }

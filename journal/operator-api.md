@@ -1,0 +1,53 @@
+# The operator API inside a protection controller
+
+## Problem
+
+The process that must report every target within 150 ms also serves 50 consoles, one of which may stall, and reads over
+100,000 stored trips. Current figures are in `docs/api.md`.
+
+## Reads and the stream
+
+Handlers read an immutable view that the controller publishes, so no request can hold a lock that the controller needs for longer than a
+pointer copy. The stream is a cursor into one bounded feed. The alternative, a queue for each client, makes the publisher's work
+grow with the clients and needs an overflow policy. With a cursor, a slow client only falls behind and gets `reset`.
+
+Stream IDs belong to one controller and one start. A cluster-wide ID would need the reports to go through consensus, and
+they must not wait for it. So a client that moves to another controller is reset, and reads the state again.
+
+I first left stream threads at normal priority, reasoning that formatting a batch takes a fraction of a millisecond. On a busy host
+rated runs then delivered reports up to 240 ms late: the cost was the wait for a core, not the work. They now run at the lowest real-time priority.
+
+What is derived from a table (decoding, the matrix, the JSON) is cached for each version. The first read of the matrix took 9 ms and of a
+whole table 36 ms, and a version lasts 2 s, so 50 consoles without the cache would take about a quarter of a core for the matrix alone.
+Computing these ahead of the first request was unnecessary. So was an index of trips: a scan of 100,000 and a partial sort take 3 ms.
+
+## cpp-httplib 0.11.4
+
+I read its source before using it. These defaults were wrong for a controller:
+
+| default | consequence | what we do |
+| --- | --- | --- |
+| Brotli at quality 11 for any client that offers it | 0.5 s of CPU for a 357 kB list of feeders, for browsers only, so no benchmark with our own client would show it | No compression. |
+| A fixed pool, with one thread for each connection | A few streams starve every other request. | A thread for each connection, up to 512. |
+| Listen backlog of 5 | Consoles that reconnect together wait for SYN retries. | A second `listen`. |
+| `SO_REUSEPORT` | Two controllers can share a port unnoticed. | `SO_REUSEADDR`. |
+| The payload limit skips chunked and compressed bodies | Unbounded memory. | Both are refused. |
+| A POST without `Content-Length` is read until the client closes | `curl -X POST` hangs. | It has an empty body. |
+| The client takes a pending TLS close for a live connection | The first request after an idle timeout fails. | It reconnects after 1 s idle. |
+
+Only the first was measured; the others come from the source. Not fixed: the library does not bound the headers of a request.
+
+## Concurrent edits
+
+The first client was written for a bare patch with no revision. The server could apply that atomically, but two engineers who edit the same gain would
+both succeed, and one would never know. So `expected_revision` is required. The API does not compare it with the current revision: a
+repeated request has a stale revision exactly when its first attempt committed, and only the replicated state knows that.
+
+A preview compares two fresh computations. Comparing with the active table would mix the change with 2 s of load drift and with the
+feeder choices that the table keeps from earlier versions. The two can still fall on either side of a snapshot, and then show some drift.
+
+## Users in a file
+
+Replicated accounts would need no copying. But the recovery override is needed exactly when there is no quorum, and a controller on an old
+disk would accept a removed user. So accounts are a provisioned file, and a session is a signed cookie that any controller can check.
+The price: a change must be copied to five machines, and a logout is known to one controller only.

@@ -1,5 +1,6 @@
 #include "sim/multihost/breaker_exchange.hpp"
 
+#include <algorithm>
 #include <functional>
 
 #include "common/codec.hpp"
@@ -26,6 +27,7 @@ struct Positions {
 BreakerExchange::BreakerExchange(const GridModel& grid, const EmulatorConfig& config,
                                  const std::filesystem::path& shared_memory_path)
     : hosts_(config.hosts),
+      is_relay_(std::ranges::count(hosts_.node_hosts, hosts_.own_host) == 0),
       feeders_(hosts_.endpoints.size()),
       sent_times_(hosts_.endpoints.size()),
       shared_(shared_memory_path),
@@ -52,7 +54,8 @@ void BreakerExchange::run(const std::stop_token& stop) {
       positions.push_back(shared_.get_feeders()[feeder].is_closed);
     }
     if (positions != sent_positions || (!positions.empty() && read_wall_clock() >= repeat_at)) {
-      send_positions(positions);
+      send_to_other_hosts(encode(Positions{
+          .host = hosts_.own_host, .sent_at = read_wall_clock(), .is_closed = positions}));
       sent_positions = std::move(positions);
       repeat_at = read_wall_clock() + repeat_interval;
     }
@@ -81,6 +84,9 @@ void BreakerExchange::apply_positions(ByteView datagram) {
     return;
   }
   sent_times_[positions->host] = positions->sent_at;
+  if (is_relay_) {
+    send_to_other_hosts(datagram);
+  }
   for (std::size_t index = 0; index < positions->is_closed.size(); ++index) {
     SharedFeeder& feeder = shared_.get_feeders()[feeders_[positions->host][index]];
     if (feeder.is_closed != positions->is_closed[index]) {

@@ -9,7 +9,8 @@
 namespace ras::sim {
 
 /// Keeps the hosts' replicas of the grid alike. Loads and element trips follow from the scenario,
-/// so only breaker positions are sent: each host's own, on a change and periodically.
+/// so only breaker positions are sent: each host's own, on a change and periodically. A host
+/// without nodes relays them, so that the physics outlasts a partition that leaves that host out.
 class BreakerExchange {
  public:
   BreakerExchange(const GridModel& grid, const EmulatorConfig& config,
@@ -18,10 +19,11 @@ class BreakerExchange {
  private:
   void run(const std::stop_token& stop);
   Endpoint get_endpoint(std::uint32_t host) const;
-  void send_positions(const std::vector<bool>& positions) const;
+  void send_to_other_hosts(ByteView datagram) const;
   void apply_positions(ByteView datagram);
 
   const HostMap hosts_;
+  const bool is_relay_;
   /// The feeders of each host.
   std::vector<std::vector<FeederId>> feeders_;
   /// When each host sent the positions that were last applied.

@@ -4,7 +4,7 @@ import json
 import os
 import shutil
 import subprocess
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -49,9 +49,15 @@ class Case:
 WORST_NETWORK: Table = {"delay_ms": [80, 80], "loss_percent": 5}
 TRIPLE = [make_trip("largest", [0, 10, 20], AFTER_GUARD)]
 CASCADE = [make_trip("random", list(range(0, 500, 50)), AFTER_GUARD)]
+GROWTH = Case(
+    grid={"substations": 2400, "zones": 80, "feeders": 18_000, "contingencies": 1000},
+    system={"telemetry_per_s": 120_000},
+    network={"substation_link_mbit_s": 2},
+)
 CASES = {
     "rated": Case(),
     "rated_unprivileged": Case(is_realtime=False),
+    "large_triple": Case(steps=[make_trip("largest", [0, 50, 100], AFTER_GUARD)]),
     "cascade": Case(steps=CASCADE),
     "cascade_unbatched": Case(network={"repeat_batch_ms": 0}, steps=CASCADE),
     "80ms": Case(network={"delay_ms": [80, 80]}),
@@ -81,11 +87,9 @@ CASES = {
     "telemetry_10x": Case(
         system={"telemetry_per_s": 600_000, "telemetry_skew": 0}, network={"loss_percent": 0}
     ),
-    "growth": Case(
-        grid={"substations": 2400, "zones": 80, "feeders": 18_000, "contingencies": 1000},
-        system={"telemetry_per_s": 120_000},
-        network={"substation_link_mbit_s": 2},
-        steps=[make_trip("overlapping", list(range(0, 1000, 100)), AFTER_GUARD)],
+    "growth": GROWTH,
+    "growth_cascade": replace(
+        GROWTH, steps=[make_trip("random", list(range(0, 2000, 200)), AFTER_GUARD)]
     ),
 }
 

@@ -15,8 +15,12 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
     return std::clamp<std::size_t>(core_count / cores_per_thread, 1, max_count);
   };
   if (traffic_class == TrafficClass::protection) {
-    return {
-        traffic_class, 1, core_count, 0us, protection_ingress_priority, protection_shard_priority};
+    return {traffic_class,
+            1,
+            count_field_cores(core_count),
+            0us,
+            protection_ingress_priority,
+            protection_shard_priority};
   }
   if (traffic_class == TrafficClass::control) {
     return {traffic_class,           1, scale_threads(4, 16), 1ms, control_network_priority,

@@ -14,11 +14,17 @@ inline constexpr int protection_ingress_priority = 20;
 /// A shard takes turns with the nodes on its core. When the core is behind, they finish with first
 /// copies before repeats are sent, and later copies reach a node together, in one wake-up.
 inline constexpr int protection_shard_priority = trip_path_priority;
-inline constexpr int control_network_priority = 8;
+inline constexpr int control_network_priority = 7;
 inline constexpr int feeder_priority = 6;
 inline constexpr int telemetry_network_priority = 5;
 /// The thread that times the steps and stamps the log lines.
 inline constexpr int runner_priority = 6;
+
+/// How many of the cores have field nodes. The others stay free for the controllers' reports and
+/// the telemetry, even when an event keeps every field core busy.
+constexpr std::size_t count_field_cores(std::size_t core_count) {
+  return core_count - core_count / 10;
+}
 
 /// The core that a field node, its station equipment and the protection shard that delivers to it
 /// should share, so that a delivery wakes no other core. It is nullopt if this process may not

@@ -6,10 +6,10 @@ namespace ras {
 
 /// Detectors and substations.
 inline constexpr int trip_path_priority = 10;
-/// A controller's main thread and its event streams. Only in the test bed do they share a host
-/// with substations, whose work on three large events would hold up every report past its deadline.
-inline constexpr int report_path_priority = 12;
-inline constexpr int report_stream_priority = 11;
+/// A controller's main thread and its report streams. Where they share a host with the trip path,
+/// a long cycle of theirs must not delay a trip.
+inline constexpr int report_path_priority = 9;
+inline constexpr int report_stream_priority = 8;
 
 /// Asks the kernel to run the calling thread ahead of ordinary work, and returns whether it got
 /// the real-time class (which needs CAP_SYS_NICE or RLIMIT_RTPRIO). Otherwise the thread gets

@@ -3,7 +3,9 @@
 import json
 import os
 import shutil
+import statistics
 import subprocess
+from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
@@ -84,8 +86,12 @@ CASES = {
     ),
     "link_2_mbit": Case(network={"substation_link_mbit_s": 2}),
     "unicast_1000_mbit": Case(network={"multicast": False, "substation_link_mbit_s": 1000}),
-    "telemetry_10x": Case(
-        system={"telemetry_per_s": 600_000, "telemetry_skew": 0}, network={"loss_percent": 0}
+    # Few substations, because one host cannot wake 1,200 of them 100 times a second each.
+    "ingest_600k": Case(
+        grid={"substations": 120, "zones": 4, "feeders": 1200, "contingencies": 30},
+        system={"controllers": 1, "telemetry_per_s": 600_000, "telemetry_skew": 0},
+        network={"loss_percent": 0},
+        steps=[make_trip("largest", [0], AFTER_GUARD)],
     ),
     "growth": GROWTH,
     "growth_cascade": replace(
@@ -136,7 +142,7 @@ def run_case(
     result: dict[str, Any] = {"exit_status": process.returncode}
     if not (run_directory / "summary.json").exists():
         return result | {"error": log_file.read_text()[-500:]}
-    return result | read_figures(run_directory) | usage
+    return result | read_figures(run_directory) | read_controller_figures(run_directory) | usage
 
 
 def read_figures(run_directory: Path) -> dict[str, Any]:
@@ -156,3 +162,15 @@ def read_figures(run_directory: Path) -> dict[str, Any]:
             for quantile in ("p50", "p99")
         },
     }
+
+
+def read_controller_figures(run_directory: Path) -> dict[str, Any]:
+    """Return the median table computation time of the slowest controller, and the most drops."""
+    computation_times_us: dict[str, list[int]] = defaultdict(list)
+    overflow_count = 0
+    for line in map(json.loads, (run_directory / "log.jsonl").read_text().splitlines()):
+        overflow_count = max(overflow_count, line.get("telemetry_overflow", 0))
+        if time_us := line.get("table_computation_us"):
+            computation_times_us[line["node"]].append(time_us)
+    slowest_us = max(map(statistics.median, computation_times_us.values()), default=0)
+    return {"table_computation_ms": round(slowest_us / 1000), "telemetry_overflow": overflow_count}

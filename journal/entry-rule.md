@@ -102,4 +102,9 @@ A full power flow of a pair streams about ten vectors of 2,000 to 3,500 floats. 
 change of each outage's transfer proves most pairs independent from a few scalars: 1,627 of 44,850
 need the full flow on the generated grid, and 10,205 on ACTIVSg2000. Together with skipping
 triples of unrelated contingencies, that took the generated grid from about 750 to 260 ms of CPU.
+ACTIVSg2000 remains slow: 1.3 s of CPU, of which coupled triples took 0.7 s and pairs 0.3 s. Each
+bus that a combination adds streams a 14 KB column from a 15 MB matrix, so it is bound by memory. In
+one run each on a busy host, 10 neighbors and not 14 nearly halved the triples' time, with the same
+misses among close sets; 11 is used. Allowing almost no linear programs saved a sixth of it but
+alarmed 46 more of 1,000 close triples, and four list steps and not eight saved nothing.
 Compiling for AVX2 gave nothing that stood out from the noise in three alternated runs.

@@ -98,7 +98,10 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
   ++results.optimization_count;
   Shed shed = entry_.shed;
   ShedPlan plan = optimize_shed(table_.get_outages(), table_.get_order(), outage,
-                                {.max_cost = max_cost, .nesting_weight = nesting_weight}, shed);
+                                {.max_cost = max_cost,
+                                 .nesting_weight = nesting_weight,
+                                 .accepts_shortfall = keeps_partial_relief},
+                                shed);
   const auto remaining = outage.find_overload(shed.effect, flows_);
   if (!remaining || (keeps_partial_relief && remaining->fraction < overload->fraction)) {
     results.amendments.push_back({contingencies, {}, std::move(plan)});

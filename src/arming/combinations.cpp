@@ -8,8 +8,8 @@
 namespace ras {
 namespace {
 
-constexpr std::size_t cases_per_task = 64;
-constexpr std::size_t tasks_per_batch = 32;
+constexpr std::size_t cases_per_task = 16;
+constexpr std::size_t tasks_per_batch = 256;
 
 // Budgets, for each participant. They bound the time and the size of the table on any grid; a
 // case that they leave insecure is alarmed.

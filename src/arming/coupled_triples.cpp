@@ -9,7 +9,7 @@ namespace ras {
 namespace {
 
 /// For each measure.
-constexpr std::ptrdiff_t neighbor_count = 14;
+constexpr std::ptrdiff_t neighbor_count = 11;
 constexpr std::size_t supply_contingency_count = 24;
 /// Smaller flow changes are ignored. As a fraction of the contingency's largest.
 constexpr float min_influence = 0.01F;

@@ -18,6 +18,7 @@ constexpr double flow_tolerance = 0.1;
 
 std::string describe_constraint(const GridModel& model, const ConstraintDetails& constraint) {
   std::vector<std::string> names;
+  names.reserve(constraint.branches.size());
   for (const std::uint32_t branch : constraint.branches) {
     names.push_back(describe_branch(model, branch));
   }

@@ -34,7 +34,7 @@ class ShedProblem {
     }
     FlowVector effect = shed_.effect;
     Eigen::VectorXd applied_mw = Eigen::VectorXd::Zero(free_mw_.size());
-    while (program_.get_row_count() < CoveringLp::max_row_count) {
+    while (program_.get_row_count() < CoveringLp::max_row_count && !is_abandoned()) {
       for (Eigen::Index group = 0; group < applied_mw.size(); ++group) {
         const double change_mw = program_.get_values()[group] - applied_mw[group];
         if (change_mw != 0) {
@@ -53,6 +53,10 @@ class ShedProblem {
       add_row({Eigen::VectorXd::NullaryExpr(free_mw_.size(), get_relief),
                sensitivity.get_excess_mw(shed_.effect), loading});
     }
+  }
+
+  bool is_abandoned() const {
+    return !goal_.accepts_shortfall && program_.get_total_shortfall() > ShedPlan::max_shortfall_mw;
   }
 
   void describe_optimum(ShedPlan& plan) const {
@@ -251,6 +255,9 @@ ShedPlan optimize_shed(const OutageModel& outages, const ShedOrder& order, const
     problem.solve(outage, goal.deficit_mw);
     if (round == 0) {
       problem.describe_optimum(plan);
+    }
+    if (problem.is_abandoned()) {
+      break;
     }
     const std::vector<Rank> ranks = problem.round_to_feeders();
     shed.add_feeders(outages, order, ranks);

@@ -7,6 +7,9 @@
 namespace ras {
 
 struct ShedPlan {
+  /// Less than this is rounding error.
+  static constexpr double max_shortfall_mw = 1e-3;
+
   /// The feeders to add, in ascending order.
   std::vector<Rank> ranks;
   /// The added load in the linear program's optimum, before rounding to whole feeders.
@@ -16,7 +19,7 @@ struct ShedPlan {
   /// The branches that determine the optimum.
   std::vector<std::uint32_t> binding_branches;
 
-  bool has_shortfall() const { return shortfall_mw > 1e-3; }
+  bool has_shortfall() const { return shortfall_mw > max_shortfall_mw; }
 };
 
 struct ShedGoal {
@@ -26,6 +29,8 @@ struct ShedGoal {
   double max_cost = 0;
   /// BusGroup::position times this is added to the cost.
   double nesting_weight = 0;
+  /// If false, the search stops at the first shortfall and adds no feeder.
+  bool accepts_shortfall = false;
   /// If not empty, only these zones shed.
   std::set<ZoneId> zones;
 };

@@ -58,9 +58,10 @@ void plan_shed(const OutageModel& outages, const ShedOrder& order, const Outage&
   const Shed initial = entry.shed;
   entry.plan = optimize_shed(outages, order, outage, {deficit_mw, max_cost}, entry.shed);
   if (entry.plan.has_shortfall()) {
-    entry.shed = initial;
-    entry.plan =
-        optimize_shed(outages, order, outage, {deficit_mw, max_best_effort_cost}, entry.shed);
+    entry.plan = optimize_shed(
+        outages, order, outage,
+        {.deficit_mw = deficit_mw, .max_cost = max_best_effort_cost, .accepts_shortfall = true},
+        entry.shed);
   } else if (deficit_mw <= 0 && !entry.plan.ranks.empty()) {
     // The balance list is in the common order already.
     nest_entry(outages, order, outage, initial, entry);

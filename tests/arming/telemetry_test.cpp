@@ -1,3 +1,5 @@
+#include <bit>
+
 #include "arming/telemetry_store.hpp"
 #include "grid/measurement_points.hpp"
 #include "sim/physics/grid_simulation.hpp"
@@ -136,7 +138,8 @@ TEST_F(Telemetry, ReorderedSampleAndUnknownPointAreIgnored) {
   store.add_sample({.point = {PointKind::feeder, 0}, .is_closed = false, .measured_at = now - 1ms},
                    now);
   store.add_sample({.point = {PointKind::feeder, 480}, .measured_at = now}, now);
-  store.add_sample({.point = {PointKind{77}, 0}, .measured_at = now}, now);
+  store.add_sample({.point = {std::bit_cast<PointKind>(std::uint8_t{77}), 0}, .measured_at = now},
+                   now);
   EXPECT_TRUE(store.take_snapshot(now).feeders[0].is_closed);
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
+
 #include "table/compression.hpp"
 #include "table/entry.hpp"
 #include "tests/table/random_table.hpp"
@@ -33,7 +35,9 @@ TEST(TableCodec, RejectsEachBrokenInvariant) {
       [](ArmingTable& table) { table.common.segment_sizes.resize(1025); },
       [](ArmingTable& table) { table.common.contingencies[0].loss = 4; },
       [](ArmingTable& table) { table.common.contingencies[0].credits[0].segment = 1; },
-      [](ArmingTable& table) { table.common.contingencies[1].state = ContingencyState{4}; },
+      [](ArmingTable& table) {
+        table.common.contingencies[1].state = std::bit_cast<ContingencyState>(std::uint8_t{4});
+      },
       [](ArmingTable& table) { table.zones[0].zone = 1; },
       [](ArmingTable& table) {
         table.zones[0].feeders = {3, 1};

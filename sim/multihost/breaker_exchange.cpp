@@ -16,10 +16,12 @@ struct Positions {
   std::uint32_t format_version = exchange_format_version;
   std::uint32_t host = 0;
   TimePoint sent_at{};
+  /// When a breaker of the host last moved.
+  TimePoint moved_at{};
   /// For the host's feeders, in order.
   std::vector<bool> is_closed;
 
-  RAS_FIELDS(format_version, host, sent_at, is_closed)
+  RAS_FIELDS(format_version, host, sent_at, moved_at, is_closed)
 };
 
 }  // namespace
@@ -49,14 +51,16 @@ void BreakerExchange::run(const std::stop_token& stop) {
   ReceiveBatch batch(64, max_udp_payload_size);
   std::vector<bool> sent_positions;
   for (TimePoint repeat_at; !stop.stop_requested(); std::this_thread::sleep_for(poll_interval)) {
-    std::vector<bool> positions;
+    Positions positions{.host = hosts_.own_host, .sent_at = read_wall_clock()};
     for (const FeederId feeder : feeders_[hosts_.own_host]) {
-      positions.push_back(shared_.get_feeders()[feeder].is_closed);
+      positions.is_closed.push_back(shared_.get_feeders()[feeder].is_closed);
+      positions.moved_at =
+          std::max(positions.moved_at, shared_.get_feeders()[feeder].moved_at.load());
     }
-    if (positions != sent_positions || (!positions.empty() && read_wall_clock() >= repeat_at)) {
-      send_to_other_hosts(encode(Positions{
-          .host = hosts_.own_host, .sent_at = read_wall_clock(), .is_closed = positions}));
-      sent_positions = std::move(positions);
+    if (positions.is_closed != sent_positions ||
+        (!sent_positions.empty() && positions.sent_at >= repeat_at)) {
+      send_to_other_hosts(encode(positions));
+      sent_positions = std::move(positions.is_closed);
       repeat_at = read_wall_clock() + repeat_interval;
     }
     for (const Datagram& datagram : socket_.receive(batch)) {
@@ -65,9 +69,7 @@ void BreakerExchange::run(const std::stop_token& stop) {
   }
 }
 
-void BreakerExchange::send_positions(const std::vector<bool>& positions) const {
-  const Bytes datagram = encode(
-      Positions{.host = hosts_.own_host, .sent_at = read_wall_clock(), .is_closed = positions});
+void BreakerExchange::send_to_other_hosts(ByteView datagram) const {
   for (std::uint32_t host = 0; host < hosts_.endpoints.size(); ++host) {
     if (host != hosts_.own_host) {
       socket_.send(get_endpoint(host), datagram);
@@ -90,7 +92,7 @@ void BreakerExchange::apply_positions(ByteView datagram) {
   for (std::size_t index = 0; index < positions->is_closed.size(); ++index) {
     SharedFeeder& feeder = shared_.get_feeders()[feeders_[positions->host][index]];
     if (feeder.is_closed != positions->is_closed[index]) {
-      feeder.moved_at = std::min(positions->sent_at, read_wall_clock());
+      feeder.moved_at = std::min(positions->moved_at, read_wall_clock());
       feeder.is_closed = positions->is_closed[index];
     }
   }

@@ -12,6 +12,7 @@ namespace {
 
 /// The grid's replicas start this long before scenario time 0.
 constexpr Duration max_preparation_time = 15min;
+constexpr Duration breaker_exchange_time = 600ms;
 /// Every host runs on for this long, so that the controllers keep a quorum while they are read.
 constexpr Duration read_back_time = 5s;
 
@@ -98,6 +99,8 @@ void run_host(const Scenario& scenario, const HostOptions& options,
                                       {"end_time_us", to_microseconds(end_time)}};
   write_run_description(output.get_path(), host_fields);
   replay_past_steps(scenario, options.start_time, joined_at, cluster.get_equipment());
+  // Without the other hosts' breakers, the replica would see a past event with no shed.
+  cluster.wait_until([] { return false; }, breaker_exchange_time);
   cluster.start_local_processes();
   cluster.wait_until([] { return false; }, options.start_time - 100ms - read_wall_clock());
   if (joined_at < options.start_time &&

@@ -1,5 +1,7 @@
 #include "sim/deterministic/controller_process.hpp"
 
+#include <fmt/ranges.h>
+
 #include "sim/deterministic/world.hpp"
 
 namespace ras::sim::deterministic {
@@ -57,6 +59,9 @@ void ControllerProcess::write_to_disk(const raft::WriteRequest& request) {
     const LogCommand command = decode_log_command(*entry.payload);
     if (const auto* const commit = std::get_if<CommitTable>(&command)) {
       world_.record_table(commit->table).holder_mask |= 1U << id_.index;
+    } else if (const auto* const makeup = std::get_if<CommitMakeup>(&command)) {
+      world_.log("{} stores a make-up for {}: {} replaced by {}", to_string(id_), to_string(makeup->order.event->id),
+                 makeup->excluded_feeders, makeup->order.feeders);
     }
   }
 }

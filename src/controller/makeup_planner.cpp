@@ -73,9 +73,11 @@ void MakeupPlanner::advance(TimePoint now) {
 
 void MakeupPlanner::start_computation(EpisodeSummary summary, CommitMakeup command, TimePoint now) {
   is_computing_ = true;
-  std::vector<FeederId> avoided =
-      unite_feeders(unite_feeders(summary.excluded_feeders, command.excluded_feeders),
-                    list_unusable_feeders(summary, now));
+  // An excluded feeder can still open, if a later event reaches it before its exclusion.
+  const std::vector<FeederId> still_closed =
+      subtract_feeders(summary.excluded_feeders, summary.tripped_feeders);
+  std::vector<FeederId> avoided = unite_feeders(
+      unite_feeders(still_closed, command.excluded_feeders), list_unusable_feeders(summary, now));
   auto table = context_.state.get_decoded_tables().get_table(
       *context_.get_history().find_table(summary.table));
   context_.outbox.computations.push_back(

@@ -12,6 +12,9 @@ namespace {
 /// before the event expires.
 constexpr std::array<Duration, 2> repeat_delays = {200ms, 290ms};
 
+/// Every feeder reports at least once a second.
+constexpr Duration max_position_age = 1200ms;
+
 TargetStatus to_status(TripOutcome outcome) {
   return outcome == TripOutcome::tripped ? TargetStatus::tripped : TargetStatus::breaker_failed;
 }
@@ -233,7 +236,8 @@ bool TargetTracker::may_have_reclosed(FeederId feeder, const EventRecord& trippi
   }
   const auto& restorations = context_.state.get_orders().restorations;
   const auto restoration = restorations.find(context_.model.get_feeder_zone(feeder));
-  return !context_.consensus.is_caught_up || context_.is_shown_closed(feeder, covered_at) ||
+  return !context_.consensus.is_caught_up || !context_.consensus.leader ||
+         !context_.is_shown_open(feeder, event.detected_at - max_position_age) ||
          (restoration != restorations.end() && restoration->second > covered_at);
 }
 

@@ -15,6 +15,7 @@ inline constexpr Duration trip_deadline = 100ms;
 inline constexpr Duration report_deadline = 150ms;
 inline constexpr Duration final_report_deadline = 1s;
 inline constexpr Duration table_life = 10s;
+inline constexpr Duration event_life = 400ms;
 /// The longest delay of the WAN and the station LAN.
 inline constexpr Duration max_delay = 81ms;
 /// Between two healthy clocks.

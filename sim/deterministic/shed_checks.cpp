@@ -1,4 +1,4 @@
-// P5 and P8: how much is shed, why, and whether it secures the grid.
+// P5: how much is shed.
 
 #include "sim/deterministic/checkers.hpp"
 
@@ -6,12 +6,7 @@ namespace ras::sim::deterministic {
 namespace {
 
 constexpr double shed_tolerance = 0.05;
-/// 0.2% each second, for the life of a table.
-constexpr double max_drift = 0.02;
-constexpr Duration event_life = 400ms;
-/// With the error of an estimated clock.
-constexpr Duration max_trip_age = event_life + 100ms;
-constexpr Duration max_makeup_age = 10s;
+constexpr Duration infeed_baseline_age = 2s;
 /// A shed has settled by this long after its event.
 constexpr Duration settling_time = 500ms;
 /// Long enough for a failed replacement to be replaced.
@@ -31,18 +26,53 @@ struct Shed {
   FeederSet feeders;
   /// Targets that were replaced by a make-up, and opened before their substation heard of that.
   FeederSet late_feeders;
-  /// Every command came from the episode's table, or from a make-up.
+  /// Feeders that were commanded and did not operate.
+  FeederSet failed_feeders;
+  /// Every command came from the episode's table on a right clock, or from a make-up by a leader
+  /// that could know every event.
   bool is_from_one_table = true;
 };
 
 bool is_late_target(const Analysis& analysis, const Prefix& episode, const CommandTrace& trace) {
   const auto expired_count = std::ranges::count_if(episode, [&](const AnalyzedEvent& event) {
-    return event.detection->time + event_life <= trace.time;
+    return event.detection->time + limits::event_life <= trace.time;
   });
   const Prefix expired(episode.data(), expired_count);
   return trace.command.cause == TripCause::table && !expired.empty() &&
          analysis.compute_targets(expired)[trace.command.feeder] &&
          !analysis.find_excluded_feeders(episode, trace.time)[trace.command.feeder];
+}
+
+/// An event that the leader has missed unbalances the infeed from which it infers a failed shed.
+bool have_controllers_heard(const Trace& trace, const Prefix& episode, TimePoint time) {
+  for (const DetectionTrace& detection : trace.detections) {
+    if (detection.time < episode.get_first_time() - infeed_baseline_age || detection.time > time) {
+      continue;
+    }
+    for (std::uint32_t index = 0; index < trace.numbering.controller_count; ++index) {
+      const NodeTrace& node = trace.get_node({Role::controller, index});
+      const auto copies = get_copies(node.received_copies, detection.id);
+      if (node.is_active.get_value(detection.time) &&
+          (copies.empty() || copies.front().time > detection.time + limits::event_life)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+/// Whether the zones of the failed feeders had twice their load left to replace them with.
+bool has_spare_feeders(const Analysis& analysis, const TableId& table, const Shed& shed) {
+  const GridModel& model = *analysis.trace.model;
+  const auto& unavailable = analysis.trace.tables.at(table).content.details.unavailable_feeders;
+  std::vector<double> spare_mw(model.zones.size());
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    if (!shed.feeders[feeder] && !std::ranges::binary_search(unavailable, feeder)) {
+      spare_mw[model.get_feeder_zone(feeder)] +=
+          (shed.failed_feeders[feeder] ? -2 : 1) * analysis.get_table(table).get_feeder_mw(feeder);
+    }
+  }
+  return std::ranges::min(spare_mw) >= 0;
 }
 
 Shed measure_shed(const Analysis& analysis, const Prefix& episode) {
@@ -58,6 +88,10 @@ Shed measure_shed(const Analysis& analysis, const Prefix& episode) {
         command.version == episode.get_pin().version ||
         (command.cause == TripCause::table && analysis.has_heard_in_time(node, episode) &&
          node.started_at.get_value(trace.time) < episode.get_first_time());
+    shed.is_from_one_table &= node.clock_quality.get_value(trace.time) != ClockQuality::wrong &&
+                              (command.cause != TripCause::makeup ||
+                               have_controllers_heard(analysis.trace, episode, trace.time));
+    shed.failed_feeders[command.feeder] = !trace.has_operated && !shed.feeders[command.feeder];
     if (trace.has_operated && !shed.feeders[command.feeder]) {
       shed.total_mw += trace.load_mw;
       shed.feeders.set(command.feeder);
@@ -114,8 +148,9 @@ void check_episode_total(const Analysis& analysis, const Prefix& episode, Findin
   if (findings.assume("P5 upper bound", shed.is_from_one_table)) {
     check_bound("P5 upper bound", 1, shed.late_feeders);
   }
-  if (findings.assume("P5 lower bound",
-                      shed.is_from_one_table && can_shed_in_full(analysis, episode))) {
+  if (findings.assume("P5 lower bound", shed.is_from_one_table &&
+                                            can_shed_in_full(analysis, episode) &&
+                                            has_spare_feeders(analysis, episode.get_pin(), shed))) {
     const FeederSet open_feeders = episode.front().detection->state_before.open_feeders |
                                    episode.back().detection->state_after.open_feeders;
     check_bound("P5 lower bound", -1, entry & open_feeders & ~shed.feeders);
@@ -135,100 +170,6 @@ void check_episode_boundary(const Prefix& previous, const Prefix& episode, Findi
   }
 }
 
-void check_trip_cause(const Analysis& analysis, const CommandTrace& trace, Findings& findings) {
-  const BreakerCommand& command = trace.command;
-  const auto describe = [&] { return describe_command(trace); };
-  if (command.cause == TripCause::underfrequency) {
-    const FrequencyModel& frequency = analysis.trace.model->frequency;
-    const auto stage = analysis.trace.model->feeders[command.feeder].underfrequency_stage;
-    const auto is_low = [&](double drop_hz) {
-      return stage &&
-             frequency.nominal_hz - drop_hz < frequency.underfrequency_stages_hz[*stage] + 1e-4;
-    };
-    findings.check("P8 real cause",
-                   analysis.trace.frequency_drop_hz.is_ever(trace.time - 1s, trace.time, is_low),
-                   describe);
-    return;
-  }
-  const DetectionTrace* const detection =
-      command.event ? analysis.find_detection(*command.event) : nullptr;
-  findings.check("P8 real cause", detection != nullptr && detection->time <= trace.time, describe);
-  const NodeTrace& node = analysis.trace.get_feeder_node(command.feeder);
-  if (detection != nullptr &&
-      findings.assume("P8 live event",
-                      node.clock_quality.get_value(trace.time) != ClockQuality::wrong)) {
-    const Duration max_age = command.cause == TripCause::makeup ? max_makeup_age : max_trip_age;
-    findings.check("P8 live event", trace.time <= detection->time + max_age, describe);
-  }
-}
-
-/// Whether the table was computed for these breaker positions.
-bool matches_state(const GridModel& model, const TableDetails& details, const GridState& state) {
-  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
-    if ((details.feeder_kw[feeder] == 0) != state.open_feeders[feeder]) {
-      return false;
-    }
-  }
-  return state.lost_elements.empty() && details.open_branches.empty() &&
-         details.open_generators.empty();
-}
-
-/// Measurements from before and after a reclose can meet in one snapshot.
-bool matches_generation(const TableDetails& details, const DetectionTrace& detection) {
-  return std::ranges::equal(details.generator_mw, detection.generator_mw_before,
-                            [](double table_mw, double true_mw) {
-                              return std::abs(table_mw - true_mw) <= max_drift * std::abs(true_mw);
-                            });
-}
-
-bool is_shed_on_time(const Analysis& analysis, const Prefix& episode, const TableId& table) {
-  std::set<ContingencyId> contingencies;
-  return std::ranges::all_of(episode, [&](const AnalyzedEvent& event) {
-    contingencies.insert(event.record.id.contingency);
-    return (analysis.compute_entry(table, contingencies) &
-            ~event.detection->state_after.open_feeders)
-        .none();
-  });
-}
-
-void check_grid_security(const Analysis& analysis, const Prefix& episode, Findings& findings) {
-  const GridModel& model = *analysis.trace.model;
-  const GridState& before = episode.front().detection->state_before;
-  const DetectionTrace& last = *episode.back().detection;
-  const std::set<ContingencyId> contingencies = episode.list_contingencies();
-  const TableId table = analysis.uses_default(episode)
-                            ? analysis.list_tables(default_version, last.time).back()
-                            : episode.get_pin();
-  const bool is_as_planned =
-      matches_state(model, analysis.trace.tables.at(table).content.details, before) &&
-      contingencies.size() == episode.size() && last.state_after.lost_elements == contingencies &&
-      last.state_after.open_feeders ==
-          (before.open_feeders | analysis.compute_entry(table, contingencies)) &&
-      is_shed_on_time(analysis, episode, table) &&
-      (table.version == default_version ||
-       matches_generation(analysis.trace.tables.at(table).content.details,
-                          *episode.front().detection));
-  // Arming verifies singles, pairs and triples.
-  if (!findings.assume("P8 branch ratings",
-                       is_as_planned && episode.size() <= 3 &&
-                           !analysis.get_table(table).is_alarmed(contingencies))) {
-    return;
-  }
-  const auto describe = [&] {
-    return fmt::format("loading {:.1f}% and {:.2f} Hz after {}, version {}",
-                       last.max_loading_percent, last.min_frequency_hz, describe_event(last),
-                       table.version);
-  };
-  findings.check("P8 branch ratings", last.max_loading_percent <= 100, describe);
-  // The frequency model has no redispatch for load that is still shed: it takes a lost unit's
-  // scheduled output, where the power flow and the table have its reduced one.
-  if (findings.assume("P8 frequency", before.open_feeders.none())) {
-    findings.check("P8 frequency",
-                   last.min_frequency_hz > model.frequency.underfrequency_stages_hz.front(),
-                   describe);
-  }
-}
-
 }  // namespace
 
 void check_total_shed(const Analysis& analysis, Findings& findings) {
@@ -238,17 +179,6 @@ void check_total_shed(const Analysis& analysis, Findings& findings) {
     if (index > 0) {
       check_episode_boundary(episodes[index - 1], episodes[index], findings);
     }
-  }
-}
-
-void check_security(const Analysis& analysis, Findings& findings) {
-  for (const CommandTrace& trace : analysis.trace.commands) {
-    if (trace.command.action == BreakerAction::trip) {
-      check_trip_cause(analysis, trace, findings);
-    }
-  }
-  for (const Prefix& episode : analysis.get_episodes()) {
-    check_grid_security(analysis, episode, findings);
   }
 }
 

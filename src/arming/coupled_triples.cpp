@@ -12,7 +12,7 @@ namespace {
 constexpr std::ptrdiff_t neighbor_count = 11;
 constexpr std::size_t supply_contingency_count = 24;
 /// Smaller flow changes are ignored. As a fraction of the contingency's largest.
-constexpr float min_influence = 0.01F;
+constexpr float min_influence = 0.002F;
 constexpr float min_cosine = 0.01F;
 /// Elements that are further apart count as this far.
 constexpr int max_hop_count = 12;

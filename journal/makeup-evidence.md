@@ -40,7 +40,8 @@ were replaced. A median of nothing is now NaN, and NaN proves nothing.
 
 Just after the expiry many healthy points are still unmeasured. In the same test, one evaluation
 grew the area from 502 to 3,091 MW of load, and its uncertainty from 7 to 25 MW. An order also
-disturbs the flows, so the next balance has to wait 1.5 s. "Nothing was shed" is therefore accepted
+disturbs the flows, so the next balance has to wait until its feeders are confirmed open or it has
+expired. "Nothing was shed" is therefore accepted
 at once, and "part was shed" only after 700 ms.
 
 ## Excluded is not the same as unusable

@@ -5,21 +5,6 @@
 namespace ras {
 namespace {
 
-/// Each feeder's record in the episode: its opening if it has one, and otherwise its failure.
-std::map<FeederId, StoredTrip> collect_trips(std::span<const EventPointer> episode) {
-  std::map<FeederId, StoredTrip> trips;
-  for (const EventPointer& event : episode) {
-    for (const StoredTrip& stored : event->trips) {
-      StoredTrip& kept = trips.try_emplace(stored.trip.feeder, stored).first->second;
-      if (stored.trip.outcome == TripOutcome::tripped &&
-          (kept.is_inferred || kept.trip.outcome != TripOutcome::tripped)) {
-        kept = stored;
-      }
-    }
-  }
-  return trips;
-}
-
 void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent& event,
                         std::map<FeederId, TargetTimeline>& targets) {
   std::span<const FeederId> earlier;
@@ -35,7 +20,7 @@ void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent
       targets[stored.trip.feeder];
     }
   }
-  const auto trips = collect_trips(episode);
+  const auto trips = collect_episode_trips(episode);
   for (auto& [feeder, target] : targets) {
     target.is_in_entry = std::ranges::binary_search(event.entry.feeders, feeder);
     if (const auto trip = trips.find(feeder); trip != trips.end()) {
@@ -48,6 +33,20 @@ void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent
 }
 
 }  // namespace
+
+std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointer> episode) {
+  std::map<FeederId, StoredTrip> trips;
+  for (const EventPointer& event : episode) {
+    for (const StoredTrip& stored : event->trips) {
+      StoredTrip& kept = trips.try_emplace(stored.trip.feeder, stored).first->second;
+      if (stored.trip.outcome == TripOutcome::tripped &&
+          (kept.is_inferred || kept.trip.outcome != TripOutcome::tripped)) {
+        kept = stored;
+      }
+    }
+  }
+  return trips;
+}
 
 EpisodeSummary summarize_episode(std::span<const EventPointer> episode) {
   EpisodeSummary summary{.table = episode.front()->entry.table};

@@ -23,6 +23,9 @@ struct EpisodeSummary {
 /// episode is a result of History::find_episode or History::get_episodes, and not empty.
 EpisodeSummary summarize_episode(std::span<const EventPointer> episode);
 
+/// Each feeder's record in the episode: its opening if it has one, and otherwise its failure.
+std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointer> episode);
+
 struct TargetTimeline {
   FeederId feeder = 0;
   TargetStatus status = TargetStatus::unreachable;

@@ -17,11 +17,18 @@ constexpr Duration planning_window = 8s;
 /// Of the emergency rating, less a margin for the drift of the load since the snapshot.
 constexpr double max_loading_percent = 99.5;
 
-bool has_breaker_failed(std::span<const EventPointer> episode, FeederId feeder) {
-  return std::ranges::any_of(episode, [&](const EventPointer& event) {
-    return std::ranges::binary_search(event->trips, feeder, {},
-                                      [](const StoredTrip& stored) { return stored.trip.feeder; });
-  });
+/// The time from which the order moves no breaker: its expiry, unless every feeder has opened.
+TimePoint get_completion_time(const TripOrder& order, const std::map<FeederId, StoredTrip>& trips) {
+  TimePoint completed_at = order.issued_at;
+  for (const FeederId feeder : order.feeders) {
+    const auto stored = trips.find(feeder);
+    if (stored == trips.end() || stored->second.is_inferred ||
+        stored->second.trip.outcome != TripOutcome::tripped) {
+      return order.expires_at;
+    }
+    completed_at = std::max(completed_at, stored->second.trip.commanded_at + opening_time);
+  }
+  return std::min(completed_at, order.expires_at);
 }
 
 /// Whether shedding the planned feeders loads no branch beyond its rating, or beyond what the entry
@@ -138,11 +145,12 @@ std::vector<FeederId> MakeupPlanner::find_failed_targets(std::span<const EventPo
   std::vector<FeederId> unresolved =
       subtract_feeders(unite_feeders(summary.prefix_entries.back().feeders, summary.makeup_feeders),
                        unite_feeders(summary.tripped_feeders, summary.excluded_feeders));
+  const auto trips = collect_episode_trips(episode);
   // Flows are comparable only if all were measured after the last breaker has moved.
   TimePoint settled_at = expired_at;
   std::map<FeederId, TimePoint> order_expiries;
   for (const TripOrder& order : context_.state.get_orders().trips) {
-    settled_at = std::max(settled_at, order.expires_at);
+    settled_at = std::max(settled_at, get_completion_time(order, trips));
     for (const FeederId feeder : order.feeders) {
       order_expiries[feeder] = order.expires_at;
     }
@@ -157,8 +165,7 @@ std::vector<FeederId> MakeupPlanner::find_failed_targets(std::span<const EventPo
     const TimePoint deadline =
         order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);
     // Every stored trip of a feeder that is not in tripped_feeders is a failure.
-    if (has_breaker_failed(episode, feeder) ||
-        context_.is_shown_closed(feeder, deadline + opening_time)) {
+    if (trips.contains(feeder) || context_.is_shown_closed(feeder, deadline + opening_time)) {
       failed.push_back(feeder);
     } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now)) {
       suspects.push_back(feeder);

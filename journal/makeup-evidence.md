@@ -57,3 +57,12 @@ With all seven targets of a line outage dead, the make-up shed 67.7 MW for an en
 left a branch at 100.5%, without an alarm. The useful feeders were the dead ones. Shedding more
 would break the 5% bound, so the make-up now carries the verdict of a power flow, and an
 insufficient one raises `shed_incomplete`.
+
+## A partial result names the wrong feeders
+
+When an area has shed in part, the infeed gives the missing MW but not the feeders, so some of its
+targets are excluded to stand for that amount. The deterministic simulator found the consequence
+once in 11,000 episodes: the partition healed, telemetry showed the targets that had really stayed
+closed, and the same load was replaced again, 375 MW for an entry of 288 MW. Those exclusions are
+now marked as presumed. Later calculations count them as shed until they are seen closed, and count
+any excluded feeder as shed once it is seen open.

@@ -89,9 +89,9 @@ void measure_ingest(std::size_t rate_per_s, int duration_s, std::uint16_t port) 
   const std::chrono::seconds duration(duration_s);
   double cpu_time_s = -read_cpu_time_s(CLOCK_PROCESS_CPUTIME_ID);
   std::array<SenderResult, sender_count> results;
-  std::vector<std::jthread> senders;
+  std::vector<std::jthread> senders(sender_count);
   for (std::size_t index = 0; index < sender_count; ++index) {
-    senders.emplace_back([&, index] {
+    senders[index] = std::jthread([&, index] {
       Endpoint destination = listen[index % plane_count];
       destination.port += static_cast<std::uint16_t>(TrafficClass::telemetry);
       results[index] = send_datagrams(datagrams, destination, rate_per_s / sender_count, duration);

@@ -11,11 +11,11 @@ bool AlarmBoard::is_active(const std::string& key) const {
   return find_alarm(key) != nullptr;
 }
 
-void AlarmBoard::update(std::vector<Alarm> conditions, TimePoint now) {
+void AlarmBoard::update(const std::vector<Alarm>& conditions, TimePoint now) {
   const auto& acknowledgements = context_.state.get_orders().alarm_acknowledgements;
   std::map<std::string, Alarm> active;
-  for (Alarm& condition : conditions) {
-    active.try_emplace(condition.get_key(), std::move(condition));
+  for (const Alarm& condition : conditions) {
+    active.try_emplace(condition.get_key(), condition);
   }
   AlarmBatch changes;
   for (const Alarm& previous : *alarms_) {

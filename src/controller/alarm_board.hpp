@@ -10,7 +10,7 @@ class AlarmBoard {
   explicit AlarmBoard(const ControllerContext& context) : context_(context) {}
 
   /// Each condition has its name, subject and detail set. Publishes the changes.
-  void update(std::vector<Alarm> conditions, TimePoint now);
+  void update(const std::vector<Alarm>& conditions, TimePoint now);
 
   bool is_active(const std::string& key) const;
   /// In order of key.

@@ -185,7 +185,7 @@ void Controller::update_alarms(Duration monotonic) {
   if (consensus_.is_caught_up) {
     episode_alarms_.add_alarms(context_, registry_, now, alarms);
   }
-  alarm_board_.update(std::move(alarms), now);
+  alarm_board_.update(alarms, now);
 }
 
 std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) {

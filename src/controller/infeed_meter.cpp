@@ -4,8 +4,6 @@
 #include <ranges>
 #include <set>
 
-#include "history/feeder_set.hpp"
-
 namespace ras {
 namespace {
 
@@ -76,8 +74,8 @@ struct InfeedMeter::Area {
   double unmeasured_load_mw = 0;
   double unmeasured_pickup_mw = 0;
 
-  std::vector<FeederId> select_connected(std::vector<FeederId> suspects, const auto& get_load_mw,
-                                         double elapsed_s, bool accepts_partial_shed) const {
+  FailedTargets select_connected(std::vector<FeederId> suspects, const auto& get_load_mw,
+                                 double elapsed_s, bool accepts_partial_shed) const {
     double expected_mw = 0;
     for (const FeederId feeder : suspects) {
       expected_mw += get_load_mw(feeder);
@@ -88,7 +86,7 @@ struct InfeedMeter::Area {
     const bool is_conclusive =
         has_measured_tie && expected_mw >= 3 * error_mw && unexplained_shed_mw >= -expected_mw / 2;
     if (is_conclusive && unexplained_shed_mw <= error_mw) {
-      return suspects;
+      return {suspects};
     }
     if (!is_conclusive || !accepts_partial_shed) {
       return {};
@@ -99,7 +97,7 @@ struct InfeedMeter::Area {
       missing_mw -= fits ? get_load_mw(feeder) : 0;
       return !fits;
     });
-    return suspects;
+    return {suspects, suspects};
   }
 };
 
@@ -226,10 +224,9 @@ bool InfeedMeter::has_reclose_since(TimePoint time) const {
          });
 }
 
-std::vector<FeederId> InfeedMeter::find_connected_feeders(std::span<const FeederId> suspects,
-                                                          std::span<const EventPointer> episode,
-                                                          TimePoint settled_at,
-                                                          TimePoint now) const {
+FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> suspects,
+                                                  std::span<const EventPointer> episode,
+                                                  TimePoint settled_at, TimePoint now) const {
   const GridModel& model = context_.model;
   auto newest_first = baselines_ | std::views::reverse;
   const auto baseline = std::ranges::find_if(newest_first, [&](const Readings& readings) {
@@ -254,17 +251,15 @@ std::vector<FeederId> InfeedMeter::find_connected_feeders(std::span<const Feeder
     return comparison.get_baseline_mw({PointKind::feeder, feeder}, model.feeders[feeder].load_mw);
   };
   const double elapsed_s = std::chrono::duration<double>(now - baseline->taken_at).count();
-  std::vector<FeederId> connected;
+  FailedTargets connected;
   for (std::vector<FeederId> remaining(suspects.begin(), suspects.end()); !remaining.empty();) {
     const Area area = measure_area(model.get_feeder_substation(remaining.front()), comparison);
     std::vector<FeederId> members;
     std::ranges::set_intersection(remaining, area.feeders, std::back_inserter(members));
     remaining = subtract_feeders(std::span(remaining).subspan(1), members);
-    std::ranges::copy(area.select_connected(members, get_load_mw, elapsed_s,
-                                            now >= settled_at + measurement_delay),
-                      std::back_inserter(connected));
+    connected.add(area.select_connected(members, get_load_mw, elapsed_s,
+                                        now >= settled_at + measurement_delay));
   }
-  std::ranges::sort(connected);
   return connected;
 }
 

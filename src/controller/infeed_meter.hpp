@@ -14,8 +14,21 @@
 #include <deque>
 
 #include "controller/context.hpp"
+#include "history/feeder_set.hpp"
 
 namespace ras {
+
+/// Targets that have not opened, each list in ascending order.
+struct FailedTargets {
+  std::vector<FeederId> feeders;
+  /// Those of feeders that only stand for the load that is left in a partly shed area.
+  std::vector<FeederId> presumed_feeders;
+
+  void add(const FailedTargets& other) {
+    feeders = unite_feeders(feeders, other.feeders);
+    presumed_feeders = unite_feeders(presumed_feeders, other.presumed_feeders);
+  }
+};
 
 class InfeedMeter {
  public:
@@ -25,11 +38,11 @@ class InfeedMeter {
   void advance(TimePoint now);
 
   /// Among the suspects, targets of unknown state, returns those whose load is shown to be still
-  /// connected, in ascending order. If only part of a silent area's load is, it returns feeders
+  /// connected. If only part of a silent area's load is, it returns feeders
   /// that add up to no more than that part. Only measurements from settled_at on are used.
-  std::vector<FeederId> find_connected_feeders(std::span<const FeederId> suspects,
-                                               std::span<const EventPointer> episode,
-                                               TimePoint settled_at, TimePoint now) const;
+  FailedTargets find_connected_feeders(std::span<const FeederId> suspects,
+                                       std::span<const EventPointer> episode, TimePoint settled_at,
+                                       TimePoint now) const;
 
   /// The MW of every point, indexed by PointKind up to branch_to. NaN where there is no value.
   struct Readings {

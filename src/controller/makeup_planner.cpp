@@ -65,26 +65,46 @@ void MakeupPlanner::advance(TimePoint now) {
     return;
   }
   const EpisodeSummary summary = summarize_episode(episode);
-  std::vector<FeederId> failed = find_failed_targets(episode, summary, now);
+  FailedTargets failed = find_failed_targets(episode, summary, now);
   const bool needs_replanning = !summary.excluded_feeders.empty() &&
                                 replanned_event_ != latest.id &&
                                 count_makeup_feeders({&episode.back(), 1}) == 0;
-  if (failed.empty() && !needs_replanning) {
+  if (failed.feeders.empty() && !needs_replanning) {
     return;
   }
   proposal_basis_ = basis;
-  start_computation(
-      summary,
-      {basis.second, std::move(failed), {.event = latest, .version = summary.table.version}}, now);
+  start_computation(list_missing_feeders(episode, summary), summary,
+                    {.expected_feeder_count = basis.second,
+                     .excluded_feeders = std::move(failed.feeders),
+                     .order = {.event = latest, .version = summary.table.version},
+                     .presumed_feeders = std::move(failed.presumed_feeders)},
+                    now);
 }
 
-void MakeupPlanner::start_computation(EpisodeSummary summary, CommitMakeup command, TimePoint now) {
-  is_computing_ = true;
-  // An excluded feeder can still open, if a later event reaches it before its exclusion.
-  const std::vector<FeederId> still_closed =
+std::vector<FeederId> MakeupPlanner::list_missing_feeders(std::span<const EventPointer> episode,
+                                                          const EpisodeSummary& summary) const {
+  std::vector<FeederId> presumed;
+  for (const EventPointer& event : episode) {
+    presumed = unite_feeders(presumed, event->presumed_feeders);
+  }
+  // A presumed feeder has been replaced already. Counting it again beside the one that turns out
+  // to have failed in its place would replace the same load twice.
+  const TimePoint expired_at = summary.events.back().detected_at + timing::event_life;
+  std::vector<FeederId> missing =
       subtract_feeders(summary.excluded_feeders, summary.tripped_feeders);
-  std::vector<FeederId> avoided = unite_feeders(
-      unite_feeders(still_closed, command.excluded_feeders), list_unusable_feeders(summary, now));
+  std::erase_if(missing, [&](FeederId feeder) {
+    return context_.is_shown_open(feeder, summary.table.snapshot_time) ||
+           (std::ranges::binary_search(presumed, feeder) &&
+            !context_.is_shown_closed(feeder, expired_at + opening_time));
+  });
+  return missing;
+}
+
+void MakeupPlanner::start_computation(std::span<const FeederId> missing, EpisodeSummary summary,
+                                      CommitMakeup command, TimePoint now) {
+  is_computing_ = true;
+  std::vector<FeederId> avoided = unite_feeders(unite_feeders(missing, command.excluded_feeders),
+                                                list_unusable_feeders(summary, now));
   auto table = context_.state.get_decoded_tables().get_table(
       *context_.get_history().find_table(summary.table));
   context_.outbox.computations.push_back(
@@ -138,9 +158,9 @@ bool MakeupPlanner::may_plan(std::span<const EventPointer> episode, TimePoint no
          context_.get_history().find_table(latest.entry.table) != nullptr;
 }
 
-std::vector<FeederId> MakeupPlanner::find_failed_targets(std::span<const EventPointer> episode,
-                                                         const EpisodeSummary& summary,
-                                                         TimePoint now) const {
+FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> episode,
+                                                 const EpisodeSummary& summary,
+                                                 TimePoint now) const {
   const TimePoint expired_at = summary.events.back().detected_at + timing::event_life;
   std::vector<FeederId> unresolved =
       subtract_feeders(unite_feeders(summary.prefix_entries.back().feeders, summary.makeup_feeders),
@@ -155,7 +175,7 @@ std::vector<FeederId> MakeupPlanner::find_failed_targets(std::span<const EventPo
       order_expiries[feeder] = order.expires_at;
     }
   }
-  std::vector<FeederId> failed;
+  FailedTargets failed;
   std::vector<FeederId> suspects;
   for (const FeederId feeder : unresolved) {
     if (context_.is_shown_open(feeder, summary.table.snapshot_time)) {
@@ -166,16 +186,15 @@ std::vector<FeederId> MakeupPlanner::find_failed_targets(std::span<const EventPo
         order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);
     // Every stored trip of a feeder that is not in tripped_feeders is a failure.
     if (trips.contains(feeder) || context_.is_shown_closed(feeder, deadline + opening_time)) {
-      failed.push_back(feeder);
+      failed.feeders.push_back(feeder);
     } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now)) {
       suspects.push_back(feeder);
     }
   }
-  if (suspects.empty() || now < settled_at) {
-    return failed;
+  if (!suspects.empty() && now >= settled_at) {
+    failed.add(infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now));
   }
-  return unite_feeders(failed,
-                       infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now));
+  return failed;
 }
 
 std::vector<FeederId> MakeupPlanner::list_unusable_feeders(const EpisodeSummary& summary,

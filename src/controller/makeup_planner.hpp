@@ -20,10 +20,14 @@ class MakeupPlanner {
 
  private:
   bool may_plan(std::span<const EventPointer> episode, TimePoint now) const;
-  std::vector<FeederId> find_failed_targets(std::span<const EventPointer> episode,
-                                            const EpisodeSummary& summary, TimePoint now) const;
+  FailedTargets find_failed_targets(std::span<const EventPointer> episode,
+                                    const EpisodeSummary& summary, TimePoint now) const;
   std::vector<FeederId> list_unusable_feeders(const EpisodeSummary& summary, TimePoint now) const;
-  void start_computation(EpisodeSummary summary, CommitMakeup command, TimePoint now);
+  /// The earlier exclusions that are still to be counted as not shed.
+  std::vector<FeederId> list_missing_feeders(std::span<const EventPointer> episode,
+                                             const EpisodeSummary& summary) const;
+  void start_computation(std::span<const FeederId> missing, EpisodeSummary summary,
+                         CommitMakeup command, TimePoint now);
 
   const ControllerContext& context_;
   const EventRegistry& registry_;

@@ -39,7 +39,7 @@ ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
                        RaftStore(config.node.data_directory)) {}
 
 ControllerDaemon::ControllerDaemon(std::filesystem::path config_path, const NodeConfig& config,
-                                   ControllerSetup setup, RaftStore store)
+                                   const ControllerSetup& setup, RaftStore store)
     : config_path_(std::move(config_path)),
       self_(config.node),
       log_(to_string(self_)),

@@ -25,7 +25,7 @@ class ControllerDaemon {
 
  private:
   ControllerDaemon(std::filesystem::path config_path, const NodeConfig& config,
-                   ControllerSetup setup, RaftStore store);
+                   const ControllerSetup& setup, RaftStore store);
 
   Controller create_controller(ControllerSetup setup, RaftStore& store);
   void handle_datagram(const Datagram& datagram, std::size_t plane);

@@ -43,8 +43,10 @@ struct CommitMakeup {
   TripOrder order;
   /// False if a power flow shows that the order does not give back the lost relief.
   bool is_sufficient = true;
+  /// See StoredEvent::presumed_feeders.
+  std::vector<FeederId> presumed_feeders;
 
-  RAS_FIELDS(expected_feeder_count, excluded_feeders, order, is_sufficient)
+  RAS_FIELDS(expected_feeder_count, excluded_feeders, order, is_sufficient, presumed_feeders)
 };
 
 /// Telemetry has shown these feeders closed, each at the given time.

@@ -63,8 +63,12 @@ struct StoredEvent {
   std::vector<FeederId> excluded_feeders;
   std::vector<FeederId> makeup_feeders;
   bool is_makeup_sufficient = true;
+  /// The excluded feeders that only stand for an amount: their area was shown to have shed in
+  /// part, and others of its targets may be the ones that stayed closed.
+  std::vector<FeederId> presumed_feeders;
 
-  RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders, is_makeup_sufficient)
+  RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders, is_makeup_sufficient,
+             presumed_feeders)
 };
 
 using EventPointer = std::shared_ptr<const StoredEvent>;

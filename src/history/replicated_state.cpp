@@ -52,6 +52,7 @@ void ReplicatedState::apply(const CommitMakeup& command, StateChanges& changes) 
   StoredEvent event = *episode.back();
   event.excluded_feeders = unite_feeders(event.excluded_feeders, command.excluded_feeders);
   event.makeup_feeders = unite_feeders(event.makeup_feeders, order.feeders);
+  event.presumed_feeders = unite_feeders(event.presumed_feeders, command.presumed_feeders);
   event.is_makeup_sufficient = command.is_sufficient;
   record_targets(event, order.feeders, TripCause::makeup, order.issued_at);
   replace_event(std::move(event));

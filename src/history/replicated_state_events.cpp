@@ -108,7 +108,8 @@ void ReplicatedState::regroup_events(std::size_t first, std::size_t last, const 
     return !event.record.id.is_test && event.episode == event.record.id;
   };
   // The change can join or split only the episodes on either side of it.
-  while (first > 0 && !starts_episode(--first)) {
+  for (bool is_start = false; first > 0 && !is_start; is_start = starts_episode(first)) {
+    --first;
   }
   for (int start_count = 0; last + 1 < events.size(); ++last) {
     if (starts_episode(last + 1) && ++start_count == 2) {

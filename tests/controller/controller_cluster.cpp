@@ -202,6 +202,7 @@ CommandResult ControllerCluster::execute(std::uint32_t index, OperatorCommand co
 ContingencyId ControllerCluster::find_large_contingency(std::size_t rank) const {
   const TableDetails details = decode_stored_details(*get_history().find_active_table(get_now()));
   std::vector<std::pair<std::uint32_t, ContingencyId>> sizes;
+  sizes.reserve(details.contingencies.size());
   for (ContingencyId id = 0; id < details.contingencies.size(); ++id) {
     sizes.emplace_back(details.contingencies[id].feeder_count, id);
   }

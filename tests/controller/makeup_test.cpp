@@ -104,7 +104,10 @@ TEST_F(Makeup, SilentZoneThatShedHalfIsNotOvercompensated) {
   }
   run_for(1200ms);
   open_ordered_feeders();
-  run_for(8s);
+  run_for(2s);
+  // The zone then shows which of its targets really stayed closed.
+  silent_substations.clear();
+  run_for(6s);
   const TableDetails details = decode_stored_details(*get_history().find_table(event.pin));
   EXPECT_NEAR(get_total_mw(details, get_summary().makeup_feeders),
               get_total_mw(details, still_closed), 0.05 * get_total_mw(details, targets));

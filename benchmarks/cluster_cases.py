@@ -172,5 +172,6 @@ def read_controller_figures(run_directory: Path) -> dict[str, Any]:
         overflow_count = max(overflow_count, line.get("telemetry_overflow", 0))
         if time_us := line.get("table_computation_us"):
             computation_times_us[line["node"]].append(time_us)
-    slowest_us = max(map(statistics.median, computation_times_us.values()), default=0)
+    medians_us = [statistics.median(times) for times in computation_times_us.values()]
+    slowest_us = max(medians_us, default=0)
     return {"table_computation_ms": round(slowest_us / 1000), "telemetry_overflow": overflow_count}

@@ -150,7 +150,7 @@ ClassStatistics ClassPipeline::get_statistics() const {
     overflow_count += ingress.socket.get_overflow_count();
   }
   for (const Shard& shard : shards_) {
-    std::ranges::copy(shard.get_counters(), std::back_inserter(counters));
+    counters.push_back(&shard.get_counters());
     overflow_count += shard.get_inbox_drop_count();
   }
   ClassStatistics statistics = sum_counters(counters);

@@ -26,10 +26,9 @@ std::size_t count_joinable(std::span<const Delivery> deliveries) {
 }  // namespace
 
 DeliverySender::DeliverySender(const AddressPlan& plan, TrafficClass traffic_class,
-                               bool may_reorder, Counters& counters)
+                               Counters& counters)
     : plan_(plan),
       traffic_class_(traffic_class),
-      may_reorder_(may_reorder),
       counters_(counters),
       socket_({make_address(127, 0, 0, 1), 0}, {.send_buffer_bytes = 4 << 20}) {}
 
@@ -50,9 +49,9 @@ OutgoingDatagram DeliverySender::join_deliveries(std::span<const Delivery> deliv
           static_cast<std::uint16_t>(first.payload.size())};
 }
 
-void DeliverySender::send_deliveries(std::vector<Delivery>& deliveries) {
+void DeliverySender::send_deliveries(std::vector<Delivery>& deliveries, bool may_reorder) {
   std::ranges::sort(deliveries, {}, [&](const Delivery& delivery) {
-    const std::size_t size = may_reorder_ ? delivery.packet->payload.size() : 0;
+    const std::size_t size = may_reorder ? delivery.packet->payload.size() : 0;
     return std::tuple(delivery.destination, delivery.packet->plane, size, delivery.due);
   });
   std::size_t total_size = 0;

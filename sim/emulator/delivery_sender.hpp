@@ -8,12 +8,11 @@ namespace ras::sim {
 /// Sends one thread's deliveries to the nodes' sockets, in as few kernel buffers as it can.
 class DeliverySender {
  public:
-  /// With may_reorder, a node's datagrams in one call are grouped by size, so that more can join.
-  DeliverySender(const AddressPlan& plan, TrafficClass traffic_class, bool may_reorder,
-                 Counters& counters);
+  DeliverySender(const AddressPlan& plan, TrafficClass traffic_class, Counters& counters);
 
-  /// Sorts the deliveries by node, and sends them.
-  void send_deliveries(std::vector<Delivery>& deliveries);
+  /// Sorts the deliveries by node, and sends them. With may_reorder, a node's datagrams are
+  /// grouped by size, so that more of them can be joined.
+  void send_deliveries(std::vector<Delivery>& deliveries, bool may_reorder);
 
  private:
   /// Joins deliveries that have one destination, plane and size into one segmented send.
@@ -21,7 +20,6 @@ class DeliverySender {
 
   const AddressPlan& plan_;
   TrafficClass traffic_class_;
-  bool may_reorder_;
   Counters& counters_;
   UdpSocket socket_;
   std::vector<OutgoingDatagram> datagrams_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 
 #include "sim/emulator/delivery_queue.hpp"
@@ -16,22 +17,24 @@ class RepeatBatcher {
   /// Keeps the deliveries that repeat an earlier one, and leaves the others in the vector.
   void hold_repeats(std::vector<Delivery>& deliveries);
 
-  /// LinkTime::max() if nothing is held.
-  LinkTime get_release_time() const { return release_time_; }
-  std::vector<Delivery> release_repeats();
+  /// When the next node's repeats must be sent; LinkTime::max() if nothing is held.
+  LinkTime get_release_time() const;
+  /// Moves that node's repeats to the vector, along with those of the next few nodes.
+  void release_repeats(std::vector<Delivery>& deliveries);
 
  private:
   struct RecentPayloads {
     std::array<std::size_t, 16> hashes{};
     std::size_t next_index = 0;
+    std::vector<Delivery> held;
   };
 
   /// Returns whether the payload is new to the node.
   bool record_payload(const Delivery& delivery);
 
   std::unordered_map<std::uint32_t, RecentPayloads> recent_payloads_;
-  std::vector<Delivery> held_;
-  LinkTime release_time_ = LinkTime::max();
+  /// The nodes that have repeats held, with their release times, earliest first.
+  std::deque<std::pair<LinkTime, std::uint32_t>> releases_;
 };
 
 }  // namespace ras::sim

@@ -9,7 +9,6 @@ namespace ras::sim {
 namespace {
 
 constexpr std::size_t max_inbox_size = 500'000;
-constexpr std::size_t max_repeat_batch_count = 256;
 constexpr std::size_t max_due_count = 4096;
 /// Protection traffic is sent to the nodes of this many of the earliest deliveries at a time.
 constexpr std::size_t leading_delivery_count = 4;
@@ -34,8 +33,7 @@ void take_leading_nodes(std::vector<Delivery>& due, std::vector<Delivery>& batch
 Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t index)
     : network_(network),
       policy_(policy),
-      sender_(network.config.plan, policy.traffic_class, policy.is_batched(), counters_),
-      repeat_sender_(network.config.plan, policy.traffic_class, true, repeat_counters_),
+      sender_(network.config.plan, policy.traffic_class, counters_),
       queue_(policy.traffic_class, network.downlinks, counters_,
              network.config.seed << 16 ^ index << 2 ^
                  static_cast<std::uint64_t>(policy.traffic_class)) {
@@ -53,9 +51,6 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
   thread_ = std::thread([this, core = find_home_core(index)] {
     if (core && !policy_.is_batched()) {
       pin_to_core(*core);
-    }
-    if (!policy_.is_batched()) {
-      repeat_worker_.emplace(max_repeat_batch_count);
     }
     run();
   });
@@ -128,37 +123,27 @@ void Shard::run() {
     }
     queue_.take_due(read_link_clock(), max_due_count - due_.size(), batch);
     if (!policy_.is_batched()) {
-      divert_repeats(batch);
+      repeats_.hold_repeats(batch);
       std::ranges::move(batch, std::back_inserter(due_));
       batch.clear();
       take_leading_nodes(due_, batch);
     }
     send_deliveries(batch);
+    if (batch.empty() && repeats_.get_release_time() <= start.time_since_epoch()) {
+      repeats_.release_repeats(batch);
+      sender_.send_deliveries(batch, true);
+    }
     if (policy_.is_batched() && batch.size() < max_due_count) {
       std::this_thread::sleep_until(start + policy_.batch_period);
-    } else if (is_realtime && !due_.empty()) {
+    } else if (is_realtime && !batch.empty()) {
       std::this_thread::yield();
     }
     batch.clear();
   }
 }
 
-void Shard::divert_repeats(std::vector<Delivery>& deliveries) {
-  repeats_.hold_repeats(deliveries);
-  if (repeats_.get_release_time() > read_link_clock()) {
-    return;
-  }
-  std::vector<Delivery> repeats = repeats_.release_repeats();
-  const std::size_t count = repeats.size();
-  if (!repeat_worker_->try_submit([this, repeats = std::move(repeats)]() mutable {
-        repeat_sender_.send_deliveries(repeats);
-      })) {
-    counters_.overload_drops.add(count);
-  }
-}
-
 void Shard::send_deliveries(std::vector<Delivery>& deliveries) {
-  sender_.send_deliveries(deliveries);
+  sender_.send_deliveries(deliveries, policy_.is_batched());
   const LinkTime now = read_link_clock();
   for (const Delivery& delivery : deliveries) {
     counters_.record_lateness(std::chrono::floor<Duration>(now - delivery.due));

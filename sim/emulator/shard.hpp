@@ -8,7 +8,6 @@
 #include "sim/emulator/delivery_sender.hpp"
 #include "sim/emulator/repeat_batcher.hpp"
 #include "sim/emulator/shared_network.hpp"
-#include "transport/background_worker.hpp"
 
 namespace ras::sim {
 
@@ -22,7 +21,7 @@ class Shard {
   /// Queues those of the packets that are for this shard's nodes. Any thread may call it.
   void submit(std::span<const std::shared_ptr<const Packet>> packets);
 
-  std::array<const Counters*, 2> get_counters() const { return {&counters_, &repeat_counters_}; }
+  const Counters& get_counters() const { return counters_; }
   std::uint64_t get_inbox_drop_count() const { return inbox_drop_count_; }
 
  private:
@@ -32,22 +31,16 @@ class Shard {
   /// Swaps the inbox into packets once there is work. Returns false when the shard is stopping.
   bool wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets);
   void send_deliveries(std::vector<Delivery>& deliveries);
-  /// Takes the repeats out of the deliveries, and passes those that are released to the worker.
-  void divert_repeats(std::vector<Delivery>& deliveries);
 
   SharedNetwork& network_;
   const ClassPolicy policy_;
   std::map<Destination, std::vector<std::uint32_t>> members_;
   Counters counters_;
-  Counters repeat_counters_;
   DeliverySender sender_;
-  DeliverySender repeat_sender_;
   DeliveryQueue queue_;
   /// Deliveries that are due and not yet sent, earliest first.
   std::vector<Delivery> due_;
   RepeatBatcher repeats_;
-  /// Sends the repeats from the same core at ordinary priority, so that they wait for everything.
-  std::optional<BackgroundWorker> repeat_worker_;
 
   std::mutex mutex_;
   std::condition_variable has_work_;

@@ -167,7 +167,8 @@ TEST(RepeatBatcher, HoldsOnlyWhatAFieldNodeHasAlreadyBeenSent) {
   ASSERT_EQ(deliveries.size(), 1);
   EXPECT_EQ(deliveries[0].destination, 4);
   EXPECT_EQ(batcher.get_release_time(), start + 50ms);
-  EXPECT_EQ(batcher.release_repeats().size(), 1);
+  batcher.release_repeats(deliveries);
+  EXPECT_EQ(deliveries.size(), 2);
   EXPECT_EQ(batcher.get_release_time(), LinkTime::max());
 }
 

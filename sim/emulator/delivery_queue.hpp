@@ -1,32 +1,11 @@
 #pragma once
 
-#include <memory>
+#include <queue>
 
-#include "sim/emulator/access_link.hpp"
 #include "sim/emulator/counters.hpp"
-#include "sim/emulator/network_model.hpp"
+#include "sim/emulator/repeat_batcher.hpp"
 
 namespace ras::sim {
-
-/// A datagram that has crossed its source's access link.
-struct Packet {
-  std::uint32_t source = 0;
-  std::size_t plane = 0;
-  Destination destination;
-  LinkTime departure{};
-  Bytes payload;
-  /// The network when the packet was sent.
-  std::shared_ptr<const NetworkModel> model;
-};
-
-/// One copy of a packet on its way to one node.
-struct Delivery {
-  LinkTime due{};
-  std::uint32_t destination = 0;
-  /// Until this is set, due assumes that the destination's access link is idle.
-  bool has_crossed_link = false;
-  std::shared_ptr<const Packet> packet;
-};
 
 /// The packets of one class in flight to a set of nodes. It applies the path model and the
 /// destinations' access links, and has no clock, socket or thread.
@@ -43,8 +22,11 @@ class DeliveryQueue {
   /// Moves the deliveries that are due at now to due, earliest first, until it has max_count.
   void take_due(LinkTime now, std::size_t max_count, std::vector<Delivery>& due);
 
-  /// When take_due next has work, or nullopt if nothing is in flight.
-  std::optional<LinkTime> get_next_due_time() const;
+  /// Moves a few nodes' repeats to due, if their time has come. take_due holds them back.
+  void take_repeats(LinkTime now, std::vector<Delivery>& due);
+
+  /// When take_due or take_repeats must next be called; LinkTime::max() if nothing is in flight.
+  LinkTime get_deadline() const;
 
  private:
   double draw_fraction();
@@ -57,6 +39,9 @@ class DeliveryQueue {
   Counters& counters_;
   std::uint64_t random_key_;
   std::vector<Delivery> heap_;
+  /// The due times of the deliveries that have no slack. A timer is costly, so only these set one.
+  std::priority_queue<LinkTime, std::vector<LinkTime>, std::greater<>> deadlines_;
+  RepeatBatcher repeats_;
 };
 
 }  // namespace ras::sim

@@ -4,32 +4,46 @@
 
 namespace ras::sim {
 
-bool RepeatBatcher::record_payload(const Delivery& delivery) {
-  const Bytes& payload = delivery.packet->payload;
-  const std::size_t hash = std::hash<std::string_view>()(
-      {reinterpret_cast<const char*>(payload.data()), payload.size()});
-  RecentPayloads& recent = recent_payloads_[delivery.destination];
-  if (std::ranges::count(recent.hashes, hash) > 0) {
-    return false;
+RepeatBatcher::Payload* RepeatBatcher::find_or_add_payload(const Delivery& delivery) {
+  const Packet& packet = *delivery.packet;
+  if (packet.model->get_settings().repeat_batch_ms <= 0 ||
+      delivery.destination < packet.model->get_plan().controller_count) {
+    return nullptr;
   }
-  recent.hashes[recent.next_index++ % recent.hashes.size()] = hash;
-  return true;
+  const std::size_t hash = std::hash<std::string_view>()(
+      {reinterpret_cast<const char*>(packet.payload.data()), packet.payload.size()});
+  Node& node = nodes_[delivery.destination];
+  auto* const found = std::ranges::find(node.recent_payloads, hash, &Payload::hash);
+  if (found != node.recent_payloads.end()) {
+    return found;
+  }
+  return &(node.recent_payloads[node.next_index++ % node.recent_payloads.size()] = {hash});
 }
 
-void RepeatBatcher::hold_repeats(std::vector<Delivery>& deliveries) {
-  for (Delivery& delivery : deliveries) {
-    const NetworkModel& model = *delivery.packet->model;
-    const Duration period = model.get_repeat_batch_period();
-    if (period > 0us && delivery.destination >= model.get_plan().controller_count &&
-        !record_payload(delivery)) {
-      std::vector<Delivery>& held = recent_payloads_[delivery.destination].held;
-      if (held.empty()) {
-        releases_.emplace_back(delivery.due + period, delivery.destination);
-      }
-      held.push_back(std::move(delivery));
-    }
+Duration RepeatBatcher::schedule(const Delivery& delivery) {
+  Payload* const payload = find_or_add_payload(delivery);
+  if (payload == nullptr) {
+    return 0us;
   }
-  std::erase_if(deliveries, [](const Delivery& delivery) { return !delivery.packet; });
+  if (delivery.due < payload->first_due) {
+    payload->first_due = delivery.due;
+    return 0us;
+  }
+  return delivery.packet->model->get_repeat_batch_period();
+}
+
+bool RepeatBatcher::try_hold(Delivery& delivery) {
+  Payload* const payload = find_or_add_payload(delivery);
+  if (payload == nullptr || !std::exchange(payload->is_sent, true)) {
+    return false;
+  }
+  std::vector<Delivery>& held = nodes_[delivery.destination].held;
+  if (held.empty()) {
+    releases_.emplace_back(delivery.due + delivery.packet->model->get_repeat_batch_period(),
+                           delivery.destination);
+  }
+  held.push_back(std::move(delivery));
+  return true;
 }
 
 LinkTime RepeatBatcher::get_release_time() const {
@@ -40,7 +54,7 @@ void RepeatBatcher::release_repeats(std::vector<Delivery>& deliveries) {
   // Enough to share a timer, and few enough that a first copy never waits long behind them.
   constexpr int max_node_count = 4;
   for (int count = 0; count < max_node_count && !releases_.empty(); ++count) {
-    std::vector<Delivery>& held = recent_payloads_[releases_.front().second].held;
+    std::vector<Delivery>& held = nodes_[releases_.front().second].held;
     std::ranges::move(held, std::back_inserter(deliveries));
     held.clear();
     releases_.pop_front();

@@ -3,7 +3,7 @@
 #include <deque>
 #include <unordered_map>
 
-#include "sim/emulator/delivery_queue.hpp"
+#include "sim/emulator/delivery.hpp"
 
 namespace ras::sim {
 
@@ -14,8 +14,11 @@ namespace ras::sim {
 /// so delivering it later, together with others, changes no trip.
 class RepeatBatcher {
  public:
-  /// Keeps the deliveries that repeat an earlier one, and leaves the others in the vector.
-  void hold_repeats(std::vector<Delivery>& deliveries);
+  /// Notes a delivery that has just been drawn. Returns the batch period if an identical copy is
+  /// due before it, and otherwise 0.
+  Duration schedule(const Delivery& delivery);
+  /// Takes a due delivery if the node has been sent an identical copy.
+  bool try_hold(Delivery& delivery);
 
   /// When the next node's repeats must be sent; LinkTime::max() if nothing is held.
   LinkTime get_release_time() const;
@@ -23,16 +26,22 @@ class RepeatBatcher {
   void release_repeats(std::vector<Delivery>& deliveries);
 
  private:
-  struct RecentPayloads {
-    std::array<std::size_t, 16> hashes{};
+  struct Payload {
+    std::size_t hash = 0;
+    LinkTime first_due = LinkTime::max();
+    bool is_sent = false;
+  };
+
+  struct Node {
+    std::array<Payload, 32> recent_payloads{};
     std::size_t next_index = 0;
     std::vector<Delivery> held;
   };
 
-  /// Returns whether the payload is new to the node.
-  bool record_payload(const Delivery& delivery);
+  /// Returns nullptr if the delivery is exempt from batching.
+  Payload* find_or_add_payload(const Delivery& delivery);
 
-  std::unordered_map<std::uint32_t, RecentPayloads> recent_payloads_;
+  std::unordered_map<std::uint32_t, Node> nodes_;
   /// The nodes that have repeats held, with their release times, earliest first.
   std::deque<std::pair<LinkTime, std::uint32_t>> releases_;
 };

@@ -97,9 +97,7 @@ void Shard::submit(std::span<const std::shared_ptr<const Packet>> packets) {
 bool Shard::wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets) {
   const auto is_ready = [this] { return is_stopping_ || !inbox_.empty(); };
   std::unique_lock lock(mutex_);
-  wake_time_ =
-      due_.empty() ? queue_.get_next_due_time().value_or(LinkTime::max()) : due_.front().due;
-  wake_time_ = std::min(wake_time_, repeats_.get_release_time());
+  wake_time_ = due_.empty() ? queue_.get_deadline() : due_.front().due;
   if (wake_time_ > read_link_clock()) {
     has_work_.wait_until(lock, std::chrono::steady_clock::time_point(wake_time_), is_ready);
   }
@@ -121,16 +119,15 @@ void Shard::run() {
         }
       }
     }
-    queue_.take_due(read_link_clock(), max_due_count - due_.size(), batch);
-    if (!policy_.is_batched()) {
-      repeats_.hold_repeats(batch);
-      std::ranges::move(batch, std::back_inserter(due_));
-      batch.clear();
+    queue_.take_due(read_link_clock(), max_due_count, due_);
+    if (policy_.is_batched()) {
+      batch.swap(due_);
+    } else {
       take_leading_nodes(due_, batch);
     }
     send_deliveries(batch);
-    if (batch.empty() && repeats_.get_release_time() <= start.time_since_epoch()) {
-      repeats_.release_repeats(batch);
+    if (batch.empty()) {
+      queue_.take_repeats(read_link_clock(), batch);
       sender_.send_deliveries(batch, true);
     }
     if (policy_.is_batched() && batch.size() < max_due_count) {

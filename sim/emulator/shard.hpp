@@ -6,7 +6,6 @@
 
 #include "sim/emulator/class_policy.hpp"
 #include "sim/emulator/delivery_sender.hpp"
-#include "sim/emulator/repeat_batcher.hpp"
 #include "sim/emulator/shared_network.hpp"
 
 namespace ras::sim {
@@ -40,7 +39,6 @@ class Shard {
   DeliveryQueue queue_;
   /// Deliveries that are due and not yet sent, earliest first.
   std::vector<Delivery> due_;
-  RepeatBatcher repeats_;
 
   std::mutex mutex_;
   std::condition_variable has_work_;

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "sim/emulator/repeat_batcher.hpp"
+#include "sim/emulator/delivery_queue.hpp"
 
 namespace ras::sim {
 namespace {
@@ -115,9 +115,13 @@ struct QueueFixture {
   Counters counters;
   DeliveryQueue queue{TrafficClass::protection, downlinks, counters, 1};
 
-  void add_packet(const NetworkModel& model, LinkTime departure) {
-    queue.add(std::make_shared<Packet>(Packet{
-                  1, 0, {}, departure, Bytes(payload_size), std::make_shared<NetworkModel>(model)}),
+  void add_packet(const NetworkModel& model, LinkTime departure, std::uint8_t content = 0) {
+    queue.add(std::make_shared<Packet>(Packet{1,
+                                              0,
+                                              {},
+                                              departure,
+                                              Bytes(payload_size, content),
+                                              std::make_shared<NetworkModel>(model)}),
               3);
   }
   std::size_t take_due(LinkTime now) {
@@ -128,19 +132,22 @@ struct QueueFixture {
 };
 
 TEST(DeliveryQueue, DeliversNothingBeforeTheDelayAndTheDownlink) {
-  const NetworkModel model =
-      make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = rate_mbit_s});
+  const NetworkModel model = make_model({.min_delay_ms = 80,
+                                         .loss_percent = 0,
+                                         .substation_link_mbit_s = rate_mbit_s,
+                                         .repeat_batch_ms = 0});
   QueueFixture fixture;
   fixture.add_packet(model, start);
   fixture.add_packet(model, start);
   EXPECT_EQ(fixture.take_due(start + 80'999us), 0);
   EXPECT_EQ(fixture.take_due(start + 81'999us), 1);
   EXPECT_EQ(fixture.take_due(start + 82'001us), 1);
-  EXPECT_EQ(fixture.queue.get_next_due_time(), std::nullopt);
+  EXPECT_EQ(fixture.queue.get_deadline(), LinkTime::max());
 }
 
 TEST(DeliveryQueue, LosesAndDuplicatesTheConfiguredShares) {
-  const NetworkModel model = make_model({.loss_percent = 10, .duplicate_percent = 50});
+  const NetworkModel model =
+      make_model({.loss_percent = 10, .duplicate_percent = 50, .repeat_batch_ms = 0});
   QueueFixture fixture;
   for (int count = 0; count < 20'000; ++count) {
     fixture.add_packet(model, start + count * 10ms);
@@ -149,27 +156,30 @@ TEST(DeliveryQueue, LosesAndDuplicatesTheConfiguredShares) {
   EXPECT_NEAR(fixture.counters.lost.get(), 2000, 200);
 }
 
-TEST(RepeatBatcher, HoldsOnlyWhatAFieldNodeHasAlreadyBeenSent) {
-  const auto make_delivery = [](std::uint32_t node_number, std::uint8_t content,
-                                double batch_ms = 50) {
-    const auto model = std::make_shared<NetworkModel>(make_model({.repeat_batch_ms = batch_ms}));
-    return Delivery{start, node_number, true,
-                    std::make_shared<Packet>(Packet{.payload = {content}, .model = model})};
+TEST(DeliveryQueue, BatchesOnlyWhatANodeHasAlreadyBeenSent) {
+  const NetworkModel model = make_model({.min_delay_ms = 80,
+                                         .loss_percent = 0,
+                                         .substation_link_mbit_s = rate_mbit_s,
+                                         .repeat_batch_ms = 50});
+  QueueFixture fixture;
+  fixture.add_packet(model, start + 10ms, 1);
+  fixture.add_packet(model, start, 1);
+  fixture.add_packet(model, start + 20ms, 1);
+  fixture.add_packet(model, start + 30ms, 2);
+  const auto get_deadline_ms = [&] {
+    return to_milliseconds(fixture.queue.get_deadline() - start);
   };
-  RepeatBatcher batcher;
-  std::vector deliveries = {make_delivery(3, 1), make_delivery(3, 2), make_delivery(4, 1),
-                            make_delivery(0, 1), make_delivery(0, 1), make_delivery(3, 1, 0)};
-  batcher.hold_repeats(deliveries);
-  EXPECT_EQ(deliveries.size(), 6);
-  EXPECT_EQ(batcher.get_release_time(), LinkTime::max());
-  deliveries = {make_delivery(3, 1), make_delivery(4, 2)};
-  batcher.hold_repeats(deliveries);
-  ASSERT_EQ(deliveries.size(), 1);
-  EXPECT_EQ(deliveries[0].destination, 4);
-  EXPECT_EQ(batcher.get_release_time(), start + 50ms);
-  batcher.release_repeats(deliveries);
-  EXPECT_EQ(deliveries.size(), 2);
-  EXPECT_EQ(batcher.get_release_time(), LinkTime::max());
+  EXPECT_NEAR(get_deadline_ms(), 81, 0.001);
+  EXPECT_EQ(fixture.take_due(start + 92ms), 1);
+  EXPECT_NEAR(get_deadline_ms(), 111, 0.001);
+  EXPECT_EQ(fixture.take_due(start + 112ms), 1);
+  EXPECT_NEAR(get_deadline_ms(), 141, 0.001);
+  std::vector<Delivery> repeats;
+  fixture.queue.take_repeats(start + 140ms, repeats);
+  EXPECT_TRUE(repeats.empty());
+  fixture.queue.take_repeats(start + 142ms, repeats);
+  EXPECT_EQ(repeats.size(), 2);
+  EXPECT_EQ(fixture.queue.get_deadline(), LinkTime::max());
 }
 
 TEST(Counters, LatenessQuantilesAreCloseUpperBounds) {

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "sim/emulator/access_link.hpp"
+#include "sim/emulator/network_model.hpp"
+
+namespace ras::sim {
+
+/// A datagram that has crossed its source's access link.
+struct Packet {
+  std::uint32_t source = 0;
+  std::size_t plane = 0;
+  Destination destination;
+  LinkTime departure{};
+  Bytes payload;
+  /// The network when the packet was sent.
+  std::shared_ptr<const NetworkModel> model;
+};
+
+/// One copy of a packet on its way to one node.
+struct Delivery {
+  LinkTime due{};
+  std::uint32_t destination = 0;
+  /// Until this is set, due assumes that the destination's access link is idle.
+  bool has_crossed_link = false;
+  std::shared_ptr<const Packet> packet;
+  /// How long after due the delivery may wait for its thread to wake.
+  Duration slack{};
+};
+
+}  // namespace ras::sim

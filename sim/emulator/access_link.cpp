@@ -36,7 +36,16 @@ LinkTime AccessLink::get_blocking_time(std::size_t class_index, LinkTime time) c
 std::optional<LinkTime> AccessLink::transmit(TrafficClass traffic_class, LinkTime arrival,
                                              std::size_t payload_size, double rate_mbit_s) {
   const auto class_index = static_cast<std::size_t>(traffic_class);
-  const LinkTime backlog = busy_until_[class_index].load(std::memory_order_relaxed) - arrival;
+  // A class whose thread is behind on an overloaded host sees the link as a higher class left it
+  // at a later time. That gap is no backlog, and must not be reported as the network's drops.
+  last_arrival_[class_index].store(arrival, std::memory_order_relaxed);
+  LinkTime latest_arrival = arrival;
+  for (std::size_t higher = 0; higher < class_index; ++higher) {
+    latest_arrival =
+        std::max(latest_arrival, last_arrival_[higher].load(std::memory_order_relaxed));
+  }
+  const LinkTime backlog =
+      busy_until_[class_index].load(std::memory_order_relaxed) - latest_arrival;
   if (backlog > queue_time && backlog > get_transmission_time(queue_size_bytes, rate_mbit_s)) {
     return std::nullopt;
   }

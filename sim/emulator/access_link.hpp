@@ -34,6 +34,8 @@ class alignas(64) AccessLink {
   /// What remains at the time of a lower class's packet in transmission.
   LinkTime get_blocking_time(std::size_t class_index, LinkTime time) const;
 
+  /// For each class, the latest arrival so far.
+  std::array<std::atomic<LinkTime>, traffic_class_count> last_arrival_{};
   /// For each class, when the link will have sent that class and all higher ones.
   std::array<std::atomic<LinkTime>, traffic_class_count> busy_until_{};
   std::array<std::atomic<LinkTime>, traffic_class_count> last_transmission_time_{};

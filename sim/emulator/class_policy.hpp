@@ -16,6 +16,11 @@ struct ClassPolicy {
   int shard_priority = 0;
 
   bool is_batched() const { return batch_period > 0us; }
+  /// A node's protection traffic stays on one core. Otherwise the planes are split, since all the
+  /// telemetry goes to a few nodes.
+  std::size_t get_shard_index(std::uint32_t node_number, std::size_t plane) const {
+    return (is_batched() ? node_number * plane_count + plane : node_number) % shard_count;
+  }
 };
 
 ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count);

@@ -30,7 +30,7 @@ void DeliveryQueue::push(Delivery delivery) {
     counters_.overload_drops.add();
     return;
   }
-  if (delivery.slack == 0us) {
+  if (traffic_class_ == TrafficClass::protection && delivery.slack == 0us) {
     deadlines_.push(delivery.due);
   }
   heap_.push_back(std::move(delivery));

@@ -39,7 +39,7 @@ class DeliveryQueue {
   Counters& counters_;
   std::uint64_t random_key_;
   std::vector<Delivery> heap_;
-  /// The due times of the deliveries that have no slack. A timer is costly, so only these set one.
+  /// The due times of the protection deliveries that have no slack; the others set no timer.
   std::priority_queue<LinkTime, std::vector<LinkTime>, std::greater<>> deadlines_;
   RepeatBatcher repeats_;
 };

@@ -38,14 +38,17 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
              network.config.seed << 16 ^ index << 2 ^
                  static_cast<std::uint64_t>(policy.traffic_class)) {
   const AddressPlan& plan = network.config.plan;
-  for (std::uint32_t number = index; number < plan.get_node_count(); number += policy.shard_count) {
-    if (!network.config.hosts.is_local(number)) {
-      continue;
-    }
-    const NodeId node = plan.get_node(number);
-    members_[Destination::to_node(node)] = {number};
-    for (const Destination& group : plan.list_node_groups(node)) {
-      members_[group].push_back(number);
+  for (std::uint32_t number = 0; number < plan.get_node_count(); ++number) {
+    for (std::size_t plane = 0; plane < plane_count; ++plane) {
+      if (policy.get_shard_index(number, plane) != index ||
+          !network.config.hosts.is_local(number)) {
+        continue;
+      }
+      const NodeId node = plan.get_node(number);
+      members_[plane][Destination::to_node(node)] = {number};
+      for (const Destination& group : plan.list_node_groups(node)) {
+        members_[plane][group].push_back(number);
+      }
     }
   }
   thread_ = std::thread([this, core = find_home_core(index)] {
@@ -65,16 +68,16 @@ Shard::~Shard() {
   thread_.join();
 }
 
-std::span<const std::uint32_t> Shard::find_members(const Destination& destination) const {
-  const auto found = members_.find(destination);
-  return found == members_.end() ? std::span<const std::uint32_t>() : found->second;
+std::span<const std::uint32_t> Shard::find_members(const Packet& packet) const {
+  const auto found = members_[packet.plane].find(packet.destination);
+  return found == members_[packet.plane].end() ? std::span<const std::uint32_t>() : found->second;
 }
 
 void Shard::submit(std::span<const std::shared_ptr<const Packet>> packets) {
   std::unique_lock lock(mutex_, std::defer_lock);
   bool should_wake = false;
   for (const auto& packet : packets) {
-    if (find_members(packet->destination).empty()) {
+    if (find_members(*packet).empty()) {
       continue;
     }
     if (!lock) {
@@ -113,7 +116,7 @@ void Shard::run() {
   while (wait_for_work(packets)) {
     const auto start = std::chrono::steady_clock::now();
     for (const auto& packet : packets) {
-      for (const std::uint32_t member : find_members(packet->destination)) {
+      for (const std::uint32_t member : find_members(*packet)) {
         if (member != packet->source) {
           queue_.add(packet, member);
         }

@@ -10,8 +10,8 @@
 
 namespace ras::sim {
 
-/// A thread that delivers one traffic class to the nodes whose number modulo the policy's
-/// shard_count is its index. It replicates a group's packets to those nodes, as a router would.
+/// A thread that delivers one traffic class to the nodes that the policy assigns to its index. It
+/// replicates a group's packets to those nodes, as a router would.
 class Shard {
  public:
   Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t index);
@@ -24,7 +24,7 @@ class Shard {
   std::uint64_t get_inbox_drop_count() const { return inbox_drop_count_; }
 
  private:
-  std::span<const std::uint32_t> find_members(const Destination& destination) const;
+  std::span<const std::uint32_t> find_members(const Packet& packet) const;
 
   void run();
   /// Swaps the inbox into packets once there is work. Returns false when the shard is stopping.
@@ -33,7 +33,7 @@ class Shard {
 
   SharedNetwork& network_;
   const ClassPolicy policy_;
-  std::map<Destination, std::vector<std::uint32_t>> members_;
+  std::array<std::map<Destination, std::vector<std::uint32_t>>, plane_count> members_;
   Counters counters_;
   DeliverySender sender_;
   DeliveryQueue queue_;

@@ -49,6 +49,12 @@ TEST(AccessLink, AFullQueueDropsOnlyItsOwnClass) {
   EXPECT_LE(transmit_ms(link, TrafficClass::protection, 100us), 2.001);
 }
 
+TEST(AccessLink, AClassThatIsProcessedLateIsNotDropped) {
+  AccessLink link;
+  transmit_ms(link, TrafficClass::control, 5s);
+  EXPECT_TRUE(link.transmit(TrafficClass::telemetry, start, payload_size, rate_mbit_s));
+}
+
 constexpr NodeId detector{Role::detector, 0};
 constexpr NodeId substation{Role::substation, 0};
 

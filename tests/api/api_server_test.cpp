@@ -68,6 +68,7 @@ TEST_F(Api, StalledStreamBlocksNoOtherClient) {
     return batch_count < 50;
   });
   is_released.count_down();
+  stalled.get();
   EXPECT_EQ(batch_count, 50);
   EXPECT_EQ(client.get("/api/v1/status").status, http_status::ok);
 }

@@ -86,7 +86,8 @@ that is independent of both others looked safe, and the independent check found 
 unstressed case: a line can be independent of each circuit of a double line but not of both. That
 check also found three units whose pairs need no shed while the triple does, and a triple whose
 frequency reached 48.77 Hz because the linear balance ignores the 100 ms delay and lost inertia.
-Those are why supply triples are verified and large losses get a run of the frequency model.
+Later it found a close triple that was skipped because small flow changes had been left out of the
+similarity. Those are why supply triples are verified and large losses get a run of the frequency model.
 
 ## Margin
 

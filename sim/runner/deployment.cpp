@@ -5,6 +5,7 @@
 #include "goose/standard_mapping.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/matpower_import.hpp"
+#include "grid/measurement_points.hpp"
 #include "sim/emulator/placement.hpp"
 #include "sim/equipment/record_file.hpp"
 #include "sim/runner/console_output.hpp"
@@ -38,12 +39,14 @@ GridModel generate_scenario_grid(const Scenario& scenario) {
   }
 }
 
-StationLanConfig make_station_lan(const GridModel& grid, const AddressPlan& plan, NodeId node) {
+StationLanConfig make_station_lan(const GridModel& grid, const AddressPlan& plan, NodeId node,
+                                  const std::vector<std::vector<PointId>>& substation_points) {
   const std::uint32_t address = plan.get_listen_endpoints(node)[0].address;
   const UdpLink link{{address, static_cast<std::uint16_t>(plan.base_port + node_lan_port)},
                      {address, static_cast<std::uint16_t>(plan.base_port + equipment_lan_port)}};
-  return node.role == Role::substation ? make_substation_lan_config(grid, node.index, link)
-                                       : make_detector_lan_config(grid, node.index / 2, link);
+  return node.role == Role::substation
+             ? make_substation_lan_config(node.index, substation_points[node.index], link)
+             : make_detector_lan_config(grid, node.index / 2, link);
 }
 
 }  // namespace
@@ -99,6 +102,7 @@ Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
 
 DeploymentPlan Deployment::make_deployment_plan() const {
   const bool has_multicast = scenario_.has_multicast_throughout();
+  const auto substation_points = list_substation_points(grid_);
   DeploymentPlan deployment;
   for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
     const NodeId node = get_plan().get_node(number);
@@ -110,7 +114,8 @@ DeploymentPlan Deployment::make_deployment_plan() const {
     if (node.role == Role::controller) {
       deployment.api_endpoints.push_back(get_api_endpoint(node.index));
     } else {
-      deployment.nodes.back().station_lan = make_station_lan(grid_, get_plan(), node);
+      deployment.nodes.back().station_lan =
+          make_station_lan(grid_, get_plan(), node, substation_points);
     }
   }
   return deployment;

@@ -53,10 +53,10 @@ std::vector<std::span<const T>> split_into_chunks(const std::vector<T>& items, s
 
 }  // namespace
 
-StationLanConfig make_substation_lan_config(const GridModel& grid, SubstationId substation,
+StationLanConfig make_substation_lan_config(SubstationId substation,
+                                            std::span<const PointId> substation_points,
                                             const StationLink& link) {
   StationLanConfig config{link};
-  const std::vector<PointId> substation_points = list_substation_points(grid).at(substation);
   std::vector<FeederId> feeders;
   std::vector<PointId> points;
   for (const PointId& point : substation_points) {

@@ -2,6 +2,8 @@
 
 // The point mappings that provisioning writes. A site edits them to match its equipment.
 
+#include <span>
+
 #include "config/station_lan_config.hpp"
 #include "grid/grid_model.hpp"
 
@@ -9,7 +11,9 @@ namespace ras {
 
 /// Subscribes to one control block for each feeder, and to station blocks with the frequency and
 /// the generators and branch ends at the substation. Publishes real and test commands.
-StationLanConfig make_substation_lan_config(const GridModel& grid, SubstationId substation,
+/// substation_points is the substation's element of list_substation_points.
+StationLanConfig make_substation_lan_config(SubstationId substation,
+                                            std::span<const PointId> substation_points,
                                             const StationLink& link);
 
 /// Subscribes to one control block for each contingency of the detector site. Detectors A and B

@@ -7,6 +7,7 @@
 #include "config/scheme_file.hpp"
 #include "config/toml_endpoints.hpp"
 #include "goose/standard_mapping.hpp"
+#include "grid/measurement_points.hpp"
 #include "registers/name_index.hpp"
 
 namespace ras {
@@ -64,11 +65,13 @@ class InventoryReader {
       root_.get("controller")
           .throw_error(fmt::format("must have 1 to {} entries", max_controller_count));
     }
+    const auto substation_points = list_substation_points(grid_);
     for (const TomlValue& table : root_.find_array("substation")) {
       table.check_keys({"name", "listen", "station_lan"});
       const SubstationId substation = resolve_substation(table.get("name"));
       add_node(table, {Role::substation, substation}).station_lan = make_substation_lan_config(
-          grid_, substation, parse_station_link(table.get("station_lan"), Role::substation));
+          substation, substation_points[substation],
+          parse_station_link(table.get("station_lan"), Role::substation));
     }
     for (const TomlValue& table : root_.find_array("detector")) {
       const std::uint32_t detector = resolve_detector(table);

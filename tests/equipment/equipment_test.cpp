@@ -15,6 +15,7 @@
 #include "goose/station_lan.hpp"
 #include "goose/station_lan_file.hpp"
 #include "grid/grid_file.hpp"
+#include "grid/measurement_points.hpp"
 #include "provisioning/deployment_directory.hpp"
 #include "sim/emulator/address_plan.hpp"
 #include "sim/equipment/equipment_control.hpp"
@@ -37,8 +38,10 @@ class EquipmentTest : public testing::Test {
     control.write_config(config_file);
     const std::uint32_t site = grid_.contingencies[0].detector_site;
     const SubstationId substation_id = grid_.get_feeder_substation(0);
-    substation = open_station_lan({Role::substation, substation_id},
-                                  make_substation_lan_config(grid_, substation_id, make_link(0)));
+    substation = open_station_lan(
+        {Role::substation, substation_id},
+        make_substation_lan_config(substation_id, list_substation_points(grid_)[substation_id],
+                                   make_link(0)));
     for (std::uint32_t side = 0; side < 2; ++side) {
       detectors.at(side) =
           open_station_lan({Role::detector, 2 * site + side},

@@ -57,7 +57,8 @@ TEST_F(StationLanFileTest, RoundTripsTheStandardMappingsOnEachKindOfLink) {
       EthernetLink{.interface = "eth1", .vlan_id = 5, .vlan_priority = 6}};
   for (const StationLink& link : links) {
     for (StationLanConfig config :
-         {make_substation_lan_config(grid, 3, link), make_detector_lan_config(grid, 0, link)}) {
+         {make_substation_lan_config(3, list_substation_points(grid)[3], link),
+          make_detector_lan_config(grid, 0, link)}) {
       config.subscriptions.at(0).points.at(0).scale = 1e-6;
       EXPECT_EQ(load_text(format_station_lan_config(config)), config);
     }
@@ -69,7 +70,8 @@ TEST(StandardMapping, CoversEveryPointAndFeederWithinTheMessageLimits) {
   const auto expected_points = list_substation_points(grid);
   std::size_t command_count = 0;
   for (SubstationId substation = 0; substation < grid.substations.size(); ++substation) {
-    const StationLanConfig config = make_substation_lan_config(grid, substation, UdpLink{});
+    const StationLanConfig config =
+        make_substation_lan_config(substation, list_substation_points(grid)[substation], UdpLink{});
     std::vector<PointId> points;
     for (const Subscription& subscription : config.subscriptions) {
       EXPECT_LE(subscription.points.size(), max_points_per_subscription);

@@ -12,6 +12,7 @@
 #include "goose/station_lan_file.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/matpower_import.hpp"
+#include "grid/measurement_points.hpp"
 #include "iec104/server_config.hpp"
 #include "provisioning/inventory.hpp"
 #include "registers/register.hpp"
@@ -128,7 +129,8 @@ Texts make_scheme_texts() {
 
 Texts make_station_lan_texts() {
   const UdpLink udp{{0, 102}, {1, 102}, {make_address(239, 1, 1, 1)}, "eth1", Bytes(16, 1), 1};
-  return {format_station_lan_config(make_substation_lan_config(get_sample_grid(), 0, udp)),
+  return {format_station_lan_config(
+              make_substation_lan_config(0, list_substation_points(get_sample_grid())[0], udp)),
           format_station_lan_config(make_detector_lan_config(
               get_sample_grid(), 0, EthernetLink{.interface = "eth1", .vlan_id = 1}))};
 }

@@ -123,9 +123,9 @@ nlohmann::json run_experiment(const Options& options) {
   }
   for (std::uint32_t number = 0; number < plan.get_node_count(); ++number) {
     const NodeId node = plan.get_node(number);
-    children.start([&, core = sim::find_home_core(number)] {
-      if (core && options.is_realtime && node.role != Role::controller) {
-        pin_to_core(*core);
+    children.start([&, core = sim::get_home_core(number)] {
+      if (options.design != Design::bridge && node.role != Role::controller) {
+        pin_to_core(core);
       }
       run_node(experiment, node);
     });

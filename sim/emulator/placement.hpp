@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "transport/scheduling.hpp"
 
@@ -27,9 +26,8 @@ constexpr std::size_t count_field_cores(std::size_t core_count) {
 }
 
 /// The core that a field node, its station equipment and the protection shard that delivers to it
-/// should share, so that a delivery wakes no other core. It is nullopt if this process may not
-/// use real-time priority: pinned ordinary processes wait behind whatever else has their core.
-/// journal/trip-path.md has the measurements. The first call must come from an unpinned thread.
-std::optional<int> find_home_core(std::uint32_t node_number);
+/// share, so that a delivery wakes no other core. journal/trip-path.md has the measurements. The
+/// first call must come from an unpinned thread.
+int get_home_core(std::uint32_t node_number);
 
 }  // namespace ras::sim

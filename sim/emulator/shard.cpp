@@ -51,9 +51,9 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
       }
     }
   }
-  thread_ = std::thread([this, core = find_home_core(index)] {
-    if (core && !policy_.is_batched()) {
-      pin_to_core(*core);
+  thread_ = std::thread([this, core = get_home_core(index)] {
+    if (!policy_.is_batched()) {
+      pin_to_core(core);
     }
     run();
   });

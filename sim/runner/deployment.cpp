@@ -167,8 +167,9 @@ std::filesystem::path Deployment::get_test_bed_path(const std::string& name) con
 }
 
 std::optional<int> Deployment::find_core(NodeId node) const {
-  return node.role == Role::controller ? std::nullopt
-                                       : find_home_core(get_plan().get_node_number(node));
+  return node.role == Role::controller
+             ? std::nullopt
+             : std::optional(get_home_core(get_plan().get_node_number(node)));
 }
 
 ProcessCommand Deployment::make_node_command(NodeId node) const {

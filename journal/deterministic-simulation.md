@@ -1,0 +1,77 @@
+# The deterministic simulator
+
+## Problem
+
+A real cluster plays one episode in several seconds, so a fault that needs three coincidences never
+shows. The goal was a million episodes of the production state machines, with a checker for each
+promise that neither raises false alarms nor goes blind whenever a fault is active.
+
+## When a promise applies
+
+| option | outcome |
+| --- | --- |
+| Check only episodes with no fault nearby | Simple, but it skips exactly the cases of interest. Not built. |
+| Ask each node what it knew | A node that wrongly drops a message excuses itself. Not built. |
+| **Record each delivery and loss at the node's edge** | Chosen. A substation is held to P2 if the copies reached it, whatever else was failing. A separate rule fails if nothing arrived and nothing was lost. |
+
+With this, the deadline rule applies to 96% of all pairs of event and substation, and the
+one-version rule to 93% of table trips. The summary prints the skipped share, and the quick test
+fails if a rule skips over 80%.
+
+## Product faults that it found
+
+All were found in the first 5,000 seeds.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A controller crashes | With every substation silent, rounding read the first of no bus groups. | Test the gap directly. |
+| Restored feeders trip again | A detector that missed a push pinned the older table, which won, and joined its event to the restored episode. | The newer pin wins (`episodes.md`). |
+| Two versions in one episode, with no partition | The controllers lost an event in a power loss. One detector remembered it and its restarted partner did not. Neither copy was held. | A copy that reopens an episode is held, and loses to the other. |
+| Over-shed after a make-up | A substation came back and opened its replaced targets at the episode's next event. | The controllers send it the exclusion. |
+| Over-shed after a second make-up | An excluded feeder that had opened after all was replaced again. | Count it as shed. |
+| Make-up for feeders that had opened | The infeed baseline predated a reclose, or a lost unit in the silent area had returned. | No infeed evidence in either case. |
+| A closed feeder reported as tripped | The outcome came from an earlier event, before a reclose. | Such an outcome needs telemetry that shows the breaker open. |
+| Reports for the wrong targets | A leader's committed record overwrote a follower's better copy. | Merge them. |
+| An under-frequency trip after the frequency had recovered | The sample had waited through a pause. | Ignore samples over 250 ms old. |
+
+For the replaced targets, the cheaper fix was to let an event open only the feeders that it adds to
+the entry. That was rejected: with the controllers down nothing makes up the earlier event, and the
+later one would then be under-shed as well.
+
+## Limits that it showed, which remain
+
+- A later event can reach a returning substation before its exclusion does. Its feeders then open
+  as well as their replacements.
+- If both detectors of a site lack the table that closed an episode, their event joins that episode
+  even after a restoration, and the restored feeders trip again. Making a restoration wait for every
+  detector would close this, but one dead detector would then block it for 10 s.
+- A leader that has missed an event can read its effect as a failed shed, and order a make-up.
+- A snapshot taken within a few hundred ms of a large reclose can mix old generator readings with
+  new ones. One table put a 44 MW unit at 18 MW, and the frequency fell to 47.7 Hz. It raised
+  `telemetry_spike` and `flow_mismatch`, but did not alarm the case.
+- A substation that starts on a clock that is seconds slow accepts a replay of an event from that
+  time, until round trips correct it. Its stored counts refuse the events for which it has reclosed.
+
+## Wrong guesses, in the checkers
+
+Each of these first looked like a product fault.
+
+- Frequencies of 48.7 Hz with nothing shed suggested that tables credit degraded substations which
+  then recover. They do not. With load still shed, the frequency model takes a lost unit's scheduled
+  output and the power flow its reduced one, so the frequency rule now needs a restored grid.
+- A node that starts 60 ms off was counted as corrected. Round trips cannot show that error, so it
+  still waits out a hold and is late. It now counts as having a wrong clock.
+- A reclose was required to follow a covering table that had been *sent*. After a full disk, several
+  versions commit at once and only the newest is pushed.
+
+## Speed
+
+The target was 9.6 ms of CPU time for each episode. All figures are from a saturated 32-core VM.
+
+| change | ms for each episode |
+| --- | --- |
+| first version | 17 to 21 |
+| reuse the zstd contexts (creating one executes CPUID, which the hypervisor traps: 11% of the profile), and deliver only the faster plane's copy of messages other than notices, in 90% of runs | 14.6 to 16 |
+
+The two were not timed apart. What remains is flat: arming 16%, consensus 17%, allocation 17%,
+and the checkers 2%. The simulator's own queue is 3%.

@@ -31,6 +31,7 @@ void Consensus::handle_status(PeerId peer, const PeerStatus& status, Duration no
   if (status.restart_count != peers_[peer].status.restart_count) {
     ++round_;
   }
+  now_ = now;
   peers_[peer].status = status;
   peers_[peer].heard_at = now;
   observe_term(status.term);
@@ -41,6 +42,7 @@ void Consensus::observe_term(Term term) {
     return;
   }
   log_.set_hard_state({term, std::nullopt});
+  term_adopted_at_ = now_;
   if (role_ != NodeRole::recovering) {
     role_ = NodeRole::follower;
     election_deadline_.reset();

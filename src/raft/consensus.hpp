@@ -140,6 +140,7 @@ class Consensus {
   /// A follower's time to campaign, or the end of a candidate's first timeout.
   std::optional<Duration> election_deadline_;
   Duration abdicated_until_{};
+  std::optional<Duration> term_adopted_at_;
   std::optional<Subscription> subscription_;
   std::uint64_t request_count_ = 0;
 };

@@ -81,7 +81,10 @@ void Consensus::advance_follower() {
   if (subscription_ || !has_pre_vote_majority()) {
     election_deadline_.reset();
   } else if (!election_deadline_) {
-    election_deadline_ = now_ + draw_campaign_delay();
+    // News of a term can overtake its candidate's own status, by way of a third node. Two nodes
+    // that campaign on such news depose each other for ever.
+    const Duration earliest = term_adopted_at_ ? *term_adopted_at_ + campaign_spacing : now_;
+    election_deadline_ = std::max(now_, earliest) + draw_campaign_delay();
   } else if (now_ >= *election_deadline_) {
     log_.set_hard_state({get_term() + 1, config_.self});
     role_ = NodeRole::candidate;

@@ -119,6 +119,17 @@ TEST_F(ConsensusTest, VotesOnceAndOnlyForALogThatIsNotBehind) {
   EXPECT_EQ(node_->get_log().get_hard_state(), (HardState{3, 2}));
 }
 
+TEST_F(ConsensusTest, WaitsForTheCandidateOfATermThatOthersRelay) {
+  start_recovered(make_disk(1, {}));
+  for (const PeerId peer : {3, 4}) {
+    receive(peer, {.term = 2, .role = NodeRole::follower});
+  }
+  now_ += 75ms;
+  advance();
+  receive(2, {.term = 2, .role = NodeRole::candidate});
+  EXPECT_EQ(node_->get_log().get_hard_state(), (HardState{2, 2}));
+}
+
 TEST_F(ConsensusTest, RecoveryNeedsThreeRecoveredPeersAndTheBestLog) {
   start({});
   receive(1, {.term = 1, .role = NodeRole::recovering});

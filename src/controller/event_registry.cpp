@@ -80,7 +80,11 @@ void EventRegistry::apply_claims(const EventId& event, TimePoint now) {
     if (known != events_.end() && claim.record == known->second.record) {
       known_support = claim.witnesses.size();
     }
-    if (best == nullptr || claim.witnesses.size() > best->witnesses.size()) {
+    // A degraded substation acts on the first copy, without waiting for one with a real pin.
+    const bool is_superseded = known != events_.end() &&
+                               claim.record.pin.version == default_version &&
+                               known->second.record.pin.version != default_version;
+    if (!is_superseded && (best == nullptr || claim.witnesses.size() > best->witnesses.size())) {
       best = &claim;
     }
   }

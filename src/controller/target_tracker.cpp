@@ -12,9 +12,6 @@ namespace {
 /// before the event expires.
 constexpr std::array<Duration, 2> repeat_delays = {200ms, 290ms};
 
-/// Every feeder reports at least once a second.
-constexpr Duration max_position_age = 1200ms;
-
 TargetStatus to_status(TripOutcome outcome) {
   return outcome == TripOutcome::tripped ? TargetStatus::tripped : TargetStatus::breaker_failed;
 }
@@ -193,7 +190,9 @@ void TargetTracker::update_targets(Event& event, TimePoint now) {
   const auto episode = registry_.get_log().find_episode(record.id);
   std::vector<const Event*> siblings{&event};
   for (const EventRecord& other : episode) {
-    if (other.id != record.id && events_.contains(other.id)) {
+    // A feeder that a much earlier event has tripped may have been restored since.
+    if (other.id != record.id && events_.contains(other.id) &&
+        other.detected_at + timing::settling_time > record.detected_at) {
       siblings.push_back(&events_.at(other.id));
     }
   }
@@ -205,8 +204,7 @@ void TargetTracker::update_targets(Event& event, TimePoint now) {
     std::optional<TargetStatus> status = event.progress.targets.at(feeder).status;
     for (const Event* const sibling : siblings) {
       const auto outcome = sibling->outcomes.find(feeder);
-      if (outcome != sibling->outcomes.end() &&
-          !may_have_reclosed(feeder, sibling->progress.record, record)) {
+      if (outcome != sibling->outcomes.end()) {
         status = std::max(status, std::optional(to_status(outcome->second)));
       }
     }
@@ -225,20 +223,6 @@ void TargetTracker::update_targets(Event& event, TimePoint now) {
     is_busy_ |= status <= TargetStatus::unconfirmed;
     return status == TargetStatus::tripped;
   });
-}
-
-bool TargetTracker::may_have_reclosed(FeederId feeder, const EventRecord& tripping_event,
-                                      const EventRecord& event) const {
-  // A detector that lacks the current table can join an event to an episode that was restored.
-  const TimePoint covered_at = tripping_event.detected_at + timing::settling_time;
-  if (event.detected_at < covered_at) {
-    return false;
-  }
-  const auto& restorations = context_.state.get_orders().restorations;
-  const auto restoration = restorations.find(context_.model.get_feeder_zone(feeder));
-  return !context_.consensus.is_caught_up || !context_.consensus.leader ||
-         !context_.is_shown_open(feeder, event.detected_at - max_position_age) ||
-         (restoration != restorations.end() && restoration->second > covered_at);
 }
 
 void TargetTracker::report_status(Event& event, FeederId feeder, TargetStatus status,

@@ -61,9 +61,6 @@ class TargetTracker {
   Deadlines get_deadlines(const TrackedEvent& event, TimePoint now) const;
   void add_target(Event& event, FeederId feeder, const Deadlines& deadlines);
   void update_targets(Event& event, TimePoint now);
-  /// Whether a feeder that one event has tripped may have been closed again before another.
-  bool may_have_reclosed(FeederId feeder, const EventRecord& tripping_event,
-                         const EventRecord& event) const;
   void report_status(Event& event, FeederId feeder, TargetStatus status, TimePoint now);
   void repeat_event(Event& event, TimePoint now);
 

@@ -33,19 +33,23 @@ bool is_same_record(const EventRecord& first, const EventRecord& second) {
 TimePoint find_learning_time(const NodeTrace& node, const AnalyzedEvent& event, TimePoint time) {
   const TimePoint correction_deadline =
       event.detection->time + limits::trip_deadline - limits::clock_tolerance;
+  TimePoint learned_at = no_deadline;
   bool is_first = true;
   for (const RecordCopy& copy : get_copies(node.received_copies, event.record.id)) {
     if (copy.time < node.started_at.get_value(time)) {
       continue;
     }
-    const bool can_correct = copy.time <= correction_deadline &&
-                             node.clock_quality.get_value(copy.time) == ClockQuality::exact;
-    if (is_same_record(copy.record, event.record) && (is_first || can_correct)) {
-      return copy.time;
+    const bool is_same = is_same_record(copy.record, event.record);
+    const bool is_exact = node.clock_quality.get_value(copy.time) == ClockQuality::exact;
+    if (!is_same && !is_exact) {
+      return no_deadline;  // The node cannot tell whether this copy is late.
+    }
+    if (is_same && (is_first || (is_exact && copy.time <= correction_deadline))) {
+      learned_at = std::min(learned_at, copy.time);
     }
     is_first = false;
   }
-  return no_deadline;
+  return learned_at;
 }
 
 template <typename Predicate>
@@ -168,14 +172,18 @@ bool Analysis::has_heard_in_time(const NodeTrace& node, const Prefix& prefix) co
   const TimePoint end = prefix.get_last_time() + limits::trip_deadline;
   const auto is_heard = [&](const AnalyzedEvent& event) {
     const TimePoint time = event.detection->time;
-    const auto has_exact_sender = [&](const RecordCopy& copy) {
-      return trace.get_node(copy.sender).clock_quality.get_value(copy.time) == ClockQuality::exact;
-    };
-    return find_learning_time(node, event, end) <= time + limits::max_delay &&
+    return find_learning_time(node, event, end) <= time + limits::max_delay;
+  };
+  const auto has_exact_sender = [&](const RecordCopy& copy) {
+    return trace.get_node(copy.sender).clock_quality.get_value(copy.time) == ClockQuality::exact;
+  };
+  // A detector on a wrong clock can also date a later event before the prefix's last.
+  const auto is_dated_exactly = [&](const AnalyzedEvent& event) {
+    return event.detection->time < prefix.get_first_time() || event.detection->time > end ||
            std::ranges::all_of(get_copies(trace.sent_copies, event.record.id), has_exact_sender);
   };
   return is_working(node, prefix.get_first_time(), end, ClockQuality::exact) &&
-         std::ranges::all_of(prefix, is_heard);
+         std::ranges::all_of(prefix, is_heard) && std::ranges::all_of(events_, is_dated_exactly);
 }
 
 bool Analysis::has_bitmap(const NodeTrace& node, const Prefix& prefix, TimePoint time) {

@@ -40,7 +40,7 @@ bool is_late_target(const Analysis& analysis, const Prefix& episode, const Comma
   const Prefix expired(episode.data(), expired_count);
   return trace.command.cause == TripCause::table && !expired.empty() &&
          analysis.compute_targets(expired)[trace.command.feeder] &&
-         !analysis.find_excluded_feeders(episode, trace.time)[trace.command.feeder];
+         !analysis.find_excluded_feeders(episode, trace.time - 1us)[trace.command.feeder];
 }
 
 /// An event that the leader has missed unbalances the infeed from which it infers a failed shed.

@@ -56,8 +56,7 @@ void check_command_version(const Analysis& analysis, const CommandTrace& trace,
                        prefix.get_pin().version);
   };
   const auto is_selected_by = [&](const TableId& table) {
-    const auto contingencies =
-        list_earlier_contingencies(analysis.trace, table, prefix.get_last_time());
+    const auto contingencies = list_earlier_contingencies(analysis.trace, table, trace.time);
     return command.cause == TripCause::makeup ||
            analysis.compute_entry(table, contingencies)[command.feeder];
   };

@@ -62,10 +62,8 @@ def create_scratch_copy(directory: Path) -> None:
     run_quietly(["cmake", "-S", str(directory), "-B", str(directory / "build"), *options])
 
 
-def simulate_mutation(
-    directory: Path, substitutions: list[Substitution], seed_count: int, thread_count: int
-) -> str:
-    """Returns the violations as text, which is empty if there are none."""
+def build_mutation(directory: Path, substitutions: list[Substitution], thread_count: int) -> Path:
+    """Returns the path of the simulator. The sources are left unchanged."""
     contents = apply_substitutions(directory, substitutions)
     originals = {file: (directory / file).read_text() for file in contents}
     for file, content in contents.items():
@@ -73,9 +71,14 @@ def simulate_mutation(
     run_quietly(["ninja", "-C", str(directory / "build"), f"-j{thread_count}", "ras-simulate"])
     for file, content in originals.items():
         (directory / file).write_text(content)
+    return directory / "build/bin/ras-simulate"
+
+
+def find_violations(simulator: Path, seed_count: int, thread_count: int) -> str:
+    """Returns the violations as text, which is empty if there are none."""
     result = subprocess.run(
         [
-            directory / "build/bin/ras-simulate",
+            simulator,
             f"--seeds={seed_count}",
             f"--threads={thread_count}",
         ],
@@ -101,6 +104,9 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help=f"default: all of {', '.join(mutations)}")
     parser.add_argument("--seeds", type=int, default=1000, help="for each mutation")
     parser.add_argument("--threads", type=int, default=os.cpu_count())
+    parser.add_argument(
+        "--output-directory", type=Path, help="only build, and leave the simulators here"
+    )
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - set(mutations):
         parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
@@ -112,9 +118,12 @@ def main() -> int:
         os.environ.update(CCACHE_BASEDIR=directory, CCACHE_NOHASHDIR="1")
         create_scratch_copy(Path(directory))
         for name in ["unchanged", *(arguments.names or mutations)]:
-            violations = simulate_mutation(
-                Path(directory), mutations.get(name, []), arguments.seeds, arguments.threads
-            )
+            simulator = build_mutation(Path(directory), mutations.get(name, []), arguments.threads)
+            if arguments.output_directory:
+                arguments.output_directory.mkdir(parents=True, exist_ok=True)
+                run_quietly(["strip", "-o", str(arguments.output_directory / name), str(simulator)])
+                continue
+            violations = find_violations(simulator, arguments.seeds, arguments.threads)
             has_passed &= bool(violations) == (name in mutations)
             print(f"| {name} | {violations or 'no violation'} |", flush=True)
     return 0 if has_passed else 1

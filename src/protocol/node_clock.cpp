@@ -64,6 +64,11 @@ void NodeClock::apply_bounds(Duration monotonic) {
       return;
     }
   }
+  // One wrong controller and one wide interval can form a majority for a wrong offset.
+  if (is_confirmed_ && !is_estimated_ &&
+      std::ranges::count_if(bounds_, is_current) - count_support(offset_) < majority) {
+    return;
+  }
   // Marzullo's algorithm: the best-supported interval starts at one of the lower bounds.
   const Duration lower = std::ranges::max(bounds_, {}, [&](const auto& bounds) {
                            return count_support(bounds.lower);

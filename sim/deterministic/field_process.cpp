@@ -60,6 +60,7 @@ void FieldProcess::handle_message(const ReceivedMessage& message, std::size_t /*
   if (const auto* const order = std::get_if<BreakerOrder>(&message.message);
       order != nullptr && order->is_exclusion && get_program_time() <= order->expires_at) {
     for (const FeederId feeder : order->feeders) {
+      world_.log("{} hears that feeder {} is excluded", to_string(id_), feeder);
       trace_.exclusions.push_back({world_.get_time(), feeder, order->event->id});
     }
   }

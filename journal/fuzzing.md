@@ -1,0 +1,32 @@
+# Fuzzing and sanitizers
+
+**Problem.** Every decoder runs on bytes from a network or a user, and the test suites feed them mostly valid input.
+
+## Reaching the code
+
+Mutation cannot pass a signature, a checksum or zstd, so a fuzzer on raw datagrams tests only the outermost check.
+Each such layer has two targets: one on the raw bytes, and one that applies the layer to the fuzzer's input. The state
+machines take a MessagePack script of timed messages, and every message that they emit is sealed, which checks that
+it fits in a datagram. Seeds come from the project's encoders at run time, so no corpus is committed or goes stale.
+
+Mutated packets are not fed to the consensus core. It aborts by design when an authenticated peer breaks the
+protocol, so each finding would be that assumption.
+
+## What was found
+
+- **A read past the end of a datagram, before authentication**, after 11,160 inputs. msgpack-cxx converts a string to
+  `std::array<unsigned char, N>` by copying N bytes whatever the string's length. A table fragment is decoded
+  before its signature is checked, and its signature is such an array. We had assumed that the library checked
+  sizes. `common/codec.hpp` now has its own adaptor, which requires binary of exactly N bytes.
+- **Two classes named `ras::Substation`**, the grid's record and the state machine, found when one fuzz program needed
+  both. No file had included both headers, so it compiled, but `ras-substation` linked both. The state machine
+  is now `SubstationNode`.
+- **A property test that read an empty vector**, reported by both sanitizers: `RC_ASSERT(a || b)` evaluates `b` even
+  when `a` holds.
+
+The hand-written BER, IEC 104, MATPOWER and CSV parsers gave nothing in two to four minutes each. The one memory
+error was in the layer that a library was chosen to make safe.
+
+g++ 12 with AddressSanitizer and UndefinedBehaviorSanitizer compiled 71 of 365 files in 9 minutes on the loaded host,
+and was abandoned for the fuzzer's clang build. There `ras-sim` does not link, because clang 19 and Debian's fmt
+disagree on one symbol of `fmt::format_to`; the unit tests do not need it.

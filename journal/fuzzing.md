@@ -24,7 +24,7 @@ protocol, so each finding would be that assumption.
 - **A property test that read an empty vector**, reported by both sanitizers: `RC_ASSERT(a || b)` evaluates `b` even
   when `a` holds.
 
-The hand-written BER, IEC 104, MATPOWER and CSV parsers gave nothing in two to four minutes each. The one memory
+Our own BER, IEC 104, MATPOWER and CSV code gave nothing in two to four minutes each. The one memory
 error was in the layer that a library was chosen to make safe.
 
 g++ 12 with AddressSanitizer and UndefinedBehaviorSanitizer compiled 71 of 365 files in 9 minutes on the loaded host,

@@ -9,7 +9,7 @@ namespace ras {
 
 void SubstationNode::execute_trip_order(const BreakerOrder& order, TimePoint now) {
   // Durable counts mean that the feeders may have been reclosed since the event.
-  if (order.event && is_covered(durable_counts_, order.event->id)) {
+  if (order.event && !order.is_exclusion && is_covered(durable_counts_, order.event->id)) {
     count_drop(DropCause::expired);
     return;
   }

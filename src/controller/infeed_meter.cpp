@@ -33,7 +33,7 @@ double get_median(std::vector<double> values) {
 struct InfeedMeter::Comparison {
   const Readings& before;
   Readings after;
-  /// The episode's generators, and whether the relay has shown each to be still out.
+  /// Those lost before or in the episode, and whether the relay has shown each to be still out.
   std::map<std::uint32_t, bool> lost_generators;
   double load_drift = 0;
   double pickup_mw_per_participation = 0;
@@ -238,11 +238,15 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
   }
   Comparison comparison{*baseline, take_readings(settled_at, now)};
   comparison.estimate_trends(model);
-  for (const EventPointer& event : episode) {
-    const Contingency& contingency = model.contingencies[event->record.id.contingency];
-    if (contingency.kind != ContingencyKind::line) {
-      const PointRecord& relay =
-          *context_.telemetry.find_point({PointKind::contingency, event->record.id.contingency});
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const Contingency& contingency = model.contingencies[id];
+    const auto is_its_event = [&](const EventPointer& event) {
+      return event->record.id.contingency == id;
+    };
+    if (contingency.kind != ContingencyKind::line &&
+        (baseline->get_mw({PointKind::generator, contingency.element}) == 0 ||
+         std::ranges::any_of(episode, is_its_event))) {
+      const PointRecord& relay = *context_.telemetry.find_point({PointKind::contingency, id});
       comparison.lost_generators[contingency.element] =
           !relay.is_closed && relay.received_at >= settled_at;
     }

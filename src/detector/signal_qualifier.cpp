@@ -44,6 +44,7 @@ std::optional<Detection> SignalQualifier::qualify(const PointSample& sample,
   Detection detection{{sample.point.index, sample.operation_count}, sample.measured_at};
   // A relay's time may precede the receipt by as long as the contact was not seen closed.
   const bool is_too_early = sample.measured_at < last_closed_at_ - timing::trip_deadline &&
+                            last_closed_at_ <= received_at &&
                             received_at - last_closed_at_ < max_sample_interval;
   const bool is_too_late = sample.measured_at > received_at + timing::trip_deadline;
   if (is_time_confirmed && (is_too_early || is_too_late)) {

@@ -66,6 +66,7 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
     return std::nullopt;
   }
   has_source_answered_ = true;
+  assembly->request_count = std::min(assembly->request_count, 1U);
   assembly->section_count = fragment.manifest.section_count;
   if (!find_missing(*assembly, 1).empty()) {
     return std::nullopt;

@@ -36,9 +36,15 @@ class SubstationNode final : public FieldNode {
   /// A live event, with those of this substation's feeders that a sender's bitmap selects.
   struct LiveEvent {
     EventRecord event;
-    Version bitmap_version = default_version;
-    std::vector<FeederId> bitmap_feeders;
+    /// With the version of each, since a copy that is still to arrive may change the episode's.
+    std::vector<std::pair<Version, FeederId>> bitmap_feeders;
     bool is_test_done = false;
+  };
+
+  /// A make-up has replaced a feeder in the episode of this event.
+  struct Exclusion {
+    EventId event;
+    TimePoint issued_at{};
   };
 
   void process_notice(const EventNotice& notice, TimePoint now) override;
@@ -76,8 +82,7 @@ class SubstationNode final : public FieldNode {
   Bytes local_default_file_;
   std::vector<LiveEvent> live_events_;
   TimePoint release_at_ = no_deadline;
-  /// For each feeder that a make-up has replaced, an event of that episode.
-  std::map<FeederId, EventId> exclusions_;
+  std::map<FeederId, Exclusion> exclusions_;
 
   FileState journal_state_;
   FileState default_state_;

@@ -15,11 +15,14 @@ void SubstationNode::execute_trip_order(const BreakerOrder& order, TimePoint now
   }
   const auto event_id = order.event ? std::optional(order.event->id) : std::nullopt;
   for (const FeederId feeder : order.feeders) {
+    const auto exclusion = exclusions_.find(feeder);
+    const bool is_replaced = event_id && exclusion != exclusions_.end() &&
+                             exclusion->second.issued_at >= order.issued_at;
     if (order.is_exclusion) {
-      if (event_id) {
-        exclusions_[feeder] = *event_id;
+      if (event_id && !is_replaced) {
+        exclusions_[feeder] = {*event_id, order.issued_at};
       }
-    } else if (breakers_.get_last_command_time(feeder) < order.issued_at) {
+    } else if (!is_replaced && breakers_.get_last_command_time(feeder) < order.issued_at) {
       breakers_.trip({feeder, BreakerAction::trip, event_id, order.version, order.cause,
                       std::min(order.expires_at, now + timing::event_life)},
                      order.event, now, actions_.commands);

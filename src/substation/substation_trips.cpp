@@ -50,15 +50,11 @@ void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {
       continue;
     }
     live.event = merge_copies(live.event, notice.event);
-    const auto prefix = events_.find_prefix(live.event.id);
-    const Version version = (prefix.empty() ? live.event : prefix.front()).pin.version;
-    if (std::exchange(live.bitmap_version, version) != version) {
-      live.bitmap_feeders.clear();
-    }
     for (const FeederId feeder : breakers_.get_feeders()) {
-      if (notice.targets.version == version && contains_feeder(notice.targets, feeder) &&
-          std::ranges::count(live.bitmap_feeders, feeder) == 0) {
-        live.bitmap_feeders.push_back(feeder);
+      const std::pair target(notice.targets.version, feeder);
+      if (contains_feeder(notice.targets, feeder) &&
+          std::ranges::count(live.bitmap_feeders, target) == 0) {
+        live.bitmap_feeders.push_back(target);
       }
     }
   }
@@ -116,8 +112,12 @@ Version SubstationNode::select_targets(std::span<const EventRecord> prefix, Time
     table_receiver_.request_table(pin, now);
     const LiveEvent* const live = find_live_event(event.id);
     selection_.clear();
-    if (live != nullptr && live->bitmap_version == pin.version) {
-      selection_ = live->bitmap_feeders;
+    if (live != nullptr) {
+      for (const auto& [version, feeder] : live->bitmap_feeders) {
+        if (version == pin.version) {
+          selection_.push_back(feeder);
+        }
+      }
     }
     return pin.version;
   }
@@ -157,8 +157,9 @@ void SubstationNode::trip_targets(std::span<const EventRecord> prefix, TimePoint
     // The local default was computed earlier, and a feeder may have started to export since.
     const bool is_exporting = version == default_version && breakers_.get_load_mw(feeder) < 0;
     const auto exclusion = exclusions_.find(feeder);
-    const bool is_replaced = version != default_version && exclusion != exclusions_.end() &&
-                             std::ranges::count(episode, exclusion->second, &EventRecord::id) > 0;
+    const bool is_replaced =
+        version != default_version && exclusion != exclusions_.end() &&
+        std::ranges::count(episode, exclusion->second.event, &EventRecord::id) > 0;
     if (!is_commanded && !is_exporting && !is_replaced) {
       breakers_.trip(make_trip_command(feeder, event, version), event, now, actions_.commands);
     }

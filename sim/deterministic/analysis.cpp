@@ -112,7 +112,7 @@ std::vector<TableId> Analysis::list_tables(Version version, TimePoint until) con
   for (const auto& [id, table] : trace.tables) {
     // A controller uses a new local default even if no field node has requested it.
     if (id.version == version &&
-        (version == default_version ? table.first_stored_at <= until
+        (version == default_version ? table.computed_at <= until
                                     : table.holder_mask_at_release.has_value())) {
       tables.push_back(id);
     }

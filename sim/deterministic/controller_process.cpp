@@ -60,8 +60,9 @@ void ControllerProcess::write_to_disk(const raft::WriteRequest& request) {
     if (const auto* const commit = std::get_if<CommitTable>(&command)) {
       world_.record_table(commit->table).holder_mask |= 1U << id_.index;
     } else if (const auto* const makeup = std::get_if<CommitMakeup>(&command)) {
-      world_.log("{} stores a make-up for {}: {} replaced by {}", to_string(id_), to_string(makeup->order.event->id),
-                 makeup->excluded_feeders, makeup->order.feeders);
+      world_.log("{} stores a make-up for {}: {} replaced by {}", to_string(id_),
+                 to_string(makeup->order.event->id), makeup->excluded_feeders,
+                 makeup->order.feeders);
     }
   }
 }
@@ -102,11 +103,16 @@ void ControllerProcess::execute_output() {
                 });
   }
   for (Computation& computation : output.computations) {
-    schedule_local_input(world_.random.draw_duration(1ms, 200ms),
-                         [this, run = std::move(computation.run)] {
-                           controller_->handle_computation_result(run(1), read_monotonic());
-                           execute_output();
-                         });
+    schedule_local_input(
+        world_.random.draw_duration(1ms, 200ms), [this, run = std::move(computation.run)] {
+          ComputationResult result = run(1);
+          if (const auto* const commit =
+                  result.command ? std::get_if<CommitTable>(&*result.command) : nullptr) {
+            world_.record_table(commit->table);
+          }
+          controller_->handle_computation_result(std::move(result), read_monotonic());
+          execute_output();
+        });
   }
   for (const Milestone& milestone : output.milestones) {
     if (const auto* const pushed = std::get_if<VersionPushed>(&milestone)) {

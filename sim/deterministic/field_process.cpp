@@ -58,7 +58,8 @@ void FieldProcess::handle_message(const ReceivedMessage& message, std::size_t /*
     record_fragment(*fragment);
   }
   if (const auto* const order = std::get_if<BreakerOrder>(&message.message);
-      order != nullptr && order->is_exclusion && get_program_time() <= order->expires_at) {
+      order != nullptr && order->is_exclusion && get_program_time() <= order->expires_at &&
+      get_program_time() >= order->issued_at - 100ms) {
     for (const FeederId feeder : order->feeders) {
       world_.log("{} hears that feeder {} is excluded", to_string(id_), feeder);
       trace_.exclusions.push_back({world_.get_time(), feeder, order->event->id});

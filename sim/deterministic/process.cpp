@@ -175,7 +175,7 @@ void Process::record_clock_quality() {
   ClockQuality quality = ClockQuality::exact;
   if (start_clock_error_ != 0us) {
     const Duration error = get_program_time() - world_.get_time() - wall_clock_bias_;
-    if (error == 0us) {
+    if (error == 0us && wall_clock_error_ == 0us) {
       start_clock_error_ = 0us;
     } else {
       // Round trips cannot expose a small error, so a node may keep one without knowing it.

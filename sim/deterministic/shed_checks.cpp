@@ -39,8 +39,7 @@ bool is_late_target(const Analysis& analysis, const Prefix& episode, const Comma
   });
   const Prefix expired(episode.data(), expired_count);
   return trace.command.cause == TripCause::table && !expired.empty() &&
-         analysis.compute_targets(expired)[trace.command.feeder] &&
-         !analysis.find_excluded_feeders(episode, trace.time - 1us)[trace.command.feeder];
+         analysis.compute_targets(expired)[trace.command.feeder];
 }
 
 /// An event that the leader has missed unbalances the infeed from which it infers a failed shed.
@@ -91,11 +90,14 @@ Shed measure_shed(const Analysis& analysis, const Prefix& episode) {
     shed.is_from_one_table &= node.clock_quality.get_value(trace.time) != ClockQuality::wrong &&
                               (command.cause != TripCause::makeup ||
                                have_controllers_heard(analysis.trace, episode, trace.time));
+    const bool has_failed_before = shed.failed_feeders[command.feeder];
     shed.failed_feeders[command.feeder] = !trace.has_operated && !shed.feeders[command.feeder];
     if (trace.has_operated && !shed.feeders[command.feeder]) {
       shed.total_mw += trace.load_mw;
       shed.feeders.set(command.feeder);
-      shed.late_feeders[command.feeder] = is_late_target(analysis, episode, trace);
+      shed.late_feeders[command.feeder] =
+          (has_failed_before || is_late_target(analysis, episode, trace)) &&
+          !analysis.find_excluded_feeders(episode, trace.time - 1us)[command.feeder];
     }
   }
   return shed;

@@ -106,13 +106,13 @@ struct NodeTrace {
   std::vector<Exclusion> exclusions;
 };
 
-/// A table that some controller has stored. It may never have committed.
+/// A table that some leader has computed. It may never have committed.
 struct TableTrace {
   TableHeader header;
   ComputedTable content;
   /// The section of each fragment, by leaf index.
   std::vector<std::uint32_t> fragment_sections;
-  TimePoint first_stored_at{};
+  TimePoint computed_at{};
   /// Bit n is set once controller n has stored it durably.
   std::uint32_t holder_mask = 0;
   /// holder_mask when its first fragment left a controller.

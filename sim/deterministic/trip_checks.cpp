@@ -111,7 +111,7 @@ bool is_covered_by_then(const Trace& trace, const EventId& event, TimePoint time
     const TableHeader& header = entry.second.header;
     const auto count = header.covered_counts.find(event.contingency);
     return 2U * std::popcount(entry.second.holder_mask) > trace.numbering.controller_count &&
-           entry.second.first_stored_at <= time && header.activation_time <= time &&
+           entry.second.computed_at <= time && header.activation_time <= time &&
            count != header.covered_counts.end() && count->second >= event.operation_count;
   });
 }

@@ -58,7 +58,8 @@ struct InfeedMeter::Comparison {
     for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
       const PointId point{PointKind::generator, index};
       const double participation = model.generators[index].participation;
-      if (participation > 0 && after.get_mw(point) != 0 && !std::isnan(get_change_mw(point))) {
+      if (participation > 0 && before.get_mw(point) != 0 && after.get_mw(point) != 0 &&
+          !std::isnan(get_change_mw(point))) {
         pickups.push_back(get_change_mw(point) / participation);
       }
     }

@@ -34,7 +34,8 @@ bool SubstationNode::is_redundant(const EventNotice& notice, Duration monotonic)
   if (!FieldNode::is_redundant(notice, monotonic)) {
     return false;
   }
-  const TableId& table = events_.find_prefix(notice.event.id).front().pin;
+  // The bitmap's own table counts, since its version may yet become the episode's.
+  const TableId& table = (notice.episode.empty() ? notice.event : notice.episode.front()).pin;
   return tables_.find(table) != nullptr ||
          std::ranges::none_of(breakers_.get_feeders(), [&](FeederId feeder) {
            return contains_feeder(notice.targets, feeder);

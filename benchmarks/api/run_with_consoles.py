@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import ssl
+import statistics
 import subprocess
 import tempfile
 import threading
@@ -55,6 +56,21 @@ class Console(threading.Thread):
                 time.sleep(0.2)
 
 
+def compute_report_medians_ms(directory: Path) -> list[float]:
+    """For each controller, the median time from a detection to a target's first report."""
+    detections, reports = (
+        map(json.loads, (directory / f"{name}.jsonl").read_text().splitlines())
+        for name in ("detections", "reports")
+    )
+    detected_at_us = {record["event_id"]: record["time_us"] for record in detections}
+    delays_ms: dict[int, dict[tuple[str, int], float]] = {}
+    for report in reports:
+        delay_ms = (report["time_us"] - detected_at_us[report["event_id"]]) / 1000
+        target = (report["event_id"], report["feeder"])
+        delays_ms.setdefault(report["controller"], {}).setdefault(target, delay_ms)
+    return [round(statistics.median(delays_ms[index].values()), 1) for index in sorted(delays_ms)]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--consoles", type=int, default=50, help="the first one is stalled")
@@ -73,10 +89,12 @@ def main() -> None:
         for console in consoles:
             console.join()
         summary = json.loads(Path(directory, "summary.json").read_text())
+        medians_ms = compute_report_medians_ms(Path(directory))
     read_count = sum(console.read_count for console in consoles)
     print(f"{console_count} consoles, {read_count} reads, exit status {run.returncode}")
     for name in ("trip_latency_ms", "event_overhead_ms", "report_latency_ms"):
         print(f"  {name}: p50 {summary[name]['p50']:.1f}, max {summary[name]['max']:.1f}")
+    print(f"  report_latency_ms, p50 by controller: {medians_ms}")
 
 
 if __name__ == "__main__":

@@ -15,7 +15,16 @@ Stream IDs belong to one controller and one start. A cluster-wide ID would need 
 they must not wait for it. So a client that moves to another controller is reset, and reads the state again.
 
 I first left stream threads at normal priority, reasoning that formatting a batch takes a fraction of a millisecond. On a busy host
-rated runs then delivered reports up to 240 ms late: the cost was the wait for a core, not the work. They now run at the lowest real-time priority.
+rated runs then delivered reports up to 240 ms late: the cost was the wait for a core, not the work. My second guess was the
+lowest real-time priority, which is below the test bed's feeders and emulator. That was wrong too:
+
+| stream priority | report p50 at rated size, no consoles | with 50 consoles | demo on 2 cores, slowest report |
+| --- | --- | --- | --- |
+| 1 | 61, 60 ms | 79, 100 ms | 322, 198, 195 ms: failed |
+| `report_stream_priority`, just below the controller's own thread | 55, 55, 60 ms | 60, 55 ms | 130 ms: passed |
+
+Other priorities and the test bed's core placement changed between the rows, so the gain is not this change's alone. A third run with consoles in the second row
+did not finish within my 62 s timeout, while the host's load average rose from 220 to 418.
 
 What is derived from a table (decoding, the matrix, the JSON) is cached for each version. The first read of the matrix took 9 ms and of a
 whole table 36 ms, and a version lasts 2 s, so 50 consoles without the cache would take about a quarter of a core for the matrix alone.
@@ -50,4 +59,4 @@ feeder choices that the table keeps from earlier versions. The two can still fal
 
 Replicated accounts would need no copying. But the recovery override is needed exactly when there is no quorum, and a controller on an old
 disk would accept a removed user. So accounts are a provisioned file, and a session is a signed cookie that any controller can check.
-The price: a change must be copied to five machines, and a logout is known to one controller only.
+The cost: a change must be copied to five machines, and a logout is known to one controller only.

@@ -26,6 +26,14 @@ too). That is the sum of its parts: 600 ms of silence, the last heartbeat and th
 statuses in flight, one round trip for votes and one for the empty entry. A voter requests the
 candidate's log along with its vote, which saves a third round trip.
 
+**The fixed order had a livelock**, which 20,000 seeds of the consensus test never met, because its
+delays are uniform. The whole-scheme simulator also draws networks of only 5 ms and 80 ms paths, and
+found it in about 1 run in 13,000: terms reached 3,000 with no leader. Two nodes 80 ms apart each
+heard of the other's new term in 10 ms through a third. Neither the third nor they had yet heard the
+candidate, so each saw a leaderless majority, ranked itself first and campaigned. Random timeouts
+would have hidden this. A node now waits 200 ms after adopting a term, which changed none of the
+figures above.
+
 ## Entries
 
 The receiver requests a stream from a position, and the source keeps sending. The same mechanism

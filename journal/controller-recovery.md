@@ -51,4 +51,5 @@ states in 1.7 s.
 | variant | result |
 | --- | --- |
 | the rule, two restarts | holds |
+| the rule, three restarts (`-DMAX_RESTARTS=3`; not in the test suite) | holds; 45,913,112 states in 376 s |
 | no recovery; two peers; any three peers; no log adoption; no rounds | each loses a commit |

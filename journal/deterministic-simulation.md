@@ -20,7 +20,7 @@ fails if a rule skips over 80%.
 
 ## Product faults that it found
 
-All were found in the first 5,000 seeds.
+The first 5,000 seeds showed these.
 
 | fault | cause | fix |
 | --- | --- | --- |
@@ -30,9 +30,25 @@ All were found in the first 5,000 seeds.
 | Over-shed after a make-up | A substation came back and opened its replaced targets at the episode's next event. | The controllers send it the exclusion. |
 | Over-shed after a second make-up | An excluded feeder that had opened after all was replaced again. | Count it as shed. |
 | Make-up for feeders that had opened | The infeed baseline predated a reclose, or a lost unit in the silent area had returned. | No infeed evidence in either case. |
-| A closed feeder reported as tripped | The outcome came from an earlier event, before a reclose. | Such an outcome needs telemetry that shows the breaker open. |
+| A closed feeder reported as tripped | The outcome came from an earlier event, before a reclose. | Ignore the outcomes of events over 600 ms earlier. Two attempts to tell from telemetry whether a reclose had happened each failed on a later seed. |
 | Reports for the wrong targets | A leader's committed record overwrote a follower's better copy. | Merge them. |
 | An under-frequency trip after the frequency had recovered | The sample had waited through a pause. | Ignore samples over 250 ms old. |
+
+The next 120,000 seeds showed these, most of them once or twice.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| No leader is ever elected | News of a term overtook its candidate (`consensus.md`). | Wait for the candidate. |
+| Targets never reported | Degraded substations act on the first copy of an event, and their confirmations outvoted its real pin. | A version 0 claim does not replace a real pin. |
+| A right clock is moved, and holds are then skipped | One wrong controller and one wide interval formed a majority of three. | Move only when a majority contradicts the clock. |
+| An event is misdated across a table switch | The detector compared it with a time from before its clock's correction. | Ignore that time. |
+| A late trip from a bitmap | The substation dropped the bitmap of a version that won afterwards, in two places. | Keep bitmaps by version. |
+| An exclusion is ignored | The journal already covered its event, or a repeated make-up order followed a restart. | Exclusions bypass the first, and override the second. |
+| A substation stays degraded | It abandoned a table between two fragments. | Progress resets the retry count. |
+| Make-up for feeders that had opened | Units that returned from an earlier outage distorted the estimate of pick-up. | Leave them out. |
+
+A change to the product shifts the course of every seed, so a seed that passes afterwards proves
+little. The evidence for each fix is its trace, and the next large run.
 
 For the replaced targets, the cheaper fix was to let an event open only the feeders that it adds to
 the entry. That was rejected: with the controllers down nothing makes up the earlier event, and the
@@ -61,6 +77,8 @@ Each of these first looked like a product fault.
   output and the power flow its reduced one, so the frequency rule now needs a restored grid.
 - A node that starts 60 ms off was counted as corrected. Round trips cannot show that error, so it
   still waits out a hold and is late. It now counts as having a wrong clock.
+- The lower bound on the shed failed when a fifth of all breakers were jammed and the zone had no
+  feeder left. It now assumes spare load.
 - A reclose was required to follow a covering table that had been *sent*. After a full disk, several
   versions commit at once and only the newest is pushed.
 

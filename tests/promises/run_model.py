@@ -1,0 +1,152 @@
+"""Indexes the valid records of a run: episodes, their targets, and the faults in force."""
+
+import math
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from run_records import group_records
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "oracle"))
+from entry_rule import Table  # noqa: E402
+
+MILLISECOND_US = 1000
+SECOND_US = 1_000_000
+
+
+@dataclass(frozen=True)
+class Target:
+    """A feeder, with the event whose prefix is the first to select it."""
+
+    feeder: int
+    event_id: str
+    detection_us: int
+    floor_us: int | None  # None if any event of the prefix had no path
+    is_open_already: bool
+    command_us: int | None  # of the first trip command since the episode began
+
+
+class Episode:
+    def __init__(self, run, record):
+        self.record = record
+        self.event_ids = record["event_ids"]
+        self.name = "episode " + ",".join(self.event_ids)
+        self.version = record["version"]
+        self.times_us = [run.detections[event_id]["time_us"] for event_id in self.event_ids]
+        self.contingencies = [run.detections[e]["contingency"] for e in self.event_ids]
+        self.commands = [trip for trip in run.trips if trip["event_id"] in self.event_ids]
+        self.operations = [trip for trip in self.commands if trip["operated"]]
+        self.targets = list(self.find_targets(run))
+        self.table = run.get_table(self.version, self.times_us[0])
+        # An episode that outlives its version continues on version 0.
+        versions = record.get("prefix_versions", [self.version] * len(self.event_ids))
+        self.prefix_tables = list(map(run.get_table, versions, self.times_us))
+
+    def find_targets(self, run):
+        selected = set()
+        for index, feeders in enumerate(self.record["prefix_feeders"][: len(self.event_ids)]):
+            prefix = self.event_ids[: index + 1]
+            for feeder in sorted(set(feeders) - selected):
+                substation = run.feeders[feeder]["substation"]
+                floors_us = [run.floors_us.get((event_id, substation)) for event_id in prefix]
+                commands_us = [
+                    command["time_us"]
+                    for command in run.commands[feeder]
+                    if command["command"] == "trip" and command["event_id"] in self.event_ids
+                ]
+                is_open_already = run.is_open(feeder, self.times_us[index]) and not commands_us
+                yield Target(
+                    feeder,
+                    prefix[-1],
+                    self.times_us[index],
+                    None if None in floors_us else floors_us[-1],
+                    is_open_already,
+                    min(commands_us, default=None),
+                )
+            selected.update(feeders)
+
+
+class Run:
+    def __init__(self, files):
+        def sort_by_time(name):
+            return sorted(files[name], key=lambda record: record["time_us"])
+
+        self.files = files
+        self.controller_count = files["run"]["controllers"]
+        self.feeders = {record["feeder"]: record for record in files["feeders"]}
+        self.detections = {record["event_id"]: record for record in sort_by_time("detections")}
+        self.floors_us = {(r["event_id"], r["substation"]): r["floor_us"] for r in files["paths"]}
+        self.steps = sort_by_time("steps")
+        self.alarms = sort_by_time("alarms")
+        self.reports = group_records(sort_by_time("reports"), "controller", "feeder")
+        self.commands = group_records(sort_by_time("breakers"), "feeder")
+        self.trips = [record for record in sort_by_time("breakers") if record["command"] == "trip"]
+        self.tables = {name: Table(document) for name, document in files["tables"].items()}
+        self.episodes = [
+            Episode(self, record)
+            for record in files["episodes"]
+            if set(record["event_ids"]) <= set(self.detections)
+        ]
+
+    def get_table(self, version, time_us):
+        """For version 0, the last local default that a version stored before time_us names."""
+        name = str(version)
+        if version == 0:
+            stored = {r["version"] for r in self.files["versions"] if r["time_us"] < time_us}
+            revisions = [v for v in stored if f"0.{v}" in self.tables]
+            name = f"0.{max(revisions)}" if revisions else name
+        return self.tables.get(name)
+
+    def is_open(self, feeder, time_us):
+        operations = [c for c in self.commands[feeder] if c["operated"] and c["time_us"] <= time_us]
+        return bool(operations) and operations[-1]["command"] == "trip"
+
+    def find_faults(self, start_actions, end_actions, start_us, end_us, node=None):
+        """The steps with one of start_actions that were in force at some time in the interval."""
+        steps = [s for s in self.steps if node in (None, *s["nodes"]) or s["action"] == "heal"]
+        faults = []
+        for index, step in enumerate(steps):
+            if step["action"] in start_actions and step["time_us"] <= end_us:
+                ends_us = (s["time_us"] for s in steps[index:] if s["action"] in end_actions)
+                if next(ends_us, math.inf) >= start_us:
+                    faults.append(step)
+        return faults
+
+    def find_partitions(self, start_us, end_us):
+        return self.find_faults({"partition"}, {"heal"}, start_us, end_us)
+
+    def is_stopped(self, node, start_us, end_us):
+        """A process gets 500 ms to start."""
+        started_us = start_us - 500 * MILLISECOND_US
+        return bool(
+            self.find_faults({"pause"}, {"resume", "restart"}, start_us, end_us, node)
+            or self.find_faults({"kill", "power_loss", "restart"}, {"restart"}, started_us, end_us, node)
+        )
+
+    def is_cut_off(self, node, source_role, start_us, end_us):
+        """Whether a partition dropped packets to node from any node of source_role."""
+        for step in self.find_partitions(start_us, end_us):
+            directions = [(step["nodes"], step["from"])]
+            if not step.get("one_way"):
+                directions.append((step["from"], step["nodes"]))
+            if len(step.get("planes", "AB")) == 2 and any(
+                node in receivers and any(sender.startswith(source_role) for sender in senders)
+                for senders, receivers in directions
+            ):
+                return True
+        return False
+
+    def has_clock_fault(self, time_us):
+        return any(s["action"] == "skew_clock" and s["time_us"] < time_us for s in self.steps)
+
+    def find_alarmed_nodes(self, name, start_us, end_us):
+        """The nodes at which the alarm was active at some time in the interval."""
+        nodes = set()
+        for record in self.alarms:
+            if record["alarm"].split("/")[0] != name or record["time_us"] > end_us:
+                continue
+            if record["active"]:
+                nodes.add(record["node"])
+            elif record["time_us"] < start_us:
+                nodes.discard(record["node"])
+        return nodes

@@ -126,8 +126,11 @@ void FieldDaemon::execute_actions() {
   }
   for (const OutgoingMessage& outgoing : actions.messages) {
     authenticator_.seal(outgoing.destination, outgoing.message, datagram_);
-    wan_.send(get_traffic_class(outgoing.message), outgoing.destination, outgoing.planes,
-              datagram_);
+    // Without multicast, an event's repeats occupy the access link for longer than the trip
+    // deadline. In the lower class they cannot delay the first copies of the site's next event.
+    const bool is_demoted = outgoing.is_repeat && !config_.wan.multicast;
+    wan_.send(is_demoted ? TrafficClass::control : get_traffic_class(outgoing.message),
+              outgoing.destination, outgoing.planes, datagram_);
   }
   for (FileWrite& write : actions.writes) {
     submit_write(std::move(write));

@@ -78,7 +78,11 @@ void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& ta
   });
   for (Broadcast& broadcast : broadcasts_) {
     if (is_due(broadcast) && (broadcast.round == 0 || !has_first_round)) {
+      const std::size_t first_index = messages.size();
       send_round(broadcast, events, tables, messages);
+      for (OutgoingMessage& message : std::span(messages).subspan(first_index)) {
+        message.is_repeat = broadcast.round > 0;
+      }
       ++broadcast.round;
     }
   }

@@ -41,6 +41,8 @@ struct OutgoingMessage {
   Destination destination;
   Message message;
   Planes planes = Planes::both;
+  /// A blind repeat of an event that the destination was already sent.
+  bool is_repeat = false;
 };
 
 inline TrafficClass get_traffic_class(const Message& message) {

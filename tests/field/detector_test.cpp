@@ -55,6 +55,20 @@ TEST_F(DetectorTest, SettledPinIsSentAtOnceAndRepeatedWithBitmap) {
             2);
 }
 
+TEST_F(DetectorTest, OnlyLaterRoundsAreMarkedAsRepeats) {
+  auto& messages = node->get_actions().messages;
+  const auto count_notices = [&](bool is_repeat) {
+    return std::ranges::count_if(messages, [&](const OutgoingMessage& outgoing) {
+      return std::holds_alternative<EventNotice>(outgoing.message) &&
+             outgoing.is_repeat == is_repeat;
+    });
+  };
+  report_relay(false, 0, 1);
+  advance_to(now + 15ms);
+  EXPECT_EQ(count_notices(false), 1);
+  EXPECT_EQ(count_notices(true), 4);
+}
+
 TEST_F(DetectorTest, FalseOrChatteringContactSendsNothing) {
   for (std::uint32_t count = 0; count < 10; ++count) {
     report_relay(true, 300, count);

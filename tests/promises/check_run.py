@@ -27,7 +27,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", nargs="+", type=Path, help="output directories of runs")
     parser.add_argument("--examples", type=int, default=2, help="violations shown for each rule")
-    parser.add_argument("--ignore-late", action="store_true", help="skip results that are only late")
+    parser.add_argument(
+        "--ignore-late", action="store_true", help="skip results that are only late"
+    )
     arguments = parser.parse_args()
     exit_status = 0
     for directory in arguments.directories:
@@ -37,7 +39,9 @@ def main():
             print(f"{directory}: cannot read the records: {error}", file=sys.stderr)
             exit_status = 2
             continue
-        violations = [v for v in find_violations(files) if not (v.is_late and arguments.ignore_late)]
+        violations = [
+            v for v in find_violations(files) if not (v.is_late and arguments.ignore_late)
+        ]
         print(f"{directory}: {len(files['detections'])} events, {len(violations)} violations")
         print_violations(violations, arguments.examples)
         exit_status = max(exit_status, int(bool(violations)))

@@ -12,6 +12,7 @@ TRIP_DEADLINE_US = 100 * MILLISECOND_US
 REPORT_DEADLINE_US = 150 * MILLISECOND_US
 FINAL_REPORT_DEADLINE_US = SECOND_US
 OVERLAP_US = 200 * MILLISECOND_US
+TABLE_PERIOD_US = 2 * SECOND_US
 TABLE_LIFE_US = 10 * SECOND_US
 FIRST_UNDERFREQUENCY_STAGE_HZ = 48.8
 
@@ -79,7 +80,9 @@ def check_single_version(run):
 
     for episode in run.episodes:
         versions = {t["version"] for t in episode.commands if t["cause"] in ("table", "makeup")}
-        if versions - {episode.version} and not is_excused(episode.times_us[0], episode.times_us[-1]):
+        if versions - {episode.version} and not is_excused(
+            episode.times_us[0], episode.times_us[-1]
+        ):
             detail = f"{episode.name} on {episode.version}: {sorted(versions)}"
             yield Violation("P1", "mixed versions", detail)
     episode_names = {event_id: e.name for e in run.episodes for event_id in e.event_ids}
@@ -97,12 +100,26 @@ def list_due_targets(episode):
     return [t for t in episode.targets if t.floor_us is not None and not t.is_open_already]
 
 
+def can_be_late(run, episode, target):
+    """A substation that has just missed a push gets a combined entry's extra feeders late."""
+    contingency = run.detections[target.event_id]["contingency"]
+    node = f"substation:{run.feeders[target.feeder]['substation']}"
+    interval_us = (episode.times_us[0] - TABLE_PERIOD_US, target.detection_us)
+    return (
+        episode.table is not None
+        and target.feeder not in episode.table.compute_entry([contingency])
+        and (run.is_stopped(node, *interval_us) or run.is_cut_off(node, "controller", *interval_us))
+    )
+
+
 def check_trip_deadlines(run):
     for episode in run.episodes:
         for target in list_due_targets(episode):
             if target.command_us is None:
                 yield Violation("P2", "reachable target not commanded", str(target))
-            elif (latency_us := target.command_us - target.detection_us) > TRIP_DEADLINE_US:
+                continue
+            latency_us = target.command_us - target.detection_us
+            if latency_us > TRIP_DEADLINE_US and not can_be_late(run, episode, target):
                 yield Violation("P2", "late trip", f"{latency_us} us, {target}", is_late=True)
 
 
@@ -179,8 +196,10 @@ def check_total_shed(run):
     for episode in run.episodes:
         if episode.table is None:
             continue
-        loads_mw = {t.feeder: episode.table.details["feeder_kw"][t.feeder] / 1000 for t in episode.targets}
-        open_mw = sum(loads_mw[target.feeder] for target in episode.targets if target.is_open_already)
+        loads_mw = {
+            t.feeder: episode.table.details["feeder_kw"][t.feeder] / 1000 for t in episode.targets
+        }
+        open_mw = sum(mw for f, mw in loads_mw.items() if run.is_open(f, episode.times_us[0]))
         entry_mw = episode.record["entry_mw"] - open_mw
         shed_mw = sum(trip["load_mw"] for trip in episode.operations)
         tolerance_mw = max([0.05 * entry_mw, *loads_mw.values()])
@@ -258,7 +277,9 @@ def check_security(run):
             record["max_loading_percent"] <= 100
             and record["min_frequency_hz"] > FIRST_UNDERFREQUENCY_STAGE_HZ
         )
-        if not is_secure and not any(e.table and e.table.is_alarmed(e.contingencies) for e in episodes):
+        if not is_secure and not any(
+            e.table and e.table.is_alarmed(e.contingencies) for e in episodes
+        ):
             yield Violation("P8", "insecure grid without a prior alarm", str(record))
 
 

@@ -54,13 +54,12 @@ class Episode:
                     for command in run.commands[feeder]
                     if command["command"] == "trip" and command["event_id"] in self.event_ids
                 ]
-                is_open_already = run.is_open(feeder, self.times_us[index]) and not commands_us
                 yield Target(
                     feeder,
                     prefix[-1],
                     self.times_us[index],
                     None if None in floors_us else floors_us[-1],
-                    is_open_already,
+                    run.is_open(feeder, self.times_us[index]),
                     min(commands_us, default=None),
                 )
             selected.update(feeders)
@@ -120,7 +119,9 @@ class Run:
         started_us = start_us - 500 * MILLISECOND_US
         return bool(
             self.find_faults({"pause"}, {"resume", "restart"}, start_us, end_us, node)
-            or self.find_faults({"kill", "power_loss", "restart"}, {"restart"}, started_us, end_us, node)
+            or self.find_faults(
+                {"kill", "power_loss", "restart"}, {"restart"}, started_us, end_us, node
+            )
         )
 
     def is_cut_off(self, node, source_role, start_us, end_us):

@@ -38,7 +38,8 @@ void check_degraded_flags(const Audit& audit) {
       const TimePoint due_at = gap.from + table_life + flag_delay;
       const TimePoint end = std::min(gap.to, run.span.to);
       for (const TimePoint time : {due_at, end}) {
-        if (due_at <= end && run.faults.is_running(node, {time - start_up_time, time})) {
+        if (due_at <= end && time >= run.span.from &&
+            run.faults.is_running(node, {time - start_up_time, time})) {
           audit.findings.check(
               Promise::p6, run.has_alarm("degraded", node, {time, time}),
               "substation {} was not flagged degraded after {:.1f} s without a table", node.index,

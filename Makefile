@@ -5,8 +5,8 @@
 SEEDS ?= 1000
 FIRST_SEED ?= 1
 PYTEST = /usr/bin/python3 -m pytest -q
-# A cluster test uses several cores.
-PYTEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 5) / 6 )))
+# A cluster test mostly waits, but it needs cores at once when an event comes.
+PYTEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 4) / 3 )))
 CONFIGURE = cmake -S . -B build -G Ninja --log-level=WARNING
 
 all:

@@ -52,3 +52,37 @@ needed: the detector for 20 ms, the path for its delay, and the substation until
 `snapshot_disk` must give a state that the disk really had. Stopping the node during the copy is a
 pause that the scenario did not ask for. The runner reads the directory until two readings in a row
 are equal.
+
+## Late reports at rated size
+
+The first rated run met every trip deadline, but for three large events within 100 ms (997, 621 and
+446 targets) the reports arrived up to 237 ms after detection. A single event of 997 was on time.
+
+| guess | test | result |
+| --- | --- | --- |
+| Other work on the host | The same run with a high scheduler weight | 237 ms again. Wrong. |
+| The controller's main thread is busy | Its longest cycle, and a profile | At most 14 ms, and mostly idle. Wrong. |
+| The stream's thread lacks real-time priority | Priority 1 for it and 6 for the client | 200 ms, at the same instant on all five controllers. Not enough. |
+| The whole host is saturated | A profile of all cores in 20 ms bins | No idle core from 20 to 190 ms: about half was substations waking for repeats, and a quarter the emulator's protection shards. |
+
+The simultaneous release on five separate processes was the clue, and should have come first.
+Raising the controller's thread, the stream and the client above the substations gave 135 ms. It had
+a cost: a long controller cycle then blocked the nodes pinned to its core. The test bed now keeps a
+tenth of the cores free of field nodes instead, and the report path runs below the trip path.
+
+The same saturation starved the feeder processes for over 100 ms, so that substations reported
+healthy breakers as failed. On a host that stalls for several hundred milliseconds, that leads to
+make-up for breakers that did open. The audit reports it, and the runner does not excuse it.
+
+## Telling an overloaded host from a slow system
+
+`rated.toml` ran ten times on a 32-core virtual machine whose host had other tenants, on five seeds
+and two commits:
+
+| time that the virtual CPUs waited for the host | runs | worst emulator lateness | result |
+| --- | --- | --- | --- |
+| 3 to 75 s | 3 | at most 30 ms | all passed |
+| 331 to 1,359 s | 7 | 245 to 1,310 ms | all missed deadlines; 4 exited with 3, and 3 with 1 |
+
+The emulator's own lateness separated the two groups. The three that exited with 1 also had a false
+make-up or default trips, which overload never excuses.

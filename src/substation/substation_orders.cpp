@@ -36,9 +36,15 @@ void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint no
     table_receiver_.request_table(order.table, now);
     return;
   }
+  // Until a covering table is active, a new event would still join the episode.
+  const HeldTable* const active = tables_.find_active(now);
+  if (active == nullptr) {
+    return;
+  }
+  const OperationCounts& closed_counts = active->header.covered_counts;
   // An event that no controller has heard of stops blocking once it has outlived every table.
   const auto is_open = [&](const EventRecord& event) {
-    return !is_covered(covered_counts_, event.id) && now < event.detected_at + timing::table_life;
+    return !is_covered(closed_counts, event.id) && now < event.detected_at + timing::table_life;
   };
   if (std::ranges::any_of(events_.get_events(), is_open)) {
     return;
@@ -51,7 +57,7 @@ void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint no
   for (const FeederId feeder : order.feeders) {
     const auto& last_trip = breakers_.get_last_trip(feeder);
     const bool is_trip_closed =
-        !last_trip || !last_trip->event || is_covered(durable_counts_, last_trip->event->id);
+        !last_trip || !last_trip->event || is_covered(closed_counts, last_trip->event->id);
     if (is_trip_closed && breakers_.get_last_command_time(feeder) < order.issued_at) {
       breakers_.close(feeder, now, actions_.commands);
     }

@@ -77,6 +77,12 @@ TEST_F(TrippedSubstationTest, RecloseWaitsForCoverageAndDurability) {
   EXPECT_THAT(take_commands(), IsEmpty());
 
   push_table(7, {{0, 1}});
+  deliver(controller, make_close_order(6));
+  finish_writes();
+  finish_writes();
+  EXPECT_THAT(take_commands(), IsEmpty()) << "version 7 is not active yet";
+
+  push_table(8, {{0, 1}, {1, 1}});
   const BreakerOrder order = make_close_order(7);
   deliver(controller, order);
   finish_writes(false);
@@ -91,6 +97,7 @@ TEST_F(TrippedSubstationTest, RecloseWaitsForCoverageAndDurability) {
 TEST_F(TrippedSubstationTest, ClosedEventTripsNothingAfterRestartWithClockSetBack) {
   const Duration event_time = now;
   push_table(7, {{0, 1}});
+  advance_to(14s);
   deliver(controller, make_close_order(7));
   finish_writes();
   finish_writes();

@@ -43,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
 def make_scenarios(arguments: argparse.Namespace) -> dict[str, Table]:
     """By the name of the run's directory."""
     if arguments.campaign == "shipped":
-        return load_shipped_scenarios(arguments.first_seed)
+        return dict(load_shipped_scenarios(arguments.first_seed))
     if arguments.campaign == "triples":
         scenarios = make_sweep_scenarios(arguments.first_seed)
     elif arguments.campaign == "faults":

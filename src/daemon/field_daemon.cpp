@@ -14,6 +14,7 @@ namespace {
 constexpr Duration counters_interval = 5s;
 /// A state machine has at most one write of each file in progress.
 constexpr std::size_t max_queued_writes = 2;
+constexpr std::size_t max_queued_decodings = 8;
 
 }  // namespace
 
@@ -40,6 +41,11 @@ FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, F
     handle_station_messages(station_lan_.receive(node_.get_time(read_monotonic_clock())));
   });
   loop_.watch_signals({SIGTERM, SIGINT, SIGHUP}, [this](int signal) { handle_signal(signal); });
+  // A whole table takes milliseconds to decode. A substation's one zone is not worth a thread.
+  if (config_.node.role == Role::detector) {
+    table_decoder_.emplace(max_queued_decodings);
+    node_.defer_table_decoding();
+  }
 }
 
 void FieldDaemon::run() {
@@ -47,7 +53,7 @@ void FieldDaemon::run() {
   log_.write("started", {{"is_realtime", request_realtime_priority()}});
   announce_keys(config_.keys);
   while (!loop_.is_stopped()) {
-    deliver_write_results();
+    run_completions();
     handle_timers();
     loop_.run_once(get_deadline());
   }
@@ -135,6 +141,9 @@ void FieldDaemon::execute_actions() {
   for (FileWrite& write : actions.writes) {
     submit_write(std::move(write));
   }
+  for (TableDecoding& decoding : actions.decodings) {
+    submit_decoding(std::move(decoding));
+  }
   for (const AlarmChange& change : actions.alarms) {
     log_.write_alarm(field_alarm_names.at(static_cast<std::size_t>(change.alarm)),
                      change.is_active);
@@ -150,35 +159,53 @@ void FieldDaemon::submit_write(FileWrite write) {
     disk_writer_.emplace(max_queued_writes);
   }
   const bool is_queued = disk_writer_->try_submit([this, write = std::move(write)] {
-    WriteResult result{write.file, true};
+    bool is_durable = true;
     try {
       std::filesystem::create_directories(config_.data_directory);
       write_file_durably(get_stored_file_path(config_, write.file), write.content);
     } catch (const std::system_error& error) {
-      result.is_durable = false;
+      is_durable = false;
       log_.write("write_failed", {{"error", error.what()}});
     }
-    {
-      const std::lock_guard lock(write_results_mutex_);
-      write_results_.push_back(result);
-    }
-    has_write_results_ = true;
-    loop_.wake();
+    post_completion([this, file = write.file, is_durable] {
+      node_.handle_write_result(file, is_durable, read_monotonic_clock());
+    });
   });
   RAS_CHECK(is_queued, "more than {} writes in progress", max_queued_writes);
 }
 
-void FieldDaemon::deliver_write_results() {
-  if (!has_write_results_.exchange(false)) {
+void FieldDaemon::submit_decoding(TableDecoding decoding) {
+  const auto job = [this, shared = std::make_shared<TableDecoding>(std::move(decoding))] {
+    shared->decode_table();
+    post_completion(
+        [this, shared] { node_.handle_decoded_table(std::move(*shared), read_monotonic_clock()); });
+  };
+  // The receiver does not fetch a complete table again, so none may be dropped.
+  if (!table_decoder_->try_submit(job)) {
+    job();
+  }
+}
+
+void FieldDaemon::post_completion(Completion completion) {
+  {
+    const std::lock_guard lock(completions_mutex_);
+    completions_.push_back(std::move(completion));
+  }
+  has_completions_ = true;
+  loop_.wake();
+}
+
+void FieldDaemon::run_completions() {
+  if (!has_completions_.exchange(false)) {
     return;
   }
-  std::vector<WriteResult> results;
+  std::vector<Completion> completions;
   {
-    const std::lock_guard lock(write_results_mutex_);
-    results.swap(write_results_);
+    const std::lock_guard lock(completions_mutex_);
+    completions.swap(completions_);
   }
-  for (const WriteResult& result : results) {
-    node_.handle_write_result(result.file, result.is_durable, read_monotonic_clock());
+  for (const Completion& completion : completions) {
+    completion();
   }
   execute_actions();
 }

@@ -16,8 +16,8 @@ std::filesystem::path get_stored_file_path(const NodeConfig& config, StoredFile 
 
 /// The shell of a detector or substation: its sockets, timers and files.
 ///
-/// One thread runs the state machine, and serves protection traffic first. Disk and log writes
-/// run on their own threads, so that they never delay a trip.
+/// One thread runs the state machine, and serves protection traffic first. Disk and log writes,
+/// and a detector's table decoding, run on their own threads, so that they never delay a trip.
 class FieldDaemon {
  public:
   FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node);
@@ -26,10 +26,7 @@ class FieldDaemon {
   void run();
 
  private:
-  struct WriteResult {
-    StoredFile file = StoredFile::journal;
-    bool is_durable = false;
-  };
+  using Completion = std::function<void()>;
 
   void handle_datagram(const Datagram& datagram);
   void handle_station_messages(std::span<const StationMessage> messages);
@@ -38,7 +35,10 @@ class FieldDaemon {
   void handle_timers();
   void execute_actions();
   void submit_write(FileWrite write);
-  void deliver_write_results();
+  void submit_decoding(TableDecoding decoding);
+  /// Passes a background job's result to the state machine's thread.
+  void post_completion(Completion completion);
+  void run_completions();
   void log_counters();
   Duration get_deadline() const;
 
@@ -54,11 +54,12 @@ class FieldDaemon {
   Duration counters_due_at_{};
   std::uint64_t logged_drop_total_ = 0;
 
-  std::mutex write_results_mutex_;
-  std::vector<WriteResult> write_results_;
-  std::atomic<bool> has_write_results_ = false;
-  /// Last, so that its jobs finish before the members that they use are destroyed.
+  std::mutex completions_mutex_;
+  std::vector<Completion> completions_;
+  std::atomic<bool> has_completions_ = false;
+  // Last, so that their jobs finish before the members that they use are destroyed.
   std::optional<BackgroundWorker> disk_writer_;
+  std::optional<BackgroundWorker> table_decoder_;
 };
 
 }  // namespace ras

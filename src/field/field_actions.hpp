@@ -1,5 +1,6 @@
 #pragma once
 
+#include "field/table_decoding.hpp"
 #include "protocol/routing.hpp"
 
 namespace ras {
@@ -23,6 +24,8 @@ struct FieldActions {
   std::vector<BreakerCommand> commands;
   std::vector<OutgoingMessage> messages;
   std::vector<FileWrite> writes;
+  /// Call decode_table on each, then FieldNode::handle_decoded_table.
+  std::vector<TableDecoding> decodings;
   std::vector<AlarmChange> alarms;
   /// Set once, when the node first holds an active table.
   bool has_become_armed = false;
@@ -31,6 +34,7 @@ struct FieldActions {
     commands.clear();
     messages.clear();
     writes.clear();
+    decodings.clear();
     alarms.clear();
     has_become_armed = false;
   }

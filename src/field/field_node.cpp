@@ -17,19 +17,6 @@ constexpr std::size_t max_samples_per_message = 36;
 /// Bounds the log while no table covers anything.
 constexpr std::size_t max_event_count = 2048;
 
-std::optional<TableImage> join_fragments(const std::vector<TableFragment>& fragments) {
-  const TableManifest& manifest = fragments.front().manifest;
-  std::vector<Bytes> sections(manifest.section_count);
-  for (const TableFragment& fragment : fragments) {
-    if (fragment.section >= sections.size()) {
-      return std::nullopt;
-    }
-    Bytes& section = sections[fragment.section];
-    section.insert(section.end(), fragment.payload.begin(), fragment.payload.end());
-  }
-  return join_sections(manifest.table, std::move(sections));
-}
-
 }  // namespace
 
 FieldNode::FieldNode(NodeId self, SchemeLayout layout, std::optional<ZoneId> zone,
@@ -98,8 +85,18 @@ void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
   if (!fragments) {
     return;
   }
-  const auto image = join_fragments(*fragments);
-  auto table = image ? decode_held_table(*image, zone_, now) : std::nullopt;
+  TableDecoding decoding{std::move(*fragments), zone_};
+  if (is_decoding_deferred_) {
+    actions_.decodings.push_back(std::move(decoding));
+  } else {
+    decoding.decode_table();
+    handle_decoded_table(std::move(decoding), clock_.get_monotonic(now));
+  }
+}
+
+void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic) {
+  const TimePoint now = get_time(monotonic);
+  std::optional<HeldTable>& table = decoding.table;
   if (!table) {
     count_drop(DropCause::malformed);
     return;
@@ -112,9 +109,10 @@ void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
     }
     table_receiver_.request_table(table->header.default_table, now);
     events_.erase_episodes_before(table->header.covered_until - timing::table_retention);
+    table->received_at = now;
     tables_.add(std::move(*table));
   }
-  process_table(*image, std::move(*fragments), now);
+  process_table(*decoding.image, std::move(decoding.fragments), now);
   update_status(now);
 }
 

@@ -30,6 +30,10 @@ class FieldNode {
   virtual void handle_write_result(StoredFile /*file*/, bool /*is_durable*/,
                                    Duration /*monotonic*/) {}
 
+  /// From this call on, the shell decodes tables: see FieldActions::decodings.
+  void defer_table_decoding() { is_decoding_deferred_ = true; }
+  void handle_decoded_table(TableDecoding decoding, Duration monotonic);
+
   /// Whether the notice would change nothing, so that its signature need not be checked.
   virtual bool is_redundant(const EventNotice& notice, Duration monotonic) const;
   void count_drop(DropCause cause) { ++drop_counts_[static_cast<std::size_t>(cause)]; }
@@ -99,6 +103,7 @@ class FieldNode {
   DropCounts drop_counts_{};
   Bytes key_epochs_;
   bool is_armed_ = false;
+  bool is_decoding_deferred_ = false;
 };
 
 }  // namespace ras

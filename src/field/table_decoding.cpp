@@ -1,0 +1,26 @@
+#include "field/table_decoding.hpp"
+
+namespace ras {
+namespace {
+
+std::optional<TableImage> join_fragments(const std::vector<TableFragment>& fragments) {
+  const TableManifest& manifest = fragments.front().manifest;
+  std::vector<Bytes> sections(manifest.section_count);
+  for (const TableFragment& fragment : fragments) {
+    if (fragment.section >= sections.size()) {
+      return std::nullopt;
+    }
+    Bytes& section = sections[fragment.section];
+    section.insert(section.end(), fragment.payload.begin(), fragment.payload.end());
+  }
+  return join_sections(manifest.table, std::move(sections));
+}
+
+}  // namespace
+
+void TableDecoding::decode_table() {
+  image = join_fragments(fragments);
+  table = image ? decode_held_table(*image, zone, {}) : std::nullopt;
+}
+
+}  // namespace ras

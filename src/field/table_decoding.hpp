@@ -1,0 +1,21 @@
+#pragma once
+
+#include "field/table_store.hpp"
+
+namespace ras {
+
+/// The step from a table's complete fragments to its content. It shares nothing with the node, so
+/// it can run on any thread.
+struct TableDecoding {
+  std::vector<TableFragment> fragments;
+  /// Absent on a detector, which decodes every zone.
+  std::optional<ZoneId> zone;
+
+  // The results of decode_table; absent if the table is malformed.
+  std::optional<TableImage> image;
+  std::optional<HeldTable> table;
+
+  void decode_table();
+};
+
+}  // namespace ras

@@ -13,6 +13,9 @@ namespace {
 /// A branch that carries this close to all of a transfer across its own ends has no parallel path.
 constexpr double bridge_tolerance = 1e-7;
 
+/// One bus's value in each of several right-hand sides.
+using BlockRow = Eigen::Array<double, PowerFlow::block_size, 1>;
+
 }  // namespace
 
 Topology::Topology(const GridModel& model) {
@@ -65,6 +68,30 @@ struct PowerFlow::Network {
   /// Angles in radians times base_mva.
   Eigen::VectorXd solve_angles(const std::vector<double>& injection_mw) const {
     return factors.solve(Eigen::VectorXd::Map(injection_mw.data(), std::ssize(injection_mw)));
+  }
+
+  /// The bus's row in the order of the factors.
+  int get_factor_row(BusIndex bus) const { return factors.permutationP().indices()[bus]; }
+
+  /// solve_angles in place, indexed by get_factor_row. Eigen would traverse the factors once for
+  /// each right-hand side.
+  void solve_block(std::vector<BlockRow>& rows) const {
+    using Iterator = Eigen::SparseMatrix<double>::InnerIterator;
+    const Eigen::SparseMatrix<double>& lower = factors.matrixL().nestedExpression();
+    for (Eigen::Index column = 0; column < lower.cols(); ++column) {
+      const BlockRow pivot = rows[column];
+      for (Iterator entry(lower, column); entry; ++entry) {
+        rows[entry.row()] -= entry.value() * pivot;
+      }
+    }
+    const Eigen::VectorXd inverse_diagonal = factors.vectorD().cwiseInverse();
+    for (Eigen::Index column = lower.cols() - 1; column >= 0; --column) {
+      BlockRow sum = rows[column] * inverse_diagonal[column];
+      for (Iterator entry(lower, column); entry; ++entry) {
+        sum -= entry.value() * rows[entry.row()];
+      }
+      rows[column] = sum;
+    }
   }
 
   Islands islands;
@@ -192,6 +219,36 @@ std::vector<double> PowerFlow::compute_ptdf_column(BusIndex bus) const {
   std::vector<double> injection_mw(model_->buses.size());
   injection_mw[bus] = 1;
   return compute_flow_changes(injection_mw);
+}
+
+std::vector<std::vector<double>> PowerFlow::compute_ptdf_columns(
+    std::span<const BusIndex> buses) const {
+  RAS_CHECK(buses.size() <= block_size, "{} buses in a block of {}", buses.size(), block_size);
+  std::vector<BlockRow> rows(model_->buses.size(), BlockRow::Zero());
+  for (int column = 0; column < std::ssize(buses); ++column) {
+    rows[network_->get_factor_row(buses[column])][column] = is_energized(buses[column]) ? 1 : 0;
+    for (std::size_t index = 0; index < model_->generators.size(); ++index) {
+      if (const BusIndex bus = model_->generators[index].bus;
+          get_island(bus) == get_island(buses[column])) {
+        rows[network_->get_factor_row(bus)][column] -= get_slack_share(index);
+      }
+    }
+  }
+  network_->solve_block(rows);
+  std::vector<std::vector<double>> columns(buses.size());
+  for (std::vector<double>& column : columns) {
+    column.resize(model_->branches.size());
+  }
+  for (std::size_t index = 0; index < model_->branches.size(); ++index) {
+    const Branch& branch = model_->branches[index];
+    const BlockRow flows =
+        network_->susceptance[index] * (rows[network_->get_factor_row(branch.from_bus)] -
+                                        rows[network_->get_factor_row(branch.to_bus)]);
+    for (int column = 0; column < std::ssize(columns); ++column) {
+      columns[column][index] = flows[column];
+    }
+  }
+  return columns;
 }
 
 std::vector<double> PowerFlow::compute_ptdf_row(std::uint32_t branch) const {

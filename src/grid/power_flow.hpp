@@ -41,6 +41,9 @@ struct FlowSolution {
 /// may be called from several threads.
 class PowerFlow {
  public:
+  /// How many right-hand sides share one pass over the factors.
+  static constexpr std::size_t block_size = 8;
+
   /// Throws InputError if negative reactances make the network equations singular.
   PowerFlow(const GridModel& model, Topology topology);
 
@@ -56,6 +59,8 @@ class PowerFlow {
   std::vector<double> compute_flow_changes(std::span<const double> bus_injection_mw) const;
   /// For each branch, the change of flow for 1 MW injected (or shed) at the bus.
   std::vector<double> compute_ptdf_column(BusIndex bus) const;
+  /// compute_ptdf_column for each of at most block_size buses, several times faster.
+  std::vector<std::vector<double>> compute_ptdf_columns(std::span<const BusIndex> buses) const;
   /// For each bus, the change of the branch's flow for 1 MW injected (or shed) there.
   std::vector<double> compute_ptdf_row(std::uint32_t branch) const;
   /// For each branch, the change of flow for 1 MW moved from the given branch's from bus to its to

@@ -57,6 +57,18 @@ ExplainedZone explain_zone(const GridModel& model, const ComputedTable& computed
 
 }  // namespace
 
+EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
+                           std::span<const ContingencyId> contingencies,
+                           std::span<const FeederId> feeders) {
+  const EntryPhysics physics(model, details, contingencies);
+  const double load_mw = get_total_mw(details, feeders);
+  const double deficit_mw = physics.get_deficit_mw() - load_mw;
+  const double tolerance_mw = balance_tolerance * (load_mw + details.balance_headroom_mw);
+  return {physics.splits_grid(),
+          compute_max_loading_percent(model, physics.solve_after_shed(feeders).branch_flow_mw),
+          deficit_mw > tolerance_mw ? deficit_mw : 0};
+}
+
 EntryExplanation explain_entry(const GridModel& model, const ComputedTable& computed,
                                std::span<const ContingencyId> contingencies) {
   const std::vector<FeederId> entry = get_entry(computed.table, contingencies);
@@ -68,13 +80,9 @@ EntryExplanation explain_entry(const GridModel& model, const ComputedTable& comp
       explanation.zones.push_back(std::move(explained));
     }
   }
-  const EntryPhysics physics(model, computed.details, contingencies);
-  explanation.max_loading_percent =
-      compute_max_loading_percent(model, physics.solve_after_shed(entry).branch_flow_mw);
-  const double tolerance_mw =
-      balance_tolerance * (explanation.load_mw + computed.details.balance_headroom_mw);
-  explanation.is_secure = !physics.splits_grid() && explanation.max_loading_percent <= 100 &&
-                          explanation.load_mw + tolerance_mw >= physics.get_deficit_mw();
+  const EntrySecurity security = assess_entry(model, computed.details, contingencies, entry);
+  explanation.max_loading_percent = security.max_loading_percent;
+  explanation.is_secure = security.is_secure();
   return explanation;
 }
 

@@ -18,6 +18,20 @@ struct ExplainedZone {
   std::vector<ExplainedFeeder> feeders;
 };
 
+struct EntrySecurity {
+  bool splits_grid = false;
+  double max_loading_percent = 0;
+  /// The lost supply that neither the shed nor the balance headroom covers; 0 within rounding.
+  double deficit_mw = 0;
+
+  bool is_secure() const { return !splits_grid && max_loading_percent <= 100 && deficit_mw == 0; }
+};
+
+/// A power flow of a set of any size, with the feeders shed, on the state that details is for.
+EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
+                           std::span<const ContingencyId> contingencies,
+                           std::span<const FeederId> feeders);
+
 struct EntryExplanation {
   double load_mw = 0;
   /// The zones that shed, in ascending order.

@@ -5,9 +5,11 @@
 #include <bit>
 #include <ranges>
 
+#include "arming/explain.hpp"
 #include "controller/event_summary.hpp"
 #include "controller/field_monitor.hpp"
 #include "history/feeder_set.hpp"
+#include "table/episode_entry.hpp"
 
 namespace ras {
 namespace {
@@ -92,6 +94,32 @@ std::vector<Alarm> review_episode(std::span<const EventPointer> episode) {
   return alarms;
 }
 
+/// A table verifies only some sets beforehand, so the set that did occur gets its own power flow.
+std::vector<Alarm> review_entry(const ControllerContext& context,
+                                std::span<const EventPointer> episode) {
+  const EpisodeSummary summary = summarize_episode(episode);
+  const PrefixEntry& entry = summary.prefix_entries.back();
+  // The first event's table has the state before the episode, even if the default acted later.
+  const TablePointer table = context.get_history().find_table(summary.table);
+  std::vector<Alarm> alarms;
+  if (table == nullptr || !entry.is_known) {
+    return alarms;
+  }
+  std::vector<ContingencyId> contingencies;
+  list_contingencies(summary.events, contingencies);
+  const EntrySecurity security =
+      assess_entry(context.model, decode_stored_details(*table), contingencies, entry.feeders);
+  if (!security.is_secure()) {
+    add_alarm(alarms, alarm_names::entry_insecure, to_string(summary.events.front().id),
+              fmt::format("contingencies {} on the state of version {}: highest loading {:.1f}%, "
+                          "deficit {:.1f} MW{}",
+                          list_first_items(contingencies), summary.table.version,
+                          security.max_loading_percent, security.deficit_mw,
+                          security.splits_grid ? ", grid split" : ""));
+  }
+  return alarms;
+}
+
 }  // namespace
 
 void add_alarm(std::vector<Alarm>& alarms, std::string_view name, std::string subject,
@@ -148,7 +176,15 @@ void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegi
               "one substation names it, and no detector or relay does");
   }
   const auto& acknowledgements = context.state.get_orders().alarm_acknowledgements;
+  const auto add_unacknowledged = [&](const std::vector<Alarm>& findings) {
+    std::ranges::copy_if(findings, std::back_inserter(alarms), [&](const Alarm& alarm) {
+      return !acknowledgements.contains(alarm.get_key());
+    });
+  };
   auto previous = std::exchange(findings_, {});
+  auto previous_entries = std::exchange(entry_findings_, {});
+  // A power flow takes milliseconds on the thread that reports, so each call runs at most one.
+  bool has_run_power_flow = false;
   for (const auto& episode : context.get_history().get_episodes(reviewed_episode_count)) {
     if (now < episode.back()->record.detected_at + review_delay) {
       continue;
@@ -156,9 +192,14 @@ void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegi
     const auto cached = previous.find(episode);
     findings_[episode] =
         cached != previous.end() ? std::move(cached->second) : review_episode(episode);
-    std::ranges::copy_if(findings_[episode], std::back_inserter(alarms), [&](const Alarm& alarm) {
-      return !acknowledgements.contains(alarm.get_key());
-    });
+    add_unacknowledged(findings_[episode]);
+
+    const EntryKey key(episode.back()->record.id, episode.size());
+    if (auto node = previous_entries.extract(key)) {
+      add_unacknowledged(entry_findings_[key] = std::move(node.mapped()));
+    } else if (!std::exchange(has_run_power_flow, true)) {
+      add_unacknowledged(entry_findings_[key] = review_entry(context, episode));
+    }
   }
 }
 

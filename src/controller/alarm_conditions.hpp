@@ -24,8 +24,13 @@ class EpisodeAlarms {
                   std::vector<Alarm>& alarms);
 
  private:
+  /// An episode's last event and its number of events, which together determine its entry.
+  using EntryKey = std::pair<EventId, std::size_t>;
+
   /// The findings for each episode, kept until one of its records is replaced.
   std::map<std::vector<EventPointer>, std::vector<Alarm>> findings_;
+  /// The findings of each episode's power flow, which a confirmation does not change.
+  std::map<EntryKey, std::vector<Alarm>> entry_findings_;
 };
 
 }  // namespace ras

@@ -56,13 +56,11 @@ TEST_F(SchemePointsTest, MeasurementsAreInvalidWithoutATableAndNotTopicalPastIts
 }
 
 TEST_F(SchemePointsTest, AlarmsKeepTheirPublishedAddresses) {
-  const std::map<ObjectAddress, std::string> published = {{1000, "no_quorum"},
-                                                          {1007, "node_silent"},
-                                                          {1014, "breaker_failed"},
-                                                          {1100, "telemetry_frozen"},
-                                                          {1111, "import_limit_exceeded"},
-                                                          {1200, "node_degraded"},
-                                                          {1204, "node_signal_disagreement"}};
+  const std::map<ObjectAddress, std::string> published = {
+      {1000, "no_quorum"},        {1007, "node_silent"},
+      {1014, "breaker_failed"},   {1015, "entry_insecure"},
+      {1100, "telemetry_frozen"}, {1111, "import_limit_exceeded"},
+      {1200, "node_degraded"},    {1204, "node_signal_disagreement"}};
   for (const auto& [address, name] : published) {
     EXPECT_FALSE(std::get<bool>(find_point(address).value));
     *alarms = {{.name = name, .subject = "substation:3", .raised_at = start_time - 1s}};

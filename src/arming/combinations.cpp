@@ -18,9 +18,9 @@ constexpr std::size_t max_optimization_count = 10;
 constexpr std::size_t max_amendment_size = 100;
 constexpr std::size_t feeders_per_term = 8;
 /// With more predicted overloads than this, they are alarmed without a power flow.
-constexpr std::size_t max_verified_prediction_count = 10;
+constexpr std::size_t max_verified_prediction_count = 20;
 /// With more than this, pairs are alarmed in place of their triples.
-constexpr std::size_t max_prediction_count = 1000;
+constexpr std::size_t max_prediction_count = 3000;
 
 template <typename T>
 void append(std::vector<T>& values, const std::vector<T>& more) {

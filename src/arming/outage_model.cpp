@@ -1,6 +1,9 @@
 #include "arming/outage_model.hpp"
 
+#include <sys/mman.h>
+
 #include <cmath>
+#include <memory>
 
 #include "arming/parallel_for.hpp"
 
@@ -54,6 +57,17 @@ std::vector<std::vector<double>> compute_slack_responses(const GridModel& model,
     }
   }
   return responses;
+}
+
+/// A row of the matrix touches one 4 KiB page for each column, so page faults and TLB misses would
+/// dominate. This is only a hint, and its failure is harmless.
+void request_huge_pages(Eigen::MatrixXf& matrix) {
+  constexpr std::size_t huge_page_size = 2 << 20;
+  void* begin = matrix.data();
+  std::size_t size = matrix.size() * sizeof(float);
+  if (std::align(huge_page_size, huge_page_size, begin, size) != nullptr) {
+    ::madvise(begin, size - size % huge_page_size, MADV_HUGEPAGE);
+  }
 }
 
 }  // namespace
@@ -123,8 +137,18 @@ void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power
     }
   }
   bus_columns_.resize(row_count, std::ssize(load_buses));
-  run_parallel_for(load_buses.size(), thread_count, [&](std::size_t index) {
-    mapper.fill(solve_injection(load_buses[index]), 1, bus_columns_.col(Eigen::Index(index)));
+  request_huge_pages(bus_columns_);
+  constexpr std::size_t block_size = PowerFlow::block_size;
+  const std::size_t block_count = (load_buses.size() + block_size - 1) / block_size;
+  run_parallel_for(block_count, thread_count, [&](std::size_t block) {
+    std::size_t index = block * block_size;
+    const auto buses =
+        std::span(load_buses).subspan(index, std::min(block_size, load_buses.size() - index));
+    for (std::vector<double>& flows : power_flow.compute_ptdf_columns(buses)) {
+      mapper.fill({std::move(flows), slack_responses[power_flow.get_island(load_buses[index])]}, 1,
+                  bus_columns_.col(Eigen::Index(index)));
+      ++index;
+    }
   });
 
   outage_columns_.setZero(row_count, std::ssize(model.contingencies));
@@ -180,8 +204,7 @@ void OutageModel::apply_margins(const FlowVector& exposures, double margin_fract
     if (limit > 1) {
       base_overloads_.push_back(monitored.branch);
     }
-    monitored = {monitored.branch, limit * monitored.limit_mw, static_cast<float>(target / limit),
-                 static_cast<float>(std::clamp(1 / limit, 1.0, 1 + margin_fraction / 2))};
+    monitored = {monitored.branch, limit * monitored.limit_mw, static_cast<float>(target / limit)};
     scales[row] = static_cast<float>(1 / limit);
   }
   bus_columns_.array().colwise() *= scales.array();

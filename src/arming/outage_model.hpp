@@ -33,9 +33,6 @@ struct MonitoredBranch {
   double limit_mw = 0;
   /// What a shed aims for, as a fraction of the limit.
   float target = 1;
-  /// A triple is predicted to be insecure above this fraction of the limit. Two pairs that are each
-  /// just within the limit add up to it, and it never exceeds the rating.
-  float prediction_limit = 1;
 };
 
 /// One branch, in one direction, at one load level.

@@ -196,10 +196,17 @@ void Shed::add_feeders(const OutageModel& outages, const ShedOrder& order,
 }
 
 void EffectAccumulator::flush() {
-  if (load_mw_ != 0) {
-    effect_ += load_mw_ * outages_.get_bus_column(bus_);
-    load_mw_ = 0;
+  const auto scale_column = [&](std::size_t index) {
+    return runs_[index].load_mw * outages_.get_bus_column(runs_[index].bus);
+  };
+  if (run_count_ == runs_.size()) {
+    effect_ = effect_ + scale_column(0) + scale_column(1) + scale_column(2) + scale_column(3);
+  } else {
+    for (std::size_t index = 0; index < run_count_; ++index) {
+      effect_ += scale_column(index);
+    }
   }
+  run_count_ = 0;
 }
 
 }  // namespace ras

@@ -109,7 +109,8 @@ struct Shed {
   FlowVector effect;
 };
 
-/// Adds shed load to a flow vector, with one pass for each run of calls that name the same bus.
+/// Adds shed load to a flow vector, by the time it is destroyed. Consecutive calls for one bus form
+/// a run, and four runs share one pass, which is bound by memory.
 class EffectAccumulator {
  public:
   EffectAccumulator(const OutageModel& outages, FlowVector& effect)
@@ -119,20 +120,27 @@ class EffectAccumulator {
   ~EffectAccumulator() { flush(); }
 
   void add_load(BusIndex bus, float load_mw) {
-    if (bus != bus_) {
-      flush();
-      bus_ = bus;
+    if (run_count_ == 0 || bus != runs_[run_count_ - 1].bus) {
+      if (run_count_ == runs_.size()) {
+        flush();
+      }
+      runs_[run_count_++] = {bus, 0};
     }
-    load_mw_ += load_mw;
+    runs_[run_count_ - 1].load_mw += load_mw;
   }
 
  private:
+  struct Run {
+    BusIndex bus = 0;
+    float load_mw = 0;
+  };
+
   void flush();
 
   const OutageModel& outages_;
   FlowVector& effect_;
-  BusIndex bus_ = 0;
-  float load_mw_ = 0;
+  std::array<Run, 4> runs_;
+  std::size_t run_count_ = 0;
 };
 
 }  // namespace ras

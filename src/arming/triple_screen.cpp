@@ -10,6 +10,8 @@ namespace {
 
 /// The change of a contingency that is no participant, or is a member of the pair already.
 constexpr float excluded = -1e6F;
+/// The allowance for the third-order term, as a multiple of the median interaction magnitude.
+constexpr float error_factor = 2;
 
 /// Searches one monitored flow at a time.
 class FlowSearch {
@@ -17,20 +19,18 @@ class FlowSearch {
   FlowSearch(Eigen::Index contingency_count, std::size_t max_third_count, std::size_t max_count)
       : matrix_(Eigen::MatrixXf::Zero(contingency_count, contingency_count)),
         max_third_count_(max_third_count),
-        max_count_(max_count) {
-    matrix_.diagonal().setConstant(excluded);
-  }
+        max_count_(max_count) {}
 
   /// The triples that add more than headroom in one direction, for which changes is signed already.
   std::vector<ContingencySet> find_triples(float direction, float headroom,
                                            const Eigen::VectorXf& changes,
                                            std::span<const Interaction> interactions) {
-    // A triple with a positive interaction is found from the pair that has its largest one.
+    // A triple with an interaction is found from the pair that has the largest in magnitude.
     const float max_change = changes.maxCoeff();
     std::vector<ContingencySet> pairs = list_largest_pairs(headroom, changes);
     for (const auto& [flow_index, first, second, value] : interactions) {
-      if (direction * value > 0 &&
-          changes[first] + changes[second] + max_change + 3 * direction * value > headroom) {
+      const float max_interaction_sum = direction * value + (2 + error_factor) * std::abs(value);
+      if (changes[first] + changes[second] + max_change + max_interaction_sum > headroom) {
         pairs.push_back({first, second});
       }
     }
@@ -49,7 +49,7 @@ class FlowSearch {
   }
 
  private:
-  /// The pairs that can be the two largest changes of a triple that has no positive interaction.
+  /// The pairs that can be the two largest changes of a triple that has no interaction.
   static std::vector<ContingencySet> list_largest_pairs(float headroom,
                                                         const Eigen::VectorXf& changes) {
     const float max_change = changes.maxCoeff();
@@ -71,15 +71,22 @@ class FlowSearch {
   }
 
   void add_thirds(ContingencyId first, ContingencyId second, float headroom,
-                  const Eigen::VectorXf& changes, std::vector<ContingencySet>& triples) const {
+                  const Eigen::VectorXf& changes, std::vector<ContingencySet>& triples) {
     const float slack = headroom - changes[first] - changes[second] - matrix_(first, second);
-    const auto additions = changes + matrix_.col(first) + matrix_.col(second);
-    if (additions.maxCoeff() <= slack) {
+    const auto with_first = matrix_.col(first).array();
+    const auto with_second = matrix_.col(second).array();
+    const auto median_magnitudes = with_first.abs()
+                                       .max(with_second.abs())
+                                       .min(std::abs(matrix_(first, second)))
+                                       .max(with_first.abs().min(with_second.abs()));
+    additions_ = changes.array() + with_first + with_second + error_factor * median_magnitudes;
+    additions_[first] = additions_[second] = excluded;
+    if (additions_.maxCoeff() <= slack) {
       return;
     }
     const std::size_t size = triples.size();
     for (ContingencyId third = 0; third < changes.size(); ++third) {
-      if (additions[third] > slack) {
+      if (additions_[third] > slack) {
         triples.push_back({first, second, third});
       }
     }
@@ -95,8 +102,10 @@ class FlowSearch {
     }
   }
 
-  /// The interactions of the flow that is being searched; otherwise 0 off the diagonal.
+  /// The interactions of the flow that is being searched; otherwise 0.
   Eigen::MatrixXf matrix_;
+  /// Scratch space: what each third contingency adds to the flow of one pair.
+  Eigen::ArrayXf additions_;
   std::size_t max_third_count_;
   std::size_t max_count_;
 };
@@ -154,8 +163,7 @@ std::optional<std::vector<ContingencySet>> TripleScreen::search_flows(
         for (const ContingencyId id : participants_) {
           changes[id] = direction * (singles_[id].flows[index] - base[index]);
         }
-        const float headroom =
-            outages_.get_monitored({index}).prediction_limit - direction * base[index];
+        const float headroom = 1 - direction * base[index];
         const auto triples =
             search.find_triples(direction, headroom, changes, interactions_[index]);
         found_count += triples.size();

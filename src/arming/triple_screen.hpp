@@ -6,6 +6,10 @@
 //   flow(a, b, c) = base + change(a) + change(b) + change(c)
 //                 + interaction(a, b) + interaction(a, c) + interaction(b, c)
 //
+// That omits a third-order term. For example, two pairs that both get relief from the same feeders
+// count it twice. The term is usually small unless at least two interactions are large, so a
+// multiple of the second largest magnitude is added as an allowance. This is no strict bound.
+//
 // Few interactions are significant, so a search of each branch finds every triple whose prediction
 // is an overload without visiting the others.
 
@@ -42,7 +46,7 @@ class TripleScreen {
 
   void add_interactions(const std::vector<Interaction>& interactions);
 
-  /// The triples of participants that are predicted to exceed a rating, in ascending order. If
+  /// The triples of participants that are predicted to exceed a limit, in ascending order. If
   /// there are more than max_count, a pair stands for its triples wherever it has many.
   std::vector<ContingencySet> predict_overloads(std::size_t max_count,
                                                 std::size_t thread_count) const;

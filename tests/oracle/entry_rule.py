@@ -27,7 +27,8 @@ class Table:
                 key = tuple(sorted(term["contingencies"]))
                 self.terms[key].append((len(self.constraint_lists), term["weight"]))
             self.constraint_lists.append(_to_arrays(constraint["feeders"]))
-        self.alarmed_cases = [frozenset(case) for case in self.details["alarmed_cases"]]
+        self.alarmed_cases = {frozenset(case) for case in self.details["alarmed_cases"]}
+        self.max_alarmed_size = max(map(len, self.alarmed_cases), default=0)
 
     def _compute_balance_level(self, armed):
         credits = Counter()
@@ -66,5 +67,8 @@ class Table:
         return np.unique(np.concatenate(selected))
 
     def is_alarmed(self, contingencies):
-        members = frozenset(contingencies)
-        return any(case <= members for case in self.alarmed_cases)
+        return any(
+            frozenset(subset) in self.alarmed_cases
+            for size in range(self.max_alarmed_size + 1)
+            for subset in combinations(contingencies, size)
+        )

@@ -57,6 +57,15 @@ def test_every_case_is_secure_or_alarmed(document):
     assert sum(item.is_secure and not item.is_secure_without_shed for item in singles) >= 10
 
 
+def test_triples_with_third_order_overloads_are_secure_or_alarmed():
+    """Superposing each triple's pairs predicts a flow below the rating. The real one is above."""
+    document = make_grid("--case", get_case_path("case1354pegase"), "--stressed")
+    triples = [(6, 16, 65), (1, 20, 110), (4, 139, 265), (124, 133, 151)]
+    assert (
+        verification.find_silent_overloads(Grid(document), compute_table(document), triples) == {}
+    )
+
+
 def test_shed_is_near_the_minimum(generated):
     table = compute_table(generated.document)
     sets = verification.list_singles(generated) + verification.draw_close_sets(

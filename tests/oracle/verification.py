@@ -106,6 +106,17 @@ def list_silent_failures(verdicts):
     return [item.contingencies for item in verdicts if not item.is_secure and not item.is_alarmed]
 
 
+def find_silent_overloads(grid, table, sets):
+    """Return the highest loading of each set that is insecure and not alarmed. Solves no LP."""
+    loadings = {}
+    for case in (case for case in sets if not table.is_alarmed(case)):
+        outage = Outage(grid, case)
+        bus_shed_mw = grid.compute_bus_shed_mw(table.compute_entry(case))
+        if not outage.is_secure(bus_shed_mw):
+            loadings[case] = outage.compute_loading(bus_shed_mw)
+    return loadings
+
+
 def list_needless_alarms(verdicts):
     """An outage that splits the grid deserves its alarm, whatever is shed."""
     alarmed = [item for item in verdicts if item.is_alarmed and not item.splits_grid]

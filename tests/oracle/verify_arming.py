@@ -21,6 +21,10 @@ HEADER = (
 )
 
 
+def format_cells(cells):
+    return "| " + " | ".join(map(str, cells)) + " |"
+
+
 def format_row(labels, verdicts):
     ratios = [
         verification.compute_ratio_percentiles(verdicts, attribute)
@@ -35,7 +39,7 @@ def format_row(labels, verdicts):
         len(verification.list_silent_failures(verdicts)),
         *("-" if pair is None else f"{pair[0]:.2f}, {pair[1]:.2f}" for pair in ratios),
     ]
-    return "| " + " | ".join(map(str, cells)) + " |"
+    return format_cells(cells)
 
 
 def verify_live_table(name, document, options):
@@ -68,6 +72,20 @@ def verify_live_table(name, document, options):
         if sets is singles and (cases := verification.list_needless_alarms(verdicts)):
             errors.append(f"{name}: singles alarmed although a shed exists: {cases[:20]}")
     return rows, errors
+
+
+def verify_triple_screen(name, document, options):
+    """The screen's misses are too rare for the small sample of verify_live_table."""
+    grid, table = Grid(document), compute_table(document)
+    triples = verification.draw_random_sets(grid, 3, options.random_sets, options.seed)
+    loadings = verification.find_silent_overloads(grid, table, triples)
+    alarmed_count = sum(map(table.is_alarmed, triples))
+    cells = [name, "live", "triple screen", len(triples), "-", alarmed_count, "-", len(loadings)]
+    errors = [
+        f"{name}: insecure at a loading of {loading:.1%} and not alarmed: {case}"
+        for case, loading in loadings.items()
+    ]
+    return [format_cells([*cells, "-", "-", "-"])], errors
 
 
 def verify_default_table(name, document, options):
@@ -107,7 +125,7 @@ def main():
     parser.add_argument("--only", default="", help="only grids whose name contains this")
     parser.add_argument("--seed", type=int, default=1, help="of the first grid, and of the sets")
     parser.add_argument("--close-sets", type=int, default=2000, help="pairs and triples to solve")
-    parser.add_argument("--random-sets", type=int, default=10000, help="of each size, for the rule")
+    parser.add_argument("--random-sets", type=int, default=10000, help="pairs and triples, of each")
     parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count()), help="processes")
     options = parser.parse_args()
 
@@ -116,7 +134,7 @@ def main():
     with ProcessPoolExecutor(options.jobs) as pool:
         futures = [
             pool.submit(verify, name, document, options)
-            for verify in (verify_live_table, verify_default_table)
+            for verify in (verify_live_table, verify_triple_screen, verify_default_table)
             for name, document in documents.items()
         ]
         print(HEADER)

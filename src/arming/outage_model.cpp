@@ -1,9 +1,6 @@
 #include "arming/outage_model.hpp"
 
-#include <sys/mman.h>
-
 #include <cmath>
-#include <memory>
 
 #include "arming/parallel_for.hpp"
 
@@ -57,17 +54,6 @@ std::vector<std::vector<double>> compute_slack_responses(const GridModel& model,
     }
   }
   return responses;
-}
-
-/// A row of the matrix touches one 4 KiB page for each column, so page faults and TLB misses would
-/// dominate. This is only a hint, and its failure is harmless.
-void request_huge_pages(Eigen::MatrixXf& matrix) {
-  constexpr std::size_t huge_page_size = 2 << 20;
-  void* begin = matrix.data();
-  std::size_t size = matrix.size() * sizeof(float);
-  if (std::align(huge_page_size, huge_page_size, begin, size) != nullptr) {
-    ::madvise(begin, size - size % huge_page_size, MADV_HUGEPAGE);
-  }
 }
 
 }  // namespace
@@ -137,7 +123,6 @@ void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power
     }
   }
   bus_columns_.resize(row_count, std::ssize(load_buses));
-  request_huge_pages(bus_columns_);
   constexpr std::size_t block_size = PowerFlow::block_size;
   const std::size_t block_count = (load_buses.size() + block_size - 1) / block_size;
   run_parallel_for(block_count, thread_count, [&](std::size_t block) {

@@ -42,6 +42,18 @@ class TripleScreenTest : public ArmingTest {
     return changes;
   }
 
+  float compute_median_interaction(const Contingencies& triple, std::uint32_t flow_index) const {
+    std::array<float, 3> magnitudes{};
+    for (std::size_t member = 0; member < 3; ++member) {
+      const ContingencyId first = triple[member];
+      const ContingencyId second = triple[(member + 1) % 3];
+      magnitudes[member] = std::abs((pair_flows.at({first, second}) + base - singles[first].flows -
+                                     singles[second].flows)[flow_index]);
+    }
+    std::ranges::sort(magnitudes);
+    return magnitudes[1];
+  }
+
   std::vector<ContingencySet> enumerate_overloads() const {
     std::vector<ContingencySet> triples;
     for (const Contingencies& ids : list_all_cases()) {
@@ -53,7 +65,7 @@ class TripleScreenTest : public ArmingTest {
         flows += pair_flows.at({ids[member], ids[(member + 1) % 3]}) - singles[ids[member]].flows;
       }
       for (std::uint32_t index = 0; index < flow_count; ++index) {
-        if (std::abs(flows[index]) > outages.get_monitored({index}).prediction_limit) {
+        if (std::abs(flows[index]) + 2 * compute_median_interaction(ids, index) > 1) {
           triples.push_back({ids[0], ids[1], ids[2]});
           break;
         }

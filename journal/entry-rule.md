@@ -109,3 +109,68 @@ one run each on a busy host, 10 neighbors and not 14 nearly halved the triples' 
 misses among close sets; 11 is used. Allowing almost no linear programs saved a sixth of it but
 alarmed 46 more of 1,000 close triples, and four list steps and not eight saved nothing.
 Compiling for AVX2 gave nothing that stood out from the noise in three alternated runs.
+
+## An allowance for the third-order term
+
+The screen above left about 0.1% of random triples insecure and not alarmed. Printing each miss with
+its changes and interactions showed three causes:
+
+- Two pairs each get relief from the same feeders, and inclusion and exclusion counts it twice. One
+  triple was predicted at 78% of the limit and was at 110%.
+- Interactions below 1% are dropped, while the threshold was the rating itself, with no margin left.
+- The terms of two pairs add up on one relief list and shed feeders that neither pair does.
+
+The first and third need two large interactions. So the prediction now adds k times the second
+largest magnitude of the three, which is 0 for a pair with an unrelated third member. Discounting
+each negative interaction was rejected on paper: it would alarm all 298 triples of such a pair.
+
+Each cell is the misses among 100,000 random triples, by the product's own power flow, and the
+share that is alarmed. The budget is in predictions for each contingency; beyond it a pair stands
+for all its triples.
+
+| k | threshold | budget | ACTIVSg2000 | stressed | case1354pegase | stressed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | rating | 1,000 | 20, 0.7% | 166, 1.5% | 207, 3.1% | 70, 1.3% |
+| 1 | rating | 1,000 | 14, 0.7% | 91, 2.1% | 101, 4.0% | 40, 1.6% |
+| 1 | limit | 1,000 | 4, 0.9% | 47, 4.0% | 9, 19.1% | 19, 3.1% |
+| 2 | limit | 1,000 | 4, 1.0% | 5, 18.5% | 5, 25.8% | 12, 3.7% |
+| 2 (chosen) | limit | 3,000 | 4, 1.0% | 12, 5.0% | 26, 7.1% | 12, 3.7% |
+| 2, shared lists verified | limit | 3,000 | 4, 1.0% | 11, 4.3% | 25, 5.9% | 12, 2.9% |
+| 3, shared lists verified | limit | 3,000 | 4, 1.0% | 7, 4.7% | 24, 6.4% | 11, 3.2% |
+
+I expected the triples that share a list to be most of what remained. Verifying all of them (39,000
+to 60,000 more power flows on three of the grids) removed two misses, so it was dropped.
+
+The chosen row has 54 misses in 400,000 where there were 463. Six are above 102% of a rating, and
+the worst is at 120% (135% before). It is still no proof. The price: two to three times as many
+alarmed triples on three grids, and details of 97 KB and not 48 KB on stressed ACTIVSg2000. That
+grid's local default exceeds the budget, so 308 and not 99 of its 500 close sets are alarmed. The
+generated grid alarms nothing, and verifies 2,025 predictions and not 773.
+
+Since no screen covers every set, the controllers also run a power flow of the set that did occur,
+and raise `entry_insecure`. It runs once for each entry, on the reporting thread, 0.9 s after the
+last event.
+
+## Time on large grids
+
+On one thread at 12,000 substations, the solves for the sensitivities (with their permutations and
+flows) were 31% of the samples, adding bus columns to flows 17%, and reading rows of the column-major
+matrix 7%. At 2,400 substations and 1,000 contingencies the triangular solves were 2%, and no
+function was above 12%. So I was wrong that reusing sensitivities between tables would help there,
+and did not build it.
+
+Times are in ms on one thread, with the variants run at the same moment on a host with a load
+average of 60 to 110. All but the first row include the wider screen, and give identical tables.
+
+| variant | 12,000 substations | 2,400 substations | stressed ACTIVSg2000 |
+| --- | --- | --- | --- |
+| before | 18,221; 15,857 | 3,218; 2,561; 3,282 | 2,702; 2,450; 2,121 |
+| 8 right-hand sides for each pass | 16,176; 11,463 | 4,034; 2,138; 2,813 | 3,274; 2,635; 2,016 |
+| and huge pages | 17,747; 15,879 | 4,677; 2,152; 3,001 | 3,513; 3,071; 2,044 |
+| 8 right-hand sides, 4 columns added in one pass (chosen) | 11,183; 13,746 | 3,879; 2,770; 2,833 | 2,807; 1,691; 1,636 |
+| and huge pages | 13,569; 12,455 | 5,044; 2,390; 2,685 | 1,898; 2,223; 2,046 |
+
+Block solves fell to 11% of the samples. The gain is about a quarter at 12,000 substations, and
+within the noise at 2,400. Huge pages (`madvise`) tripled the system time, in clearing pages, and
+were dropped. What remains is bound by memory: each shed bus streams a dense column. The next step
+would be to drop the rows of branches that no outage or shed can bring near their limit.

@@ -1,0 +1,71 @@
+# The trip path on a shared host
+
+## Problem
+
+One event wakes 1,400 processes up to 20 times each. The first rated runs had no late trip on the
+default network, but three large events on 80 ms paths took 99 to 108 ms, and cascades starved the
+reports. System-wide `perf` profiles, cut to the window after each detection, showed why:
+
+- A delivery cost the emulator 11 us and a bare receiver 33 us. The profile was flat, about 1 us in each
+  function: every process wakes to cold caches, under nested paging.
+- Waking another core, and programming a timer, are hypervisor exits, and were the largest items.
+- A real substation cost 260 us for each event: 82 verifying, 75 in the kernel, 95 elsewhere.
+
+Figures are event overhead in ms, p50 / worst. *Shared* means that other jobs ran on the host, so only
+large differences count. Commit 8df0130 has the kept attempts up to 7, and runs reports above trips.
+
+## Attempts
+
+| | change | measured with | before | after | kept |
+| --- | --- | --- | --- | --- | --- |
+| 1 | One shard for each core, in place of 16 | bare, 80 ms, shared | 10.1 / 22.4 | 3.8 / 8.2 | yes |
+| 2 | Pin each shard and its nodes to one core | the same | 3.8 / 8.2 | 3.6 / 6.7 | yes |
+| | 1 and 2 together | bare, 80 ms, idle, alternating | p50 63.6, 10.1, 8.9 | 7.2, 3.9, 2.8 | |
+| 3 | Send all that is due for one node together | bare, 80 ms, shared, alternating | p50 4.2, 3.8, 4.2 | 3.1, 3.2, 3.0 | yes |
+| 4 | Shards help to wake each other | bare, no delay, shared, alternating | p50 3.3, 4.9, 5.9 | 3.8, 5.6, 4.3 | no |
+| 5 | Real-time priority for the other emulator threads, feeders and controllers | rated, shared: control lateness p99 | 106 | 2.3 | yes |
+| 6 | The shard at the nodes' priority, yielding after four nodes | 80 ms triple, shared | 23.7 / 28.0 | 16.3 / 17.3 | yes |
+| 7 | No address randomization in the test bed | the same | 16.3 / 17.3 | 11.4 / 12.8 | yes |
+| 8 | Hold identical copies for 100 ms, and send them from an ordinary thread | bare, CPU seconds for 20 events | 3.8, 3.5 | 3.0, 2.7 | replaced by 9 |
+| 9 | Send them from the shard, four nodes at a time | the same | 3.0, 2.7 | 2.5, 2.4 | yes |
+| 10 | Set no timer for such a copy | the same | 2.5, 2.7 | 1.6, 1.5 | yes |
+| 11 | Three cores free of field nodes, reports below trips | rated cascade, shared | 1.6 / 18.2, 37 late reports | 1.6 / 2.4, none | yes |
+| 12 | Pin also without real-time priority | unprivileged 80 ms triple, shared | 240 / 317 | 61 / 90 | yes |
+| 13 | Drop the 100 us time slice of unprivileged nodes | bare, unprivileged, alternating | p50 5.2, 3.9, 3.2 | 4.0, 3.4, 3.4 | no |
+| | 8 to 12 together | 80 ms triple, idle, alternating, three seeds | worst 11.4, 11.8, 14.7 | 9.6, 9.3, 10.1 | |
+| | the same | rated | p50 1.38, 1.49, 1.43 | 1.29, 1.15, 1.28 | |
+
+[event-repeats.md](event-repeats.md) has the change of the repeat schedule, and
+[transport.md](transport.md) the emulator's lazy wake-ups.
+
+## Wrong guesses
+
+- **That the network should outrank its hosts.** With the shard above the nodes, repeats of one event
+  preempted the first copy of the next. At equal priority a core that is behind batches by itself.
+- **That `nice` protects a run from a compiler.** Linux divides a core among sessions first, and a run's
+  share is spread over 32 cores. Its ordinary threads stalled for over 100 ms.
+- **That pinning needs real-time priority.** One bare run on a busy host had a 22 ms tail when pinned, so
+  I made pinning conditional. The real cluster then showed the opposite (12).
+- **That reports should outrank trips.** That cured late reports, but a pinned node cannot move away from
+  a controller's long cycle. A lower-priority controller moves, if a core is free (11).
+- **That verification was the largest part.** It is a quarter of a burst. Wake-ups are most of the rest.
+
+## What batching identical copies hides
+
+Attempts 8 to 10 make the emulator depart from its delay model, so they need an argument. A copy is held
+only if the node has been sent the same bytes, or is due to be sent them earlier. It changes no state at
+the node, so no trip can come sooner because of it. It hides the processor time that repeats take from
+the other nodes on the core, which do not share a processor in the field. A trip can come later than in
+the model if the earlier copy then waits in, or is dropped by, a link's queue. `repeat_batch_ms = 0` turns
+it off: on an idle host a rated cascade passes either way (1.5 / 2.2 against 1.5 / 3.6).
+
+## Not built
+
+- **A one-time authenticator in the table.** A hash preimage proves which contingency tripped, but does
+  not bind the detection time or the pin, and those decide the version.
+- **Deferring verification where an event selects no feeder.** Only 471 of 1,200 substations act on the
+  three largest events, so I estimate a fifth of the burst. It would put unverified input into the
+  safety logic, to save time that a substation with its own computer does not lose.
+- **Shorter holds.** The 85 ms is the longest path plus a margin; less allows mixed versions.
+- **A faster unicast sender.** A detector makes 2,800 sends for each round on one thread, and on a shared
+  host the nodes on its core wait meanwhile. That is my unverified explanation for the unicast miss.

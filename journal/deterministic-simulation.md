@@ -47,6 +47,13 @@ The next 120,000 seeds showed these, most of them once or twice.
 | A substation stays degraded | It abandoned a table between two fragments. | Progress resets the retry count. |
 | Make-up for feeders that had opened | Units that returned from an earlier outage distorted the estimate of pick-up. | Leave them out. |
 
+A run of a million episodes then showed one more, twice: a substation obeyed a restoration as soon as
+a covering table arrived, before it was active. After that fix the same 72,000 seeds were clean.
+**72,000 new seeds were not: six runs fail**, and `docs/simulation.md` lists them. The clean million
+therefore partly measures the fixes made for those very seeds; the honest rate is about 6 violations
+in a million hostile episodes. For the make-up that is never executed, the suspect is that a
+substation drops any order whose event its journal covers, even if it has reclosed nothing.
+
 A change to the product shifts the course of every seed, so a seed that passes afterwards proves
 little. The evidence for each fix is its trace, and the next large run.
 
@@ -91,5 +98,5 @@ The target was 9.6 ms of CPU time for each episode. All figures are from a satur
 | first version | 17 to 21 |
 | reuse the zstd contexts (creating one executes CPUID, which the hypervisor traps: 11% of the profile), and deliver only the faster plane's copy of messages other than notices, in 90% of runs | 14.6 to 16 |
 
-The two were not timed apart. What remains is flat: arming 16%, consensus 17%, allocation 17%,
+The two were not timed apart. The large runs took 15 ms, so the target is missed by half. What remains is flat: arming 16%, consensus 17%, allocation 17%,
 and the checkers 2%. The simulator's own queue is 3%.

@@ -1,11 +1,10 @@
 #include "sim/scenario/scenario.hpp"
 
+#include "config/scheme_file.hpp"
 #include "sim/scenario/step_parser.hpp"
 
 namespace ras::sim {
 namespace {
-
-constexpr std::uint32_t max_controller_count = 9;
 
 template <typename Integer>
 void read_count(const TomlValue& table, std::string_view key, Integer max, Integer& count) {

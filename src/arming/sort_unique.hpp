@@ -7,7 +7,8 @@ namespace ras {
 
 template <typename T>
 void sort_unique(std::vector<T>& values) {
-  std::ranges::sort(values);
+  // The input is mostly a concatenation of sorted runs, on which introsort falls back to heapsort.
+  std::ranges::stable_sort(values);
   values.erase(std::ranges::unique(values).begin(), values.end());
 }
 

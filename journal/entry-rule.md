@@ -174,3 +174,7 @@ Block solves fell to 11% of the samples. The gain is about a quarter at 12,000 s
 within the noise at 2,400. Huge pages (`madvise`) tripled the system time, in clearing pages, and
 were dropped. What remains is bound by memory: each shed bus streams a dense column. The next step
 would be to drop the rows of branches that no outage or shed can bring near their limit.
+
+The wider screen made sorting the case lists 6.7% of the samples on stressed ACTIVSg2000, all on one
+thread. They are concatenated sorted runs, on which `std::sort` fell back to heapsort. A merge sort
+takes 2.9%.

@@ -31,8 +31,7 @@ void take_leading_nodes(std::vector<Delivery>& due, std::vector<Delivery>& batch
 }  // namespace
 
 Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t index)
-    : network_(network),
-      policy_(policy),
+    : policy_(policy),
       sender_(network.config.plan, policy.traffic_class, counters_),
       queue_(policy.traffic_class, network.downlinks, counters_,
              network.config.seed << 16 ^ index << 2 ^

@@ -31,7 +31,6 @@ class Shard {
   bool wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets);
   void send_deliveries(std::vector<Delivery>& deliveries);
 
-  SharedNetwork& network_;
   const ClassPolicy policy_;
   std::array<std::map<Destination, std::vector<std::uint32_t>>, plane_count> members_;
   Counters counters_;

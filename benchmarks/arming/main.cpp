@@ -45,6 +45,16 @@ void measure_table(benchmark::State& state, const sim::GridSize& size, bool incl
       image.common.size() + std::ranges::max(image.zones, {}, &Bytes::size).size());
 }
 
+/// The arguments are the thread count and the multiple of the rated substations, zones and feeders.
+void measure_scaled_table(benchmark::State& state) {
+  const auto factor = static_cast<std::uint32_t>(state.range(1));
+  sim::GridSize size = rated_size;
+  size.substation_count *= factor;
+  size.zone_count *= factor;
+  size.feeder_count *= factor;
+  measure_table(state, size, true);
+}
+
 /// Evaluates the zone with the most constraints. The argument is the number of events.
 void measure_selection(benchmark::State& state) {
   const ArmingTable table = Inputs().compute().table;
@@ -94,6 +104,7 @@ BENCHMARK_CAPTURE(measure_table, tiny, tiny_size, true)->Arg(1)->Apply(configure
 BENCHMARK_CAPTURE(measure_table, rated, rated_size, true)->Arg(1)->Arg(4)->Apply(configure_table);
 BENCHMARK_CAPTURE(measure_table, rated_singles, rated_size, false)->Arg(1)->Apply(configure_table);
 BENCHMARK_CAPTURE(measure_table, growth, growth_size, true)->Arg(4)->Apply(configure_table);
+BENCHMARK(measure_scaled_table)->ArgsProduct({{4}, {1, 2, 4, 6, 10}})->Apply(configure_table);
 BENCHMARK(measure_selection)->Arg(1)->Arg(10)->Unit(benchmark::kMicrosecond);
 BENCHMARK(measure_sample);
 BENCHMARK(measure_makeup)->Unit(benchmark::kMillisecond);

@@ -1,6 +1,7 @@
 #include "sim/emulator/address_plan.hpp"
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 
 #include "common/errors.hpp"
@@ -22,6 +23,19 @@ PlaneEndpoints make_endpoints(std::uint32_t block, std::uint32_t index, std::uin
   RAS_CHECK(index < 0xfffe, "index {} does not fit in a loopback address", index);
   return {Endpoint{make_address(127, 10 + block, 0, 1) + index, port},
           Endpoint{make_address(127, 20 + block, 0, 1) + index, port}};
+}
+
+/// The start of port_count ports outside the kernel's ephemeral range, if there is room. A socket
+/// that is bound to port 0 could otherwise take a node's port before the node starts.
+std::uint32_t choose_first_port(std::uint32_t port_count) {
+  constexpr std::uint32_t default_first_port = 20000;
+  std::uint32_t first_ephemeral = 0;
+  std::uint32_t last_ephemeral = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral >> last_ephemeral;
+  const bool has_overlap =
+      first_ephemeral < default_first_port + port_count && last_ephemeral >= default_first_port;
+  return has_overlap && last_ephemeral + port_count <= UINT16_MAX ? last_ephemeral + 1
+                                                                  : default_first_port;
 }
 
 bool are_ports_free(std::uint16_t base_port) {
@@ -137,9 +151,8 @@ std::optional<AddressPlan::DecodedAddress> AddressPlan::decode_address(
 }
 
 PortReservation::PortReservation() {
-  // The blocks end below 32768, where the kernel's ephemeral ports start.
-  constexpr std::uint32_t first_port = 20000;
   constexpr std::uint32_t block_count = 384;
+  const std::uint32_t first_port = choose_first_port(block_count * port_count);
   const std::uint32_t first_block = std::random_device()() % block_count;
   for (std::uint32_t attempt = 0; attempt < block_count; ++attempt) {
     base_port_ = first_port + (first_block + attempt) % block_count * port_count;

@@ -31,3 +31,8 @@ The starting design gives protection its own thread. In a substation the other w
 fragments and measurements, each taking microseconds, and a second thread would need a lock around
 the tables and the breakers. One thread serves the sockets in priority order, in bounded batches.
 Only what can block, the disk and the log, is on other threads.
+
+That was wrong for detectors, which decode every zone. On ACTIVSg2000 a table took about 9 ms, on a
+real-time thread, at seven detectors on each core of the test host. Two of 22 events fell in a push
+and took 103 and 106 ms. A detector now decodes on a background thread, and the same scenario's
+slowest trip takes 70 ms.

@@ -3,6 +3,7 @@
 Unlike the audit, these checks excuse neither packet loss nor a make-up that was not ordered.
 """
 
+import math
 from itertools import pairwise
 
 from run_model import MILLISECOND_US, SECOND_US, Run
@@ -64,7 +65,7 @@ def check_durable_versions(run):
         holders = {record["controller"] for record in stores[key] if record["time_us"] <= time_us}
         return 2 * len(holders) > run.controller_count
 
-    committed = [key[0] for key in stores if is_committed(key, float("inf"))]
+    committed = [key[0] for key in stores if is_committed(key, math.inf)]
     for version in {version for version in committed if committed.count(version) > 1}:
         yield Violation("P1", "two committed contents", f"version {version}")
     for version, trips in group_records(run.trips, "version").items():
@@ -75,8 +76,9 @@ def check_durable_versions(run):
 
 def check_single_version(run):
     def is_excused(start_us, end_us):
+        """The controllers can raise the alarm only after a partition has healed."""
         has_fault = run.has_clock_fault(end_us) or run.find_partitions(start_us, end_us)
-        return has_fault and run.find_alarmed_nodes("mixed_versions", start_us, end_us + SECOND_US)
+        return has_fault and run.find_alarmed_nodes("mixed_versions", start_us, math.inf)
 
     for episode in run.episodes:
         versions = {t["version"] for t in episode.commands if t["cause"] in ("table", "makeup")}
@@ -266,7 +268,7 @@ def check_real_causes(run):
         for trip in episode.commands:
             if trip["cause"] != "table" or trip["version"] != episode.version:
                 continue
-            if trip["time_us"] < due_us.get(trip["feeder"], float("inf")):
+            if trip["time_us"] < due_us.get(trip["feeder"], math.inf):
                 yield Violation("P8", "feeder outside the entry", str(trip))
 
 

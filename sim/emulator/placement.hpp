@@ -14,6 +14,7 @@ inline constexpr int protection_ingress_priority = 20;
 /// copies before repeats are sent, and later copies reach a node together, in one wake-up.
 inline constexpr int protection_shard_priority = trip_path_priority;
 inline constexpr int control_network_priority = 7;
+inline constexpr int grid_priority = 7;
 inline constexpr int feeder_priority = 6;
 inline constexpr int telemetry_network_priority = 5;
 /// The thread that times the steps and stamps the log lines.

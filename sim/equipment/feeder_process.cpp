@@ -16,6 +16,10 @@
 namespace ras::sim {
 namespace {
 
+/// If the host stalls the grid process, its readings are stamped as old. Stamped as fresh, they
+/// would show a controller that a shed had no effect.
+constexpr Duration max_reading_age = 20ms;
+
 constexpr double station_messages_per_s = 4;
 /// Near the first under-frequency stage, the block with the frequency is sent at this rate.
 constexpr double underfrequency_messages_per_s = 25;
@@ -115,7 +119,10 @@ class FeederBay {
     return {.point = point,
             .value = is_closed ? state.value.load() : 0,
             .is_closed = is_closed,
-            .measured_at = now};
+            .measured_at =
+                point.kind == PointKind::feeder
+                    ? now
+                    : std::min(now, shared_.get_header().stepped_at.load() + max_reading_age)};
   }
 
   bool has_position_changed(const Meter& meter) const {

@@ -5,13 +5,16 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "common/errors.hpp"
 #include "grid/grid_file.hpp"
 #include "protocol/timing.hpp"
+#include "sim/emulator/placement.hpp"
 #include "sim/equipment/equipment.hpp"
 #include "sim/equipment/equipment_config.hpp"
 #include "sim/equipment/process_control.hpp"
 #include "sim/equipment/record_file.hpp"
 #include "sim/physics/grid_simulation.hpp"
+#include "transport/background_worker.hpp"
 
 namespace ras::sim {
 namespace {
@@ -19,6 +22,7 @@ namespace {
 constexpr Duration step_interval = 10ms;
 /// Without a change of topology, flows are published, and a time series line written, this often.
 constexpr Duration flow_interval = 100ms;
+constexpr std::size_t max_queued_line_count = 10'000;
 
 /// When the first table that can cover an event takes effect: the end of its episode in a healthy
 /// scheme. The record must not depend on the system under test, so it uses this nominal time.
@@ -60,6 +64,7 @@ class GridProcess {
       next_flows_at_ = now - now.time_since_epoch() % flow_interval + flow_interval;
       record_time_series(now);
     }
+    shared_.get_header().stepped_at = now;
     ++shared_.get_header().step_count;
   }
 
@@ -154,10 +159,16 @@ class GridProcess {
   }
 
   void record_time_series(TimePoint now) {
-    time_series_.add_record({{"time_us", now.time_since_epoch().count()},
-                             {"frequency_hz", simulation_.get_frequency_hz()},
-                             {"max_loading_percent", simulation_.get_max_loading_percent()}});
-    time_series_.flush_records();
+    const nlohmann::ordered_json record = {
+        {"time_us", now.time_since_epoch().count()},
+        {"frequency_hz", simulation_.get_frequency_hz()},
+        {"max_loading_percent", simulation_.get_max_loading_percent()}};
+    // A write that waits for the disk must not freeze the flows. A failure ends the process.
+    RAS_CHECK(time_series_writer_.try_submit([this, record] {
+      time_series_.add_record(record);
+      time_series_.flush_records();
+    }),
+              "{} lines of the time series are waiting for the disk", max_queued_line_count);
   }
 
   GridModel model_;
@@ -168,6 +179,7 @@ class GridProcess {
   std::optional<Episode> episode_;
   double load_scale_ = 1;
   TimePoint next_flows_at_{};
+  BackgroundWorker time_series_writer_{max_queued_line_count};
 };
 
 }  // namespace
@@ -175,6 +187,7 @@ class GridProcess {
 int run_grid(const std::filesystem::path& config_file) {
   install_stop_handler();
   GridProcess process(load_equipment_config(config_file));
+  request_realtime_priority(grid_priority);
   while (!is_stop_requested()) {
     process.run_step(read_wall_clock());
     std::this_thread::sleep_for(step_interval);

@@ -72,6 +72,8 @@ struct SharedHeader {
   double first_stage_hz = 0;
   /// Grid process.
   std::atomic<std::uint64_t> step_count = 0;
+  /// Grid process: the time that the published readings are for.
+  std::atomic<TimePoint> stepped_at{};
   /// EquipmentControl: the product of all load steps.
   std::atomic<double> load_scale = 1;
 };

@@ -57,7 +57,8 @@ void Supervisor::start_process(ProcessIndex index) {
 void Supervisor::stop_process(ProcessIndex index, int signal) {
   Process& process = processes_[index];
   process.should_run = false;
-  if (!has_exited(index)) {
+  // A killed process can linger in a disk operation, and its exit status will still say SIGKILL.
+  if (!has_exited(index) && process.stop_signal != SIGKILL) {
     process.stop_signal = signal;
   }
   if (process.pid != 0) {

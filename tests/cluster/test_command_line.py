@@ -54,9 +54,8 @@ def read_until(process, text):
     assert any(text in line for line in process.stdout), f"ras-sim never printed '{text}'"
 
 
-def find_pid(tmp_path, text):
-    (pid,) = (pid for pid, line in list_processes(tmp_path / "output").items() if text in line)
-    return pid
+def find_pids(tmp_path, text):
+    return [pid for pid, line in list_processes(tmp_path / "output").items() if text in line]
 
 
 def test_records_have_their_fields_with_relative_paths_and_a_reused_directory(tmp_path):
@@ -182,8 +181,9 @@ def test_no_process_outlives_the_runner(tmp_path, signal_number):
 )
 def test_unexpected_exit_fails_the_run(tmp_path, argument, name, expected_status):
     with start_ras_sim("run", tmp_path, {"duration_s": 5}) as process:
+        pid = wait_until(lambda: find_pids(tmp_path, argument))[0]
         read_until(process, "Armed")
-        os.kill(find_pid(tmp_path, argument), signal.SIGKILL)
+        os.kill(pid, signal.SIGKILL)
         assert f"{name} was killed by signal 9" in process.stdout.read()
         assert process.wait() == expected_status
     assert not list_processes(tmp_path / "output")
@@ -193,9 +193,9 @@ def test_undelivered_load_exits_with_3(tmp_path):
     scenario = {"duration_s": 5, "grid": {"substations": 12, "zones": 2, "feeders": 48}}
     scenario["grid"]["contingencies"] = 4
     with start_ras_sim("run", tmp_path, scenario) as process:
+        read_until(process, "Started")
+        feeders = find_pids(tmp_path, "ras-sim feeder")[:4]
         read_until(process, "Armed")
-        processes = list_processes(tmp_path / "output")
-        feeders = [pid for pid, line in processes.items() if "ras-sim feeder" in line][:4]
         for pid in feeders:
             os.kill(pid, signal.SIGSTOP)
         read_until(process, "Reading the history")

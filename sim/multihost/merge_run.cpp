@@ -124,7 +124,15 @@ void merge_steps(const std::vector<Part>& parts, std::vector<HostFault> faults,
   write_paths(output, grid, availability);
 }
 
-json merge_descriptions(const Scenario& scenario, const std::vector<Part>& parts) {
+bool has_declared_stop(const Part& part, const std::vector<HostFault>& faults) {
+  return std::ranges::any_of(faults, [&](const HostFault& fault) {
+    return fault.action != "partition" && fault.time >= part.get_time("joined_at_us") &&
+           std::ranges::count(fault.hosts, part.host) > 0;
+  });
+}
+
+json merge_descriptions(const Scenario& scenario, const std::vector<Part>& parts,
+                        const std::vector<HostFault>& faults) {
   json merged = describe_run(scenario, {});
   merged["emulator"] = json::object();
   merged["failures"] = json::array();
@@ -136,6 +144,11 @@ json merge_descriptions(const Scenario& scenario, const std::vector<Part>& parts
   for (const Part& part : parts) {
     const json& description = part.description;
     if (!description.contains("process_count")) {
+      if (!has_declared_stop(part, faults)) {
+        merged["failures"].push_back(
+            fmt::format("{}: the records are incomplete, and no fault stops host {}",
+                        part.directory.string(), description.at("host").get<std::string>()));
+      }
       continue;
     }
     process_count += description.at("process_count").get<std::size_t>();
@@ -167,7 +180,7 @@ void merge_run(const Scenario& scenario, const MergeOptions& options,
   merge_records(parts, output.get_path());
   merge_steps(parts, faults, {plan, scenario.network, scenario.seed, inventory.hosts}, grid,
               output.get_path());
-  write_run_description(output.get_path(), merge_descriptions(scenario, parts));
+  write_run_description(output.get_path(), merge_descriptions(scenario, parts, faults));
 }
 
 }  // namespace ras::sim

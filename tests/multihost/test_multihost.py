@@ -77,6 +77,13 @@ def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
     assert [event["event_id"] for event in summary["events"]] == ["0-1", "1-1", "0-2", "1-2"]
     assert summary["promises"]["P2"]["checked"] > 100
 
+    result = run_ras_sim(
+        *("merge", scenario_path, *(tmp_path / name for name in processes)),
+        *("--inventory", inventory_path, "-o", tmp_path / "merged-without-faults"),
+    )
+    assert result.returncode == 1
+    assert "the records are incomplete, and no fault stops host north" in result.stdout
+
 
 @pytest.mark.parametrize(
     ("hosts", "step", "message"),

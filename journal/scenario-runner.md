@@ -86,3 +86,24 @@ and two commits:
 
 The emulator's own lateness separated the two groups. The three that exited with 1 also had a false
 make-up or default trips, which overload never excuses.
+
+## Make-up that the test bed caused
+
+With several clusters on one disk, two scenarios ordered make-up although every target had opened.
+The first guess was a regression in the controller's infeed estimate. But `frequency.jsonl` had a
+gap of 1.4 s and of 0.5 s across the two events: the grid process had stalled, and the feeder
+processes had kept stamping its old flows as fresh. To the controller that was good evidence that
+the shed had no effect. The grid process now has real-time priority and writes its time series on
+another thread, and a reading is stamped with the time of the grid's last step.
+
+The same stalls exposed a mistake in the supervisor. A process that lingered after SIGKILL was sent
+SIGTERM at the end of the run, and its exit by SIGKILL was then reported as a crash.
+
+## Events during a push
+
+On ACTIVSg2000, 2 of 22 events took 103 and 106 ms, and the emulator was 147 ms late, so the runner
+blamed the host. Both events fell within a table push. A profile showed each detector decoding the
+whole table on its trip thread, for about 9 ms; seven of them share a core here. With the decoding
+on a background thread, the same scenario's slowest trip took 70 ms and the emulator was at most
+10 ms late. So exit status 3 is not proof of an innocent system: a daemon that holds a core at
+real-time priority also delays the emulator.

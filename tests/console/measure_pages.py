@@ -18,8 +18,10 @@ STORED_TRIP_COUNT = 100_000
 SAMPLE_COUNT = 5
 
 
-def count_shed_feeders(cluster):
-    return cluster.read_api("/status")["shed_feeder_count"]
+def try_restoration(cluster):
+    """A restoration is refused while the shed is being carried out."""
+    cluster.run_rasctl("restore", "--all", "--interval-s", "0", "--yes")
+    return cluster.read_api("/status")["shed_feeder_count"] == 0
 
 
 def store_trips(cluster):
@@ -29,9 +31,7 @@ def store_trips(cluster):
         result = cluster.run_rasctl("--json", "shed", "9000", "--yes")
         if result.returncode == 0:
             trip_count += len(json.loads(result.stdout)["feeders"])
-        time.sleep(1)
-        cluster.run_rasctl("restore", "--all", "--interval-s", "0", "--yes")
-        wait_until(lambda: count_shed_feeders(cluster) == 0)
+        wait_until(lambda: try_restoration(cluster))
     return sum(1 for _ in list_trips(cluster))
 
 

@@ -48,12 +48,14 @@ class Master:
         """Returns the I-frames up to the first that satisfies is_last, checking their numbers."""
         frames = []
         while not (frames and is_last(frames[-1])):
-            frame = iec104.iec104_decode(self.read_frame())
+            content = self.read_frame()
+            assert content, "the server closed the connection"
+            frame = iec104.iec104_decode(content)
             if isinstance(frame, iec104.IEC104_I_Message):
                 assert frame.tx_seq_num == self.received_count % SEQUENCE_MODULUS
                 self.received_count += 1
                 frames.append(frame)
-                if len(frames) % ACKNOWLEDGEMENT_WINDOW == 0:
+                if self.received_count % ACKNOWLEDGEMENT_WINDOW == 0:
                     self.send_acknowledgement(self.received_count)
         return frames
 

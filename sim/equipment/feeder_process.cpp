@@ -170,6 +170,8 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
     const Duration now = read_monotonic_clock();
     if (now >= next_tick) {
       // Scheduled times, not actual ones, so that lateness does not change the rate.
+      // After a stall, a breaker whose command is waiting must not be reported closed.
+      bay.handle_commands();
       bay.send_measurements(next_tick - last_tick);
       last_tick = std::exchange(next_tick, bay.compute_next_tick(now));
       continue;

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration order_life = 1500ms;
 /// A breaker that was commanded just before the command expired has opened after this time.
 constexpr Duration opening_time = 100ms;
+constexpr Duration corroboration_timeout = 1s;
 /// Long enough to span a change of leader. After it the newer tables and the operators take over.
 constexpr Duration planning_window = 8s;
 /// Of the emergency rating, less a margin for the drift of the load since the snapshot.
@@ -184,8 +185,15 @@ FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> e
     const auto order = order_expiries.find(feeder);
     const TimePoint deadline =
         order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);
-    // Every stored trip of a feeder that is not in tripped_feeders is a failure.
-    if (trips.contains(feeder) || context_.is_shown_closed(feeder, deadline + opening_time)) {
+    // Every stored trip of a feeder that is not in tripped_feeders is a failure. It may only mean
+    // that the station LAN is slow, so it counts once a measurement agrees or none has come.
+    const auto failure = trips.find(feeder);
+    const auto is_corroborated = [&](TimePoint commanded_at) {
+      return context_.is_shown_closed(feeder, commanded_at + opening_time) ||
+             now >= commanded_at + corroboration_timeout;
+    };
+    if ((failure != trips.end() && is_corroborated(failure->second.trip.commanded_at)) ||
+        context_.is_shown_closed(feeder, deadline + opening_time)) {
       failed.feeders.push_back(feeder);
     } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now)) {
       suspects.push_back(feeder);

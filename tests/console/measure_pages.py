@@ -20,7 +20,7 @@ SAMPLE_COUNT = 5
 
 def try_restoration(cluster):
     """A restoration is refused while the shed is being carried out."""
-    cluster.run_rasctl("restore", "--all", "--interval-s", "0", "--yes")
+    cluster.run_rasctl("restore", "--all", "--interval-s", "0")
     return cluster.read_api("/status")["shed_feeder_count"] == 0
 
 

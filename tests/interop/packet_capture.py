@@ -28,5 +28,7 @@ class PacketCapture:
         return self.read_fields(display_filter, *fields)[0]
 
     def list_faulty_packets(self):
-        faulty = '_ws.malformed or (_ws.expert.severity >= "Warning" and not tcp.analysis.flags)'
+        # The kernel's retransmissions, and its reports of them, say nothing about the payload.
+        retransmission = "tcp.analysis.flags or tcp.options.sack.dsack"
+        faulty = f'_ws.malformed or (_ws.expert.severity >= "Warning" and not ({retransmission}))'
         return self.read_fields(f"({faulty}) and not tcp.flags.reset == 1", "_ws.expert.message")

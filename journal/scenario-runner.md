@@ -107,3 +107,12 @@ whole table on its trip thread, for about 9 ms; seven of them share a core here.
 on a background thread, the same scenario's slowest trip took 70 ms and the emulator was at most
 10 ms late. So exit status 3 is not proof of an innocent system: a daemon that holds a core at
 real-time priority also delays the emulator.
+
+## Make-up after a slow station LAN
+
+Two of the 100 swept triples ordered make-up (3 and 22 MW) with every target open. Both had about
+2,000 targets, and a second rated cluster shared the host. Feeder processes got no CPU for 300 ms or
+more, their substations confirmed `breaker_failed`, and the correction came just after the event
+had expired. A real station LAN can stall too, so the fix is in the controller: a failure now counts
+once a later measurement shows the breaker closed, or 1 s after the command. The feeder process also
+reads its waiting commands before it sends a measurement.

@@ -169,9 +169,9 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
   while (!is_stop_requested()) {
     const Duration now = read_monotonic_clock();
     if (now >= next_tick) {
-      // Scheduled times, not actual ones, so that lateness does not change the rate.
       // After a stall, a breaker whose command is waiting must not be reported closed.
       bay.handle_commands();
+      // Scheduled times, not actual ones, so that lateness does not change the rate.
       bay.send_measurements(next_tick - last_tick);
       last_tick = std::exchange(next_tick, bay.compute_next_tick(now));
       continue;

@@ -1,4 +1,4 @@
-"""Times each console page and API read at rated size with 100,000 stored trips.
+"""Times each console page and API read at rated size after 100,000 manual trips.
 
 Usage: PYTHONPATH=tests/support:tests/cluster python3 tests/console/measure_pages.py DIRECTORY
 It leaves a screenshot of each page in DIRECTORY.
@@ -14,7 +14,7 @@ from browser import Console
 from cluster_support import SCENARIO_DIRECTORY, wait_until
 from live_cluster import LiveCluster
 
-STORED_TRIP_COUNT = 100_000
+MANUAL_TRIP_COUNT = 100_000
 SAMPLE_COUNT = 5
 
 
@@ -25,9 +25,9 @@ def try_restoration(cluster):
 
 
 def store_trips(cluster):
-    """Manual sheds fill the history faster than events, which each wait for a covering table."""
+    """Returns the number of trips that the controllers have retained."""
     trip_count = 0
-    while trip_count < STORED_TRIP_COUNT:
+    while trip_count < MANUAL_TRIP_COUNT:
         result = cluster.run_rasctl("--json", "shed", "9000", "--yes")
         if result.returncode == 0:
             trip_count += len(json.loads(result.stdout)["feeders"])

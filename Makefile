@@ -4,6 +4,7 @@
 
 SEEDS ?= 1000
 FIRST_SEED ?= 1
+MIX ?= broad
 PYTEST = /usr/bin/python3 -m pytest -q
 # A cluster test mostly waits, but it needs cores at once when an event comes.
 PYTEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 4) / 3 )))
@@ -41,7 +42,7 @@ test-interop: tests
 	$(PYTEST) tests/interop
 
 simulate: all
-	build/bin/ras-simulate --seeds $(SEEDS) --first-seed $(FIRST_SEED)
+	build/bin/ras-simulate --seeds $(SEEDS) --first-seed $(FIRST_SEED) --mix $(MIX)
 
 benchmark: tests
 	@tools/install-packages benchmark

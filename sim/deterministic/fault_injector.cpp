@@ -1,69 +1,123 @@
 #include "sim/deterministic/fault_injector.hpp"
 
 #include "sim/deterministic/controller_process.hpp"
+#include "sim/deterministic/process_selector.hpp"
 
 namespace ras::sim::deterministic {
+namespace {
 
-FaultInjector::FaultInjector(World& world)
-    : world_(world),
-      random_(world.random),
-      mean_interval_(random_.draw_one_of<Duration>({1500ms, 4s, 4s, 12s})) {
-  const double share = random_.draw_one_of({0.1, 0.3, 0.3, 1.0});
-  for (std::size_t kind = 0; kind < fault_kind_names.size(); ++kind) {
-    if (random_.draw_chance(share)) {
-      enabled_kinds_.push_back(static_cast<FaultKind>(kind));
-    }
-  }
-}
+constexpr Duration min_fault_duration = 20ms;
+constexpr Duration max_fault_duration = 16s;
+
+}  // namespace
+
+FaultInjector::FaultInjector(World& world, FaultMix mix)
+    : world_(world), random_(world.random), profile_(draw_fault_profile(random_, mix)) {}
 
 void FaultInjector::start() {
-  world_.scheduler.schedule_after(random_.draw_duration(0s, 2 * mean_interval_), [this] {
+  world_.scheduler.schedule_after(random_.draw_duration(0s, 2 * profile_.mean_interval), [this] {
     if (!is_stopped_) {
-      select_process(random_.draw_one_of({Role::controller, Role::substation})).back_up_disk();
-      inject_fault();
+      select_process(world_, random_.draw_one_of({Role::controller, Role::substation}))
+          .back_up_disk();
+      inject_random_fault();
       start();
     }
   });
 }
 
-void FaultInjector::inject_around(TimePoint time) {
+void FaultInjector::inject_around(std::span<const PlannedEvent> burst) {
+  const TimePoint time = burst.front().time;
   while (random_.draw_chance(0.35)) {
     const Duration offset = random_.draw_log_duration(1ms, 1500ms);
     world_.scheduler.schedule_at(time + (random_.draw_chance(0.5) ? offset : -offset),
-                                 [this] { inject_fault(); });
+                                 [this] { inject_random_fault(); });
   }
+  for (const std::size_t index : std::exchange(spanning_faults_, {})) {
+    world_.scheduler.schedule_at(time + random_.draw_duration(-200ms, 100ms),
+                                 [this, index] { end_fault(index); });
+  }
+  for (const FaultPattern& pattern : profile_.patterns) {
+    if (random_.draw_chance(pattern.probability)) {
+      schedule_pattern(pattern,
+                       burst[random_.draw_chance(0.5) ? 0 : random_.draw_index(burst.size())]);
+    }
+  }
+}
+
+void FaultInjector::schedule_pattern(const FaultPattern& pattern, const PlannedEvent& event) {
+  const Duration offset = random_.draw_duration(0ms, pattern.max_offset);
+  Duration duration = random_.draw_duration(min_fault_duration, pattern.max_duration);
+  TimePoint start_at = event.time - offset;
+  switch (pattern.timing) {
+    case FaultTiming::starts_before:
+      break;
+    case FaultTiming::starts_after:
+      start_at = event.time + offset;
+      break;
+    case FaultTiming::ends_before:
+      duration = std::clamp(start_at - world_.get_time(), min_fault_duration, duration);
+      start_at -= duration;
+      break;
+    case FaultTiming::spans_restoration:
+      start_at += pattern.max_offset / 2;
+      duration = max_fault_duration;
+      break;
+  }
+  const std::uint32_t site = world_.model.contingencies[event.contingency].detector_site;
+  world_.scheduler.schedule_at(start_at, [this, pattern, site, duration] {
+    if (is_stopped_) {
+      return;
+    }
+    const std::size_t index =
+        inject_fault(pattern.kind, select_processes(world_, pattern.scope, site), duration);
+    if (pattern.timing == FaultTiming::spans_restoration) {
+      spanning_faults_.push_back(index);
+    }
+  });
 }
 
 void FaultInjector::stop() {
   is_stopped_ = true;
-  for (const auto& [index, end_fault] : std::exchange(fault_endings_, {})) {
-    end_fault();
+  while (!fault_endings_.empty()) {
+    end_fault(fault_endings_.begin()->first);
   }
 }
 
-void FaultInjector::inject_fault() {
-  if (is_stopped_ || enabled_kinds_.empty()) {
+void FaultInjector::inject_random_fault() {
+  if (is_stopped_ || profile_.kinds.empty()) {
     return;
   }
-  const FaultKind kind = enabled_kinds_[random_.draw_index(enabled_kinds_.size())];
-  const Duration duration = random_.draw_chance(0.15) ? random_.draw_duration(8s, 16s)
-                                                      : random_.draw_log_duration(20ms, 6s);
+  const FaultKind kind = profile_.kinds[random_.draw_index(profile_.kinds.size())];
+  const Duration duration = random_.draw_chance(0.15)
+                                ? random_.draw_duration(8s, max_fault_duration)
+                                : random_.draw_log_duration(min_fault_duration, 6s);
+  inject_fault(kind, select_processes(world_, FaultScope::any, 0), duration);
+}
+
+std::size_t FaultInjector::inject_fault(FaultKind kind, const std::vector<Process*>& processes,
+                                        Duration duration) {
   world_.log("FAULT {} for {} ms", fault_kind_names[static_cast<std::size_t>(kind)],
              duration / 1ms);
   const std::size_t index = world_.trace.faults.size();
   world_.trace.faults.push_back({kind, world_.get_time(), world_.get_time() + duration});
-  if (Action end_fault = start_fault(kind)) {
-    fault_endings_[index] = std::move(end_fault);
-    world_.scheduler.schedule_after(duration, [this, index] {
-      if (const auto ending = fault_endings_.extract(index)) {
-        ending.mapped()();
-      }
-    });
+  if (Action ending = start_fault(kind, processes)) {
+    fault_endings_[index] = std::move(ending);
+    world_.scheduler.schedule_after(duration, [this, index] { end_fault(index); });
+  }
+  return index;
+}
+
+void FaultInjector::end_fault(std::size_t index) {
+  if (const auto ending = fault_endings_.extract(index)) {
+    FaultTrace& fault = world_.trace.faults[index];
+    world_.log("the {} of {:.6f} ends", fault_kind_names[static_cast<std::size_t>(fault.kind)],
+               to_run_seconds(fault.from));
+    fault.to = world_.get_time();
+    ending.mapped()();
   }
 }
 
-Action FaultInjector::start_fault(FaultKind kind) {
-  const std::vector<Process*> processes = select_processes();
+Action FaultInjector::start_fault(FaultKind kind, const std::vector<Process*>& processes) {
   const auto set_temporarily = [&](auto set_value, auto faulty_value, auto normal_value) -> Action {
     const auto set_all = [processes, set_value](auto value) {
       for (Process* const process : processes) {
@@ -79,7 +133,7 @@ Action FaultInjector::start_fault(FaultKind kind) {
     case FaultKind::pause:
       return set_temporarily(&Process::set_paused, true, false);
     case FaultKind::power_loss:
-      return stop_processes(list_processes(Role::controller), DiskContent::intact);
+      return stop_processes(list_processes(world_, Role::controller), DiskContent::intact);
     case FaultKind::lost_disk:
       return stop_processes(processes, random_.draw_one_of({DiskContent::old, DiskContent::empty}));
     case FaultKind::slow_disk:
@@ -96,7 +150,7 @@ Action FaultInjector::start_fault(FaultKind kind) {
       return block_paths(processes, PathFilter::table_fragments);
     case FaultKind::clock_step:
     case FaultKind::wrong_clock_start:
-      return skew_clock(kind == FaultKind::wrong_clock_start);
+      return skew_clock(processes.front()->get_id(), kind == FaultKind::wrong_clock_start);
     case FaultKind::replay:
       world_.network.replay_messages(world_.get_time() - random_.draw_log_duration(200ms, 12s),
                                      world_.get_time(), std::nullopt);
@@ -169,10 +223,9 @@ Action FaultInjector::block_paths(const std::vector<Process*>& processes, PathFi
   return [change_blocks] { change_blocks(-1); };
 }
 
-Action FaultInjector::skew_clock(bool restarts_process) {
-  const Role role = random_.draw_one_of({Role::controller, Role::detector, Role::substation});
+Action FaultInjector::skew_clock(NodeId node, bool restarts_process) {
   Process& process =
-      role == Role::controller ? world_.get_process({role, 0}) : select_process(role);
+      world_.get_process(node.role == Role::controller ? NodeId{node.role, 0} : node);
   process.set_wall_clock_error(random_.draw_one_of<Duration>({-37s, -1s, 1s, 37s}));
   if (restarts_process) {
     process.kill();
@@ -188,7 +241,7 @@ Action FaultInjector::replay_at_past_time() {
   }
   // The worst case for at-most-once: the replayed event is live again on the restarted clock.
   const TimePoint detected_at = detections[random_.draw_index(detections.size())].time;
-  Process& process = select_process(Role::substation);
+  Process& process = select_process(world_, Role::substation);
   process.set_wall_clock_error(detected_at + 90ms - world_.get_time());
   process.kill();
   process.start();
@@ -205,45 +258,6 @@ Action FaultInjector::jam_breakers() {
   }
   world_.plant.set_jammed_feeders(feeders);
   return [this] { world_.plant.set_jammed_feeders({}); };
-}
-
-std::vector<Process*> FaultInjector::list_processes(Role role) const {
-  std::vector<Process*> processes;
-  for (const auto& process : world_.processes) {
-    if (process->get_id().role == role) {
-      processes.push_back(process.get());
-    }
-  }
-  return processes;
-}
-
-Process& FaultInjector::select_process(Role role) {
-  const std::vector<Process*> processes = list_processes(role);
-  return *processes[random_.draw_index(processes.size())];
-}
-
-std::vector<Process*> FaultInjector::select_processes() {
-  const Role role = random_.draw_one_of({Role::controller, Role::detector, Role::substation});
-  if (role == Role::controller && random_.draw_chance(0.4)) {
-    for (std::uint32_t index = 0; index < world_.layout.controller_count; ++index) {
-      ControllerProcess& process = get_controller_process(world_, index);
-      if (process.is_running() &&
-          process.get_controller()->get_consensus_status().is_ready_leader) {
-        return {&process};
-      }
-    }
-  }
-  if (random_.draw_chance(0.5)) {
-    return {&select_process(role)};
-  }
-  const bool mixes_roles = random_.draw_chance(0.3);
-  std::vector<Process*> processes;
-  for (const auto& process : world_.processes) {
-    if ((mixes_roles || process->get_id().role == role) && random_.draw_chance(0.35)) {
-      processes.push_back(process.get());
-    }
-  }
-  return processes;
 }
 
 }  // namespace ras::sim::deterministic

@@ -1,49 +1,57 @@
 #pragma once
 
+#include "sim/deterministic/fault_profile.hpp"
 #include "sim/deterministic/world.hpp"
 
 namespace ras::sim::deterministic {
 
-/// Injects random faults, each of which ends by itself. A run uses a random subset of the kinds,
-/// so that a rare kind is not always masked by the others.
+/// An element that the workload is going to trip.
+struct PlannedEvent {
+  TimePoint time{};
+  ContingencyId contingency = 0;
+};
+
+/// Injects the faults of one run's profile, each of which ends by itself.
 ///
 /// It keeps to the assumptions without which no promise holds: only one controller ever has a
 /// wrong clock, and fewer than a majority are recovering from a lost disk at a time.
 class FaultInjector {
  public:
-  explicit FaultInjector(World& world);
+  FaultInjector(World& world, FaultMix mix);
 
   /// Injects faults at random times, until stop.
   void start();
-  /// With some probability, injects faults shortly before or after the time.
-  void inject_around(TimePoint time);
+  /// Schedules the faults that are timed by the burst's events.
+  void inject_around(std::span<const PlannedEvent> burst);
   /// Ends every fault now.
   void stop();
 
  private:
-  void inject_fault();
-  /// Starts the fault, and returns the action that ends it.
-  Action start_fault(FaultKind kind);
+  void inject_random_fault();
+  void schedule_pattern(const FaultPattern& pattern, const PlannedEvent& event);
+  /// Starts the fault now, and returns its index in Trace::faults.
+  std::size_t inject_fault(FaultKind kind, const std::vector<Process*>& processes,
+                           Duration duration);
+  /// No effect on a fault that has ended.
+  void end_fault(std::size_t index);
+  /// Returns the action that ends the fault.
+  Action start_fault(FaultKind kind, const std::vector<Process*>& processes);
 
   Action stop_processes(const std::vector<Process*>& processes, DiskContent disk);
   Action block_paths(const std::vector<Process*>& processes, PathFilter filter);
-  Action skew_clock(bool restarts_process);
+  Action skew_clock(NodeId node, bool restarts_process);
   Action replay_at_past_time();
   Action jam_breakers();
   void restart_process(Process& process, DiskContent disk);
 
-  std::vector<Process*> list_processes(Role role) const;
-  Process& select_process(Role role);
-  /// The leader, one node, or a random subset of one role or of all.
-  std::vector<Process*> select_processes();
-
   World& world_;
   Random& random_;
-  std::vector<FaultKind> enabled_kinds_;
-  Duration mean_interval_;
+  const FaultProfile profile_;
   bool is_stopped_ = false;
   /// By index in Trace::faults.
   std::map<std::size_t, Action> fault_endings_;
+  /// The faults that end near the next burst.
+  std::vector<std::size_t> spanning_faults_;
 };
 
 }  // namespace ras::sim::deterministic

@@ -18,6 +18,7 @@ struct Options {
   std::uint64_t seed_count = 100;
   std::uint64_t first_seed = 1;
   unsigned thread_count = std::max(1U, std::thread::hardware_concurrency());
+  FaultMix mix = FaultMix::broad;
   bool is_verbose = false;
 };
 
@@ -65,8 +66,10 @@ class Summary {
     if (has_passed()) {
       fmt::print("No violation.\n");
     } else {
-      fmt::print("{} seeds failed. Replay one with --seeds 1 --first-seed SEED --verbose.\n",
-                 failed_seed_count_);
+      fmt::print(
+          "{} seeds failed. Replay one with the same --mix and --seeds 1 --first-seed SEED "
+          "--verbose.\n",
+          failed_seed_count_);
     }
   }
 
@@ -87,7 +90,7 @@ bool run_seeds(const Options& options) {
     for (auto offset = next_offset++; offset < options.seed_count; offset = next_offset++) {
       const std::uint64_t seed = options.first_seed + offset;
       crash_message = fmt::format("seed {}: crash\n", seed);
-      summary.add_result(seed, simulate_seed(seed, options.is_verbose));
+      summary.add_result(seed, simulate_seed(seed, options.mix, options.is_verbose));
     }
   };
   std::vector<std::jthread> workers(options.is_verbose ? 1 : options.thread_count);
@@ -112,6 +115,15 @@ int main(int argc, char** argv) {
       ->check(CLI::NonNegativeNumber);
   app.add_option("--threads", options.thread_count, "Runs in parallel; results do not depend on it")
       ->check(CLI::Range(1, 1024));
+  app.add_option_function<std::string>(
+         "--mix",
+         [&](const std::string& name) {
+           using ras::sim::deterministic::FaultMix;
+           options.mix = name == "focused" ? FaultMix::focused : FaultMix::broad;
+         },
+         "broad: many kinds of fault; focused: a few, repeated around the events")
+      ->check(CLI::IsMember({"broad", "focused"}))
+      ->default_str("broad");
   app.add_flag("--verbose", options.is_verbose, "Print every fault, event, table and command");
   try {
     app.parse(argc, argv);

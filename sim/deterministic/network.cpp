@@ -12,7 +12,7 @@ constexpr double storm_loss_probability = 0.6;
 constexpr Duration max_replay_delay = 15s;
 
 RecordCopy make_subject_copy(const EventNotice& notice, NodeId sender, TimePoint time) {
-  return {time, notice.event, sender, true,
+  return {time, notice.event, sender,
           notice.targets.bits.empty() ? std::nullopt : std::optional(notice.targets.version)};
 }
 

@@ -4,9 +4,9 @@
 
 namespace ras::sim::deterministic {
 
-SeedResult simulate_seed(std::uint64_t seed, bool is_verbose) {
+SeedResult simulate_seed(std::uint64_t seed, FaultMix mix, bool is_verbose) {
   World world(seed, is_verbose);
-  run_workload(world);
+  run_workload(world, mix);
   const Analysis analysis(world.trace);
   return {check_promises(analysis),
           analysis.get_episodes().size(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/deterministic/checkers.hpp"
+#include "sim/deterministic/fault_profile.hpp"
 
 namespace ras::sim::deterministic {
 
@@ -15,6 +16,6 @@ struct SeedResult {
 };
 
 /// Runs the whole scheme under the seed's faults, and checks every promise.
-SeedResult simulate_seed(std::uint64_t seed, bool is_verbose = false);
+SeedResult simulate_seed(std::uint64_t seed, FaultMix mix, bool is_verbose = false);
 
 }  // namespace ras::sim::deterministic

@@ -64,8 +64,6 @@ struct RecordCopy {
   TimePoint time{};
   EventRecord record;
   NodeId sender;
-  /// The notice is about this event, and not about a later one of its episode.
-  bool is_subject = false;
   /// Present if the notice is about this event and has a bitmap.
   std::optional<Version> bitmap_version;
 };

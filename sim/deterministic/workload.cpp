@@ -13,7 +13,8 @@ constexpr Duration final_recovery_timeout = 20s;
 
 class Workload {
  public:
-  explicit Workload(World& world) : world_(world), random_(world.random), faults_(world) {}
+  Workload(World& world, FaultMix mix)
+      : world_(world), random_(world.random), faults_(world, mix) {}
 
   void run() {
     run_for(2500ms);
@@ -68,19 +69,29 @@ class Workload {
     }
   }
 
+  std::vector<PlannedEvent> draw_burst() {
+    std::vector<PlannedEvent> burst(random_.draw_one_of<std::size_t>({1, 1, 2, 2, 3, 3, 5}));
+    const auto max_gap = random_.draw_one_of<Duration>({10ms, 40ms, 40ms, 100ms, 100ms, 2500ms});
+    TimePoint time = draw_burst_start();
+    for (PlannedEvent& event : burst) {
+      event = {time, random_.draw_index(world_.model.contingencies.size())};
+      time += random_.draw_duration(0ms, max_gap);
+    }
+    return burst;
+  }
+
   void run_burst() {
     if (random_.draw_chance(0.2)) {
       reverse_priorities();
       run_for(random_.draw_one_of({0s, 2s}));
     }
-    const TimePoint start = draw_burst_start();
-    faults_.inject_around(start);
-    world_.scheduler.run_until(start);
-    const auto max_gap = random_.draw_one_of<Duration>({10ms, 40ms, 40ms, 100ms, 100ms, 2500ms});
-    for (int count = random_.draw_one_of({1, 1, 2, 2, 3, 3, 5}); count > 0; --count) {
-      world_.plant.trip_element(random_.draw_index(world_.model.contingencies.size()));
-      run_for(count > 1 ? random_.draw_duration(0ms, max_gap) : 200ms);
+    const std::vector<PlannedEvent> burst = draw_burst();
+    faults_.inject_around(burst);
+    for (const PlannedEvent& event : burst) {
+      world_.scheduler.run_until(event.time);
+      world_.plant.trip_element(event.contingency);
     }
+    run_for(200ms);
   }
 
   void restore_grid() {
@@ -138,8 +149,8 @@ class Workload {
 
 }  // namespace
 
-void run_workload(World& world) {
-  Workload(world).run();
+void run_workload(World& world, FaultMix mix) {
+  Workload(world, mix).run();
 }
 
 }  // namespace ras::sim::deterministic

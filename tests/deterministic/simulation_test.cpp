@@ -12,7 +12,7 @@ class QuickSeedsTest : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(QuickSeedsTest, KeepEveryPromise) {
   std::map<std::string_view, RuleCounts> totals;
   for (std::uint64_t seed = GetParam(); seed < GetParam() + seeds_per_test; ++seed) {
-    const SeedResult result = simulate_seed(seed);
+    const SeedResult result = simulate_seed(seed, FaultMix::broad);
     EXPECT_THAT(result.findings.violations, testing::IsEmpty()) << "seed " << seed;
     for (const auto& [rule, counts] : result.findings.rules) {
       totals[rule].checked += counts.checked;
@@ -31,9 +31,9 @@ INSTANTIATE_TEST_SUITE_P(Simulation, QuickSeedsTest,
                          testing::Range<std::uint64_t>(1, 100, seeds_per_test));
 
 TEST(Simulation, ReplaysASeedExactly) {
-  const SeedResult first = simulate_seed(7);
-  EXPECT_NE(simulate_seed(8).action_count, first.action_count);
-  const SeedResult replay = simulate_seed(7);
+  const SeedResult first = simulate_seed(7, FaultMix::broad);
+  EXPECT_NE(simulate_seed(8, FaultMix::broad).action_count, first.action_count);
+  const SeedResult replay = simulate_seed(7, FaultMix::broad);
   EXPECT_EQ(replay.action_count, first.action_count);
   EXPECT_EQ(replay.virtual_time, first.virtual_time);
 }

@@ -151,6 +151,9 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   }
   // The value is 0 while the breaker is open, so the first one after a reclose is no jump.
   const bool has_moved = sample.is_closed != record.is_closed || record.value == 0;
+  if (sample.is_closed != record.is_closed) {
+    switched_at_ = std::min(now, std::max(switched_at_, sample.measured_at));
+  }
   record.is_closed = sample.is_closed;
   record.position_at = sample.measured_at;
   record.operation_count = sample.operation_count;

@@ -47,6 +47,8 @@ class TelemetryStore {
   const PointRecord* find_point(PointId point) const;
   /// When a sample of the substation was last received; the epoch if none was.
   TimePoint get_last_heard(SubstationId substation) const { return heard_at_[substation]; }
+  /// When the latest change of any point's position was first measured; the epoch if none was.
+  TimePoint get_last_switching_time() const { return switched_at_; }
 
   GridSnapshot take_snapshot(TimePoint now) const;
 
@@ -59,6 +61,7 @@ class TelemetryStore {
   std::array<std::vector<PointRecord>, 6> points_;
   std::vector<TimePoint> heard_at_;
   std::vector<bool> is_degraded_;
+  TimePoint switched_at_{};
 };
 
 }  // namespace ras

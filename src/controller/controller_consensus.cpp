@@ -96,11 +96,12 @@ void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
   if (changes.makeup) {
     tracker_.add_makeup(*changes.makeup, now);
   }
+  tracker_.withdraw_makeup(changes.withdrawn_feeders);
   if (changes.answer) {
     broker_.handle_answer({changes.answer->first, changes.answer->second});
     update_alarms(clock_.get_monotonic(now));
   }
-  if (changes.makeup || changes.answer) {
+  if (changes.makeup || changes.answer || !changes.withdrawn_feeders.empty()) {
     dispatcher_.expedite();
   }
   // A replay of the log after a start is no news.

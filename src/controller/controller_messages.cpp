@@ -61,6 +61,10 @@ Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& 
   if (now >= notice.event.detected_at + EventRegistry::horizon) {
     return DropCause::expired;
   }
+  // Substations that missed the episode's earlier events now wait briefly for their exclusions.
+  if (!registry_.get_events().contains(notice.event.id)) {
+    dispatcher_.expedite();
+  }
   for (const EventRecord& earlier : notice.episode) {
     registry_.add_trusted_copy(earlier, now);
   }

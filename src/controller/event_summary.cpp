@@ -11,8 +11,12 @@ void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent
   for (std::size_t index = 0; episode[index].get() != &event; ++index) {
     earlier = episode[index]->entry.feeders;
   }
+  std::vector<FeederId> makeup_feeders = event.makeup_feeders;
+  for (const EventPointer& other : episode) {
+    makeup_feeders = subtract_feeders(makeup_feeders, other->withdrawn_feeders);
+  }
   for (const FeederId feeder :
-       unite_feeders(subtract_feeders(event.entry.feeders, earlier), event.makeup_feeders)) {
+       unite_feeders(subtract_feeders(event.entry.feeders, earlier), makeup_feeders)) {
     targets[feeder];
   }
   for (const StoredTrip& stored : event.trips) {

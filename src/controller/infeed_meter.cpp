@@ -16,7 +16,7 @@ constexpr double load_error_per_s = 0.002;
 constexpr double pickup_error = 0.05;
 /// Until this long after the flows have settled, some healthy points are still to be measured. An
 /// area is then larger and less certain than it will be, so only a clear result counts.
-constexpr Duration measurement_delay = 700ms;
+constexpr Duration measurement_delay = 600ms;
 
 /// NaN if there is no value. An estimate that needs it is then NaN too, and proves nothing.
 double get_median(std::vector<double> values) {
@@ -259,8 +259,7 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
   FailedTargets connected;
   for (std::vector<FeederId> remaining(suspects.begin(), suspects.end()); !remaining.empty();) {
     const Area area = measure_area(model.get_feeder_substation(remaining.front()), comparison);
-    std::vector<FeederId> members;
-    std::ranges::set_intersection(remaining, area.feeders, std::back_inserter(members));
+    const std::vector<FeederId> members = intersect_feeders(remaining, area.feeders);
     remaining = subtract_feeders(std::span(remaining).subspan(1), members);
     connected.add(area.select_connected(members, get_load_mw, elapsed_s,
                                         now >= settled_at + measurement_delay));

@@ -28,6 +28,12 @@ struct FailedTargets {
     feeders = unite_feeders(feeders, other.feeders);
     presumed_feeders = unite_feeders(presumed_feeders, other.presumed_feeders);
   }
+  /// Keeps the feeders that are also in other. One that either presumes is presumed.
+  void intersect(const FailedTargets& other) {
+    feeders = intersect_feeders(feeders, other.feeders);
+    presumed_feeders =
+        intersect_feeders(feeders, unite_feeders(presumed_feeders, other.presumed_feeders));
+  }
 };
 
 class InfeedMeter {

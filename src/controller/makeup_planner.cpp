@@ -2,6 +2,7 @@
 
 #include "arming/entry_physics.hpp"
 #include "arming/makeup.hpp"
+#include "controller/makeup_surplus.hpp"
 #include "history/feeder_set.hpp"
 #include "protocol/timing.hpp"
 #include "table/episode_entry.hpp"
@@ -12,7 +13,8 @@ namespace {
 constexpr Duration order_life = 1500ms;
 /// A breaker that was commanded just before the command expired has opened after this time.
 constexpr Duration opening_time = 100ms;
-constexpr Duration corroboration_timeout = 1s;
+/// Every feeder is measured once a second, so one without a position after this time has failed.
+constexpr Duration position_timeout = 1500ms;
 /// Long enough to span a change of leader. After it the newer tables and the operators take over.
 constexpr Duration planning_window = 8s;
 /// Of the emergency rating, less a margin for the drift of the load since the snapshot.
@@ -70,16 +72,36 @@ void MakeupPlanner::advance(TimePoint now) {
   const bool needs_replanning = !summary.excluded_feeders.empty() &&
                                 replanned_event_ != latest.id &&
                                 count_makeup_feeders({&episode.back(), 1}) == 0;
-  if (failed.feeders.empty() && !needs_replanning) {
+  std::vector<FeederId> withdrawn = list_withdrawals(summary, now);
+  if (failed.feeders.empty() && withdrawn.empty() && !needs_replanning) {
     return;
   }
   proposal_basis_ = basis;
   start_computation(list_missing_feeders(episode, summary), summary,
                     {.expected_feeder_count = basis.second,
-                     .excluded_feeders = std::move(failed.feeders),
+                     .excluded_feeders = unite_feeders(failed.feeders, withdrawn),
                      .order = {.event = latest, .version = summary.table.version},
-                     .presumed_feeders = std::move(failed.presumed_feeders)},
+                     .presumed_feeders = std::move(failed.presumed_feeders),
+                     .withdrawn_feeders = std::move(withdrawn)},
                     now);
+}
+
+std::vector<FeederId> MakeupPlanner::list_withdrawals(const EpisodeSummary& summary,
+                                                      TimePoint now) const {
+  std::vector<FeederId> withdrawn;
+  for (const TripOrder& order : context_.state.get_orders().trips) {
+    if (now < order.expires_at) {
+      withdrawn = unite_feeders(withdrawn, find_surplus_feeders(context_, order));
+    }
+  }
+  std::erase_if(withdrawn, [&](FeederId feeder) {
+    return context_.is_shown_open(feeder, summary.table.snapshot_time);
+  });
+  // One that a later event has selected is a target in its own right.
+  return subtract_feeders(
+      intersect_feeders(withdrawn, summary.makeup_feeders),
+      unite_feeders(summary.prefix_entries.back().feeders,
+                    unite_feeders(summary.excluded_feeders, summary.tripped_feeders)));
 }
 
 std::vector<FeederId> MakeupPlanner::list_missing_feeders(std::span<const EventPointer> episode,
@@ -104,8 +126,16 @@ std::vector<FeederId> MakeupPlanner::list_missing_feeders(std::span<const EventP
 void MakeupPlanner::start_computation(std::span<const FeederId> missing, EpisodeSummary summary,
                                       CommitMakeup command, TimePoint now) {
   is_computing_ = true;
-  std::vector<FeederId> avoided = unite_feeders(unite_feeders(missing, command.excluded_feeders),
-                                                list_unusable_feeders(summary, now));
+  const std::vector<FeederId> closed = unite_feeders(missing, command.excluded_feeders);
+  // With presumed feeders, the opening of one says nothing about the load that is missing.
+  if (command.presumed_feeders.empty()) {
+    // The earlier exclusions have their replacements, unless a later event has changed the entry.
+    command.order.replaced_feeders =
+        command.excluded_feeders.empty()
+            ? closed
+            : subtract_feeders(command.excluded_feeders, command.withdrawn_feeders);
+  }
+  std::vector<FeederId> avoided = unite_feeders(closed, list_unusable_feeders(summary, now));
   auto table = context_.state.get_decoded_tables().get_table(
       *context_.get_history().find_table(summary.table));
   context_.outbox.computations.push_back(
@@ -160,15 +190,15 @@ bool MakeupPlanner::may_plan(std::span<const EventPointer> episode, TimePoint no
 }
 
 FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> episode,
-                                                 const EpisodeSummary& summary,
-                                                 TimePoint now) const {
+                                                 const EpisodeSummary& summary, TimePoint now) {
   const TimePoint expired_at = summary.events.back().detected_at + timing::event_life;
   std::vector<FeederId> unresolved =
       subtract_feeders(unite_feeders(summary.prefix_entries.back().feeders, summary.makeup_feeders),
                        unite_feeders(summary.tripped_feeders, summary.excluded_feeders));
   const auto trips = collect_episode_trips(episode);
-  // Flows are comparable only if all were measured after the last breaker has moved.
-  TimePoint settled_at = expired_at;
+  // Flows are comparable only if all were measured after the last breaker has moved, whether
+  // the scheme moved it or not.
+  TimePoint settled_at = std::max(expired_at, context_.telemetry.get_last_switching_time());
   std::map<FeederId, TimePoint> order_expiries;
   for (const TripOrder& order : context_.state.get_orders().trips) {
     settled_at = std::max(settled_at, get_completion_time(order, trips));
@@ -186,23 +216,31 @@ FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> e
     const TimePoint deadline =
         order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);
     // Every stored trip of a feeder that is not in tripped_feeders is a failure. It may only mean
-    // that the station LAN is slow, so it counts once a measurement agrees or none has come.
+    // that the station LAN is slow, so it counts only once a measurement agrees.
     const auto failure = trips.find(feeder);
-    const auto is_corroborated = [&](TimePoint commanded_at) {
-      return context_.is_shown_closed(feeder, commanded_at + opening_time) ||
-             now >= commanded_at + corroboration_timeout;
-    };
-    if ((failure != trips.end() && is_corroborated(failure->second.trip.commanded_at)) ||
+    if ((failure != trips.end() &&
+         context_.is_shown_closed(feeder, failure->second.trip.commanded_at + opening_time)) ||
         context_.is_shown_closed(feeder, deadline + opening_time)) {
       failed.feeders.push_back(feeder);
-    } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now)) {
+    } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now) ||
+               now >= deadline + position_timeout) {
       suspects.push_back(feeder);
     }
   }
   if (!suspects.empty() && now >= settled_at) {
-    failed.add(infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now));
+    failed.add(confirm_infeed_verdict(
+        infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now), now));
   }
   return failed;
+}
+
+// A flow that was measured after a switching can arrive before the breaker's position does. By the
+// next check the position has arrived too, and the flows from before it are no longer used.
+FailedTargets MakeupPlanner::confirm_infeed_verdict(FailedTargets verdict, TimePoint now) {
+  const bool is_consecutive = now < std::exchange(previous_verdict_at_, now) + 2 * check_interval;
+  const FailedTargets previous = std::exchange(previous_verdict_, verdict);
+  verdict.intersect(is_consecutive ? previous : FailedTargets{});
+  return verdict;
 }
 
 std::vector<FeederId> MakeupPlanner::list_unusable_feeders(const EpisodeSummary& summary,

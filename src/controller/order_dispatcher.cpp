@@ -1,5 +1,9 @@
 #include "controller/order_dispatcher.hpp"
 
+#include <ranges>
+
+#include "controller/makeup_surplus.hpp"
+#include "history/feeder_set.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -55,7 +59,9 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
     if (now >= order.expires_at || !has_started(order.issued_at, trip_follower_delay, now)) {
       continue;
     }
-    std::vector<FeederId> feeders = order.feeders;
+    // The surplus is withheld at once; the leader's withdrawal of it takes a commit.
+    std::vector<FeederId> feeders =
+        subtract_feeders(order.feeders, find_surplus_feeders(context_, order));
     std::erase_if(feeders,
                   [&](FeederId feeder) { return context_.is_shown_open(feeder, order.issued_at); });
     queue_by_substation({BreakerAction::trip,
@@ -75,8 +81,11 @@ void OrderDispatcher::queue_exclusions(TimePoint now) {
     return;
   }
   for (const auto& episode : context_.get_history().get_episodes(1)) {
-    for (const EventPointer& event : episode) {
-      if (!event->makeup_feeders.empty()) {
+    // A target for which no make-up has been ordered, then or since, is still needed.
+    bool is_replaced = false;
+    for (const EventPointer& event : episode | std::views::reverse) {
+      is_replaced |= !event->makeup_feeders.empty() || !event->withdrawn_feeders.empty();
+      if (is_replaced) {
         queue_by_substation({.issued_at = now,
                              .expires_at = now + timing::event_life,
                              .event = event->record,

@@ -79,6 +79,20 @@ void TargetTracker::add_makeup(const TripOrder& order, TimePoint now) {
   }
 }
 
+void TargetTracker::withdraw_makeup(std::span<const FeederId> feeders) {
+  for (auto& [id, event] : events_) {
+    for (const FeederId feeder : intersect_feeders(event.makeup_feeders, feeders)) {
+      const auto target = event.progress.targets.find(feeder);
+      if (target != event.progress.targets.end() && !target->second.status &&
+          !event.outcomes.contains(feeder)) {
+        event.progress.targets.erase(target);
+        event.pending.erase(feeder);
+        event.view.reset();
+      }
+    }
+  }
+}
+
 void TargetTracker::synchronize_events(TimePoint now) {
   registry_revision_ = registry_.get_revision();
   has_unknown_entry_ = false;

@@ -23,6 +23,8 @@ class TargetTracker {
   /// As add_confirmed_trip, but also reports a trip whose event is too old to be tracked.
   void add_committed_trip(const TripRecord& trip, TimePoint now);
   void add_makeup(const TripOrder& order, TimePoint now);
+  /// Stops following those of the make-up feeders that have no status yet.
+  void withdraw_makeup(std::span<const FeederId> feeders);
 
   /// Publishes the reports that are due, and repeats live events to unconfirmed substations.
   void advance(TimePoint now);

@@ -25,4 +25,11 @@ inline std::vector<FeederId> subtract_feeders(std::span<const FeederId> feeders,
   return result;
 }
 
+inline std::vector<FeederId> intersect_feeders(std::span<const FeederId> first,
+                                               std::span<const FeederId> second) {
+  std::vector<FeederId> result;
+  std::ranges::set_intersection(first, second, std::back_inserter(result));
+  return result;
+}
+
 }  // namespace ras

@@ -31,8 +31,10 @@ struct TripOrder {
   /// Make-up only: the episode's latest event, and its version.
   std::optional<EventRecord> event;
   Version version = default_version;
+  /// Make-up only: the targets that were known to be closed and that feeders replace.
+  std::vector<FeederId> replaced_feeders;
 
-  RAS_FIELDS(cause, feeders, issued_at, expires_at, event, version)
+  RAS_FIELDS(cause, feeders, issued_at, expires_at, event, version, replaced_feeders)
 };
 
 struct CommitMakeup {
@@ -45,8 +47,11 @@ struct CommitMakeup {
   bool is_sufficient = true;
   /// See StoredEvent::presumed_feeders.
   std::vector<FeederId> presumed_feeders;
+  /// See StoredEvent::withdrawn_feeders.
+  std::vector<FeederId> withdrawn_feeders;
 
-  RAS_FIELDS(expected_feeder_count, excluded_feeders, order, is_sufficient, presumed_feeders)
+  RAS_FIELDS(expected_feeder_count, excluded_feeders, order, is_sufficient, presumed_feeders,
+             withdrawn_feeders)
 };
 
 /// Telemetry has shown these feeders closed, each at the given time.

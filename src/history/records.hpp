@@ -66,9 +66,11 @@ struct StoredEvent {
   /// The excluded feeders that only stand for an amount: their area was shown to have shed in
   /// part, and others of its targets may be the ones that stayed closed.
   std::vector<FeederId> presumed_feeders;
+  /// The excluded feeders that an earlier make-up ordered in place of targets that then opened.
+  std::vector<FeederId> withdrawn_feeders;
 
   RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders, is_makeup_sufficient,
-             presumed_feeders)
+             presumed_feeders, withdrawn_feeders)
 };
 
 using EventPointer = std::shared_ptr<const StoredEvent>;

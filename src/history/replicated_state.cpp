@@ -53,6 +53,8 @@ void ReplicatedState::apply(const CommitMakeup& command, StateChanges& changes) 
   event.excluded_feeders = unite_feeders(event.excluded_feeders, command.excluded_feeders);
   event.makeup_feeders = unite_feeders(event.makeup_feeders, order.feeders);
   event.presumed_feeders = unite_feeders(event.presumed_feeders, command.presumed_feeders);
+  event.withdrawn_feeders = unite_feeders(event.withdrawn_feeders, command.withdrawn_feeders);
+  changes.withdrawn_feeders = command.withdrawn_feeders;
   event.is_makeup_sufficient = command.is_sufficient;
   record_targets(event, order.feeders, TripCause::makeup, order.issued_at);
   replace_event(std::move(event));

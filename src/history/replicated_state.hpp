@@ -27,6 +27,7 @@ struct StateChanges {
   std::vector<EventRecord> events;
   std::vector<TripRecord> trips;
   std::optional<TripOrder> makeup;
+  std::vector<FeederId> withdrawn_feeders;
   /// For an operator request: its ID and its result.
   std::optional<std::pair<std::string, CommandResult>> answer;
 };

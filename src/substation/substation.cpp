@@ -33,7 +33,7 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
     adopt_default_table(*refreshed_default);
   }
   if (const auto journal = decode_journal(stored.journal)) {
-    covered_counts_ = durable_counts_ = journal->covered_counts;
+    covered_counts_ = durable_counts_ = reclosed_counts_ = journal->covered_counts;
     for (const ConfirmationQueue::Item& item : journal->unacknowledged) {
       if (item.trip) {
         confirmations_.add_trip(*item.trip, item.event, clocks.wall);
@@ -45,6 +45,7 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
   }
   actions_.commands.reserve(feeders.size());
   contingencies_.reserve(32);
+  overdue_feeders_.reserve(feeders.size());
   live_events_.reserve(16);
 }
 
@@ -69,7 +70,8 @@ void SubstationNode::process_table(const TableImage& image,
 bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint now) {
   const auto* const order = std::get_if<BreakerOrder>(&received.message);
   const auto is_own = [&](FeederId feeder) { return breakers_.has_feeder(feeder); };
-  if (order == nullptr || !std::ranges::all_of(order->feeders, is_own)) {
+  if (order == nullptr || !std::ranges::all_of(order->feeders, is_own) ||
+      (order->event && order->event->id.contingency >= layout_.contingency_sites.size())) {
     return false;
   }
   if (now > order->expires_at || now < order->issued_at - timing::trip_deadline) {

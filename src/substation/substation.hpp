@@ -67,6 +67,8 @@ class SubstationNode final : public FieldNode {
   void evaluate_events(TimePoint now);
   /// Leaves the feeders in selection_, and returns the version that they come from.
   Version select_targets(std::span<const EventRecord> prefix, TimePoint now);
+  /// Leaves in overdue_feeders_ the targets that must still wait for a possible exclusion.
+  void select_overdue_targets(std::span<const EventRecord> prefix, TimePoint now);
   void trip_targets(std::span<const EventRecord> prefix, TimePoint now);
   void test_targets(const EventRecord& event, TimePoint now);
 
@@ -88,12 +90,16 @@ class SubstationNode final : public FieldNode {
   FileState default_state_;
   OperationCounts counts_being_written_;
   OperationCounts durable_counts_;
+  /// The events for which a feeder may have been reclosed: the durable counts at the latest close
+  /// order or start. Coverage alone does not end a make-up, which can follow the covering table.
+  OperationCounts reclosed_counts_;
   /// A close order that waits for the journal.
   std::optional<BreakerOrder> pending_close_;
 
   // Buffers that the trip path reuses.
   std::vector<ContingencyId> contingencies_;
   std::vector<FeederId> selection_;
+  std::vector<FeederId> overdue_feeders_;
 };
 
 }  // namespace ras

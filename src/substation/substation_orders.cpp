@@ -8,10 +8,13 @@
 namespace ras {
 
 void SubstationNode::execute_trip_order(const BreakerOrder& order, TimePoint now) {
-  // Durable counts mean that the feeders may have been reclosed since the event.
-  if (order.event && !order.is_exclusion && is_covered(durable_counts_, order.event->id)) {
+  if (order.event && !order.is_exclusion && is_covered(reclosed_counts_, order.event->id)) {
     count_drop(DropCause::expired);
     return;
+  }
+  // The substation may have missed the event, and a later one's notice need not list it.
+  if (order.event && events_.find(order.event->id) == nullptr) {
+    events_.add(*order.event);
   }
   const auto event_id = order.event ? std::optional(order.event->id) : std::nullopt;
   for (const FeederId feeder : order.feeders) {
@@ -54,6 +57,7 @@ void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint no
     journal_state_.mark_changed(now);
     return;
   }
+  reclosed_counts_ = durable_counts_;
   for (const FeederId feeder : order.feeders) {
     const auto& last_trip = breakers_.get_last_trip(feeder);
     const bool is_trip_closed =

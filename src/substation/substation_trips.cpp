@@ -146,8 +146,24 @@ BreakerCommand make_trip_command(FeederId feeder, const EventRecord& event, Vers
 
 }  // namespace
 
+// A target of the expired events that is still closed has missed its deadline, so a make-up may
+// have replaced it. The controllers send their exclusions when they hear the new event, so such a
+// target is held for as long as the new event's deadline allows.
+void SubstationNode::select_overdue_targets(std::span<const EventRecord> prefix, TimePoint now) {
+  overdue_feeders_.clear();
+  const auto expired_count = std::ranges::count_if(prefix, [&](const EventRecord& event) {
+    return now >= event.detected_at + timing::event_life;
+  });
+  if (expired_count > 0 && !clock_.is_estimated() &&
+      now < prefix.back().detected_at + timing::arrival_bound) {
+    select_targets(prefix.first(expired_count), now);
+    overdue_feeders_.assign(selection_.begin(), selection_.end());
+  }
+}
+
 void SubstationNode::trip_targets(std::span<const EventRecord> prefix, TimePoint now) {
   const EventRecord& event = prefix.back();
+  select_overdue_targets(prefix, now);
   const Version version = select_targets(prefix, now);
   const auto episode = events_.find_episode(event.id);
   for (const FeederId feeder : selection_) {
@@ -161,7 +177,12 @@ void SubstationNode::trip_targets(std::span<const EventRecord> prefix, TimePoint
     const bool is_replaced =
         version != default_version && exclusion != exclusions_.end() &&
         std::ranges::count(episode, exclusion->second.event, &EventRecord::id) > 0;
-    if (!is_commanded && !is_exporting && !is_replaced) {
+    if (is_commanded || is_exporting || is_replaced) {
+      continue;
+    }
+    if (version != default_version && std::ranges::count(overdue_feeders_, feeder) > 0) {
+      release_at_ = std::min(release_at_, event.detected_at + timing::arrival_bound);
+    } else {
       breakers_.trip(make_trip_command(feeder, event, version), event, now, actions_.commands);
     }
   }

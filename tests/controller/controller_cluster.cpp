@@ -58,7 +58,9 @@ void ControllerCluster::run_for(Duration duration) {
     monotonic_ += 1ms;
     grid.advance_to(get_now());
     if (monotonic_ % 250ms == Duration{}) {
-      send_telemetry();
+      for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+        send_telemetry(substation);
+      }
     }
     std::set<std::uint32_t> recipients;
     while (!in_flight_.empty() && in_flight_.begin()->first <= monotonic_) {
@@ -91,18 +93,16 @@ void ControllerCluster::run_until_armed() {
   });
 }
 
-void ControllerCluster::send_telemetry() {
+void ControllerCluster::send_telemetry(SubstationId substation) {
   static const auto points = list_substation_points(model);
-  for (SubstationId substation = 0; substation < points.size(); ++substation) {
-    Telemetry telemetry;
-    for (const PointId point : points[substation]) {
-      telemetry.samples.push_back(grid.measure_point(point));
-    }
-    for (const Node& node : nodes) {
-      if (node.controller && !node.is_cut_from_field && !silent_substations.contains(substation)) {
-        node.controller->handle_samples({Role::substation, substation}, telemetry.samples,
-                                        monotonic_);
-      }
+  Telemetry telemetry;
+  for (const PointId point : points[substation]) {
+    telemetry.samples.push_back(grid.measure_point(point));
+  }
+  for (const Node& node : nodes) {
+    if (node.controller && !node.is_cut_from_field && !silent_substations.contains(substation)) {
+      node.controller->handle_samples({Role::substation, substation}, telemetry.samples,
+                                      monotonic_);
     }
   }
 }

@@ -72,6 +72,8 @@ class ControllerCluster : public testing::Test {
   bool has_alarm(std::uint32_t index, std::string_view name);
 
   void send_to_controllers(NodeId sender, const Message& message);
+  /// Delivers the substation's present measurements at once. It also happens every 250 ms.
+  void send_telemetry(SubstationId substation);
   CommandResult execute(std::uint32_t index, OperatorCommand command, std::string request_id = "");
 
   /// The contingency whose entry in the active version has the most feeders, or the next ones.
@@ -99,7 +101,6 @@ class ControllerCluster : public testing::Test {
     ReceivedMessage received;
   };
 
-  void send_telemetry();
   void run_controller(std::uint32_t index);
   void route_message(std::uint32_t sender, OutgoingMessage outgoing);
 

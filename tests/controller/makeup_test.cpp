@@ -113,6 +113,85 @@ TEST_F(Makeup, SilentZoneThatShedHalfIsNotOvercompensated) {
               get_total_mw(details, still_closed), 0.05 * get_total_mw(details, targets));
 }
 
+TEST_F(Makeup, BreakerFailureWithoutAMeasurementIsNoEvidence) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  for (const FeederId feeder : silenced) {
+    confirm_trip(event, feeder, TripOutcome::breaker_failed);
+    grid.set_feeder_closed(feeder, false);
+  }
+  run_for(3s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
+}
+
+TEST_F(Makeup, FlowsFromBothSidesOfAnElementsReturnAreNotCompared) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  for (const FeederId feeder : silenced) {
+    grid.set_feeder_closed(feeder, false);
+  }
+  run_for(1500ms);
+  grid.restore_element(event.id.contingency);
+  const PointSample relay = grid.measure_point({PointKind::contingency, event.id.contingency});
+  // Between two rounds of telemetry, the substations report the new flows one after the other.
+  for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+    send_telemetry(substation);
+    run_for(4ms);
+    if (substation == 20) {
+      send_to_controllers(get_detector(event.id), Telemetry{{relay}});
+    }
+  }
+  run_for(3s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
+}
+
+/// Twelve breakers are shown closed, and their make-up is in the leader's log and not committed.
+class UncommittedMakeup : public Makeup {
+ protected:
+  void SetUp() override {
+    Makeup::SetUp();
+    slow_feeders.assign(targets.begin(), targets.begin() + 12);
+    open_targets(event, {slow_feeders.begin(), slow_feeders.end()});
+    const auto is_makeup = [](const raft::Entry& entry) {
+      return !entry.payload->empty() &&
+             std::holds_alternative<CommitMakeup>(decode_log_command(*entry.payload));
+    };
+    run_until([&] { return std::ranges::any_of(nodes[get_leader()].disk.entries, is_makeup); });
+  }
+
+  void open_slow_feeders(std::size_t count) {
+    for (const FeederId feeder : std::span(slow_feeders).first(count)) {
+      grid.set_feeder_closed(feeder, false);
+      send_telemetry(get_substation(feeder).index);
+      confirm_trip(event, feeder);
+    }
+  }
+
+  std::vector<FeederId> slow_feeders;
+};
+
+TEST_F(UncommittedMakeup, IsWithdrawnWhenEveryTargetOpens) {
+  open_slow_feeders(slow_feeders.size());
+  run_for(5s);
+  ASSERT_THAT(get_summary().makeup_feeders, Not(IsEmpty()));
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
+  EXPECT_THAT(nodes[0].record.get_statuses(event.id), SizeIs(targets.size()));
+  EXPECT_THAT(summarize_event(*get_view(0), event.id)->targets, SizeIs(targets.size()));
+  EXPECT_FALSE(has_alarm(0, alarm_names::shed_incomplete));
+}
+
+TEST_F(UncommittedMakeup, IsReducedByTheLoadOfTheTargetsThatOpen) {
+  open_slow_feeders(6);
+  run_for(500ms);
+  open_ordered_feeders();
+  run_for(5s);
+  const TableDetails details = decode_stored_details(*get_history().find_table(event.pin));
+  const std::set<FeederId> ordered = get_ordered_feeders(BreakerAction::trip);
+  EXPECT_NEAR(get_total_mw(details, std::vector(ordered.begin(), ordered.end())),
+              get_total_mw(details, std::span(slow_feeders).subspan(6)),
+              0.25 * get_total_mw(details, slow_feeders));
+}
+
 TEST_F(Makeup, IsRecomputedAfterALaterEvent) {
   const std::set<FeederId> jammed(targets.begin(), targets.begin() + 12);
   open_targets(event, jammed);

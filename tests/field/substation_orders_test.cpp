@@ -3,8 +3,21 @@
 namespace ras {
 namespace {
 
+using testing::AllOf;
+using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Not;
+using testing::StartsWith;
+
+/// Excludes feeder 0, from 500 ms after the event.
+BreakerOrder make_exclusion(const EventRecord& event) {
+  return {.feeders = {0},
+          .issued_at = event.detected_at + 500ms,
+          .expires_at = event.detected_at + 2s,
+          .event = event,
+          .is_exclusion = true};
+}
 
 /// Event 0-1 has just commanded feeder 0.
 class TrippedSubstationTest : public SubstationTest {
@@ -52,16 +65,48 @@ TEST_F(TrippedSubstationTest, BreakerFailureIsReportedAndCorrected) {
 
 TEST_F(SubstationTest, LaterEventSkipsFeederThatMakeupHasReplaced) {
   const EventRecord missed = make_event(0, 5, 600ms);
-  deliver(controller, BreakerOrder{.feeders = {0},
-                                   .issued_at = TimePoint(now),
-                                   .expires_at = TimePoint(now + 1s),
-                                   .event = missed,
-                                   .is_exclusion = true});
+  deliver(controller, make_exclusion(missed));
   EXPECT_THAT(take_commands(), IsEmpty());
   deliver(detector_a, EventNotice{make_event(1, 5), {missed}});
-  EXPECT_THAT(take_commands(),
-              testing::AllOf(testing::Not(IsEmpty()),
-                             testing::Each(testing::Not(testing::StartsWith("0 ")))));
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_commands(), AllOf(Not(IsEmpty()), Each(Not(StartsWith("0 ")))));
+}
+
+TEST_F(SubstationTest, ExclusionAppliesWhenTheLaterNoticeOmitsItsEvent) {
+  deliver(controller, make_exclusion(make_event(0, 5, 600ms)));
+  deliver(detector_a, EventNotice{make_event(1, 5)});
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_commands(), AllOf(Not(IsEmpty()), Each(Not(StartsWith("0 ")))));
+}
+
+TEST_F(SubstationTest, TargetOfMissedEventWaitsForAnExclusion) {
+  const EventRecord missed = make_event(0, 5, 600ms);
+  deliver(detector_a, EventNotice{make_event(1, 5, 20ms), {missed}});
+  advance_to(now + 60ms);
+  deliver(controller, make_exclusion(missed));
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_commands(), AllOf(Not(IsEmpty()), Each(Not(StartsWith("0 ")))));
+}
+
+TEST_F(TrippedSubstationTest, MakeupIsExecutedAfterTheCoveringTableAndRefusedAfterAReclose) {
+  push_table(6, {{0, 1}});
+  finish_writes();
+  report_feeder(0, false);
+  advance_to(now + 200ms);
+  finish_writes();
+  ASSERT_THAT(decode_journal(disk.journal)->covered_counts, Not(IsEmpty()));
+  const auto make_makeup_order = [&](FeederId feeder) {
+    return BreakerOrder{.feeders = {feeder},
+                        .issued_at = TimePoint(now),
+                        .expires_at = TimePoint(now + 1s),
+                        .event = notice.event,
+                        .version = 5};
+  };
+  deliver(controller, make_makeup_order(4));
+  advance_to(12'100ms);
+  deliver(controller, make_close_order(6));
+  deliver(controller, make_makeup_order(5));
+  EXPECT_THAT(take_commands(), ElementsAre("4 makeup 5 0-1", "0 close"));
 }
 
 TEST_F(TrippedSubstationTest, UnknownPositionIsNotBreakerFailure) {

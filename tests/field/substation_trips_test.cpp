@@ -44,7 +44,10 @@ TEST_F(SubstationTest, ExpiredEventCountsInTheEpisodeButTripsNothingAlone) {
   EXPECT_THAT(take_commands(), IsEmpty());
   EXPECT_EQ(get_drop_count(DropCause::expired), 1);
   deliver(detector_a, EventNotice{make_event(1, 5)});
-  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 1-1", "1 table 5 1-1", "2 table 5 1-1"));
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1", "2 table 5 1-1"));
+  // The expired event's own target is held until 85 ms after the detection.
+  advance_to(now + 65ms);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 1-1"));
 }
 
 TEST_F(SubstationTest, MissingTableTripsFromBitmapThenFetchesTheRest) {

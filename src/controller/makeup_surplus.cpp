@@ -1,0 +1,41 @@
+#include "controller/makeup_surplus.hpp"
+
+#include "controller/event_summary.hpp"
+
+namespace ras {
+
+std::vector<FeederId> find_surplus_feeders(const ControllerContext& context,
+                                           const TripOrder& order) {
+  if (order.replaced_feeders.empty()) {
+    return {};
+  }
+  const auto episode = context.get_history().find_episode(order.event->id);
+  const TablePointer table =
+      episode.empty() ? nullptr : context.get_history().find_table(episode.front()->entry.table);
+  if (table == nullptr) {
+    return {};
+  }
+  const EpisodeSummary summary = summarize_episode(episode);
+  std::vector<FeederId> opened = order.replaced_feeders;
+  std::erase_if(opened, [&](FeederId feeder) {
+    return !context.is_shown_open(feeder, summary.table.snapshot_time) &&
+           !std::ranges::binary_search(summary.tripped_feeders, feeder);
+  });
+  if (opened.empty()) {
+    return {};
+  }
+  std::vector<FeederId> surplus = order.feeders;
+  if (opened.size() < order.replaced_feeders.size()) {
+    const auto decoded = context.state.get_decoded_tables().get_table(*table);
+    double surplus_mw = get_total_mw(decoded->details, opened);
+    std::erase_if(surplus, [&](FeederId feeder) {
+      const double load_mw = get_total_mw(decoded->details, {&feeder, 1});
+      const bool fits = load_mw <= surplus_mw;
+      surplus_mw -= fits ? load_mw : 0;
+      return !fits;
+    });
+  }
+  return surplus;
+}
+
+}  // namespace ras

@@ -82,7 +82,10 @@ Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirm
     if (sender.role == Role::detector) {
       registry_.add_trusted_copy(event, now);
     } else {
-      registry_.add_witness(sender.index, event, now);
+      const bool has_table_trip = std::ranges::any_of(confirmation.trips, [&](const auto& trip) {
+        return trip.event == event.id && trip.cause == TripCause::table;
+      });
+      registry_.add_witness(sender.index, event, has_table_trip, now);
     }
   }
   for (const TripRecord& trip : confirmation.trips) {

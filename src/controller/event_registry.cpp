@@ -36,7 +36,8 @@ bool EventRegistry::adopt_stored_event(const EventId& event, TimePoint now) {
   return stored != nullptr;
 }
 
-void EventRegistry::add_witness(SubstationId substation, const EventRecord& copy, TimePoint now) {
+void EventRegistry::add_witness(SubstationId substation, const EventRecord& copy,
+                                bool has_table_trip, TimePoint now) {
   if (!events_.contains(copy.id) && adopt_stored_event(copy.id, now)) {
     return;
   }
@@ -51,6 +52,7 @@ void EventRegistry::add_witness(SubstationId substation, const EventRecord& copy
     claim = claims_.insert(claim, {copy, {}, now});
   }
   claim->witnesses.insert(substation);
+  claim->has_table_trip |= has_table_trip;
   apply_claims(copy.id, now);
 }
 
@@ -80,10 +82,9 @@ void EventRegistry::apply_claims(const EventId& event, TimePoint now) {
     if (known != events_.end() && claim.record == known->second.record) {
       known_support = claim.witnesses.size();
     }
-    // A degraded substation acts on the first copy, without waiting for one with a real pin.
-    const bool is_superseded = known != events_.end() &&
-                               claim.record.pin.version == default_version &&
-                               known->second.record.pin.version != default_version;
+    const bool is_superseded =
+        known != events_.end() && !claim.has_table_trip &&
+        merge_copies(known->second.record, claim.record) == known->second.record;
     if (!is_superseded && (best == nullptr || claim.witnesses.size() > best->witnesses.size())) {
       best = &claim;
     }

@@ -26,8 +26,11 @@ class EventRegistry {
   /// A copy from a detector, or one that a peer believes.
   void add_trusted_copy(const EventRecord& copy, TimePoint now);
   /// The record on which a substation acted. The record with most witnesses replaces the known
-  /// one, since this controller may have heard other copies than the substations did.
-  void add_witness(SubstationId substation, const EventRecord& copy, TimePoint now);
+  /// one, since this controller may have heard other copies than the substations did. A
+  /// degraded substation acts on the first copy, so without has_table_trip it outvotes no better
+  /// one.
+  void add_witness(SubstationId substation, const EventRecord& copy, bool has_table_trip,
+                   TimePoint now);
   void add_committed(const EventRecord& record, TimePoint now);
   /// Checks lone witnesses against telemetry, and forgets old committed episodes.
   void advance(TimePoint now);
@@ -53,6 +56,7 @@ class EventRegistry {
     EventRecord record;
     std::set<SubstationId> witnesses;
     TimePoint heard_at{};
+    bool has_table_trip = false;
   };
 
   bool adopt_stored_event(const EventId& event, TimePoint now);

@@ -78,8 +78,11 @@ void FieldMonitor::advance(TimePoint now) {
 std::optional<TimePoint> FieldMonitor::find_settlement_time(const TableId& table,
                                                             TimePoint now) const {
   TimePoint settled_at = table.snapshot_time;
+  const auto has_acknowledged = [&](const NodeHealth& detector) {
+    return detector.heartbeat.newest_table >= table && !detector.heartbeat.disputes_newest_table;
+  };
   for (const NodeHealth& detector : health_.detectors) {
-    if (detector.heartbeat.newest_table >= table) {
+    if (has_acknowledged(detector)) {
       settled_at = std::max(settled_at, detector.heartbeat.newest_table_received_at);
       continue;
     }
@@ -87,7 +90,8 @@ std::optional<TimePoint> FieldMonitor::find_settlement_time(const TableId& table
     // running when this controller started.
     const TimePoint expires_at =
         std::max(get_last_heard(detector), started_at_) + timing::table_life;
-    if (now < expires_at) {
+    // A silent detector may still be fetching tables late, so its partner's copy must outrank its.
+    if (now < expires_at || !has_acknowledged(health_.detectors[detector.node.index ^ 1])) {
       return std::nullopt;
     }
     settled_at = std::max(settled_at, expires_at);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/target_bitmap.hpp"
+#include "protocol/timing.hpp"
 #include "table/entry.hpp"
 #include "table/episode_entry.hpp"
 
@@ -97,7 +98,12 @@ void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
   if (prefix.empty()) {
     prefix = {&broadcast.event, 1};
   }
-  const BitmapPlanes selection = rounds[broadcast.round].bitmap_planes;
+  // The partner may lack a pin that is not settled, and cannot then supply its bitmap should this
+  // detector fail between two rounds.
+  const BitmapPlanes selection =
+      broadcast.round == 0 && broadcast.event.hold == timing::arrival_bound
+          ? BitmapPlanes::own
+          : rounds[broadcast.round].bitmap_planes;
   if (selection != BitmapPlanes::none && !std::ranges::equal(prefix, broadcast.bitmap_prefix)) {
     broadcast.bitmap_prefix.assign(prefix.begin(), prefix.end());
     broadcast.bitmaps = compute_bitmaps(prefix, tables);

@@ -6,7 +6,8 @@
 // once no earlier event, and no copy of it, with another pin can still arrive. That is certain
 // timing::arrival_bound after the detection, which is the longest hold. It is certain sooner if
 // the pin is settled and its successor is not yet due: every detector has then pinned this same
-// table since some instant, and whatever was detected before that instant has arrived.
+// table, with the same open_since, since some instant, and whatever was detected before that
+// instant has arrived.
 
 #include "detector/signal_qualifier.hpp"
 #include "field/table_store.hpp"
@@ -19,8 +20,7 @@ class EventStamper {
  public:
   void add_settlement(const Settlement& settlement);
 
-  EventRecord stamp(const Detection& detection, const TableStore& tables,
-                    const EventLog& events) const;
+  EventRecord stamp(const Detection& detection, const TableStore& tables) const;
 
  private:
   Duration get_hold(const HeldTable& table, TimePoint detected_at) const;

@@ -110,6 +110,11 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
     table_receiver_.request_table(table->header.default_table, now);
     events_.erase_episodes_before(table->header.covered_until - timing::table_retention);
     table->received_at = now;
+    // An earlier run of this process may have acknowledged an older table without a dispute.
+    if (table->id.snapshot_time > get_time(started_at_)) {
+      table->open_since =
+          events_.find_open_since(table->header.covered_until, table->header.covered_counts);
+    }
     tables_.add(std::move(*table));
   }
   process_table(*decoding.image, std::move(decoding.fragments), now);
@@ -210,6 +215,7 @@ void FieldNode::send_heartbeat(TimePoint now) {
   if (const HeldTable* const newest = tables_.find_newest()) {
     heartbeat.newest_table = newest->id;
     heartbeat.newest_table_received_at = newest->received_at;
+    heartbeat.disputes_newest_table = newest->is_disputed();
   }
   const Duration monotonic = clock_.get_monotonic(now);
   if (++heartbeat_count_ % heartbeats_per_time_request == 0 || !clock_.is_confirmed() ||

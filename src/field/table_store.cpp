@@ -30,7 +30,7 @@ std::optional<HeldTable> decode_held_table(const TableImage& image, std::optiona
   if (!content) {
     return std::nullopt;
   }
-  return HeldTable{image.id, image.header, std::move(*content), now};
+  return HeldTable{image.id, image.header, std::move(*content), now, image.header.covered_until};
 }
 
 void TableStore::add(HeldTable table) {

@@ -11,6 +11,11 @@ struct HeldTable {
   TableHeader header;
   ArmingTable content;
   TimePoint received_at{};
+  /// EventRecord::open_since of the events that pin this table. It is fixed at the receipt, since
+  /// the node's acknowledgement tells the leader whether it differs from the header's.
+  TimePoint open_since{};
+
+  bool is_disputed() const { return open_since != header.covered_until; }
 };
 
 /// Decodes one zone's section, or all of them. Returns nullopt if a section is malformed.

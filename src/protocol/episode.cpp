@@ -86,6 +86,19 @@ std::span<const EventRecord> EventLog::find_episode(const EventId& event) const 
   return get_events().subspan(begin, find_episode_end(begin) - begin);
 }
 
+TimePoint EventLog::find_open_since(TimePoint covered_until,
+                                    const OperationCounts& covered_counts) const {
+  const auto later =
+      std::ranges::lower_bound(events_, covered_until, {}, &EventRecord::detected_at);
+  if (later == events_.begin()) {
+    return covered_until;
+  }
+  const auto prefix = find_prefix((later - 1)->id);
+  const bool is_closed = std::ranges::all_of(
+      prefix, [&](const EventRecord& event) { return is_covered(covered_counts, event.id); });
+  return is_closed ? covered_until : prefix.front().detected_at;
+}
+
 void EventLog::erase_episodes_before(TimePoint time) {
   while (!events_.empty()) {
     const std::size_t end = find_episode_end(0);

@@ -31,6 +31,9 @@ class EventLog {
   /// The same up to and including the event.
   std::span<const EventRecord> find_prefix(const EventId& event) const;
   std::span<const EventRecord> get_events() const { return events_; }
+  /// The start of the period that a table with this coverage leaves open: covered_until, or the
+  /// start of the last episode before that time if the table's leader missed one of its events.
+  TimePoint find_open_since(TimePoint covered_until, const OperationCounts& covered_counts) const;
 
   /// Removes the episodes whose last event was detected before the time.
   void erase_episodes_before(TimePoint time);

@@ -174,9 +174,11 @@ struct Heartbeat {
   DropCounts drop_counts{};
   /// The key epochs that the sender accepts, starting with the one that it sends under.
   Bytes key_epochs;
+  /// The detector knows an event from before newest_table's coverage time that it does not cover.
+  bool disputes_newest_table = false;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
-             alarm_mask, drop_counts, key_epochs)
+             alarm_mask, drop_counts, key_epochs, disputes_newest_table)
 };
 
 /// Controller to the sender of a Heartbeat that has a time_request.
@@ -188,7 +190,7 @@ struct TimeReply {
 };
 
 /// Leader to the detectors: since settled_at, every detector that could pin an older table has
-/// held this one. settled_at is the latest of their newest_table_received_at.
+/// held this one, and none disputes it. settled_at is the latest of their newest_table_received_at.
 struct Settlement {
   TableId table;
   TimePoint settled_at{};

@@ -138,6 +138,19 @@ TEST_F(Reports, SubstationsCorrectTheRecordOfAnEvent) {
   EXPECT_EQ(get_history().find_event(event.id)->entry.table, event.pin);
 }
 
+TEST_F(Reports, DegradedSubstationsDoNotOutvoteANewerPin) {
+  run_for(2s);
+  const EventRecord event = trip_contingency(find_large_contingency());
+  EventRecord first_copy = event;
+  first_copy.pin = get_history().find_version(event.pin.version - 1)->image.id;
+  for (const FeederId feeder : targets) {
+    const TripRecord trip{feeder, event.id, default_version, TripCause::local_default};
+    send_to_controllers(get_substation(feeder), Confirmation{{first_copy}, {trip}});
+  }
+  run_for(600ms);
+  EXPECT_EQ(get_history().find_event(event.id)->record, event);
+}
+
 TEST_F(Reports, DataOfAnotherNodeIsDroppedAndCounted) {
   const NodeId stranger{Role::substation, (get_substation(0).index + 1) % 60};
   const NodeId other_detector{Role::detector, get_detector({}).index ^ 2U};

@@ -122,6 +122,23 @@ TEST_F(Tables, SilentDetectorStopsBlockingSettlementOnceItsTablesHaveExpired) {
   EXPECT_FALSE(has_alarm(0, alarm_names::detector_site_lost));
 }
 
+TEST_F(Tables, SilentSiteBlocksSettlement) {
+  run_for(timing::table_life + 1s);
+  send_detector_heartbeats(get_newest_id(), 2);
+  run_for(600ms);
+  EXPECT_THAT(nodes[get_leader()].record.get_messages<Settlement>(), IsEmpty());
+}
+
+TEST_F(Tables, DisputedTableIsNotSettled) {
+  run_until_armed();
+  send_detector_heartbeats(get_newest_id(), 1);
+  send_to_controllers({Role::detector, 0}, Heartbeat{.sent_at = get_now(),
+                                                     .newest_table = get_newest_id(),
+                                                     .disputes_newest_table = true});
+  run_for(200ms);
+  EXPECT_THAT(nodes[get_leader()].record.get_messages<Settlement>(), IsEmpty());
+}
+
 TEST_F(Tables, ControllerWithAWrongClockAdoptsThePeersTime) {
   start_controller(0, 37s);
   run_until_armed();

@@ -123,6 +123,34 @@ TEST_F(DetectorTest, PartlyCoveredEpisodeStaysOpen) {
   EXPECT_EQ(notice.episode.size(), 2);
 }
 
+TEST_F(DetectorTest, TableThatMissesAKnownEventIsDisputedAndLeavesItsEpisodeOpen) {
+  const EventRecord first = trip(0);
+  push_table(7);
+  EXPECT_TRUE(take_messages<Heartbeat>().back().disputes_newest_table);
+  settle_table(7);
+  advance_to(14'500ms);
+  const EventRecord second = trip(1);
+  EXPECT_EQ(second.open_since, first.detected_at);
+  EXPECT_EQ(second.hold, 85ms);
+}
+
+TEST_F(DetectorTest, EventHeardAfterTheAcknowledgementDoesNotReopenItsEpisode) {
+  push_table(7);
+  EXPECT_FALSE(take_messages<Heartbeat>().back().disputes_newest_table);
+  deliver({Role::detector, 2}, EventNotice{{{2, 1}, TimePoint(10'500ms), get_table_id(5)}});
+  advance_to(14'500ms);
+  EXPECT_EQ(trip().open_since, TimePoint(12s));
+}
+
+TEST_F(DetectorTest, FirstRoundOfAnUnsettledPinCarriesTheBitmap) {
+  push_table(6);
+  advance_to(12'500ms);
+  report_relay(false, 0, 1);
+  EXPECT_TRUE(std::ranges::any_of(take_messages<EventNotice>(), [](const auto& notice) {
+    return notice.targets.version == 6 && contains_feeder(notice.targets, 3);
+  }));
+}
+
 TEST_F(DetectorTest, CoveredOperationIsNotReportedAgain) {
   push_table(6, {{0, 1}});
   report_relay(false, 0, 1, 3s);

@@ -50,6 +50,7 @@ class Case:
 
 WORST_NETWORK: Table = {"delay_ms": [80, 80], "loss_percent": 5}
 TRIPLE = [make_trip("largest", [0, 10, 20], AFTER_GUARD)]
+SIMULTANEOUS = [make_trip("largest", [0, 0, 0], AFTER_GUARD)]
 CASCADE = [make_trip("random", list(range(0, 500, 50)), AFTER_GUARD)]
 GROWTH = Case(
     grid={"substations": 2400, "zones": 80, "feeders": 18_000, "contingencies": 1000},
@@ -61,10 +62,13 @@ CASES = {
     "rated_unprivileged": Case(is_realtime=False),
     "large_triple": Case(steps=[make_trip("largest", [0, 50, 100], AFTER_GUARD)]),
     "cascade": Case(steps=CASCADE),
-    "cascade_unbatched": Case(network={"repeat_batch_ms": 0}, steps=CASCADE),
     "80ms": Case(network={"delay_ms": [80, 80]}),
     "80ms_triple": Case(network=WORST_NETWORK, steps=TRIPLE),
     "80ms_triple_unprivileged": Case(network=WORST_NETWORK, steps=TRIPLE, is_realtime=False),
+    "80ms_simultaneous": Case(network=WORST_NETWORK, steps=SIMULTANEOUS),
+    "80ms_simultaneous_unprivileged": Case(
+        network=WORST_NETWORK, steps=SIMULTANEOUS, is_realtime=False
+    ),
     "held": Case(steps=[make_trip("largest", [0], {"align": "table_switch", "offset_ms": 1})]),
     "no_wan": Case(
         network={"delay_ms": [0, 0], "jitter_ms": 0, "loss_percent": 0}
@@ -86,6 +90,11 @@ CASES = {
     ),
     "link_2_mbit": Case(network={"substation_link_mbit_s": 2}),
     "unicast_1000_mbit": Case(network={"multicast": False, "substation_link_mbit_s": 1000}),
+    "unicast_10_mbit": Case(network={"multicast": False}),
+    "unicast_10_mbit_triple": Case(network={"multicast": False}, steps=TRIPLE),
+    "unicast_80ms_triple": Case(
+        network=WORST_NETWORK | {"multicast": False, "substation_link_mbit_s": 1000}, steps=TRIPLE
+    ),
     # Few substations, because one host cannot wake 1,200 of them 100 times a second each.
     "ingest_600k": Case(
         grid={"substations": 120, "zones": 4, "feeders": 1200, "contingencies": 30},
@@ -95,7 +104,7 @@ CASES = {
     ),
     "growth": GROWTH,
     "growth_cascade": replace(
-        GROWTH, steps=[make_trip("random", list(range(0, 2000, 200)), AFTER_GUARD)]
+        GROWTH, steps=[make_trip("largest", list(range(0, 1000, 100)), AFTER_GUARD)]
     ),
 }
 

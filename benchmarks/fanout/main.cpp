@@ -167,7 +167,6 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--max-delay-ms", options.network.max_delay_ms);
   app.add_option("--jitter-ms", options.network.jitter_ms);
   app.add_option("--loss-percent", options.network.loss_percent);
-  app.add_option("--repeat-batch-ms", options.network.repeat_batch_ms);
   app.add_option("--link-mbit-s", options.network.substation_link_mbit_s)
       ->check(CLI::PositiveNumber);
   app.add_option("--realtime", options.is_realtime, "Whether the nodes request priority");

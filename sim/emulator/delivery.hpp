@@ -25,8 +25,6 @@ struct Delivery {
   /// Until this is set, due assumes that the destination's access link is idle.
   bool has_crossed_link = false;
   std::shared_ptr<const Packet> packet;
-  /// How long after due the delivery may wait for its thread to wake.
-  Duration slack{};
 };
 
 }  // namespace ras::sim

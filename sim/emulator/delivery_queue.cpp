@@ -30,9 +30,6 @@ void DeliveryQueue::push(Delivery delivery) {
     counters_.overload_drops.add();
     return;
   }
-  if (traffic_class_ == TrafficClass::protection && delivery.slack == 0us) {
-    deadlines_.push(delivery.due);
-  }
   heap_.push_back(std::move(delivery));
   std::ranges::push_heap(heap_, std::greater(), &Delivery::due);
 }
@@ -52,11 +49,7 @@ void DeliveryQueue::add(const std::shared_ptr<const Packet>& packet, std::uint32
   const int copy_count = draw_fraction() * 100 < model.get_settings().duplicate_percent ? 2 : 1;
   for (int copy = 0; copy < copy_count; ++copy) {
     const LinkTime arrival = packet->departure + model.get_packet_delay(path, draw_fraction());
-    Delivery delivery{arrival + link_time, destination, false, packet};
-    if (traffic_class_ == TrafficClass::protection) {
-      delivery.slack = repeats_.schedule(delivery);
-    }
-    push(std::move(delivery));
+    push({arrival + link_time, destination, false, packet});
   }
 }
 
@@ -87,26 +80,14 @@ void DeliveryQueue::take_due(LinkTime now, std::size_t max_count, std::vector<De
     }
     if (delivery.due > now) {
       push(std::move(delivery));
-    } else if (traffic_class_ != TrafficClass::protection || !repeats_.try_hold(delivery)) {
+    } else {
       due.push_back(std::move(delivery));
     }
-  }
-  // A deadline before the earliest due time belongs to a delivery that has left the heap.
-  while (!deadlines_.empty() && (heap_.empty() || deadlines_.top() < heap_.front().due)) {
-    deadlines_.pop();
-  }
-}
-
-void DeliveryQueue::take_repeats(LinkTime now, std::vector<Delivery>& due) {
-  if (repeats_.get_release_time() <= now) {
-    repeats_.release_repeats(due);
   }
 }
 
 LinkTime DeliveryQueue::get_deadline() const {
-  return std::min({deadlines_.empty() ? LinkTime::max() : deadlines_.top(),
-                   heap_.empty() ? LinkTime::max() : heap_.front().due + heap_.front().slack,
-                   repeats_.get_release_time()});
+  return heap_.empty() ? LinkTime::max() : heap_.front().due;
 }
 
 }  // namespace ras::sim

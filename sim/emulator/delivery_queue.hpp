@@ -1,9 +1,7 @@
 #pragma once
 
-#include <queue>
-
 #include "sim/emulator/counters.hpp"
-#include "sim/emulator/repeat_batcher.hpp"
+#include "sim/emulator/delivery.hpp"
 
 namespace ras::sim {
 
@@ -22,10 +20,7 @@ class DeliveryQueue {
   /// Moves the deliveries that are due at now to due, earliest first, until it has max_count.
   void take_due(LinkTime now, std::size_t max_count, std::vector<Delivery>& due);
 
-  /// Moves a few nodes' repeats to due, if their time has come. take_due holds them back.
-  void take_repeats(LinkTime now, std::vector<Delivery>& due);
-
-  /// When take_due or take_repeats must next be called; LinkTime::max() if nothing is in flight.
+  /// When take_due must next be called; LinkTime::max() if nothing is in flight.
   LinkTime get_deadline() const;
 
  private:
@@ -39,9 +34,6 @@ class DeliveryQueue {
   Counters& counters_;
   std::uint64_t random_key_;
   std::vector<Delivery> heap_;
-  /// The due times of the protection deliveries that have no slack; the others set no timer.
-  std::priority_queue<LinkTime, std::vector<LinkTime>, std::greater<>> deadlines_;
-  RepeatBatcher repeats_;
 };
 
 }  // namespace ras::sim

@@ -49,10 +49,9 @@ OutgoingDatagram DeliverySender::join_deliveries(std::span<const Delivery> deliv
           static_cast<std::uint16_t>(first.payload.size())};
 }
 
-void DeliverySender::send_deliveries(std::vector<Delivery>& deliveries, bool may_reorder) {
-  std::ranges::sort(deliveries, {}, [&](const Delivery& delivery) {
-    const std::size_t size = may_reorder ? delivery.packet->payload.size() : 0;
-    return std::tuple(delivery.destination, delivery.packet->plane, size, delivery.due);
+void DeliverySender::send_deliveries(std::vector<Delivery>& deliveries) {
+  std::ranges::sort(deliveries, {}, [](const Delivery& delivery) {
+    return std::pair(get_segment_key(delivery), delivery.due);
   });
   std::size_t total_size = 0;
   for (const Delivery& delivery : deliveries) {

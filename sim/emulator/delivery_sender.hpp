@@ -10,9 +10,9 @@ class DeliverySender {
  public:
   DeliverySender(const AddressPlan& plan, TrafficClass traffic_class, Counters& counters);
 
-  /// Sorts the deliveries by node, and sends them. With may_reorder, a node's datagrams are
-  /// grouped by size, so that more of them can be joined.
-  void send_deliveries(std::vector<Delivery>& deliveries, bool may_reorder);
+  /// Sends the deliveries, all of which are due. Sorts them by node and size, so that more of them
+  /// can be joined.
+  void send_deliveries(std::vector<Delivery>& deliveries);
 
  private:
   /// Joins deliveries that have one destination, plane and size into one segmented send.

@@ -38,10 +38,6 @@ Duration NetworkModel::get_min_delay() const {
   return from_milliseconds(config_.settings.min_delay_ms);
 }
 
-Duration NetworkModel::get_repeat_batch_period() const {
-  return from_milliseconds(config_.settings.repeat_batch_ms);
-}
-
 Duration NetworkModel::get_delay(const Path& path) const {
   return from_milliseconds(std::lerp(config_.settings.min_delay_ms, config_.settings.max_delay_ms,
                                      to_fraction(hash_path(path))));

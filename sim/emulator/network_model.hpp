@@ -37,7 +37,6 @@ class NetworkModel {
   void remove_partitions() { partitions_.clear(); }
 
   Duration get_min_delay() const;
-  Duration get_repeat_batch_period() const;
   /// The fixed delay, without jitter or time on the access links.
   Duration get_delay(const Path& path) const;
   bool is_partitioned(const Path& path) const;

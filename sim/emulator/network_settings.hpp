@@ -19,14 +19,10 @@ struct NetworkSettings {
   /// The access link of each substation and of each detector.
   double substation_link_mbit_s = 10;
   double controller_link_mbit_s = 1000;
-  /// How long a protection datagram that a field node has already been sent, byte for byte, may be
-  /// held to share a wake-up with others. 0 delivers each copy on time, at over twice the host's
-  /// work for each event; journal/trip-path.md has the measurements.
-  double repeat_batch_ms = 100;
 
   bool operator==(const NetworkSettings&) const = default;
   RAS_FIELDS(min_delay_ms, max_delay_ms, jitter_ms, loss_percent, loss_burst_ms, duplicate_percent,
-             multicast, substation_link_mbit_s, controller_link_mbit_s, repeat_batch_ms)
+             multicast, substation_link_mbit_s, controller_link_mbit_s)
 };
 
 }  // namespace ras::sim

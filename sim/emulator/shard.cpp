@@ -115,11 +115,7 @@ void Shard::run() {
   while (wait_for_work(packets)) {
     const auto start = std::chrono::steady_clock::now();
     for (const auto& packet : packets) {
-      for (const std::uint32_t member : find_members(*packet)) {
-        if (member != packet->source) {
-          queue_.add(packet, member);
-        }
-      }
+      replicate_packet(packet);
     }
     queue_.take_due(read_link_clock(), max_due_count, due_);
     if (policy_.is_batched()) {
@@ -128,10 +124,6 @@ void Shard::run() {
       take_leading_nodes(due_, batch);
     }
     send_deliveries(batch);
-    if (batch.empty()) {
-      queue_.take_repeats(read_link_clock(), batch);
-      sender_.send_deliveries(batch, true);
-    }
     if (policy_.is_batched() && batch.size() < max_due_count) {
       std::this_thread::sleep_until(start + policy_.batch_period);
     } else if (is_realtime && !batch.empty()) {
@@ -141,8 +133,22 @@ void Shard::run() {
   }
 }
 
+void Shard::replicate_packet(const std::shared_ptr<const Packet>& packet) {
+  const std::span<const std::uint32_t> members = find_members(*packet);
+  // Each delivery changes its packet's reference count. With a private copy, that cache line does
+  // not move between the cores of all the shards.
+  const auto local_packet = members.size() > 1 && !policy_.is_batched()
+                                ? std::make_shared<const Packet>(*packet)
+                                : packet;
+  for (const std::uint32_t member : members) {
+    if (member != packet->source) {
+      queue_.add(local_packet, member);
+    }
+  }
+}
+
 void Shard::send_deliveries(std::vector<Delivery>& deliveries) {
-  sender_.send_deliveries(deliveries, policy_.is_batched());
+  sender_.send_deliveries(deliveries);
   const LinkTime now = read_link_clock();
   for (const Delivery& delivery : deliveries) {
     counters_.record_lateness(std::chrono::floor<Duration>(now - delivery.due));

@@ -29,6 +29,7 @@ class Shard {
   void run();
   /// Swaps the inbox into packets once there is work. Returns false when the shard is stopping.
   bool wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets);
+  void replicate_packet(const std::shared_ptr<const Packet>& packet);
   void send_deliveries(std::vector<Delivery>& deliveries);
 
   const ClassPolicy policy_;

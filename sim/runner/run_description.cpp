@@ -11,7 +11,6 @@ json describe_network(const NetworkSettings& network) {
           {"loss_percent", network.loss_percent},
           {"loss_burst_ms", network.loss_burst_ms},
           {"duplicate_percent", network.duplicate_percent},
-          {"repeat_batch_ms", network.repeat_batch_ms},
           {"multicast", network.multicast},
           {"substation_link_mbit_s", network.substation_link_mbit_s},
           {"controller_link_mbit_s", network.controller_link_mbit_s}};

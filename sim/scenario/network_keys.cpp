@@ -19,7 +19,6 @@ constexpr std::array<NumberKey, 7> number_keys = {{
     {"duplicate_percent", &NetworkSettings::duplicate_percent, 0, 100},
     {"substation_link_mbit_s", &NetworkSettings::substation_link_mbit_s, 0.001, 1e6},
     {"controller_link_mbit_s", &NetworkSettings::controller_link_mbit_s, 0.001, 1e6},
-    {"repeat_batch_ms", &NetworkSettings::repeat_batch_ms, 0, 1000},
 }};
 
 }  // namespace

@@ -19,7 +19,7 @@ UdpOptions make_options(TrafficClass traffic_class, bool is_received) {
           .receive_buffer_bytes = is_received ? receive_buffer_bytes : 0,
           .send_buffer_bytes = buffer_bytes,
           .has_timestamps = is_received && traffic_class == TrafficClass::protection,
-          .has_receive_offload = is_received && is_telemetry};
+          .has_receive_offload = is_received && traffic_class != TrafficClass::control};
 }
 
 Endpoint add_port_offset(Endpoint endpoint, TrafficClass traffic_class) {
@@ -143,8 +143,10 @@ std::size_t Wan::poll(TrafficClass traffic_class, ReceiveBatch& batch,
 }
 
 ReceiveBatch Wan::make_batch(TrafficClass traffic_class) {
-  return traffic_class == TrafficClass::telemetry ? ReceiveBatch(64, max_udp_payload_size)
-                                                  : ReceiveBatch();
+  if (traffic_class == TrafficClass::control) {
+    return ReceiveBatch();
+  }
+  return ReceiveBatch(traffic_class == TrafficClass::telemetry ? 64 : 16, max_udp_payload_size);
 }
 
 std::uint64_t Wan::get_overflow_count(TrafficClass traffic_class) const {

@@ -121,13 +121,9 @@ struct QueueFixture {
   Counters counters;
   DeliveryQueue queue{TrafficClass::protection, downlinks, counters, 1};
 
-  void add_packet(const NetworkModel& model, LinkTime departure, std::uint8_t content = 0) {
-    queue.add(std::make_shared<Packet>(Packet{1,
-                                              0,
-                                              {},
-                                              departure,
-                                              Bytes(payload_size, content),
-                                              std::make_shared<NetworkModel>(model)}),
+  void add_packet(const NetworkModel& model, LinkTime departure) {
+    queue.add(std::make_shared<Packet>(Packet{
+                  1, 0, {}, departure, Bytes(payload_size), std::make_shared<NetworkModel>(model)}),
               3);
   }
   std::size_t take_due(LinkTime now) {
@@ -138,10 +134,8 @@ struct QueueFixture {
 };
 
 TEST(DeliveryQueue, DeliversNothingBeforeTheDelayAndTheDownlink) {
-  const NetworkModel model = make_model({.min_delay_ms = 80,
-                                         .loss_percent = 0,
-                                         .substation_link_mbit_s = rate_mbit_s,
-                                         .repeat_batch_ms = 0});
+  const NetworkModel model =
+      make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = rate_mbit_s});
   QueueFixture fixture;
   fixture.add_packet(model, start);
   fixture.add_packet(model, start);
@@ -152,8 +146,7 @@ TEST(DeliveryQueue, DeliversNothingBeforeTheDelayAndTheDownlink) {
 }
 
 TEST(DeliveryQueue, LosesAndDuplicatesTheConfiguredShares) {
-  const NetworkModel model =
-      make_model({.loss_percent = 10, .duplicate_percent = 50, .repeat_batch_ms = 0});
+  const NetworkModel model = make_model({.loss_percent = 10, .duplicate_percent = 50});
   QueueFixture fixture;
   for (int count = 0; count < 20'000; ++count) {
     fixture.add_packet(model, start + count * 10ms);
@@ -162,30 +155,16 @@ TEST(DeliveryQueue, LosesAndDuplicatesTheConfiguredShares) {
   EXPECT_NEAR(fixture.counters.lost.get(), 2000, 200);
 }
 
-TEST(DeliveryQueue, BatchesOnlyWhatANodeHasAlreadyBeenSent) {
-  const NetworkModel model = make_model({.min_delay_ms = 80,
-                                         .loss_percent = 0,
-                                         .substation_link_mbit_s = rate_mbit_s,
-                                         .repeat_batch_ms = 50});
+TEST(DeliveryQueue, DeliversAnIdenticalCopyOnTime) {
+  const NetworkModel model =
+      make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = rate_mbit_s});
   QueueFixture fixture;
-  fixture.add_packet(model, start + 10ms, 1);
-  fixture.add_packet(model, start, 1);
-  fixture.add_packet(model, start + 20ms, 1);
-  fixture.add_packet(model, start + 30ms, 2);
-  const auto get_deadline_ms = [&] {
-    return to_milliseconds(fixture.queue.get_deadline() - start);
-  };
-  EXPECT_NEAR(get_deadline_ms(), 81, 0.001);
-  EXPECT_EQ(fixture.take_due(start + 92ms), 1);
-  EXPECT_NEAR(get_deadline_ms(), 111, 0.001);
-  EXPECT_EQ(fixture.take_due(start + 112ms), 1);
-  EXPECT_NEAR(get_deadline_ms(), 141, 0.001);
-  std::vector<Delivery> repeats;
-  fixture.queue.take_repeats(start + 140ms, repeats);
-  EXPECT_TRUE(repeats.empty());
-  fixture.queue.take_repeats(start + 142ms, repeats);
-  EXPECT_EQ(repeats.size(), 2);
-  EXPECT_EQ(fixture.queue.get_deadline(), LinkTime::max());
+  fixture.add_packet(model, start + 10ms);
+  fixture.add_packet(model, start);
+  for (const LinkTime due : {81ms, 91ms}) {
+    EXPECT_NEAR(to_milliseconds(fixture.queue.get_deadline() - start - due), 0, 0.001);
+    EXPECT_EQ(fixture.take_due(start + due + 1us), 1);
+  }
 }
 
 TEST(Counters, LatenessQuantilesAreCloseUpperBounds) {

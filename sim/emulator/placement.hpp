@@ -20,6 +20,10 @@ inline constexpr int telemetry_network_priority = 5;
 /// The thread that times the steps and stamps the log lines.
 inline constexpr int runner_priority = 6;
 
+/// Requests the real-time priority for a thread of the test bed, and returns whether it got it.
+/// Any user may lower a priority, so a refused thread that ranks below the reports does that.
+bool request_test_bed_priority(int priority);
+
 /// How many of the cores have field nodes. The others stay free for the controllers' reports and
 /// the telemetry, even when an event keeps every field core busy.
 constexpr std::size_t count_field_cores(std::size_t core_count) {

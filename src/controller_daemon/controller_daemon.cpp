@@ -1,7 +1,5 @@
 #include "controller_daemon/controller_daemon.hpp"
 
-#include <sys/resource.h>
-
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -24,11 +22,6 @@ constexpr int table_nice_increment = 5;
 
 std::size_t get_computation_thread_count() {
   return std::clamp(std::thread::hardware_concurrency() / 2, 1U, max_computation_thread_count);
-}
-
-/// On Linux the nice value belongs to the thread, and its new threads inherit it.
-void lower_thread_priority() {
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + table_nice_increment);
 }
 
 }  // namespace
@@ -64,7 +57,8 @@ ControllerDaemon::ControllerDaemon(std::filesystem::path config_path, const Node
   for (std::size_t kind = 0; kind < workers_.size(); ++kind) {
     workers_[kind].emplace(2);
     if (static_cast<ComputationKind>(kind) != ComputationKind::makeup) {
-      RAS_CHECK(workers_[kind]->try_submit(lower_thread_priority), "worker {} is full", kind);
+      RAS_CHECK(workers_[kind]->try_submit([] { lower_thread_priority(table_nice_increment); }),
+                "worker {} is full", kind);
     }
   }
   announce_keys(config.keys);

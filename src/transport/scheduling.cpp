@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
 
 #include "common/file_descriptor.hpp"
@@ -43,6 +44,12 @@ bool request_realtime_priority(int priority) {
 
 void release_realtime_priority() {
   set_scheduling({.nice = getpriority(PRIO_PROCESS, 0)});
+}
+
+void lower_thread_priority(int nice_increment) {
+  constexpr int max_nice = 19;
+  set_scheduling({.policy = SCHED_BATCH,
+                  .nice = std::min(getpriority(PRIO_PROCESS, 0) + nice_increment, max_nice)});
 }
 
 void minimize_timer_slack() {

@@ -19,6 +19,9 @@ inline constexpr int report_stream_priority = 8;
 bool request_realtime_priority(int priority = trip_path_priority);
 /// Makes the calling thread an ordinary one again.
 void release_realtime_priority();
+/// Adds to the calling thread's nice value, and keeps it from preempting others when it wakes.
+/// Threads that it starts later inherit both.
+void lower_thread_priority(int nice_increment);
 
 /// Makes the calling thread's sleeps and timed waits end on time; the default slack is 50 us.
 void minimize_timer_slack();

@@ -1,0 +1,68 @@
+#include "protocol/frame.hpp"
+
+#include "common/codec.hpp"
+
+namespace ras {
+namespace {
+
+using Scheme = AuthenticationScheme;
+
+constexpr std::uint8_t wire_version = 1;
+constexpr std::size_t header_size = 6;
+
+/// Indexed like Message. A stolen substation key yields only that substation's own data.
+constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
+    {Scheme::signature, {true, true, false}},   // EventNotice
+    {Scheme::mac, {false, true, true}},         // Telemetry
+    {Scheme::mac, {false, true, true}},         // Confirmation
+    {Scheme::mac, {true, false, false}},        // Acknowledgement
+    {Scheme::signature, {true, false, false}},  // BreakerOrder
+    {Scheme::signature, {true, false, false}},  // TestOrder
+    {Scheme::mac, {true, true, true}},          // Heartbeat
+    {Scheme::mac, {true, false, false}},        // TimeReply
+    {Scheme::signature, {true, false, false}},  // Settlement
+    {Scheme::embedded, {true, false, false}},   // TableFragment
+    {Scheme::signature, {true, true, true}},    // TableRequest
+    {Scheme::mac, {true, false, false}},        // PeerPacket
+}};
+
+}  // namespace
+
+const TypePolicy& get_type_policy(std::size_t type) {
+  return policies.at(type);
+}
+
+void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sender,
+                          Bytes& datagram) {
+  datagram = {wire_version,
+              static_cast<std::uint8_t>(message.index()),
+              epoch,
+              static_cast<std::uint8_t>(sender.role),
+              static_cast<std::uint8_t>(sender.index >> 8),
+              static_cast<std::uint8_t>(sender.index)};
+  append_encoded(datagram, message);
+}
+
+std::optional<Frame> split_frame(ByteView datagram) {
+  constexpr std::array<std::size_t, 3> tag_sizes = {sizeof(Signature), sizeof(Digest), 0};
+  if (datagram.size() < header_size || datagram.size() > max_datagram_size ||
+      datagram[0] != wire_version || datagram[1] >= policies.size() ||
+      datagram[3] > static_cast<std::uint8_t>(Role::substation)) {
+    return std::nullopt;
+  }
+  const std::size_t tag_size = tag_sizes[static_cast<std::size_t>(policies[datagram[1]].scheme)];
+  if (datagram.size() < header_size + tag_size) {
+    return std::nullopt;
+  }
+  const NodeId sender{static_cast<Role>(datagram[3]),
+                      static_cast<std::uint32_t>(datagram[4] << 8 | datagram[5])};
+  return Frame{datagram[1], datagram[2], sender, datagram.first(datagram.size() - tag_size),
+               datagram.last(tag_size)};
+}
+
+std::optional<Message> decode_body(const Frame& frame) {
+  auto message = decode<Message>(frame.content.subspan(header_size));
+  return message && message->index() == frame.type ? std::move(message) : std::nullopt;
+}
+
+}  // namespace ras

@@ -1,0 +1,1 @@
+ras_add_test(ed25519_test ras_ed25519)

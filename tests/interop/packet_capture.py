@@ -4,6 +4,10 @@ import subprocess
 
 from cluster_support import wait_until
 
+# Values of Wireshark's expert information; `tshark -G values` lists them.
+WARNING_SEVERITY = 0x600000
+TCP_SEQUENCE_GROUP = 0x2000000
+
 
 class PacketCapture:
     def __init__(self, namespace, interface, capture_filter, path):
@@ -28,7 +32,14 @@ class PacketCapture:
         return self.read_fields(display_filter, *fields)[0]
 
     def list_faulty_packets(self):
-        # The kernel's retransmissions, and its reports of them, say nothing about the payload.
-        retransmission = "tcp.analysis.flags or tcp.options.sack.dsack"
-        faulty = f'_ws.malformed or (_ws.expert.severity >= "Warning" and not ({retransmission}))'
-        return self.read_fields(f"({faulty}) and not tcp.flags.reset == 1", "_ws.expert.message")
+        """Judges each finding by itself, so that a TCP retransmission or reset in a packet does not
+        hide a finding about its payload."""
+        fields = ("_ws.expert.severity", "_ws.expert.group", "_ws.expert.message")
+        return [
+            messages
+            for severities, groups, messages in self.read_fields("_ws.expert", *fields)
+            if any(
+                int(severity) >= WARNING_SEVERITY and int(group) != TCP_SEQUENCE_GROUP
+                for severity, group in zip(severities, groups, strict=True)
+            )
+        ] + self.read_fields("_ws.malformed", "_ws.expert.message")

@@ -20,6 +20,8 @@ struct AuditResult {
   bool has_passed = false;
   /// Whether every violation is a missed deadline.
   bool has_only_timing_violations = false;
+  /// Whether stalls of the host explain every violation.
+  bool is_explained_by_stalls = false;
   /// For a terminal: the figures, each promise, and each violation.
   std::string text;
 };

@@ -136,18 +136,36 @@ std::vector<Episode> analyze_episodes(const RunRecords& run, Findings& findings)
   return episodes;
 }
 
+bool has_episode_alarm(const RunRecords& run, const Episode& episode, std::string_view name,
+                       TimePoint time) {
+  return std::ranges::any_of(episode.record->event_ids, [&](const std::string& id) {
+    return run.has_controller_alarm(fmt::format("{}/{}", name, id), {episode.span.from, time});
+  });
+}
+
 bool is_agreement_waived(const RunRecords& run, const std::vector<const Event*>& events) {
   const auto [first, last] = std::ranges::minmax_element(events, {}, &Event::time);
   const Interval interval{(*first)->time, (*last)->time + trip_deadline};
-  const double path_failure = run.faults.compute_path_failure_probability(interval);
-  const auto receiver_count = static_cast<double>(run.grid.substations.size());
-  return run.faults.has_partition(interval) ||
-         run.faults.has_clock_skew({interval.from - table_life, interval.to}) ||
-         std::ranges::any_of(events, [&](const Event* event) {
-           // With no partition, the paths to one node are as many as those to any other.
-           const int path_count = run.count_paths(*event, {}, trip_deadline);
-           return count_tolerated_losses(receiver_count * std::pow(path_failure, path_count)) > 0;
-         });
+  std::vector<NodeId> receivers;
+  for (NodeId node{Role::substation, 0}; node.index < run.grid.substations.size(); ++node.index) {
+    receivers.push_back(node);
+  }
+  for (const Event* event : events) {
+    std::ranges::copy(run.get_detectors(*event), std::back_inserter(receivers));
+  }
+  double expected_loss_count = 0;
+  for (const Event* event : events) {
+    for (const NodeId receiver : receivers) {
+      for (const NodeId detector : run.get_detectors(*event)) {
+        if (run.faults.count_connected_planes(detector, receiver, interval) == 0) {
+          return true;
+        }
+      }
+      expected_loss_count += compute_miss_probability(run, std::array{Prefix{event}}, receiver);
+    }
+  }
+  return count_tolerated_losses(expected_loss_count) > 0 ||
+         run.faults.has_clock_skew({interval.from - table_life, interval.to});
 }
 
 std::size_t count_tolerated_losses(double expected_count) {

@@ -58,8 +58,12 @@ struct Episode {
 /// can be recomputed.
 std::vector<Episode> analyze_episodes(const RunRecords& run, Findings& findings);
 
-/// Whether a partition, a stopped detector, a wrong clock or packet loss beyond the envelope lies
-/// between the events, so that nodes need not agree on their episode or version.
+/// Whether a controller had the alarm for one of the episode's events, by the time.
+bool has_episode_alarm(const RunRecords& run, const Episode& episode, std::string_view name,
+                       TimePoint time = TimePoint::max());
+
+/// Whether a wrong clock, packet loss beyond the envelope or a partition of the events' own paths
+/// lies between the events, so that nodes need not agree on their episode or version.
 bool is_agreement_waived(const RunRecords& run, const std::vector<const Event*>& events);
 
 /// How many receivers may miss an event through packet loss alone, when expected_count do so on

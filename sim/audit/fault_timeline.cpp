@@ -111,9 +111,11 @@ bool FaultTimeline::is_running(NodeId node, Interval interval) const {
 }
 
 int FaultTimeline::count_paths(NodeId source, NodeId destination, Interval interval) const {
-  if (!is_running(source, interval)) {
-    return 0;
-  }
+  return is_running(source, interval) ? count_connected_planes(source, destination, interval) : 0;
+}
+
+int FaultTimeline::count_connected_planes(NodeId source, NodeId destination,
+                                          Interval interval) const {
   std::set<std::string> blocked_planes;
   for (const Partition& item : partitions_) {
     if (item.interval.overlaps(interval) &&

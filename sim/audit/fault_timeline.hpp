@@ -26,7 +26,9 @@ class FaultTimeline {
 
   // Each holds only if it does so throughout the interval.
   bool is_running(NodeId node, Interval interval) const;
-  /// The number of planes on which the running source can send to the destination.
+  /// The number of planes on which no partition drops what the source sends to the destination.
+  int count_connected_planes(NodeId source, NodeId destination, Interval interval) const;
+  /// The same, but 0 unless the source is running.
   int count_paths(NodeId source, NodeId destination, Interval interval) const;
 
   // Each holds if it does so at any time in the interval.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/time.hpp"
+#include "sim/audit/host_stalls.hpp"
 
 namespace ras::sim::audit {
 
@@ -43,6 +44,8 @@ struct Findings {
   std::array<PromiseResult, promise_count> promises;
   /// The violations that are a trip or a report which did come, but late.
   std::size_t late_count = 0;
+  /// The violations that a stall of the host explains. A wrong action is never among them.
+  std::size_t stalled_count = 0;
   std::vector<Duration> trip_latencies;
   std::vector<Duration> report_latencies;
   /// First reports of targets that were tripped on time, and how many of them were "unconfirmed".
@@ -66,6 +69,13 @@ struct Findings {
 
   void add_exception(Promise promise, const std::string& reason) {
     ++promises[static_cast<std::size_t>(promise)].exceptions[reason];
+  }
+
+  /// Classifies a violation that is a missed deadline. A result that never came has no latency.
+  void count_miss(const HostStalls& stalls, TimePoint start, Duration deadline,
+                  std::optional<Duration> latency) {
+    late_count += latency ? 1 : 0;
+    stalled_count += stalls.explains_miss(start, deadline, latency) ? 1 : 0;
   }
 
   std::size_t count_violations() const {

@@ -41,6 +41,7 @@ class RecordReader {
              {"frequency.jsonl", &RecordReader::add_frequency},
              {"acknowledgements.jsonl", &RecordReader::add_acknowledgement},
              {"alarms.jsonl", &RecordReader::add_alarm},
+             {"stalls.jsonl", &RecordReader::add_stall},
              {"versions.jsonl", &RecordReader::add_version}}) {
       read_json_lines(directory / name, std::bind_front(method, this));
     }
@@ -164,11 +165,20 @@ class RecordReader {
 
   void add_alarm(const json& record) {
     if (const auto node = parse_node_id(record.at("node").get<std::string>())) {
-      // A controller appends "/SUBJECT" to the name of an alarm about one thing.
-      const std::string key = record.at("alarm");
-      run_.alarms[key.substr(0, key.find('/'))][*node].push_back(
-          {read_time(record), record.at("active")});
+      std::string key = record.at("alarm");
+      // A controller begins the detail of an alarm about one thing with "SUBJECT: ".
+      const std::string detail = record.value("detail", "");
+      if (const std::string word = detail.substr(0, detail.find(' '));
+          node->role == Role::controller && word.ends_with(':')) {
+        key += "/" + word.substr(0, word.size() - 1);
+      }
+      run_.alarms[*node][key].push_back({read_time(record), record.at("active")});
     }
+  }
+
+  void add_stall(const json& record) {
+    const TimePoint time = read_time(record);
+    run_.stalls.add_stall({time, time + Duration(record.at("duration_us").get<std::uint32_t>())});
   }
 
   void add_version(const json& record) {

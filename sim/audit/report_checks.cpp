@@ -7,6 +7,9 @@
 namespace ras::sim::audit {
 namespace {
 
+/// For a controller's process to start, and for its operator client to connect.
+constexpr Duration controller_start_time = 1s;
+
 /// In time order, under whichever event of the episode.
 std::vector<const Report*> list_reports(const Episode& episode, std::uint32_t controller,
                                         FeederId feeder) {
@@ -27,7 +30,7 @@ std::vector<const Report*> list_reports(const Episode& episode, std::uint32_t co
 /// Whether the controller was running, and reached by a detector, for each of the events.
 bool is_reached_directly(const RunRecords& run, std::span<const Prefix> prefixes,
                          NodeId controller) {
-  return run.faults.is_running(controller, {prefixes.front().event->time - start_up_time,
+  return run.faults.is_running(controller, {prefixes.front().event->time - controller_start_time,
                                             prefixes.back().event->time + report_deadline}) &&
          std::ranges::all_of(prefixes, [&](const Prefix& prefix) {
            return run.count_paths(*prefix.event, controller, trip_deadline) > 0;
@@ -43,17 +46,34 @@ bool has_stored(const RunRecords& run, std::uint32_t controller, const Prefix& p
          });
 }
 
+/// A controller that the detectors have only just begun to reach has had no source of the table,
+/// and their results can lack the extra feeders of a combined entry.
+bool may_lack_combined_entry(const RunRecords& run, const Prefix& prefix, NodeId controller,
+                             FeederId feeder) {
+  const Interval interval{prefix.event->time - start_up_time, prefix.event->time};
+  return !prefix.single_entry.contains(feeder) && !has_stored(run, controller.index, prefix) &&
+         std::ranges::all_of(run.get_detectors(*prefix.event), [&](NodeId detector) {
+           return run.faults.count_paths(detector, controller, interval) == 0;
+         });
+}
+
+std::optional<Duration> find_latency(const std::vector<const Report*>& reports, TimePoint start) {
+  return reports.empty() ? std::nullopt : std::optional(reports.front()->time - start);
+}
+
 void check_final_status(const Audit& audit, const Event& event, NodeId controller, FeederId feeder,
-                        const std::vector<const Report*>& reports) {
+                        std::vector<const Report*> reports) {
   const TimePoint deadline = event.time + final_report_deadline;
-  if (deadline <= audit.run.span.to &&
-      audit.run.faults.is_running(controller, {event.time, deadline})) {
-    const bool is_final = std::ranges::any_of(reports, [&](const Report* report) {
-      return report->time <= deadline && report->status != "unconfirmed";
-    });
-    audit.findings.check(Promise::p3, is_final,
-                         "event {}: controller {} had no final status for feeder {} after 1 s",
-                         event.id, controller.index, feeder);
+  if (deadline > audit.run.span.to ||
+      !audit.run.faults.is_running(controller, {event.time, deadline})) {
+    return;
+  }
+  std::erase_if(reports, [](const Report* report) { return report->status == "unconfirmed"; });
+  const std::optional<Duration> latency = find_latency(reports, event.time);
+  if (!audit.findings.check(Promise::p3, latency && *latency <= final_report_deadline,
+                            "event {}: controller {} had no final status for feeder {} after 1 s",
+                            event.id, controller.index, feeder)) {
+    audit.findings.count_miss(audit.run.stalls, event.time, final_report_deadline, latency);
   }
 }
 
@@ -80,12 +100,12 @@ void check_controller(const Audit& audit, const Episode& episode, std::span<cons
       audit.findings.add_exception(Promise::p3, "late, outside the loss envelope");
     } else if (episode.has_mixed_versions()) {
       audit.findings.add_exception(Promise::p3, "episode with mixed versions, judged under P1");
-    } else if (!prefix.single_entry.contains(feeder) &&
-               !has_stored(audit.run, controller.index, prefix)) {
+    } else if (!reports.empty() && may_lack_combined_entry(audit.run, prefix, controller, feeder)) {
       audit.findings.add_exception(Promise::p3,
-                                   "combined entry at a controller without the version");
+                                   "combined entry at a controller that was just cut off");
     } else {
-      audit.findings.late_count += reports.empty() ? 0 : 1;
+      audit.findings.count_miss(audit.run.stalls, event.time, report_deadline,
+                                find_latency(reports, event.time));
       audit.findings.check(Promise::p3, false, "event {}: controller {} reported feeder {} {}",
                            event.id, controller.index, feeder,
                            reports.empty()
@@ -103,13 +123,17 @@ void check_confirmed_trips(const Audit& audit, const Episode& episode, const Eve
     const Interval interval{command->time, command->time + final_report_deadline};
     const NodeId substation{Role::substation, run.grid.get_feeder_substation(feeder)};
     if (command->has_operated && command->event_id == event.id && interval.to <= run.span.to &&
-        run.faults.is_running(controller, {interval.from - start_up_time, interval.to}) &&
+        run.faults.is_running(controller, {interval.from - controller_start_time, interval.to}) &&
         run.faults.count_paths(substation, controller, interval) > 0 &&
         run.faults.compute_path_failure_probability(interval) < max_reliable_failure_probability) {
-      const std::vector<const Report*> reports = list_reports(episode, controller.index, feeder);
-      audit.findings.check(Promise::p3, !reports.empty() && reports.front()->time <= interval.to,
-                           "event {}: controller {} had not reported feeder {} 1 s after its trip",
-                           event.id, controller.index, feeder);
+      const std::optional<Duration> latency =
+          find_latency(list_reports(episode, controller.index, feeder), command->time);
+      if (!audit.findings.check(
+              Promise::p3, latency && *latency <= final_report_deadline,
+              "event {}: controller {} had not reported feeder {} 1 s after its trip", event.id,
+              controller.index, feeder)) {
+        audit.findings.count_miss(audit.run.stalls, command->time, final_report_deadline, latency);
+      }
     }
   }
 }

@@ -12,20 +12,24 @@ const Command* find_command(const std::vector<Command>& commands, TimePoint from
   return command == commands.end() ? nullptr : &*command;
 }
 
-}  // namespace
-
-bool RunRecords::has_alarm(std::string_view name, NodeId node, Interval interval) const {
-  const auto nodes = alarms.find(name);
-  if (nodes == alarms.end() || !nodes->second.contains(node)) {
-    return false;
-  }
+bool is_ever_active(const std::vector<AlarmRecord>& records, Interval interval) {
   bool is_active = false;
-  for (const AlarmRecord& record : nodes->second.at(node)) {
+  for (const AlarmRecord& record : records) {
     if (record.time <= interval.to) {
       is_active = record.is_active || (is_active && record.time >= interval.from);
     }
   }
   return is_active;
+}
+
+}  // namespace
+
+bool RunRecords::has_alarm(std::string_view name, NodeId node, Interval interval) const {
+  return alarms.contains(node) && std::ranges::any_of(alarms.at(node), [&](const auto& alarm) {
+           const std::string_view key = alarm.first;
+           return (key == name || key.substr(0, key.find('/')) == name) &&
+                  is_ever_active(alarm.second, interval);
+         });
 }
 
 bool RunRecords::has_controller_alarm(std::string_view name, Interval interval) const {

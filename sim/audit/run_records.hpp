@@ -7,6 +7,7 @@
 
 #include "grid/grid_model.hpp"
 #include "sim/audit/fault_timeline.hpp"
+#include "sim/audit/host_stalls.hpp"
 #include "sim/audit/reference_table.hpp"
 
 namespace ras::sim::audit {
@@ -70,6 +71,7 @@ struct RunRecords {
   std::uint32_t controller_count = 0;
   GridModel grid;
   FaultTimeline faults;
+  HostStalls stalls;
   std::map<std::string, Event> events;
   /// The events that the runner's trip steps caused.
   std::vector<std::string> injected_event_ids;
@@ -81,14 +83,15 @@ struct RunRecords {
   std::map<std::string, std::set<std::optional<FeederId>>> acknowledgements;
   /// Event IDs that reports name, but that no relay detected.
   std::set<std::string> unknown_reported_events;
-  /// By alarm name and node, in time order.
-  std::map<std::string, std::map<NodeId, std::vector<AlarmRecord>>, std::less<>> alarms;
+  /// By node, then by NAME or NAME/SUBJECT, in time order.
+  std::map<NodeId, std::map<std::string, std::vector<AlarmRecord>>> alarms;
   std::map<Version, std::map<std::string, StoreTimes>> versions;
   /// Version 0 has one table for each local default of the run.
   std::multimap<Version, ReferenceTable> tables;
   std::map<TimePoint, double> frequency_hz;
 
-  /// Whether the node's alarm is active at any time in the interval.
+  /// Whether the node's alarm is active at any time in the interval. A name with no subject
+  /// matches every subject.
   bool has_alarm(std::string_view name, NodeId node, Interval interval) const;
   /// The same for any controller.
   bool has_controller_alarm(std::string_view name, Interval interval) const;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "sim/audit/promise_checks.hpp"
+#include "sim/audit/shed_exceptions.hpp"
 
 namespace ras::sim::audit {
 namespace {
@@ -14,37 +14,6 @@ constexpr Duration max_event_age = 1s;
 /// The frequency is recorded ten times a second, and measured four times.
 constexpr Duration frequency_lag = 1s;
 constexpr Duration frequency_period = 150ms;
-
-/// The MW of the entry's feeders that were closed at the first event and still are at the time.
-double compute_unshed_mw(const RunRecords& run, const Episode& episode, TimePoint time) {
-  double unshed_mw = 0;
-  for (const auto& [feeder, load_mw] : episode.entry_mw) {
-    unshed_mw += run.find_open_time(feeder, episode.span.from) <= time ? 0 : load_mw;
-  }
-  return unshed_mw;
-}
-
-/// Why targets that did not open may lack their make-up; nullptr if there are none or they may not.
-const char* find_makeup_exception(const RunRecords& run, const Episode& episode) {
-  const Interval follow_up{episode.span.to, episode.span.to + follow_up_time};
-  if (compute_unshed_mw(run, episode, follow_up.to) == 0) {
-    return nullptr;
-  }
-  if (run.has_controller_alarm("shed_incomplete", {episode.span.from, follow_up.to + table_life})) {
-    return "targets failed, and an alarm said that make-up is incomplete";
-  }
-  std::uint32_t available_count = 0;
-  for (NodeId node{Role::controller, 0}; node.index < run.controller_count; ++node.index) {
-    available_count +=
-        run.faults.is_running(node, follow_up) && !run.has_alarm("no_quorum", node, follow_up);
-  }
-  if (2 * available_count <= run.controller_count) {
-    return "targets failed while the controllers had no quorum";
-  }
-  return run.faults.has_restoration({episode.span.to, episode.span.to + final_report_deadline})
-             ? "targets failed, and a restoration came before make-up was due"
-             : nullptr;
-}
 
 struct ShedTotals {
   /// The entry without the feeders that something else had opened.
@@ -125,10 +94,6 @@ void check_trips_are_selected(const Audit& audit, const Episode& episode) {
                          "feeder {} was commanded for event {} over 1 s after its episode's events",
                          feeder, command->event_id);
     const auto [first, end] = audit.run.tables.equal_range(command->version);
-    if (first == end && command->version != 0) {
-      audit.findings.add_exception(Promise::p8, "trip on another version, judged under P1");
-      continue;
-    }
     const auto [entry, is_new] =
         entries.try_emplace({command->version, episode.list_contingencies(time)});
     for (auto table = first; is_new && table != end; ++table) {
@@ -140,34 +105,31 @@ void check_trips_are_selected(const Audit& audit, const Episode& episode) {
   }
 }
 
-/// Why the grid may be insecure after the events; nullptr if it may not.
-const char* find_security_exception(const Audit& audit, const PhysicsRecord& record) {
-  for (const std::string& id : record.event_ids) {
-    const auto event = audit.run.events.find(id);
-    if (event != audit.run.events.end() &&
-        std::ranges::none_of(event->second.floors,
-                             [](const auto& path) { return path.second.has_value(); })) {
-      return "no detector of the event reached any substation";
-    }
-    for (const Episode& episode : audit.episodes) {
-      if (std::ranges::count(episode.record->event_ids, id) == 0) {
-        continue;
-      }
-      const TimePoint last_time = audit.run.events.contains(record.event_ids.back())
-                                      ? audit.run.events.at(record.event_ids.back()).time
-                                      : episode.span.to;
-      const ContingencySet contingencies = episode.list_contingencies(last_time + trip_deadline);
-      if (std::ranges::any_of(episode.prefixes, [&](const Prefix& prefix) {
-            return prefix.table->is_alarmed(contingencies);
-          })) {
-        return "alarmed by the table beforehand";
-      }
-      if (const char* const reason = find_makeup_exception(audit.run, episode)) {
-        return reason;
-      }
-    }
+/// Why the total may be outside the tolerance; nullptr if it may not.
+const char* find_total_exception(const RunRecords& run, const Episode& episode,
+                                 const ShedTotals& totals, double tolerance_mw) {
+  const double excess_mw = totals.shed_mw - totals.expected_mw;
+  if (excess_mw > 0 && excess_mw - totals.default_mw <= tolerance_mw) {
+    return "labelled default trips, bounded by the default's entry under P8";
   }
-  return nullptr;
+  if (episode.has_mixed_versions()) {
+    return "episode with mixed versions, judged under P1";
+  }
+  const double unshed_mw = compute_unshed_mw(run, episode, episode.span.to + follow_up_time);
+  if (excess_mw < 0 && episode.uses_default() && unshed_mw <= tolerance_mw) {
+    return "the default's entry opened, at less than its nominal load";
+  }
+  return excess_mw < 0 && (episode.uses_default() || -excess_mw - unshed_mw <= tolerance_mw)
+             ? find_makeup_exception(run, episode)
+             : nullptr;
+}
+
+bool has_long_stall(const RunRecords& run, const std::vector<std::string>& event_ids) {
+  return std::ranges::any_of(event_ids, [&](const std::string& id) {
+    const auto event = run.events.find(id);
+    return event != run.events.end() &&
+           run.stalls.has_long_stall({event->second.time, event->second.time + follow_up_time});
+  });
 }
 
 }  // namespace
@@ -178,24 +140,17 @@ void check_shed_totals(const Audit& audit) {
     audit.findings.episodes[episode.get_name()] = {totals.expected_mw, totals.shed_mw};
     const double tolerance_mw = std::max(shed_tolerance * totals.expected_mw, totals.max_feeder_mw);
     const double excess_mw = totals.shed_mw - totals.expected_mw;
-    const char* exception = nullptr;
-    if (std::abs(excess_mw) <= tolerance_mw) {
-      exception = nullptr;
-    } else if (episode.uses_default() ||
-               (excess_mw > 0 && excess_mw - totals.default_mw <= tolerance_mw)) {
-      exception = "labelled default trips, bounded by the default's entry under P8";
-    } else if (episode.has_mixed_versions()) {
-      exception = "episode with mixed versions, judged under P1";
-    } else if (excess_mw < 0) {
-      exception = find_makeup_exception(audit.run, episode);
-    }
-    if (exception != nullptr) {
-      audit.findings.add_exception(Promise::p5, exception);
-    } else {
-      audit.findings.check(Promise::p5, std::abs(excess_mw) <= tolerance_mw,
-                           "episode {} shed {:.1f} MW for an entry of {:.1f} MW; the tolerance is "
-                           "{:.1f} MW",
-                           episode.get_name(), totals.shed_mw, totals.expected_mw, tolerance_mw);
+    const bool is_kept = std::abs(excess_mw) <= tolerance_mw;
+    if (const char* const reason =
+            is_kept ? nullptr : find_total_exception(audit.run, episode, totals, tolerance_mw)) {
+      audit.findings.add_exception(Promise::p5, reason);
+    } else if (!audit.findings.check(Promise::p5, is_kept,
+                                     "episode {} shed {:.1f} MW for an entry of {:.1f} MW; the "
+                                     "tolerance is {:.1f} MW",
+                                     episode.get_name(), totals.shed_mw, totals.expected_mw,
+                                     tolerance_mw)) {
+      audit.findings.stalled_count +=
+          excess_mw < 0 && has_long_stall(audit.run, episode.record->event_ids) ? 1 : 0;
     }
   }
 }
@@ -230,6 +185,8 @@ void check_security(const Audit& audit) {
                          "{:.2f} Hz), and the table had not alarmed it",
                          fmt::join(record.event_ids, ", "), record.max_loading_percent,
                          record.min_frequency_hz, limit_hz);
+    audit.findings.stalled_count +=
+        !is_secure && has_long_stall(audit.run, record.event_ids) ? 1 : 0;
   }
 }
 

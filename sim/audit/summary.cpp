@@ -102,6 +102,10 @@ std::string format_violations(const Json& summary, std::size_t max_violation_cou
       text += fmt::format("{}: and {} more\n", name, count - listed_count);
     }
   }
+  if (const std::size_t count = summary.at("stalled_violation_count"); count > 0) {
+    text += fmt::format("test bed: stalls of the host, of up to {} ms, explain {} violations\n",
+                        format_number(summary.at("longest_stall_ms"), 0), count);
+  }
   for (const Json& fault : summary.at("test_bed_faults")) {
     text += fmt::format("test bed: {}\n", fault.get<std::string>());
   }
@@ -112,10 +116,12 @@ std::string format_violations(const Json& summary, std::size_t max_violation_cou
 
 Json make_summary(const RunRecords& run, const Findings& findings) {
   const std::size_t violation_count = findings.count_violations();
-  Json summary = {{"format_version", 1},
-                  {"passed", violation_count == 0},
-                  {"has_only_timing_violations",
-                   violation_count > 0 && violation_count == findings.late_count}};
+  Json summary = {
+      {"format_version", 1},
+      {"passed", violation_count == 0},
+      {"has_only_timing_violations", violation_count > 0 && violation_count == findings.late_count},
+      {"stalled_violation_count", findings.stalled_count},
+      {"longest_stall_ms", to_milliseconds(run.stalls.get_longest_duration())}};
   for (const char* key : {"scenario", "seed", "process_count", "telemetry_received_per_s"}) {
     summary[key] = run.description.value(key, nlohmann::json());
   }

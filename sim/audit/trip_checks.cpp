@@ -50,11 +50,11 @@ bool may_use_other_version(const RunRecords& run, const Episode& episode, Substa
 }
 
 const char* find_exception(const RunRecords& run, const Episode& episode,
-                           std::span<const Prefix> prefixes, FeederId feeder) {
+                           std::span<const Prefix> prefixes, FeederId feeder, bool is_commanded) {
   if (may_use_other_version(run, episode, run.grid.get_feeder_substation(feeder))) {
     return "episode with mixed versions, judged under P1";
   }
-  return may_lack_combined_entry(run, prefixes, feeder)
+  return is_commanded && may_lack_combined_entry(run, prefixes, feeder)
              ? "combined entry at a substation that was just cut off"
              : nullptr;
 }
@@ -96,7 +96,8 @@ std::map<SubstationId, std::vector<Miss>> measure_targets(const Audit& audit,
     }
     if (latency && *latency <= trip_deadline) {
       audit.findings.check(Promise::p2, true, "");
-    } else if (const char* const reason = find_exception(audit.run, episode, prefixes, feeder)) {
+    } else if (const char* const reason =
+                   find_exception(audit.run, episode, prefixes, feeder, latency.has_value())) {
       audit.findings.add_exception(Promise::p2, reason);
     } else {
       misses[substation].push_back({feeder, latency});
@@ -106,7 +107,7 @@ std::map<SubstationId, std::vector<Miss>> measure_targets(const Audit& audit,
 }
 
 void check_prefix(const Audit& audit, const Episode& episode, std::span<const Prefix> prefixes) {
-  const std::string& id = prefixes.back().event->id;
+  const Event& event = *prefixes.back().event;
   double expected_loss_count = 0;
   const auto misses = measure_targets(audit, episode, prefixes, expected_loss_count);
   const bool is_explained_by_loss = misses.size() <= count_tolerated_losses(expected_loss_count);
@@ -116,11 +117,12 @@ void check_prefix(const Audit& audit, const Episode& episode, std::span<const Pr
         audit.findings.add_exception(Promise::p2, "outside the loss envelope, judged under P3");
         continue;
       }
-      audit.findings.late_count += latency ? 1 : 0;
-      audit.findings.check(
-          Promise::p2, false, "event {}: feeder {} at substation {} was {}", id, feeder, substation,
-          latency ? fmt::format("commanded after {:.1f} ms", to_milliseconds(*latency))
-                  : "never commanded");
+      audit.findings.count_miss(audit.run.stalls, event.time, trip_deadline, latency);
+      audit.findings.check(Promise::p2, false, "event {}: feeder {} at substation {} was {}",
+                           event.id, feeder, substation,
+                           latency
+                               ? fmt::format("commanded after {:.1f} ms", to_milliseconds(*latency))
+                               : "never commanded");
     }
   }
 }
@@ -138,10 +140,11 @@ void check_trips_on_other_versions(const Audit& audit, const Episode& episode) {
     if (is_reachable(prefixes, node.index) &&
         count_tolerated_losses(compute_miss_probability(audit.run, prefixes, node)) == 0) {
       const Duration latency = command->time - event.time;
-      audit.findings.late_count += latency > trip_deadline ? 1 : 0;
-      audit.findings.check(Promise::p2, latency <= trip_deadline,
-                           "event {}: feeder {} was commanded on version {} after {:.1f} ms",
-                           event.id, feeder, command->version, to_milliseconds(latency));
+      if (!audit.findings.check(Promise::p2, latency <= trip_deadline,
+                                "event {}: feeder {} was commanded on version {} after {:.1f} ms",
+                                event.id, feeder, command->version, to_milliseconds(latency))) {
+        audit.findings.count_miss(audit.run.stalls, event.time, trip_deadline, latency);
+      }
     }
   }
 }

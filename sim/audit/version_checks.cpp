@@ -43,8 +43,7 @@ void check_episode_version(const Audit& audit, const Episode& episode) {
   const bool is_waived = episode.has_mixed_versions() && is_agreement_waived(audit.run, events);
   if (is_waived) {
     audit.findings.add_exception(Promise::p1, disagreement_exception);
-    audit.findings.check(Promise::p1,
-                         audit.run.has_controller_alarm("mixed_versions", {episode.span.from}),
+    audit.findings.check(Promise::p1, has_episode_alarm(audit.run, episode, "mixed_versions"),
                          "episode {} mixed versions, and no alarm said so", episode.get_name());
   }
   for (const auto& [feeder, command] : episode.trips) {
@@ -83,6 +82,10 @@ void check_grouping(const Audit& audit) {
     }
     if (earlier_episode != later_episode && is_agreement_waived(audit.run, {earlier, later})) {
       audit.findings.add_exception(Promise::p1, disagreement_exception);
+      audit.findings.check(Promise::p1,
+                           audit.run.has_controller_alarm("mixed_versions", {earlier->time}),
+                           "events {} and {} are in different episodes, and no alarm said so",
+                           earlier->id, later->id);
     } else {
       audit.findings.check(Promise::p1, earlier_episode == later_episode,
                            "events {} and {} are {:.1f} ms apart, but in different episodes",

@@ -16,10 +16,19 @@ namespace fs = std::filesystem;
 /// Shows that the subdirectories were made by a run, so that they may be removed.
 constexpr const char* marker_name = ".ras-sim";
 
-constexpr std::array record_names = {"acknowledgements.jsonl", "alarms.jsonl",   "breakers.jsonl",
-                                     "detections.jsonl",       "episodes.jsonl", "feeders.jsonl",
-                                     "frequency.jsonl",        "log.jsonl",      "paths.jsonl",
-                                     "physics.jsonl",          "reports.jsonl",  "steps.jsonl",
+constexpr std::array record_names = {"acknowledgements.jsonl",
+                                     "alarms.jsonl",
+                                     "breakers.jsonl",
+                                     "detections.jsonl",
+                                     "episodes.jsonl",
+                                     "feeders.jsonl",
+                                     "frequency.jsonl",
+                                     "log.jsonl",
+                                     "paths.jsonl",
+                                     "physics.jsonl",
+                                     "reports.jsonl",
+                                     "stalls.jsonl",
+                                     "steps.jsonl",
                                      "versions.jsonl"};
 constexpr std::array other_result_names = {"cluster",     "tables",       "cluster.json",
                                            "grid.json",   "report.html",  "run.json",

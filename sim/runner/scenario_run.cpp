@@ -5,6 +5,7 @@
 #include "sim/runner/console_output.hpp"
 #include "sim/runner/read_back.hpp"
 #include "sim/runner/run_description.hpp"
+#include "sim/runner/stall_meter.hpp"
 
 namespace ras::sim {
 namespace {
@@ -38,11 +39,13 @@ void play_steps(const Scenario& scenario, Cluster& cluster, StepPlayer& player) 
 LoadReport run_cluster(const Deployment& deployment, TimePoint command_time) {
   Cluster cluster(deployment);
   cluster.start_processes();
+  StallMeter stall_meter;
   StepPlayer player(cluster);
   const double armed_after_s = to_seconds(player.get_start_time() - command_time);
   print_line("Armed {:.1f} s after the command", armed_after_s);
   play_steps(deployment.get_scenario(), cluster, player);
   const TimePoint end_time = read_wall_clock();
+  stall_meter.write_records(deployment.get_output().get_path());
   LoadReport load = player.get_load_meter().make_report();
 
   print_line("Reading the history back from the controllers");
@@ -61,14 +64,15 @@ LoadReport run_cluster(const Deployment& deployment, TimePoint command_time) {
   return load;
 }
 
-/// An overloaded host excuses a missed deadline and nothing else.
+/// The test bed is at fault only if a measurement of the host accounts for every violation.
 ExitStatus choose_exit_status(const AuditResult& audit, const LoadReport& load) {
   if (audit.has_passed) {
     return load.shortfalls.empty() ? ExitStatus::passed : ExitStatus::test_bed_failed;
   }
   const bool is_overloaded = load.lateness || !load.shortfalls.empty();
-  return is_overloaded && audit.has_only_timing_violations ? ExitStatus::test_bed_failed
-                                                           : ExitStatus::promise_violated;
+  return audit.is_explained_by_stalls || (is_overloaded && audit.has_only_timing_violations)
+             ? ExitStatus::test_bed_failed
+             : ExitStatus::promise_violated;
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ TEST_F(PlantedViolationTest, ArchivedTableIsNotTheCommittedOne) {
 
 TEST_F(PlantedViolationTest, MixedVersions) {
   add_version(4000, 8, "cc");
+  tables_["8"] = make_example_table();
   change_records("breakers", {{"feeder", 3}}, {{"version", 8}});
   EXPECT_THAT(list_violated_promises(), ElementsAre("P1"));
   EXPECT_THAT(result_.text, HasSubstr("trip of feeder 3 has version 8"));

@@ -62,6 +62,7 @@ RecordedRunTest::RecordedRunTest()
                    {"controllers", controller_count},
                    {"network", {{"loss_percent", 1}}}} {
   records_["alarms"] = {};
+  records_["stalls"] = {};
   add_version(3000, 7, "aa");
   add_step(5000, "trip", {{"event_ids", {"0-1", "1-1"}}});
   for (const auto& [id, contingency] : {std::pair{"0-1", 0}, {"1-1", 1}}) {
@@ -123,8 +124,13 @@ void RecordedRunTest::add_reports(double time_ms, int feeder, const std::string&
   }
 }
 
-void RecordedRunTest::add_alarm(double time_ms, const std::string& node, const std::string& alarm) {
-  add_record("alarms", time_ms, {{"node", node}, {"alarm", alarm}, {"active", true}});
+void RecordedRunTest::add_alarm(double time_ms, const std::string& node, const std::string& alarm,
+                                const std::string& subject) {
+  add_record("alarms", time_ms,
+             {{"node", node},
+              {"alarm", alarm},
+              {"active", true},
+              {"detail", subject.empty() ? "" : subject + ": text"}});
 }
 
 void RecordedRunTest::add_version(double time_ms, int version, const std::string& digest) {

@@ -30,7 +30,8 @@ class RecordedRunTest : public testing::Test {
                 const json& changes = json::object());
   void add_reports(double time_ms, int feeder, const std::string& event_id,
                    const std::string& status);
-  void add_alarm(double time_ms, const std::string& node, const std::string& alarm);
+  void add_alarm(double time_ms, const std::string& node, const std::string& alarm,
+                 const std::string& subject = "");
   void add_version(double time_ms, int version, const std::string& digest);
   /// Both act on the file's records that have all members of filter.
   void change_records(const std::string& file, const json& filter, const json& changes);

@@ -14,6 +14,11 @@ class StatedExceptionTest : public RecordedRunTest {
     change_records("paths", {{"substation", substation}}, {{"floor_us", nullptr}});
     fail_target(substation, "unreachable");
   }
+
+  void add_second_version() {
+    add_version(4000, 8, "cc");
+    tables_["8"] = make_example_table();
+  }
 };
 
 TEST_F(StatedExceptionTest, UnreachableTargetMustBeReported) {
@@ -27,7 +32,7 @@ TEST_F(StatedExceptionTest, ShortfallNeedsMakeupOrAnAlarm) {
   cut_off_substation(0);
   cut_off_substation(3);
   EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
-  add_alarm(6000, "controller:1", "shed_incomplete/1-1");
+  add_alarm(6000, "controller:1", "shed_incomplete", "1-1");
   EXPECT_THAT(list_violated_promises(), ElementsAre());
 
   records_["alarms"].clear();
@@ -36,8 +41,27 @@ TEST_F(StatedExceptionTest, ShortfallNeedsMakeupOrAnAlarm) {
   EXPECT_THAT(list_violated_promises(), ElementsAre());
 }
 
+TEST_F(StatedExceptionTest, AlarmMustNameTheEpisode) {
+  cut_off_substation(0);
+  cut_off_substation(3);
+  add_alarm(6000, "controller:1", "shed_incomplete", "2-1");
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
+}
+
+TEST_F(StatedExceptionTest, AlarmDoesNotReplaceTheMakeupForJammedBreakers) {
+  for (const auto& [feeder, id] : {std::pair{0, "0-1"}, {3, "1-1"}}) {
+    fail_target(feeder, "breaker_failed");
+    add_trip(5084, feeder, id, {{"operated", false}});
+  }
+  add_alarm(6000, "controller:1", "shed_incomplete", "1-1");
+  description_["end_time_us"] = 11'000'000;
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
+  add_trip(5700, 5, "1-1", {{"cause", "makeup"}, {"operated", false}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
 TEST_F(StatedExceptionTest, AlarmDoesNotExcuseAShortfallWithEveryTargetOpen) {
-  add_alarm(6000, "controller:1", "shed_incomplete/1-1");
+  add_alarm(6000, "controller:1", "shed_incomplete", "1-1");
   change_records("breakers", json::object(), {{"load_mw", 1}});
   EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
 }
@@ -66,10 +90,21 @@ TEST_F(StatedExceptionTest, LabelledDefaultTripsAreBoundedByADefaultOfTheRun) {
   EXPECT_THAT(list_violated_promises(), ElementsAre());
 }
 
+TEST_F(StatedExceptionTest, DefaultMayShedLessThanNominalOnlyIfItsTargetsOpen) {
+  records_["episodes"][0]["version"] = 0;
+  change_records("breakers", json::object(),
+                 {{"version", 0}, {"cause", "default"}, {"load_mw", 1}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  cut_off_substation(0);
+  cut_off_substation(3);
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
+}
+
 TEST_F(StatedExceptionTest, MixedVersionsNeedAPartitionAndAnAlarm) {
-  add_version(4000, 8, "cc");
+  add_second_version();
   change_records("breakers", {{"feeder", 3}}, {{"version", 8}});
-  add_alarm(5500, "controller:0", "mixed_versions/0-1");
+  add_alarm(5500, "controller:0", "mixed_versions", "0-1");
+  add_step(4000, "partition", {{"nodes", {"controller:2"}}, {"from", {"detector:0"}}});
   EXPECT_THAT(list_violated_promises(), ElementsAre("P1"));
   add_step(4000, "partition", {{"nodes", {"substation:3"}}, {"from", {"detector:0"}}});
   EXPECT_THAT(list_violated_promises(), ElementsAre());
@@ -78,9 +113,9 @@ TEST_F(StatedExceptionTest, MixedVersionsNeedAPartitionAndAnAlarm) {
 }
 
 TEST_F(StatedExceptionTest, SideWithAnotherVersionMustStillShedOnTime) {
-  add_version(4000, 8, "cc");
+  add_second_version();
   add_step(4000, "partition", {{"nodes", {"substation:3"}}, {"from", {"detector:0"}}});
-  add_alarm(5500, "controller:0", "mixed_versions/0-1");
+  add_alarm(5500, "controller:0", "mixed_versions", "0-1");
   change_records("reports", {{"feeder", 3}}, {{"time_us", 5'190'000}});
   change_records("breakers", {{"feeder", 3}}, {{"version", 8}, {"time_us", 5'160'000}});
   EXPECT_THAT(list_violated_promises(), ElementsAre("P2"));
@@ -109,15 +144,30 @@ TEST_F(StatedExceptionTest, ControllerThatIsNotReachedReportsFromConfirmations) 
 
 TEST_F(StatedExceptionTest, RestartedControllerMustReportOnceItHasStarted) {
   erase_records("reports", {{"controller", 1}});
-  add_step(4000, "restart", {{"nodes", {"controller:1"}}});
+  add_step(4500, "restart", {{"nodes", {"controller:1"}}});
   EXPECT_THAT(list_violated_promises(), ElementsAre());
-  records_["steps"].back()["time_us"] = 2'000'000;
+  records_["steps"].back()["time_us"] = 3'900'000;
   EXPECT_THAT(list_violated_promises(), ElementsAre("P3"));
 }
 
 TEST_F(StatedExceptionTest, InsecureCaseWasAlarmedByTheTable) {
   records_["physics"][0]["max_loading_percent"] = 130;
   tables_["7"]["details"]["alarmed_cases"] = {{1}};
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
+TEST_F(StatedExceptionTest, EventThatReachesNobodyNeedsAnEarlierAlarm) {
+  records_["physics"].push_back(json::parse(R"({"event_ids": ["2-1"], "min_frequency_hz": 48.4,
+      "max_loading_percent": 97.0})"));
+  add_step(7000, "kill", {{"nodes", {"detector:0", "detector:1"}}});
+  add_record("detections", 8000, {{"event_id", "2-1"}, {"contingency", 2}});
+  for (int substation = 0; substation < 6; ++substation) {
+    add_record("paths", 0,
+               {{"event_id", "2-1"}, {"substation", substation}, {"floor_us", nullptr}});
+  }
+  add_alarm(8001, "controller:0", "detector_site_lost", "zone:0");
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
+  add_alarm(7999, "controller:1", "detector_site_lost", "zone:0");
   EXPECT_THAT(list_violated_promises(), ElementsAre());
 }
 

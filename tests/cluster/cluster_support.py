@@ -7,11 +7,15 @@ import time
 import tomllib
 from pathlib import Path
 
+import pytest
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 SCENARIO_DIRECTORY = REPOSITORY / "scenarios"
 BIN_DIRECTORY = Path(os.environ.get("RAS_BIN_DIRECTORY", REPOSITORY / "build/bin")).resolve()
 RAS_SIM = BIN_DIRECTORY / "ras-sim"
 RUN_TIMEOUT_S = 400
+# After such a stall of the host an event can have expired, or a table have missed its slot.
+LONG_STALL_MS = 250
 
 SMALL_GRID = {"substations": 60, "zones": 6, "feeders": 300, "contingencies": 20}
 RATED_TELEMETRY_PER_S = 60000
@@ -94,24 +98,26 @@ class RunRecords:
     def find_alarms(self, name):
         """The times at which the alarm was raised, whatever its subject."""
         raised = self.find_records("alarms", active=True)
-        return [record["time_us"] for record in raised if record["alarm"].split("/")[0] == name]
+        return [record["time_us"] for record in raised if record["alarm"] == name]
 
     def get_trip_steps(self):
         return self.find_records("steps", action="trip")
 
 
-def check_logical_promises(result, directory):
-    """Fails on any violation but a missed deadline, which a busy host can cause by itself."""
+def check_promises(result, directory):
+    """Fails on any violation that ras-sim has not traced to the host, which is exit status 3.
+    After a long stall the scenario was not played as written, so the rest of the test is skipped."""
     output = result.stdout + result.stderr
     assert (directory / "summary.json").exists(), output
     records = RunRecords(directory)
-    assert records.summary["passed"] or records.summary["has_only_timing_violations"], output
-    assert result.returncode in ((0, 3) if records.summary["passed"] else (1, 3)), output
+    assert result.returncode in ((0, 3) if records.summary["passed"] else (3,)), output
     assert not list_processes(directory)
+    if (stall_ms := records.summary["longest_stall_ms"]) >= LONG_STALL_MS:
+        pytest.skip(f"the host stalled for {stall_ms:.0f} ms")
     return records
 
 
 def run_small_scenario(tmp_path, scenario):
     path = write_small_scenario(tmp_path / "scenario.toml", scenario)
     result = run_ras_sim("run", path, "--output-directory", tmp_path / "output")
-    return check_logical_promises(result, tmp_path / "output")
+    return check_promises(result, tmp_path / "output")

@@ -5,13 +5,15 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 from cluster_support import (
+    LONG_STALL_MS,
     RAS_SIM,
     RUN_TIMEOUT_S,
     RunRecords,
-    check_logical_promises,
+    check_promises,
     list_processes,
     run_ras_sim,
     run_small_scenario,
@@ -66,7 +68,7 @@ def test_records_have_their_fields_with_relative_paths_and_a_reused_directory(tm
     (output / "notes.txt").write_text("kept")
     for name in ("first.toml", "second.toml"):
         result = run_ras_sim("run", name, "-o", "my runs/output", "--seed", "7", cwd=tmp_path)
-        records = check_logical_promises(result, output)
+        records = check_promises(result, output)
 
     assert (output / "notes.txt").read_text() == "kept"
     assert records.read_json("run.json")["seed"] == 7
@@ -153,6 +155,15 @@ def test_missed_expectation_exits_with_1(tmp_path):
     assert not RunRecords(tmp_path / "output").summary["passed"]
 
 
+def test_insecure_grid_with_no_earlier_alarm_exits_with_1(tmp_path):
+    steps = [{"at_s": 0.4, "action": "kill", "nodes": "detectors"}, TRIP]
+    path = write_small_scenario(tmp_path / "scenario.toml", {"duration_s": 4, "step": steps})
+    result = run_ras_sim("run", path, "-o", tmp_path / "output")
+    summary = RunRecords(tmp_path / "output").summary
+    assert summary["promises"]["P8"]["violated"] == 1
+    assert result.returncode == (3 if summary["stalled_violation_count"] else 1)
+
+
 def test_alignment_without_a_table_fails_the_run(tmp_path):
     steps = [
         {"at_s": 0, "action": "kill", "nodes": "controllers"},
@@ -203,6 +214,16 @@ def test_undelivered_load_exits_with_3(tmp_path):
             os.kill(pid, signal.SIGCONT)
         assert "this host is overloaded" in process.stdout.read()
         assert process.wait() == 3
+
+
+def test_stall_is_recorded(tmp_path):
+    with start_ras_sim("run", tmp_path, {"duration_s": 5}) as process:
+        read_until(process, "Armed")
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(0.4)
+        process.send_signal(signal.SIGCONT)
+        process.communicate(timeout=RUN_TIMEOUT_S)
+    assert RunRecords(tmp_path / "output").summary["longest_stall_ms"] >= LONG_STALL_MS
 
 
 def test_up_runs_steps_until_it_is_interrupted(tmp_path):

@@ -144,7 +144,7 @@ class Run:
         """The nodes at which the alarm was active at some time in the interval."""
         nodes = set()
         for record in self.alarms:
-            if record["alarm"].split("/")[0] != name or record["time_us"] > end_us:
+            if record["alarm"] != name or record["time_us"] > end_us:
                 continue
             if record["active"]:
                 nodes.add(record["node"])

@@ -1,0 +1,50 @@
+// A stall of the host explains only the violations that it can have caused, and removes none.
+
+#include "tests/audit/recorded_run.hpp"
+
+namespace ras::sim {
+namespace {
+
+using testing::ElementsAre;
+
+class HostStallTest : public RecordedRunTest {
+ protected:
+  void add_stall(double time_ms, int duration_ms) {
+    add_record("stalls", time_ms, {{"duration_us", 1000 * duration_ms}});
+  }
+
+  bool is_explained(const std::string& promise) {
+    EXPECT_THAT(list_violated_promises(), ElementsAre(promise));
+    return result_.is_explained_by_stalls;
+  }
+};
+
+TEST_F(HostStallTest, StallsMustCoverTheExcessOfALateReport) {
+  change_records("reports", {{"feeder", 0}, {"controller", 2}}, {{"time_us", 5'170'000}});
+  add_stall(4900, 90);
+  add_stall(5171, 90);
+  EXPECT_FALSE(is_explained("P3"));
+  add_stall(5100, 12);
+  add_stall(5101, 12);
+  EXPECT_FALSE(is_explained("P3")) << "stalls of two cores at one time count once";
+  add_stall(5130, 7);
+  EXPECT_TRUE(is_explained("P3"));
+}
+
+TEST_F(HostStallTest, MissingTripNeedsALongStall) {
+  fail_target(3, "unreachable");
+  add_stall(5000, 249);
+  add_stall(5200, 250);
+  EXPECT_FALSE(is_explained("P2"));
+  add_stall(5000, 250);
+  EXPECT_TRUE(is_explained("P2"));
+}
+
+TEST_F(HostStallTest, NoStallExplainsAWrongTrip) {
+  add_stall(4000, 3000);
+  add_trip(8000, 5, "2-1");
+  EXPECT_FALSE(is_explained("P8"));
+}
+
+}  // namespace
+}  // namespace ras::sim

@@ -78,6 +78,7 @@ type MatrixRow = SingleEntry & { contingency: number; flow_mw: number; zone_mw: 
 type Matrix = {
   table: Version;
   contingencies: MatrixRow[];
+  max_verified_size: number;
   verified_case_count: number;
   alarmed_case_count: number;
 };
@@ -87,8 +88,10 @@ type Entry = {
   feeders: number[];
   load_mw: number;
   is_alarmed: boolean;
+  assurance: "verified" | "alarmed" | "unverified";
   is_secure: boolean;
   max_loading_percent: number;
+  min_frequency_hz: number;
   zones: {
     zone: number;
     load_mw: number;

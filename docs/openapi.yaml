@@ -696,6 +696,7 @@ components:
               contingency: {type: integer}
               flow_mw: {type: number}
               zone_mw: {type: array, items: {type: number}, description: By zone.}
+        max_verified_size: {type: integer, description: Every set of up to this many contingencies is secure or alarmed.}
         verified_case_count: {type: integer}
         alarmed_case_count: {type: integer, description: How many minimal sets the table lists as insecure.}
 
@@ -707,8 +708,13 @@ components:
         feeders: *ids
         load_mw: {type: number}
         is_alarmed: {type: boolean, description: "The table lists the set, or a subset, as insecure."}
-        is_secure: {type: boolean}
+        assurance:
+          type: string
+          enum: [verified, alarmed, unverified]
+          description: What the table states about the set. It does not vouch for an unverified one.
+        is_secure: {type: boolean, description: "From a power flow and the frequency model of this set, of any size."}
         max_loading_percent: {type: number}
+        min_frequency_hz: {type: number}
         zones:
           type: array
           items:

@@ -61,7 +61,8 @@ export function createMatrixPage(context) {
     return [
       createParagraph(
         `Version ${matrix.table.version}, settings revision ${matrix.table.settings_revision}. All values are MW. ` +
-          `${formatInteger(matrix.verified_case_count)} cases verified by power flow; ${formatInteger(matrix.alarmed_case_count)} cannot be secured.`,
+          `${formatInteger(matrix.verified_case_count)} cases verified; ${formatInteger(matrix.alarmed_case_count)} are not secured. ` +
+          `Sets of more than ${matrix.max_verified_size} are unverified.`,
         "muted",
       ),
       createElement(

@@ -46,9 +46,9 @@ function renderEntry(grid, entry) {
         entry.max_loading_percent > 100 && "critical",
       ),
       createFigure(
-        "Alarmed by the table",
-        entry.is_alarmed ? "Yes" : "No",
-        entry.is_alarmed && "warning",
+        "Assurance of the table",
+        entry.assurance,
+        entry.assurance !== "verified" && "warning",
       ),
       createFigure("Version", entry.version),
     ),

@@ -66,6 +66,7 @@ Json convert_matrix(const GridModel& grid, CachedTable& table) {
   }
   return {{"table", convert_version(*table.stored)},
           {"contingencies", std::move(rows)},
+          {"max_verified_size", computed.details.max_verified_size},
           {"verified_case_count", computed.details.verified_case_count},
           {"alarmed_case_count", computed.details.alarmed_cases.size()}};
 }

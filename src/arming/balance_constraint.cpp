@@ -8,8 +8,6 @@ namespace {
 /// Between these drops of frequency the headroom falls to 0: an earlier loss is using it.
 constexpr double full_headroom_drop_hz = 0.02;
 constexpr double no_headroom_drop_hz = 0.1;
-/// The deadline of a trip, and the time for the breaker to open.
-constexpr Duration shed_delay = 120ms;
 constexpr double stage_margin_hz = 0.03;
 /// The search for a safe total shrinks it by this factor, down to the minimum.
 constexpr double search_factor = 0.85;

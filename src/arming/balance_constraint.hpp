@@ -10,6 +10,9 @@
 
 namespace ras {
 
+/// The deadline of a trip, and the time for the breaker to open.
+inline constexpr Duration shed_delay = 120ms;
+
 /// Every power is in MW of the operating point's feeders, and holds at every load level.
 class BalanceConstraint {
  public:

@@ -18,9 +18,6 @@ bool CaseVerifier::verify_case(const ContingencySet& contingencies, Verification
   const bool is_secure = secure_branches(contingencies, results);
   if (!is_secure) {
     results.insecure_cases.push_back(contingencies);
-  } else if (contingencies.size() == 2) {
-    extract_interactions(table_.get_outages(), table_.get_singles(), contingencies, flows_,
-                         results.interactions);
   }
   return is_secure;
 }
@@ -33,6 +30,9 @@ bool CaseVerifier::secure_branches(const ContingencySet& contingencies,
     return false;
   }
   table_.compute_entry(contingencies, entry_);
+  if (!table_.can_have_terms(contingencies)) {
+    return !real_outage.find_overload(entry_.shed.effect, flows_);
+  }
   // The gains size the shed where that is feasible, but the real flows decide whether it is secure.
   if (!outages.has_unit_gains() &&
       amend_entry(Outage(outages, contingencies), contingencies, false, results)) {

@@ -1,14 +1,11 @@
 #pragma once
 
 #include "arming/draft_table.hpp"
-#include "arming/triple_screen.hpp"
 
 namespace ras {
 
 struct VerificationResults {
   std::vector<Amendment> amendments;
-  /// Of the secure pairs.
-  std::vector<Interaction> interactions;
   /// Insecure even with its amendment.
   std::vector<ContingencySet> insecure_cases;
   std::size_t optimization_count = 0;
@@ -30,7 +27,6 @@ class CaseVerifier {
   bool verify_case(const ContingencySet& contingencies, VerificationResults& results);
 
  private:
-  /// If it returns true, flows_ holds the real flows.
   bool secure_branches(const ContingencySet& contingencies, VerificationResults& results);
   /// Amends entry_ if it leaves an overload, and returns whether none is left.
   bool amend_entry(const Outage& outage, const ContingencySet& contingencies,

@@ -4,6 +4,7 @@
 #include "arming/pair_filter.hpp"
 #include "arming/parallel_for.hpp"
 #include "arming/sort_unique.hpp"
+#include "arming/triple_search.hpp"
 
 namespace ras {
 namespace {
@@ -17,15 +18,11 @@ constexpr std::size_t max_optimization_count = 10;
 /// In terms. A term takes about as many bytes as feeders_per_term feeders of an explicit entry.
 constexpr std::size_t max_amendment_size = 100;
 constexpr std::size_t feeders_per_term = 8;
-/// With more predicted overloads than this, they are alarmed without a power flow.
-constexpr std::size_t max_verified_prediction_count = 20;
-/// With more than this, pairs are alarmed in place of their triples.
-constexpr std::size_t max_prediction_count = 3000;
-
-template <typename T>
-void append(std::vector<T>& values, const std::vector<T>& more) {
-  values.insert(values.end(), more.begin(), more.end());
-}
+/// With more insecure triples than this, only the coupled ones are amended.
+constexpr std::size_t max_selected_triple_count = 20;
+/// See TripleSearchOptions.
+constexpr std::size_t max_evaluation_count = 20000;
+constexpr std::size_t max_triple_count = 3000;
 
 class CombinationSearch {
  public:
@@ -37,28 +34,23 @@ class CombinationSearch {
         participants_(participants),
         thread_count_(thread_count),
         summary_(summary),
-        screen_(table.get_outages(), table.get_singles(), participants),
-        is_pair_insecure_(table.get_singles().size(),
-                          std::vector<bool>(table.get_singles().size())) {}
+        insecure_pairs_(table.get_singles().size()) {}
 
   void run() {
     const std::vector<ContingencySet> pairs = list_dependent_pairs();
     verify_cases(pairs);
-    summary_.case_count += participants_.size() * (participants_.size() - 1) / 2 - pairs.size();
-    const std::vector<ContingencySet> coupled = list_coupled_triples(pairs);
-    verify_cases(coupled);
 
-    auto predicted = screen_.predict_overloads(get_budget(max_prediction_count), thread_count_);
-    std::erase_if(predicted, [&](const ContingencySet& set) {
-      return set.size() == 3 &&
-             (has_insecure_pair(set) || std::ranges::binary_search(coupled, set));
-    });
-    const auto triples = std::ranges::find(predicted, 3, &ContingencySet::size);
-    if (predicted.size() <= get_budget(max_verified_prediction_count)) {
-      verify_cases({triples, predicted.end()});
-      predicted.erase(triples, predicted.end());
+    const std::vector<ContingencySet> insecure = find_triples(false);
+    std::vector<ContingencySet> selected = insecure;
+    if (!table_.get_outages().has_unit_gains()) {
+      selected = merge_unique<ContingencySet>({insecure, find_triples(true)});
     }
-    append(summary_.insecure_cases, predicted);
+    std::erase_if(selected, [](const ContingencySet& set) { return set.size() < 3; });
+    if (selected.size() > get_budget(max_selected_triple_count)) {
+      selected = select_coupled_triples(selected, pairs);
+    }
+    verify_cases(selected);
+    std::ranges::set_difference(insecure, selected, std::back_inserter(summary_.insecure_cases));
   }
 
  private:
@@ -68,14 +60,16 @@ class CombinationSearch {
     return count_per_participant * std::max(participants_.size(), min_participant_count);
   }
 
-  bool has_insecure_pair(const ContingencySet& triple) const {
-    return is_pair_insecure_[triple[0]][triple[1]] || is_pair_insecure_[triple[0]][triple[2]] ||
-           is_pair_insecure_[triple[1]][triple[2]];
+  std::vector<ContingencySet> find_triples(bool applies_gains) const {
+    return find_insecure_triples(table_, participants_, insecure_pairs_,
+                                 {.applies_gains = applies_gains,
+                                  .max_evaluation_count = get_budget(max_evaluation_count),
+                                  .max_triple_count = get_budget(max_triple_count),
+                                  .thread_count = thread_count_});
   }
 
   /// The budgets are checked between batches, so the result does not depend on the threads.
   void verify_cases(std::span<const ContingencySet> cases) {
-    summary_.case_count += cases.size();
     while (!cases.empty()) {
       const auto batch = cases.first(std::min(cases.size(), cases_per_task * tasks_per_batch));
       cases = cases.subspan(batch.size());
@@ -104,11 +98,10 @@ class CombinationSearch {
     }
     for (const ContingencySet& insecure : results.insecure_cases) {
       if (insecure.size() == 2) {
-        is_pair_insecure_[insecure[0]][insecure[1]] = true;
+        insecure_pairs_.insert(insecure[0], insecure[1]);
       }
     }
     append(summary_.insecure_cases, results.insecure_cases);
-    screen_.add_interactions(results.interactions);
     optimization_count_ += results.optimization_count;
   }
 
@@ -126,15 +119,17 @@ class CombinationSearch {
     return merge_unique(pairs);
   }
 
-  /// In ascending order.
-  std::vector<ContingencySet> list_coupled_triples(
+  /// Both lists, and the result, are in ascending order.
+  std::vector<ContingencySet> select_coupled_triples(
+      const std::vector<ContingencySet>& triples,
       const std::vector<ContingencySet>& dependent_pairs) const {
-    auto triples = list_close_triples(model_, table_.get_outages(), participants_, dependent_pairs,
-                                      thread_count_);
-    append(triples, list_supply_triples(table_.get_common(), participants_));
-    std::erase_if(triples, [&](const ContingencySet& triple) { return has_insecure_pair(triple); });
-    sort_unique(triples);
-    return triples;
+    const auto coupled = merge_unique<ContingencySet>(
+        {list_close_triples(model_, table_.get_outages(), participants_, dependent_pairs,
+                            thread_count_),
+         list_supply_triples(table_.get_common(), participants_)});
+    std::vector<ContingencySet> selected;
+    std::ranges::set_intersection(triples, coupled, std::back_inserter(selected));
+    return selected;
   }
 
   const GridModel& model_;
@@ -142,35 +137,70 @@ class CombinationSearch {
   const std::vector<ContingencyId>& participants_;
   std::size_t thread_count_;
   VerificationSummary& summary_;
-  TripleScreen screen_;
-  /// By the lower ID, and then the higher.
-  std::vector<std::vector<bool>> is_pair_insecure_;
+  PairSet insecure_pairs_;
   std::size_t amendment_size_ = 0;
   std::size_t optimization_count_ = 0;
 };
 
+/// The pairs and triples that need a shed for the balance, and in which a loss is not armed.
+std::vector<ContingencySet> list_unarmed_deficits(const CommonSection& common,
+                                                  std::vector<ContingencyId> participants) {
+  const auto get_loss = [&](ContingencyId id) -> std::uint64_t {
+    return common.contingencies[id].loss;
+  };
+  std::erase_if(participants, [&](ContingencyId id) { return get_loss(id) == 0; });
+  const auto armed = std::ranges::stable_partition(participants, [&](ContingencyId id) {
+    return common.contingencies[id].state != ContingencyState::armed;
+  });
+  std::vector<ContingencySet> cases;
+  for (auto first = participants.begin(); first != armed.begin(); ++first) {
+    for (auto second = first + 1; second != participants.end(); ++second) {
+      const std::uint64_t pair_loss = get_loss(*first) + get_loss(*second);
+      if (pair_loss > common.balance_headroom) {
+        cases.push_back({*first, *second});
+        continue;
+      }
+      for (auto third = second + 1; third != participants.end(); ++third) {
+        if (pair_loss + get_loss(*third) > common.balance_headroom) {
+          cases.push_back({*first, *second, *third});
+        }
+      }
+    }
+  }
+  return cases;
+}
+
 }  // namespace
 
 VerificationSummary secure_table(const GridModel& model, DraftTable& table,
-                                 const Settings& settings, const ComputeOptions& options,
+                                 const ComputeOptions& options,
                                  const std::vector<ContingencySet>& unbalanced_cases) {
-  // Only armed, secure contingencies are combined: a set with an insecure one is alarmed already.
+  // A set is alarmed already if a member is insecure, or needs a shed and is not armed.
   VerificationSummary summary;
   VerificationResults results;
   std::vector<ContingencyId> participants;
   CaseVerifier verifier(table, {});
-  for (ContingencyId id = 0; id < settings.modes.size(); ++id) {
-    if (table.get_common().contingencies[id].state == ContingencyState::armed) {
-      ++summary.case_count;
-      if (verifier.verify_case({id}, results) && settings.modes[id] == ContingencyMode::armed &&
-          !std::ranges::binary_search(unbalanced_cases, ContingencySet{id})) {
-        participants.push_back(id);
-      }
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const ContingencyState state = table.get_common().contingencies[id].state;
+    if (state == ContingencyState::out_of_service) {
+      continue;
+    }
+    ++summary.case_count;
+    if (verifier.verify_case({id}, results) &&
+        (state == ContingencyState::armed ||
+         table.get_singles()[id].shed.members.list_ranks().empty()) &&
+        !std::ranges::binary_search(unbalanced_cases, ContingencySet{id})) {
+      participants.push_back(id);
     }
   }
   summary.insecure_cases = std::move(results.insecure_cases);
-  if (options.includes_combinations && participants.size() > 1) {
-    CombinationSearch(model, table, participants, options.thread_count, summary).run();
+  if (options.includes_combinations) {
+    summary.max_verified_size = ContingencySet::max_size;
+    if (const std::uint64_t count = participants.size(); count > 1) {
+      summary.case_count += count * (count - 1) / 2 + count * (count - 1) * (count - 2) / 6;
+      CombinationSearch(model, table, participants, options.thread_count, summary).run();
+      append(summary.insecure_cases, list_unarmed_deficits(table.get_common(), participants));
+    }
   }
   append(summary.insecure_cases, unbalanced_cases);
   sort_unique(summary.insecure_cases);

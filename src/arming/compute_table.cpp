@@ -45,14 +45,14 @@ class TableCalculation {
                                             balance.compute_max_deficit_mw());
     CommonSection common = make_common_section(order, balance);
     std::vector<SingleEntry> singles = compute_singles(outages, order, common);
+    apply_modes(common);
     DraftTable draft(outages, order, std::move(common), std::move(singles));
 
-    const VerificationSummary summary = secure_table(
-        model_, draft, settings_, options_, balance.list_insecure_cases(order.available_mw));
+    const VerificationSummary summary =
+        secure_table(model_, draft, options_, balance.list_insecure_cases(order.available_mw));
 
     ComputedTable computed;
     export_table(draft, computed);
-    apply_modes(computed.table.common);
     describe_state(computed.details);
     report_table(model_, settings_, solution_, draft, summary, computed.details);
     return computed;

@@ -67,6 +67,11 @@ void DraftTable::compute_levels(const ContingencySet& contingencies, CaseEntry& 
 }
 
 void DraftTable::compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const {
+  compute_effect(contingencies, compute_members(contingencies, entry), entry.shed);
+}
+
+std::size_t DraftTable::compute_members(const ContingencySet& contingencies,
+                                        CaseEntry& entry) const {
   const std::size_t balance_depth = order_.get_depth(
       compute_balance_level(common_, {contingencies.begin(), contingencies.end()}));
   auto& words = entry.shed.members.words;
@@ -85,7 +90,7 @@ void DraftTable::compute_entry(const ContingencySet& contingencies, CaseEntry& e
       entry.shed.members.insert(constraint.ranks[depth]);
     }
   }
-  compute_effect(contingencies, balance_depth, entry.shed);
+  return balance_depth;
 }
 
 /// Adds one checkpoint and each single entry's deviation from its own checkpoint. That counts

@@ -33,8 +33,7 @@ struct CaseEntry {
 /// Const methods may be called from several threads.
 class DraftTable {
  public:
-  /// Every contingency of common that is in service must be armed. outages and order must outlive
-  /// the table.
+  /// outages and order must outlive the table.
   DraftTable(const OutageModel& outages, const ShedOrder& order, CommonSection common,
              std::vector<SingleEntry> singles);
   DraftTable(const DraftTable&) = delete;
@@ -49,10 +48,20 @@ class DraftTable {
   /// The level that entry has reached in one of the relief lists.
   std::uint64_t get_level(const DraftConstraint& list, const CaseEntry& entry) const;
 
+  /// A term applies only if all of its contingencies are armed.
+  bool can_have_terms(const ContingencySet& contingencies) const {
+    return std::ranges::all_of(contingencies, [&](ContingencyId id) {
+      return common_.contingencies[id].state == ContingencyState::armed;
+    });
+  }
+
   CaseEntry make_case_entry() const { return {Shed(outages_, order_)}; }
   /// Applies the entry rule, as table/entry.hpp will to the finished table. The terms of triples
-  /// are left out: no larger set is verified.
+  /// are left out, and a single entry counts even if its contingency is not armed.
   void compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const;
+
+  /// compute_entry without the shed's effect. Returns the depth into the balance list.
+  std::size_t compute_members(const ContingencySet& contingencies, CaseEntry& entry) const;
 
   void add_amendment(const Amendment& amendment);
 

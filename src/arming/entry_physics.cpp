@@ -1,17 +1,22 @@
 #include "arming/entry_physics.hpp"
 
+#include <numeric>
+
+#include "arming/balance_constraint.hpp"
+
 namespace ras {
 
 EntryPhysics::EntryPhysics(const GridModel& model, const TableDetails& details,
                            std::span<const ContingencyId> contingencies)
-    : point_(make_operating_point(model, details)),
+    : model_(model),
+      point_(make_operating_point(model, details)),
       power_flow_(model, point_.topology),
-      deficit_mw_(-details.balance_headroom_mw) {
+      headroom_mw_(details.balance_headroom_mw) {
   Topology topology = point_.topology;
   for (const ContingencyId id : contingencies) {
     const Contingency& contingency = model.contingencies.at(id);
     if (contingency.kind != ContingencyKind::line && topology.is_in_service(contingency)) {
-      deficit_mw_ += details.contingencies[id].flow_mw;
+      loss_mw_ += details.contingencies[id].flow_mw;
     }
     topology.set_in_service(contingency, false);
   }
@@ -26,6 +31,13 @@ FlowSolution EntryPhysics::solve_after_shed(std::span<const FeederId> shed_feede
     feeder_mw.at(feeder) = 0;
   }
   return power_flow_.solve(feeder_mw, point_.generator_mw);
+}
+
+double EntryPhysics::compute_drop_hz(double shed_mw) const {
+  const double load_mw = std::reduce(point_.feeder_mw.begin(), point_.feeder_mw.end());
+  const FrequencyResponse response =
+      compute_frequency_response(model_, power_flow_.get_topology(), load_mw - shed_mw);
+  return compute_max_drop_hz(response, loss_mw_, shed_mw, shed_delay);
 }
 
 }  // namespace ras

@@ -14,15 +14,19 @@ class EntryPhysics {
   const PowerFlow& get_power_flow() const { return power_flow_; }
   bool splits_grid() const { return splits_grid_; }
   /// The supply that the contingencies remove, beyond the table's balance headroom.
-  double get_deficit_mw() const { return deficit_mw_; }
+  double get_deficit_mw() const { return loss_mw_ - headroom_mw_; }
 
   FlowSolution solve_after_shed(std::span<const FeederId> shed_feeders) const;
+  /// The largest drop from the nominal frequency, with shed_mw shed shed_delay after the outages.
+  double compute_drop_hz(double shed_mw) const;
 
  private:
+  const GridModel& model_;
   OperatingPoint point_;
   PowerFlow power_flow_;
   bool splits_grid_ = false;
-  double deficit_mw_ = 0;
+  double loss_mw_ = 0;
+  double headroom_mw_;
 };
 
 }  // namespace ras

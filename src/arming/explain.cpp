@@ -64,16 +64,18 @@ EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
   const double load_mw = get_total_mw(details, feeders);
   const double deficit_mw = physics.get_deficit_mw() - load_mw;
   const double tolerance_mw = balance_tolerance * (load_mw + details.balance_headroom_mw);
+  const double min_frequency_hz = model.frequency.nominal_hz - physics.compute_drop_hz(load_mw);
   return {physics.splits_grid(),
           compute_max_loading_percent(model, physics.solve_after_shed(feeders).branch_flow_mw),
-          deficit_mw > tolerance_mw ? deficit_mw : 0};
+          deficit_mw > tolerance_mw ? deficit_mw : 0, min_frequency_hz,
+          min_frequency_hz <= model.frequency.get_first_stage_hz()};
 }
 
 EntryExplanation explain_entry(const GridModel& model, const ComputedTable& computed,
                                std::span<const ContingencyId> contingencies) {
   const std::vector<FeederId> entry = get_entry(computed.table, contingencies);
   EntryExplanation explanation{.load_mw = get_total_mw(computed.details, entry),
-                               .is_alarmed = is_alarmed(computed.details, contingencies)};
+                               .assurance = get_assurance(computed.details, contingencies)};
   for (const ZoneSection& zone : computed.table.zones) {
     if (ExplainedZone explained = explain_zone(model, computed, zone, contingencies);
         !explained.feeders.empty()) {
@@ -82,6 +84,7 @@ EntryExplanation explain_entry(const GridModel& model, const ComputedTable& comp
   }
   const EntrySecurity security = assess_entry(model, computed.details, contingencies, entry);
   explanation.max_loading_percent = security.max_loading_percent;
+  explanation.min_frequency_hz = security.min_frequency_hz;
   explanation.is_secure = security.is_secure();
   return explanation;
 }

@@ -23,8 +23,13 @@ struct EntrySecurity {
   double max_loading_percent = 0;
   /// The lost supply that neither the shed nor the balance headroom covers; 0 within rounding.
   double deficit_mw = 0;
+  double min_frequency_hz = 0;
+  bool reaches_underfrequency_stage = false;
 
-  bool is_secure() const { return !splits_grid && max_loading_percent <= 100 && deficit_mw == 0; }
+  bool is_secure() const {
+    return !splits_grid && max_loading_percent <= 100 && deficit_mw == 0 &&
+           !reaches_underfrequency_stage;
+  }
 };
 
 /// A power flow of a set of any size, with the feeders shed, on the state that details is for.
@@ -36,11 +41,12 @@ struct EntryExplanation {
   double load_mw = 0;
   /// The zones that shed, in ascending order.
   std::vector<ExplainedZone> zones;
-  /// Whether the table lists the set, or a subset, as insecure.
-  bool is_alarmed = false;
-  /// From a power flow of this very set, of any size, on the state that the table is for.
+  Assurance assurance = Assurance::unverified;
+  /// From a power flow and the frequency model of this very set, of any size, on the state that the
+  /// table is for.
   bool is_secure = true;
   double max_loading_percent = 0;
+  double min_frequency_hz = 0;
 };
 
 /// Every contingency must be in the model. Takes a few milliseconds at rated size.

@@ -86,6 +86,28 @@ float OutageModel::compute_max_effect(ContingencyId contingency) const {
   return effects.lpNorm<Eigen::Infinity>();
 }
 
+std::vector<ContingencyId> OutageModel::list_own_contingencies(std::uint32_t row) const {
+  std::vector<ContingencyId> contingencies;
+  for (ContingencyId id = 0; id < own_rows_.size(); ++id) {
+    if (own_rows_[id] == row) {
+      contingencies.push_back(id);
+    }
+  }
+  return contingencies;
+}
+
+RowBlock OutageModel::compute_row_block(std::span<const std::uint32_t> rows) const {
+  RowBlock block = RowBlock::Zero(RowBlock::RowsAtCompileTime, std::ssize(bus_column_indices_));
+  for (BusIndex bus = 0; bus < bus_column_indices_.size(); ++bus) {
+    if (bus_column_indices_[bus] != UINT32_MAX) {
+      for (Eigen::Index index = 0; index < std::ssize(rows); ++index) {
+        block(index, bus) = bus_columns_(rows[index], bus_column_indices_[bus]);
+      }
+    }
+  }
+  return block;
+}
+
 void OutageModel::select_monitored_branches(const GridModel& model, const Topology& topology) {
   std::vector<std::optional<std::uint32_t>> branch_rows(model.branches.size());
   for (std::uint32_t branch = 0; branch < model.branches.size(); ++branch) {

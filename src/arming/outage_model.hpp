@@ -20,6 +20,8 @@
 namespace ras {
 
 using FlowVector = Eigen::VectorXf;
+/// A few rows of a flow vector, which are processed together.
+using RowBlock = Eigen::Array<float, 16, Eigen::Dynamic>;
 
 /// One of the states that a table must secure: the operating point's feeders times feeder_scale.
 struct LoadLevel {
@@ -75,6 +77,20 @@ class OutageModel {
   double get_gain(ContingencyId contingency) const { return gains_[contingency]; }
   bool has_unit_gains() const { return has_unit_gains_; }
 
+  std::uint32_t get_monitored_count() const { return monitored_.size(); }
+  std::uint32_t get_element_row(ContingencyId contingency) const {
+    return monitored_.size() + contingency;
+  }
+  /// The contingencies that open the branch of a monitored row.
+  std::vector<ContingencyId> list_own_contingencies(std::uint32_t row) const;
+  /// The whole flow vector with no outage and no shed.
+  const FlowVector& get_level_flows(std::uint32_t level) const { return level_flows_[level]; }
+  /// Column c is the effect of 1 MW of the transfer of contingency c.
+  const Eigen::MatrixXf& get_outage_columns() const { return outage_columns_; }
+  /// Column b is the effect on the rows of shedding 1 MW at bus b, if that bus has feeders. The
+  /// rest of the block is 0.
+  RowBlock compute_row_block(std::span<const std::uint32_t> rows) const;
+
   FlowVector make_zero_vector() const { return FlowVector::Zero(bus_columns_.rows()); }
   /// The effect of shedding 1 MW at a bus that has feeders.
   auto get_bus_column(BusIndex bus) const { return bus_columns_.col(bus_column_indices_[bus]); }
@@ -118,6 +134,9 @@ class Outage {
 
   /// Whether the outages island a bus or remove the last governor. No other method applies then.
   bool splits_grid() const { return splits_grid_; }
+
+  /// Padded with the identity.
+  const Eigen::Matrix3d& get_inverse_coupling() const { return inverse_coupling_; }
 
   /// The vector t, padded with 0. shed_effect is a FlowVector, or an expression of them.
   template <typename Effect>

@@ -1,9 +1,14 @@
 #include "arming/pair_filter.hpp"
 
-#include "arming/triple_screen.hpp"
 #include "table/entry.hpp"
 
 namespace ras {
+namespace {
+
+/// A pair with a larger bound on its interaction gets a full power flow. As a fraction of a limit.
+constexpr float max_independent_interaction = 0.01F;
+
+}  // namespace
 
 PairFilter::PairFilter(const DraftTable& table, const std::vector<ContingencyId>& participants)
     : table_(table), views_{{true}} {
@@ -31,7 +36,7 @@ PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
   // A superposed flow is the mean of 2 * flow - base over the two singles.
   const FlowVector& base = outages.get_base_flows();
   for (std::uint32_t index = 0; index < base.size(); ++index) {
-    if (std::abs(2 * single.flows[index] - base[index]) > 1 - min_interaction) {
+    if (std::abs(2 * single.flows[index] - base[index]) > 1 - max_independent_interaction) {
       single.exposed_flows.push_back(index);
     }
   }
@@ -71,7 +76,7 @@ bool PairFilter::is_secure_by_superposition(const View& view, const ContingencyS
     const float flow = first.flows[index] + second.flows[index] - outages.get_base_flows()[index];
     return std::abs(flow) + max_interaction <= 1;
   };
-  return max_interaction <= min_interaction &&
+  return max_interaction <= max_independent_interaction &&
          std::ranges::all_of(first.exposed_flows, is_within_limit) &&
          std::ranges::all_of(second.exposed_flows, is_within_limit);
 }

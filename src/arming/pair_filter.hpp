@@ -17,7 +17,7 @@ class PairFilter {
   /// The table must outlive the filter.
   PairFilter(const DraftTable& table, const std::vector<ContingencyId>& participants);
 
-  /// True only if the pair is secure as it is, and has no interaction above min_interaction.
+  /// True only if the pair is secure as it is.
   bool is_independent(const ContingencySet& pair) const;
 
  private:

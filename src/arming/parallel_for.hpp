@@ -9,12 +9,14 @@ namespace ras {
 
 /// Calls function(index) for each index below count, on the caller and on up to thread_count - 1
 /// more threads. The order is unspecified, so each call must write to its own result only.
+/// Each thread calls its own copy of function, which may therefore hold scratch space.
 template <typename Function>
 void run_parallel_for(std::size_t count, std::size_t thread_count, const Function& function) {
   std::atomic<std::size_t> next_index = 0;
   const auto run_worker = [&] {
+    Function own_function = function;
     for (std::size_t index = next_index++; index < count; index = next_index++) {
-      function(index);
+      own_function(index);
     }
   };
   std::vector<std::jthread> workers;
@@ -22,6 +24,16 @@ void run_parallel_for(std::size_t count, std::size_t thread_count, const Functio
     workers.emplace_back(run_worker);
   }
   run_worker();
+}
+
+/// run_parallel_for with one call function(begin, size) for each chunk of up to chunk_size indices.
+template <typename Function>
+void run_parallel_chunks(std::size_t count, std::size_t chunk_size, std::size_t thread_count,
+                         Function function) {
+  run_parallel_for((count + chunk_size - 1) / chunk_size, thread_count,
+                   [=, function = std::move(function)](std::size_t chunk) mutable {
+                     function(chunk * chunk_size, std::min(chunk_size, count - chunk * chunk_size));
+                   });
 }
 
 }  // namespace ras

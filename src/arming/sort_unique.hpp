@@ -6,6 +6,11 @@
 namespace ras {
 
 template <typename T>
+void append(std::vector<T>& values, const std::vector<T>& more) {
+  values.insert(values.end(), more.begin(), more.end());
+}
+
+template <typename T>
 void sort_unique(std::vector<T>& values) {
   // The input is mostly a concatenation of sorted runs, on which introsort falls back to heapsort.
   std::ranges::stable_sort(values);
@@ -17,7 +22,7 @@ template <typename T>
 std::vector<T> merge_unique(const std::vector<std::vector<T>>& parts) {
   std::vector<T> values;
   for (const std::vector<T>& part : parts) {
-    values.insert(values.end(), part.begin(), part.end());
+    append(values, part);
   }
   sort_unique(values);
   return values;

@@ -1,5 +1,7 @@
 #include "arming/table_details.hpp"
 
+#include <set>
+
 #include "common/codec.hpp"
 #include "table/compression.hpp"
 
@@ -30,6 +32,14 @@ double get_total_mw(const TableDetails& details, std::span<const FeederId> feede
     total_kw += details.feeder_kw.at(feeder);
   }
   return static_cast<double>(total_kw) / 1000;
+}
+
+Assurance get_assurance(const TableDetails& details, std::span<const ContingencyId> contingencies) {
+  if (is_alarmed(details, contingencies)) {
+    return Assurance::alarmed;
+  }
+  const std::set distinct(contingencies.begin(), contingencies.end());
+  return distinct.size() <= details.max_verified_size ? Assurance::verified : Assurance::unverified;
 }
 
 bool is_alarmed(const TableDetails& details, std::span<const ContingencyId> contingencies) {

@@ -49,9 +49,9 @@ struct TableDetails {
   std::vector<ContingencyDetails> contingencies;
   /// Indexed by Constraint::id.
   std::vector<ConstraintDetails> constraints;
-  /// The sets whose entry leaves the grid insecure, or is predicted to. Supersets are implied.
+  /// The sets whose entry leaves the grid insecure. Supersets are implied.
   CaseList alarmed_cases;
-  std::uint32_t verified_case_count = 0;
+  std::uint64_t verified_case_count = 0;
   /// The supply deficit that needs no shed.
   float balance_headroom_mw = 0;
   /// The total import, and the largest for which the loss of any one interconnector is covered.
@@ -59,11 +59,14 @@ struct TableDetails {
   float safe_import_limit_mw = 0;
   /// The snapshot's alarms, followed by those of the calculation.
   std::vector<ArmingAlarm> alarms;
+  /// Every set of up to this many contingencies is secure or alarmed.
+  std::uint32_t max_verified_size = 0;
 
   bool operator==(const TableDetails&) const = default;
   RAS_FIELDS(feeder_kw, unavailable_feeders, zone_sheddable_mw, zone_costs, generator_mw,
              open_generators, open_branches, contingencies, constraints, alarmed_cases,
-             verified_case_count, balance_headroom_mw, import_mw, safe_import_limit_mw, alarms)
+             verified_case_count, balance_headroom_mw, import_mw, safe_import_limit_mw, alarms,
+             max_verified_size)
 };
 
 struct ComputedTable {
@@ -77,6 +80,19 @@ Bytes encode_table_details(const TableDetails& details);
 std::optional<TableDetails> decode_table_details(ByteView bytes);
 
 double get_total_mw(const TableDetails& details, std::span<const FeederId> feeders);
+
+/// What a table states about a set of contingencies before they occur.
+enum class Assurance : std::uint8_t {
+  /// Its entry leaves the grid secure.
+  verified,
+  alarmed,
+  /// The set is larger than those that the table verifies, so its entry may be insecure.
+  unverified,
+};
+inline constexpr std::array<std::string_view, 3> assurance_names = {"verified", "alarmed",
+                                                                    "unverified"};
+
+Assurance get_assurance(const TableDetails& details, std::span<const ContingencyId> contingencies);
 
 /// Whether the contingencies contain one of the alarmed cases.
 bool is_alarmed(const TableDetails& details, std::span<const ContingencyId> contingencies);

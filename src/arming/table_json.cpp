@@ -80,6 +80,7 @@ Json convert_details(const TableDetails& details) {
           {"contingencies", details.contingencies},
           {"constraints", details.constraints},
           {"alarmed_cases", details.alarmed_cases.list_cases()},
+          {"max_verified_size", details.max_verified_size},
           {"verified_case_count", details.verified_case_count},
           {"balance_headroom_mw", details.balance_headroom_mw},
           {"import_mw", details.import_mw},
@@ -162,9 +163,11 @@ Json convert_explanation_to_json(const EntryExplanation& explanation) {
   std::ranges::sort(feeders);
   return {{"feeders", feeders},
           {"load_mw", explanation.load_mw},
-          {"is_alarmed", explanation.is_alarmed},
+          {"is_alarmed", explanation.assurance == Assurance::alarmed},
+          {"assurance", assurance_names.at(static_cast<std::size_t>(explanation.assurance))},
           {"is_secure", explanation.is_secure},
           {"max_loading_percent", explanation.max_loading_percent},
+          {"min_frequency_hz", explanation.min_frequency_hz},
           {"zones", explanation.zones}};
 }
 

@@ -14,7 +14,8 @@ nlohmann::json convert_table_to_json(const ComputedTable& computed);
 /// InputError if the table breaks an invariant.
 ArmingTable convert_table_from_json(const nlohmann::json& document);
 
-/// {"feeders": [ids], "load_mw", "is_alarmed", "is_secure", "max_loading_percent",
+/// {"feeders": [ids], "load_mw", "is_alarmed", "assurance", "is_secure", "max_loading_percent",
+/// "min_frequency_hz",
 ///  "zones": [{"zone", "load_mw", "feeders": [{"feeder", "load_mw", "constraint"}]}]}
 nlohmann::json convert_explanation_to_json(const EntryExplanation& explanation);
 

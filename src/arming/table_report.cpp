@@ -94,6 +94,7 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
   }
   details.alarmed_cases = CaseList(alarmed_cases);
   details.verified_case_count = summary.case_count;
+  details.max_verified_size = summary.max_verified_size;
   details.balance_headroom_mw =
       float(draft.get_common().balance_headroom * draft.get_order().unit_mw);
   report_import_limit(model, settings, solution, draft.get_order().available_mw, details);

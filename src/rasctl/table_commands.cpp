@@ -51,10 +51,11 @@ std::string summarize_zones(const GridModel& grid, const Json& zone_mw) {
 }
 
 void print_matrix(const GridModel& grid, const Json& matrix) {
-  fmt::print("Version {}: {} cases verified, {} alarmed\n\n",
+  fmt::print("Version {}: {} cases verified, {} alarmed; sets of more than {} are unverified\n\n",
              format_value(matrix.at("table").at("version")),
              format_value(matrix.at("verified_case_count")),
-             format_value(matrix.at("alarmed_case_count")));
+             format_value(matrix.at("alarmed_case_count")),
+             format_value(matrix.at("max_verified_size")));
   TextTable table({"ID", "CONTINGENCY", "STATE", "FLOW MW", "REQUIRED MW", "ARMED MW",
                    "SHORTFALL MW", "FEEDERS", "MW BY ZONE"});
   for (const Json& row : matrix.at("contingencies")) {
@@ -82,10 +83,12 @@ void print_entry(const GridModel& grid, const Json& entry, bool is_summary) {
   totals.add_row({"Shed", fmt::format("{} MW on {} feeders", format_decimal(entry.at("load_mw")),
                                       entry.at("feeders").size())});
   totals.add_row(
-      {"After the shed", fmt::format("{}; highest branch loading {}%",
+      {"After the shed", fmt::format("{}; highest branch loading {}%; lowest frequency {:.2f} Hz",
                                      entry.at("is_secure") == true ? "secure" : "INSECURE",
-                                     format_decimal(entry.at("max_loading_percent")))});
+                                     format_decimal(entry.at("max_loading_percent")),
+                                     entry.at("min_frequency_hz").get<double>())});
   totals.add_row({"Alarmed", entry.at("is_alarmed")});
+  totals.add_row({"Assurance", entry.at("assurance")});
   totals.print();
 
   TextTable zones({"ZONE", "FEEDERS", "MW"});

@@ -222,7 +222,7 @@ TEST(ComputeTableProperty, AnyStateGivesAValidTableWhoseSinglesAreSecureOrAlarme
       const EntryExplanation explanation = explain_entry(model, computed, {&id, 1});
       RC_LOG() << "contingency " << id << ": " << explanation.load_mw << " MW, loading "
                << explanation.max_loading_percent << "%\n";
-      RC_ASSERT(explanation.is_alarmed || explanation.is_secure);
+      RC_ASSERT(explanation.assurance == Assurance::alarmed || explanation.is_secure);
     }
   }));
 }

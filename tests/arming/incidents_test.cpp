@@ -110,13 +110,13 @@ TEST_F(Incidents, ShedThatWouldOverloadAnotherBranchIsMovedOrAlarmed) {
   const Contingencies ids = {0};
   const EntryExplanation moved = explain_entry(model, compute(), ids);
   EXPECT_TRUE(moved.is_secure);
-  EXPECT_FALSE(moved.is_alarmed);
+  EXPECT_EQ(moved.assurance, Assurance::verified);
   EXPECT_GT(moved.load_mw, 60);
 
   settings.protected_feeders = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
   const EntryExplanation forced = explain_entry(model, compute(), ids);
   EXPECT_FALSE(forced.is_secure);
-  EXPECT_TRUE(forced.is_alarmed);
+  EXPECT_EQ(forced.assurance, Assurance::alarmed);
 }
 
 }  // namespace

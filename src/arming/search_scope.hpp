@@ -1,0 +1,37 @@
+#pragma once
+
+#include "arming/pair_set.hpp"
+#include "arming/prefix_sums.hpp"
+#include "arming/shed_envelope.hpp"
+
+namespace ras {
+
+/// The triples that one search covers, and the flows that it checks: those of one load level.
+struct SearchScope {
+  const DraftTable& table;
+  const std::vector<ContingencyId>& participants;
+  /// A triple that contains one of these is alarmed already, and is left out.
+  const PairSet& insecure_pairs;
+  const ShedEnvelope& envelope;
+  const PrefixIndex& prefix_index;
+  std::uint32_t level = 0;
+  /// With gains, a flow is left out if a subset exceeds its limit: no shed was found for that.
+  bool applies_gains = false;
+  std::size_t thread_count = 1;
+
+  Eigen::Index get_contingency_count() const { return std::ssize(table.get_singles()); }
+  /// The effect at this level of shedding 1 MW of the operating point's load at each bus.
+  RowBlock compute_sensitivities(std::span<const std::uint32_t> rows) const {
+    const OutageModel& outages = table.get_outages();
+    RowBlock block = outages.compute_row_block(rows);
+    block *= static_cast<float>(outages.get_levels()[level].feeder_scale);
+    return block;
+  }
+};
+
+/// A bound that is within this fraction of a limit proves nothing, because of rounding error.
+inline constexpr float bound_tolerance = 1e-4F;
+/// The bound of a contingency that cannot be a member of the set.
+inline constexpr float excluded_bound = -1e30F;
+
+}  // namespace ras

@@ -1,0 +1,241 @@
+#include "arming/transfer_bounds.hpp"
+
+#include <numeric>
+
+#include "arming/parallel_for.hpp"
+#include "arming/sort_unique.hpp"
+
+namespace ras {
+namespace {
+
+/// A pair is strongly coupled if either member takes more than this share of the other's transfer.
+constexpr float max_weak_coupling = 0.05F;
+constexpr int weak_iteration_count = 3;
+/// Keeps the bounds of a triple that splits the grid finite.
+constexpr float min_pivot = 1e-6F;
+
+/// The sum of the two largest values, or more if they are negative.
+float sum_two_largest(const Eigen::ArrayXf& values) {
+  float largest = 0;
+  float second = 0;
+  for (const float value : values) {
+    if (value > second) {
+      second = std::min(value, largest);
+      largest = std::max(value, largest);
+    }
+  }
+  return largest + second;
+}
+
+}  // namespace
+
+TransferBounds::TransferBounds(const SearchScope& scope)
+    : scope_(scope), single_weights_(scope.get_contingency_count()) {
+  const OutageModel& outages = scope.table.get_outages();
+  const Eigen::Index count = scope.get_contingency_count();
+  couplings_.setZero(count, count);
+  loses_supply_ = unshed_powers_mw_ = single_powers_mw_ = Eigen::ArrayXf::Zero(count);
+  compute_element_ranges();
+  CaseEntry entry = scope.table.make_case_entry();
+  for (const ContingencyId id : scope.participants) {
+    couplings_.col(id) = outages.get_outage_columns().col(id).tail(count);
+    couplings_(id, id) = 0;
+    loses_supply_[id] = scope.table.get_common().contingencies[id].loss > 0 ? 1 : 0;
+    unshed_powers_mw_[id] = float(scope.applies_gains ? outages.get_gain(id) : 1) *
+                            outages.get_level_flows(scope.level)[outages.get_element_row(id)];
+    scope.table.compute_members({id}, entry);
+    scope.prefix_index.compute_weights(entry.shed.members, single_weights_[id]);
+    single_powers_mw_[id] = compute_power_mw(id, single_weights_[id]);
+  }
+  transposed_couplings_ = couplings_.transpose();
+  compute_power_shares();
+
+  const IntervalVector powers_mw = compute_power_bounds();
+  Eigen::ArrayXf lower;
+  Eigen::ArrayXf upper;
+  bound_weak_triples(powers_mw, lower, upper);
+  bound_strong_triples(powers_mw, lower, upper);
+  transfers_mw_ = IntervalVector::from_bounds(lower, upper);
+}
+
+void TransferBounds::compute_element_ranges() {
+  const Eigen::Index count = scope_.get_contingency_count();
+  prefix_sums_.resize(scope_.prefix_index.get_sum_count(), count);
+  part_effects_mw_.center.resize(count, scope_.envelope.get_part_count());
+  part_effects_mw_.radius.resize(count, scope_.envelope.get_part_count());
+  std::vector<std::uint32_t> rows(count);
+  std::iota(rows.begin(), rows.end(), scope_.table.get_outages().get_element_row(0));
+  run_parallel_chunks(rows.size(), RowBlock::RowsAtCompileTime, scope_.thread_count,
+                      [&, ranges = EffectRanges()](std::size_t begin, std::size_t size) mutable {
+                        const RowBlock block = scope_.compute_sensitivities({&rows[begin], size});
+                        scope_.envelope.compute_ranges(block, ranges);
+                        const auto first = Eigen::Index(begin);
+                        const auto height = Eigen::Index(size);
+                        part_effects_mw_.center.middleRows(first, height) =
+                            (ranges.upper + ranges.lower).topRows(height) / 2;
+                        part_effects_mw_.radius.middleRows(first, height) =
+                            (ranges.upper - ranges.lower).topRows(height) / 2;
+                        for (Eigen::Index row = 0; row < height; ++row) {
+                          prefix_sums_.col(first + row) =
+                              scope_.prefix_index.compute_sums(block, row);
+                        }
+                      });
+}
+
+/// The envelope of the two other members is charged half to each.
+void TransferBounds::compute_power_shares() {
+  const Eigen::Index count = scope_.get_contingency_count();
+  const auto& [center, radius] = part_effects_mw_;
+  partner_effects_mw_ = {center.leftCols(count), radius.leftCols(count)};
+  IntervalMatrix shares = partner_effects_mw_;
+  run_parallel_for(count, scope_.thread_count, [&](ContingencyId id) {
+    Eigen::ArrayXf lower = Eigen::ArrayXf::Zero(count);
+    Eigen::ArrayXf upper = lower;
+    for (const auto [other, part] : scope_.envelope.get_partners(id)) {
+      lower = lower.min(center.col(part) - radius.col(part));
+      upper = upper.max(center.col(part) + radius.col(part));
+      partner_effects_mw_.center(other, id) += center(other, part);
+      partner_effects_mw_.radius(other, id) += radius(other, part);
+    }
+    shares.center.col(id) = partner_effects_mw_.center.col(id) + (upper + lower) / 4;
+    shares.radius.col(id) = partner_effects_mw_.radius.col(id) + (upper - lower) / 4;
+    shares.center(id, id) = shares.radius(id, id) = 0;
+  });
+  power_shares_mw_ = {shares.center.transpose(), shares.radius.transpose()};
+  transposed_partner_effects_mw_ = {partner_effects_mw_.center.transpose(),
+                                    partner_effects_mw_.radius.transpose()};
+}
+
+IntervalVector TransferBounds::compute_power_bounds() const {
+  Eigen::ArrayXf lower = single_powers_mw_;
+  Eigen::ArrayXf upper = single_powers_mw_;
+  const auto& [center, radius] = power_shares_mw_;
+  for (const ContingencyId id : scope_.participants) {
+    lower[id] -= sum_two_largest(radius.col(id) - center.col(id));
+    upper[id] += sum_two_largest(radius.col(id) + center.col(id));
+  }
+  return IntervalVector::from_bounds(lower, upper);
+}
+
+/// Each iteration turns a valid bound on the magnitudes of the transfers into a tighter one.
+void TransferBounds::bound_weak_triples(const IntervalVector& powers_mw, Eigen::ArrayXf& lower,
+                                        Eigen::ArrayXf& upper) const {
+  const Eigen::ArrayXf max_powers_mw = powers_mw.center.abs() + powers_mw.radius;
+  Eigen::ArrayXf magnitudes_mw = Eigen::ArrayXf::Constant(
+      max_powers_mw.size(), max_powers_mw.maxCoeff() / (1 - 2 * max_weak_coupling));
+  Eigen::ArrayXf additions_mw = Eigen::ArrayXf::Zero(max_powers_mw.size());
+  for (int iteration = 0; iteration < weak_iteration_count; ++iteration) {
+    for (const ContingencyId id : scope_.participants) {
+      additions_mw[id] =
+          sum_two_largest(get_couplings_into(id).abs().min(max_weak_coupling) * magnitudes_mw);
+    }
+    magnitudes_mw = max_powers_mw + additions_mw;
+  }
+  lower = powers_mw.center - powers_mw.radius - additions_mw;
+  upper = powers_mw.center + powers_mw.radius + additions_mw;
+}
+
+void TransferBounds::bound_strong_triples(const IntervalVector& powers_mw, Eigen::ArrayXf& lower,
+                                          Eigen::ArrayXf& upper) {
+  struct Result {
+    Eigen::ArrayXf lower;
+    Eigen::ArrayXf upper;
+    std::vector<ContingencySet> splitting_triples;
+  };
+  const auto add_triple = [&](const ContingencySet& triple, Result& result) {
+    const Outage outage(scope_.table.get_outages(), triple);
+    if (outage.splits_grid()) {
+      result.splitting_triples.push_back(triple);
+      return;
+    }
+    const auto gather = [&](const Eigen::ArrayXf& values) {
+      return Eigen::Vector3f(values[triple[0]], values[triple[1]], values[triple[2]]);
+    };
+    const Eigen::Matrix3f inverse = outage.get_inverse_coupling().cast<float>();
+    const Eigen::Vector3f center = inverse * gather(powers_mw.center);
+    const Eigen::Vector3f radius = inverse.cwiseAbs() * gather(powers_mw.radius);
+    for (Eigen::Index member = 0; member < 3; ++member) {
+      const ContingencyId id = triple[member];
+      result.lower[id] = std::min(result.lower[id], center[member] - radius[member]);
+      result.upper[id] = std::max(result.upper[id], center[member] + radius[member]);
+    }
+  };
+  const std::vector<ContingencyId>& participants = scope_.participants;
+  std::vector results(participants.size(), Result{lower, upper});
+  run_parallel_for(participants.size(), scope_.thread_count, [&](std::size_t index) {
+    const ContingencyId first = participants[index];
+    for (const ContingencyId second : std::span(participants).first(index)) {
+      if (std::max(std::abs(couplings_(second, first)),
+                   std::abs(transposed_couplings_(second, first))) <= max_weak_coupling) {
+        continue;
+      }
+      for (const ContingencyId third : participants) {
+        if (const ContingencySet triple = {first, second, third};
+            third != first && third != second && !scope_.insecure_pairs.contains_pair_of(triple)) {
+          add_triple(triple, results[index]);
+        }
+      }
+    }
+  });
+  for (const Result& result : results) {
+    lower = lower.min(result.lower);
+    upper = upper.max(result.upper);
+    append(splitting_triples_, result.splitting_triples);
+  }
+}
+
+void TransferBounds::compute_power_changes(ContingencyId member, ContingencyId other,
+                                           const Eigen::ArrayXf& extends_lists,
+                                           IntervalVector& changes_mw) const {
+  const auto& [center, radius] = part_effects_mw_;
+  changes_mw.center = transposed_partner_effects_mw_.center.col(member);
+  changes_mw.radius = transposed_partner_effects_mw_.radius.col(member);
+  for (const auto [third, part] : scope_.envelope.get_partners(other)) {
+    changes_mw.center[third] += center(member, part);
+    changes_mw.radius[third] += radius(member, part);
+  }
+  if (const auto partner = scope_.envelope.find_partner(member, other)) {
+    changes_mw.center += extends_lists * center(member, partner->get_extension_part());
+    changes_mw.radius += extends_lists * radius(member, partner->get_extension_part());
+  }
+}
+
+/// Eliminates the pair's two transfers from the equation of the third.
+void TransferBounds::compute_third_bounds(const ContingencySet& pair, const EntryWeights& entry,
+                                          ThirdBounds& bounds) const {
+  bounds.inverse_coupling = Outage(scope_.table.get_outages(), pair)
+                                .get_inverse_coupling()
+                                .topLeftCorner<2, 2>()
+                                .cast<float>();
+  bounds.extends_lists = loses_supply_;
+  for (const ContingencyId member : pair) {
+    for (const ShedEnvelope::Partner& partner : scope_.envelope.get_partners(member)) {
+      bounds.extends_lists[partner.other] = 1;
+    }
+  }
+  auto& [center, radius] = bounds.transfers_mw;
+  center = single_powers_mw_;
+  radius.setZero(center.size());
+  if (const auto partner = scope_.envelope.find_partner(pair[0], pair[1])) {
+    center += part_effects_mw_.center.col(partner->envelope_part);
+    radius += part_effects_mw_.radius.col(partner->envelope_part);
+  }
+  Eigen::ArrayXf pivots = Eigen::ArrayXf::Ones(center.size());
+  for (Eigen::Index member = 0; member < 2; ++member) {
+    const ContingencyId id = pair[member];
+    IntervalVector& changes_mw = bounds.power_changes_mw[member];
+    compute_power_changes(id, pair[1 - member], bounds.extends_lists, changes_mw);
+    bounds.powers_mw[member] = compute_power_mw(id, entry);
+    const auto factors = couplings_.col(pair[0]) * bounds.inverse_coupling(0, member) +
+                         couplings_.col(pair[1]) * bounds.inverse_coupling(1, member);
+    center += partner_effects_mw_.center.col(id) +
+              factors * (bounds.powers_mw[member] + changes_mw.center);
+    radius += partner_effects_mw_.radius.col(id) + factors.abs() * changes_mw.radius;
+    pivots -= factors * get_couplings_into(id);
+  }
+  pivots /= pivots.square().max(min_pivot * min_pivot);
+  center *= pivots;
+  radius *= pivots.abs();
+}
+
+}  // namespace ras

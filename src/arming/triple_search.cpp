@@ -1,0 +1,225 @@
+#include "arming/triple_search.hpp"
+
+#include <utility>
+
+#include "arming/branch_screen.hpp"
+#include "arming/parallel_for.hpp"
+#include "arming/sort_unique.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t pairs_per_task = 16;
+constexpr std::size_t pairs_per_batch = 4096;
+
+/// One of the pairs of a flow.
+struct PairFlow {
+  const SuspectFlow* flow = nullptr;
+  std::uint32_t anchor_index = 0;
+  std::uint32_t second_index = 0;
+};
+
+struct SuspectPair {
+  ContingencySet pair;
+  std::vector<PairFlow> flows;
+};
+
+struct PairResult {
+  std::vector<ContingencySet> insecure_cases;
+  std::size_t evaluation_count = 0;
+};
+
+std::vector<SuspectPair> group_by_pair(const std::vector<SuspectFlow>& flows,
+                                       std::size_t contingency_count) {
+  std::vector<std::vector<std::pair<ContingencyId, PairFlow>>> seconds(contingency_count);
+  for (const SuspectFlow& flow : flows) {
+    for (std::uint32_t anchor_index = 0; anchor_index < flow.anchors.size(); ++anchor_index) {
+      const Anchor& anchor = flow.anchors[anchor_index];
+      for (std::uint32_t index = 0; index < anchor.seconds.size(); ++index) {
+        const ContingencySet pair = {anchor.contingency, anchor.seconds[index]};
+        seconds[pair[0]].emplace_back(pair[1], PairFlow{&flow, anchor_index, index});
+      }
+    }
+  }
+  std::vector<SuspectPair> pairs;
+  std::vector<std::vector<PairFlow>> buckets(contingency_count);
+  for (ContingencyId first = 0; first < contingency_count; ++first) {
+    for (const auto& [second, flow] : seconds[first]) {
+      buckets[second].push_back(flow);
+    }
+    for (ContingencyId second = first + 1; second < contingency_count; ++second) {
+      if (!buckets[second].empty()) {
+        pairs.push_back({{first, second}, std::exchange(buckets[second], {})});
+      }
+    }
+  }
+  return pairs;
+}
+
+/// Clears the thirds that open the branch, and those that an earlier pair of the flow covers.
+void exclude_thirds(const PairFlow& item, Eigen::ArrayXf& max_flows) {
+  const auto& anchors = item.flow->anchors;
+  for (const ContingencyId own : item.flow->own_contingencies) {
+    max_flows[own] = 0;
+  }
+  for (const Anchor& anchor : std::span(anchors).first(item.anchor_index)) {
+    max_flows[anchor.contingency] = 0;
+  }
+  for (const ContingencyId second :
+       std::span(anchors[item.anchor_index].seconds).first(item.second_index)) {
+    max_flows[second] = 0;
+  }
+}
+
+/// Steps 3 and 4. Holds scratch space, so each thread needs its own.
+class ThirdSearch {
+ public:
+  ThirdSearch(const SearchScope& scope, const TransferBounds& transfers)
+      : scope_(scope), transfers_(transfers), entry_(scope.table.make_case_entry()) {}
+
+  void search_pair(const SuspectPair& suspect, bool can_evaluate, PairResult& result) {
+    const ContingencySet& pair = suspect.pair;
+    compute_weights(pair);
+    transfers_.compute_third_bounds(pair, weights_, bounds_);
+    max_flows_.resize(std::max(max_flows_.size(), suspect.flows.size()));
+    highest_flows_.setZero(scope_.get_contingency_count());
+    for (std::size_t index = 0; index < suspect.flows.size(); ++index) {
+      bound_flow(pair, *suspect.flows[index].flow, max_flows_[index]);
+      exclude_thirds(suspect.flows[index], max_flows_[index]);
+      highest_flows_ = highest_flows_.max(max_flows_[index]);
+    }
+    for (const ContingencyId third : scope_.participants) {
+      if (highest_flows_[third] <= 1 - bound_tolerance || third == pair[0] || third == pair[1] ||
+          scope_.insecure_pairs.contains_pair_of({pair[0], pair[1], third})) {
+        continue;
+      }
+      if (!can_evaluate) {
+        result.insecure_cases.push_back(pair);
+        return;
+      }
+      ++result.evaluation_count;
+      if (is_insecure(suspect, third)) {
+        result.insecure_cases.push_back({pair[0], pair[1], third});
+      }
+    }
+  }
+
+ private:
+  void compute_weights(const ContingencySet& contingencies) {
+    scope_.table.compute_members(contingencies, entry_);
+    scope_.prefix_index.compute_weights(entry_.shed.members, weights_);
+  }
+
+  /// Fills max_flows by third member. weights_ and bounds_ must be those of the pair.
+  void bound_flow(const ContingencySet& pair, const SuspectFlow& flow,
+                  Eigen::ArrayXf& max_flows) const {
+    // The change of the flow, after both outages, for each MW of a member's power.
+    const Eigen::Vector2f factors =
+        bounds_.inverse_coupling.transpose() *
+        Eigen::Vector2f(flow.distribution[pair[0]], flow.distribution[pair[1]]);
+    const float pair_flow =
+        flow.base + weights_.compute_effect(flow.prefix_sums) + factors.dot(bounds_.powers_mw);
+    if (scope_.applies_gains && pair_flow > 1) {
+      max_flows.setZero(flow.distribution.size());
+      return;
+    }
+    const auto bound_change = [&](Eigen::Index member) {
+      const auto& [center, radius] = bounds_.power_changes_mw[member];
+      return factors[member] * center + std::abs(factors[member]) * radius;
+    };
+    const auto distribution = flow.distribution +
+                              factors[0] * transfers_.get_couplings_into(pair[0]) +
+                              factors[1] * transfers_.get_couplings_into(pair[1]);
+    const auto partner = scope_.envelope.find_partner(pair[0], pair[1]);
+    const float max_extension = partner ? flow.max_effects[partner->get_extension_part()] : 0;
+    max_flows = pair_flow + distribution * bounds_.transfers_mw.center +
+                distribution.abs() * bounds_.transfers_mw.radius + bound_change(0) +
+                bound_change(1) + flow.max_effects.head(flow.distribution.size()) +
+                max_extension * bounds_.extends_lists;
+    for (const ContingencyId member : pair) {
+      for (const auto [third, part] : scope_.envelope.get_partners(member)) {
+        max_flows[third] += flow.max_effects[part];
+      }
+    }
+  }
+
+  bool is_insecure(const SuspectPair& suspect, ContingencyId third) {
+    const ContingencySet triple = {suspect.pair[0], suspect.pair[1], third};
+    const Outage outage(scope_.table.get_outages(), triple);
+    if (outage.splits_grid()) {
+      return true;
+    }
+    compute_weights(triple);
+    const auto get_power_mw = [&](Eigen::Index member) {
+      return double{transfers_.compute_power_mw(triple[member], weights_)};
+    };
+    const Eigen::Vector3d transfers_mw =
+        outage.get_inverse_coupling() * Eigen::Vector3d::NullaryExpr(get_power_mw).eval();
+    for (std::size_t index = 0; index < suspect.flows.size(); ++index) {
+      if (max_flows_[index][third] > 1 - bound_tolerance) {
+        const SuspectFlow& flow = *suspect.flows[index].flow;
+        double value = flow.base + weights_.compute_effect(flow.prefix_sums);
+        for (Eigen::Index member = 0; member < 3; ++member) {
+          value += flow.distribution[triple[member]] * transfers_mw[member];
+        }
+        if (value > 1) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  const SearchScope& scope_;
+  const TransferBounds& transfers_;
+  CaseEntry entry_;
+  EntryWeights weights_;
+  ThirdBounds bounds_;
+  /// By the index into SuspectPair::flows, and then by third member.
+  std::vector<Eigen::ArrayXf> max_flows_;
+  Eigen::ArrayXf highest_flows_;
+};
+
+/// The budgets are checked between batches, so the result does not depend on the threads.
+void search_level(const SearchScope& scope, const TripleSearchOptions& options, PairResult& total) {
+  const TransferBounds transfers(scope);
+  append(total.insecure_cases, transfers.get_splitting_triples());
+  const std::vector<SuspectFlow> flows = list_suspect_flows(scope, transfers);
+  const std::vector<SuspectPair> pairs = group_by_pair(flows, scope.get_contingency_count());
+  for (std::size_t offset = 0; offset < pairs.size(); offset += pairs_per_batch) {
+    const bool can_evaluate = total.evaluation_count < options.max_evaluation_count &&
+                              total.insecure_cases.size() < options.max_triple_count;
+    std::vector<PairResult> results(pairs_per_batch / pairs_per_task);
+    run_parallel_chunks(
+        std::min(pairs_per_batch, pairs.size() - offset), pairs_per_task, scope.thread_count,
+        [&, search = ThirdSearch(scope, transfers)](std::size_t begin, std::size_t size) mutable {
+          for (const SuspectPair& pair : std::span(pairs).subspan(offset + begin, size)) {
+            search.search_pair(pair, can_evaluate, results[begin / pairs_per_task]);
+          }
+        });
+    for (const PairResult& result : results) {
+      append(total.insecure_cases, result.insecure_cases);
+      total.evaluation_count += result.evaluation_count;
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<ContingencySet> find_insecure_triples(const DraftTable& table,
+                                                  const std::vector<ContingencyId>& participants,
+                                                  const PairSet& insecure_pairs,
+                                                  const TripleSearchOptions& options) {
+  const ShedEnvelope envelope(table, participants);
+  const PrefixIndex prefix_index(table.get_order());
+  PairResult total;
+  for (std::uint32_t level = 0; level < table.get_outages().get_levels().size(); ++level) {
+    search_level({table, participants, insecure_pairs, envelope, prefix_index, level,
+                  options.applies_gains, options.thread_count},
+                 options, total);
+  }
+  sort_unique(total.insecure_cases);
+  return std::move(total.insecure_cases);
+}
+
+}  // namespace ras

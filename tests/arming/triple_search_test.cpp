@@ -1,0 +1,154 @@
+#include "arming/triple_search.hpp"
+
+#include <numeric>
+#include <random>
+
+#include "tests/arming/arming_fixture.hpp"
+
+namespace ras {
+namespace {
+
+/// A draft with random entries and pair terms. They overlap and harm far more than real ones do.
+class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  TripleSearchTest() : participants(model.contingencies.size()) {
+    std::iota(participants.begin(), participants.end(), 0);
+    for (int list = 0; list < 6; ++list) {
+      DraftConstraint& constraint = lists.emplace_back(DraftConstraint{draw_ranks(40)});
+      constraint.thresholds.resize(constraint.ranks.size());
+      std::iota(constraint.thresholds.begin(), constraint.thresholds.end(), 0);
+    }
+    for (const Contingencies& ids : list_all_cases()) {
+      if (ids.size() != 2) {
+        continue;
+      }
+      if (Outage(outages, {ids[0], ids[1]}).splits_grid() || random() % 20 == 0) {
+        insecure_pairs.insert(ids[0], ids[1]);
+      } else if (random() % 3 == 0) {
+        const auto weight = static_cast<std::uint32_t>(1 + random() % 15);
+        draft.add_amendment(
+            {{ids[0], ids[1]}, {{&lists[random() % lists.size()], weight, weight}}});
+      }
+    }
+  }
+
+  std::vector<Rank> draw_ranks(std::size_t count) {
+    std::vector<Rank> ranks(order.available_count);
+    std::iota(ranks.begin(), ranks.end(), 0);
+    std::ranges::shuffle(ranks, random);
+    ranks.resize(count);
+    return ranks;
+  }
+
+  CommonSection draw_common() {
+    CommonSection common{.balance_headroom = 500, .segment_sizes = order.segment_sizes};
+    for (const Contingency& contingency : model.contingencies) {
+      const bool is_line = contingency.kind == ContingencyKind::line;
+      common.contingencies.push_back({.loss = is_line ? 0 : std::uint32_t(random() % 700)});
+    }
+    return common;
+  }
+
+  std::vector<SingleEntry> draw_singles() {
+    std::vector<SingleEntry> singles;
+    for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+      singles.push_back(compute_single_entry(outages, order, id, 0, draw_ranks(random() % 30)));
+    }
+    return singles;
+  }
+
+  /// By triple of the scope: the highest flow as a fraction of its limit, from a full power flow.
+  std::map<ContingencySet, float> compute_loadings() const {
+    std::map<ContingencySet, float> loadings;
+    CaseEntry entry = draft.make_case_entry();
+    FlowVector flows;
+    for (const Contingencies& ids : list_all_cases()) {
+      if (ids.size() < 3 || insecure_pairs.contains_pair_of({ids[0], ids[1], ids[2]})) {
+        continue;
+      }
+      const ContingencySet triple = {ids[0], ids[1], ids[2]};
+      const Outage outage(outages, triple);
+      draft.compute_entry(triple, entry);
+      outage.compute_flows(entry.shed.effect, flows);
+      loadings[triple] = outage.splits_grid() ? INFINITY : flows.lpNorm<Eigen::Infinity>();
+    }
+    return loadings;
+  }
+
+  LoadLevel solve_level(double scale) const {
+    const OperatingPoint scaled = make_operating_point(model, make_nominal_snapshot(model, scale));
+    return {scale, power_flow.solve(scaled.feeder_mw, scaled.generator_mw)};
+  }
+
+  std::mt19937 random{GetParam()};
+  OperatingPoint point = make_operating_point(model, snapshot);
+  PowerFlow power_flow{model, point.topology};
+  OutageModel outages{model,    power_flow, point.feeder_mw, {solve_level(0.8), solve_level(1.1)},
+                      settings, 1};
+  ShedOrder order = make_shed_order(model, outages, settings, point.feeder_mw,
+                                    std::vector(model.feeders.size(), FeederUse::available), 0);
+  DraftTable draft{outages, order, draw_common(), draw_singles()};
+  std::vector<DraftConstraint> lists;
+  std::vector<ContingencyId> participants;
+  PairSet insecure_pairs{model.contingencies.size()};
+};
+
+TEST_P(TripleSearchTest, FindsExactlyWhatAnEnumerationFinds) {
+  const auto found =
+      find_insecure_triples(draft, participants, insecure_pairs, {.thread_count = 3});
+  const auto loadings = compute_loadings();
+  EXPECT_GT(found.size(), 20);
+  EXPECT_LT(found.size(), loadings.size() - 20);
+  for (const auto& [triple, loading] : loadings) {
+    if (std::abs(loading - 1) > 1e-4) {
+      EXPECT_EQ(std::ranges::binary_search(found, triple), loading > 1)
+          << testing::PrintToString(Contingencies(triple.begin(), triple.end())) << loading;
+    }
+  }
+}
+
+TEST_P(TripleSearchTest, CoversEveryTripleWithAPairBeyondTheBudget) {
+  const auto found =
+      find_insecure_triples(draft, participants, insecure_pairs, {.max_evaluation_count = 0});
+  ASSERT_EQ(found.at(0).size(), 2);
+  for (const auto& item : compute_loadings()) {
+    const auto is_subset = [&](const ContingencySet& set) {
+      return set.is_subset_of({item.first.begin(), item.first.end()});
+    };
+    EXPECT_TRUE(item.second <= 1 || std::ranges::any_of(found, is_subset));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TripleSearchTest, testing::Range(1U, 9U));
+
+using AssuranceTest = ArmingTest;
+
+TEST_F(AssuranceTest, VouchesOnlyForTheSizesThatWereVerified) {
+  const TableDetails details = compute().details;
+  EXPECT_EQ(get_assurance(details, Contingencies{4, 9, 20}), Assurance::verified);
+  EXPECT_EQ(get_assurance(details, Contingencies{4, 9, 20, 4}), Assurance::verified);
+  EXPECT_EQ(get_assurance(details, Contingencies{4, 9, 20, 23}), Assurance::unverified);
+  const TableDetails singles = compute({.includes_combinations = false}).details;
+  EXPECT_EQ(get_assurance(singles, Contingencies{4}), Assurance::verified);
+  EXPECT_EQ(get_assurance(singles, Contingencies{4, 9}), Assurance::unverified);
+}
+
+TEST_F(AssuranceTest, VerifiesSetsWithADisarmedMemberThatNeedsNoShedAlone) {
+  snapshot = make_nominal_snapshot(model, 0.85);
+  const TableDetails armed = compute().details;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (armed.contingencies[id].feeder_count == 0) {
+      settings.modes[id] = ContingencyMode::disarmed;
+    }
+  }
+  const ComputedTable computed = compute();
+  EXPECT_GT(computed.details.alarmed_cases.size(), armed.alarmed_cases.size());
+  for (const Contingencies& ids : list_all_cases()) {
+    const EntryExplanation explanation = explain_entry(model, computed, ids);
+    EXPECT_TRUE(explanation.assurance == Assurance::alarmed || explanation.is_secure)
+        << testing::PrintToString(ids);
+  }
+}
+
+}  // namespace
+}  // namespace ras

@@ -17,13 +17,8 @@ TargetStatus to_status(TripOutcome outcome) {
 }
 
 std::vector<FeederId> list_feeders(const TargetBitmap& bitmap, std::size_t feeder_count) {
-  std::vector<FeederId> feeders;
-  const std::size_t end = std::min(feeder_count, bitmap.first_feeder + 8 * bitmap.bits.size());
-  for (FeederId feeder = bitmap.first_feeder; feeder < end; ++feeder) {
-    if (contains_feeder(bitmap, feeder)) {
-      feeders.push_back(feeder);
-    }
-  }
+  std::vector<FeederId> feeders = decode_target_bitmap(bitmap);
+  std::erase_if(feeders, [&](FeederId feeder) { return feeder >= feeder_count; });
   return feeders;
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 using Scheme = AuthenticationScheme;
 
-constexpr std::uint8_t wire_version = 1;
+constexpr std::uint8_t wire_version = 2;
 constexpr std::size_t header_size = 6;
 
 /// Indexed like Message. A stolen substation key yields only that substation's own data.

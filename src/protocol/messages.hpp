@@ -42,7 +42,8 @@ struct EventRecord {
   RAS_FIELDS(id, detected_at, pin, open_since, hold)
 };
 
-/// The sender's result for the feeders from first_feeder on, one bit each, lowest bit first.
+/// The sender's result for the feeders from first_feeder on, one bit each, lowest bit first. bits
+/// is one Zstandard frame, or empty in a notice without a bitmap.
 struct TargetBitmap {
   Version version = default_version;
   FeederId first_feeder = 0;

@@ -4,10 +4,12 @@
 
 namespace ras {
 
-/// Encodes sorted feeders as bitmaps of at most max_size bytes each. Gaps between them are skipped.
+/// Encodes sorted feeders as compressed bitmaps of at most max_size bytes each. An entry is mostly
+/// whole zones, so one is normally enough. max_size must be at least 16.
 std::vector<TargetBitmap> encode_target_bitmaps(Version version, std::span<const FeederId> feeders,
                                                 std::size_t max_size);
 
-bool contains_feeder(const TargetBitmap& bitmap, FeederId feeder);
+/// The feeders in ascending order; none if the bitmap is absent or malformed.
+std::vector<FeederId> decode_target_bitmap(const TargetBitmap& bitmap);
 
 }  // namespace ras

@@ -38,6 +38,8 @@ class SubstationNode final : public FieldNode {
     EventRecord event;
     /// With the version of each, since a copy that is still to arrive may change the episode's.
     std::vector<std::pair<Version, FeederId>> bitmap_feeders;
+    /// The last one that was decoded.
+    TargetBitmap bitmap;
     bool is_test_done = false;
   };
 
@@ -64,6 +66,7 @@ class SubstationNode final : public FieldNode {
   bool is_live(const EventRecord& event, TimePoint now) const;
   bool is_released(std::span<const EventRecord> prefix, TimePoint now);
   const LiveEvent* find_live_event(const EventId& event) const;
+  bool needs_bitmap(const LiveEvent& live, const EventNotice& notice) const;
   void evaluate_events(TimePoint now);
   /// Leaves the feeders in selection_, and returns the version that they come from.
   Version select_targets(std::span<const EventRecord> prefix, TimePoint now);

@@ -31,15 +31,14 @@ bool SubstationNode::is_redundant(const EventNotice& notice, Duration monotonic)
   if (notice.event.id.is_test) {
     return live->is_test_done;
   }
-  if (!FieldNode::is_redundant(notice, monotonic)) {
-    return false;
-  }
+  return FieldNode::is_redundant(notice, monotonic) && !needs_bitmap(*live, notice);
+}
+
+bool SubstationNode::needs_bitmap(const LiveEvent& live, const EventNotice& notice) const {
   // The bitmap's own table counts, since its version may yet become the episode's.
   const TableId& table = (notice.episode.empty() ? notice.event : notice.episode.front()).pin;
-  return tables_.find(table) != nullptr ||
-         std::ranges::none_of(breakers_.get_feeders(), [&](FeederId feeder) {
-           return contains_feeder(notice.targets, feeder);
-         });
+  return !notice.targets.bits.empty() && tables_.find(table) == nullptr &&
+         notice.targets != live.bitmap;
 }
 
 void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {
@@ -51,10 +50,13 @@ void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {
       continue;
     }
     live.event = merge_copies(live.event, notice.event);
-    for (const FeederId feeder : breakers_.get_feeders()) {
+    if (!needs_bitmap(live, notice)) {
+      continue;
+    }
+    live.bitmap = notice.targets;
+    for (const FeederId feeder : decode_target_bitmap(notice.targets)) {
       const std::pair target(notice.targets.version, feeder);
-      if (contains_feeder(notice.targets, feeder) &&
-          std::ranges::count(live.bitmap_feeders, target) == 0) {
+      if (breakers_.has_feeder(feeder) && std::ranges::count(live.bitmap_feeders, target) == 0) {
         live.bitmap_feeders.push_back(target);
       }
     }

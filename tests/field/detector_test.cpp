@@ -50,8 +50,11 @@ TEST_F(DetectorTest, SettledPinIsSentAtOnceAndRepeatedWithBitmap) {
   advance_to(now + 15ms);
   const auto repeats = take_messages<EventNotice>();
   EXPECT_EQ(repeats.size(), 4);
-  EXPECT_EQ(std::ranges::count_if(
-                repeats, [](const auto& notice) { return contains_feeder(notice.targets, 0); }),
+  EXPECT_EQ(std::ranges::count_if(repeats,
+                                  [](const auto& notice) {
+                                    return std::ranges::count(decode_target_bitmap(notice.targets),
+                                                              0) > 0;
+                                  }),
             2);
 }
 

@@ -56,7 +56,7 @@ TEST_F(SubstationTest, MissingTableTripsFromBitmapThenFetchesTheRest) {
   const EventRecord first = make_event(0, 6, 30ms);
   deliver(detector_a, EventNotice{first});
   deliver(detector_a,
-          EventNotice{first, {}, encode_target_bitmaps(6, std::vector<FeederId>{3}, 9)[0]});
+          EventNotice{first, {}, encode_target_bitmaps(6, std::vector<FeederId>{3}, 99)[0]});
   EXPECT_THAT(take_commands(), ElementsAre("3 table 6 0-1"));
   deliver(detector_a, EventNotice{make_event(1, 6)});
   advance_to(now);

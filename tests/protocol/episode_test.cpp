@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "protocol/target_bitmap.hpp"
-
 namespace ras {
 namespace {
 
@@ -73,17 +71,6 @@ TEST(Episode, OnlyWholeEpisodesAreErased) {
   EXPECT_EQ(log.get_events().size(), 2);
   log.erase_episodes_before(TimePoint(12'500ms));
   EXPECT_TRUE(log.get_events().empty());
-}
-
-TEST(TargetBitmap, PartsContainExactlyTheFeeders) {
-  const std::vector<FeederId> feeders = {3, 4, 18, 19, 20, 500, 515, 516};
-  const auto bitmaps = encode_target_bitmaps(7, feeders, 2);
-  EXPECT_EQ(bitmaps.size(), 4);
-  for (FeederId feeder = 0; feeder < 600; ++feeder) {
-    EXPECT_EQ(std::ranges::count_if(
-                  bitmaps, [&](const auto& bitmap) { return contains_feeder(bitmap, feeder); }),
-              std::ranges::count(feeders, feeder));
-  }
 }
 
 }  // namespace

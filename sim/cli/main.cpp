@@ -106,12 +106,12 @@ class CommandLine {
     }
   }
 
-  int audit_records() const {
+  int audit_records(const LoadReport& load = {}) const {
     const std::filesystem::path directory = arguments_.output_directory;
     const AuditResult audit = audit_run(directory, read_expectations(directory));
     write_html_report(directory);
     print_line("{}", audit.text);
-    return static_cast<int>(audit.has_passed ? ExitStatus::passed : ExitStatus::promise_violated);
+    return static_cast<int>(choose_exit_status(audit, load));
   }
 
   void add_record_commands() {
@@ -128,8 +128,8 @@ class CommandLine {
       return 0;
     });
     auto* const merge = add_command("merge", "Merge the hosts' records and audit them", [this] {
-      merge_run(load_chosen_scenario(), arguments_.merge, arguments_.output_directory);
-      return audit_records();
+      return audit_records(
+          merge_run(load_chosen_scenario(), arguments_.merge, arguments_.output_directory));
     });
     for (const auto& [command, inventory] :
          {std::pair(host, &arguments_.host.inventory), {merge, &arguments_.merge.inventory}}) {

@@ -119,13 +119,12 @@ void run_host(const Scenario& scenario, const HostOptions& options,
     player.run_once(end_time);
   }
   nlohmann::json description = describe_run(scenario, player.get_load_meter().make_report());
-  // The load meter compares this host's telemetry with the whole grid's.
+  // The load meter compares this host's telemetry with the whole grid's; the merge judges it.
+  description.erase("telemetry_received_per_s");
   description.erase("test_bed_faults");
   player.stop_operator();
   if (deployment.count_local_nodes(Role::controller) > 0) {
     read_back_history(cluster, player);
-  } else {
-    description.erase("telemetry_received_per_s");
   }
   cluster.wait_until([] { return false; }, end_time + read_back_time - read_wall_clock());
   cluster.stop_processes();

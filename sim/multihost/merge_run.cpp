@@ -2,6 +2,7 @@
 
 #include "common/errors.hpp"
 #include "common/files.hpp"
+#include "sim/multihost/delivered_load.hpp"
 #include "sim/multihost/host_faults.hpp"
 #include "sim/runner/read_back.hpp"
 #include "sim/runner/run_description.hpp"
@@ -99,15 +100,20 @@ void merge_records(const std::vector<Part>& parts, const fs::path& output) {
   }
 }
 
-/// Writes steps.jsonl and paths.jsonl.
-void merge_steps(const std::vector<Part>& parts, std::vector<HostFault> faults,
-                 const EmulatorConfig& config, const GridModel& grid, const fs::path& output) {
+/// Adds a restart for each part that rejoined, and sorts by time.
+std::vector<HostFault> add_restarts(std::vector<HostFault> faults, const std::vector<Part>& parts) {
   for (const Part& part : parts) {
     if (part.has_rejoined()) {
       faults.push_back({part.get_time("joined_at_us"), "restart", {part.host}});
     }
   }
   std::ranges::stable_sort(faults, {}, &HostFault::time);
+  return faults;
+}
+
+/// Writes steps.jsonl and paths.jsonl.
+void merge_steps(const std::vector<Part>& parts, const std::vector<HostFault>& faults,
+                 const EmulatorConfig& config, const GridModel& grid, const fs::path& output) {
   NetworkModel network(config);
   AvailabilityHistory availability;
   availability.record_network(network, {});
@@ -131,15 +137,25 @@ bool has_declared_stop(const Part& part, const std::vector<HostFault>& faults) {
   });
 }
 
+/// The latest delivery of a protection datagram on any host that finished.
+std::optional<std::string> find_lateness(const std::vector<Part>& parts) {
+  const auto get_lateness = [](const Part& part) {
+    return Duration(
+        part.description.value("/emulator/protection/lateness_max_us"_json_pointer, 0L));
+  };
+  const Part& latest = *std::ranges::max_element(parts, {}, get_lateness);
+  const auto text = describe_lateness(get_lateness(latest));
+  return text ? std::optional(latest.description.value("host", "") + ": " + *text) : std::nullopt;
+}
+
 json merge_descriptions(const Scenario& scenario, const std::vector<Part>& parts,
-                        const std::vector<HostFault>& faults) {
-  json merged = describe_run(scenario, {});
+                        const std::vector<HostFault>& faults, const LoadReport& load) {
+  json merged = describe_run(scenario, load);
   merged["emulator"] = json::object();
   merged["failures"] = json::array();
   for (const char* key : {"start_time_us", "end_time_us"}) {
     merged[key] = parts.front().description.at(key);
   }
-  std::optional<double> lowest_rate;
   std::size_t process_count = 0;
   for (const Part& part : parts) {
     const json& description = part.description;
@@ -154,20 +170,15 @@ json merge_descriptions(const Scenario& scenario, const std::vector<Part>& parts
     process_count += description.at("process_count").get<std::size_t>();
     std::ranges::copy(description.at("failures"), std::back_inserter(merged["failures"]));
     merged["emulator"][description.at("host").get<std::string>()] = description.at("emulator");
-    if (description.contains("telemetry_received_per_s")) {
-      const double rate = description.at("telemetry_received_per_s");
-      lowest_rate = std::min(rate, lowest_rate.value_or(rate));
-    }
   }
-  merged["telemetry_received_per_s"] = lowest_rate.value_or(0);
   merged["process_count"] = process_count;
   return merged;
 }
 
 }  // namespace
 
-void merge_run(const Scenario& scenario, const MergeOptions& options,
-               const fs::path& output_directory) {
+LoadReport merge_run(const Scenario& scenario, const MergeOptions& options,
+                     const fs::path& output_directory) {
   const GridModel grid = build_grid(scenario);
   const AddressPlan plan = make_address_plan(grid, scenario.controller_count);
   const HostInventory inventory = load_host_inventory(options.inventory, grid, plan);
@@ -178,9 +189,15 @@ void merge_run(const Scenario& scenario, const MergeOptions& options,
   const OutputDirectory output(output_directory);
   write_grid_records(grid, output.get_path());
   merge_records(parts, output.get_path());
-  merge_steps(parts, faults, {plan, scenario.network, scenario.seed, inventory.hosts}, grid,
+  const auto timeline = add_restarts(faults, parts);
+  merge_steps(parts, timeline, {plan, scenario.network, scenario.seed, inventory.hosts}, grid,
               output.get_path());
-  write_run_description(output.get_path(), merge_descriptions(scenario, parts, faults));
+  LoadReport load =
+      measure_delivered_load(scenario, inventory, timeline, parts.front().get_time("start_time_us"),
+                             read_records(output.get_path(), "log.jsonl"));
+  load.lateness = find_lateness(parts);
+  write_run_description(output.get_path(), merge_descriptions(scenario, parts, faults, load));
+  return load;
 }
 
 }  // namespace ras::sim

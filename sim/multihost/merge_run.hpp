@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/runner/load_meter.hpp"
 #include "sim/scenario/scenario.hpp"
 
 namespace ras::sim {
@@ -12,8 +13,9 @@ struct MergeOptions {
   std::vector<std::filesystem::path> directories;
 };
 
-/// Writes the records of one run, ready for the audit. Throws InputError.
-void merge_run(const Scenario& scenario, const MergeOptions& options,
-               const std::filesystem::path& output_directory);
+/// Writes the records of one run, ready for the audit, and returns whether the hosts delivered its
+/// load. Throws InputError.
+LoadReport merge_run(const Scenario& scenario, const MergeOptions& options,
+                     const std::filesystem::path& output_directory);
 
 }  // namespace ras::sim

@@ -23,6 +23,24 @@ double count_modelled(const ClassStatistics& statistics) {
 
 }  // namespace
 
+std::optional<std::string> describe_shortfall(std::string_view subject, double actual,
+                                              double expected) {
+  if (actual >= min_delivered_share * expected) {
+    return std::nullopt;
+  }
+  return fmt::format("{} {:.0f}% of the telemetry: this host is overloaded", subject,
+                     100 * actual / expected);
+}
+
+std::optional<std::string> describe_lateness(Duration lateness) {
+  if (lateness <= max_lateness) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the emulator delivered a protection datagram {} ms late: this host is overloaded",
+      lateness / 1ms);
+}
+
 LoadMeter::LoadMeter(Cluster& cluster)
     : cluster_(cluster),
       start_time_(read_wall_clock()),
@@ -55,9 +73,8 @@ double LoadMeter::collect_samples() {
 std::vector<std::string> LoadMeter::find_shortfalls(const ClassStatistics& telemetry) const {
   std::vector<std::string> shortfalls;
   const auto check_share = [&](std::string_view subject, double actual, double expected) {
-    if (actual < min_delivered_share * expected) {
-      shortfalls.push_back(fmt::format("{} {:.0f}% of the telemetry: this host is overloaded",
-                                       subject, 100 * actual / expected));
+    if (auto shortfall = describe_shortfall(subject, actual, expected)) {
+      shortfalls.push_back(std::move(*shortfall));
     }
   };
   const auto sent_count =
@@ -94,12 +111,8 @@ LoadReport LoadMeter::make_report() {
   }
   report.telemetry_received_per_s = means.empty() ? 0 : std::ranges::min(means);
 
-  const Duration lateness = get_class(report.emulator, TrafficClass::protection).lateness_max;
-  if (lateness > max_lateness) {
-    report.lateness = fmt::format(
-        "the emulator delivered a protection datagram {} ms late: this host is overloaded",
-        lateness / 1ms);
-  }
+  report.lateness =
+      describe_lateness(get_class(report.emulator, TrafficClass::protection).lateness_max);
   return report;
 }
 

@@ -15,6 +15,13 @@ struct LoadReport {
   EmulatorStatistics emulator{};
 };
 
+/// A sentence for LoadReport::shortfalls if actual is over 5% below expected. The subject says who
+/// did what, as in "the emulator carried".
+std::optional<std::string> describe_shortfall(std::string_view subject, double actual,
+                                              double expected);
+/// The value of LoadReport::lateness for the latest delivery of a protection datagram.
+std::optional<std::string> describe_lateness(Duration lateness);
+
 /// Measures, from its construction on, whether the host delivers the scenario's load.
 class LoadMeter {
  public:

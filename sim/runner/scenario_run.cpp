@@ -64,7 +64,8 @@ LoadReport run_cluster(const Deployment& deployment, TimePoint command_time) {
   return load;
 }
 
-/// The test bed is at fault only if a measurement of the host accounts for every violation.
+}  // namespace
+
 ExitStatus choose_exit_status(const AuditResult& audit, const LoadReport& load) {
   if (audit.has_passed) {
     return load.shortfalls.empty() ? ExitStatus::passed : ExitStatus::test_bed_failed;
@@ -74,8 +75,6 @@ ExitStatus choose_exit_status(const AuditResult& audit, const LoadReport& load) 
              ? ExitStatus::test_bed_failed
              : ExitStatus::promise_violated;
 }
-
-}  // namespace
 
 ExitStatus run_scenario(const Scenario& scenario, const std::filesystem::path& output_directory) {
   const TimePoint command_time = read_wall_clock();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/runner/load_meter.hpp"
 #include "sim/scenario/scenario.hpp"
 
 namespace ras::sim {
@@ -10,6 +11,9 @@ enum class ExitStatus : std::uint8_t {
   invalid_input = 2,
   test_bed_failed = 3,
 };
+
+/// The test bed is at fault only if a measurement of the host accounts for every violation.
+ExitStatus choose_exit_status(const AuditResult& audit, const LoadReport& load);
 
 /// Starts the cluster, plays the scenario, stops every process and audits the records. Throws
 /// InputError for invalid input, Interrupted, and any other exception if the test bed failed.

@@ -77,6 +77,20 @@ def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
     assert [event["event_id"] for event in summary["events"]] == ["0-1", "1-1", "0-2", "1-2"]
     assert summary["promises"]["P2"]["checked"] > 100
 
+    assert not [fault for fault in summary["test_bed_faults"] if "of the telemetry" in fault]
+
+    # The same records fall short of a scenario with more telemetry.
+    heavier_path = write_small_scenario(
+        tmp_path / "heavier.toml", scenario | {"system": {"telemetry_per_s": 9000}}
+    )
+    result = run_ras_sim(
+        *("merge", heavier_path, *(tmp_path / name for name in processes)),
+        *("--inventory", inventory_path, "--faults", tmp_path / "faults.toml"),
+        *("-o", tmp_path / "merged-with-shortfall"),
+    )
+    assert result.returncode == 3, result.stdout
+    assert "south: controller:2 received" in result.stdout
+
     result = run_ras_sim(
         *("merge", scenario_path, *(tmp_path / name for name in processes)),
         *("--inventory", inventory_path, "-o", tmp_path / "merged-without-faults"),

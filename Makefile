@@ -1,6 +1,6 @@
 # Entry points. Each target installs the Debian packages that it lacks, then calls CMake.
-.PHONY: all tests demo test lint test-unit test-python test-console test-interop simulate \
-        benchmark package clean
+.PHONY: all tests demo test lint test-unit test-python test-console test-interop test-asan \
+        test-tsan simulate benchmark package clean
 
 SEEDS ?= 1000
 FIRST_SEED ?= 1
@@ -40,6 +40,12 @@ test-console: tests
 
 test-interop: tests
 	$(PYTEST) tests/interop
+
+test-asan:
+	tools/run-sanitizers asan address,undefined
+
+test-tsan:
+	tools/run-sanitizers tsan thread
 
 simulate: all
 	build/bin/ras-simulate --seeds $(SEEDS) --first-seed $(FIRST_SEED) --mix $(MIX)

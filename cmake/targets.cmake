@@ -12,6 +12,8 @@ include_directories(${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
 if(RAS_SANITIZERS)
   add_compile_options(-fsanitize=${RAS_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${RAS_SANITIZERS})
+  # clang 19 reports the deprecated calls inside libstdc++ 12's stable_sort.
+  add_compile_options(-Wno-deprecated-declarations)
 else()
   # Sanitizer instrumentation makes g++ 12 report false warnings inside the standard library.
   set(RAS_WERROR -Werror)

@@ -23,7 +23,8 @@ int attach_socket(const FileDescriptor& socket, const std::filesystem::path& dir
                   decltype(connect) attach) {
   const FileDescriptor handle(open(directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(address.sun_path, "/proc/self/fd/{}/control.socket", handle.get());
+  fmt::format("/proc/self/fd/{}/control.socket", handle.get())
+      .copy(address.sun_path, sizeof address.sun_path - 1);
   return attach(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
 }
 

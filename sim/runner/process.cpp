@@ -20,6 +20,14 @@ namespace {
 
 constexpr std::size_t child_stack_size = std::size_t{256} << 10;
 
+#if defined(RAS_THREAD_SANITIZER)
+/// ThreadSanitizer treats every clone as a fork, and the child would reset the parent's state. A
+/// failed execve is then reported only as the child's exit.
+constexpr int clone_flags = SIGCHLD;
+#else
+constexpr int clone_flags = CLONE_VM | CLONE_VFORK | SIGCHLD;
+#endif
+
 struct ChildContext {
   std::vector<char*> arguments;
   std::vector<char*> environment;
@@ -96,8 +104,7 @@ pid_t spawn_process(const ProcessCommand& command, int output_descriptor) {
   thread_local std::vector<char> stack(child_stack_size);
   const std::string description = "cannot start " + command.arguments[0];
   const pid_t pid = check_system_call(
-      clone(execute_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context),
-      description);
+      clone(execute_child, stack.data() + stack.size(), clone_flags, &context), description);
   if (context.exec_error != 0) {
     throw std::system_error(context.exec_error, std::generic_category(), description);
   }

@@ -117,8 +117,9 @@ void NodeControl::apply(const action::Resume& /*resume*/, NodeId node) {
 
 void NodeControl::apply(const action::PowerLoss& /*power_loss*/, NodeId node) {
   apply(action::Kill{}, node);
-  supervisor_.add_disk_operation(get_index(node),
-                                 [faults = faults_.at(node)] { faults.discard_unsynced_writes(); });
+  const std::uint64_t seed = deployment_.get_scenario().seed << 32 ^ ++power_loss_count_;
+  supervisor_.add_disk_operation(
+      get_index(node), [faults = faults_.at(node), seed] { faults.apply_power_loss(seed); });
 }
 
 void NodeControl::apply(const action::SlowDisk& slow_disk, NodeId node) {

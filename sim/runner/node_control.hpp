@@ -52,6 +52,7 @@ class NodeControl {
   std::map<NodeId, FaultControl> faults_;
   std::set<NodeId> started_nodes_;
   bool has_disk_fault_ = false;
+  std::uint64_t power_loss_count_ = 0;
 };
 
 }  // namespace ras::sim

@@ -2,7 +2,7 @@ ras_add_library(ras_shim ras_common)
 
 # The preloaded library. FaultControl finds it at ../lib/ras relative to the running program.
 add_library(ras_shim_preload MODULE preload/clock_hooks.cpp preload/disk_hooks.cpp
-                                    preload/node_faults.cpp undo_log.cpp)
+                                    preload/node_faults.cpp partial_write.cpp undo_log.cpp)
 set_target_properties(ras_shim_preload PROPERTIES LIBRARY_OUTPUT_DIRECTORY
                                                   ${CMAKE_BINARY_DIR}/lib/ras)
 target_compile_options(ras_shim_preload PRIVATE ${RAS_WERROR} -fno-sanitize=all -U_FORTIFY_SOURCE)

@@ -35,13 +35,12 @@ FaultControl::FaultControl(const fs::path& fault_directory, const fs::path& data
       undo_log_(fault_directory_, data_directory_) {
   set_clock_offset(0us);
   heal_disk();
+  schedule_crash(0);
   undo_log_.clear();
 }
 
 std::vector<std::string> FaultControl::get_environment() const {
   return {"LD_PRELOAD=" + find_library().string(),
-          // AddressSanitizer otherwise refuses to run behind a preloaded library.
-          "ASAN_OPTIONS=verify_asan_link_order=0",
           fmt::format("{}={}", fault_directory_variable, fault_directory_.string()),
           fmt::format("{}={}", data_directory_variable, data_directory_.string())};
 }

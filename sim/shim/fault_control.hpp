@@ -28,9 +28,15 @@ class FaultControl {
   /// Each write under the data directory fails with ENOSPC.
   void set_disk_full(bool is_full) { state_->is_disk_full = is_full; }
   void heal_disk();
+  /// Kills the process just before its operation_count-th next change or sync under the data
+  /// directory. 0 cancels that.
+  void schedule_crash(std::int64_t operation_count) {
+    state_->operations_until_crash = operation_count;
+  }
 
-  /// Power loss: undoes every change that was not synced. Call it after the process has exited.
-  void discard_unsynced_writes() const { undo_log_.roll_back(); }
+  /// Keeps a part of the changes that were not synced, which the seed selects, and undoes the
+  /// rest. Call it after the process has exited.
+  void apply_power_loss(std::uint64_t seed) const { undo_log_.roll_back(seed); }
   /// Call after replacing the data directory's content, before the process starts again.
   void forget_unsynced_writes() const { undo_log_.clear(); }
 

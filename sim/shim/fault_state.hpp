@@ -18,6 +18,9 @@ struct FaultState {
   std::atomic<std::int64_t> clock_offset_us;
   std::atomic<std::int64_t> sync_delay_us;
   std::atomic<bool> is_disk_full;
+  /// If positive, each disk operation decrements it, and the one that reaches 0 is not performed:
+  /// the process is killed instead.
+  std::atomic<std::int64_t> operations_until_crash;
 };
 
 /// Creates the file if it is missing. Release the result with munmap.

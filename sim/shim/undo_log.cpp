@@ -5,10 +5,11 @@
 
 #include <algorithm>
 #include <fstream>
-#include <ranges>
+#include <set>
 #include <vector>
 
 #include "common/file_descriptor.hpp"
+#include "sim/shim/partial_write.hpp"
 
 // The log directory holds content-INODE for each file with unsynced writes, and names-INODE/ for
 // each directory with unsynced names. In the latter, +NAME is a hard link to the file that the
@@ -55,13 +56,13 @@ std::string read_range(int descriptor, std::uint64_t offset, std::uint64_t size)
 }
 
 /// A kill can cut the last record short. Its write never happened, so it is left out.
-std::vector<std::pair<RecordHeader, std::string>> read_records(const fs::path& path) {
-  std::vector<std::pair<RecordHeader, std::string>> records;
+std::vector<UndoRecord> read_records(const fs::path& path) {
+  std::vector<UndoRecord> records;
   std::ifstream log(path, std::ios::binary);
   for (RecordHeader header; log.read(reinterpret_cast<char*>(&header), sizeof header);) {
     std::string bytes(header.byte_count, '\0');
     if (log.read(bytes.data(), std::ssize(bytes))) {
-      records.emplace_back(header, std::move(bytes));
+      records.push_back({header.file_size, header.offset, std::move(bytes)});
     }
   }
   return records;
@@ -131,39 +132,43 @@ void UndoLog::restore_names(const fs::path& directory) const {
   std::error_code no_log;
   for (const auto& saved : fs::directory_iterator(get_name_log_directory(directory), no_log)) {
     const std::string name = saved.path().filename();
-    fs::remove(directory / name.substr(1));
+    fs::remove_all(directory / name.substr(1));
     if (name.front() == '+') {
       fs::create_hard_link(saved, directory / name.substr(1));
     }
   }
 }
 
-void UndoLog::restore_content(const fs::path& path) const {
+void UndoLog::restore_content(const fs::path& path, std::mt19937_64& random) const {
   const auto records = read_records(get_content_log_path(get_inode(path)));
   if (records.empty()) {
     return;
   }
   const FileDescriptor file(
-      check_system_call(open(path.c_str(), O_WRONLY | O_CLOEXEC), "open " + path.string()));
-  for (const auto& [header, bytes] : std::views::reverse(records)) {
-    check_system_call(
-        pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(header.offset)),
-        "write " + path.string());
-  }
-  fs::resize_file(path, records.front().first.file_size);
+      check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()));
+  const std::string content =
+      make_partial_content(read_range(file.get(), 0, fs::file_size(path)), records, random);
+  std::ofstream output;
+  output.exceptions(std::ios::failbit | std::ios::badbit);
+  output.open(path, std::ios::binary);
+  output << content << std::flush;
 }
 
-void UndoLog::roll_back() const {
+void UndoLog::roll_back(std::uint64_t seed) const {
+  std::mt19937_64 random(seed);
   std::vector<fs::path> directories = {data_directory_};
   while (!directories.empty() && fs::exists(directories.back())) {
     const fs::path directory = directories.back();
     directories.pop_back();
-    restore_names(directory);
-    for (const auto& entry : fs::directory_iterator(directory)) {
-      if (entry.is_directory()) {
-        directories.push_back(entry);
-      } else if (entry.is_regular_file()) {
-        restore_content(entry);
+    if (random() % 2 == 0) {
+      restore_names(directory);
+    }
+    // The order is sorted so that the result depends only on the seed.
+    for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(directory), {})) {
+      if (fs::is_directory(path)) {
+        directories.push_back(path);
+      } else if (fs::is_regular_file(path)) {
+        restore_content(path, random);
       }
     }
   }

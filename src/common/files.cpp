@@ -32,10 +32,23 @@ void write_file_durably(const std::filesystem::path& path, ByteView content) {
   }
   check_system_call(::fsync(file.get()), "sync " + temporary_path);
   std::filesystem::rename(temporary_path, path);
-  const std::string directory_path = std::filesystem::absolute(path).parent_path();
-  const FileDescriptor directory(check_system_call(
-      ::open(directory_path.c_str(), O_RDONLY | O_CLOEXEC), "open " + directory_path));
-  check_system_call(::fsync(directory.get()), "sync " + directory_path);
+  sync_path(std::filesystem::absolute(path).parent_path());
+}
+
+void sync_path(const std::filesystem::path& path) {
+  const FileDescriptor file(
+      check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()));
+  check_system_call(::fsync(file.get()), "sync " + path.string());
+}
+
+void create_directories_durably(const std::filesystem::path& directory) {
+  const std::filesystem::path parent = std::filesystem::absolute(directory).parent_path();
+  if (!std::filesystem::exists(parent)) {
+    create_directories_durably(parent);
+  }
+  std::filesystem::create_directory(directory);
+  // An earlier process may have created the directory and died before this sync.
+  sync_path(parent);
 }
 
 }  // namespace ras

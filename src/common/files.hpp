@@ -15,6 +15,13 @@ std::string read_file(const std::filesystem::path& path);
 /// Throws std::system_error, leaving the previous content in place.
 void write_file_durably(const std::filesystem::path& path, ByteView content);
 
+/// Makes a file's content, or a directory's names, durable. Throws std::system_error.
+void sync_path(const std::filesystem::path& path);
+
+/// Creates the directory and its missing parents, and returns once they are durable. Throws
+/// std::system_error.
+void create_directories_durably(const std::filesystem::path& directory);
+
 inline ByteView as_byte_view(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
 }

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "common/errors.hpp"
-#include "common/files.hpp"
 #include "config/key_files.hpp"
+#include "daemon/stored_files.hpp"
 #include "transport/scheduling.hpp"
 
 namespace ras {
@@ -17,10 +17,6 @@ constexpr std::size_t max_queued_writes = 2;
 constexpr std::size_t max_queued_decodings = 8;
 
 }  // namespace
-
-std::filesystem::path get_stored_file_path(const NodeConfig& config, StoredFile file) {
-  return config.data_directory / (file == StoredFile::journal ? "journal" : "default.table");
-}
 
 FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node)
     : config_path_(std::move(config_path)),
@@ -161,8 +157,7 @@ void FieldDaemon::submit_write(FileWrite write) {
   const bool is_queued = disk_writer_->try_submit([this, write = std::move(write)] {
     bool is_durable = true;
     try {
-      std::filesystem::create_directories(config_.data_directory);
-      write_file_durably(get_stored_file_path(config_, write.file), write.content);
+      write_stored_file(config_.data_directory, write);
     } catch (const std::system_error& error) {
       is_durable = false;
       log_.write("write_failed", {{"error", error.what()}});

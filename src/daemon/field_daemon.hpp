@@ -12,8 +12,6 @@
 
 namespace ras {
 
-std::filesystem::path get_stored_file_path(const NodeConfig& config, StoredFile file);
-
 /// The shell of a detector or substation: its sockets, timers and files.
 ///
 /// One thread runs the state machine, and serves protection traffic first. Disk and log writes,

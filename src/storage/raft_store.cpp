@@ -6,6 +6,7 @@
 #include <array>
 
 #include "common/errors.hpp"
+#include "common/files.hpp"
 #include "storage/database.hpp"
 
 namespace ras {
@@ -123,9 +124,18 @@ void write_records(Database& database, const raft::WriteRequest& request) {
 
 struct RaftStore::State {
   void open_database() {
-    std::filesystem::create_directories(path.parent_path());
+    create_directories_durably(path.parent_path());
     database.emplace(path);
     database->execute(connection_settings);
+  }
+
+  /// SQLite recovers a transaction that a killed process wrote but did not sync, and does not
+  /// sync it either.
+  void sync_write_ahead_log() const {
+    if (const std::string log_path = path.string() + "-wal"; std::filesystem::exists(log_path)) {
+      sync_path(log_path);
+      sync_path(path.parent_path());
+    }
   }
 
   /// Keeps the most recent damaged file for diagnosis.
@@ -155,6 +165,7 @@ raft::StoredState RaftStore::load_state() {
   }
   std::uint64_t version = 0;
   try {
+    state_->sync_write_ahead_log();
     state_->open_database();
     version = read_format_version(*state_->database);
     if (version <= format_version) {

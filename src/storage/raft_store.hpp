@@ -16,9 +16,9 @@ class RaftStore {
   RaftStore& operator=(RaftStore&&) noexcept;
   ~RaftStore();
 
-  /// Call once, before any write. A damaged database is renamed and reads as an empty disk, which
-  /// recovery refills from the peers. Throws InputError for an unknown format version, and
-  /// std::runtime_error if the disk cannot be read.
+  /// Call once, before any write. The result is durable. A damaged database is renamed and reads as
+  /// an empty disk, which recovery refills from the peers. Throws InputError for an unknown format
+  /// version, and std::runtime_error if the disk cannot be read.
   raft::StoredState load_state();
   /// Why load_state discarded the database; empty if it did not.
   const std::string& get_damage_description() const;

@@ -1,6 +1,9 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sqlite3.h>
+
+#include <set>
 
 #include "common/files.hpp"
 #include "sim/shim/fault_control.hpp"
@@ -10,6 +13,8 @@ namespace ras::sim {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsSupersetOf;
 
 /// A death test in the "threadsafe" style executes this program again and runs the test from its
 /// start. The environment gives that process the shim, and tells it to skip the runner's part.
@@ -54,6 +59,27 @@ class ShimTest : public testing::Test {
     return check_system_call(open((data_ / name).c_str(), flags, 0600), "open " + name);
   }
 
+  /// The distinct results of inspect, after node has run and lost power with each of 40 seeds.
+  template <typename Inspect>
+  std::set<std::string> collect_outcomes(const std::function<void()>& prepare,
+                                         const std::function<bool()>& node, Inspect inspect) {
+    std::set<std::string> outcomes;
+    for (std::uint64_t seed = 0; seed < 40; ++seed) {
+      run_node(
+          [&] {
+            fs::remove_all(data_);
+            fs::create_directory(data_);
+            prepare();
+          },
+          node);
+      if (control_) {
+        control_->apply_power_loss(seed);
+        outcomes.insert(inspect());
+      }
+    }
+    return outcomes;
+  }
+
   sqlite3* open_database() const {
     sqlite3* database = nullptr;
     sqlite3_open((data_ / "store.db").c_str(), &database);
@@ -66,24 +92,29 @@ class ShimTest : public testing::Test {
   std::vector<std::string> variables_;
 };
 
-TEST_F(ShimTest, PowerLossKeepsSyncedContentOnly) {
-  run_node([&] { write_text("truncated", "original"); },
-           [&] {
-             const int file = open_file("log", O_WRONLY | O_CREAT);
-             write_text("durable", "kept");
-             return write(file, "synced", 6) == 6 && fsync(file) == 0 &&
-                    write(file, " appended", 9) == 9 && pwrite(file, "XX", 2, 1) == 2 &&
-                    write(open_file("truncated", O_WRONLY | O_TRUNC), "new", 3) == 3;
-           });
-  EXPECT_EQ(read_file(data_ / "log"), "sXXced appended");
-  control_->discard_unsynced_writes();
-  EXPECT_EQ(read_file(data_ / "log"), "synced");
-  EXPECT_EQ(read_file(data_ / "durable"), "kept");
-  EXPECT_EQ(read_file(data_ / "truncated"), "original");
+TEST_F(ShimTest, PowerLossKeepsSyncedContentAndSomeOfTheRest) {
+  const auto outcomes = collect_outcomes(
+      [] {},
+      [&] {
+        const int file = open_file("log", O_WRONLY | O_CREAT);
+        write_text("durable", "kept");
+        return write(file, "synced", 6) == 6 && fsync(file) == 0 &&
+               write(file, " appended", 9) == 9 && pwrite(file, "XX", 2, 1) == 2;
+      },
+      [&] { return read_file(data_ / "durable") + " " + read_file(data_ / "log").substr(0, 6); });
+  EXPECT_THAT(outcomes, ElementsAre("kept sXXced", "kept synced"));
 }
 
-TEST_F(ShimTest, PowerLossUndoesNamesWhoseDirectoryWasNotSynced) {
-  run_node(
+TEST_F(ShimTest, PowerLossCanUndoATruncation) {
+  const auto outcomes =
+      collect_outcomes([&] { write_text("file", "original"); },
+                       [&] { return write(open_file("file", O_WRONLY | O_TRUNC), "new", 3) == 3; },
+                       [&] { return read_file(data_ / "file"); });
+  EXPECT_THAT(outcomes, IsSupersetOf({"", "new", "original"}));
+}
+
+TEST_F(ShimTest, PowerLossKeepsAllOrNoneOfTheUnsyncedNames) {
+  const auto outcomes = collect_outcomes(
       [&] {
         write_text("replaced", "old");
         write_text("removed", "old");
@@ -93,33 +124,41 @@ TEST_F(ShimTest, PowerLossUndoesNamesWhoseDirectoryWasNotSynced) {
         const bool is_written = write(file, "new", 3) == 3 && fsync(file) == 0;
         fs::rename(data_ / "temporary", data_ / "replaced");
         return is_written && fs::remove(data_ / "removed") &&
-               open_file("created", O_WRONLY | O_CREAT) >= 0;
+               fs::create_directory(data_ / "created");
+      },
+      [&] {
+        std::string text = read_file(data_ / "replaced");
+        for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(data_), {})) {
+          text += " " + path.filename().string();
+        }
+        return text;
       });
-  control_->discard_unsynced_writes();
-  EXPECT_EQ(read_file(data_ / "replaced"), "old");
-  EXPECT_EQ(read_file(data_ / "removed"), "old");
-  EXPECT_EQ(std::distance(fs::directory_iterator(data_), {}), 2);
+  EXPECT_THAT(outcomes, ElementsAre("new created replaced", "old removed replaced"));
 }
 
-TEST_F(ShimTest, PowerLossKeepsOnlySynchronousSqliteCommits) {
-  run_node([] {},
-           [&] {
-             return sqlite3_exec(open_database(), R"(
-               PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
-               PRAGMA synchronous = FULL; CREATE TABLE t (n); INSERT INTO t VALUES (1);
-               PRAGMA synchronous = OFF; INSERT INTO t VALUES (2);)",
-                                 nullptr, nullptr, nullptr) == SQLITE_OK;
-           });
-  control_->discard_unsynced_writes();
-  std::string rows;
-  sqlite3* const database = open_database();
-  const auto append_row = [](void* text, int, char** values, char**) {
-    *static_cast<std::string*>(text) += values[0];
-    return 0;
+TEST_F(ShimTest, PowerLossCanUndoOnlyAnAsynchronousSqliteCommit) {
+  const auto read_rows = [&] {
+    std::string rows;
+    sqlite3* const database = open_database();
+    const auto append_row = [](void* text, int, char** values, char**) {
+      *static_cast<std::string*>(text) += values[0];
+      return 0;
+    };
+    sqlite3_exec(database, "SELECT n FROM t", append_row, &rows, nullptr);
+    sqlite3_close(database);
+    return rows;
   };
-  sqlite3_exec(database, "SELECT n FROM t", append_row, &rows, nullptr);
-  sqlite3_close(database);
-  EXPECT_EQ(rows, "1");
+  const auto outcomes =
+      collect_outcomes([] {},
+                       [&] {
+                         return sqlite3_exec(open_database(), R"(
+          PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
+          PRAGMA synchronous = FULL; CREATE TABLE t (n); INSERT INTO t VALUES (1);
+          PRAGMA synchronous = OFF; INSERT INTO t VALUES (2);)",
+                                             nullptr, nullptr, nullptr) == SQLITE_OK;
+                       },
+                       read_rows);
+  EXPECT_THAT(outcomes, ElementsAre("1", "12"));
 }
 
 TEST_F(ShimTest, AFullDiskFailsWritesInTheDataDirectoryOnly) {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <csignal>
 #include <cstdarg>
 #include <cstdio>
 #include <limits>
@@ -21,9 +22,16 @@ constexpr std::uint64_t whole_file = std::numeric_limits<std::uint64_t>::max();
 /// Set while a hook runs, so that the undo log's own calls go straight to libc.
 thread_local bool is_inside_hook = false;
 
+/// Held for each disk operation, so it is also where a scheduled crash happens.
 class DiskLock {
  public:
-  DiskLock() : lock_(node_faults->disk_mutex) { is_inside_hook = true; }
+  DiskLock() : lock_(node_faults->disk_mutex) {
+    auto& remaining_count = node_faults->state.operations_until_crash;
+    if (remaining_count > 0 && --remaining_count == 0) {
+      kill(getpid(), SIGKILL);
+    }
+    is_inside_hook = true;
+  }
   ~DiskLock() { is_inside_hook = false; }
 
  private:
@@ -169,6 +177,10 @@ int open(const char* path, int flags, ...) {
 
 int rename(const char* from, const char* to) noexcept {
   return hook_name_change({from, to}, [&] { return RAS_NEXT(rename)(from, to); });
+}
+
+int mkdir(const char* path, mode_t mode) noexcept {
+  return hook_name_change({path}, [&] { return RAS_NEXT(mkdir)(path, mode); });
 }
 
 int unlink(const char* path) noexcept {

@@ -10,7 +10,7 @@
 namespace ras::sim {
 
 struct NodeFaults {
-  const FaultState& state;
+  FaultState& state;
   UndoLog undo_log;
   /// Makes each change to the data directory atomic with its undo record.
   std::mutex disk_mutex;

@@ -150,7 +150,8 @@ TEST_F(DetectorTest, FirstRoundOfAnUnsettledPinCarriesTheBitmap) {
   advance_to(12'500ms);
   report_relay(false, 0, 1);
   EXPECT_TRUE(std::ranges::any_of(take_messages<EventNotice>(), [](const auto& notice) {
-    return notice.targets.version == 6 && contains_feeder(notice.targets, 3);
+    return notice.targets.version == 6 &&
+           std::ranges::count(decode_target_bitmap(notice.targets), 3) > 0;
   }));
 }
 

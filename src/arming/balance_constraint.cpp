@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "arming/snapshot_estimation.hpp"
+
 namespace ras {
 namespace {
 
@@ -30,15 +32,15 @@ double sum_three_largest(const std::vector<double>& values) {
 }  // namespace
 
 BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoint& point,
-                                     double frequency_hz, const std::vector<LoadLevel>& levels,
-                                     const Settings& settings)
+                                     const GridSnapshot& snapshot,
+                                     const std::vector<LoadLevel>& levels, const Settings& settings)
     : model_(model),
       point_(point),
-      max_drop_hz_(compute_allowed_drop_hz(model.frequency, frequency_hz)),
+      max_drop_hz_(compute_allowed_drop_hz(model.frequency, snapshot.frequency_hz)),
       headroom_mw_(std::numeric_limits<double>::max()),
       losses_mw_(model.contingencies.size()),
       real_losses_mw_(losses_mw_) {
-  const double drop_hz = model.frequency.nominal_hz - frequency_hz;
+  const double drop_hz = model.frequency.nominal_hz - snapshot.frequency_hz;
   const double usable_fraction =
       (1 - settings.balance_margin_percent / 100) *
       std::clamp((no_headroom_drop_hz - drop_hz) / (no_headroom_drop_hz - full_headroom_drop_hz),
@@ -50,6 +52,9 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
       const bool is_line = contingency.kind == ContingencyKind::line;
       level.losses_mw.push_back(
           is_line ? 0 : std::max(0.0, get_element_flow_mw(contingency, solution)));
+    }
+    for (const ContingencyId id : snapshot.returning_contingencies) {
+      level.losses_mw[id] = estimate_returning_supply_mw(model, snapshot, model.contingencies[id]);
     }
     const double max_loss_mw =
         compute_max_loss_mw(compute_response(level, {}, 0),

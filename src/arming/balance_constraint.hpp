@@ -17,8 +17,9 @@ inline constexpr Duration shed_delay = 120ms;
 class BalanceConstraint {
  public:
   /// model and point must outlive this.
-  BalanceConstraint(const GridModel& model, const OperatingPoint& point, double frequency_hz,
-                    const std::vector<LoadLevel>& levels, const Settings& settings);
+  BalanceConstraint(const GridModel& model, const OperatingPoint& point,
+                    const GridSnapshot& snapshot, const std::vector<LoadLevel>& levels,
+                    const Settings& settings);
 
   double get_headroom_mw() const { return headroom_mw_; }
   /// Gain included.

@@ -38,12 +38,12 @@ class TableCalculation {
   }
 
   ComputedTable compute(std::vector<LoadLevel> levels) const {
-    const BalanceConstraint balance(model_, point_, snapshot_.frequency_hz, levels, settings_);
+    const BalanceConstraint balance(model_, point_, snapshot_, levels, settings_);
     const OutageModel outages(model_, power_flow_, point_.feeder_mw, std::move(levels), settings_,
                               options_.thread_count);
     const ShedOrder order = make_shed_order(model_, outages, settings_, point_.feeder_mw, uses_,
                                             balance.compute_max_deficit_mw());
-    CommonSection common = make_common_section(order, balance);
+    CommonSection common = make_common_section(outages, order, balance);
     std::vector<SingleEntry> singles = compute_singles(outages, order, common);
     apply_modes(common);
     DraftTable draft(outages, order, std::move(common), std::move(singles));
@@ -82,8 +82,17 @@ class TableCalculation {
     return uses;
   }
 
-  /// Everything in service is armed until apply_modes, so that each has its single entry.
-  CommonSection make_common_section(const ShedOrder& order,
+  /// An element that returns and trips again leaves the snapshot's own topology, in which its
+  /// outage moves no flow: a line needs no shed, and a unit only that of the balance. If that
+  /// state is overloaded, the local default is the better answer.
+  bool has_entry(const OutageModel& outages, ContingencyId id) const {
+    return point_.topology.is_in_service(model_.contingencies[id]) ||
+           (outages.get_base_overloads().empty() &&
+            std::ranges::binary_search(snapshot_.returning_contingencies, id));
+  }
+
+  /// Everything that has an entry is armed until apply_modes, so that its single is computed.
+  CommonSection make_common_section(const OutageModel& outages, const ShedOrder& order,
                                     const BalanceConstraint& balance) const {
     // Losses round up and the headroom rounds down, so rounding never reduces a shed.
     const auto convert_to_units = [&](double power_mw, double (*round)(double)) {
@@ -95,9 +104,8 @@ class TableCalculation {
         .balance_headroom = convert_to_units(balance.get_headroom_mw(), std::floor),
         .segment_sizes = order.segment_sizes};
     for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
-      const bool is_in_service = point_.topology.is_in_service(model_.contingencies[id]);
       common.contingencies.push_back(
-          {is_in_service ? ContingencyState::armed : ContingencyState::out_of_service,
+          {has_entry(outages, id) ? ContingencyState::armed : ContingencyState::out_of_service,
            convert_to_units(balance.get_loss_mw(id), std::ceil)});
     }
     return common;
@@ -154,6 +162,7 @@ class TableCalculation {
       }
     }
     details.alarms = snapshot_.alarms;
+    details.reclosing_feeders = snapshot_.reclosing_feeders;
     report_flow_mismatches(model_, snapshot_, solution_, details.alarms);
   }
 

@@ -31,6 +31,10 @@ struct GridSnapshot {
   /// The median over the substations; nominal if none reports it.
   double frequency_hz = 0;
   std::vector<ArmingAlarm> alarms;
+  /// Shown closed above, although they close only at the table's activation; in ascending order.
+  std::vector<FeederId> reclosing_feeders;
+  /// Out of service, but to be armed in case they return and trip again; in ascending order.
+  std::vector<ContingencyId> returning_contingencies;
 };
 
 /// The model's own state, with every feeder and every generating unit scaled by load_scale.

@@ -26,13 +26,20 @@ struct LoadRatio {
   }
 };
 
+LoadRatio compute_grid_ratio(const GridModel& model, const std::vector<PointState>& feeders) {
+  LoadRatio ratio;
+  for (FeederId feeder = 0; feeder < feeders.size(); ++feeder) {
+    ratio.add(feeders[feeder], model.feeders[feeder].load_mw);
+  }
+  return ratio;
+}
+
 /// An untrusted feeder follows the trusted ones of its zone, or else those of the whole grid. With
-/// none, it keeps its last good value. Returns the ratio of the whole grid.
-LoadRatio substitute_feeders(const GridModel& model, std::vector<PointState>& feeders) {
-  LoadRatio grid_ratio;
+/// none, it keeps its last good value.
+void substitute_feeders(const GridModel& model, const LoadRatio& grid_ratio,
+                        std::vector<PointState>& feeders) {
   std::vector<LoadRatio> zone_ratios(model.zones.size());
   for (FeederId feeder = 0; feeder < feeders.size(); ++feeder) {
-    grid_ratio.add(feeders[feeder], model.feeders[feeder].load_mw);
     zone_ratios[model.get_feeder_zone(feeder)].add(feeders[feeder], model.feeders[feeder].load_mw);
   }
   for (FeederId feeder = 0; feeder < feeders.size() && grid_ratio.is_known(); ++feeder) {
@@ -42,7 +49,13 @@ LoadRatio substitute_feeders(const GridModel& model, std::vector<PointState>& fe
           (zone_ratio.is_known() ? zone_ratio : grid_ratio).scale(model.feeders[feeder].load_mw);
     }
   }
-  return grid_ratio;
+}
+
+/// A unit follows the load, and an interconnector keeps its schedule.
+float compute_nominal_output_mw(const Generator& generator, const LoadRatio& load_ratio) {
+  return !generator.is_interconnector && load_ratio.is_known()
+             ? load_ratio.scale(generator.output_mw)
+             : static_cast<float>(generator.output_mw);
 }
 
 /// An untrusted unit gets the higher of its last good value and its nominal output at the present
@@ -50,12 +63,9 @@ LoadRatio substitute_feeders(const GridModel& model, std::vector<PointState>& fe
 void substitute_generators(const GridModel& model, const LoadRatio& load_ratio,
                            std::vector<PointState>& generators) {
   for (std::size_t index = 0; index < generators.size(); ++index) {
-    const Generator& generator = model.generators[index];
     PointState& state = generators[index];
     if (!state.is_trusted && state.is_closed) {
-      const bool follows_load = !generator.is_interconnector && load_ratio.is_known();
-      state.mw = std::max(state.mw, follows_load ? load_ratio.scale(generator.output_mw)
-                                                 : static_cast<float>(generator.output_mw));
+      state.mw = std::max(state.mw, compute_nominal_output_mw(model.generators[index], load_ratio));
     }
   }
 }
@@ -101,7 +111,9 @@ void report_topology_changes(std::string_view name, const std::vector<Element>& 
 void complete_snapshot(const GridModel& model, std::span<const PointState> from_ends,
                        std::span<const PointState> to_ends, std::span<const PointState> frequencies,
                        std::span<const ContingencyId> open_relays, GridSnapshot& snapshot) {
-  substitute_generators(model, substitute_feeders(model, snapshot.feeders), snapshot.generators);
+  const LoadRatio load_ratio = compute_grid_ratio(model, snapshot.feeders);
+  substitute_feeders(model, load_ratio, snapshot.feeders);
+  substitute_generators(model, load_ratio, snapshot.generators);
   std::ranges::transform(from_ends, to_ends, std::back_inserter(snapshot.branches),
                          merge_branch_ends);
   for (const ContingencyId id : open_relays) {
@@ -115,6 +127,15 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
   snapshot.frequency_hz = compute_median_hz(model, frequencies);
   report_topology_changes("branch", model.branches, snapshot.branches, snapshot.alarms);
   report_topology_changes("generator", model.generators, snapshot.generators, snapshot.alarms);
+}
+
+double estimate_returning_supply_mw(const GridModel& model, const GridSnapshot& snapshot,
+                                    const Contingency& contingency) {
+  if (contingency.kind == ContingencyKind::line) {
+    return 0;
+  }
+  return std::max(0.0F, compute_nominal_output_mw(model.generators[contingency.element],
+                                                  compute_grid_ratio(model, snapshot.feeders)));
 }
 
 }  // namespace ras

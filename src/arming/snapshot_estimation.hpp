@@ -13,4 +13,8 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
                        std::span<const PointState> to_ends, std::span<const PointState> frequencies,
                        std::span<const ContingencyId> open_relays, GridSnapshot& snapshot);
 
+/// The supply that an element that is out of service would carry after its return; 0 for a line.
+double estimate_returning_supply_mw(const GridModel& model, const GridSnapshot& snapshot,
+                                    const Contingency& contingency);
+
 }  // namespace ras

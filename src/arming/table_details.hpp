@@ -61,12 +61,15 @@ struct TableDetails {
   std::vector<ArmingAlarm> alarms;
   /// Every set of up to this many contingencies is secure or alarmed.
   std::uint32_t max_verified_size = 0;
+  /// The shed feeders that close at this table's activation, in ascending order. feeder_kw has
+  /// their expected load.
+  std::vector<FeederId> reclosing_feeders;
 
   bool operator==(const TableDetails&) const = default;
   RAS_FIELDS(feeder_kw, unavailable_feeders, zone_sheddable_mw, zone_costs, generator_mw,
              open_generators, open_branches, contingencies, constraints, alarmed_cases,
              verified_case_count, balance_headroom_mw, import_mw, safe_import_limit_mw, alarms,
-             max_verified_size)
+             max_verified_size, reclosing_feeders)
 };
 
 struct ComputedTable {

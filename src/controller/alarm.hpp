@@ -26,12 +26,13 @@ inline constexpr std::string_view unknown_event = "unknown_event";
 inline constexpr std::string_view shed_incomplete = "shed_incomplete";
 inline constexpr std::string_view breaker_failed = "breaker_failed";
 inline constexpr std::string_view entry_insecure = "entry_insecure";
+inline constexpr std::string_view table_outdated = "table_outdated";
 /// The order gives the IEC 104 addresses: append only.
 inline constexpr std::array all = {
-    no_quorum,          recovering,         peer_lost,          disk_failure,
-    clock_suspect,      table_stale,        table_disagreement, node_silent,
-    detector_side_lost, detector_site_lost, plane_lost,         mixed_versions,
-    unknown_event,      shed_incomplete,    breaker_failed,     entry_insecure};
+    no_quorum,      recovering,         peer_lost,     disk_failure,       clock_suspect,
+    table_stale,    table_disagreement, node_silent,   detector_side_lost, detector_site_lost,
+    plane_lost,     mixed_versions,     unknown_event, shed_incomplete,    breaker_failed,
+    entry_insecure, table_outdated};
 }  // namespace alarm_names
 
 struct Alarm {

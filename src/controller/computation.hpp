@@ -17,7 +17,7 @@ struct ComputationResult {
   ComputationKind kind = ComputationKind::table;
   /// What to propose; absent for a follower's table.
   std::optional<LogCommand> command;
-  /// A follower's own table, to check the leader's against.
+  /// Of a table: a follower checks the leader's against them, and the leader the grid.
   std::optional<TableDetails> details;
 };
 

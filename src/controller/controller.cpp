@@ -117,7 +117,8 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   field_monitor_.advance(now);
   makeup_planner_.advance(now);
   reconciler_.advance(now);
-  if (alarm_updates_.try_acquire(now)) {
+  const bool has_deviation_changed = consensus_.is_caught_up && table_monitor_.advance(now);
+  if (alarm_updates_.try_acquire(now) || has_deviation_changed) {
     update_alarms(monotonic);
   }
   if (!was_armed_ && is_armed(now)) {
@@ -170,6 +171,9 @@ void Controller::update_alarms(Duration monotonic) {
   }
   if (auto difference = scheduler_.get_disagreement()) {
     add_alarm(alarms, alarm_names::table_disagreement, "", std::move(*difference));
+  }
+  if (const auto& deviation = table_monitor_.get_deviation()) {
+    add_alarm(alarms, alarm_names::table_outdated, "", *deviation);
   }
   if (coverage_.is_mostly_silent()) {
     add_alarm(alarms, arming_alarm_names[static_cast<std::size_t>(ArmingAlarmKind::shortfall)], "",

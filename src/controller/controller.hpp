@@ -18,6 +18,7 @@
 #include "controller/order_dispatcher.hpp"
 #include "controller/request_broker.hpp"
 #include "controller/table_distributor.hpp"
+#include "controller/table_monitor.hpp"
 #include "controller/table_scheduler.hpp"
 #include "controller/target_tracker.hpp"
 #include "controller/telemetry_coverage.hpp"
@@ -143,9 +144,12 @@ class Controller {
   ConfirmationIntake intake_{context_, registry_};
   MakeupPlanner makeup_planner_{context_, registry_};
   LedgerReconciler reconciler_{context_};
-  OrderDispatcher dispatcher_{context_, registry_};
+  DetailsCache details_cache_;
+  RestorationPlanner restorations_{context_, registry_, details_cache_};
+  OrderDispatcher dispatcher_{context_, registry_, restorations_};
   TelemetryCoverage coverage_{context_};
-  TableScheduler scheduler_{context_, registry_};
+  TableScheduler scheduler_{context_, registry_, restorations_, details_cache_};
+  TableMonitor table_monitor_{context_, registry_, restorations_, details_cache_};
   TableDistributor distributor_;
   FieldMonitor field_monitor_;
   RequestBroker broker_{context_, registry_};

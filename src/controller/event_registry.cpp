@@ -173,15 +173,17 @@ void EventRegistry::count_events_before(TimePoint time, OperationCounts& counts)
 }
 
 bool EventRegistry::is_episode_open(TimePoint now) const {
-  const History& history = context_.get_history();
-  const TablePointer active = history.find_active_table(now);
+  return !are_events_covered(context_.get_history().find_active_table(now).get());
+}
+
+bool EventRegistry::are_events_covered(const StoredTable* table) const {
   const auto is_open = [&](const EventRecord& event) {
     return !event.id.is_test &&
-           (!active || !is_covered(active->image.header.covered_counts, event.id));
+           (table == nullptr || !is_covered(table->image.header.covered_counts, event.id));
   };
-  const auto latest = history.get_episodes(1);
-  return std::ranges::any_of(log_.get_events(), is_open) ||
-         std::ranges::any_of(latest | std::views::join, is_open, &StoredEvent::record);
+  const auto latest = context_.get_history().get_episodes(1);
+  return std::ranges::none_of(log_.get_events(), is_open) &&
+         std::ranges::none_of(latest | std::views::join, is_open, &StoredEvent::record);
 }
 
 }  // namespace ras

@@ -50,6 +50,8 @@ class EventRegistry {
   void count_events_before(TimePoint time, OperationCounts& counts) const;
   /// Whether the active table fails to cover some known or stored real event.
   bool is_episode_open(TimePoint now) const;
+  /// Whether the table, which may be null, covers every known or stored real event.
+  bool are_events_covered(const StoredTable* table) const;
 
  private:
   struct Claim {

@@ -13,7 +13,10 @@ namespace {
 constexpr std::size_t max_orders_per_tick = 48;
 constexpr std::size_t max_feeders_per_order = 128;
 constexpr Duration trip_follower_delay = 600ms;
-constexpr Duration close_follower_delay = 1500ms;
+/// A substation holds a close order until its table activates. By this long before, the push has
+/// ended, and there is time for three rounds.
+constexpr Duration close_order_lead = 850ms;
+constexpr Duration close_follower_delay = 450ms;
 /// A close order that is delayed or replayed beyond this time is void.
 constexpr Duration close_order_life = 1s;
 
@@ -39,7 +42,7 @@ void OrderDispatcher::advance(TimePoint now) {
       queue_exclusions(now);
       send_test_order(now);
     }
-    if (close_rounds_.try_acquire(now)) {
+    if (close_rounds_.is_due(now)) {
       queue_close_orders(now);
     }
   }
@@ -97,36 +100,20 @@ void OrderDispatcher::queue_exclusions(TimePoint now) {
 }
 
 void OrderDispatcher::queue_close_orders(TimePoint now) {
-  const auto latest_episode = context_.get_history().get_episodes(1);
-  const TimePoint latest_event_at =
-      latest_episode.empty() ? TimePoint{} : latest_episode.back().back()->record.detected_at;
-  auto restorations = context_.state.get_orders().restorations;
-  std::erase_if(restorations, [&](const auto& restoration) {
-    const TimePoint issued_at = restoration.second;
-    return now >= issued_at + restoration_life || issued_at < latest_event_at ||
-           !has_started(issued_at, close_follower_delay, now);
-  });
-  const TablePointer active = context_.get_history().find_active_table(now);
-  if (restorations.empty() || !active || registry_.is_episode_open(now)) {
-    return;
-  }
-  std::map<TimePoint, std::vector<FeederId>> feeders_by_restoration;
-  for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
-    const auto restoration = entry.is_shed()
-                                 ? restorations.find(context_.model.get_feeder_zone(feeder))
-                                 : restorations.end();
-    if (restoration != restorations.end() && entry.opened_at < restoration->second &&
-        !context_.is_shown_closed(feeder, entry.opened_at + timing::event_life)) {
-      feeders_by_restoration[restoration->second].push_back(feeder);
+  for (const auto& [table, issued_at, feeders] : restorations_.list_armed_recloses(now)) {
+    // If this is the first table to cover the episode, a substation with a fast clock could close
+    // inside the episode, so the orders wait for the activation itself.
+    const TimePoint due_at = table->image.header.activation_time -
+                             (registry_.is_episode_open(now) ? Duration{} : close_order_lead);
+    if (now >= due_at && has_started(due_at, close_follower_delay, now)) {
+      close_rounds_.restart(now);
+      queue_by_substation({.action = BreakerAction::close,
+                           .cause = TripCause::manual,
+                           .issued_at = issued_at,
+                           .expires_at = now + close_order_life,
+                           .table = table->image.id},
+                          feeders);
     }
-  }
-  for (const auto& [issued_at, feeders] : feeders_by_restoration) {
-    queue_by_substation({.action = BreakerAction::close,
-                         .cause = TripCause::manual,
-                         .issued_at = issued_at,
-                         .expires_at = now + close_order_life,
-                         .table = active->image.id},
-                        feeders);
   }
 }
 

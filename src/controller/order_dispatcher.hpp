@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "controller/event_registry.hpp"
+#include "controller/restoration_planner.hpp"
 
 namespace ras {
 
@@ -11,8 +11,9 @@ namespace ras {
 /// reach a substation that the leader cannot.
 class OrderDispatcher {
  public:
-  OrderDispatcher(const ControllerContext& context, const EventRegistry& registry)
-      : context_(context), registry_(registry) {}
+  OrderDispatcher(const ControllerContext& context, const EventRegistry& registry,
+                  const RestorationPlanner& restorations)
+      : context_(context), registry_(registry), restorations_(restorations) {}
 
   /// Makes the next advance send a new order without waiting for the repeat interval.
   void expedite();
@@ -30,9 +31,10 @@ class OrderDispatcher {
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
+  const RestorationPlanner& restorations_;
   std::deque<OutgoingMessage> queue_;
   RateLimit trip_rounds_{250ms};
-  RateLimit close_rounds_{500ms};
+  RateLimit close_rounds_{250ms};
   bool is_expedited_ = false;
 };
 

@@ -14,6 +14,10 @@ constexpr std::size_t max_name_size = 256;
 constexpr std::size_t max_comment_size = 2048;
 /// The substations report on a test well within this time of its detection.
 constexpr Duration test_duration = 500ms;
+/// By then every target of an event has its final status, a first make-up has been ordered, and
+/// the next snapshot covers the event.
+constexpr Duration restoration_delay = 1s;
+static_assert(restoration_delay > timing::settling_time);
 
 void check_text(std::string_view field, const std::string& text, std::size_t min_size,
                 std::size_t max_size) {
@@ -59,8 +63,8 @@ CommandResult decide_manual_shed(const ControllerContext& context, const ShedMan
 
 CommandResult decide_restoration(const ControllerContext& context, const EventRegistry& registry,
                                  const RestoreFeeders& restoration, TimePoint now) {
-  if (registry.is_episode_open(now)) {
-    return refuse("the episode is open: no active version covers all of its events yet");
+  if (registry.has_event_within(restoration_delay, now)) {
+    return refuse("the episode is open: its latest event is still being shed");
   }
   if (std::ranges::any_of(context.state.get_orders().trips,
                           [&](const TripOrder& order) { return now < order.expires_at; })) {

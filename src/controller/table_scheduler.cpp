@@ -2,6 +2,7 @@
 
 #include "arming/compute_table.hpp"
 #include "arming/explain.hpp"
+#include "arming/table_deviation.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -10,6 +11,11 @@ namespace {
 /// A new leader still takes a slot this close to its activation: a table that is a little late
 /// only makes events wait for their hold, while none for another period ages the one in use.
 constexpr Duration min_snapshot_lead = 600ms;
+/// A table that is ready sooner waits until this long before its activation, and is computed again
+/// if the grid has changed. The rest is for the commit, the push, repairs and the settlement.
+constexpr Duration proposal_lead = 1100ms;
+/// A snapshot can fall in the middle of a change, which shows once more samples have arrived.
+constexpr Duration min_review_delay = 100ms;
 /// Two snapshots further apart than this are not of the same grid.
 constexpr Duration max_comparable_skew = 200ms;
 /// An event between two controllers' snapshots makes them differ once.
@@ -43,11 +49,12 @@ void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
   }
   const TablePointer newest = context_.get_history().find_newest_table();
   if (newest && (!newest_ || newest_->snapshot_time != newest->image.id.snapshot_time)) {
-    newest_ = {newest->image.id.snapshot_time, decode_stored_details(*newest)};
+    newest_ = {newest->image.id.snapshot_time, details_cache_.get_details(*newest)};
     highest_version_ = std::max(highest_version_, newest->image.id.version);
   }
   compare_with_leader();
-  if (has_good_inputs && !is_computing_table_) {
+  review_candidate(now);
+  if (has_good_inputs && !is_computing_table_ && !candidate_) {
     start_table(now);
   }
   if (context_.consensus.is_ready_leader && !is_computing_default_) {
@@ -67,9 +74,14 @@ void TableScheduler::start_table(TimePoint now) {
   if (lead > timing::snapshot_lead || lead < min_snapshot_lead || is_started || is_committed) {
     return;
   }
+  start_computation(slot);
+}
+
+void TableScheduler::start_computation(const Slot& slot) {
   slot_ = slot;
   is_computing_table_ = true;
-  latest_snapshot_ = std::make_shared<const GridSnapshot>(context_.telemetry.take_snapshot(now));
+  latest_snapshot_ =
+      std::make_shared<const GridSnapshot>(restorations_.take_planned_snapshot(slot.snapshot_time));
   if (slot.term != 0) {
     context_.outbox.computations.push_back(make_proposal(slot));
     return;
@@ -98,10 +110,11 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
            local_default = history.default_table, id,
            header = std::move(header)](std::size_t thread_count) {
             const ComputedTable credited = decode_stored_table(*local_default);
-            const ComputedTable computed = compute_table(model, *snapshot, settings->settings,
-                                                         {&credited.table, thread_count});
-            return ComputationResult{.command = CommitTable{make_stored_table(computed, id, header,
-                                                                              settings->revision)}};
+            ComputedTable computed = compute_table(model, *snapshot, settings->settings,
+                                                   {&credited.table, thread_count});
+            StoredTable stored = make_stored_table(computed, id, header, settings->revision);
+            return ComputationResult{.command = CommitTable{std::move(stored)},
+                                     .details = std::move(computed.details)};
           }};
 }
 
@@ -142,14 +155,51 @@ void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
   }
   is_computing_table_ = false;
   computation_time_ = now - slot_.snapshot_time;
-  if (result.details) {
-    own_ = {slot_.snapshot_time, std::move(*result.details)};
-  } else if (context_.consensus.is_ready_leader && context_.consensus.term == slot_.term &&
-             computation_time_ < timing::table_life - timing::table_period) {
-    reserve_version(std::get<CommitTable>(*result.command).table.image.id.version);
-    context_.outbox.proposals.push_back(std::move(*result.command));
-    difference_count_ = 0;
+  if (result.command) {
+    candidate_ = std::move(result);
+    review_candidate(now);
+  } else {
+    own_ = {slot_.snapshot_time, std::make_shared<const TableDetails>(std::move(*result.details))};
   }
+}
+
+bool TableScheduler::is_leading_slot() const {
+  return context_.consensus.is_ready_leader && context_.consensus.term == slot_.term;
+}
+
+bool TableScheduler::can_recompute(TimePoint now) const {
+  // An event changes the grid too, but its episode keeps the earlier table.
+  const TimePoint covered_until =
+      slot_.activation_time - timing::snapshot_lead - timing::settling_time;
+  return now >= slot_.snapshot_time &&
+         now + computation_time_ + min_snapshot_lead <= slot_.activation_time &&
+         !registry_.has_event_within(now - covered_until, now);
+}
+
+void TableScheduler::review_candidate(TimePoint now) {
+  if (!is_leading_slot() ||
+      now - slot_.snapshot_time >= timing::table_life - timing::table_period) {
+    candidate_.reset();
+  }
+  if (!candidate_) {
+    return;
+  }
+  if (can_recompute(now)) {
+    if (now <
+        std::max(slot_.activation_time - proposal_lead, slot_.snapshot_time + min_review_delay)) {
+      return;
+    }
+    if (describe_deviation(context_.model, *candidate_->details, now - slot_.snapshot_time,
+                           restorations_.take_planned_snapshot(now))) {
+      candidate_.reset();
+      start_computation({slot_.activation_time, now, slot_.term});
+      return;
+    }
+  }
+  LogCommand command = std::move(*std::exchange(candidate_, std::nullopt)->command);
+  reserve_version(std::get<CommitTable>(command).table.image.id.version);
+  context_.outbox.proposals.push_back(std::move(command));
+  difference_count_ = 0;
 }
 
 void TableScheduler::compare_with_leader() {
@@ -157,7 +207,7 @@ void TableScheduler::compare_with_leader() {
       std::chrono::abs(own_->snapshot_time - newest_->snapshot_time) > max_comparable_skew) {
     return;
   }
-  const auto difference = compare_tables(newest_->details, own_->details);
+  const auto difference = compare_tables(*newest_->details, *own_->details);
   difference_ = difference.value_or("");
   difference_count_ = difference ? difference_count_ + 1 : 0;
   own_.reset();

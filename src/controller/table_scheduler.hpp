@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/event_registry.hpp"
+#include "controller/restoration_planner.hpp"
 
 namespace ras {
 
@@ -12,8 +12,12 @@ ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot&
 /// settings. The leader proposes its tables; a follower checks the leader's against its own.
 class TableScheduler {
  public:
-  TableScheduler(const ControllerContext& context, const EventRegistry& registry)
-      : context_(context), registry_(registry) {}
+  TableScheduler(const ControllerContext& context, const EventRegistry& registry,
+                 RestorationPlanner& restorations, DetailsCache& details_cache)
+      : context_(context),
+        registry_(registry),
+        restorations_(restorations),
+        details_cache_(details_cache) {}
 
   /// has_good_inputs is false while the telemetry or the clock cannot be trusted.
   void advance(bool has_good_inputs, TimePoint now);
@@ -22,7 +26,9 @@ class TableScheduler {
   void reserve_version(Version version);
 
   /// The details of the newest committed version; null if there is none.
-  const TableDetails* get_newest_details() const { return newest_ ? &newest_->details : nullptr; }
+  const TableDetails* get_newest_details() const {
+    return newest_ ? newest_->details.get() : nullptr;
+  }
   /// Present while the leader's tables keep differing from this controller's.
   std::optional<std::string> get_disagreement() const;
   /// Null until a table has been computed.
@@ -39,17 +45,27 @@ class TableScheduler {
 
   struct SlotDetails {
     TimePoint snapshot_time{};
-    TableDetails details;
+    std::shared_ptr<const TableDetails> details;
   };
 
   void start_table(TimePoint now);
+  void start_computation(const Slot& slot);
+  bool is_leading_slot() const;
+  /// Whether a new snapshot could still give a table in time for the slot.
+  bool can_recompute(TimePoint now) const;
+  /// Proposes the candidate once it is due, or computes it again if the grid has changed.
+  void review_candidate(TimePoint now);
   Computation make_proposal(const Slot& slot) const;
   void start_default_table(TimePoint now);
   void compare_with_leader();
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
+  RestorationPlanner& restorations_;
+  DetailsCache& details_cache_;
   Slot slot_;
+  /// The leader's table for slot_, from its computation until its proposal.
+  std::optional<ComputationResult> candidate_;
   bool is_computing_table_ = false;
   bool is_computing_default_ = false;
   /// The last local default that was computed, to propose again if the proposal is lost.

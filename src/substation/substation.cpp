@@ -109,6 +109,9 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
 
 void SubstationNode::process_timer(TimePoint now) {
   evaluate_events(now);
+  if (now >= close_at_) {
+    retry_close_order(now);
+  }
   for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
     confirmations_.add_trip(trip.record, trip.event, now);
     journal_state_.mark_changed(now + journal_delay);
@@ -133,15 +136,12 @@ void SubstationNode::handle_write_result(StoredFile file, bool is_durable, Durat
   set_alarm(FieldAlarm::disk_failure, journal_state_.has_failed() || default_state_.has_failed());
   if (file == StoredFile::journal && is_durable) {
     durable_counts_ = counts_being_written_;
-    const auto order = std::exchange(pending_close_, std::nullopt);
-    if (order && now <= order->expires_at) {
-      execute_close_order(*order, now);
-    }
+    retry_close_order(now);
   }
 }
 
 TimePoint SubstationNode::get_role_deadline() const {
-  return std::min({release_at_, breakers_.get_deadline(), journal_state_.get_deadline(),
+  return std::min({release_at_, close_at_, breakers_.get_deadline(), journal_state_.get_deadline(),
                    default_state_.get_deadline()});
 }
 

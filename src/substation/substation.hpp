@@ -78,6 +78,7 @@ class SubstationNode final : public FieldNode {
   // substation_orders.cpp
   void execute_trip_order(const BreakerOrder& order, TimePoint now);
   void execute_close_order(const BreakerOrder& order, TimePoint now);
+  void retry_close_order(TimePoint now);
 
   const ZoneId own_zone_;
   BreakerBank breakers_;
@@ -96,8 +97,9 @@ class SubstationNode final : public FieldNode {
   /// The events for which a feeder may have been reclosed: the durable counts at the latest close
   /// order or start. Coverage alone does not end a make-up, which can follow the covering table.
   OperationCounts reclosed_counts_;
-  /// A close order that waits for the journal.
+  /// A close order that waits for the journal, or until close_at_ for its table's activation.
   std::optional<BreakerOrder> pending_close_;
+  TimePoint close_at_ = no_deadline;
 
   // Buffers that the trip path reuses.
   std::vector<ContingencyId> contingencies_;

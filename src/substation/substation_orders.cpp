@@ -1,6 +1,7 @@
 // Orders from the controllers: make-up, manual shed and restoration.
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/timing.hpp"
 #include "substation/substation.hpp"
@@ -33,15 +34,33 @@ void SubstationNode::execute_trip_order(const BreakerOrder& order, TimePoint now
   }
 }
 
+void SubstationNode::retry_close_order(TimePoint now) {
+  close_at_ = no_deadline;
+  const auto order = std::exchange(pending_close_, std::nullopt);
+  if (order && now <= order->expires_at) {
+    execute_close_order(*order, now);
+  }
+}
+
 void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint now) {
   const HeldTable* const newest = tables_.find_newest();
   if (newest == nullptr || newest->id < order.table) {
     table_receiver_.request_table(order.table, now);
     return;
   }
-  // Until a covering table is active, a new event would still join the episode.
+  // The order's table is the first one that is computed for closed feeders. The journal is written
+  // while it waits, so that the feeders close at the very activation.
   const HeldTable* const active = tables_.find_active(now);
-  if (active == nullptr) {
+  const bool is_early = active == nullptr || active->id < order.table;
+  const bool is_durable = durable_counts_ == covered_counts_;
+  if (is_early || !is_durable) {
+    const HeldTable* const named = tables_.find(order.table);
+    pending_close_ = order;
+    const TimePoint activation_time = (named != nullptr ? named : newest)->header.activation_time;
+    close_at_ = is_early ? activation_time : no_deadline;
+    if (!is_durable) {
+      journal_state_.mark_changed(now);
+    }
     return;
   }
   const OperationCounts& closed_counts = active->header.covered_counts;
@@ -50,11 +69,6 @@ void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint no
     return !is_covered(closed_counts, event.id) && now < event.detected_at + timing::table_life;
   };
   if (std::ranges::any_of(events_.get_events(), is_open)) {
-    return;
-  }
-  if (durable_counts_ != covered_counts_) {
-    pending_close_ = order;
-    journal_state_.mark_changed(now);
     return;
   }
   reclosed_counts_ = durable_counts_;

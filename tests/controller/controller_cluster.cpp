@@ -204,7 +204,9 @@ ContingencyId ControllerCluster::find_large_contingency(std::size_t rank) const 
   std::vector<std::pair<std::uint32_t, ContingencyId>> sizes;
   sizes.reserve(details.contingencies.size());
   for (ContingencyId id = 0; id < details.contingencies.size(); ++id) {
-    sizes.emplace_back(details.contingencies[id].feeder_count, id);
+    if (grid.is_element_in_service(id)) {
+      sizes.emplace_back(details.contingencies[id].feeder_count, id);
+    }
   }
   std::ranges::sort(sizes, std::greater());
   return sizes.at(rank).second;

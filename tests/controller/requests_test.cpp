@@ -73,7 +73,7 @@ TEST_F(Requests, RestorationIsRepeatedUntilEachBreakerShowsClosed) {
   run_for(4s);
   shed_and_wait_for_cover();
   EXPECT_EQ(execute(get_follower(), RestoreFeeders{}).feeders, targets);
-  run_for(50ms);
+  run_for(2s);
   EXPECT_THAT(get_ordered_feeders(BreakerAction::close), ElementsAreArray(targets));
   for (const FeederId feeder : std::span(targets).subspan(1)) {
     grid.set_feeder_closed(feeder, true);
@@ -89,7 +89,7 @@ TEST_F(Requests, RestorationOfOneZoneEndsAtTheNextEvent) {
   shed_and_wait_for_cover();
   const ZoneId zone = model.get_feeder_zone(targets.front());
   execute(0, RestoreFeeders{zone});
-  run_for(50ms);
+  run_for(2s);
   EXPECT_THAT(
       get_ordered_feeders(BreakerAction::close),
       AllOf(Not(IsEmpty()),

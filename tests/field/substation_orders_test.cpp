@@ -139,6 +139,29 @@ TEST_F(TrippedSubstationTest, RecloseWaitsForCoverageAndDurability) {
   EXPECT_THAT(take_commands(), ElementsAre("0 close"));
 }
 
+TEST_F(TrippedSubstationTest, RecloseIsHeldUntilItsTableActivates) {
+  push_table(6, {{0, 1}});
+  push_table(7, {{0, 1}});
+  deliver(controller, make_close_order(7));
+  finish_writes();
+  finish_writes();
+  advance_to(13'999ms);
+  EXPECT_THAT(take_commands(), IsEmpty());
+  advance_to(14s);
+  EXPECT_THAT(take_commands(), ElementsAre("0 close"));
+}
+
+TEST_F(TrippedSubstationTest, EventVoidsAHeldReclose) {
+  push_table(6, {{0, 1}});
+  push_table(7, {{0, 1}});
+  deliver(controller, make_close_order(7));
+  finish_writes();
+  finish_writes();
+  deliver(detector_a, EventNotice{make_event(1, 6)});
+  advance_to(15s);
+  EXPECT_THAT(take_commands(), Each(Not("0 close")));
+}
+
 TEST_F(TrippedSubstationTest, ClosedEventTripsNothingAfterRestartWithClockSetBack) {
   const Duration event_time = now;
   push_table(7, {{0, 1}});

@@ -1,0 +1,107 @@
+#include "controller/restoration_planner.hpp"
+
+#include "arming/operating_point.hpp"
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+std::vector<ContingencyId> list_lost_elements(const GridModel& model,
+                                              const GridSnapshot& snapshot) {
+  const Topology normal(model);
+  const Topology present = make_operating_point(model, snapshot).topology;
+  std::vector<ContingencyId> lost;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (normal.is_in_service(model.contingencies[id]) &&
+        !present.is_in_service(model.contingencies[id])) {
+      lost.push_back(id);
+    }
+  }
+  return lost;
+}
+
+}  // namespace
+
+std::map<FeederId, TimePoint> RestorationPlanner::list_pending_feeders(TimePoint now) const {
+  const auto latest_episode = context_.get_history().get_episodes(1);
+  const TimePoint latest_event_at =
+      latest_episode.empty() ? TimePoint{} : latest_episode.back().back()->record.detected_at;
+  auto restorations = context_.state.get_orders().restorations;
+  std::erase_if(restorations, [&](const auto& restoration) {
+    const TimePoint issued_at = restoration.second;
+    return now >= issued_at + restoration_life || issued_at < latest_event_at ||
+           registry_.has_event_within(now - issued_at, now);
+  });
+  std::map<FeederId, TimePoint> pending;
+  if (restorations.empty()) {
+    return pending;
+  }
+  for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
+    const auto restoration = entry.is_shed()
+                                 ? restorations.find(context_.model.get_feeder_zone(feeder))
+                                 : restorations.end();
+    if (restoration != restorations.end() && entry.opened_at < restoration->second &&
+        !context_.is_shown_closed(feeder, entry.opened_at + timing::event_life)) {
+      pending.emplace(feeder, restoration->second);
+    }
+  }
+  return pending;
+}
+
+std::vector<FeederId> RestorationPlanner::list_reclosing_feeders(const TablePointer& table) const {
+  return table && registry_.are_events_covered(table.get())
+             ? details_cache_.get_details(*table)->reclosing_feeders
+             : std::vector<FeederId>{};
+}
+
+GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
+  GridSnapshot snapshot = context_.telemetry.take_snapshot(now);
+  estimator_.record_loads(snapshot);
+  std::vector<FeederId> feeders;
+  for (const auto& [feeder, issued_at] : list_pending_feeders(now)) {
+    const SubstationId substation = context_.model.get_feeder_substation(feeder);
+    if (snapshot.substations[substation] == SubstationHealth::healthy &&
+        !context_.is_silent(substation, now)) {
+      feeders.push_back(feeder);
+    }
+  }
+  estimator_.apply_reclose(feeders, snapshot);
+  // A feeder that has failed to close once may close at any time or never, so its load is counted
+  // and it is the last to be armed.
+  for (const FeederId feeder :
+       list_reclosing_feeders(context_.get_history().find_active_table(now))) {
+    if (std::ranges::binary_search(feeders, feeder)) {
+      snapshot.feeders[feeder].is_trusted = false;
+    }
+  }
+  // A second trip of an element restores this table's state only if its shed feeders are still
+  // open. Otherwise the element is left to the local default.
+  if (feeders.empty()) {
+    snapshot.returning_contingencies = list_lost_elements(context_.model, snapshot);
+  }
+  return snapshot;
+}
+
+std::vector<RestorationPlanner::Reclose> RestorationPlanner::list_armed_recloses(
+    TimePoint now) const {
+  std::vector<Reclose> recloses;
+  auto pending = list_pending_feeders(now);
+  if (pending.empty()) {
+    return recloses;
+  }
+  const History& history = context_.get_history();
+  for (const TablePointer& table : {history.find_active_table(now), history.find_newest_table()}) {
+    std::map<TimePoint, std::vector<FeederId>> feeders_by_restoration;
+    for (const FeederId feeder : list_reclosing_feeders(table)) {
+      if (const auto node = pending.extract(feeder)) {
+        feeders_by_restoration[node.mapped()].push_back(feeder);
+      }
+    }
+    for (auto& [issued_at, feeders] : feeders_by_restoration) {
+      recloses.push_back({table, issued_at, std::move(feeders)});
+    }
+  }
+  return recloses;
+}
+
+}  // namespace ras

@@ -1,0 +1,46 @@
+#pragma once
+
+// A restoration is armed before it is carried out. The next table is computed for the grid with
+// the feeders closed and lists them, and each substation closes them at that table's activation.
+// So the feeders are open for as long as the table in force has them open, and no longer.
+
+#include "arming/reclose_estimator.hpp"
+#include "controller/details_cache.hpp"
+#include "controller/event_registry.hpp"
+
+namespace ras {
+
+class RestorationPlanner {
+ public:
+  /// The feeders of one restoration that close at the activation of one table.
+  struct Reclose {
+    TablePointer table;
+    TimePoint issued_at{};
+    std::vector<FeederId> feeders;
+  };
+
+  RestorationPlanner(const ControllerContext& context, const EventRegistry& registry,
+                     DetailsCache& details_cache)
+      : context_(context),
+        registry_(registry),
+        details_cache_(details_cache),
+        estimator_(context.model) {}
+
+  /// The grid that the next table must secure: the measured one, after the pending restorations.
+  GridSnapshot take_planned_snapshot(TimePoint now);
+  /// The pending feeders that the active or the next table is computed for.
+  std::vector<Reclose> list_armed_recloses(TimePoint now) const;
+
+ private:
+  /// The feeders that are ordered to close and do not show closed, with the time of that order.
+  std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
+  /// Empty for a null table, or one that a later event has overtaken.
+  std::vector<FeederId> list_reclosing_feeders(const TablePointer& table) const;
+
+  const ControllerContext& context_;
+  const EventRegistry& registry_;
+  DetailsCache& details_cache_;
+  RecloseEstimator estimator_;
+};
+
+}  // namespace ras

@@ -1,0 +1,68 @@
+#include "controller/table_monitor.hpp"
+
+#include <fmt/core.h>
+
+#include "arming/table_deviation.hpp"
+#include "protocol/timing.hpp"
+#include "table/episode_entry.hpp"
+
+namespace ras {
+namespace {
+
+/// A substation closes its feeders unless it has heard of an event, so an event that is still on
+/// its way at the activation meets closed feeders with the earlier table. Two comparisons fit in
+/// this time before that window.
+constexpr Duration reclose_warning_time = timing::arrival_bound + 200ms;
+
+}  // namespace
+
+bool TableMonitor::advance(TimePoint now) {
+  // While a shed settles, the telemetry is a mix of the states before and after it.
+  if (!comparisons_.try_acquire(now) || registry_.has_event_within(timing::settling_time, now)) {
+    return false;
+  }
+  std::optional<std::string> deviation = compare_with_grid(now);
+  // A difference counts once it is seen twice: an event's telemetry can overtake its notice.
+  if (!std::exchange(was_different_, deviation.has_value()) && !deviation_) {
+    deviation.reset();
+  }
+  if (!deviation) {
+    deviation = describe_imminent_reclose(now);
+  }
+  return std::exchange(deviation_, deviation).has_value() != deviation.has_value();
+}
+
+std::optional<std::string> TableMonitor::compare_with_grid(TimePoint now) const {
+  const History& history = context_.get_history();
+  TablePointer table = history.find_active_table(now);
+  std::vector<ContingencyId> contingencies;
+  const EventLog& log = registry_.get_log();
+  if (registry_.is_episode_open(now) && !log.get_events().empty()) {
+    const auto episode = log.find_episode(log.get_events().back().id);
+    table = history.find_table(episode.front().pin);
+    list_contingencies(episode, contingencies);
+  }
+  // The local default is in force after a table's life.
+  if (!table || now > table->image.id.snapshot_time + timing::table_life) {
+    return std::nullopt;
+  }
+  const auto deviation = describe_deviation(context_.model, *details_cache_.get_details(*table),
+                                            now - table->image.id.snapshot_time,
+                                            context_.telemetry.take_snapshot(now), contingencies);
+  return deviation ? std::optional(fmt::format("{} since the snapshot of version {}", *deviation,
+                                               table->image.id.version))
+                   : std::nullopt;
+}
+
+std::optional<std::string> TableMonitor::describe_imminent_reclose(TimePoint now) const {
+  for (const auto& reclose : restorations_.list_armed_recloses(now)) {
+    const Duration lead = reclose.table->image.header.activation_time - now;
+    if (lead >= Duration{} && lead <= reclose_warning_time) {
+      return fmt::format("shed feeders are about to close, at the activation of version {}",
+                         reclose.table->image.id.version);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace ras

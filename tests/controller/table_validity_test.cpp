@@ -1,0 +1,159 @@
+// Whether the table in force describes the grid, across restorations and load steps.
+
+#include "protocol/timing.hpp"
+#include "table/entry.hpp"
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class TableValidity : public ControllerCluster {
+ protected:
+  void SetUp() override { run_until_armed(); }
+
+  /// Runs until the time at which the next activation is this far away.
+  void run_until_lead(Duration lead) {
+    const Duration phase = (get_now().time_since_epoch() + lead) % timing::table_period;
+    run_for(timing::table_period - phase);
+  }
+
+  ComputedTable get_active_table() const {
+    return decode_stored_table(*get_history().find_active_table(get_now()));
+  }
+
+  /// Sheds for the largest contingency, and runs until a table covers it.
+  ContingencyId shed_largest() {
+    const ContingencyId contingency = find_large_contingency();
+    open_targets(trip_contingency(contingency));
+    run_for(200ms);
+    run_until([&] { return !get_view(get_leader())->status.is_episode_open; });
+    return contingency;
+  }
+
+  void close_feeders(std::span<const FeederId> feeders) {
+    for (const FeederId feeder : feeders) {
+      grid.set_feeder_closed(feeder, true);
+    }
+  }
+
+  double compute_load_error(const TableDetails& details, std::span<const FeederId> feeders) const {
+    double load_mw = 0;
+    for (const FeederId feeder : feeders) {
+      load_mw += grid.get_feeder_load_mw(feeder);
+    }
+    return std::abs(get_total_mw(details, feeders) / load_mw - 1);
+  }
+
+  bool is_outdated() { return has_alarm(get_follower(), alarm_names::table_outdated); }
+};
+
+TEST_F(TableValidity, CloseOrdersNameATableThatArmsTheRestoredGrid) {
+  const ContingencyId contingency = shed_largest();
+  grid.restore_element(contingency);
+  grid.step_load(5);
+  execute(0, RestoreFeeders{});
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  const TablePointer next = get_history().find_newest_table();
+  EXPECT_GT(next->image.header.activation_time, get_now());
+  EXPECT_THAT(nodes[get_leader()].record.get_messages<BreakerOrder>(),
+              Each(Field(&BreakerOrder::table, next->image.id)));
+
+  run_for(next->image.header.activation_time - get_now());
+  close_feeders(targets);
+  const ComputedTable active = get_active_table();
+  EXPECT_EQ(active.details.reclosing_feeders, targets);
+  EXPECT_LT(compute_load_error(active.details, targets), 0.01);
+  EXPECT_THAT(get_test_entry(active.table, contingency),
+              Contains(AnyOfArray(targets)).Times(Gt(targets.size() * 8 / 10)));
+  EXPECT_THAT(active.details.alarms,
+              Each(Field(&ArmingAlarm::kind, Ne(ArmingAlarmKind::flow_mismatch))));
+  run_for(500ms);
+  EXPECT_FALSE(is_outdated());
+}
+
+TEST_F(TableValidity, FirstCoveringTableCarriesAnEarlyRestoration) {
+  run_until_lead(1900ms);
+  const ContingencyId contingency = find_large_contingency();
+  open_targets(trip_contingency(contingency));
+  run_for(1100ms);
+  grid.restore_element(contingency);
+  EXPECT_EQ(execute(0, RestoreFeeders{}).status, CommandStatus::committed);
+  run_until([&] { return !get_view(get_leader())->status.is_episode_open; });
+  EXPECT_EQ(get_active_table().details.reclosing_feeders, targets);
+}
+
+TEST_F(TableValidity, FeedersThatFailedToCloseAreAlarmedAndNoLongerArmed) {
+  const ContingencyId contingency = shed_largest();
+  grid.restore_element(contingency);
+  execute(0, RestoreFeeders{});
+  run_for(5s);
+  EXPECT_TRUE(is_outdated());
+  EXPECT_THAT(get_test_entry(get_active_table().table, contingency),
+              AllOf(Not(IsEmpty()), Each(Not(AnyOfArray(targets)))));
+}
+
+TEST_F(TableValidity, SilentSubstationIsRestoredOnceItIsHeard) {
+  shed_largest();
+  silent_substations = {get_substation(targets.front()).index};
+  run_for(1s);
+  execute(0, RestoreFeeders{});
+  run_for(4s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close),
+              AllOf(Not(IsEmpty()), Not(Contains(targets.front()))));
+  silent_substations = {};
+  run_for(3s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), Contains(targets.front()));
+}
+
+TEST_F(TableValidity, LostUnitIsArmedOnOtherFeedersForASecondTrip) {
+  const double entry_mw =
+      get_active_table().details.contingencies[find_large_contingency()].armed_mw;
+  const ContingencyId contingency = shed_largest();
+  const ComputedTable active = get_active_table();
+  const std::vector<FeederId> entry = get_entry(active.table, std::array{contingency});
+  EXPECT_THAT(entry, Each(Not(AnyOfArray(targets))));
+  EXPECT_GT(get_total_mw(active.details, entry), 0.95 * entry_mw);
+}
+
+TEST_F(TableValidity, LoadStepJustAfterTheSnapshotIsInTheSameSlotsTable) {
+  run_until_lead(timing::snapshot_lead - 50ms);
+  grid.step_load(-8);
+  run_for(timing::snapshot_lead);
+  const ComputedTable active = get_active_table();
+  EXPECT_LT(
+      compute_load_error(active.details, get_test_entry(active.table, find_large_contingency())),
+      0.01);
+}
+
+TEST_F(TableValidity, LoadStepIsAlarmedUntilATableHasIt) {
+  run_until_lead(900ms);
+  grid.step_load(2);
+  run_for(500ms);
+  EXPECT_TRUE(is_outdated());
+  run_for(2300ms);
+  EXPECT_TRUE(is_outdated());
+  run_for(300ms);
+  EXPECT_FALSE(is_outdated());
+}
+
+TEST_F(TableValidity, ReturnOfAnElementIsAlarmed) {
+  const ContingencyId contingency = shed_largest();
+  grid.restore_element(contingency);
+  run_for(500ms);
+  EXPECT_TRUE(is_outdated());
+}
+
+TEST_F(TableValidity, DriftAndAnEpisodeRaiseNoAlarm) {
+  for (int step = 0; step < 1400; ++step) {
+    if (step == 700) {
+      open_targets(trip_contingency(find_large_contingency()));
+    }
+    run_for(50ms);
+    ASSERT_FALSE(is_outdated()) << "step " << step;
+  }
+}
+
+}  // namespace
+}  // namespace ras

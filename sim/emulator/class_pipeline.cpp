@@ -66,7 +66,7 @@ void ClassPipeline::run_ingress(Ingress& ingress) {
     // While this thread sleeps, a sender does not pay for waking it.
     if (datagrams.size() < ingress_batch_size) {
       std::this_thread::sleep_for(policy_.is_batched()
-                                      ? policy_.batch_period
+                                      ? policy_.batch_period + (trunk_ ? policy_.trunk_delay : 0us)
                                       : std::min<Duration>(model->get_min_delay() / 10, 1ms));
     }
   });
@@ -95,9 +95,8 @@ std::shared_ptr<const Packet> ClassPipeline::admit_datagram(
     counters.link_queue_drops.add();
     return nullptr;
   }
-  return std::make_shared<const Packet>(
-      Packet{number, source->plane, target->destination, *departure,
-             Bytes(datagram.payload.begin(), datagram.payload.end()), model});
+  return share_packet(
+      {number, source->plane, target->destination, *departure, datagram.payload, model});
 }
 
 void ClassPipeline::submit_to_shards(const Packets& packets) {
@@ -137,7 +136,7 @@ void ClassPipeline::replay_packets(Duration age) {
     const AddressPlan& plan = network_.config.plan;
     departure +=
         time_per_delivery * (is_for_everyone ? plan.get_node_count() : plan.controller_count);
-    packet = std::make_shared<const Packet>(std::move(copy));
+    packet = share_packet(std::move(copy));
   }
   submit_to_shards(packets);
 }

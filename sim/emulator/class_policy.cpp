@@ -26,8 +26,13 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
     return {traffic_class,           1, scale_threads(4, 16), 1ms, control_network_priority,
             control_network_priority};
   }
-  return {traffic_class, scale_threads(16, 4),       scale_threads(6, 5),
-          1ms,           telemetry_network_priority, telemetry_network_priority};
+  return {traffic_class,
+          scale_threads(16, 4),
+          scale_threads(4, 5),
+          1ms,
+          telemetry_network_priority,
+          telemetry_network_priority,
+          2ms};
 }
 
 bool configure_thread(const ClassPolicy& policy, std::string_view job, int priority) {

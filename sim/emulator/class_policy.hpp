@@ -14,6 +14,9 @@ struct ClassPolicy {
   Duration batch_period{};
   int ingress_priority = 0;
   int shard_priority = 0;
+  /// In a run on several hosts, a batched ingress waits this much longer between reads, so that
+  /// fewer datagrams cross the real network. It counts toward the modelled delay.
+  Duration trunk_delay{};
 
   bool is_batched() const { return batch_period > 0us; }
   /// A node's protection traffic stays on one core. Otherwise the planes are split, since all the

@@ -13,10 +13,14 @@ struct Packet {
   std::size_t plane = 0;
   Destination destination;
   LinkTime departure{};
-  Bytes payload;
+  /// The owner of a shared Packet also owns these bytes.
+  ByteView payload;
   /// The network when the packet was sent.
   std::shared_ptr<const NetworkModel> model;
 };
+
+/// Copies the packet and its payload.
+std::shared_ptr<const Packet> share_packet(Packet packet);
 
 /// One copy of a packet on its way to one node.
 struct Delivery {

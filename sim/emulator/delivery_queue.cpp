@@ -1,7 +1,5 @@
 #include "sim/emulator/delivery_queue.hpp"
 
-#include <algorithm>
-
 #include "sim/emulator/random_bits.hpp"
 
 namespace ras::sim {
@@ -26,12 +24,11 @@ double DeliveryQueue::draw_fraction() {
 }
 
 void DeliveryQueue::push(Delivery delivery) {
-  if (heap_.size() >= max_delivery_count) {
+  if (calendar_.get_size() >= max_delivery_count) {
     counters_.overload_drops.add();
     return;
   }
-  heap_.push_back(std::move(delivery));
-  std::ranges::push_heap(heap_, std::greater(), &Delivery::due);
+  calendar_.push(std::move(delivery));
 }
 
 void DeliveryQueue::add(const std::shared_ptr<const Packet>& packet, std::uint32_t destination) {
@@ -71,10 +68,8 @@ bool DeliveryQueue::cross_downlink(Delivery& delivery) {
 // A packet enters the link's queue only when it could have left an idle link, so that the usual
 // case takes one timer and not two.
 void DeliveryQueue::take_due(LinkTime now, std::size_t max_count, std::vector<Delivery>& due) {
-  while (!heap_.empty() && heap_.front().due <= now && due.size() < max_count) {
-    std::ranges::pop_heap(heap_, std::greater(), &Delivery::due);
-    Delivery delivery = std::move(heap_.back());
-    heap_.pop_back();
+  while (calendar_.get_earliest_time() <= now && due.size() < max_count) {
+    Delivery delivery = calendar_.pop_earliest();
     if (!delivery.has_crossed_link && !cross_downlink(delivery)) {
       continue;
     }
@@ -87,7 +82,7 @@ void DeliveryQueue::take_due(LinkTime now, std::size_t max_count, std::vector<De
 }
 
 LinkTime DeliveryQueue::get_deadline() const {
-  return heap_.empty() ? LinkTime::max() : heap_.front().due;
+  return calendar_.get_earliest_time();
 }
 
 }  // namespace ras::sim

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sim/emulator/counters.hpp"
-#include "sim/emulator/delivery.hpp"
+#include "sim/emulator/delivery_calendar.hpp"
 
 namespace ras::sim {
 
@@ -33,7 +33,7 @@ class DeliveryQueue {
   AccessLinks& downlinks_;
   Counters& counters_;
   std::uint64_t random_key_;
-  std::vector<Delivery> heap_;
+  DeliveryCalendar calendar_;
 };
 
 }  // namespace ras::sim

@@ -42,7 +42,7 @@ OutgoingDatagram DeliverySender::join_deliveries(std::span<const Delivery> deliv
   }
   const std::size_t begin = joined_payloads_.size();
   for (const Delivery& delivery : deliveries) {
-    const Bytes& payload = delivery.packet->payload;
+    const ByteView payload = delivery.packet->payload;
     joined_payloads_.insert(joined_payloads_.end(), payload.begin(), payload.end());
   }
   return {endpoint, ByteView(joined_payloads_).subspan(begin),

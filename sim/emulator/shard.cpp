@@ -137,9 +137,8 @@ void Shard::replicate_packet(const std::shared_ptr<const Packet>& packet) {
   const std::span<const std::uint32_t> members = find_members(*packet);
   // Each delivery changes its packet's reference count. With a private copy, that cache line does
   // not move between the cores of all the shards.
-  const auto local_packet = members.size() > 1 && !policy_.is_batched()
-                                ? std::make_shared<const Packet>(*packet)
-                                : packet;
+  const auto local_packet =
+      members.size() > 1 && !policy_.is_batched() ? share_packet(*packet) : packet;
   for (const std::uint32_t member : members) {
     if (member != packet->source) {
       queue_.add(local_packet, member);

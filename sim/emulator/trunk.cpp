@@ -3,13 +3,16 @@
 #include <algorithm>
 
 #include "common/codec.hpp"
+#include "common/files.hpp"
 
 namespace ras::sim {
 namespace {
 
-constexpr std::uint32_t trunk_format_version = 1;
-/// Keeps a batch of the largest packets within one UDP datagram.
-constexpr std::size_t max_batch_size = 48;
+constexpr std::uint32_t trunk_format_version = 2;
+/// A batch is sent once it may be this large, so that one more packet always fits in a datagram.
+constexpr std::size_t full_batch_size = 56'000;
+constexpr std::size_t max_packet_header_size = 40;
+constexpr std::size_t receive_buffer_count = 64;
 constexpr int socket_buffer_bytes = 64 << 20;
 
 struct TrunkPacket {
@@ -17,7 +20,7 @@ struct TrunkPacket {
   std::uint32_t plane = 0;
   Destination destination;
   TimePoint departure{};
-  Bytes payload;
+  std::string_view payload;
 
   RAS_FIELDS(source, plane, destination.kind, destination.node, destination.zone, departure,
              payload)
@@ -26,6 +29,8 @@ struct TrunkPacket {
 struct Batch {
   std::uint32_t format_version = trunk_format_version;
   std::vector<TrunkPacket> packets;
+  /// An upper bound, for the sender.
+  std::size_t encoded_size = 0;
 
   RAS_FIELDS(format_version, packets)
 };
@@ -33,6 +38,30 @@ struct Batch {
 /// The wall clock minus the link clock.
 Duration read_clock_offset() {
   return read_wall_clock().time_since_epoch() - read_monotonic_clock();
+}
+
+/// Appends the batch's packets. They share one owner, since allocating each on this thread and
+/// freeing it on a shard's would cost more than everything else.
+void unpack_batch(ByteView datagram, const std::shared_ptr<const NetworkModel>& model,
+                  Duration clock_offset, Trunk::Packets& packets) {
+  const auto owner = std::make_shared<std::pair<Bytes, std::vector<Packet>>>();
+  auto& [bytes, owned_packets] = *owner;
+  bytes.assign(datagram.begin(), datagram.end());
+  const auto batch = decode<Batch>(bytes);
+  if (!batch || batch->format_version != trunk_format_version) {
+    return;
+  }
+  owned_packets.reserve(batch->packets.size());
+  for (const TrunkPacket& packet : batch->packets) {
+    if (packet.source < model->get_plan().get_node_count() && packet.plane < plane_count) {
+      owned_packets.push_back({packet.source, packet.plane, packet.destination,
+                               packet.departure.time_since_epoch() - clock_offset,
+                               as_byte_view(packet.payload), model});
+    }
+  }
+  for (const Packet& packet : owned_packets) {
+    packets.emplace_back(owner, &packet);
+  }
 }
 
 }  // namespace
@@ -80,7 +109,7 @@ void Trunk::forward_packets(const Packets& packets) const {
     if (!batch.packets.empty() && !socket_.send(get_endpoint(host), encode(batch))) {
       unsent_count_ += batch.packets.size();
     }
-    batch.packets.clear();
+    batch = {};
   };
   for (const auto& packet : packets) {
     const auto hosts = remote_hosts_.find(packet->destination);
@@ -91,8 +120,9 @@ void Trunk::forward_packets(const Packets& packets) const {
     for (const std::uint32_t host : hosts->second) {
       Batch& batch = batches[host];
       batch.packets.push_back({packet->source, static_cast<std::uint32_t>(packet->plane),
-                               packet->destination, departure, packet->payload});
-      if (batch.packets.size() == max_batch_size) {
+                               packet->destination, departure, as_text(packet->payload)});
+      batch.encoded_size += max_packet_header_size + packet->payload.size();
+      if (batch.encoded_size >= full_batch_size) {
         send_batch(host, batch);
       }
     }
@@ -104,28 +134,21 @@ void Trunk::forward_packets(const Packets& packets) const {
 
 void Trunk::run(const std::function<void(const Packets&)>& handle_packets) {
   configure_thread(policy_, "trunk", policy_.ingress_priority);
-  ReceiveBatch buffers(32, max_udp_payload_size);
+  ReceiveBatch buffers(receive_buffer_count, max_udp_payload_size);
   SharedNetwork::ModelCache cache;
   Packets packets;
   loop_.watch(socket_.get_descriptor(), 0, [&] {
     const auto& model = network_.get_model(cache);
     const Duration clock_offset = read_clock_offset();
-    for (const Datagram& datagram : socket_.receive(buffers)) {
-      auto batch = decode<Batch>(datagram.payload);
-      if (!batch || batch->format_version != trunk_format_version) {
-        continue;
-      }
-      for (TrunkPacket& packet : batch->packets) {
-        if (packet.source < model->get_plan().get_node_count() && packet.plane < plane_count) {
-          packets.push_back(std::make_shared<const Packet>(
-              Packet{packet.source, packet.plane, packet.destination,
-                     packet.departure.time_since_epoch() - clock_offset, std::move(packet.payload),
-                     model}));
-        }
-      }
+    const std::span<const Datagram> datagrams = socket_.receive(buffers);
+    for (const Datagram& datagram : datagrams) {
+      unpack_batch(datagram.payload, model, clock_offset, packets);
     }
     handle_packets(packets);
     packets.clear();
+    if (policy_.is_batched() && datagrams.size() < receive_buffer_count) {
+      std::this_thread::sleep_for(policy_.batch_period);
+    }
   });
   while (!loop_.is_stopped()) {
     loop_.run_once();

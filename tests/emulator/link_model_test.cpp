@@ -122,9 +122,10 @@ struct QueueFixture {
   DeliveryQueue queue{TrafficClass::protection, downlinks, counters, 1};
 
   void add_packet(const NetworkModel& model, LinkTime departure) {
-    queue.add(std::make_shared<Packet>(Packet{
-                  1, 0, {}, departure, Bytes(payload_size), std::make_shared<NetworkModel>(model)}),
-              3);
+    queue.add(
+        share_packet(
+            {1, 0, {}, departure, Bytes(payload_size), std::make_shared<NetworkModel>(model)}),
+        3);
   }
   std::size_t take_due(LinkTime now) {
     std::vector<Delivery> due;

@@ -7,11 +7,47 @@
 namespace ras::sim::deterministic {
 namespace {
 
-/// The newer pin wins. Then the later open_since does, or for version 0 the earlier.
+/// The record as a node corrects it that knows the tables up to the newest table.
+EventRecord correct_record(const Trace& trace, EventRecord record, const TableId& newest_table) {
+  for (const auto& [id, table] : trace.tables) {
+    const Duration age = record.detected_at - table.header.activation_time;
+    if (id > newest_table || id.version == default_version || !table.holder_mask_at_release ||
+        age < 0s) {
+      continue;
+    }
+    if (record.pin.version == default_version && age < limits::table_period) {
+      record = {record.id, record.detected_at, id, table.header.covered_until, record.hold, true};
+    }
+    if (table.is_restoration()) {
+      record.pin = record.pin.version == default_version ? record.pin : std::max(record.pin, id);
+      record.open_since = std::max(record.open_since, table.header.covered_until);
+    }
+  }
+  return record;
+}
+
+/// The newest table that the node has had by the time. With is_certain, only one that this start
+/// of it is sure to hold and that was active at the detection counts.
+TableId find_newest_receipt(const Trace& trace, const NodeTrace& node, TimePoint time,
+                            TimePoint detected_at, bool is_certain) {
+  TableId newest;
+  for (const TableReceipt& receipt : node.tables) {
+    if (receipt.time <= time && receipt.table.version != default_version &&
+        (!is_certain || (receipt.is_certain && receipt.time >= node.started_at.get_value(time) &&
+                         trace.tables.at(receipt.table).header.activation_time <= detected_at))) {
+      newest = std::max(newest, receipt.table);
+    }
+  }
+  return newest;
+}
+
+/// A detector's real pin wins, and then the newer. Then the later open_since does, or for version 0
+/// the earlier.
 EventRecord combine_timely_copies(std::span<const RecordCopy> copies, TimePoint detected_at) {
   const auto get_rank = [](const EventRecord& record) {
     const int sign = record.pin.version == default_version ? 1 : -1;
-    return std::tuple(-record.pin.snapshot_time.time_since_epoch(),
+    return std::tuple(sign == 1 || record.is_pin_inferred,
+                      -record.pin.snapshot_time.time_since_epoch(),
                       sign * record.open_since.time_since_epoch());
   };
   EventRecord best = copies.front().record;
@@ -24,13 +60,21 @@ EventRecord combine_timely_copies(std::span<const RecordCopy> copies, TimePoint 
   return best;
 }
 
-bool is_same_record(const EventRecord& first, const EventRecord& second) {
-  return first.pin == second.pin && first.open_since == second.open_since;
+/// Whether the node, with the tables that it had, took the copy for the event's record.
+bool is_same_record(const Trace& trace, const NodeTrace& node, const RecordCopy& copy,
+                    const EventRecord& record) {
+  return std::ranges::all_of(std::array{true, false}, [&](bool is_certain) {
+    const EventRecord corrected = correct_record(
+        trace, copy.record,
+        find_newest_receipt(trace, node, copy.time, copy.record.detected_at, is_certain));
+    return corrected.pin == record.pin && corrected.open_since == record.open_since;
+  });
 }
 
 /// When the start of the node that ran at the time first had the event's combined record. A copy
 /// after the trip deadline does not replace another.
-TimePoint find_learning_time(const NodeTrace& node, const AnalyzedEvent& event, TimePoint time) {
+TimePoint find_learning_time(const Trace& trace, const NodeTrace& node, const AnalyzedEvent& event,
+                             TimePoint time) {
   const TimePoint correction_deadline =
       event.detection->time + limits::trip_deadline - limits::clock_tolerance;
   TimePoint learned_at = no_deadline;
@@ -39,7 +83,7 @@ TimePoint find_learning_time(const NodeTrace& node, const AnalyzedEvent& event, 
     if (copy.time < node.started_at.get_value(time)) {
       continue;
     }
-    const bool is_same = is_same_record(copy.record, event.record);
+    const bool is_same = is_same_record(trace, node, copy, event.record);
     const bool is_exact = node.clock_quality.get_value(copy.time) == ClockQuality::exact;
     if (!is_same && !is_exact) {
       return no_deadline;  // The node cannot tell whether this copy is late.
@@ -81,7 +125,14 @@ std::set<ContingencyId> Prefix::list_contingencies() const {
 Analysis::Analysis(const Trace& run_trace) : trace(run_trace) {
   for (const DetectionTrace& detection : trace.detections) {
     if (const auto copies = get_copies(trace.sent_copies, detection.id); !copies.empty()) {
-      events_.push_back({&detection, combine_timely_copies(copies, detection.time)});
+      TableId newest_table;
+      for (const NodeTrace& node : std::span(trace.nodes).last(trace.numbering.substation_count)) {
+        newest_table = std::max(
+            newest_table, find_newest_receipt(trace, node, detection.time, detection.time, false));
+      }
+      events_.push_back(
+          {&detection,
+           correct_record(trace, combine_timely_copies(copies, detection.time), newest_table)});
     }
   }
   std::ranges::sort(events_, {}, [](const AnalyzedEvent& event) {
@@ -162,9 +213,9 @@ FeederSet Analysis::compute_targets(const Prefix& prefix) const {
                               : compute_entry(prefix.get_pin(), prefix.list_contingencies());
 }
 
-bool Analysis::knows_prefix(const NodeTrace& node, const Prefix& prefix, TimePoint time) {
+bool Analysis::knows_prefix(const NodeTrace& node, const Prefix& prefix, TimePoint time) const {
   return std::ranges::all_of(prefix, [&](const AnalyzedEvent& event) {
-    return find_learning_time(node, event, time) <= time;
+    return find_learning_time(trace, node, event, time) <= time;
   });
 }
 
@@ -172,7 +223,7 @@ bool Analysis::has_heard_in_time(const NodeTrace& node, const Prefix& prefix) co
   const TimePoint end = prefix.get_last_time() + limits::trip_deadline;
   const auto is_heard = [&](const AnalyzedEvent& event) {
     const TimePoint time = event.detection->time;
-    return find_learning_time(node, event, end) <= time + limits::max_delay;
+    return find_learning_time(trace, node, event, end) <= time + limits::max_delay;
   };
   const auto has_exact_sender = [&](const RecordCopy& copy) {
     return trace.get_node(copy.sender).clock_quality.get_value(copy.time) == ClockQuality::exact;
@@ -211,8 +262,8 @@ bool Analysis::is_unanimous(const Prefix& prefix) const {
     const NodeTrace& node = trace.get_node({Role::substation, index});
     for (const AnalyzedEvent& event : prefix) {
       for (const RecordCopy& copy : get_copies(node.received_copies, event.record.id)) {
-        if (!is_same_record(copy.record, event.record) &&
-            find_learning_time(node, event, copy.time) >
+        if (!is_same_record(trace, node, copy, event.record) &&
+            find_learning_time(trace, node, event, copy.time) >
                 std::max(copy.time, event.detection->time + limits::max_delay)) {
           return false;
         }
@@ -243,6 +294,17 @@ Certainty holds_fresh_table(const NodeTrace& node, TimePoint known_at, TimePoint
   return find_receipt(node, known_at, [&](const TableId& held) {
     return held.version != default_version && judged_at <= held.snapshot_time + limits::table_life;
   });
+}
+
+bool can_reject_replay(const Trace& trace, const NodeTrace& node, const EventId& event,
+                       TimePoint time) {
+  const auto covers_event = [&](const TableId& table) {
+    const OperationCounts& counts = trace.tables.at(table).header.covered_counts;
+    const auto count = counts.find(event.contingency);
+    return count != counts.end() && count->second >= event.operation_count;
+  };
+  return node.clock_quality.get_value(time) != ClockQuality::wrong ||
+         find_receipt(node, time - 1us, covers_event) == Certainty::yes;
 }
 
 std::span<const RecordCopy> get_copies(const std::map<EventId, std::vector<RecordCopy>>& copies,

@@ -14,8 +14,11 @@ namespace limits {
 inline constexpr Duration trip_deadline = 100ms;
 inline constexpr Duration report_deadline = 150ms;
 inline constexpr Duration final_report_deadline = 1s;
+inline constexpr Duration table_period = 2s;
 inline constexpr Duration table_life = 10s;
 inline constexpr Duration event_life = 400ms;
+/// A substation that has just started is not degraded while it fetches its first table.
+inline constexpr Duration first_table_timeout = 2s;
 /// The longest delay of the WAN and the station LAN.
 inline constexpr Duration max_delay = 81ms;
 /// Between two healthy clocks.
@@ -25,7 +28,7 @@ inline constexpr Duration clock_tolerance = 1ms;
 /// An event that some detector has reported.
 struct AnalyzedEvent {
   const DetectionTrace* detection = nullptr;
-  /// The record that its timely copies combine to.
+  /// The record that its timely copies combine to, as the substations' tables correct it.
   EventRecord record;
 };
 
@@ -68,7 +71,7 @@ class Analysis {
 
   /// Whether the node had heard the record of each of the prefix's events by the time, in a way
   /// that obliges it to use them.
-  static bool knows_prefix(const NodeTrace& node, const Prefix& prefix, TimePoint time);
+  bool knows_prefix(const NodeTrace& node, const Prefix& prefix, TimePoint time) const;
   /// The assumption of one version for each episode: the node and the reporting detectors had
   /// exact clocks, and each event reached the node within the longest delay.
   bool has_heard_in_time(const NodeTrace& node, const Prefix& prefix) const;
@@ -92,6 +95,9 @@ bool is_working(const NodeTrace& node, TimePoint from, TimePoint to, ClockQualit
 Certainty holds_table(const NodeTrace& node, const TableId& table, TimePoint time);
 /// Whether, at known_at, the node held a version that was within its life at judged_at.
 Certainty holds_fresh_table(const NodeTrace& node, TimePoint known_at, TimePoint judged_at);
+/// Whether the node had a clock or a table that shows the event to be old, if it is.
+bool can_reject_replay(const Trace& trace, const NodeTrace& node, const EventId& event,
+                       TimePoint time);
 /// Empty if the event has no element.
 std::span<const RecordCopy> get_copies(const std::map<EventId, std::vector<RecordCopy>>& copies,
                                        const EventId& event);

@@ -46,6 +46,7 @@ void check_trip_deadlines(const Analysis& analysis, Findings& findings);      //
 void check_reports(const Analysis& analysis, Findings& findings);             // P3
 void check_single_operation(const Analysis& analysis, Findings& findings);    // P4
 void check_total_shed(const Analysis& analysis, Findings& findings);          // P5
+void check_restored_feeders(const Analysis& analysis, Findings& findings);    // P5
 void check_degraded_operation(const Analysis& analysis, Findings& findings);  // P6
 void check_durability(const Analysis& analysis, Findings& findings);          // P7
 void check_security(const Analysis& analysis, Findings& findings);            // P8

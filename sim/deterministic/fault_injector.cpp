@@ -224,8 +224,10 @@ Action FaultInjector::block_paths(const std::vector<Process*>& processes, PathFi
 }
 
 Action FaultInjector::skew_clock(NodeId node, bool restarts_process) {
-  Process& process =
-      world_.get_process(node.role == Role::controller ? NodeId{node.role, 0} : node);
+  if (node.role == Role::controller) {
+    node.index %= world_.layout.controller_count / 2;
+  }
+  Process& process = world_.get_process(node);
   process.set_wall_clock_error(random_.draw_one_of<Duration>({-37s, -1s, 1s, 37s}));
   if (restarts_process) {
     process.kill();

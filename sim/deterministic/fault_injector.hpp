@@ -13,8 +13,8 @@ struct PlannedEvent {
 
 /// Injects the faults of one run's profile, each of which ends by itself.
 ///
-/// It keeps to the assumptions without which no promise holds: only one controller ever has a
-/// wrong clock, and fewer than a majority are recovering from a lost disk at a time.
+/// It keeps to the assumptions without which no promise holds: fewer than a majority of the
+/// controllers ever have a wrong clock, or are recovering from a lost disk at a time.
 class FaultInjector {
  public:
   FaultInjector(World& world, FaultMix mix);

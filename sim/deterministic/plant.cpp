@@ -112,6 +112,17 @@ void Plant::restore_elements() {
 void Plant::send_false_signal(ContingencyId contingency) {
   grid_.advance_to(world_.get_time());
   const PointSample sample = grid_.measure_point({PointKind::contingency, contingency});
+  // With no flow, only the count shows the contact to be false, and a detector that has just
+  // started has none to compare it with: it receives exactly what a real trip would send.
+  const std::uint32_t site = world_.model.contingencies[contingency].detector_site;
+  const auto is_starting = [&](std::uint32_t detector) {
+    return world_.trace.get_node({Role::detector, detector})
+               .started_at.get_value(world_.get_time()) >
+           world_.get_time() - 4 * publication_period - max_lan_delay;
+  };
+  if (std::abs(sample.value) <= 1 && (is_starting(2 * site) || is_starting(2 * site + 1))) {
+    return;
+  }
   PointSample false_sample = sample;
   false_sample.is_closed = false;
   false_sample.measured_at = sample.is_closed ? world_.get_time() : sample.measured_at;

@@ -32,7 +32,7 @@ void check_trip_cause(const Analysis& analysis, const CommandTrace& trace, Findi
   const NodeTrace& node = analysis.trace.get_feeder_node(command.feeder);
   if (detection != nullptr &&
       findings.assume("P8 live event",
-                      node.clock_quality.get_value(trace.time) != ClockQuality::wrong)) {
+                      can_reject_replay(analysis.trace, node, detection->id, trace.time))) {
     const Duration max_age = command.cause == TripCause::makeup ? max_makeup_age : max_trip_age;
     findings.check("P8 live event", trace.time <= detection->time + max_age, describe);
   }

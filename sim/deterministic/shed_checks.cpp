@@ -163,6 +163,8 @@ void check_episode_total(const Analysis& analysis, const Prefix& episode, Findin
 /// headroom counts twice.
 void check_episode_boundary(const Prefix& previous, const Prefix& episode, Findings& findings) {
   const TableId& pin = episode.get_pin();
+  findings.check("P5 close events", episode.get_first_time() > previous.get_last_time() + 200ms,
+                 [&] { return describe_event(*episode.front().detection) + " starts an episode"; });
   if (findings.assume("P5 whole episode", pin.version != default_version)) {
     findings.check("P5 whole episode",
                    pin.snapshot_time >= previous.get_last_time() + settling_time, [&] {

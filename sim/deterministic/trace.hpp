@@ -115,6 +115,11 @@ struct TableTrace {
   std::uint32_t holder_mask = 0;
   /// holder_mask when its first fragment left a controller.
   std::optional<std::uint32_t> holder_mask_at_release;
+
+  /// Whether it was sent out, and feeders are to reclose at its activation.
+  bool is_restoration() const {
+    return holder_mask_at_release && !content.details.reclosing_feeders.empty();
+  }
 };
 
 struct GridState {

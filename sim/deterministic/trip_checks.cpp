@@ -1,6 +1,4 @@
-// P2 and P4: every target trips in time, and only once.
-
-#include <bit>
+// P2: every target trips in time.
 
 #include "sim/deterministic/checkers.hpp"
 
@@ -11,6 +9,8 @@ namespace {
 constexpr Duration sending_time = 20ms;
 /// From a receipt to the breaker's command.
 constexpr Duration processing_time = 1ms;
+/// The event is still live on a clock that is only estimated.
+constexpr Duration late_trip_deadline = limits::event_life - 100ms;
 
 bool has_working_detector(const Trace& trace, const DetectionTrace& detection) {
   const std::uint32_t site = trace.model->contingencies[detection.id.contingency].detector_site;
@@ -37,31 +37,38 @@ void check_delivery(const Trace& trace, const DetectionTrace& detection, Substat
   }
 }
 
-/// Whether the detector whose pin is the episode's had time to send a bitmap, and none was lost.
+/// Whether a detector pinned the episode's table, one had time to send a bitmap, and none was lost.
 bool is_bitmap_due(const Trace& trace, const NodeTrace& node, const Prefix& prefix) {
   const TimePoint time = prefix.get_last_time();
-  const auto has_sent_bitmap = [&](const RecordCopy& copy) {
-    return copy.record.pin == prefix.get_pin() &&
-           is_working(trace.get_node(copy.sender), time, time + sending_time, ClockQuality::exact);
+  const std::vector<RecordCopy>& copies = trace.sent_copies.at(prefix.get_last_id());
+  const auto is_original = [&](const RecordCopy& copy) {
+    return copy.record.pin == prefix.get_pin() && copy.time <= time + processing_time;
+  };
+  const auto has_working_sender = [&](const RecordCopy& copy) {
+    return is_working(trace.get_node(copy.sender), time, time + sending_time, ClockQuality::exact);
   };
   return prefix.size() == 1 && !node.lost_copies.contains(prefix.get_last_id()) &&
-         std::ranges::any_of(trace.sent_copies.at(prefix.get_last_id()), has_sent_bitmap);
+         std::ranges::any_of(copies, is_original) &&
+         std::ranges::any_of(copies, has_working_sender);
 }
 
 /// What the substation must open by the deadline; nullopt outside the assumptions.
 std::optional<FeederSet> find_due_targets(const Analysis& analysis, const NodeTrace& node,
-                                          const Prefix& prefix) {
+                                          const Prefix& prefix, TimePoint deadline) {
   const TimePoint time = prefix.get_last_time();
-  const TimePoint heard_by = time + limits::trip_deadline - processing_time;
-  if (!is_working(node, time, time + limits::trip_deadline, ClockQuality::estimated) ||
-      !Analysis::knows_prefix(node, prefix, heard_by)) {
+  const TimePoint heard_by = deadline - processing_time;
+  if (!is_working(node, time, deadline, ClockQuality::estimated) ||
+      !analysis.knows_prefix(node, prefix, heard_by)) {
     return std::nullopt;
   }
   const Certainty has_fresh_table = holds_fresh_table(node, heard_by + processing_time, time);
-  if (has_fresh_table == Certainty::no && time > node.started_at.get_value(time) + 2100ms) {
+  const Duration uptime = time - node.started_at.get_value(time);
+  if (has_fresh_table == Certainty::no && uptime > limits::first_table_timeout + 100ms) {
     return analysis.compute_common_default_entry(prefix);
   }
-  if (holds_fresh_table(node, heard_by, time) != Certainty::yes) {
+  const bool is_fetching_first_table = uptime < limits::first_table_timeout - 100ms &&
+                                       holds_fresh_table(node, deadline, {}) == Certainty::no;
+  if (holds_fresh_table(node, heard_by, time) != Certainty::yes && !is_fetching_first_table) {
     return std::nullopt;
   }
   if (prefix.get_pin().version == default_version ||
@@ -86,33 +93,100 @@ FeederSet find_tripped_feeders(const Trace& trace, TimePoint start, TimePoint ti
   return feeders;
 }
 
-void check_targets(const Analysis& analysis, const Prefix& prefix, SubstationId substation,
-                   Findings& findings) {
+/// The targets at the substation that are neither tripped nor excluded at the deadline.
+std::vector<FeederId> list_missed_feeders(const Analysis& analysis, const Prefix& prefix,
+                                          SubstationId substation, const FeederSet& targets,
+                                          TimePoint deadline) {
   const Trace& trace = analysis.trace;
-  const auto targets =
-      find_due_targets(analysis, trace.get_node({Role::substation, substation}), prefix);
-  if (!findings.assume("P2 trip deadline", targets.has_value())) {
-    return;
-  }
-  const TimePoint deadline = prefix.get_last_time() + limits::trip_deadline;
-  auto missed = list_feeders(*targets & ~analysis.find_excluded_feeders(prefix, deadline) &
+  auto missed = list_feeders(targets & ~analysis.find_excluded_feeders(prefix, deadline) &
                              ~find_tripped_feeders(trace, prefix.get_first_time(), deadline));
   std::erase_if(missed, [&](FeederId feeder) {
     return trace.model->get_feeder_substation(feeder) != substation;
   });
-  findings.check("P2 trip deadline", missed.empty(), [&] {
+  return missed;
+}
+
+/// Returns whether the case is within the rule's assumptions.
+bool check_targets(const Analysis& analysis, const Prefix& prefix, SubstationId substation,
+                   std::string_view rule, Duration delay, Findings& findings) {
+  const TimePoint deadline = prefix.get_last_time() + delay;
+  const auto targets = find_due_targets(
+      analysis, analysis.trace.get_node({Role::substation, substation}), prefix, deadline);
+  if (!findings.assume(rule, targets.has_value())) {
+    return false;
+  }
+  const auto missed = list_missed_feeders(analysis, prefix, substation, *targets, deadline);
+  findings.check(rule, missed.empty(), [&] {
     return fmt::format("substation {} missed feeder {} for {}", substation, missed.front(),
                        describe_event(*prefix.back().detection));
   });
+  return true;
 }
 
-bool is_covered_by_then(const Trace& trace, const EventId& event, TimePoint time) {
-  return std::ranges::any_of(trace.tables, [&](const auto& entry) {
-    const TableHeader& header = entry.second.header;
-    const auto count = header.covered_counts.find(event.contingency);
-    return 2U * std::popcount(entry.second.holder_mask) > trace.numbering.controller_count &&
-           entry.second.computed_at <= time && header.activation_time <= time &&
-           count != header.covered_counts.end() && count->second >= event.operation_count;
+/// The released tables that reclose feeders, and that an event at the time can use.
+std::set<TableId> list_restoration_tables(const Trace& trace, TimePoint time) {
+  std::set<TableId> tables;
+  for (const auto& [id, table] : trace.tables) {
+    if (table.is_restoration() && table.header.activation_time <= time &&
+        time <= id.snapshot_time + limits::table_life) {
+      tables.insert(id);
+    }
+  }
+  return tables;
+}
+
+/// The real pins that the node has heard, and that an event at the time can still use.
+std::set<TableId> list_heard_pins(const NodeTrace& node, TimePoint time, TimePoint heard_by) {
+  std::set<TableId> pins;
+  for (const auto& [event, copies] : node.received_copies) {
+    for (const RecordCopy& copy : copies) {
+      if (copy.time <= heard_by && copy.record.pin.version != default_version &&
+          time <= copy.record.pin.snapshot_time + limits::table_life) {
+        pins.insert(copy.record.pin);
+      }
+    }
+  }
+  return pins;
+}
+
+/// A substation that has heard other records than the episode's still sheds on time: at least the
+/// event's single entry, in one of the tables that it holds.
+void check_own_version(const Analysis& analysis, const Prefix& prefix, SubstationId substation,
+                       Findings& findings) {
+  const Trace& trace = analysis.trace;
+  const NodeTrace& node = trace.get_node({Role::substation, substation});
+  const TimePoint time = prefix.get_last_time();
+  const TimePoint deadline = time + limits::trip_deadline;
+  const TimePoint heard_by = deadline - processing_time;
+  const auto copies = get_copies(node.received_copies, prefix.get_last_id());
+  const auto is_held = [&](const TableId& table) {
+    return holds_table(node, table, heard_by) == Certainty::yes;
+  };
+  const auto is_dated_exactly = [&](const RecordCopy& copy) {
+    return copy.record.detected_at == time;
+  };
+  std::set<TableId> tables = list_heard_pins(node, time, deadline);
+  tables.merge(list_restoration_tables(trace, time));
+  if (!findings.assume("P2 own version",
+                       is_working(node, time, deadline, ClockQuality::estimated) &&
+                           !copies.empty() && copies.front().time <= heard_by &&
+                           std::ranges::all_of(copies, is_dated_exactly) &&
+                           std::ranges::all_of(tables, is_held))) {
+    return;
+  }
+  std::ranges::copy(analysis.list_tables(default_version), std::inserter(tables, tables.end()));
+  for (const TableReceipt& receipt : node.tables) {
+    if (receipt.table.snapshot_time + limits::table_life >= time && receipt.time <= deadline) {
+      tables.insert(receipt.table);
+    }
+  }
+  const auto is_shed = [&](const TableId& table) {
+    const FeederSet entry = analysis.compute_entry(table, {prefix.get_last_id().contingency});
+    return list_missed_feeders(analysis, prefix, substation, entry, deadline).empty();
+  };
+  findings.check("P2 own version", std::ranges::any_of(tables, is_shed), [&] {
+    return fmt::format("substation {} opened no entry for {}", substation,
+                       describe_event(*prefix.back().detection));
   });
 }
 
@@ -124,50 +198,11 @@ void check_trip_deadlines(const Analysis& analysis, Findings& findings) {
       check_delivery(analysis.trace, detection, index, findings);
     }
     for (const Prefix& prefix : analysis.get_prefixes()) {
-      check_targets(analysis, prefix, index, findings);
-    }
-  }
-}
-
-void check_single_operation(const Analysis& analysis, Findings& findings) {
-  struct FeederHistory {
-    /// The events that have operated the breaker, with the time, since and before its last close.
-    std::map<EventId, TimePoint> open_events;
-    std::map<EventId, TimePoint> closed_events;
-  };
-  std::vector<FeederHistory> histories(analysis.trace.model->feeders.size());
-  for (const CommandTrace& trace : analysis.trace.commands) {
-    const BreakerCommand& command = trace.command;
-    FeederHistory& history = histories[command.feeder];
-    const NodeTrace& node = analysis.trace.get_feeder_node(command.feeder);
-    if (command.action == BreakerAction::close && trace.has_operated) {
-      for (const auto& opening : history.open_events) {
-        // If no controller has heard of the event, only the substation's memory refuses the close.
-        if (!findings.assume("P4 closed episode",
-                             node.started_at.get_value(trace.time) < opening.second)) {
-          continue;
-        }
-        findings.check(
-            "P4 closed episode", is_covered_by_then(analysis.trace, opening.first, trace.time),
-            [&] { return describe_command(trace) + " precedes a table that covers its event"; });
+      if (!check_targets(analysis, prefix, index, "P2 trip deadline", limits::trip_deadline,
+                         findings)) {
+        check_own_version(analysis, prefix, index, findings);
       }
-      history.closed_events.merge(history.open_events);
-    }
-    if (!command.event) {
-      continue;
-    }
-    // Either the disk or the clock must be right.
-
-    const auto earlier = history.closed_events.find(*command.event);
-    const bool is_first = earlier == history.closed_events.end();
-    if (findings.assume("P4 single operation",
-                        is_first || node.disk_lost_at.get_value(trace.time) < earlier->second ||
-                            node.clock_quality.get_value(trace.time) != ClockQuality::wrong)) {
-      findings.check("P4 single operation", is_first,
-                     [&] { return describe_command(trace) + " follows a reclose"; });
-    }
-    if (trace.has_operated) {
-      history.open_events.emplace(*command.event, trace.time);
+      check_targets(analysis, prefix, index, "P2 late entry", late_trip_deadline, findings);
     }
   }
 }

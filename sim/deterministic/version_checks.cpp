@@ -7,10 +7,6 @@
 namespace ras::sim::deterministic {
 namespace {
 
-/// A substation that has just started is not degraded while it fetches its first table.
-constexpr Duration first_table_timeout = 2s;
-constexpr Duration table_period = 2s;
-
 void check_commits(const Trace& trace, Findings& findings) {
   std::set<Version> versions;
   for (const auto& entry : trace.tables) {
@@ -81,7 +77,7 @@ void check_pin(const Analysis& analysis, const Prefix& prefix, const RecordCopy&
   const NodeTrace& detector = analysis.trace.get_node(copy.sender);
   const auto current = std::ranges::find_if(detector.tables, [&](const TableReceipt& receipt) {
     const TimePoint activation = analysis.trace.tables.at(receipt.table).header.activation_time;
-    return activation <= time && time < activation + table_period &&
+    return activation <= time && time < activation + limits::table_period &&
            holds_table(detector, receipt.table, time) == Certainty::yes;
   });
   if (findings.assume("P1 active pin",
@@ -99,8 +95,9 @@ void check_degraded_alarm(const NodeTrace& node, SubstationId substation,
                           const DetectionTrace& detection, Findings& findings) {
   constexpr Duration margin = 2 * limits::clock_tolerance;
   const TimePoint time = detection.time;
-  if (!findings.assume("P6 degraded flag", is_working(node, time - first_table_timeout - margin,
-                                                      time, ClockQuality::exact))) {
+  if (!findings.assume("P6 degraded flag",
+                       is_working(node, time - limits::first_table_timeout - margin, time,
+                                  ClockQuality::exact))) {
     return;
   }
   const bool is_flagged = node.has_degraded_alarm.get_value(time);

@@ -102,7 +102,7 @@ class Controller {
  private:
   // Messages; in controller_messages.cpp. Each returns the cause if it drops the message.
   using Verdict = std::optional<DropCause>;
-  Verdict handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
+  Verdict handle_notice(NodeId sender, EventNotice notice, TimePoint now);
   Verdict handle_confirmation(NodeId sender, const Confirmation& confirmation, TimePoint now);
   Verdict handle_heartbeat(NodeId sender, const Heartbeat& heartbeat, std::size_t plane,
                            TimePoint now);

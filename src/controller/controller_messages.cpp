@@ -4,8 +4,18 @@
 #include "controller/controller.hpp"
 #include "controller/request_decision.hpp"
 #include "controller/sender_checks.hpp"
+#include "protocol/record_correction.hpp"
 
 namespace ras {
+namespace {
+
+/// A detector's copy as the substations correct it.
+EventRecord correct_copy(const History& history, const EventRecord& copy) {
+  const TablePointer active = history.find_active_table(copy.detected_at);
+  return active ? correct_record(copy, active->image.id, active->image.header) : copy;
+}
+
+}  // namespace
 
 void Controller::handle_message(const ReceivedMessage& received, std::size_t plane,
                                 Duration monotonic) {
@@ -53,8 +63,7 @@ void Controller::handle_samples(NodeId sender, std::span<const PointSample> samp
   }
 }
 
-Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& notice,
-                                              TimePoint now) {
+Controller::Verdict Controller::handle_notice(NodeId sender, EventNotice notice, TimePoint now) {
   if (!may_send(*model_, sender, notice)) {
     return DropCause::unauthorized;
   }
@@ -65,9 +74,11 @@ Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& 
   if (!registry_.get_events().contains(notice.event.id)) {
     dispatcher_.expedite();
   }
-  for (const EventRecord& earlier : notice.episode) {
+  for (EventRecord& earlier : notice.episode) {
+    earlier = correct_copy(state_.get_history(), earlier);
     registry_.add_trusted_copy(earlier, now);
   }
+  notice.event = correct_copy(state_.get_history(), notice.event);
   registry_.add_trusted_copy(notice.event, now);
   tracker_.add_notice(notice, now);
   return std::nullopt;
@@ -80,7 +91,7 @@ Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirm
   }
   for (const EventRecord& event : confirmation.events) {
     if (sender.role == Role::detector) {
-      registry_.add_trusted_copy(event, now);
+      registry_.add_trusted_copy(correct_copy(state_.get_history(), event), now);
     } else {
       const bool has_table_trip = std::ranges::any_of(confirmation.trips, [&](const auto& trip) {
         return trip.event == event.id && trip.cause == TripCause::table;

@@ -3,6 +3,7 @@
 #include "arming/compute_table.hpp"
 #include "arming/explain.hpp"
 #include "arming/table_deviation.hpp"
+#include "protocol/record_correction.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -101,9 +102,13 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
   const History& history = context_.get_history();
   const TablePointer previous = history.find_newest_table();
   const TableId id{slot.snapshot_time, highest_version_ + 1};
-  TableHeader header{slot.activation_time, slot.snapshot_time - timing::settling_time,
-                     previous ? previous->image.header.covered_counts : OperationCounts{},
-                     history.default_table->image.id};
+  TableHeader header{
+      slot.activation_time,
+      slot.snapshot_time - timing::settling_time,
+      previous ? previous->image.header.covered_counts : OperationCounts{},
+      history.default_table->image.id,
+      !latest_snapshot_->reclosing_feeders.empty(),
+      previous ? get_restoration(previous->image.id, previous->image.header) : Restoration{}};
   registry_.count_events_before(header.covered_until, header.covered_counts);
   return {ComputationKind::table,
           [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),

@@ -55,7 +55,7 @@ void Detector::process_samples(std::span<const PointSample> samples, TimePoint r
 }
 
 void Detector::report_event(const Detection& detection, TimePoint now) {
-  const EventRecord event = stamper_.stamp(detection, tables_);
+  const EventRecord event = correct_copy(stamper_.stamp(detection, tables_, get_start_time()));
   events_.add_received(event, now);
   broadcaster_.add_event(event, now);
   confirmations_.add_event(*events_.find(event.id), now + confirmation_delay);
@@ -75,7 +75,8 @@ void Detector::start_test(const TestOrder& order, TimePoint now) {
   if (order.detected_at < expired_before) {
     count_drop(DropCause::expired);
   } else if (tests_.try_emplace(order.event, order.detected_at).second) {
-    const EventRecord event = stamper_.stamp({order.event, order.detected_at}, tables_);
+    const EventRecord event =
+        stamper_.stamp({order.event, order.detected_at}, tables_, get_start_time());
     broadcaster_.add_event(event, std::max(now, order.detected_at));
   }
 }

@@ -20,7 +20,9 @@ class EventStamper {
  public:
   void add_settlement(const Settlement& settlement);
 
-  EventRecord stamp(const Detection& detection, const TableStore& tables) const;
+  /// started_at is when this run of the detector began.
+  EventRecord stamp(const Detection& detection, const TableStore& tables,
+                    TimePoint started_at) const;
 
  private:
   Duration get_hold(const HeldTable& table, TimePoint detected_at) const;

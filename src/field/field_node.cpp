@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/record_correction.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -14,6 +15,9 @@ constexpr std::uint32_t heartbeats_per_time_request = 8;
 constexpr Duration first_table_timeout = 2s;
 /// Keeps a Telemetry message within one datagram.
 constexpr std::size_t max_samples_per_message = 36;
+/// A detector that has missed tables joins its event to an episode that they have covered, so the
+/// log outlasts a long partition.
+constexpr Duration event_retention = 10min;
 /// Bounds the log while no table covers anything.
 constexpr std::size_t max_event_count = 2048;
 
@@ -62,9 +66,9 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
   }
   if (!notice.event.id.is_test) {
     for (const EventRecord& event : notice.episode) {
-      events_.add_received(event, now);
+      events_.add_received(correct_copy(event), now);
     }
-    events_.add_received(notice.event, now);
+    events_.add_received(correct_copy(notice.event), now);
   }
   process_notice(notice, now);
   if (events_.get_events().size() > max_event_count) {
@@ -72,9 +76,17 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
   }
 }
 
+EventRecord FieldNode::correct_copy(const EventRecord& copy) const {
+  const EventRecord corrected = apply_restoration(copy, own_restoration_);
+  const HeldTable* const active = tables_.find_active(copy.detected_at);
+  return active != nullptr ? correct_record(corrected, active->id, active->header) : corrected;
+}
+
 bool FieldNode::is_redundant(const EventNotice& notice, Duration monotonic) const {
   const TimePoint now = get_time(monotonic);
-  const auto is_new = [&](const EventRecord& event) { return events_.would_change(event, now); };
+  const auto is_new = [&](const EventRecord& event) {
+    return events_.would_change(correct_copy(event), now);
+  };
   // An expired notice takes the full path, which counts it.
   return now <= notice.event.detected_at + timing::event_life && !is_new(notice.event) &&
          std::ranges::none_of(notice.episode, is_new);
@@ -108,10 +120,14 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
       covered_counts_[contingency] = std::max(covered_counts_[contingency], count);
     }
     table_receiver_.request_table(table->header.default_table, now);
-    events_.erase_episodes_before(table->header.covered_until - timing::table_retention);
+    if (const TableId& restored = table->header.earlier_restoration.table;
+        restored.version != default_version) {
+      table_receiver_.request_table(restored, now);
+    }
+    events_.erase_episodes_before(table->header.covered_until - event_retention);
     table->received_at = now;
     // An earlier run of this process may have acknowledged an older table without a dispute.
-    if (table->id.snapshot_time > get_time(started_at_)) {
+    if (table->id.snapshot_time > get_start_time()) {
       table->open_since =
           events_.find_open_since(table->header.covered_until, table->header.covered_counts);
     }
@@ -162,7 +178,7 @@ Duration FieldNode::get_deadline() const {
 TimePoint FieldNode::get_fresh_until() const {
   const HeldTable* const newest = tables_.find_newest();
   return newest != nullptr ? newest->id.snapshot_time + timing::table_life
-                           : get_time(started_at_) + first_table_timeout;
+                           : get_start_time() + first_table_timeout;
 }
 
 void FieldNode::update_status(TimePoint now) {

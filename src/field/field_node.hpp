@@ -69,6 +69,9 @@ class FieldNode {
   /// Whether the newest table is past its life at the time. A node that has just started is not
   /// degraded while it fetches its first.
   bool is_degraded(TimePoint time) const { return time > get_fresh_until(); }
+  TimePoint get_start_time() const { return get_time(started_at_); }
+  /// The copy as this node's tables and journal correct it.
+  EventRecord correct_copy(const EventRecord& copy) const;
   void set_default_table(const TableId& table);
   void send_telemetry(std::span<const PointSample> samples, bool is_urgent);
   void send_heartbeat(TimePoint now);
@@ -81,6 +84,8 @@ class FieldNode {
   EventLog events_;
   /// The highest operation counts that any table has covered.
   OperationCounts covered_counts_;
+  /// The restoration of a substation's latest reclose, which its journal keeps across a restart.
+  Restoration own_restoration_;
   ConfirmationQueue confirmations_;
   FieldActions actions_;
 

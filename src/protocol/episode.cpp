@@ -13,10 +13,12 @@ auto get_detection_order(const EventRecord& event) {
 
 /// The highest wins. A copy that is not held must win, since a substation may have acted on it:
 /// among equal real pins that is the one with the table's own open_since, which is the later.
+/// An inferred pin loses to a detector's, which the nodes without its table follow too.
 auto get_copy_order(const EventRecord& event) {
   const Duration open_since = event.open_since.time_since_epoch();
-  return std::tuple(event.pin, event.pin.version == default_version ? -open_since : open_since,
-                    -event.hold);
+  const bool is_default = event.pin.version == default_version;
+  return std::tuple(!is_default && !event.is_pin_inferred, event.pin,
+                    is_default ? -open_since : open_since, -event.hold);
 }
 
 }  // namespace
@@ -90,7 +92,8 @@ TimePoint EventLog::find_open_since(TimePoint covered_until,
                                     const OperationCounts& covered_counts) const {
   const auto later =
       std::ranges::lower_bound(events_, covered_until, {}, &EventRecord::detected_at);
-  if (later == events_.begin()) {
+  // An event that has outlived every table is part of the grid's state, heard of or not.
+  if (later == events_.begin() || (later - 1)->detected_at < covered_until - timing::table_life) {
     return covered_until;
   }
   const auto prefix = find_prefix((later - 1)->id);

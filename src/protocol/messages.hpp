@@ -37,9 +37,11 @@ struct EventRecord {
   TimePoint open_since{};
   /// No substation acts on the event before detected_at + hold.
   Duration hold{};
+  /// The detector pinned version 0, and a receiver replaced that with the table of the period.
+  bool is_pin_inferred = false;
 
   bool operator==(const EventRecord&) const = default;
-  RAS_FIELDS(id, detected_at, pin, open_since, hold)
+  RAS_FIELDS(id, detected_at, pin, open_since, hold, is_pin_inferred)
 };
 
 /// The sender's result for the feeders from first_feeder on, one bit each, lowest bit first. bits

@@ -4,6 +4,16 @@
 
 namespace ras {
 
+/// A table at whose activation feeders reclose. The default value precedes every event.
+struct Restoration {
+  TableId table;
+  TimePoint activation_time{};
+  TimePoint covered_until{};
+
+  auto operator<=>(const Restoration&) const = default;
+  RAS_FIELDS(table, activation_time, covered_until)
+};
+
 /// The start of a table's common section: what the protocol needs, apart from the entry rule.
 struct TableHeader {
   TimePoint activation_time{};
@@ -13,8 +23,13 @@ struct TableHeader {
   OperationCounts covered_counts;
   /// The current local default. A node with an older one fetches and stores this one.
   TableId default_table;
+  /// Whether feeders reclose at this table's activation.
+  bool recloses_feeders = false;
+  /// The latest restoration before this table.
+  Restoration earlier_restoration;
 
-  RAS_FIELDS(activation_time, covered_until, covered_counts, default_table)
+  RAS_FIELDS(activation_time, covered_until, covered_counts, default_table, recloses_feeders,
+             earlier_restoration)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "field/confirmation_queue.hpp"
+#include "protocol/table_fragments.hpp"
 
 namespace ras {
 
@@ -9,8 +10,10 @@ struct SubstationJournal {
   /// Events at or below these counts are closed. They are durable before any reclose.
   OperationCounts covered_counts;
   std::vector<ConfirmationQueue::Item> unacknowledged;
+  /// Durable before the reclose that it is for.
+  Restoration restoration;
 
-  RAS_FIELDS(covered_counts, unacknowledged)
+  RAS_FIELDS(covered_counts, unacknowledged, restoration)
 };
 
 Bytes encode_journal(const SubstationJournal& journal);

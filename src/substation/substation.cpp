@@ -33,7 +33,9 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
     adopt_default_table(*refreshed_default);
   }
   if (const auto journal = decode_journal(stored.journal)) {
-    covered_counts_ = durable_counts_ = reclosed_counts_ = journal->covered_counts;
+    durable_journal_ = *journal;
+    covered_counts_ = reclosed_counts_ = journal->covered_counts;
+    own_restoration_ = journal->restoration;
     for (const ConfirmationQueue::Item& item : journal->unacknowledged) {
       if (item.trip) {
         confirmations_.add_trip(*item.trip, item.event, clocks.wall);
@@ -121,9 +123,8 @@ void SubstationNode::process_timer(TimePoint now) {
 
 void SubstationNode::write_files(TimePoint now) {
   if (journal_state_.start_write(now)) {
-    counts_being_written_ = covered_counts_;
-    actions_.writes.push_back(
-        {StoredFile::journal, encode_journal({covered_counts_, confirmations_.get_items()})});
+    journal_being_written_ = {covered_counts_, confirmations_.get_items(), own_restoration_};
+    actions_.writes.push_back({StoredFile::journal, encode_journal(journal_being_written_)});
   }
   if (default_state_.start_write(now)) {
     actions_.writes.push_back({StoredFile::default_table, local_default_file_});
@@ -135,7 +136,7 @@ void SubstationNode::handle_write_result(StoredFile file, bool is_durable, Durat
   (file == StoredFile::journal ? journal_state_ : default_state_).finish_write(is_durable, now);
   set_alarm(FieldAlarm::disk_failure, journal_state_.has_failed() || default_state_.has_failed());
   if (file == StoredFile::journal && is_durable) {
-    durable_counts_ = counts_being_written_;
+    durable_journal_ = std::move(journal_being_written_);
     retry_close_order(now);
   }
 }

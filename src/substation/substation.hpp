@@ -92,8 +92,8 @@ class SubstationNode final : public FieldNode {
 
   FileState journal_state_;
   FileState default_state_;
-  OperationCounts counts_being_written_;
-  OperationCounts durable_counts_;
+  SubstationJournal journal_being_written_;
+  SubstationJournal durable_journal_;
   /// The events for which a feeder may have been reclosed: the durable counts at the latest close
   /// order or start. Coverage alone does not end a make-up, which can follow the covering table.
   OperationCounts reclosed_counts_;

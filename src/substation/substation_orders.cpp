@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/record_correction.hpp"
 #include "protocol/timing.hpp"
 #include "substation/substation.hpp"
 
@@ -52,12 +53,14 @@ void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint no
   // while it waits, so that the feeders close at the very activation.
   const HeldTable* const active = tables_.find_active(now);
   const bool is_early = active == nullptr || active->id < order.table;
-  const bool is_durable = durable_counts_ == covered_counts_;
+  const HeldTable* const named = tables_.find(order.table);
+  const HeldTable& table = named != nullptr ? *named : *newest;
+  own_restoration_ = std::max(own_restoration_, get_restoration(table.id, table.header));
+  const bool is_durable = durable_journal_.covered_counts == covered_counts_ &&
+                          durable_journal_.restoration == own_restoration_;
   if (is_early || !is_durable) {
-    const HeldTable* const named = tables_.find(order.table);
     pending_close_ = order;
-    const TimePoint activation_time = (named != nullptr ? named : newest)->header.activation_time;
-    close_at_ = is_early ? activation_time : no_deadline;
+    close_at_ = is_early ? table.header.activation_time : no_deadline;
     if (!is_durable) {
       journal_state_.mark_changed(now);
     }
@@ -71,7 +74,7 @@ void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint no
   if (std::ranges::any_of(events_.get_events(), is_open)) {
     return;
   }
-  reclosed_counts_ = durable_counts_;
+  reclosed_counts_ = covered_counts_;
   for (const FeederId feeder : order.feeders) {
     const auto& last_trip = breakers_.get_last_trip(feeder);
     const bool is_trip_closed =

@@ -113,6 +113,18 @@ TEST_F(DetectorTest, DegradedDetectorPinsTheDefault) {
   EXPECT_EQ(trip().pin, TableId{});
 }
 
+TEST_F(DetectorTest, RestartedDetectorPinsNoOlderTableWhileItsEarlierAcknowledgementCounts) {
+  advance_to(12'100ms);
+  node =
+      std::make_unique<Detector>(detector_a, layout, TableId{}, ClockReading{now, TimePoint(now)});
+  deliver_image(make_image(5, make_table(5)));
+  const EventRecord event = trip(0);
+  EXPECT_EQ(event.pin, TableId{});
+  EXPECT_EQ(event.open_since, make_image(6, make_table(6)).header.covered_until);
+  advance_to(14s);
+  EXPECT_EQ(trip(1).pin.version, 5);
+}
+
 TEST_F(DetectorTest, PartlyCoveredEpisodeStaysOpen) {
   const EventRecord first = trip(0);
   advance_to(12'200ms);

@@ -1,3 +1,4 @@
+#include "protocol/target_bitmap.hpp"
 #include "tests/field/substation_fixture.hpp"
 
 namespace ras {
@@ -53,6 +54,63 @@ TEST_F(TrippedSubstationTest, ConfirmationIsRepeatedAcrossRestartUntilAcknowledg
   deliver(controller, Acknowledgement{{}, {trip}});
   advance_to(now + 5s);
   EXPECT_THAT(take_messages<Confirmation>(), IsEmpty());
+}
+
+/// Feeder 0 has reclosed at the activation of version 7, which detector A has missed.
+class RestoredSubstationTest : public TrippedSubstationTest {
+ protected:
+  RestoredSubstationTest() {
+    report_feeder(0, false);
+    advance_to(13s);
+    TableImage image = make_image(7, make_table(7), {{0, 1}});
+    image.header.recloses_feeders = true;
+    deliver_image(image);
+    deliver(controller, make_close_order(7));
+    finish_writes();
+    finish_writes();
+    advance_to(14'500ms);
+    EXPECT_THAT(take_commands(), ElementsAre("0 close"));
+    report_feeder(0, true);
+  }
+
+  /// With the bitmap of both events.
+  void deliver_stale_event(Version version) {
+    EventRecord event = make_event(1, version, 20ms, 85ms);
+    event.open_since = notice.event.open_since;
+    const std::array<FeederId, 3> entry{0, 1, 2};
+    deliver(detector_a,
+            EventNotice{event, {notice.event}, encode_target_bitmaps(5, entry, 750).at(0)});
+    advance_to(now + 100ms);
+  }
+};
+
+TEST_F(RestoredSubstationTest, StalePinStartsAnEpisodeOnTheRestorationsTable) {
+  deliver_stale_event(5);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
+}
+
+TEST_F(RestoredSubstationTest, DefaultPinDoesNotJoinTheRestoredEpisode) {
+  advance_to(16'500ms);
+  deliver_stale_event(default_version);
+  EXPECT_THAT(take_commands(), ElementsAre("7 default 0 1-1"));
+}
+
+TEST_F(RestoredSubstationTest, RestartedSubstationIgnoresTheRestoredEpisodesBitmap) {
+  restart(disk);
+  deliver_stale_event(5);
+  EXPECT_THAT(take_commands(), IsEmpty());
+  deliver_image(make_image(7, make_table(7), {{0, 1}}));
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
+}
+
+TEST_F(TrippedSubstationTest, CoveredEpisodeIsKeptForADetectorThatMissedItsTables) {
+  report_feeder(0, false);
+  push_table(20, {{0, 1}});
+  EventRecord event = make_event(1, default_version, 90ms);
+  event.open_since = notice.event.open_since;
+  deliver(detector_a, EventNotice{event});
+  EXPECT_THAT(take_commands(),
+              ElementsAre("6 default 0 1-1", "7 default 0 1-1", "8 default 0 1-1"));
 }
 
 TEST_F(TrippedSubstationTest, BreakerFailureIsReportedAndCorrected) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/record_correction.hpp"
+
 namespace ras {
 namespace {
 
@@ -24,6 +26,16 @@ TEST(Episode, NewerPinWins) {
   EXPECT_EQ(merge_pins(6, 5), 6);
   EXPECT_EQ(merge_pins(0, 6), 6);
   EXPECT_EQ(merge_pins(6, 0), 6);
+}
+
+TEST(Episode, DefaultPinBecomesTheTableOfItsPeriodAndStillLosesToADetectorsPin) {
+  const TableHeader header{TimePoint(20s), TimePoint(18s)};
+  const EventRecord inferred = correct_record(make_event(1, 21s, 0, 9s), make_pin(9), header);
+  EXPECT_EQ(inferred.pin, make_pin(9));
+  EXPECT_EQ(inferred.open_since, header.covered_until);
+  EXPECT_EQ(merge_copies(inferred, make_event(1, 21s, 0, 9s)), inferred);
+  EXPECT_EQ(merge_copies(inferred, make_event(1, 21s, 8, 16s)).pin, make_pin(8));
+  EXPECT_EQ(correct_record(make_event(1, 22s, 0, 9s), make_pin(9), header).pin.version, 0);
 }
 
 TEST(Episode, CopyThatIsNotHeldWinsAmongEqualPins) {

@@ -5,7 +5,7 @@ namespace {
 
 constexpr int max_list_step_count = 8;
 /// A combination is alarmed if securing it costs more than this for each MW of overload.
-constexpr double max_cost = 50;
+constexpr double max_cost = 1e4;
 /// An explicit entry is the last resort, so it keeps close to the optimum.
 constexpr double nesting_weight = 0.25;
 

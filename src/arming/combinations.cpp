@@ -16,7 +16,7 @@ constexpr std::size_t tasks_per_batch = 256;
 // case that they leave insecure is alarmed.
 constexpr std::size_t max_optimization_count = 10;
 /// In terms. A term takes about as many bytes as feeders_per_term feeders of an explicit entry.
-constexpr std::size_t max_amendment_size = 100;
+constexpr std::size_t max_amendment_size = 250;
 constexpr std::size_t feeders_per_term = 8;
 /// With more insecure triples than this, only the coupled ones are amended.
 constexpr std::size_t max_selected_triple_count = 20;

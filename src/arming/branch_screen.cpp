@@ -50,7 +50,7 @@ class BranchScreen {
   }
 
   std::vector<SuspectFlow> screen_rows(std::span<const std::uint32_t> rows) {
-    sensitivities_ = scope_.compute_sensitivities(rows);
+    scope_.compute_sensitivities(rows, sensitivities_);
     scope_.envelope.compute_ranges(sensitivities_, ranges_);
     ranges_.lower *= -1;
     std::vector<SuspectFlow> suspects;
@@ -149,14 +149,13 @@ class BranchScreen {
 
 std::vector<SuspectFlow> list_suspect_flows(const SearchScope& scope,
                                             const TransferBounds& transfers) {
-  constexpr std::size_t block_size = RowBlock::RowsAtCompileTime;
   std::vector<std::uint32_t> rows(scope.table.get_outages().get_monitored_count());
   std::iota(rows.begin(), rows.end(), 0);
-  std::vector<std::vector<SuspectFlow>> blocks(rows.size() / block_size + 1);
+  std::vector<std::vector<SuspectFlow>> blocks(rows.size() / row_block_size + 1);
   run_parallel_chunks(
-      rows.size(), block_size, scope.thread_count,
+      rows.size(), row_block_size, scope.thread_count,
       [&, screen = BranchScreen(scope, transfers)](std::size_t begin, std::size_t size) mutable {
-        blocks[begin / block_size] = screen.screen_rows({&rows[begin], size});
+        blocks[begin / row_block_size] = screen.screen_rows({&rows[begin], size});
       });
   std::vector<SuspectFlow> suspects;
   for (std::vector<SuspectFlow>& block : blocks) {

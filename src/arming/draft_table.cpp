@@ -1,7 +1,5 @@
 #include "arming/draft_table.hpp"
 
-#include <bit>
-
 #include "table/entry.hpp"
 
 namespace ras {
@@ -67,11 +65,13 @@ void DraftTable::compute_levels(const ContingencySet& contingencies, CaseEntry& 
 }
 
 void DraftTable::compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const {
-  compute_effect(contingencies, compute_members(contingencies, entry), entry.shed);
+  compute_members(contingencies, entry);
+  entry.shed.effect.setZero();
+  outages_.get_sensitivities().add_effect(order_.list_injections(entry.shed.members.list_ranks()),
+                                          entry.shed.effect);
 }
 
-std::size_t DraftTable::compute_members(const ContingencySet& contingencies,
-                                        CaseEntry& entry) const {
+void DraftTable::compute_members(const ContingencySet& contingencies, CaseEntry& entry) const {
   const std::size_t balance_depth = order_.get_depth(
       compute_balance_level(common_, {contingencies.begin(), contingencies.end()}));
   auto& words = entry.shed.members.words;
@@ -88,54 +88,6 @@ std::size_t DraftTable::compute_members(const ContingencySet& contingencies,
     for (std::size_t depth = 0;
          depth < constraint.ranks.size() && constraint.thresholds[depth] < level; ++depth) {
       entry.shed.members.insert(constraint.ranks[depth]);
-    }
-  }
-  return balance_depth;
-}
-
-/// Adds one checkpoint and each single entry's deviation from its own checkpoint. That counts
-/// almost every feeder correctly, and the few others are then corrected one bus at a time.
-void DraftTable::compute_effect(const ContingencySet& contingencies, std::size_t balance_depth,
-                                Shed& shed) const {
-  constexpr std::size_t interval = ShedOrder::checkpoint_interval;
-  std::size_t checkpoint =
-      std::min((balance_depth + interval / 2) / interval, order_.checkpoints.size() - 1);
-  for (const ContingencyId contingency : contingencies) {
-    checkpoint = std::max(checkpoint, singles_[contingency].checkpoint);
-  }
-  shed.effect = order_.checkpoints[checkpoint];
-  for (const ContingencyId contingency : contingencies) {
-    if (singles_[contingency].deviation_effect.size() > 0) {
-      shed.effect += singles_[contingency].deviation_effect;
-    }
-  }
-
-  EffectAccumulator accumulator(outages_, shed.effect);
-  for (std::size_t index = 0; index < shed.members.words.size(); ++index) {
-    if (shed.members.words[index] == 0 && index * RankSet::word_size >= checkpoint * interval) {
-      continue;
-    }
-    // The correction of each of the 64 ranks, from -3 to 3, as three bit planes in two's
-    // complement.
-    std::array<std::uint64_t, 3> planes = {shed.members.words[index], 0, 0};
-    const auto add_word = [&](std::uint64_t carry, std::uint64_t inversion) {
-      for (std::uint64_t& plane : planes) {
-        plane ^= carry;
-        carry &= ~plane ^ inversion;
-      }
-    };
-    add_word(RankSet::get_prefix_word(checkpoint * interval, index), ~std::uint64_t{0});
-    for (const ContingencyId contingency : contingencies) {
-      const SingleEntry& single = singles_[contingency];
-      add_word(single.shed.members.words[index], ~std::uint64_t{0});
-      add_word(RankSet::get_prefix_word(single.checkpoint * interval, index), 0);
-    }
-    for (std::uint64_t word = planes[0] | planes[1] | planes[2]; word != 0; word &= word - 1) {
-      const int bit = std::countr_zero(word);
-      const auto get_bit = [&](std::size_t plane) { return int((planes[plane] >> bit) & 1); };
-      const int count = get_bit(0) + 2 * get_bit(1) - 4 * get_bit(2);
-      const RankedFeeder& feeder = order_.feeders[index * RankSet::word_size + bit];
-      accumulator.add_load(feeder.bus, float(count) * feeder.load_mw);
     }
   }
 }

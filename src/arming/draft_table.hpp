@@ -60,8 +60,8 @@ class DraftTable {
   /// are left out, and a single entry counts even if its contingency is not armed.
   void compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const;
 
-  /// compute_entry without the shed's effect. Returns the depth into the balance list.
-  std::size_t compute_members(const ContingencySet& contingencies, CaseEntry& entry) const;
+  /// compute_entry without the shed's effect.
+  void compute_members(const ContingencySet& contingencies, CaseEntry& entry) const;
 
   void add_amendment(const Amendment& amendment);
 
@@ -74,8 +74,6 @@ class DraftTable {
 
   void index_last_term(std::uint32_t constraint);
   void compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const;
-  void compute_effect(const ContingencySet& contingencies, std::size_t balance_depth,
-                      Shed& shed) const;
 
   const OutageModel& outages_;
   const ShedOrder& order_;

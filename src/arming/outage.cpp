@@ -94,34 +94,26 @@ Outage::Sensitivity Outage::make_sensitivity(const Loading& loading) const {
   const double unit_mw = loading.direction * monitored.limit_mw;
   const double shed_unit_mw = unit_mw * model_->levels_[level].feeder_scale;
   Sensitivity sensitivity;
-  sensitivity.model_ = model_;
   sensitivity.rows_.fill(row);
   sensitivity.weights_[0] = shed_unit_mw;
   for (std::size_t member = 0; member < contingencies_.size(); ++member) {
     sensitivity.rows_[1 + member] = get_element_row(member);
     sensitivity.weights_[1 + member] = shed_unit_mw * distribution[Eigen::Index(member)];
   }
+  std::ranges::transform(sensitivity.rows_, sensitivity.bus_effects_.begin(),
+                         [&](auto index) { return model_->sensitivities_.get_row(index).data(); });
   const double unshed =
       model_->level_flows_[level][row] + distribution.dot(get_interrupted_mw(level));
   sensitivity.unshed_excess_mw_ = unit_mw * unshed - monitored.target * monitored.limit_mw;
   return sensitivity;
 }
 
-template <typename Vector>
-double Outage::Sensitivity::project(const Vector& vector) const {
-  double sum = 0;
-  for (std::size_t index = 0; index < rows_.size(); ++index) {
-    sum += weights_[index] * vector[rows_[index]];
-  }
-  return sum;
-}
-
-double Outage::Sensitivity::get_relief(BusIndex bus) const {
-  return -project(model_->get_bus_column(bus));
-}
-
 double Outage::Sensitivity::get_excess_mw(const FlowVector& shed_effect) const {
-  return unshed_excess_mw_ + project(shed_effect);
+  double excess_mw = unshed_excess_mw_;
+  for (std::size_t index = 0; index < rows_.size(); ++index) {
+    excess_mw += weights_[index] * shed_effect[rows_[index]];
+  }
+  return excess_mw;
 }
 
 }  // namespace ras

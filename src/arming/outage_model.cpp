@@ -13,47 +13,50 @@ constexpr double max_self_coupling = 1 - 1e-6;
 /// margin is a fraction of the exposure where that exceeds the rating, up to this many times.
 constexpr double max_margin_factor = 5;
 
-/// Converts power flow results into the rows of a FlowVector.
-class RowMapper {
- public:
-  RowMapper(const GridModel& model, const std::vector<MonitoredBranch>& monitored)
-      : model_(model), monitored_(monitored) {}
-
-  void fill(const FlowSolution& solution, double scale, Eigen::Ref<FlowVector> rows) const {
-    float* row = rows.data();
-    for (const MonitoredBranch& monitored : monitored_) {
-      *row++ = static_cast<float>(scale * solution.branch_flow_mw[monitored.branch] /
-                                  monitored.limit_mw);
-    }
-    for (const Contingency& contingency : model_.contingencies) {
-      *row++ = static_cast<float>(scale * get_element_flow_mw(contingency, solution));
+std::vector<MonitoredBranch> list_monitored_branches(const GridModel& model,
+                                                     const Topology& topology) {
+  std::vector<MonitoredBranch> monitored;
+  for (std::uint32_t branch = 0; branch < model.branches.size(); ++branch) {
+    const double rating_mw = model.branches[branch].emergency_rating_mw;
+    if (rating_mw > 0 && topology.branches[branch]) {
+      monitored.push_back({branch, rating_mw});
     }
   }
+  return monitored;
+}
 
- private:
-  const GridModel& model_;
-  const std::vector<MonitoredBranch>& monitored_;
-};
+ShedSensitivities make_sensitivities(const GridModel& model, const PowerFlow& power_flow,
+                                     const std::vector<MonitoredBranch>& monitored) {
+  std::vector<std::uint32_t> branches;
+  std::ranges::transform(monitored, std::back_inserter(branches), &MonitoredBranch::branch);
+  ShedSensitivities sensitivities(model, power_flow, branches);
+  for (std::uint32_t row = 0; row < monitored.size(); ++row) {
+    sensitivities.scale_row(row, 1 / monitored[row].limit_mw);
+  }
+  return sensitivities;
+}
 
-/// For each island, the change of each generator's output when 1 MW is injected there.
-std::vector<std::vector<double>> compute_slack_responses(const GridModel& model,
-                                                         const PowerFlow& power_flow) {
-  std::vector<double> totals(power_flow.get_island_count());
-  std::vector responses(totals.size(), std::vector<double>(model.generators.size()));
-  for (std::size_t index = 0; index < model.generators.size(); ++index) {
-    const Generator& generator = model.generators[index];
-    if (power_flow.get_topology().generators[index]) {
-      const std::uint32_t island = power_flow.get_island(generator.bus);
-      responses[island][index] = -generator.participation;
-      totals[island] += generator.participation;
-    }
+FlowVector make_flow_vector(const GridModel& model, const std::vector<MonitoredBranch>& monitored,
+                            const FlowSolution& solution) {
+  FlowVector flows(std::ssize(monitored) + std::ssize(model.contingencies));
+  float* row = flows.data();
+  for (const MonitoredBranch& item : monitored) {
+    *row++ = static_cast<float>(solution.branch_flow_mw[item.branch] / item.limit_mw);
   }
-  for (std::size_t island = 0; island < totals.size(); ++island) {
-    for (double& response : responses[island]) {
-      response = totals[island] > 0 ? response / totals[island] : 0;
-    }
+  for (const Contingency& contingency : model.contingencies) {
+    *row++ = static_cast<float>(get_element_flow_mw(contingency, solution));
   }
-  return responses;
+  return flows;
+}
+
+/// The injections that cancel 1 MW through the contingency's element.
+std::vector<BusInjection> list_transfer_injections(const GridModel& model,
+                                                   const Contingency& contingency) {
+  if (contingency.kind != ContingencyKind::line) {
+    return {{model.generators[contingency.element].bus, -1}};
+  }
+  const Branch& branch = model.branches[contingency.element];
+  return {{branch.from_bus, 1}, {branch.to_bus, -1}};
 }
 
 }  // namespace
@@ -61,14 +64,17 @@ std::vector<std::vector<double>> compute_slack_responses(const GridModel& model,
 OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
                          std::span<const double> feeder_mw, std::vector<LoadLevel> levels,
                          const Settings& settings, std::size_t thread_count)
-    : levels_(std::move(levels)) {
+    : levels_(std::move(levels)),
+      monitored_(list_monitored_branches(model, power_flow.get_topology())),
+      sensitivities_(make_sensitivities(model, power_flow, monitored_)) {
   for (const double gain : settings.gains) {
     gains_.push_back(gain * settings.gain_scale);
     has_unit_gains_ = has_unit_gains_ && gains_.back() == 1;
   }
-  select_monitored_branches(model, power_flow.get_topology());
+  find_own_rows(model);
   compute_columns(model, power_flow, thread_count);
-  apply_margins(compute_exposures(model, feeder_mw), settings.branch_margin_percent / 100);
+  apply_margins(compute_exposures(model, feeder_mw, thread_count),
+                settings.branch_margin_percent / 100);
 
   base_flows_.resize(std::ssize(levels_) * std::ssize(monitored_));
   targets_.resize(base_flows_.size());
@@ -96,26 +102,10 @@ std::vector<ContingencyId> OutageModel::list_own_contingencies(std::uint32_t row
   return contingencies;
 }
 
-RowBlock OutageModel::compute_row_block(std::span<const std::uint32_t> rows) const {
-  RowBlock block = RowBlock::Zero(RowBlock::RowsAtCompileTime, std::ssize(bus_column_indices_));
-  for (BusIndex bus = 0; bus < bus_column_indices_.size(); ++bus) {
-    if (bus_column_indices_[bus] != UINT32_MAX) {
-      for (Eigen::Index index = 0; index < std::ssize(rows); ++index) {
-        block(index, bus) = bus_columns_(rows[index], bus_column_indices_[bus]);
-      }
-    }
-  }
-  return block;
-}
-
-void OutageModel::select_monitored_branches(const GridModel& model, const Topology& topology) {
+void OutageModel::find_own_rows(const GridModel& model) {
   std::vector<std::optional<std::uint32_t>> branch_rows(model.branches.size());
-  for (std::uint32_t branch = 0; branch < model.branches.size(); ++branch) {
-    const double rating_mw = model.branches[branch].emergency_rating_mw;
-    if (rating_mw > 0 && topology.branches[branch]) {
-      branch_rows[branch] = monitored_.size();
-      monitored_.push_back({branch, rating_mw});
-    }
+  for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
+    branch_rows[monitored_[row].branch] = row;
   }
   for (const Contingency& contingency : model.contingencies) {
     const bool is_line = contingency.kind == ContingencyKind::line;
@@ -125,79 +115,42 @@ void OutageModel::select_monitored_branches(const GridModel& model, const Topolo
 
 void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power_flow,
                                   std::size_t thread_count) {
-  const RowMapper mapper(model, monitored_);
-  const Eigen::Index row_count = std::ssize(monitored_) + std::ssize(model.contingencies);
   for (const LoadLevel& level : levels_) {
-    mapper.fill(level.solution, 1, level_flows_.emplace_back(row_count));
+    level_flows_.push_back(make_flow_vector(model, monitored_, level.solution));
   }
-
-  const auto slack_responses = compute_slack_responses(model, power_flow);
-  const auto solve_injection = [&](BusIndex bus) {
-    return FlowSolution{power_flow.compute_ptdf_column(bus),
-                        slack_responses[power_flow.get_island(bus)]};
-  };
-  std::vector<BusIndex> load_buses;
-  bus_column_indices_.assign(model.buses.size(), UINT32_MAX);
-  for (const Feeder& feeder : model.feeders) {
-    if (bus_column_indices_[feeder.bus] == UINT32_MAX) {
-      bus_column_indices_[feeder.bus] = load_buses.size();
-      load_buses.push_back(feeder.bus);
-    }
-  }
-  bus_columns_.resize(row_count, std::ssize(load_buses));
-  constexpr std::size_t block_size = PowerFlow::block_size;
-  const std::size_t block_count = (load_buses.size() + block_size - 1) / block_size;
-  run_parallel_for(block_count, thread_count, [&](std::size_t block) {
-    std::size_t index = block * block_size;
-    const auto buses =
-        std::span(load_buses).subspan(index, std::min(block_size, load_buses.size() - index));
-    for (std::vector<double>& flows : power_flow.compute_ptdf_columns(buses)) {
-      mapper.fill({std::move(flows), slack_responses[power_flow.get_island(load_buses[index])]}, 1,
-                  bus_columns_.col(Eigen::Index(index)));
-      ++index;
-    }
-  });
-
-  outage_columns_.setZero(row_count, std::ssize(model.contingencies));
+  outage_columns_.resize(sensitivities_.get_row_count(), std::ssize(model.contingencies));
   splits_grid_.resize(model.contingencies.size());
-  run_parallel_for(model.contingencies.size(), thread_count, [&](std::size_t index) {
-    const Contingency& contingency = model.contingencies[index];
-    if (!power_flow.get_topology().is_in_service(contingency)) {
-      return;
+  run_parallel_for(model.contingencies.size(), thread_count, [&](ContingencyId id) {
+    const Contingency& contingency = model.contingencies[id];
+    Eigen::VectorXd transfer = Eigen::VectorXd::Zero(outage_columns_.rows());
+    if (power_flow.get_topology().is_in_service(contingency)) {
+      sensitivities_.add_effect(list_transfer_injections(model, contingency), transfer);
     }
-    const bool is_line = contingency.kind == ContingencyKind::line;
-    const FlowSolution transfer =
-        is_line ? FlowSolution{power_flow.compute_transfer_column(contingency.element),
-                               std::vector<double>(model.generators.size())}
-                : solve_injection(model.generators[contingency.element].bus);
-    const double sign = is_line ? 1 : -1;
-    const double self_coupling = sign * get_element_flow_mw(contingency, transfer);
-    splits_grid_[index] = self_coupling > max_self_coupling ? 1 : 0;
-    if (splits_grid_[index] == 0) {
-      mapper.fill(transfer, sign / (1 - self_coupling), outage_columns_.col(Eigen::Index(index)));
-    }
+    const double self_coupling = transfer[get_element_row(id)];
+    splits_grid_[id] = self_coupling > max_self_coupling ? 1 : 0;
+    const double scale = splits_grid_[id] != 0 ? 0 : 1 / (1 - self_coupling);
+    outage_columns_.col(id) = (scale * transfer).cast<float>();
   });
 }
 
-FlowVector OutageModel::compute_exposures(const GridModel& model,
-                                          std::span<const double> feeder_mw) const {
-  std::vector<double> bus_mw(model.buses.size());
+FlowVector OutageModel::compute_exposures(const GridModel& model, std::span<const double> feeder_mw,
+                                          std::size_t thread_count) const {
+  std::vector<std::vector<BusInjection>> zones(model.zones.size());
   for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
-    bus_mw[model.feeders[feeder].bus] += feeder_mw[feeder];
+    zones[model.get_feeder_zone(feeder)].push_back({model.feeders[feeder].bus, feeder_mw[feeder]});
   }
-  Eigen::MatrixXf zone_flows = Eigen::MatrixXf::Zero(bus_columns_.rows(), std::ssize(model.zones));
-  for (BusIndex bus = 0; bus < bus_mw.size(); ++bus) {
-    if (bus_mw[bus] != 0) {
-      zone_flows.col(model.substations[model.buses[bus].substation].zone) +=
-          static_cast<float>(bus_mw[bus]) * get_bus_column(bus);
-    }
-  }
+  Eigen::MatrixXf zone_flows(outage_columns_.rows(), std::ssize(model.zones));
+  run_parallel_for(zones.size(), thread_count, [&](ZoneId zone) {
+    FlowVector effect = make_zero_vector();
+    sensitivities_.add_effect(zones[zone], effect);
+    zone_flows.col(zone) = effect;
+  });
   return zone_flows.rowwise().norm();
 }
 
 /// Until here each monitored row is a fraction of the rating, and so is every quantity below.
 void OutageModel::apply_margins(const FlowVector& exposures, double margin_fraction) {
-  FlowVector scales = FlowVector::Ones(bus_columns_.rows());
+  FlowVector scales = FlowVector::Ones(outage_columns_.rows());
   for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
     double flow = 0;
     for (const FlowVector& flows : level_flows_) {
@@ -213,8 +166,8 @@ void OutageModel::apply_margins(const FlowVector& exposures, double margin_fract
     }
     monitored = {monitored.branch, limit * monitored.limit_mw, static_cast<float>(target / limit)};
     scales[row] = static_cast<float>(1 / limit);
+    sensitivities_.scale_row(row, 1 / limit);
   }
-  bus_columns_.array().colwise() *= scales.array();
   outage_columns_.array().colwise() *= scales.array();
   for (FlowVector& flows : level_flows_) {
     flows.array() *= scales.array();

@@ -12,16 +12,11 @@
 //
 // That is exact for the DC power flow, for lines and generators alike.
 
-#include <Eigen/Core>
-
 #include "arming/operating_point.hpp"
 #include "arming/settings.hpp"
+#include "arming/shed_sensitivities.hpp"
 
 namespace ras {
-
-using FlowVector = Eigen::VectorXf;
-/// A few rows of a flow vector, which are processed together.
-using RowBlock = Eigen::Array<float, 16, Eigen::Dynamic>;
 
 /// One of the states that a table must secure: the operating point's feeders times feeder_scale.
 struct LoadLevel {
@@ -87,30 +82,28 @@ class OutageModel {
   const FlowVector& get_level_flows(std::uint32_t level) const { return level_flows_[level]; }
   /// Column c is the effect of 1 MW of the transfer of contingency c.
   const Eigen::MatrixXf& get_outage_columns() const { return outage_columns_; }
-  /// Column b is the effect on the rows of shedding 1 MW at bus b, if that bus has feeders. The
-  /// rest of the block is 0.
-  RowBlock compute_row_block(std::span<const std::uint32_t> rows) const;
+  const ShedSensitivities& get_sensitivities() const { return sensitivities_; }
 
-  FlowVector make_zero_vector() const { return FlowVector::Zero(bus_columns_.rows()); }
-  /// The effect of shedding 1 MW at a bus that has feeders.
-  auto get_bus_column(BusIndex bus) const { return bus_columns_.col(bus_column_indices_[bus]); }
+  FlowVector make_zero_vector() const { return FlowVector::Zero(sensitivities_.get_row_count()); }
   /// The largest change of another monitored row for each MW of the contingency's transfer.
   float compute_max_effect(ContingencyId contingency) const;
 
  private:
   friend class Outage;
 
-  void select_monitored_branches(const GridModel& model, const Topology& topology);
+  void find_own_rows(const GridModel& model);
   void compute_columns(const GridModel& model, const PowerFlow& power_flow,
                        std::size_t thread_count);
 
   /// For each row, the root sum of squares of the zones' contributions: the loads of one zone drift
   /// together, and zones drift independently.
-  FlowVector compute_exposures(const GridModel& model, std::span<const double> feeder_mw) const;
+  FlowVector compute_exposures(const GridModel& model, std::span<const double> feeder_mw,
+                               std::size_t thread_count) const;
   void apply_margins(const FlowVector& exposures, double margin_fraction);
 
   std::vector<LoadLevel> levels_;
   std::vector<MonitoredBranch> monitored_;
+  ShedSensitivities sensitivities_;
   std::vector<std::uint32_t> base_overloads_;
   /// By contingency: its own monitored row, if it has one.
   std::vector<std::optional<std::uint32_t>> own_rows_;
@@ -121,8 +114,6 @@ class OutageModel {
   std::vector<FlowVector> level_flows_;
   FlowVector base_flows_;
   FlowVector targets_;
-  std::vector<std::uint32_t> bus_column_indices_;
-  Eigen::MatrixXf bus_columns_;
   Eigen::MatrixXf outage_columns_;
 };
 
@@ -158,17 +149,19 @@ class Outage {
   class Sensitivity {
    public:
     /// The MW by which the flow falls for each MW shed at the bus.
-    double get_relief(BusIndex bus) const;
+    double get_relief(BusIndex bus) const {
+      return -(weights_[0] * bus_effects_[0][bus] + weights_[1] * bus_effects_[1][bus] +
+               weights_[2] * bus_effects_[2][bus] + weights_[3] * bus_effects_[3][bus]);
+    }
     /// The MW by which the flow exceeds the branch's target.
     double get_excess_mw(const FlowVector& shed_effect) const;
 
    private:
     friend class Outage;
-    template <typename Vector>
-    double project(const Vector& vector) const;
 
-    const OutageModel* model_ = nullptr;
     std::array<Eigen::Index, 1 + ContingencySet::max_size> rows_{};
+    /// For each of the rows, by bus.
+    std::array<const float*, 1 + ContingencySet::max_size> bus_effects_{};
     std::array<double, 1 + ContingencySet::max_size> weights_{};
     double unshed_excess_mw_ = 0;
   };

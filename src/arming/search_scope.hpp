@@ -21,11 +21,10 @@ struct SearchScope {
 
   Eigen::Index get_contingency_count() const { return std::ssize(table.get_singles()); }
   /// The effect at this level of shedding 1 MW of the operating point's load at each bus.
-  RowBlock compute_sensitivities(std::span<const std::uint32_t> rows) const {
+  void compute_sensitivities(std::span<const std::uint32_t> rows, RowBlock& block) const {
     const OutageModel& outages = table.get_outages();
-    RowBlock block = outages.compute_row_block(rows);
-    block *= static_cast<float>(outages.get_levels()[level].feeder_scale);
-    return block;
+    outages.get_sensitivities().compute_block(rows, outages.get_levels()[level].feeder_scale,
+                                              block);
   }
 };
 

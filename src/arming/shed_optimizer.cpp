@@ -35,12 +35,14 @@ class ShedProblem {
     FlowVector effect = shed_.effect;
     Eigen::VectorXd applied_mw = Eigen::VectorXd::Zero(free_mw_.size());
     while (program_.get_row_count() < CoveringLp::max_row_count && !is_abandoned()) {
+      std::vector<BusInjection> changes;
       for (Eigen::Index group = 0; group < applied_mw.size(); ++group) {
         const double change_mw = program_.get_values()[group] - applied_mw[group];
         if (change_mw != 0) {
-          effect += float(change_mw) * outages_.get_bus_column(order_.groups[group].bus);
+          changes.push_back({order_.groups[group].bus, change_mw});
         }
       }
+      outages_.get_sensitivities().add_effect(changes, effect);
       applied_mw = program_.get_values();
       const auto loading = find_next_loading(outage, effect);
       if (!loading) {

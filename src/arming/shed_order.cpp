@@ -5,50 +5,13 @@
 #include <numeric>
 #include <set>
 
+#include "arming/harmful_feeders.hpp"
+
 namespace ras {
 namespace {
 
-/// The balance list may load a branch up to this fraction of its limit, or a little beyond its
-/// present flow if that is higher. The rest is left for the contingencies.
-constexpr float max_list_loading = 0.85F;
-constexpr float max_list_increase = 0.05F;
 constexpr double units_per_feeder = 16;
 constexpr double tie_break_cost = 1e-3;
-
-/// Moves the feeders of harmful buses to the end, keeping the order otherwise.
-void defer_harmful_feeders(const OutageModel& outages, double max_depth_mw,
-                           std::vector<RankedFeeder>& feeders) {
-  // The last load level is the highest.
-  const double scale = outages.get_levels().back().feeder_scale;
-  FlowVector flows = outages.get_base_flows().tail(outages.get_base_flows().size() /
-                                                   std::ssize(outages.get_levels()));
-  const Eigen::ArrayXf bounds = (flows.array().abs() + max_list_increase).max(max_list_loading);
-
-  std::vector<RankedFeeder> accepted;
-  std::vector<RankedFeeder> deferred;
-  FlowVector trial;
-  double depth_mw = 0;
-  auto begin = feeders.begin();
-  while (begin != feeders.end() && depth_mw < max_depth_mw) {
-    float load_mw = 0;
-    auto end = begin;
-    for (; end != feeders.end() && end->bus == begin->bus; ++end) {
-      load_mw += end->load_mw;
-    }
-    trial = flows + float(scale * load_mw) * outages.get_bus_column(begin->bus).head(flows.size());
-    const bool is_harmful = trial.size() > 0 && (trial.array().abs() - bounds).maxCoeff() > 0;
-    if (!is_harmful) {
-      flows.swap(trial);
-      depth_mw += load_mw;
-    }
-    auto& destination = is_harmful ? deferred : accepted;
-    destination.insert(destination.end(), begin, end);
-    begin = end;
-  }
-  accepted.insert(accepted.end(), begin, feeders.end());
-  accepted.insert(accepted.end(), deferred.begin(), deferred.end());
-  feeders = std::move(accepted);
-}
 
 /// A segment is a run of one zone. The credited feeders are in segments of size 0.
 void assign_segments(ShedOrder& order) {
@@ -96,19 +59,6 @@ void group_by_bus(const GridModel& model, const std::vector<float>& zone_costs, 
   }
 }
 
-void compute_checkpoints(const OutageModel& outages, double max_depth_mw, ShedOrder& order) {
-  constexpr std::size_t interval = ShedOrder::checkpoint_interval;
-  const std::size_t max_depth = order.get_depth(std::uint64_t(max_depth_mw / order.unit_mw));
-  order.checkpoints.push_back(outages.make_zero_vector());
-  for (std::size_t end = interval; end <= max_depth; end += interval) {
-    order.checkpoints.push_back(order.checkpoints.back());
-    EffectAccumulator accumulator(outages, order.checkpoints.back());
-    for (std::size_t rank = end - interval; rank < end; ++rank) {
-      accumulator.add_load(order.feeders[rank].bus, order.feeders[rank].load_mw);
-    }
-  }
-}
-
 }  // namespace
 
 std::vector<Rank> RankSet::list_ranks() const {
@@ -127,6 +77,15 @@ double ShedOrder::compute_load_mw(std::span<const Rank> shed_ranks) const {
     load_mw += feeders[rank].load_mw;
   }
   return load_mw;
+}
+
+std::vector<BusInjection> ShedOrder::list_injections(std::span<const Rank> shed_ranks) const {
+  std::vector<BusInjection> injections;
+  injections.reserve(shed_ranks.size());
+  for (const Rank rank : shed_ranks) {
+    injections.push_back({feeders[rank].bus, feeders[rank].load_mw});
+  }
+  return injections;
 }
 
 std::size_t ShedOrder::get_depth(std::uint64_t level) const {
@@ -180,33 +139,19 @@ ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
   }
   assign_segments(order);
   group_by_bus(model, compute_zone_costs(settings), order);
-  compute_checkpoints(outages, max_depth_mw, order);
   return order;
 }
 
 void Shed::add_feeders(const OutageModel& outages, const ShedOrder& order,
                        std::span<const Rank> ranks) {
-  EffectAccumulator accumulator(outages, effect);
+  std::vector<Rank> added;
   for (const Rank rank : ranks) {
     if (!members.contains(rank)) {
       members.insert(rank);
-      accumulator.add_load(order.feeders[rank].bus, order.feeders[rank].load_mw);
+      added.push_back(rank);
     }
   }
-}
-
-void EffectAccumulator::flush() {
-  const auto scale_column = [&](std::size_t index) {
-    return runs_[index].load_mw * outages_.get_bus_column(runs_[index].bus);
-  };
-  if (run_count_ == runs_.size()) {
-    effect_ = effect_ + scale_column(0) + scale_column(1) + scale_column(2) + scale_column(3);
-  } else {
-    for (std::size_t index = 0; index < run_count_; ++index) {
-      effect_ += scale_column(index);
-    }
-  }
-  run_count_ = 0;
+  outages.get_sensitivities().add_effect(order.list_injections(added), effect);
 }
 
 }  // namespace ras

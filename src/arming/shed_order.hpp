@@ -65,8 +65,6 @@ inline bool is_available(FeederUse use) {
 }
 
 struct ShedOrder {
-  static constexpr std::size_t checkpoint_interval = 16;
-
   /// The available and estimated feeders, available_count in all, and then the credited ones.
   std::vector<RankedFeeder> feeders;
   std::size_t available_count = 0;
@@ -79,10 +77,9 @@ struct ShedOrder {
   /// By available rank: the load of all lower ranks, in balance units.
   std::vector<std::uint32_t> thresholds;
   std::vector<std::uint32_t> segment_sizes;
-  /// Element n is the effect of shedding the first n * checkpoint_interval ranks.
-  std::vector<FlowVector> checkpoints;
 
   double compute_load_mw(std::span<const Rank> shed_ranks) const;
+  std::vector<BusInjection> list_injections(std::span<const Rank> shed_ranks) const;
   /// How many ranks a balance level selects.
   std::size_t get_depth(std::uint64_t level) const;
 };
@@ -107,40 +104,6 @@ struct Shed {
 
   RankSet members;
   FlowVector effect;
-};
-
-/// Adds shed load to a flow vector, by the time it is destroyed. Consecutive calls for one bus form
-/// a run, and four runs share one pass, which is bound by memory.
-class EffectAccumulator {
- public:
-  EffectAccumulator(const OutageModel& outages, FlowVector& effect)
-      : outages_(outages), effect_(effect) {}
-  EffectAccumulator(const EffectAccumulator&) = delete;
-  EffectAccumulator& operator=(const EffectAccumulator&) = delete;
-  ~EffectAccumulator() { flush(); }
-
-  void add_load(BusIndex bus, float load_mw) {
-    if (run_count_ == 0 || bus != runs_[run_count_ - 1].bus) {
-      if (run_count_ == runs_.size()) {
-        flush();
-      }
-      runs_[run_count_++] = {bus, 0};
-    }
-    runs_[run_count_ - 1].load_mw += load_mw;
-  }
-
- private:
-  struct Run {
-    BusIndex bus = 0;
-    float load_mw = 0;
-  };
-
-  void flush();
-
-  const OutageModel& outages_;
-  FlowVector& effect_;
-  std::array<Run, 4> runs_;
-  std::size_t run_count_ = 0;
 };
 
 }  // namespace ras

@@ -14,22 +14,6 @@ constexpr double max_best_effort_cost = 12;
 constexpr std::array nesting_weights = {2.0, 1.0};
 constexpr double max_nesting_ratio = 1.3;
 
-std::size_t find_closest_checkpoint(const ShedOrder& order, const RankSet& members) {
-  std::size_t closest = 0;
-  int best_score = 0;
-  int score = 0;
-  for (Rank depth = 1; depth / ShedOrder::checkpoint_interval < order.checkpoints.size() &&
-                       depth <= order.available_count;
-       ++depth) {
-    score += members.contains(depth - 1) ? 1 : -1;
-    if (depth % ShedOrder::checkpoint_interval == 0 && score > best_score) {
-      best_score = score;
-      closest = depth / ShedOrder::checkpoint_interval;
-    }
-  }
-  return closest;
-}
-
 /// Trips cannot be undone, so two events shed the union of their entries. Within the zones of its
 /// optimum, an entry therefore keeps as close to the common order as max_nesting_ratio allows.
 void nest_entry(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
@@ -91,10 +75,6 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
     entry.shed = credited;
     plan_shed(outages, order, real_outage, deficit_mw - entry.credited_mw, entry);
     real_outage.compute_flows(entry.shed.effect, entry.flows);
-  }
-  entry.checkpoint = find_closest_checkpoint(order, entry.shed.members);
-  if (!entry.plan.ranks.empty() || !credited_ranks.empty()) {
-    entry.deviation_effect = entry.shed.effect - order.checkpoints[entry.checkpoint];
   }
   return entry;
 }

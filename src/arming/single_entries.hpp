@@ -12,10 +12,6 @@ struct SingleEntry {
   double credited_mw = 0;
   /// The monitored flows after the outage and the shed, with no gain.
   FlowVector flows;
-  /// The checkpoint of the balance list that is closest to the entry.
-  std::size_t checkpoint = 0;
-  /// The entry's effect minus that checkpoint's; empty if they are the same set.
-  FlowVector deviation_effect;
 };
 
 /// Computes the entry that covers deficit_mw and every overload, starting from credited_ranks.

@@ -65,9 +65,10 @@ void TransferBounds::compute_element_ranges() {
   part_effects_mw_.radius.resize(count, scope_.envelope.get_part_count());
   std::vector<std::uint32_t> rows(count);
   std::iota(rows.begin(), rows.end(), scope_.table.get_outages().get_element_row(0));
-  run_parallel_chunks(rows.size(), RowBlock::RowsAtCompileTime, scope_.thread_count,
-                      [&, ranges = EffectRanges()](std::size_t begin, std::size_t size) mutable {
-                        const RowBlock block = scope_.compute_sensitivities({&rows[begin], size});
+  run_parallel_chunks(rows.size(), row_block_size, scope_.thread_count,
+                      [&, block = RowBlock(), ranges = EffectRanges()](std::size_t begin,
+                                                                       std::size_t size) mutable {
+                        scope_.compute_sensitivities({&rows[begin], size}, block);
                         scope_.envelope.compute_ranges(block, ranges);
                         const auto first = Eigen::Index(begin);
                         const auto height = Eigen::Index(size);

@@ -1,20 +1,16 @@
 #include "grid/power_flow.hpp"
 
-#include <Eigen/SparseCholesky>
 #include <algorithm>
 #include <cmath>
 
 #include "common/errors.hpp"
-#include "grid/islands.hpp"
+#include "grid/network_factors.hpp"
 
 namespace ras {
 namespace {
 
 /// A branch that carries this close to all of a transfer across its own ends has no parallel path.
 constexpr double bridge_tolerance = 1e-7;
-
-/// One bus's value in each of several right-hand sides.
-using BlockRow = Eigen::Array<double, PowerFlow::block_size, 1>;
 
 }  // namespace
 
@@ -36,78 +32,15 @@ void Topology::set_in_service(const Contingency& contingency, bool is_in_service
       is_in_service;
 }
 
-/// The factored susceptance matrix. One bus of each island is tied to ground, which fixes the
-/// island's angles; the tie carries nothing while the island's injections sum to zero.
-struct PowerFlow::Network {
-  Network(const GridModel& model, const Topology& topology)
-      : islands(find_islands(model, topology.branches)) {
-    std::vector<Eigen::Triplet<double, BusIndex>> entries;
-    susceptance.resize(model.branches.size());
-    for (std::size_t index = 0; index < model.branches.size(); ++index) {
-      const Branch& branch = model.branches[index];
-      if (topology.branches[index]) {
-        susceptance[index] = 1 / branch.reactance_pu;
-        entries.emplace_back(branch.from_bus, branch.from_bus, susceptance[index]);
-        entries.emplace_back(branch.to_bus, branch.to_bus, susceptance[index]);
-        entries.emplace_back(branch.from_bus, branch.to_bus, -susceptance[index]);
-        entries.emplace_back(branch.to_bus, branch.from_bus, -susceptance[index]);
-      }
-    }
-    for (const BusIndex bus : islands.first_buses) {
-      entries.emplace_back(bus, bus, 1.0);
-    }
-    const auto bus_count = static_cast<Eigen::Index>(model.buses.size());
-    Eigen::SparseMatrix<double> matrix(bus_count, bus_count);
-    matrix.setFromTriplets(entries.begin(), entries.end());
-    factors.compute(matrix);
-    if (factors.info() != Eigen::Success) {
-      throw InputError("the network equations are singular: negative reactances cancel others");
-    }
-  }
-
-  /// Angles in radians times base_mva.
-  Eigen::VectorXd solve_angles(const std::vector<double>& injection_mw) const {
-    return factors.solve(Eigen::VectorXd::Map(injection_mw.data(), std::ssize(injection_mw)));
-  }
-
-  /// The bus's row in the order of the factors.
-  int get_factor_row(BusIndex bus) const { return factors.permutationP().indices()[bus]; }
-
-  /// solve_angles in place, indexed by get_factor_row. Eigen would traverse the factors once for
-  /// each right-hand side.
-  void solve_block(std::vector<BlockRow>& rows) const {
-    using Iterator = Eigen::SparseMatrix<double>::InnerIterator;
-    const Eigen::SparseMatrix<double>& lower = factors.matrixL().nestedExpression();
-    for (Eigen::Index column = 0; column < lower.cols(); ++column) {
-      const BlockRow pivot = rows[column];
-      for (Iterator entry(lower, column); entry; ++entry) {
-        rows[entry.row()] -= entry.value() * pivot;
-      }
-    }
-    const Eigen::VectorXd inverse_diagonal = factors.vectorD().cwiseInverse();
-    for (Eigen::Index column = lower.cols() - 1; column >= 0; --column) {
-      BlockRow sum = rows[column] * inverse_diagonal[column];
-      for (Iterator entry(lower, column); entry; ++entry) {
-        sum -= entry.value() * rows[entry.row()];
-      }
-      rows[column] = sum;
-    }
-  }
-
-  Islands islands;
-  /// 0 for a branch out of service.
-  std::vector<double> susceptance;
-  Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>> factors;
-};
-
 PowerFlow::PowerFlow(const GridModel& model, Topology topology)
     : PowerFlow(model, std::move(topology), nullptr) {}
 
 PowerFlow::PowerFlow(const GridModel& model, Topology topology,
-                     std::shared_ptr<const Network> network)
+                     std::shared_ptr<const NetworkFactors> network)
     : model_(&model),
       topology_(std::move(topology)),
-      network_(network ? std::move(network) : std::make_shared<Network>(model, topology_)),
+      network_(network ? std::move(network)
+                       : std::make_shared<NetworkFactors>(model, topology_.branches)),
       island_participation_(get_island_count()) {
   for (std::size_t index = 0; index < model.generators.size(); ++index) {
     if (topology_.generators[index]) {
@@ -123,11 +56,11 @@ PowerFlow PowerFlow::with_topology(Topology topology) const {
 }
 
 std::uint32_t PowerFlow::get_island(BusIndex bus) const {
-  return network_->islands.bus_islands[bus];
+  return network_->get_islands().bus_islands[bus];
 }
 
 std::uint32_t PowerFlow::get_island_count() const {
-  return static_cast<std::uint32_t>(network_->islands.first_buses.size());
+  return static_cast<std::uint32_t>(network_->get_islands().first_buses.size());
 }
 
 bool PowerFlow::is_energized(BusIndex bus) const {
@@ -162,12 +95,13 @@ std::vector<double> PowerFlow::balance_injections(std::vector<double>& bus_injec
 
 std::vector<double> PowerFlow::compute_flows(
     const std::vector<double>& balanced_injection_mw) const {
-  const Eigen::VectorXd angles = network_->solve_angles(balanced_injection_mw);
+  std::vector<double> angles = balanced_injection_mw;
+  network_->solve_angles(angles);
   std::vector<double> flow_mw(model_->branches.size());
   for (std::size_t index = 0; index < flow_mw.size(); ++index) {
     const Branch& branch = model_->branches[index];
     flow_mw[index] =
-        network_->susceptance[index] * (angles[branch.from_bus] - angles[branch.to_bus]);
+        network_->get_susceptance(index) * (angles[branch.from_bus] - angles[branch.to_bus]);
   }
   return flow_mw;
 }
@@ -197,7 +131,8 @@ FlowSolution PowerFlow::solve(std::span<const double> feeder_load_mw,
   for (std::size_t index = 0; index < shift_mw.size(); ++index) {
     const Branch& branch = model_->branches[index];
     if (branch.phase_shift_rad != 0 && is_energized(branch.from_bus)) {
-      shift_mw[index] = model_->base_mva * branch.phase_shift_rad * network_->susceptance[index];
+      shift_mw[index] =
+          model_->base_mva * branch.phase_shift_rad * network_->get_susceptance(index);
       injection_mw[branch.from_bus] += shift_mw[index];
       injection_mw[branch.to_bus] -= shift_mw[index];
     }
@@ -221,36 +156,6 @@ std::vector<double> PowerFlow::compute_ptdf_column(BusIndex bus) const {
   return compute_flow_changes(injection_mw);
 }
 
-std::vector<std::vector<double>> PowerFlow::compute_ptdf_columns(
-    std::span<const BusIndex> buses) const {
-  RAS_CHECK(buses.size() <= block_size, "{} buses in a block of {}", buses.size(), block_size);
-  std::vector<BlockRow> rows(model_->buses.size(), BlockRow::Zero());
-  for (int column = 0; column < std::ssize(buses); ++column) {
-    rows[network_->get_factor_row(buses[column])][column] = is_energized(buses[column]) ? 1 : 0;
-    for (std::size_t index = 0; index < model_->generators.size(); ++index) {
-      if (const BusIndex bus = model_->generators[index].bus;
-          get_island(bus) == get_island(buses[column])) {
-        rows[network_->get_factor_row(bus)][column] -= get_slack_share(index);
-      }
-    }
-  }
-  network_->solve_block(rows);
-  std::vector<std::vector<double>> columns(buses.size());
-  for (std::vector<double>& column : columns) {
-    column.resize(model_->branches.size());
-  }
-  for (std::size_t index = 0; index < model_->branches.size(); ++index) {
-    const Branch& branch = model_->branches[index];
-    const BlockRow flows =
-        network_->susceptance[index] * (rows[network_->get_factor_row(branch.from_bus)] -
-                                        rows[network_->get_factor_row(branch.to_bus)]);
-    for (int column = 0; column < std::ssize(columns); ++column) {
-      columns[column][index] = flows[column];
-    }
-  }
-  return columns;
-}
-
 std::vector<double> PowerFlow::compute_ptdf_row(std::uint32_t branch) const {
   const Branch& monitored = model_->branches[branch];
   std::vector<double> row(model_->buses.size());
@@ -258,16 +163,16 @@ std::vector<double> PowerFlow::compute_ptdf_row(std::uint32_t branch) const {
     return row;
   }
   // The matrix is symmetric, so one solve gives the row for a slack at the grounded bus.
-  row[monitored.from_bus] += network_->susceptance[branch];
-  row[monitored.to_bus] -= network_->susceptance[branch];
-  const Eigen::VectorXd grounded_row = network_->solve_angles(row);
+  row[monitored.from_bus] += network_->get_susceptance(branch);
+  row[monitored.to_bus] -= network_->get_susceptance(branch);
+  network_->solve_angles(row);
   double slack_factor = 0;
   for (std::size_t index = 0; index < model_->generators.size(); ++index) {
-    slack_factor += get_slack_share(index) * grounded_row[model_->generators[index].bus];
+    slack_factor += get_slack_share(index) * row[model_->generators[index].bus];
   }
   for (BusIndex bus = 0; bus < row.size(); ++bus) {
     const bool is_connected = get_island(bus) == get_island(monitored.from_bus);
-    row[bus] = is_connected ? grounded_row[bus] - slack_factor : 0;
+    row[bus] = is_connected ? row[bus] - slack_factor : 0;
   }
   return row;
 }

@@ -16,6 +16,8 @@
 
 namespace ras {
 
+class NetworkFactors;
+
 /// Which elements are in service.
 struct Topology {
   std::vector<bool> branches;
@@ -41,9 +43,6 @@ struct FlowSolution {
 /// may be called from several threads.
 class PowerFlow {
  public:
-  /// How many right-hand sides share one pass over the factors.
-  static constexpr std::size_t block_size = 8;
-
   /// Throws InputError if negative reactances make the network equations singular.
   PowerFlow(const GridModel& model, Topology topology);
 
@@ -59,8 +58,6 @@ class PowerFlow {
   std::vector<double> compute_flow_changes(std::span<const double> bus_injection_mw) const;
   /// For each branch, the change of flow for 1 MW injected (or shed) at the bus.
   std::vector<double> compute_ptdf_column(BusIndex bus) const;
-  /// compute_ptdf_column for each of at most block_size buses, several times faster.
-  std::vector<std::vector<double>> compute_ptdf_columns(std::span<const BusIndex> buses) const;
   /// For each bus, the change of the branch's flow for 1 MW injected (or shed) there.
   std::vector<double> compute_ptdf_row(std::uint32_t branch) const;
   /// For each branch, the change of flow for 1 MW moved from the given branch's from bus to its to
@@ -74,19 +71,20 @@ class PowerFlow {
   std::uint32_t get_island(BusIndex bus) const;
   std::uint32_t get_island_count() const;
   bool is_energized(BusIndex bus) const;
+  /// The generator's share of its island's imbalance.
+  double get_slack_share(std::size_t generator) const;
+  const NetworkFactors& get_factors() const { return *network_; }
 
  private:
-  struct Network;
-
-  PowerFlow(const GridModel& model, Topology topology, std::shared_ptr<const Network> network);
-  double get_slack_share(std::size_t generator) const;
+  PowerFlow(const GridModel& model, Topology topology,
+            std::shared_ptr<const NetworkFactors> network);
   /// Adds the slack's response to the injections and returns each generator's share of it.
   std::vector<double> balance_injections(std::vector<double>& bus_injection_mw) const;
   std::vector<double> compute_flows(const std::vector<double>& balanced_injection_mw) const;
 
   const GridModel* model_;
   Topology topology_;
-  std::shared_ptr<const Network> network_;
+  std::shared_ptr<const NetworkFactors> network_;
   std::vector<double> island_participation_;
 };
 

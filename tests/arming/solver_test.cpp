@@ -1,5 +1,7 @@
 #include <rapidcheck.h>
 
+#include <numeric>
+
 #include "arming/covering_lp.hpp"
 #include "arming/entry_physics.hpp"
 #include "arming/outage_model.hpp"
@@ -73,9 +75,12 @@ TEST_F(Compensation, MatchesAFullPowerFlowForEveryCase) {
   for (const Contingencies& ids : list_all_cases()) {
     const std::vector<FeederId> entry = list_entry(computed, ids);
     FlowVector effect = outages.make_zero_vector();
+    std::vector<BusInjection> injections;
+    injections.reserve(entry.size());
     for (const FeederId feeder : entry) {
-      effect += float(point.feeder_mw[feeder]) * outages.get_bus_column(model.feeders[feeder].bus);
+      injections.push_back({model.feeders[feeder].bus, point.feeder_mw[feeder]});
     }
+    outages.get_sensitivities().add_effect(injections, effect);
     ContingencySet contingencies;
     std::ranges::for_each(ids, [&](ContingencyId id) { contingencies.insert(id); });
     Outage(outages, contingencies).compute_flows(effect, flows);
@@ -85,6 +90,31 @@ TEST_F(Compensation, MatchesAFullPowerFlowForEveryCase) {
       const MonitoredBranch& monitored = outages.get_monitored({index});
       ASSERT_NEAR(flows[index], expected.branch_flow_mw[monitored.branch] / monitored.limit_mw,
                   1e-4);
+    }
+  }
+}
+
+TEST_F(Compensation, RowsAndBlocksMatchThePowerFlowAlsoWithIslands) {
+  Topology topology(model);
+  for (std::size_t branch = 0; branch < model.branches.size(); branch += 3) {
+    topology.branches[branch] = false;
+  }
+  const PowerFlow power_flow(model, topology);
+  ASSERT_GT(power_flow.get_island_count(), 1);
+  std::vector<std::uint32_t> rows(model.branches.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  const ShedSensitivities sensitivities(model, power_flow, rows);
+  RowBlock block;
+  for (const std::uint32_t row : rows) {
+    const std::size_t offset = row % row_block_size;
+    if (offset == 0) {
+      sensitivities.compute_block({&rows[row], std::min(row_block_size, rows.size() - row)}, 2,
+                                  block);
+    }
+    const std::vector<double> expected = power_flow.compute_ptdf_row(row);
+    for (BusIndex bus = 0; bus < expected.size(); ++bus) {
+      ASSERT_NEAR(sensitivities.get_row(row)[bus], expected[bus], 1e-6);
+      ASSERT_NEAR(block(Eigen::Index(offset), bus), 2 * expected[bus], 1e-5);
     }
   }
 }

@@ -71,19 +71,6 @@ TEST_F(PowerFlowTest, PtdfRowsAndColumnsPredictAShed) {
   }
 }
 
-TEST_F(PowerFlowTest, BlockOfPtdfColumnsEqualsSingleColumnsAlsoWithAnIsland) {
-  const std::vector<BusIndex> buses = {3, 0, 2, 1};
-  for (const bool is_bridge_closed : {true, false}) {
-    topology_.branches[3] = is_bridge_closed;
-    const PowerFlow power_flow(model_, topology_);
-    const auto columns = power_flow.compute_ptdf_columns(buses);
-    ASSERT_EQ(columns.size(), buses.size());
-    for (std::size_t index = 0; index < buses.size(); ++index) {
-      EXPECT_THAT(columns[index], is_near(power_flow.compute_ptdf_column(buses[index])));
-    }
-  }
-}
-
 TEST_F(PowerFlowTest, LodfMovesTheFlowToTheParallelPathAndDetectsABridge) {
   const PowerFlow power_flow(model_, topology_);
   EXPECT_THAT(power_flow.compute_lodf_column(1), testing::Optional(is_near({1, -1, 1, 0})));

@@ -1,0 +1,64 @@
+#pragma once
+
+// The matrix of how each row of a flow vector responds to a shed at each bus. It is dense, and
+// takes a gigabyte at 12,000 substations, so it is never stored: a product with it is one sparse
+// solve, and so is each of its rows.
+
+#include <mutex>
+
+#include "grid/network_factors.hpp"
+#include "grid/power_flow.hpp"
+
+namespace ras {
+
+using FlowVector = Eigen::VectorXf;
+/// A few rows of the matrix, which are processed together. Columns are buses, or sums over them.
+using RowBlock = NetworkFactors::AngleBlock;
+inline constexpr std::size_t row_block_size = NetworkFactors::block_size;
+
+/// Const methods may be called from several threads.
+class ShedSensitivities {
+ public:
+  /// The rows are the branches and then the element of each contingency, in MW until scale_row.
+  /// power_flow must outlive this.
+  ShedSensitivities(const GridModel& model, const PowerFlow& power_flow,
+                    std::span<const std::uint32_t> branches);
+
+  Eigen::Index get_row_count() const { return std::ssize(rows_); }
+  /// Must precede the first get_row.
+  void scale_row(std::uint32_t row, double factor);
+
+  /// Adds the effect of the injections, and of the generators' response, to a flow vector.
+  template <typename Scalar>
+  void add_effect(std::span<const BusInjection> injections, Eigen::VectorX<Scalar>& effect) const;
+  /// By bus: the effect of 1 MW. Computed on first use.
+  const Eigen::ArrayXf& get_row(std::uint32_t row) const;
+  /// Up to row_block_size rows, each times factor. The rest of the block is 0.
+  void compute_block(std::span<const std::uint32_t> rows, double factor, RowBlock& block) const;
+
+ private:
+  /// The value of a row, for injections that leave through the ground tie, is
+  ///   weight * (angle[from_bus] - angle[to_bus]) + response * (the sum of the island's injections)
+  struct Row {
+    BusIndex from_bus = 0;
+    BusIndex to_bus = 0;
+    std::uint32_t island = 0;
+    double weight = 0;
+    double response = 0;
+  };
+
+  struct CachedRow {
+    std::once_flag compute_flag;
+    Eigen::ArrayXf values;
+  };
+
+  /// The matrix is symmetric, so the angles after these injections are the row times factor.
+  std::vector<BusInjection> list_adjoint_injections(std::uint32_t row, double factor) const;
+
+  const PowerFlow& power_flow_;
+  std::size_t bus_count_;
+  std::vector<Row> rows_;
+  mutable std::vector<CachedRow> cached_rows_;
+};
+
+}  // namespace ras

@@ -1,0 +1,124 @@
+#include "grid/network_factors.hpp"
+
+#include <Eigen/SparseCholesky>
+#include <algorithm>
+
+#include "common/errors.hpp"
+
+namespace ras {
+
+NetworkFactors::NetworkFactors(const GridModel& model, const std::vector<bool>& is_closed)
+    : islands_(find_islands(model, is_closed)), susceptances_(model.branches.size()) {
+  std::vector<Eigen::Triplet<double, BusIndex>> triplets;
+  for (std::size_t index = 0; index < model.branches.size(); ++index) {
+    const Branch& branch = model.branches[index];
+    if (is_closed[index]) {
+      const double susceptance = susceptances_[index] = 1 / branch.reactance_pu;
+      triplets.emplace_back(branch.from_bus, branch.from_bus, susceptance);
+      triplets.emplace_back(branch.to_bus, branch.to_bus, susceptance);
+      triplets.emplace_back(branch.from_bus, branch.to_bus, -susceptance);
+      triplets.emplace_back(branch.to_bus, branch.from_bus, -susceptance);
+    }
+  }
+  for (const BusIndex bus : islands_.first_buses) {
+    triplets.emplace_back(bus, bus, 1.0);
+  }
+  const Eigen::Index bus_count = std::ssize(model.buses);
+  Eigen::SparseMatrix<double> matrix(bus_count, bus_count);
+  matrix.setFromTriplets(triplets.begin(), triplets.end());
+  const Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>> factors(matrix);
+  if (factors.info() != Eigen::Success) {
+    throw InputError("the network equations are singular: negative reactances cancel others");
+  }
+
+  const auto& buses = factors.permutationPinv().indices();
+  const Eigen::SparseMatrix<double>& lower = factors.matrixL().nestedExpression();
+  const Eigen::VectorXd diagonal = factors.vectorD();
+  column_indices_.resize(bus_count);
+  for (Eigen::Index index = 0; index < bus_count; ++index) {
+    const auto begin = static_cast<std::uint32_t>(entries_.size());
+    for (Eigen::SparseMatrix<double>::InnerIterator entry(lower, index); entry; ++entry) {
+      entries_.push_back({entry.value(), float(entry.value()), BusIndex(buses[entry.row()])});
+    }
+    column_indices_[buses[index]] = index;
+    columns_.push_back(
+        {BusIndex(buses[index]), begin, std::uint32_t(entries_.size()), 1 / diagonal[index]});
+  }
+}
+
+void NetworkFactors::solve_angles(std::span<double> values) const {
+  for (const Column& column : columns_) {
+    if (const double pivot = values[column.bus]; pivot != 0) {
+      for (const Entry& entry : get_entries(column)) {
+        values[entry.bus] -= entry.value * pivot;
+      }
+    }
+  }
+  for (auto column = columns_.rbegin(); column != columns_.rend(); ++column) {
+    double sum = values[column->bus] * column->inverse_diagonal;
+    for (const Entry& entry : get_entries(*column)) {
+      sum -= entry.value * values[entry.bus];
+    }
+    values[column->bus] = sum;
+  }
+}
+
+std::vector<std::uint32_t> NetworkFactors::list_reached_columns(
+    std::span<const std::vector<BusInjection>> cases) const {
+  std::vector<std::uint32_t> reached;
+  std::vector<bool> is_reached(columns_.size());
+  for (const std::vector<BusInjection>& injections : cases) {
+    for (const BusInjection& injection : injections) {
+      for (std::uint32_t index = column_indices_[injection.bus]; !is_reached[index];) {
+        is_reached[index] = true;
+        reached.push_back(index);
+        if (const auto entries = get_entries(columns_[index]); !entries.empty()) {
+          index = column_indices_[entries.front().bus];
+        }
+      }
+    }
+  }
+  std::ranges::sort(reached);
+  return reached;
+}
+
+/// Opposite injections cancel in the forward substitution, so it needs double precision, but it
+/// visits few columns. The backward substitution takes weighted means, which floats do accurately.
+void NetworkFactors::solve_block(std::span<const std::vector<BusInjection>> cases,
+                                 AngleBlock& angles) const {
+  RAS_CHECK(cases.size() <= block_size, "{} cases in a block of {}", cases.size(), block_size);
+  const std::vector<std::uint32_t> reached = list_reached_columns(cases);
+  std::vector<std::uint32_t> slots(columns_.size());
+  for (std::uint32_t slot = 0; slot < reached.size(); ++slot) {
+    slots[columns_[reached[slot]].bus] = slot;
+  }
+  using ForwardBlock = Eigen::Array<double, block_size, Eigen::Dynamic>;
+  ForwardBlock forward = ForwardBlock::Zero(block_size, std::ssize(reached));
+  for (Eigen::Index row = 0; row < std::ssize(cases); ++row) {
+    for (const auto [bus, power_mw] : cases[row]) {
+      forward(row, slots[bus]) += power_mw;
+    }
+  }
+  for (Eigen::Index slot = 0; slot < forward.cols(); ++slot) {
+    const Eigen::Array<double, block_size, 1> pivot = forward.col(slot);
+    for (const Entry& entry : get_entries(columns_[reached[slot]])) {
+      forward.col(slots[entry.bus]) -= entry.value * pivot;
+    }
+  }
+
+  angles.resize(Eigen::NoChange, std::ssize(columns_));
+  Eigen::Index slot = forward.cols();
+  for (std::size_t index = columns_.size(); index-- > 0;) {
+    const Column& column = columns_[index];
+    Eigen::Array<float, block_size, 1> sum = Eigen::Array<float, block_size, 1>::Zero();
+    if (slot > 0 && reached[slot - 1] == index) {
+      sum = (forward.col(--slot) * column.inverse_diagonal).cast<float>();
+    }
+    for (const Entry& entry : get_entries(column)) {
+      sum -= entry.rounded_value * angles.col(entry.bus);
+    }
+    angles.col(column.bus) = sum;
+  }
+}
+
+}  // namespace ras

@@ -32,20 +32,21 @@ void take_leading_nodes(std::vector<Delivery>& due, std::vector<Delivery>& batch
 
 Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t index)
     : policy_(policy),
+      plan_(network.config.plan),
+      index_(index),
       sender_(network.config.plan, policy.traffic_class, counters_),
       queue_(policy.traffic_class, network.downlinks, counters_,
              network.config.seed << 16 ^ index << 2 ^
                  static_cast<std::uint64_t>(policy.traffic_class)) {
-  const AddressPlan& plan = network.config.plan;
-  for (std::uint32_t number = 0; number < plan.get_node_count(); ++number) {
+  for (std::uint32_t number = 0; number < plan_.get_node_count(); ++number) {
     for (std::size_t plane = 0; plane < plane_count; ++plane) {
       if (policy.get_shard_index(number, plane) != index ||
           !network.config.hosts.is_local(number)) {
         continue;
       }
-      const NodeId node = plan.get_node(number);
+      const NodeId node = plan_.get_node(number);
       members_[plane][Destination::to_node(node)] = {number};
-      for (const Destination& group : plan.list_node_groups(node)) {
+      for (const Destination& group : plan_.list_node_groups(node)) {
         members_[plane][group].push_back(number);
       }
     }
@@ -68,6 +69,12 @@ Shard::~Shard() {
 }
 
 std::span<const std::uint32_t> Shard::find_members(const Packet& packet) const {
+  // Without multicast, nearly every packet is for one node of another shard.
+  if (packet.destination.kind == Destination::Kind::node &&
+      policy_.get_shard_index(plan_.get_node_number(packet.destination.node), packet.plane) !=
+          index_) {
+    return {};
+  }
   const auto found = members_[packet.plane].find(packet.destination);
   return found == members_[packet.plane].end() ? std::span<const std::uint32_t>() : found->second;
 }

@@ -33,6 +33,8 @@ class Shard {
   void send_deliveries(std::vector<Delivery>& deliveries);
 
   const ClassPolicy policy_;
+  const AddressPlan& plan_;
+  const std::size_t index_;
   std::array<std::map<Destination, std::vector<std::uint32_t>>, plane_count> members_;
   Counters counters_;
   DeliverySender sender_;

@@ -101,12 +101,14 @@ Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
 }
 
 DeploymentPlan Deployment::make_deployment_plan() const {
-  const bool has_multicast = scenario_.has_multicast_throughout();
+  const auto unicast_rate = scenario_.find_unicast_rate_mbit_s();
   const auto substation_points = list_substation_points(grid_);
   DeploymentPlan deployment;
   for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
     const NodeId node = get_plan().get_node(number);
-    deployment.nodes.push_back({node, get_plan().make_wan_config(node, has_multicast)});
+    deployment.nodes.push_back({node, get_plan().make_wan_config(node, !unicast_rate)});
+    deployment.nodes.back().wan.unicast_rate_mbit_s =
+        unicast_rate.value_or(default_unicast_rate_mbit_s);
     if (part_) {
       deployment.master_secret = part_->master_secret;
       deployment.nodes.back().data_directory = get_data_path(node);
@@ -167,9 +169,12 @@ std::filesystem::path Deployment::get_test_bed_path(const std::string& name) con
 }
 
 std::optional<int> Deployment::find_core(NodeId node) const {
-  return node.role == Role::controller
-             ? std::nullopt
-             : std::optional(get_home_core(get_plan().get_node_number(node)));
+  // Without multicast a detector sends for tens of milliseconds, while its core's nodes would wait.
+  if (node.role == Role::controller ||
+      (node.role == Role::detector && !scenario_.has_multicast_throughout())) {
+    return std::nullopt;
+  }
+  return get_home_core(get_plan().get_node_number(node));
 }
 
 ProcessCommand Deployment::make_node_command(NodeId node) const {

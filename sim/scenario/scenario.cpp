@@ -133,10 +133,26 @@ Scenario load_scenario(const std::filesystem::path& path) {
 }
 
 bool Scenario::has_multicast_throughout() const {
-  return network.multicast && std::ranges::none_of(steps, [](const Step& step) {
-           const auto* change = std::get_if<action::SetNetwork>(&step.action);
-           return change != nullptr && !change->multicast.value_or(true);
-         });
+  return !find_unicast_rate_mbit_s();
+}
+
+std::optional<double> Scenario::find_unicast_rate_mbit_s() const {
+  std::optional<double> lowest_rate;
+  NetworkSettings settings = network;
+  const auto observe_settings = [&] {
+    if (!settings.multicast) {
+      const double rate = settings.substation_link_mbit_s;
+      lowest_rate = std::min(rate, lowest_rate.value_or(rate));
+    }
+  };
+  observe_settings();
+  for (const Step& step : steps) {
+    if (const auto* const change = std::get_if<action::SetNetwork>(&step.action)) {
+      change->apply_to(settings);
+      observe_settings();
+    }
+  }
+  return lowest_rate;
 }
 
 void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t controller_count) {

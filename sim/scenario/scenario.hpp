@@ -36,6 +36,8 @@ struct Scenario {
 
   /// False if the network lacks multicast at any time: nodes cannot change mode while they run.
   bool has_multicast_throughout() const;
+  /// The lowest substation_link_mbit_s while the network lacks multicast; nullopt if it never does.
+  std::optional<double> find_unicast_rate_mbit_s() const;
 };
 
 /// Throws InputError, naming the file, line and key.

@@ -52,7 +52,8 @@ GroupRoute parse_group(const TomlValue& table) {
 }
 
 WanConfig parse_wan(const TomlValue& table) {
-  table.check_keys({"multicast", "peers", "groups", "substation_zones"});
+  table.check_keys({"multicast", "peers", "groups", "substation_zones", "feeder_substations",
+                    "unicast_rate_mbit_s"});
   WanConfig wan;
   wan.multicast = table.get("multicast").as_bool();
   for (const TomlValue& peer : table.get("peers").as_array()) {
@@ -64,6 +65,14 @@ WanConfig parse_wan(const TomlValue& table) {
   for (const TomlValue& zone : table.find_array("substation_zones")) {
     wan.substation_zones.push_back(zone.as_integer<ZoneId>());
   }
+  for (const TomlValue& value : table.find_array("feeder_substations")) {
+    wan.feeder_substations.push_back(value.as_integer<SubstationId>());
+    if (wan.feeder_substations.back() >= count_peers(wan, Role::substation)) {
+      value.throw_error(
+          fmt::format("has substation {}, which is not in peers", wan.feeder_substations.back()));
+    }
+  }
+  wan.unicast_rate_mbit_s = parse_unicast_rate(table);
   return wan;
 }
 
@@ -103,6 +112,12 @@ PlaneEndpoints parse_plane_endpoints(const TomlValue& value) {
   return endpoints;
 }
 
+double parse_unicast_rate(const TomlValue& table) {
+  const auto rate = table.find("unicast_rate_mbit_s");
+  return rate ? rate->as_number(min_unicast_rate_mbit_s, max_unicast_rate_mbit_s)
+              : default_unicast_rate_mbit_s;
+}
+
 std::string format_plane_endpoints(const PlaneEndpoints& endpoints) {
   return fmt::format(R"(["{}", "{}"])", to_string(endpoints[0]), to_string(endpoints[1]));
 }
@@ -117,10 +132,12 @@ SchemeFile load_scheme_file(const std::filesystem::path& path) {
 std::string format_scheme_file(const SchemeLayout& layout, const WanConfig& wan) {
   std::string text = fmt::format(
       "format = {}\n\n[layout]\ncontroller_count = {}\ndetector_count = {}\nfeeder_count = {}\n"
-      "contingency_sites = [{}]\n\n[wan]\nmulticast = {}\nsubstation_zones = [{}]\npeers = [\n",
+      "contingency_sites = [{}]\n\n[wan]\nmulticast = {}\nsubstation_zones = [{}]\n"
+      "feeder_substations = [{}]\nunicast_rate_mbit_s = {}\npeers = [\n",
       file_format, layout.controller_count, layout.detector_count, layout.feeder_count,
       fmt::join(layout.contingency_sites, ", "), wan.multicast,
-      fmt::join(wan.substation_zones, ", "));
+      fmt::join(wan.substation_zones, ", "), fmt::join(wan.feeder_substations, ", "),
+      wan.unicast_rate_mbit_s);
   for (const PeerRange& peer : wan.peers) {
     text += fmt::format("  {{ first = \"{}\", count = {}, endpoints = {} }},\n",
                         to_string(peer.first), peer.count, format_plane_endpoints(peer.endpoints));

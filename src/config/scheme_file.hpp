@@ -23,6 +23,8 @@ std::string format_scheme_file(const SchemeLayout& layout, const WanConfig& wan)
 NodeId parse_node(const TomlValue& value);
 /// ["ADDRESS:PORT", "ADDRESS:PORT"], for planes A and B.
 PlaneEndpoints parse_plane_endpoints(const TomlValue& value);
+/// The table's optional key unicast_rate_mbit_s.
+double parse_unicast_rate(const TomlValue& table);
 std::string format_plane_endpoints(const PlaneEndpoints& endpoints);
 
 }  // namespace ras

@@ -1,12 +1,24 @@
 #include "daemon/field_program.hpp"
 #include "detector/detector.hpp"
 
+namespace ras {
+namespace {
+
+std::unique_ptr<FieldNode> create_detector(const NodeConfig& config,
+                                           const TableImage& provisioned_default) {
+  auto detector =
+      std::make_unique<Detector>(config.node, config.layout, provisioned_default.id, read_clocks());
+  if (!config.wan.multicast) {
+    detector->disable_multicast();
+  }
+  return detector;
+}
+
+}  // namespace
+}  // namespace ras
+
 int main(int argument_count, char** arguments) {
-  using namespace ras;
-  return run_field_program(argument_count, arguments, Role::detector,
-                           "Qualifies relay signals and multicasts contingency events.",
-                           [](const NodeConfig& config, const TableImage& provisioned_default) {
-                             return std::make_unique<Detector>(
-                                 config.node, config.layout, provisioned_default.id, read_clocks());
-                           });
+  return ras::run_field_program(argument_count, arguments, ras::Role::detector,
+                                "Qualifies relay signals and multicasts contingency events.",
+                                ras::create_detector);
 }

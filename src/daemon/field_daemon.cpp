@@ -25,6 +25,7 @@ FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, F
       log_(to_string(config_.node)),
       authenticator_(config_.node, config_.keys),
       wan_(config_.node, config_.wan, {TrafficClass::protection, TrafficClass::control}),
+      unicast_(config_),
       station_lan_(config_.station_lan, node.get_time(read_monotonic_clock())) {
   datagram_.reserve(max_datagram_size);
   for (const TrafficClass traffic_class : {TrafficClass::protection, TrafficClass::control}) {
@@ -109,6 +110,9 @@ void FieldDaemon::handle_timers() {
   if (now >= station_lan_.get_deadline()) {
     handle_station_messages(station_lan_.handle_timers(now));
   }
+  if (unicast_.get_deadline() != Duration::max()) {
+    send_unicast_batches();
+  }
   if (monotonic >= counters_due_at_) {
     counters_due_at_ = monotonic + counters_interval;
     log_counters();
@@ -118,7 +122,26 @@ void FieldDaemon::handle_timers() {
 Duration FieldDaemon::get_deadline() const {
   const TimePoint station_deadline = station_lan_.get_deadline();
   const Duration clock_offset = node_.get_time({}).time_since_epoch();
-  return std::min(node_.get_deadline(), station_deadline.time_since_epoch() - clock_offset);
+  return std::min({node_.get_deadline(), station_deadline.time_since_epoch() - clock_offset,
+                   unicast_.get_deadline()});
+}
+
+void FieldDaemon::send_message(const OutgoingMessage& outgoing) {
+  authenticator_.seal(outgoing.destination, outgoing.message, datagram_);
+  if (outgoing.unicast_round) {
+    unicast_.add_round(*outgoing.unicast_round, outgoing.planes, datagram_, read_monotonic_clock());
+  } else {
+    wan_.send(get_traffic_class(outgoing.message), outgoing.destination, outgoing.planes,
+              datagram_);
+  }
+}
+
+void FieldDaemon::send_unicast_batches() {
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    if (const auto batch = unicast_.take_batch(plane, read_monotonic_clock()); batch.datagram) {
+      wan_.send_to_nodes(TrafficClass::protection, plane, batch.nodes, *batch.datagram);
+    }
+  }
 }
 
 void FieldDaemon::execute_actions() {
@@ -127,12 +150,7 @@ void FieldDaemon::execute_actions() {
     station_lan_.publish(actions.commands, node_.get_time(read_monotonic_clock()));
   }
   for (const OutgoingMessage& outgoing : actions.messages) {
-    authenticator_.seal(outgoing.destination, outgoing.message, datagram_);
-    // Without multicast, an event's repeats occupy the access link for longer than the trip
-    // deadline. In the lower class they cannot delay the first copies of the site's next event.
-    const bool is_demoted = outgoing.is_repeat && !config_.wan.multicast;
-    wan_.send(is_demoted ? TrafficClass::control : get_traffic_class(outgoing.message),
-              outgoing.destination, outgoing.planes, datagram_);
+    send_message(outgoing);
   }
   for (FileWrite& write : actions.writes) {
     submit_write(std::move(write));
@@ -218,6 +236,7 @@ void FieldDaemon::log_counters() {
   };
   add_counts(drop_cause_names, node_.get_drop_counts());
   add_counts(station_drop_names, station_lan_.get_drop_counts());
+  add_counts(std::array{"wan_send_failed"}, std::array{wan_.get_send_failure_count()});
   if (std::exchange(logged_drop_total_, total) != total) {
     log_.write("counters", std::move(counters));
   }

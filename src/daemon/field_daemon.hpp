@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "daemon/daemon_program.hpp"
+#include "daemon/unicast_scheduler.hpp"
 #include "field/field_node.hpp"
 #include "goose/station_lan.hpp"
 #include "transport/background_worker.hpp"
@@ -31,6 +32,8 @@ class FieldDaemon {
   void handle_signal(int signal);
   void announce_keys(const KeyRing& keys);
   void handle_timers();
+  void send_message(const OutgoingMessage& outgoing);
+  void send_unicast_batches();
   void execute_actions();
   void submit_write(FileWrite write);
   void submit_decoding(TableDecoding decoding);
@@ -47,6 +50,7 @@ class FieldDaemon {
   EventLoop loop_;
   Authenticator authenticator_;
   Wan wan_;
+  UnicastScheduler unicast_;
   StationLan station_lan_;
   Bytes datagram_;
   Duration counters_due_at_{};

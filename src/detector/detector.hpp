@@ -17,6 +17,9 @@ class Detector final : public FieldNode {
   Detector(NodeId self, SchemeLayout layout, const TableId& default_table,
            const ClockReading& clocks);
 
+  /// From this call on, each notice has an OutgoingMessage::unicast_round.
+  void disable_multicast() { broadcaster_.disable_multicast(); }
+
  private:
   struct Relay {
     SignalQualifier qualifier;

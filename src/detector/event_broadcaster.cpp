@@ -2,10 +2,9 @@
 
 #include <algorithm>
 
+#include "detector/event_targets.hpp"
 #include "protocol/target_bitmap.hpp"
 #include "protocol/timing.hpp"
-#include "table/entry.hpp"
-#include "table/episode_entry.hpp"
 
 namespace ras {
 namespace {
@@ -16,16 +15,18 @@ enum class BitmapPlanes : std::uint8_t { none, own, other, both };
 struct Round {
   Duration offset;
   BitmapPlanes bitmap_planes;
+  /// Without multicast, the other rounds go only to the nodes that are likely to act.
+  bool is_for_all_nodes;
 };
 
 /// Three rounds fit in the 20 ms that the longest path leaves; the rest outlast a burst of loss.
 /// The second follows closely, so that one lost copy costs little and one wake-up often reads both.
 /// journal/event-repeats.md has the alternatives.
-constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none},
-                                          {1ms, BitmapPlanes::own},
-                                          {11ms, BitmapPlanes::other},
-                                          {40ms, BitmapPlanes::both},
-                                          {160ms, BitmapPlanes::both}}};
+constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true},
+                                          {1ms, BitmapPlanes::own, false},
+                                          {11ms, BitmapPlanes::other, true},
+                                          {40ms, BitmapPlanes::both, false},
+                                          {160ms, BitmapPlanes::both, true}}};
 
 // Each pair fills a datagram.
 constexpr std::size_t max_bitmap_size = 750;
@@ -44,27 +45,25 @@ EventNotice make_notice(std::span<const EventRecord> prefix, std::size_t max_rec
   return notice;
 }
 
-std::vector<TargetBitmap> compute_bitmaps(std::span<const EventRecord> prefix,
-                                          const TableStore& tables) {
-  const HeldTable* const table = tables.find(prefix.front().pin);
-  if (table == nullptr) {
-    return {};
-  }
-  std::vector<FeederId> feeders;
-  if (prefix.back().id.is_test) {
-    feeders = get_test_entry(table->content, prefix.back().id.contingency);
-  } else if (!uses_default_table(prefix, &table->content.common)) {
-    std::vector<ContingencyId> contingencies;
-    list_contingencies(prefix, contingencies);
-    feeders = get_entry(table->content, contingencies);
-  }
-  return encode_target_bitmaps(table->id.version, feeders, max_bitmap_size);
-}
-
 }  // namespace
 
 TimePoint EventBroadcaster::Broadcast::get_deadline() const {
   return start_at + rounds[round].offset;
+}
+
+void EventBroadcaster::update_targets(Broadcast& broadcast, std::span<const EventRecord> prefix,
+                                      const TableStore& tables) const {
+  if (std::ranges::equal(prefix, broadcast.target_prefix)) {
+    return;
+  }
+  broadcast.target_prefix.assign(prefix.begin(), prefix.end());
+  const auto entry = compute_entry(prefix, tables);
+  broadcast.bitmaps =
+      entry ? encode_target_bitmaps(prefix.front().pin.version, *entry, max_bitmap_size)
+            : std::vector<TargetBitmap>();
+  if (!has_multicast_) {
+    broadcast.unicast_targets = compute_unicast_targets(prefix, tables);
+  }
 }
 
 void EventBroadcaster::add_event(const EventRecord& event, TimePoint start_at) {
@@ -81,8 +80,10 @@ void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& ta
     if (is_due(broadcast) && (broadcast.round == 0 || !has_first_round)) {
       const std::size_t first_index = messages.size();
       send_round(broadcast, events, tables, messages);
-      for (OutgoingMessage& message : std::span(messages).subspan(first_index)) {
-        message.is_repeat = broadcast.round > 0;
+      for (std::size_t index = first_index; !has_multicast_ && index < messages.size(); ++index) {
+        messages[index].unicast_round = {static_cast<int>(broadcast.round),
+                                         rounds[broadcast.round].is_for_all_nodes,
+                                         broadcast.unicast_targets};
       }
       ++broadcast.round;
     }
@@ -104,9 +105,8 @@ void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
       broadcast.round == 0 && broadcast.event.hold == timing::arrival_bound
           ? BitmapPlanes::own
           : rounds[broadcast.round].bitmap_planes;
-  if (selection != BitmapPlanes::none && !std::ranges::equal(prefix, broadcast.bitmap_prefix)) {
-    broadcast.bitmap_prefix.assign(prefix.begin(), prefix.end());
-    broadcast.bitmaps = compute_bitmaps(prefix, tables);
+  if (selection != BitmapPlanes::none || !has_multicast_) {
+    update_targets(broadcast, prefix, tables);
   }
   const bool has_bitmap = selection != BitmapPlanes::none && !broadcast.bitmaps.empty();
   const bool is_bitmap_on_a = (self_.index % 2 == 0) == (selection == BitmapPlanes::own);

@@ -11,6 +11,9 @@ class EventBroadcaster {
  public:
   explicit EventBroadcaster(NodeId self) : self_(self) {}
 
+  /// From this call on, each notice has an OutgoingMessage::unicast_round.
+  void disable_multicast() { has_multicast_ = false; }
+
   /// The first round is due at start_at. A real event must be in the log by then.
   void add_event(const EventRecord& event, TimePoint start_at);
 
@@ -26,17 +29,21 @@ class EventBroadcaster {
     EventRecord event;
     TimePoint start_at{};
     std::size_t round = 0;
-    /// The bitmaps are computed once for each prefix that the detector learns.
-    std::vector<EventRecord> bitmap_prefix;
+    /// The targets are computed once for each prefix that the detector learns.
+    std::vector<EventRecord> target_prefix;
+    std::optional<UnicastTargets> unicast_targets;
     std::vector<TargetBitmap> bitmaps;
 
     TimePoint get_deadline() const;
   };
 
+  void update_targets(Broadcast& broadcast, std::span<const EventRecord> prefix,
+                      const TableStore& tables) const;
   void send_round(Broadcast& broadcast, const EventLog& events, const TableStore& tables,
                   std::vector<OutgoingMessage>& messages) const;
 
   NodeId self_;
+  bool has_multicast_ = true;
   std::vector<Broadcast> broadcasts_;
 };
 

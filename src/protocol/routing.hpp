@@ -36,13 +36,30 @@ struct Destination {
   auto operator<=>(const Destination&) const = default;
 };
 
+/// The feeders whose substations a sender without multicast serves first.
+struct UnicastTargets {
+  /// Those that the event adds to its episode's entry.
+  std::vector<FeederId> added_feeders;
+  /// The entry if the largest other contingencies have also occurred, unknown to the sender.
+  std::vector<FeederId> likely_feeders;
+};
+
+/// One round of an event's copies, on a network without multicast.
+struct UnicastRound {
+  int index = 0;
+  /// If false, only the controllers and the substations of the targets get this round.
+  bool is_for_all_nodes = true;
+  /// Absent if the sender cannot tell which feeders the event opens.
+  std::optional<UnicastTargets> targets;
+};
+
 /// A message that a state machine asks its shell to send.
 struct OutgoingMessage {
   Destination destination;
   Message message;
   Planes planes = Planes::both;
-  /// A blind repeat of an event that the destination was already sent.
-  bool is_repeat = false;
+  /// Only on the notices of a detector without multicast.
+  std::optional<UnicastRound> unicast_round;
 };
 
 inline TrafficClass get_traffic_class(const Message& message) {

@@ -163,6 +163,7 @@ class InventoryReader {
     for (auto& [node, plan] : nodes_) {
       const bool is_substation = node.role == Role::substation;
       plan.wan.multicast = multicast.has_value();
+      plan.wan.unicast_rate_mbit_s = parse_unicast_rate(root_);
       plan.wan.peers = is_substation ? substation_peers.peers : all_peers.peers;
       for (const GroupRoute& route : groups) {
         if (route.group.kind != Destination::Kind::zone || node.role == Role::controller ||
@@ -200,8 +201,9 @@ std::string format_example_listen(Role role, std::uint32_t index) {
 DeploymentPlan load_inventory(const std::filesystem::path& path, const GridModel& grid) {
   const TomlFile file(path);
   file.check_format(file_format);
-  const TomlValue root = file.get_root().check_keys(
-      {"format", "multicast_groups", "data_directory", "controller", "substation", "detector"});
+  const TomlValue root =
+      file.get_root().check_keys({"format", "multicast_groups", "unicast_rate_mbit_s",
+                                  "data_directory", "controller", "substation", "detector"});
   return InventoryReader(grid, root).read_plan();
 }
 

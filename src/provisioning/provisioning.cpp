@@ -41,6 +41,16 @@ NodeCounts count_nodes(const GridModel& grid, const DeploymentPlan& plan) {
   return counts;
 }
 
+WanConfig complete_wan_config(const GridModel& grid, const NodePlan& node) {
+  WanConfig wan = node.wan;
+  if (node.node.role == Role::detector && !wan.multicast) {
+    for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
+      wan.feeder_substations.push_back(grid.get_feeder_substation(feeder));
+    }
+  }
+  return wan;
+}
+
 void write_node_files(const GridModel& grid, const Settings& settings, const DeploymentPlan& plan,
                       const SchemeLayout& layout, const fs::path& deployment) {
   const auto feeders = group_feeders_by_substation(grid);
@@ -58,7 +68,8 @@ void write_node_files(const GridModel& grid, const Settings& settings, const Dep
       file.feeders = feeders[node.node.index];
     }
     FileWriter::write(directory / file_names::node, format_node_file(file));
-    writer.write_shared(directory / file_names::scheme, format_scheme_file(layout, node.wan));
+    writer.write_shared(directory / file_names::scheme,
+                        format_scheme_file(layout, complete_wan_config(grid, node)));
     writer.write_shared(directory / file_names::default_table, as_text(default_table));
     if (node.node.role == Role::controller) {
       writer.write_shared(directory / file_names::default_table_details, as_text(default_details));

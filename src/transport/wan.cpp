@@ -5,6 +5,7 @@
 namespace ras {
 namespace {
 
+constexpr std::size_t send_batch_size = 32;
 constexpr int multicast_hop_limit = 32;
 /// The kernel charges a buffer only for what is queued in it, so these cost nothing when idle.
 constexpr int buffer_bytes = 4 << 20;
@@ -88,11 +89,34 @@ void Wan::send(TrafficClass traffic_class, const Destination& destination, Plane
   ++send_failure_count_;
 }
 
+void Wan::send_to_nodes(TrafficClass traffic_class, std::size_t plane,
+                        std::span<const NodeId> nodes, ByteView datagram) {
+  std::array<OutgoingDatagram, send_batch_size> batch;
+  std::size_t count = 0;
+  for (const NodeId node : nodes) {
+    if (const auto endpoints = find_peer(config_, node)) {
+      batch[count++] = {add_port_offset((*endpoints)[plane], traffic_class), datagram};
+    } else {
+      ++send_failure_count_;
+    }
+    if (count == batch.size()) {
+      send_batch(traffic_class, plane, std::span(batch).first(std::exchange(count, 0)));
+    }
+  }
+  send_batch(traffic_class, plane, std::span(batch).first(count));
+}
+
+void Wan::send_batch(TrafficClass traffic_class, std::size_t plane,
+                     std::span<const OutgoingDatagram> batch) {
+  send_failure_count_ +=
+      batch.size() - get_channel(traffic_class, plane).sockets.front().send(batch);
+}
+
 // Plane B takes the routes in reverse. The planes have separate access links, so the last member
 // of a unicast expansion gets its first copy in half the time.
 void Wan::send_to_all(TrafficClass traffic_class, std::span<const PlaneEndpoints> routes,
                       Planes planes, ByteView datagram) {
-  std::array<OutgoingDatagram, 32> batch;
+  std::array<OutgoingDatagram, send_batch_size> batch;
   for (std::size_t begin = 0; begin < routes.size(); begin += batch.size()) {
     const std::size_t count = std::min(batch.size(), routes.size() - begin);
     for (std::size_t plane = 0; plane < plane_count; ++plane) {
@@ -103,8 +127,7 @@ void Wan::send_to_all(TrafficClass traffic_class, std::span<const PlaneEndpoints
         const std::size_t route = plane == 0 ? begin + index : routes.size() - 1 - begin - index;
         batch[index] = {add_port_offset(routes[route][plane], traffic_class), datagram};
       }
-      const UdpSocket& socket = get_channel(traffic_class, plane).sockets.front();
-      send_failure_count_ += count - socket.send(std::span(batch).first(count));
+      send_batch(traffic_class, plane, std::span(batch).first(count));
     }
   }
 }

@@ -22,6 +22,9 @@ class Wan {
   /// Never blocks or allocates. A datagram with no route, or that the kernel refuses, is counted.
   void send(TrafficClass traffic_class, const Destination& destination, Planes planes,
             ByteView datagram);
+  /// The same to each of the nodes in order, on one plane.
+  void send_to_nodes(TrafficClass traffic_class, std::size_t plane, std::span<const NodeId> nodes,
+                     ByteView datagram);
 
   /// Has the loop pass each datagram of the class to the handler, in bounded batches. The loop
   /// priority is the class's value, so protection comes first. Protection datagrams have
@@ -54,6 +57,8 @@ class Wan {
   Channel open_channel(TrafficClass traffic_class, std::size_t plane, bool is_received) const;
   void send_to_all(TrafficClass traffic_class, std::span<const PlaneEndpoints> routes,
                    Planes planes, ByteView datagram);
+  void send_batch(TrafficClass traffic_class, std::size_t plane,
+                  std::span<const OutgoingDatagram> batch);
 
   NodeId self_;
   WanConfig config_;

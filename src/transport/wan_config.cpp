@@ -35,6 +35,16 @@ std::optional<PlaneEndpoints> find_peer(const WanConfig& config, NodeId node) {
   return std::nullopt;
 }
 
+std::uint32_t count_peers(const WanConfig& config, Role role) {
+  std::uint32_t count = 0;
+  for (const PeerRange& range : config.peers) {
+    if (range.first.role == role) {
+      count = std::max(count, range.first.index + range.count);
+    }
+  }
+  return count;
+}
+
 std::vector<Destination> list_groups(Role role, ZoneId zone) {
   if (role == Role::substation) {
     return {Destination::to_everyone(), Destination::to_zone(zone)};

@@ -34,6 +34,10 @@ struct GroupRoute {
   bool operator==(const GroupRoute&) const = default;
 };
 
+inline constexpr double default_unicast_rate_mbit_s = 10;
+inline constexpr double min_unicast_rate_mbit_s = 0.001;
+inline constexpr double max_unicast_rate_mbit_s = 1e6;
+
 /// One node's view of the WAN.
 struct WanConfig {
   /// The node receives on these endpoints and sends from them.
@@ -46,6 +50,10 @@ struct WanConfig {
   std::vector<GroupRoute> groups;
   /// The zone of each substation. Needed only by controllers, and only without multicast.
   std::vector<ZoneId> substation_zones;
+  /// The substation of each feeder. Used only by detectors, and only without multicast.
+  std::vector<SubstationId> feeder_substations;
+  /// Without multicast, a detector sends its events no faster than this on each plane.
+  double unicast_rate_mbit_s = default_unicast_rate_mbit_s;
 
   bool operator==(const WanConfig&) const = default;
 };
@@ -54,6 +62,9 @@ struct WanConfig {
 void add_peer(WanConfig& config, NodeId node, const PlaneEndpoints& endpoints);
 
 std::optional<PlaneEndpoints> find_peer(const WanConfig& config, NodeId node);
+
+/// One more than the highest index of the role in peers.
+std::uint32_t count_peers(const WanConfig& config, Role role);
 
 /// For each group that has a route, the endpoints that self sends a datagram to: the group's own
 /// with multicast, and otherwise those of every other member.

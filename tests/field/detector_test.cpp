@@ -58,18 +58,19 @@ TEST_F(DetectorTest, SettledPinIsSentAtOnceAndRepeatedWithBitmap) {
             2);
 }
 
-TEST_F(DetectorTest, OnlyLaterRoundsAreMarkedAsRepeats) {
-  auto& messages = node->get_actions().messages;
-  const auto count_notices = [&](bool is_repeat) {
-    return std::ranges::count_if(messages, [&](const OutgoingMessage& outgoing) {
-      return std::holds_alternative<EventNotice>(outgoing.message) &&
-             outgoing.is_repeat == is_repeat;
-    });
-  };
+TEST_F(DetectorTest, WithoutMulticastEveryRoundListsItsTargets) {
+  dynamic_cast<Detector&>(*node).disable_multicast();
   report_relay(false, 0, 1);
   advance_to(now + 15ms);
-  EXPECT_EQ(count_notices(false), 1);
-  EXPECT_EQ(count_notices(true), 4);
+  std::vector<std::pair<int, bool>> flags;
+  for (const OutgoingMessage& outgoing : node->get_actions().messages) {
+    if (std::holds_alternative<EventNotice>(outgoing.message)) {
+      const UnicastRound& round = outgoing.unicast_round.value();
+      EXPECT_THAT(round.targets.value().added_feeders, testing::Contains(0));
+      flags.emplace_back(round.index, round.is_for_all_nodes);
+    }
+  }
+  EXPECT_EQ(flags, (decltype(flags){{0, true}, {1, false}, {1, false}, {2, true}, {2, true}}));
 }
 
 TEST_F(DetectorTest, FalseOrChatteringContactSendsNothing) {

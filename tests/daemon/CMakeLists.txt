@@ -1,0 +1,1 @@
+ras_add_test(daemon_test ras_daemon)

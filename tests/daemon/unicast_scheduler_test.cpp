@@ -1,0 +1,146 @@
+#include "daemon/unicast_scheduler.hpp"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <set>
+
+namespace ras {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+using testing::SizeIs;
+
+constexpr std::uint32_t controller_count = 3;
+constexpr std::uint32_t detector_count = 6;
+constexpr std::uint32_t substation_count = 100;
+constexpr std::uint32_t target_count = 40;
+constexpr std::uint32_t likely_target_count = 20;
+/// With 28 bytes of headers, a copy takes 1 ms at 1 Mbit/s.
+constexpr std::size_t datagram_size = 97;
+constexpr Duration start = 100s;
+
+struct SentCopy {
+  Duration time{};
+  NodeId node;
+  std::uint8_t content = 0;
+};
+
+/// Substation n has feeder n, and the first ones are the targets.
+struct Sender {
+  NodeConfig config;
+  UnicastScheduler scheduler{config};
+  Duration now = start;
+
+  explicit Sender(std::uint32_t index)
+      : config{{Role::detector, index}, {controller_count, detector_count}} {
+    config.wan.peers = {{{Role::substation, 0}, substation_count}};
+    config.wan.feeder_substations = make_sequence(substation_count);
+    config.wan.unicast_rate_mbit_s = 1;
+  }
+
+  static std::vector<std::uint32_t> make_sequence(std::uint32_t size) {
+    std::vector<std::uint32_t> values(size);
+    std::iota(values.begin(), values.end(), 0);
+    return values;
+  }
+
+  void add_round(int index, bool is_for_all_nodes, std::uint8_t content = 0) {
+    const UnicastTargets targets{make_sequence(target_count),
+                                 make_sequence(target_count + likely_target_count)};
+    scheduler.add_round({index, is_for_all_nodes, targets}, Planes::both,
+                        Bytes(datagram_size, content), now);
+  }
+
+  /// Advances the time until the plane has sent max_count copies, or has none left.
+  std::vector<SentCopy> send_copies(std::size_t plane, std::size_t max_count = SIZE_MAX) {
+    std::vector<SentCopy> copies;
+    for (const Duration end = now + 1s; now < end && copies.size() < max_count; now += 100us) {
+      const auto batch = scheduler.take_batch(plane, now);
+      for (const NodeId node : batch.nodes) {
+        copies.push_back({now, node, batch.datagram->front()});
+      }
+    }
+    return copies;
+  }
+};
+
+std::set<NodeId> collect_nodes(std::span<const SentCopy> copies) {
+  std::set<NodeId> nodes;
+  for (const SentCopy& copy : copies) {
+    nodes.insert(copy.node);
+  }
+  return nodes;
+}
+
+/// The targets among the first sent_count substations that each (detector, plane) sends to.
+std::size_t count_reached_targets(const std::vector<std::pair<std::uint32_t, std::size_t>>& links,
+                                  std::size_t sent_count) {
+  std::set<NodeId> reached;
+  for (const auto& [detector, plane] : links) {
+    Sender sender(detector);
+    sender.add_round(0, true);
+    reached.merge(collect_nodes(sender.send_copies(plane, controller_count + sent_count)));
+  }
+  return std::ranges::count_if(reached, [](NodeId node) {
+    return node.role == Role::substation && node.index < target_count;
+  });
+}
+
+TEST(UnicastScheduler, SendsToEveryOtherNodeOnceAtTheLinkRate) {
+  Sender sender(2);
+  sender.add_round(0, true);
+  const auto copies = sender.send_copies(1);
+  ASSERT_THAT(copies, SizeIs(controller_count + detector_count - 1 + substation_count));
+  EXPECT_THAT(collect_nodes(copies), SizeIs(copies.size()));
+  EXPECT_THAT(collect_nodes(copies), Not(Contains(sender.config.node)));
+  EXPECT_EQ(copies.front().node.role, Role::controller);
+  EXPECT_EQ(copies.back().time - start, 1ms * (copies.size() - 1) - 500us);
+}
+
+TEST(UnicastScheduler, FourLinksReachEveryTargetInAQuarterOfTheTime) {
+  EXPECT_EQ(count_reached_targets({{2, 0}, {2, 1}, {3, 0}, {3, 1}}, target_count / 4),
+            target_count);
+}
+
+TEST(UnicastScheduler, OneDetectorOrOnePlaneReachesEveryTargetInHalfOfTheTime) {
+  EXPECT_EQ(count_reached_targets({{2, 0}, {2, 1}}, target_count / 2), target_count);
+  EXPECT_EQ(count_reached_targets({{3, 0}, {3, 1}}, target_count / 2), target_count);
+  EXPECT_EQ(count_reached_targets({{2, 0}, {3, 0}}, target_count / 2), target_count);
+  EXPECT_EQ(count_reached_targets({{2, 1}, {3, 1}}, target_count / 2), target_count);
+}
+
+TEST(UnicastScheduler, ANewEventOvertakesTheLaterCopiesOfAnEarlierOne) {
+  Sender sender(0);
+  sender.add_round(0, true, 1);
+  sender.send_copies(0, target_count);
+  sender.add_round(0, true, 2);
+  for (const SentCopy& copy : sender.send_copies(0, controller_count + target_count / 4)) {
+    EXPECT_EQ(copy.content, 2);
+  }
+}
+
+TEST(UnicastScheduler, ARoundThatIsNotForAllNodesSkipsTheUnlikelyOnes) {
+  Sender sender(0);
+  sender.add_round(1, false);
+  EXPECT_THAT(sender.send_copies(0), SizeIs(controller_count + target_count + likely_target_count));
+}
+
+TEST(UnicastScheduler, EverySubstationIsATargetIfTheTargetsAreUnknown) {
+  Sender sender(0);
+  sender.scheduler.add_round({1, false, std::nullopt}, Planes::a, Bytes(datagram_size), start);
+  EXPECT_FALSE(sender.scheduler.take_batch(1, start).datagram);
+  EXPECT_THAT(sender.send_copies(0), SizeIs(controller_count + substation_count));
+  EXPECT_EQ(sender.scheduler.get_deadline(), Duration::max());
+}
+
+TEST(UnicastScheduler, DropsTheCopiesOfAnExpiredEvent) {
+  Sender sender(0);
+  sender.config.wan.unicast_rate_mbit_s = 0.1;
+  sender.add_round(0, true);
+  EXPECT_THAT(sender.send_copies(0), SizeIs(41));
+}
+
+}  // namespace
+}  // namespace ras

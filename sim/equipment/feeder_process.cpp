@@ -84,8 +84,9 @@ class FeederBay {
       }
     }
     port_.flush_messages();
-    breakers_.write_records();
   }
+
+  void write_records() { breakers_.write_records(); }
 
  private:
   struct Meter {
@@ -173,6 +174,8 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
       bay.handle_commands();
       // Scheduled times, not actual ones, so that lateness does not change the rate.
       bay.send_measurements(next_tick - last_tick);
+      // Not on receipt, when other substations on this core are still to trip.
+      bay.write_records();
       last_tick = std::exchange(next_tick, bay.compute_next_tick(now));
       continue;
     }
@@ -182,6 +185,7 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
       bay.handle_commands();
     }
   }
+  bay.write_records();
   return 0;
 }
 

@@ -1,1 +1,2 @@
 ras_add_tool(trunk-benchmark trunk_main.cpp ras_emulator CLI11::CLI11)
+ras_add_tool(node-cost-benchmark node_cost_main.cpp ras_arming ras_field ras_physics)

@@ -106,7 +106,7 @@ class CombinationSearch {
   }
 
   std::vector<ContingencySet> list_dependent_pairs() const {
-    const PairFilter filter(table_, participants_);
+    const PairFilter filter(table_, participants_, thread_count_);
     std::vector<std::vector<ContingencySet>> pairs(participants_.size());
     run_parallel_for(participants_.size(), thread_count_, [&](std::size_t first) {
       for (std::size_t second = first + 1; second < participants_.size(); ++second) {

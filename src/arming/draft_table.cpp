@@ -74,12 +74,10 @@ void DraftTable::compute_entry(const ContingencySet& contingencies, CaseEntry& e
 void DraftTable::compute_members(const ContingencySet& contingencies, CaseEntry& entry) const {
   const std::size_t balance_depth = order_.get_depth(
       compute_balance_level(common_, {contingencies.begin(), contingencies.end()}));
-  auto& words = entry.shed.members.words;
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    words[index] = RankSet::get_prefix_word(balance_depth, index);
-    for (const ContingencyId contingency : contingencies) {
-      words[index] |= singles_[contingency].shed.members.words[index];
-    }
+  entry.shed.members.clear();
+  entry.shed.members.insert_prefix(balance_depth);
+  for (const ContingencyId contingency : contingencies) {
+    entry.shed.members.insert_all(singles_[contingency].shed.members);
   }
   compute_levels(contingencies, entry);
   for (const std::uint32_t index : entry.active_constraints) {

@@ -1,5 +1,6 @@
 #include "arming/pair_filter.hpp"
 
+#include "arming/parallel_for.hpp"
 #include "table/entry.hpp"
 
 namespace ras {
@@ -10,16 +11,17 @@ constexpr float max_independent_interaction = 0.01F;
 
 }  // namespace
 
-PairFilter::PairFilter(const DraftTable& table, const std::vector<ContingencyId>& participants)
+PairFilter::PairFilter(const DraftTable& table, const std::vector<ContingencyId>& participants,
+                       std::size_t thread_count)
     : table_(table), views_{{true}} {
   if (!table.get_outages().has_unit_gains()) {
     views_.push_back({false});
   }
   for (View& view : views_) {
     view.singles.resize(table.get_singles().size());
-    for (const ContingencyId contingency : participants) {
-      view.singles[contingency] = describe_single(contingency, view.applies_gains);
-    }
+    run_parallel_for(participants.size(), thread_count, [&](std::size_t index) {
+      view.singles[participants[index]] = describe_single(participants[index], view.applies_gains);
+    });
   }
 }
 
@@ -44,13 +46,8 @@ PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
 }
 
 bool PairFilter::has_disjoint_union_entry(const ContingencySet& pair) const {
-  const auto& first = table_.get_singles()[pair[0]].shed.members.words;
-  const auto& second = table_.get_singles()[pair[1]].shed.members.words;
-  std::uint64_t overlap = 0;
-  for (std::size_t index = 0; index < first.size(); ++index) {
-    overlap |= first[index] & second[index];
-  }
-  return overlap == 0 &&
+  const auto& singles = table_.get_singles();
+  return !singles[pair[0]].shed.members.intersects(singles[pair[1]].shed.members) &&
          compute_balance_level(table_.get_common(), {pair.begin(), pair.end()}) == 0;
 }
 

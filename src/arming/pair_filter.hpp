@@ -15,7 +15,8 @@ namespace ras {
 class PairFilter {
  public:
   /// The table must outlive the filter.
-  PairFilter(const DraftTable& table, const std::vector<ContingencyId>& participants);
+  PairFilter(const DraftTable& table, const std::vector<ContingencyId>& participants,
+             std::size_t thread_count);
 
   /// True only if the pair is secure as it is.
   bool is_independent(const ContingencySet& pair) const;

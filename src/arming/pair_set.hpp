@@ -17,10 +17,6 @@ class PairSet {
   bool contains(ContingencyId first, ContingencyId second) const {
     return flags_[first * contingency_count_ + second];
   }
-  bool contains_pair_of(const ContingencySet& triple) const {
-    return contains(triple[0], triple[1]) || contains(triple[0], triple[2]) ||
-           contains(triple[1], triple[2]);
-  }
 
  private:
   std::size_t contingency_count_;

@@ -39,16 +39,23 @@ void PrefixIndex::compute_weights(const RankSet& members, EntryWeights& weights)
     weights.boundaries_.push_back({run, sign * (1 - fraction), sign * fraction});
     sign = -sign;
   };
+  // Whether a run of members reaches end_rank, the end of the previous word.
   std::uint64_t carry = 0;
-  for (std::size_t index = 0; index < members.words.size(); ++index) {
-    const std::uint64_t word = members.words[index];
+  std::size_t end_rank = 0;
+  members.visit_words([&](std::size_t index, std::uint64_t word) {
+    const std::size_t first_rank = index * RankSet::word_size;
+    if (carry != 0 && first_rank != end_rank) {
+      add_boundary(end_rank);
+      carry = 0;
+    }
     for (std::uint64_t changes = word ^ (word << 1 | carry); changes != 0; changes &= changes - 1) {
-      add_boundary(index * RankSet::word_size + std::countr_zero(changes));
+      add_boundary(first_rank + std::countr_zero(changes));
     }
     carry = word >> (RankSet::word_size - 1);
-  }
+    end_rank = first_rank + RankSet::word_size;
+  });
   if (carry != 0) {
-    add_boundary(positions_.size() - 1);
+    add_boundary(end_rank);
   }
 }
 

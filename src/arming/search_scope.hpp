@@ -20,6 +20,11 @@ struct SearchScope {
   std::size_t thread_count = 1;
 
   Eigen::Index get_contingency_count() const { return std::ssize(table.get_singles()); }
+  /// Whether a participant forms a triple of the scope with a pair that is secure.
+  bool is_third(const ContingencySet& pair, ContingencyId third) const {
+    return third != pair[0] && third != pair[1] && !insecure_pairs.contains(pair[0], third) &&
+           !insecure_pairs.contains(pair[1], third);
+  }
   /// The effect at this level of shedding 1 MW of the operating point's load at each bus.
   void compute_sensitivities(std::span<const std::uint32_t> rows, RowBlock& block) const {
     const OutageModel& outages = table.get_outages();

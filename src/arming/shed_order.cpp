@@ -1,6 +1,5 @@
 #include "arming/shed_order.hpp"
 
-#include <bit>
 #include <map>
 #include <numeric>
 #include <set>
@@ -60,16 +59,6 @@ void group_by_bus(const GridModel& model, const std::vector<float>& zone_costs, 
 }
 
 }  // namespace
-
-std::vector<Rank> RankSet::list_ranks() const {
-  std::vector<Rank> ranks;
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    for (std::uint64_t word = words[index]; word != 0; word &= word - 1) {
-      ranks.push_back(index * word_size + std::countr_zero(word));
-    }
-  }
-  return ranks;
-}
 
 double ShedOrder::compute_load_mw(std::span<const Rank> shed_ranks) const {
   double load_mw = 0;

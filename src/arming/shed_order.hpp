@@ -4,32 +4,9 @@
 // names a feeder by its rank in that order, so that a depth into the list is a run of bits.
 
 #include "arming/outage_model.hpp"
+#include "arming/rank_set.hpp"
 
 namespace ras {
-
-using Rank = std::uint32_t;
-
-class RankSet {
- public:
-  static constexpr std::size_t word_size = 64;
-
-  explicit RankSet(std::size_t rank_count = 0) : words((rank_count + word_size - 1) / word_size) {}
-
-  bool contains(Rank rank) const {
-    return ((words[rank / word_size] >> (rank % word_size)) & 1) != 0;
-  }
-  void insert(Rank rank) { words[rank / word_size] |= std::uint64_t{1} << (rank % word_size); }
-  void erase(Rank rank) { words[rank / word_size] &= ~(std::uint64_t{1} << (rank % word_size)); }
-  std::vector<Rank> list_ranks() const;
-
-  /// Word word_index of the set of all ranks below depth.
-  static std::uint64_t get_prefix_word(std::size_t depth, std::size_t word_index) {
-    const std::size_t bit_count = depth - std::min(depth, word_index * word_size);
-    return bit_count >= word_size ? ~std::uint64_t{0} : (std::uint64_t{1} << bit_count) - 1;
-  }
-
-  std::vector<std::uint64_t> words;
-};
 
 struct RankedFeeder {
   FeederId feeder = 0;

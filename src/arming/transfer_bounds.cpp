@@ -11,6 +11,8 @@ namespace {
 /// A pair is strongly coupled if either member takes more than this share of the other's transfer.
 constexpr float max_weak_coupling = 0.05F;
 constexpr int weak_iteration_count = 3;
+/// Above this, a triple cannot split the grid, whatever the rounding error.
+constexpr float min_clear_determinant = 1e-2F;
 /// Keeps the bounds of a triple that splits the grid finite.
 constexpr float min_pivot = 1e-6F;
 
@@ -51,11 +53,10 @@ TransferBounds::TransferBounds(const SearchScope& scope)
   compute_power_shares();
 
   const IntervalVector powers_mw = compute_power_bounds();
-  Eigen::ArrayXf lower;
-  Eigen::ArrayXf upper;
-  bound_weak_triples(powers_mw, lower, upper);
-  bound_strong_triples(powers_mw, lower, upper);
-  transfers_mw_ = IntervalVector::from_bounds(lower, upper);
+  Range range;
+  bound_weak_triples(powers_mw, range);
+  bound_strong_triples(powers_mw, range);
+  transfers_mw_ = IntervalVector::from_bounds(range.lower, range.upper);
 }
 
 void TransferBounds::compute_element_ranges() {
@@ -119,8 +120,7 @@ IntervalVector TransferBounds::compute_power_bounds() const {
 }
 
 /// Each iteration turns a valid bound on the magnitudes of the transfers into a tighter one.
-void TransferBounds::bound_weak_triples(const IntervalVector& powers_mw, Eigen::ArrayXf& lower,
-                                        Eigen::ArrayXf& upper) const {
+void TransferBounds::bound_weak_triples(const IntervalVector& powers_mw, Range& range) const {
   const Eigen::ArrayXf max_powers_mw = powers_mw.center.abs() + powers_mw.radius;
   Eigen::ArrayXf magnitudes_mw = Eigen::ArrayXf::Constant(
       max_powers_mw.size(), max_powers_mw.maxCoeff() / (1 - 2 * max_weak_coupling));
@@ -132,57 +132,93 @@ void TransferBounds::bound_weak_triples(const IntervalVector& powers_mw, Eigen::
     }
     magnitudes_mw = max_powers_mw + additions_mw;
   }
-  lower = powers_mw.center - powers_mw.radius - additions_mw;
-  upper = powers_mw.center + powers_mw.radius + additions_mw;
+  range = {powers_mw.center - powers_mw.radius - additions_mw,
+           powers_mw.center + powers_mw.radius + additions_mw};
 }
 
-void TransferBounds::bound_strong_triples(const IntervalVector& powers_mw, Eigen::ArrayXf& lower,
-                                          Eigen::ArrayXf& upper) {
-  struct Result {
-    Eigen::ArrayXf lower;
-    Eigen::ArrayXf upper;
-    std::vector<ContingencySet> splitting_triples;
-  };
-  const auto add_triple = [&](const ContingencySet& triple, Result& result) {
-    const Outage outage(scope_.table.get_outages(), triple);
-    if (outage.splits_grid()) {
-      result.splitting_triples.push_back(triple);
-      return;
-    }
-    const auto gather = [&](const Eigen::ArrayXf& values) {
-      return Eigen::Vector3f(values[triple[0]], values[triple[1]], values[triple[2]]);
-    };
-    const Eigen::Matrix3f inverse = outage.get_inverse_coupling().cast<float>();
-    const Eigen::Vector3f center = inverse * gather(powers_mw.center);
-    const Eigen::Vector3f radius = inverse.cwiseAbs() * gather(powers_mw.radius);
-    for (Eigen::Index member = 0; member < 3; ++member) {
-      const ContingencyId id = triple[member];
-      result.lower[id] = std::min(result.lower[id], center[member] - radius[member]);
-      result.upper[id] = std::max(result.upper[id], center[member] + radius[member]);
-    }
-  };
+void TransferBounds::bound_strong_triples(const IntervalVector& powers_mw, Range& range) {
   const std::vector<ContingencyId>& participants = scope_.participants;
-  std::vector results(participants.size(), Result{lower, upper});
+  std::vector<Range> ranges(participants.size());
+  std::vector<std::vector<ContingencySet>> splitting_triples(participants.size());
   run_parallel_for(participants.size(), scope_.thread_count, [&](std::size_t index) {
     const ContingencyId first = participants[index];
+    ranges[index] = range;
     for (const ContingencyId second : std::span(participants).first(index)) {
-      if (std::max(std::abs(couplings_(second, first)),
-                   std::abs(transposed_couplings_(second, first))) <= max_weak_coupling) {
-        continue;
-      }
-      for (const ContingencyId third : participants) {
-        if (const ContingencySet triple = {first, second, third};
-            third != first && third != second && !scope_.insecure_pairs.contains_pair_of(triple)) {
-          add_triple(triple, results[index]);
-        }
+      const float coupling = std::max(std::abs(couplings_(second, first)),
+                                      std::abs(transposed_couplings_(second, first)));
+      if (coupling > max_weak_coupling && !scope_.insecure_pairs.contains(first, second)) {
+        include_strong_pair({first, second}, powers_mw, ranges[index], splitting_triples[index]);
       }
     }
   });
-  for (const Result& result : results) {
-    lower = lower.min(result.lower);
-    upper = upper.max(result.upper);
-    append(splitting_triples_, result.splitting_triples);
+  for (const auto& [lower, upper] : ranges) {
+    range.lower = range.lower.min(lower);
+    range.upper = range.upper.max(upper);
   }
+  splitting_triples_ = merge_unique(splitting_triples);
+}
+
+void TransferBounds::include_strong_pair(const ContingencySet& pair,
+                                         const IntervalVector& powers_mw, Range& range,
+                                         std::vector<ContingencySet>& splitting_triples) const {
+  const Eigen::Index count = scope_.get_contingency_count();
+  const Eigen::Vector2f radii_mw(powers_mw.radius[pair[0]], powers_mw.radius[pair[1]]);
+  ThirdBounds bounds{.powers_mw = {powers_mw.center[pair[0]], powers_mw.center[pair[1]]},
+                     .transfers_mw = powers_mw};
+  for (Eigen::Index member = 0; member < 2; ++member) {
+    bounds.power_changes_mw[member] = {Eigen::ArrayXf::Zero(count),
+                                       Eigen::ArrayXf::Constant(count, radii_mw[member])};
+  }
+  solve_thirds(pair, bounds);
+
+  // A contingency that is no third keeps a transfer of 0, which gives the pair's own transfers.
+  IntervalVector thirds = {Eigen::ArrayXf::Zero(count), Eigen::ArrayXf::Zero(count)};
+  const float min_clear_pivot = min_clear_determinant * std::abs(bounds.inverse_coupling(0, 0));
+  for (const ContingencyId third : scope_.participants) {
+    if (!scope_.is_third(pair, third)) {
+      continue;
+    }
+    if (std::abs(bounds.pivots[third]) < min_clear_pivot) {
+      if (const ContingencySet triple = {pair[0], pair[1], third};
+          Outage(scope_.table.get_outages(), triple).splits_grid()) {
+        splitting_triples.push_back(triple);
+        continue;
+      }
+    }
+    const float center = thirds.center[third] = bounds.transfers_mw.center[third];
+    const float radius = thirds.radius[third] = bounds.transfers_mw.radius[third];
+    range.lower[third] = std::min(range.lower[third], center - radius);
+    range.upper[third] = std::max(range.upper[third], center + radius);
+  }
+  for (Eigen::Index member = 0; member < 2; ++member) {
+    const Eigen::Vector2f weights = bounds.inverse_coupling.row(member);
+    const Eigen::ArrayXf factors =
+        weights[0] * get_couplings_into(pair[0]) + weights[1] * get_couplings_into(pair[1]);
+    const auto center = weights.dot(bounds.powers_mw) + factors * thirds.center;
+    const auto radius = weights.cwiseAbs().dot(radii_mw) + factors.abs() * thirds.radius;
+    const ContingencyId id = pair[member];
+    range.lower[id] = std::min(range.lower[id], (center - radius).minCoeff());
+    range.upper[id] = std::max(range.upper[id], (center + radius).maxCoeff());
+  }
+}
+
+/// Eliminates the pair's two transfers from the equation of the third.
+void TransferBounds::solve_thirds(const ContingencySet& pair, ThirdBounds& bounds) const {
+  const Outage outage(scope_.table.get_outages(), pair);
+  bounds.inverse_coupling = outage.get_inverse_coupling().topLeftCorner<2, 2>().cast<float>();
+  auto& [center, radius] = bounds.transfers_mw;
+  bounds.pivots.setOnes(center.size());
+  Eigen::ArrayXf factors;
+  for (Eigen::Index member = 0; member < 2; ++member) {
+    factors = couplings_.col(pair[0]) * bounds.inverse_coupling(0, member) +
+              couplings_.col(pair[1]) * bounds.inverse_coupling(1, member);
+    center += factors * (bounds.powers_mw[member] + bounds.power_changes_mw[member].center);
+    radius += factors.abs() * bounds.power_changes_mw[member].radius;
+    bounds.pivots -= factors * get_couplings_into(pair[member]);
+  }
+  factors = bounds.pivots / bounds.pivots.square().max(min_pivot * min_pivot);
+  center *= factors;
+  radius *= factors.abs();
 }
 
 void TransferBounds::compute_power_changes(ContingencyId member, ContingencyId other,
@@ -201,13 +237,8 @@ void TransferBounds::compute_power_changes(ContingencyId member, ContingencyId o
   }
 }
 
-/// Eliminates the pair's two transfers from the equation of the third.
 void TransferBounds::compute_third_bounds(const ContingencySet& pair, const EntryWeights& entry,
                                           ThirdBounds& bounds) const {
-  bounds.inverse_coupling = Outage(scope_.table.get_outages(), pair)
-                                .get_inverse_coupling()
-                                .topLeftCorner<2, 2>()
-                                .cast<float>();
   bounds.extends_lists = loses_supply_;
   for (const ContingencyId member : pair) {
     for (const ShedEnvelope::Partner& partner : scope_.envelope.get_partners(member)) {
@@ -221,22 +252,15 @@ void TransferBounds::compute_third_bounds(const ContingencySet& pair, const Entr
     center += part_effects_mw_.center.col(partner->envelope_part);
     radius += part_effects_mw_.radius.col(partner->envelope_part);
   }
-  Eigen::ArrayXf pivots = Eigen::ArrayXf::Ones(center.size());
   for (Eigen::Index member = 0; member < 2; ++member) {
     const ContingencyId id = pair[member];
     IntervalVector& changes_mw = bounds.power_changes_mw[member];
     compute_power_changes(id, pair[1 - member], bounds.extends_lists, changes_mw);
     bounds.powers_mw[member] = compute_power_mw(id, entry);
-    const auto factors = couplings_.col(pair[0]) * bounds.inverse_coupling(0, member) +
-                         couplings_.col(pair[1]) * bounds.inverse_coupling(1, member);
-    center += partner_effects_mw_.center.col(id) +
-              factors * (bounds.powers_mw[member] + changes_mw.center);
-    radius += partner_effects_mw_.radius.col(id) + factors.abs() * changes_mw.radius;
-    pivots -= factors * get_couplings_into(id);
+    center += partner_effects_mw_.center.col(id);
+    radius += partner_effects_mw_.radius.col(id);
   }
-  pivots /= pivots.square().max(min_pivot * min_pivot);
-  center *= pivots;
-  radius *= pivots.abs();
+  solve_thirds(pair, bounds);
 }
 
 }  // namespace ras

@@ -5,7 +5,7 @@
 //   t[c] = power of c after the shed + sum over the other members d of coupling(c, d) * t[d]
 //
 // The power is an interval, from the ShedEnvelope. The triples that contain a strongly coupled pair
-// are solved one by one. In all others the system is diagonally dominant, which bounds it.
+// are solved for those intervals. In all others the system is diagonally dominant, which bounds it.
 
 #include "arming/search_scope.hpp"
 
@@ -35,6 +35,8 @@ struct ThirdBounds {
   std::array<IntervalVector, 2> power_changes_mw;
   /// The third's own transfer.
   IntervalVector transfers_mw;
+  /// The determinant of the triple's coupling matrix over that of the pair's.
+  Eigen::ArrayXf pivots;
   /// 1 if the third can extend the pair's own lists, and otherwise 0.
   Eigen::ArrayXf extends_lists;
 };
@@ -71,13 +73,21 @@ class TransferBounds {
                             ThirdBounds& bounds) const;
 
  private:
+  /// By contingency.
+  struct Range {
+    Eigen::ArrayXf lower;
+    Eigen::ArrayXf upper;
+  };
+
   void compute_element_ranges();
   void compute_power_shares();
   IntervalVector compute_power_bounds() const;
-  void bound_weak_triples(const IntervalVector& powers_mw, Eigen::ArrayXf& lower,
-                          Eigen::ArrayXf& upper) const;
-  void bound_strong_triples(const IntervalVector& powers_mw, Eigen::ArrayXf& lower,
-                            Eigen::ArrayXf& upper);
+  void bound_weak_triples(const IntervalVector& powers_mw, Range& range) const;
+  void bound_strong_triples(const IntervalVector& powers_mw, Range& range);
+  void include_strong_pair(const ContingencySet& pair, const IntervalVector& powers_mw,
+                           Range& range, std::vector<ContingencySet>& splitting_triples) const;
+  /// Requires the members' powers in bounds, and the third's power in bounds.transfers_mw.
+  void solve_thirds(const ContingencySet& pair, ThirdBounds& bounds) const;
   void compute_power_changes(ContingencyId member, ContingencyId other,
                              const Eigen::ArrayXf& extends_lists, IntervalVector& changes_mw) const;
 

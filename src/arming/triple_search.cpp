@@ -89,8 +89,7 @@ class ThirdSearch {
       highest_flows_ = highest_flows_.max(max_flows_[index]);
     }
     for (const ContingencyId third : scope_.participants) {
-      if (highest_flows_[third] <= 1 - bound_tolerance || third == pair[0] || third == pair[1] ||
-          scope_.insecure_pairs.contains_pair_of({pair[0], pair[1], third})) {
+      if (highest_flows_[third] <= 1 - bound_tolerance || !scope_.is_third(pair, third)) {
         continue;
       }
       if (!can_evaluate) {

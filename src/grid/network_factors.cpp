@@ -2,10 +2,34 @@
 
 #include <Eigen/SparseCholesky>
 #include <algorithm>
+#include <numeric>
 
 #include "common/errors.hpp"
 
 namespace ras {
+
+namespace {
+
+using LowerFactor = Eigen::SparseMatrix<double>;
+
+/// The deepest columns of the elimination tree first, and those of one depth by their length.
+/// Neighbors are then independent and have equal loop counts, which lets the processor overlap
+/// them.
+std::vector<Eigen::Index> order_columns(const LowerFactor& lower) {
+  std::vector<std::pair<int, Eigen::Index>> keys(lower.cols());
+  for (Eigen::Index column = lower.cols() - 1; column >= 0; --column) {
+    if (const LowerFactor::InnerIterator parent(lower, column); parent) {
+      keys[column] = {keys[parent.row()].first + 1, lower.col(column).nonZeros()};
+    }
+  }
+  std::vector<Eigen::Index> order(keys.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater{},
+                           [&](Eigen::Index column) { return keys[column]; });
+  return order;
+}
+
+}  // namespace
 
 NetworkFactors::NetworkFactors(const GridModel& model, const std::vector<bool>& is_closed)
     : islands_(find_islands(model, is_closed)), susceptances_(model.branches.size()) {
@@ -32,15 +56,15 @@ NetworkFactors::NetworkFactors(const GridModel& model, const std::vector<bool>& 
   }
 
   const auto& buses = factors.permutationPinv().indices();
-  const Eigen::SparseMatrix<double>& lower = factors.matrixL().nestedExpression();
+  const LowerFactor& lower = factors.matrixL().nestedExpression();
   const Eigen::VectorXd diagonal = factors.vectorD();
   column_indices_.resize(bus_count);
-  for (Eigen::Index index = 0; index < bus_count; ++index) {
+  for (const Eigen::Index index : order_columns(lower)) {
     const auto begin = static_cast<std::uint32_t>(entries_.size());
-    for (Eigen::SparseMatrix<double>::InnerIterator entry(lower, index); entry; ++entry) {
+    for (LowerFactor::InnerIterator entry(lower, index); entry; ++entry) {
       entries_.push_back({entry.value(), float(entry.value()), BusIndex(buses[entry.row()])});
     }
-    column_indices_[buses[index]] = index;
+    column_indices_[buses[index]] = columns_.size();
     columns_.push_back(
         {BusIndex(buses[index]), begin, std::uint32_t(entries_.size()), 1 / diagonal[index]});
   }

@@ -63,7 +63,8 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
     CaseEntry entry = draft.make_case_entry();
     FlowVector flows;
     for (const Contingencies& ids : list_all_cases()) {
-      if (ids.size() < 3 || insecure_pairs.contains_pair_of({ids[0], ids[1], ids[2]})) {
+      if (ids.size() < 3 || insecure_pairs.contains(ids[0], ids[1]) ||
+          insecure_pairs.contains(ids[0], ids[2]) || insecure_pairs.contains(ids[1], ids[2])) {
         continue;
       }
       const ContingencySet triple = {ids[0], ids[1], ids[2]};

@@ -106,7 +106,7 @@ class RunRecords:
 
 def check_promises(result, directory):
     """Fails on any violation that ras-sim has not traced to the host, which is exit status 3.
-    After a long stall the scenario was not played as written, so the rest of the test is skipped."""
+    After a long stall the scenario was not played as written, so the test is skipped."""
     output = result.stdout + result.stderr
     assert (directory / "summary.json").exists(), output
     records = RunRecords(directory)

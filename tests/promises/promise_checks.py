@@ -207,7 +207,9 @@ def check_total_shed(run):
         tolerance_mw = max([0.05 * entry_mw, *loads_mw.values()])
         has_default_trips = any(trip["cause"] == "default" for trip in episode.operations)
         detail = f"{episode.name}: {shed_mw:.1f} MW of {entry_mw:.1f} MW"
-        if shed_mw < entry_mw - tolerance_mw:
+        # The local default lists nominal loads, so its lower bound is judged by those.
+        opened_mw = sum(loads_mw.get(trip["feeder"], 0) for trip in episode.operations)
+        if max(shed_mw, opened_mw if episode.uses_default else 0) < entry_mw - tolerance_mw:
             yield Violation("P5", "shed below the entry", detail)
         elif shed_mw > entry_mw + tolerance_mw and not has_default_trips:
             yield Violation("P5", "shed above the entry", detail)
@@ -227,7 +229,7 @@ def check_degraded_operation(run):
     for episode in run.episodes:
         interval_us = (episode.times_us[0] - SECOND_US, episode.times_us[-1] + SECOND_US)
         degraded = run.find_alarmed_nodes("degraded", *interval_us)
-        if episode.version == 0 or any(node.startswith("detector") for node in degraded):
+        if episode.uses_default or any(node.startswith("detector") for node in degraded):
             continue
         for trip in episode.operations:
             if trip["cause"] == "default" and f"substation:{trip['substation']}" not in degraded:

@@ -40,6 +40,7 @@ class Episode:
         self.table = run.get_table(self.version, self.times_us[0])
         # An episode that outlives its version continues on version 0.
         versions = record.get("prefix_versions", [self.version] * len(self.event_ids))
+        self.uses_default = 0 in versions
         self.prefix_tables = list(map(run.get_table, versions, self.times_us))
 
     def find_targets(self, run):

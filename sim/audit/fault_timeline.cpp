@@ -31,6 +31,12 @@ bool is_open_ended(const Interval& interval) {
   return interval.to == TimePoint::max();
 }
 
+bool has_time_in(const std::vector<TimePoint>& times, Interval interval) {
+  return std::ranges::any_of(times, [&](TimePoint time) {
+    return interval.overlaps({time, time});
+  });
+}
+
 }  // namespace
 
 void FaultTimeline::change_network(const json& keys, TimePoint time) {
@@ -100,6 +106,8 @@ void FaultTimeline::add_step(const json& step) {
     change_network(step, time);
   } else if (action == "restore") {
     restorations_.push_back(time);
+  } else if (action == "step_load") {
+    load_steps_.push_back(time);
   }
 }
 
@@ -144,9 +152,11 @@ bool FaultTimeline::has_stopped_node(Interval interval) const {
 }
 
 bool FaultTimeline::has_restoration(Interval interval) const {
-  return std::ranges::any_of(restorations_, [&](TimePoint time) {
-    return interval.overlaps({time, time});
-  });
+  return has_time_in(restorations_, interval);
+}
+
+bool FaultTimeline::has_load_step(Interval interval) const {
+  return has_time_in(load_steps_, interval);
 }
 
 double FaultTimeline::compute_path_failure_probability(Interval interval) const {

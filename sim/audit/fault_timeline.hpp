@@ -36,6 +36,7 @@ class FaultTimeline {
   bool has_clock_skew(Interval interval) const;
   bool has_stopped_node(Interval interval) const;
   bool has_restoration(Interval interval) const;
+  bool has_load_step(Interval interval) const;
 
   /// The highest probability in the interval that one path loses every copy of an event that could
   /// arrive in time.
@@ -70,6 +71,7 @@ class FaultTimeline {
   std::vector<Partition> partitions_;
   std::vector<Loss> losses_;
   std::vector<TimePoint> restorations_;
+  std::vector<TimePoint> load_steps_;
   std::vector<TimePoint> change_times_;
 };
 

@@ -7,6 +7,8 @@ namespace {
 
 /// Within this time after an event a lost leader has been replaced, and has ordered the make-up.
 constexpr Duration failover_time = 5s;
+/// A snapshot can hold measurements of this age, since a feeder sends at least one each second.
+constexpr Duration max_measurement_age = 1s;
 
 bool has_quorum(const RunRecords& run, Interval interval) {
   std::uint32_t available_count = 0;
@@ -50,6 +52,16 @@ bool is_known_to_be_unprotected(const RunRecords& run, const Event& event) {
   return std::ranges::none_of(event.floors,
                               [](const auto& path) { return path.second.has_value(); }) &&
          run.has_controller_alarm(alarm, {event.time, event.time});
+}
+
+/// Whether the grid had changed since the table's snapshot, and an alarm said so at the detection.
+bool is_known_to_be_outdated(const RunRecords& run, const Prefix& prefix) {
+  const TimePoint time = prefix.event->time;
+  const Interval interval{prefix.table->get_snapshot_time().value_or(time) - max_measurement_age,
+                          time};
+  return prefix.version != 0 &&
+         (run.faults.has_load_step(interval) || run.faults.has_restoration(interval)) &&
+         run.has_controller_alarm("table_outdated", {time, time});
 }
 
 }  // namespace
@@ -97,6 +109,11 @@ const char* find_security_exception(const Audit& audit, const PhysicsRecord& rec
             return prefix.table->is_alarmed(contingencies);
           })) {
         return "alarmed by the table beforehand";
+      }
+      if (std::ranges::any_of(episode.prefixes, [&](const Prefix& prefix) {
+            return is_known_to_be_outdated(audit.run, prefix);
+          })) {
+        return "the table was alarmed as outdated beforehand";
       }
       if (const char* const reason = find_makeup_exception(audit.run, episode)) {
         return reason;

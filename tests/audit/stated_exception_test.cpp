@@ -156,6 +156,16 @@ TEST_F(StatedExceptionTest, InsecureCaseWasAlarmedByTheTable) {
   EXPECT_THAT(list_violated_promises(), ElementsAre());
 }
 
+TEST_F(StatedExceptionTest, OutdatedTableNeedsAChangeAndAnEarlierAlarm) {
+  records_["physics"][0]["max_loading_percent"] = 130;
+  add_alarm(4900, "controller:0", "table_outdated");
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
+  add_step(4500, "step_load");
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  records_["alarms"].back()["time_us"] = 5'050'001;
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
+}
+
 TEST_F(StatedExceptionTest, EventThatReachesNobodyNeedsAnEarlierAlarm) {
   records_["physics"].push_back(json::parse(R"({"event_ids": ["2-1"], "min_frequency_hz": 48.4,
       "max_loading_percent": 97.0})"));

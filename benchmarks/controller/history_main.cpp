@@ -71,8 +71,10 @@ void measure_history() {
   }
   Bytes snapshot;
   for (int repeat = 0; repeat < 5; ++repeat) {
-    timer.measure_step("encode a snapshot", [&] { snapshot = state.encode_snapshot(); });
-    timer.measure_step("install a snapshot", [&] { state.install_snapshot(snapshot); });
+    timer.measure_step("encode a snapshot",
+                       [&] { snapshot = encode_snapshot(state.take_snapshot()); });
+    timer.measure_step("install a snapshot",
+                       [&] { state.install_snapshot(*decode_snapshot(snapshot)); });
   }
   fmt::print("{} trips, {} tables of {} bytes, a snapshot of {} bytes\n", trip_count,
              state.get_history().tables.size(), encode_log_command(CommitTable{stored}).size(),

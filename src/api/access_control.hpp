@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "accounts/users_file.hpp"
+#include "common/realtime_sync.hpp"
 #include "common/time.hpp"
 
 namespace ras::api {
@@ -56,7 +57,8 @@ class AccessControl {
   Principal authenticate_session(const UsersFile& users, const std::string& cookie, TimePoint now);
 
   const std::filesystem::path users_path_;
-  std::mutex mutex_;
+  /// Real-time stream threads take it too.
+  InheritingMutex mutex_;
   std::filesystem::file_time_type users_modified_at_;
   std::shared_ptr<const UsersFile> users_;
   /// Both maps grow by at most one entry for each password check, and entries expire.

@@ -95,12 +95,10 @@ std::vector<Alarm> review_episode(std::span<const EventPointer> episode) {
 }
 
 /// A table verifies only some sets beforehand, so the set that did occur gets its own power flow.
-std::vector<Alarm> review_entry(const ControllerContext& context,
+std::vector<Alarm> review_entry(const GridModel& model, const TablePointer& table,
                                 std::span<const EventPointer> episode) {
   const EpisodeSummary summary = summarize_episode(episode);
   const PrefixEntry& entry = summary.prefix_entries.back();
-  // The first event's table has the state before the episode, even if the default acted later.
-  const TablePointer table = context.get_history().find_table(summary.table);
   std::vector<Alarm> alarms;
   if (table == nullptr || !entry.is_known) {
     return alarms;
@@ -108,7 +106,7 @@ std::vector<Alarm> review_entry(const ControllerContext& context,
   std::vector<ContingencyId> contingencies;
   list_contingencies(summary.events, contingencies);
   const EntrySecurity security =
-      assess_entry(context.model, decode_stored_details(*table), contingencies, entry.feeders);
+      assess_entry(model, decode_stored_details(*table), contingencies, entry.feeders);
   if (!security.is_secure()) {
     add_alarm(alarms, alarm_names::entry_insecure, to_string(summary.events.front().id),
               fmt::format("contingencies {} on the state of version {}: highest loading {:.1f}%, "
@@ -118,6 +116,17 @@ std::vector<Alarm> review_entry(const ControllerContext& context,
                           security.splits_grid ? ", grid split" : ""));
   }
   return alarms;
+}
+
+Computation make_entry_review(const ControllerContext& context,
+                              const std::vector<EventPointer>& episode) {
+  // The first event's table has the state before the episode, even if the default acted later.
+  const TablePointer table = context.get_history().find_table(episode.front()->entry.table);
+  return {ComputationKind::entry_review,
+          [&model = context.model, table, episode](std::size_t /*thread_count*/) {
+            return ComputationResult{.kind = ComputationKind::entry_review,
+                                     .alarms = review_entry(model, table, episode)};
+          }};
 }
 
 }  // namespace
@@ -183,8 +192,6 @@ void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegi
   };
   auto previous = std::exchange(findings_, {});
   auto previous_entries = std::exchange(entry_findings_, {});
-  // A power flow takes milliseconds on the thread that reports, so each call runs at most one.
-  bool has_run_power_flow = false;
   for (const auto& episode : context.get_history().get_episodes(reviewed_episode_count)) {
     if (now < episode.back()->record.detected_at + review_delay) {
       continue;
@@ -197,10 +204,15 @@ void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegi
     const EntryKey key(episode.back()->record.id, episode.size());
     if (auto node = previous_entries.extract(key)) {
       add_unacknowledged(entry_findings_[key] = std::move(node.mapped()));
-    } else if (!std::exchange(has_run_power_flow, true)) {
-      add_unacknowledged(entry_findings_[key] = review_entry(context, episode));
+    } else if (!reviewed_entry_) {
+      reviewed_entry_ = key;
+      context.outbox.computations.push_back(make_entry_review(context, episode));
     }
   }
+}
+
+void EpisodeAlarms::handle_review(std::vector<Alarm> findings) {
+  entry_findings_[*std::exchange(reviewed_entry_, std::nullopt)] = std::move(findings);
 }
 
 }  // namespace ras

@@ -22,6 +22,8 @@ class EpisodeAlarms {
  public:
   void add_alarms(const ControllerContext& context, const EventRegistry& registry, TimePoint now,
                   std::vector<Alarm>& alarms);
+  /// Takes the result of the entry review that add_alarms started.
+  void handle_review(std::vector<Alarm> findings);
 
  private:
   /// An episode's last event and its number of events, which together determine its entry.
@@ -31,6 +33,7 @@ class EpisodeAlarms {
   std::map<std::vector<EventPointer>, std::vector<Alarm>> findings_;
   /// The findings of each episode's power flow, which a confirmation does not change.
   std::map<EntryKey, std::vector<Alarm>> entry_findings_;
+  std::optional<EntryKey> reviewed_entry_;
 };
 
 }  // namespace ras

@@ -5,13 +5,22 @@
 
 #include <functional>
 
-#include "history/log_command.hpp"
+#include "controller/alarm.hpp"
+#include "history/replicated_state.hpp"
+#include "raft/types.hpp"
 
 namespace ras {
 
 /// At most one computation of each kind is outstanding. Kinds must not wait for each other.
-enum class ComputationKind : std::uint8_t { table, local_default, makeup };
-inline constexpr std::size_t computation_kind_count = 3;
+enum class ComputationKind : std::uint8_t {
+  table,
+  local_default,
+  makeup,
+  entry_review,
+  snapshot_encoding,
+  snapshot_decoding
+};
+inline constexpr std::size_t computation_kind_count = 6;
 
 struct ComputationResult {
   ComputationKind kind = ComputationKind::table;
@@ -19,6 +28,13 @@ struct ComputationResult {
   std::optional<LogCommand> command;
   /// Of a table: a follower checks the leader's against them, and the leader the grid.
   std::optional<TableDetails> details;
+  /// The findings of an entry review.
+  std::vector<Alarm> alarms;
+  /// The index of the snapshot that was encoded or decoded.
+  raft::LogIndex snapshot_index = 0;
+  Bytes encoded_snapshot;
+  /// Absent if the format is unknown.
+  std::optional<SnapshotContent> decoded_snapshot;
 };
 
 struct Computation {

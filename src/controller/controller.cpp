@@ -39,10 +39,19 @@ void Controller::count_drops(DropCause cause, std::uint32_t count) {
 }
 
 void Controller::handle_computation_result(ComputationResult result, Duration monotonic) {
-  if (result.kind == ComputationKind::makeup) {
-    makeup_planner_.handle_result(std::move(result), get_time(monotonic));
-  } else {
-    scheduler_.handle_result(std::move(result), get_time(monotonic));
+  switch (result.kind) {
+    case ComputationKind::makeup:
+      return makeup_planner_.handle_result(std::move(result), get_time(monotonic));
+    case ComputationKind::entry_review:
+      alarm_updates_.reset();
+      return episode_alarms_.handle_review(std::move(result.alarms));
+    case ComputationKind::snapshot_encoding:
+      is_encoding_snapshot_ = false;
+      return raft_.save_snapshot(result.snapshot_index, std::move(result.encoded_snapshot));
+    case ComputationKind::snapshot_decoding:
+      return handle_decoded_snapshot(std::move(result), get_time(monotonic));
+    default:
+      return scheduler_.handle_result(std::move(result), get_time(monotonic));
   }
 }
 
@@ -68,6 +77,8 @@ ControllerOutput Controller::take_output(Duration monotonic) {
   if (monotonic >= fast_tick_at_ && (is_slow_tick || is_busy())) {
     fast_tick_at_ = monotonic + ticks::fast - now.time_since_epoch() % ticks::fast;
     run_fast_tick(now, output);
+  } else if (monotonic >= report_tick_at_ && tracker_.is_urgent()) {
+    run_report_tick(monotonic);
   }
   if (!outbox_.proposals.empty() || !outbox_.peer_messages.empty()) {
     exchange_with_consensus(monotonic, output);
@@ -85,16 +96,28 @@ bool Controller::is_busy() const {
 }
 
 Duration Controller::get_deadline() const {
-  if (!unapplied_entries_.empty()) {
+  if (!unapplied_entries_.empty() && !uninstalled_snapshot_) {
     return started_at_;
   }
-  return std::min(raft_.get_deadline().time_since_epoch(),
-                  is_busy() ? std::min(fast_tick_at_, slow_tick_at_) : slow_tick_at_);
+  return std::min({raft_.get_deadline().time_since_epoch(), slow_tick_at_,
+                   is_busy() ? fast_tick_at_ : slow_tick_at_,
+                   tracker_.is_urgent() ? report_tick_at_ : slow_tick_at_});
+}
+
+void Controller::run_report_tick(Duration monotonic) {
+  report_tick_at_ = monotonic + ticks::report;
+  for (const TripRelay& relay : tracker_.advance(get_time(monotonic))) {
+    for (raft::PeerId peer = 0; peer < controller_count_; ++peer) {
+      if (peer != context_.index && (consensus_.reachable_mask >> peer & 1U) != 0) {
+        outbox_.peer_messages.emplace_back(peer, relay);
+      }
+    }
+  }
 }
 
 void Controller::run_fast_tick(TimePoint now, ControllerOutput& output) {
   is_tick_requested_ = false;
-  tracker_.advance(now);
+  run_report_tick(clock_.get_monotonic(now));
   intake_.advance(now);
   broker_.advance(now);
   dispatcher_.advance(now);

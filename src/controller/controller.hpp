@@ -114,12 +114,16 @@ class Controller {
   void exchange_with_consensus(Duration monotonic, ControllerOutput& output);
   void handle_consensus_output(raft::Output consensus_output, TimePoint now,
                                ControllerOutput& output);
+  void start_snapshot_encoding(raft::LogIndex index);
+  void start_snapshot_decoding();
+  void handle_decoded_snapshot(ComputationResult result, TimePoint now);
   void apply_entries(TimePoint now);
   void apply_entry(const raft::Entry& entry, TimePoint now);
   void publish_changes(const StateChanges& changes);
 
   // Timers and views; in controller.cpp.
   bool is_busy() const;
+  void run_report_tick(Duration monotonic);
   void run_fast_tick(TimePoint now, ControllerOutput& output);
   void run_slow_tick(Duration monotonic, ControllerOutput& output);
   void request_time(Duration monotonic);
@@ -132,7 +136,10 @@ class Controller {
   NodeClock clock_;
   raft::Node raft_;
   raft::Status consensus_;
-  /// Committed. Empty between calls, except while the log is replayed after a start.
+  /// The newest snapshot to install, until it has been decoded.
+  std::optional<raft::Snapshot> uninstalled_snapshot_;
+  bool is_encoding_snapshot_ = false;
+  /// Committed. Empty between calls, except behind a snapshot, or while the log is replayed.
   std::deque<raft::Entry> unapplied_entries_;
   ReplicatedState state_;
   TelemetryStore telemetry_;
@@ -156,6 +163,7 @@ class Controller {
   EpisodeAlarms episode_alarms_;
   AlarmBoard alarm_board_{context_};
 
+  Duration report_tick_at_{};
   Duration fast_tick_at_{};
   Duration slow_tick_at_{};
   /// Something has happened that the next fast tick must act on.

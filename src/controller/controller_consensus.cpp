@@ -1,5 +1,6 @@
 // Controller: the replicated log.
 
+#include "common/errors.hpp"
 #include "controller/controller.hpp"
 
 namespace ras {
@@ -26,7 +27,7 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
   // Consensus runs on the monotonic clock, so that a correction of the time costs no election.
   handle_consensus_output(raft_.take_output(TimePoint(monotonic)), get_time(monotonic), output);
   const raft::Status before = std::exchange(consensus_, raft_.get_status());
-  if (!unapplied_entries_.empty()) {
+  if (!unapplied_entries_.empty() || uninstalled_snapshot_) {
     consensus_.is_caught_up = false;
     consensus_.is_ready_leader = false;
   }
@@ -58,21 +59,55 @@ void Controller::handle_consensus_output(raft::Output consensus_output, TimePoin
     }
   }
   if (consensus_output.snapshot_to_install) {
-    state_.install_snapshot(*consensus_output.snapshot_to_install->data);
     unapplied_entries_.clear();
+    if (!std::exchange(uninstalled_snapshot_, consensus_output.snapshot_to_install)) {
+      start_snapshot_decoding();
+    }
   }
   std::ranges::move(consensus_output.committed_entries, std::back_inserter(unapplied_entries_));
-  if (consensus_output.snapshot_to_install || !unapplied_entries_.empty()) {
+  if (!uninstalled_snapshot_ && !unapplied_entries_.empty()) {
     apply_entries(now);
   }
-  // Encoding the whole history takes milliseconds that a live event's reports cannot spare.
-  if (consensus_output.is_snapshot_due && unapplied_entries_.empty() &&
-      !registry_.has_event_within(TargetTracker::first_report_delay + 20ms, now)) {
-    raft_.save_snapshot(state_.encode_snapshot());
+  if (consensus_output.due_snapshot_index && !is_encoding_snapshot_ && !uninstalled_snapshot_ &&
+      unapplied_entries_.empty()) {
+    start_snapshot_encoding(*consensus_output.due_snapshot_index);
   }
   for (const raft::PeerBytes& message : consensus_output.messages) {
     handle_peer_message(message, now);
   }
+}
+
+void Controller::start_snapshot_encoding(raft::LogIndex index) {
+  is_encoding_snapshot_ = true;
+  outbox_.computations.push_back(
+      {ComputationKind::snapshot_encoding,
+       [index, content = state_.take_snapshot()](std::size_t /*thread_count*/) {
+         return ComputationResult{.kind = ComputationKind::snapshot_encoding,
+                                  .snapshot_index = index,
+                                  .encoded_snapshot = encode_snapshot(content)};
+       }});
+}
+
+void Controller::start_snapshot_decoding() {
+  outbox_.computations.push_back(
+      {ComputationKind::snapshot_decoding,
+       [snapshot = *uninstalled_snapshot_](std::size_t /*thread_count*/) {
+         return ComputationResult{.kind = ComputationKind::snapshot_decoding,
+                                  .snapshot_index = snapshot.position.index,
+                                  .decoded_snapshot = decode_snapshot(*snapshot.data)};
+       }});
+}
+
+void Controller::handle_decoded_snapshot(ComputationResult result, TimePoint now) {
+  if (result.snapshot_index != uninstalled_snapshot_->position.index) {
+    return start_snapshot_decoding();
+  }
+  if (!result.decoded_snapshot) {
+    throw InputError("the snapshot at index {} has an unknown format", result.snapshot_index);
+  }
+  uninstalled_snapshot_.reset();
+  state_.install_snapshot(std::move(*result.decoded_snapshot));
+  apply_entries(now);
 }
 
 void Controller::apply_entries(TimePoint now) {

@@ -150,6 +150,8 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
     broker_.handle_answer(*answer);
   } else if (const auto* const report = std::get_if<CoverageReport>(&*message)) {
     coverage_.handle_report(received.peer, *report, now);
+  } else if (const auto* const relay = std::get_if<TripRelay>(&*message)) {
+    tracker_.add_relayed_trips(*relay);
   } else {
     auto& forwarded = std::get<RecordTrips>(*message);
     // The leader's own record of an event takes precedence.

@@ -51,7 +51,6 @@ struct TargetProgress {
   /// Absent until the first report.
   std::optional<TargetStatus> status;
   TimePoint first_reported_at{};
-  TimePoint last_reported_at{};
 };
 
 /// A recent event as this controller follows it, committed or not.

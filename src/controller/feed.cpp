@@ -31,8 +31,11 @@ std::uint64_t Feed::get_last_sequence() const {
 FeedPage Feed::read_after(std::uint64_t sequence, Duration timeout) const {
   FeedPage page;
   page.items.reserve(max_page_size);
-  std::unique_lock lock(mutex_);
-  if (!has_items_.wait_for(lock, timeout, [&] { return last_sequence_ > sequence; })) {
+  if (const std::uint32_t count = has_items_.get_count(); get_last_sequence() <= sequence) {
+    has_items_.wait_for_change(count, timeout);
+  }
+  const std::scoped_lock lock(mutex_);
+  if (last_sequence_ <= sequence) {
     return page;
   }
   page.has_gap = last_sequence_ - sequence > items_.size();

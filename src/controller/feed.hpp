@@ -1,10 +1,10 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <memory>
 #include <mutex>
 
+#include "common/realtime_sync.hpp"
 #include "controller/feed_item.hpp"
 
 namespace ras {
@@ -36,14 +36,14 @@ class Feed {
   /// Differs between controllers, and at each start.
   std::uint64_t get_stream_id() const { return stream_id_; }
   std::uint64_t get_last_sequence() const;
-  /// Returns the items after the sequence, waiting up to the timeout for the first.
+  /// Returns the items after the sequence, waiting no longer than the timeout for the first.
   FeedPage read_after(std::uint64_t sequence, Duration timeout) const;
 
  private:
   const std::uint64_t stream_id_;
   const std::size_t capacity_;
-  mutable std::mutex mutex_;
-  mutable std::condition_variable has_items_;
+  mutable InheritingMutex mutex_;
+  EventCount has_items_;
   std::deque<std::shared_ptr<const FeedItem>> items_;
   std::uint64_t last_sequence_ = 0;
 };

@@ -37,10 +37,16 @@ void OrderDispatcher::advance(TimePoint now) {
     });
   }
   if (context_.consensus.is_caught_up && queue_.empty()) {
-    if (trip_rounds_.try_acquire(now)) {
+    const bool is_trip_round = trip_rounds_.try_acquire(now);
+    if (is_trip_round) {
       queue_trip_orders(now);
-      queue_exclusions(now);
       send_test_order(now);
+    }
+    // They are most urgent while an event can still open the feeders.
+    if (is_trip_round ||
+        (exclusion_rounds_.is_due(now) && registry_.has_event_within(timing::event_life, now))) {
+      exclusion_rounds_.restart(now);
+      queue_exclusions(now);
     }
     if (close_rounds_.is_due(now)) {
       queue_close_orders(now);

@@ -35,6 +35,7 @@ class OrderDispatcher {
   std::deque<OutgoingMessage> queue_;
   RateLimit trip_rounds_{250ms};
   RateLimit close_rounds_{250ms};
+  RateLimit exclusion_rounds_{50ms};
   bool is_expedited_ = false;
 };
 

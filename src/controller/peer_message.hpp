@@ -1,6 +1,7 @@
 #pragma once
 
-// Messages between controllers, outside the log. They may be lost, so each sender repeats.
+// Messages between controllers, outside the log. They may be lost, so a sender repeats what it
+// needs.
 
 #include "history/log_command.hpp"
 
@@ -21,9 +22,18 @@ struct CoverageReport {
   RAS_FIELDS(heard_substation_count)
 };
 
+/// To every peer, shortly before the report deadline: the sender has seen these targets open.
+struct TripRelay {
+  EventId event;
+  std::vector<FeederId> feeders;
+
+  RAS_FIELDS(event, feeders)
+};
+
 /// A follower forwards OperatorRequests, and the RecordTrips that the leader seems not to have
 /// received itself. The index of an alternative is its wire type: append only.
-using PeerMessage = std::variant<OperatorRequest, RequestAnswer, RecordTrips, CoverageReport>;
+using PeerMessage =
+    std::variant<OperatorRequest, RequestAnswer, RecordTrips, CoverageReport, TripRelay>;
 
 Bytes encode_peer_message(const PeerMessage& message);
 std::optional<PeerMessage> decode_peer_message(ByteView bytes);

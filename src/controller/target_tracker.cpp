@@ -11,6 +11,9 @@ namespace {
 /// After every confirmation of a healthy substation has arrived, and early enough to arrive
 /// before the event expires.
 constexpr std::array<Duration, 2> repeat_delays = {200ms, 290ms};
+constexpr Duration report_deadline = 150ms;
+/// A trip that one controller has seen before this age reaches all the others by the deadline.
+constexpr Duration relay_start = report_deadline - timing::arrival_bound;
 
 TargetStatus to_status(TripOutcome outcome) {
   return outcome == TripOutcome::tripped ? TargetStatus::tripped : TargetStatus::breaker_failed;
@@ -58,6 +61,17 @@ void TargetTracker::add_committed_trip(const TripRecord& trip, TimePoint now) {
   if (trip.event && !events_.contains(*trip.event) && context_.consensus.is_caught_up) {
     reports_.push_back({*trip.event, trip.feeder, to_status(trip.outcome)});
     is_busy_ = true;
+  }
+}
+
+void TargetTracker::add_relayed_trips(const TripRelay& relay) {
+  if (const auto event = events_.find(relay.event); event != events_.end()) {
+    for (const FeederId feeder : relay.feeders) {
+      if (event->second.pending.contains(feeder)) {
+        event->second.relayed_feeders.insert(feeder);
+        is_busy_ = true;
+      }
+    }
   }
 }
 
@@ -177,24 +191,34 @@ void TargetTracker::add_target(Event& event, FeederId feeder, const Deadlines& d
   }
 }
 
-void TargetTracker::advance(TimePoint now) {
+std::vector<TripRelay> TargetTracker::advance(TimePoint now) {
   if (has_unknown_entry_ || registry_revision_ != registry_.get_revision()) {
     synchronize_events(now);
   }
-  is_busy_ = false;
+  is_busy_ = is_urgent_ = false;
+  std::vector<TripRelay> relays;
   for (auto& [id, event] : events_) {
-    is_busy_ |= std::chrono::abs(now - event.progress.record.detected_at) < first_report_delay;
-    if (!event.pending.empty()) {
-      update_targets(event, now);
-      repeat_event(event, now);
+    const Duration age = now - event.progress.record.detected_at;
+    is_busy_ |= std::chrono::abs(age) < first_report_delay;
+    if (event.pending.empty()) {
+      continue;
+    }
+    std::vector<FeederId> opened = update_targets(event, now);
+    repeat_event(event, now);
+    if (age >= relay_start && age < report_deadline) {
+      is_urgent_ |= !event.pending.empty();
+      if (!opened.empty()) {
+        relays.push_back({id, std::move(opened)});
+      }
     }
   }
   if (!reports_.empty()) {
     context_.outbox.feed.emplace_back(ReportBatch{std::exchange(reports_, {})});
   }
+  return relays;
 }
 
-void TargetTracker::update_targets(Event& event, TimePoint now) {
+std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now) {
   const EventRecord& record = event.progress.record;
   const auto episode = registry_.get_log().find_episode(record.id);
   std::vector<const Event*> siblings{&event};
@@ -208,6 +232,7 @@ void TargetTracker::update_targets(Event& event, TimePoint now) {
   // An open breaker says nothing about a test, or about an episode that a later one has followed.
   const bool trusts_telemetry =
       !episode.empty() && episode.back().id == registry_.get_log().get_events().back().id;
+  std::vector<FeederId> opened;
   std::erase_if(event.pending, [&](const auto& target) {
     const auto& [feeder, deadlines] = target;
     std::optional<TargetStatus> status = event.progress.targets.at(feeder).status;
@@ -217,7 +242,8 @@ void TargetTracker::update_targets(Event& event, TimePoint now) {
         status = std::max(status, std::optional(to_status(outcome->second)));
       }
     }
-    if (trusts_telemetry && context_.is_shown_open(feeder, record.detected_at)) {
+    const bool is_relayed = event.relayed_feeders.erase(feeder) > 0;
+    if (is_relayed || (trusts_telemetry && context_.is_shown_open(feeder, record.detected_at))) {
       status = TargetStatus::tripped;
     } else if (now >= deadlines.first_report_at) {
       const bool is_unreachable =
@@ -230,15 +256,19 @@ void TargetTracker::update_targets(Event& event, TimePoint now) {
       report_status(event, feeder, *status, now);
     }
     is_busy_ |= status <= TargetStatus::unconfirmed;
+    if (status == TargetStatus::tripped && !is_relayed) {
+      opened.push_back(feeder);
+    }
     return status == TargetStatus::tripped;
   });
+  return opened;
 }
 
 void TargetTracker::report_status(Event& event, FeederId feeder, TargetStatus status,
                                   TimePoint now) {
   TargetProgress& target = event.progress.targets.at(feeder);
   if (target.status != status) {
-    target = {status, target.status ? target.first_reported_at : now, now};
+    target = {status, target.status ? target.first_reported_at : now};
     reports_.push_back({event.progress.record.id, feeder, status});
     event.view.reset();
   }

@@ -9,8 +9,9 @@ namespace ras {
 /// neither a leader nor, given a notice with a bitmap, the table.
 class TargetTracker {
  public:
-  /// Every target has a status this long after the detection, plus at most one tick.
-  static constexpr Duration first_report_delay = 130ms;
+  /// Every target has a status this long after the detection, plus at most one tick. On the
+  /// default network over 99% have been confirmed by then, and it leaves 33 ms for a slow host.
+  static constexpr Duration first_report_delay = 115ms;
   /// From this long after the detection no target is unconfirmed.
   static constexpr Duration final_report_delay = 900ms;
 
@@ -22,14 +23,18 @@ class TargetTracker {
   void add_confirmed_trip(const TripRecord& trip, TimePoint now);
   /// As add_confirmed_trip, but also reports a trip whose event is too old to be tracked.
   void add_committed_trip(const TripRecord& trip, TimePoint now);
+  void add_relayed_trips(const TripRelay& relay);
   void add_makeup(const TripOrder& order, TimePoint now);
   /// Stops following those of the make-up feeders that have no status yet.
   void withdraw_makeup(std::span<const FeederId> feeders);
 
   /// Publishes the reports that are due, and repeats live events to unconfirmed substations.
-  void advance(TimePoint now);
+  /// Returns what to send to the other controllers.
+  std::vector<TripRelay> advance(TimePoint now);
   /// Whether a report or a deadline is pending, so that advance must be called at a fast rate.
   bool is_busy() const { return is_busy_; }
+  /// Whether an event with unconfirmed targets is close to its report deadline.
+  bool is_urgent() const { return is_urgent_; }
 
   std::map<EventId, std::shared_ptr<const TrackedEvent>> get_views();
 
@@ -52,6 +57,8 @@ class TargetTracker {
     std::map<FeederId, Deadlines> pending;
     /// The outcomes of the commands that name this event.
     std::map<FeederId, TripOutcome> outcomes;
+    /// The targets that another controller has seen open.
+    std::set<FeederId> relayed_feeders;
     std::vector<FeederId> makeup_feeders;
     std::size_t repeat_count = 0;
   };
@@ -62,7 +69,8 @@ class TargetTracker {
                     TimePoint now);
   Deadlines get_deadlines(const TrackedEvent& event, TimePoint now) const;
   void add_target(Event& event, FeederId feeder, const Deadlines& deadlines);
-  void update_targets(Event& event, TimePoint now);
+  /// Returns the targets that this controller itself has newly seen open.
+  std::vector<FeederId> update_targets(Event& event, TimePoint now);
   void report_status(Event& event, FeederId feeder, TargetStatus status, TimePoint now);
   void repeat_event(Event& event, TimePoint now);
 
@@ -74,6 +82,7 @@ class TargetTracker {
   /// Some entry rests on bitmaps, so a new notice or table may change it.
   bool has_unknown_entry_ = false;
   bool is_busy_ = false;
+  bool is_urgent_ = false;
 };
 
 }  // namespace ras

@@ -80,7 +80,7 @@ void ControllerDaemon::run() {
   minimize_timer_slack();
   log_.write("started", {{"is_realtime", request_realtime_priority(report_path_priority)}});
   Duration statistics_due_at = read_monotonic_clock() + statistics_interval;
-  for (Duration woken_at = read_monotonic_clock(); !loop_.is_stopped();) {
+  for (Duration started_at = read_monotonic_clock(); !loop_.is_stopped();) {
     mailbox_.run_calls();
     store_telemetry(read_monotonic_clock());
     const Duration monotonic = read_monotonic_clock();
@@ -91,9 +91,12 @@ void ControllerDaemon::run() {
       controller_.observe_wall_clock(clocks.monotonic, clocks.wall);
       log_statistics();
     }
-    longest_cycle_ = std::max(longest_cycle_, read_monotonic_clock() - woken_at);
-    loop_.run_once(std::min(controller_.get_deadline(), monotonic + telemetry_interval));
-    woken_at = read_monotonic_clock();
+    const Duration finished_at = read_monotonic_clock();
+    longest_cycle_ = std::max(longest_cycle_, finished_at - started_at);
+    const Duration deadline = std::min(controller_.get_deadline(), monotonic + telemetry_interval);
+    loop_.run_once(deadline);
+    // A cycle counts from when it was due, so that datagrams and a late wake-up are included.
+    started_at = std::min(read_monotonic_clock(), std::max(deadline, finished_at));
   }
   log_statistics();
 }

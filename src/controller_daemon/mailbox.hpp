@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "common/realtime_sync.hpp"
 #include "transport/event_loop.hpp"
 
 namespace ras {
@@ -41,7 +42,7 @@ class Mailbox {
 
  private:
   EventLoop& loop_;
-  std::mutex mutex_;
+  InheritingMutex mutex_;
   std::vector<std::function<void()>> calls_;
   std::atomic<bool> has_calls_ = false;
 };

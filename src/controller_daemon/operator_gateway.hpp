@@ -37,7 +37,7 @@ class OperatorGateway final : public OperatorService {
   Duration view_due_at_{};
 
   /// Held only to copy or exchange these two pointers.
-  mutable std::mutex mutex_;
+  mutable InheritingMutex mutex_;
   std::shared_ptr<const ControllerView> view_;
   std::shared_ptr<const GridSnapshot> grid_snapshot_;
 };

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration poll_interval = 2ms;
 /// Storing this many takes the controller's thread about 10 ms.
 constexpr std::size_t max_pending_sample_count = 250'000;
-constexpr std::size_t max_datagrams_per_handover = 2048;
+constexpr std::size_t max_datagrams_per_exchange = 2048;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ void TelemetryIngest::receive_plane(const std::stop_token& stop, Planes plane) {
   pthread_setname_np(pthread_self(), "telemetry");
   ReceiveBatch buffers = Wan::make_batch(TrafficClass::telemetry);
   TelemetryBatch received;
-  std::shared_ptr<const KeyRing> keys = hand_over(received);
+  std::shared_ptr<const KeyRing> keys = exchange_batch(received);
   Authenticator authenticator(self_, *keys);
   const Wan::DatagramHandler open_datagram = [&](const Datagram& datagram) {
     const auto result = authenticator.open(datagram.payload);
@@ -53,8 +53,8 @@ void TelemetryIngest::receive_plane(const std::stop_token& stop, Planes plane) {
     do {
       polled_count = wan_.poll(TrafficClass::telemetry, buffers, open_datagram, plane);
       datagram_count += polled_count;
-    } while (polled_count > 0 && datagram_count < max_datagrams_per_handover);
-    if (auto current_keys = hand_over(received); current_keys != keys) {
+    } while (polled_count > 0 && datagram_count < max_datagrams_per_exchange);
+    if (auto current_keys = exchange_batch(received); current_keys != keys) {
       keys = std::move(current_keys);
       authenticator = Authenticator(self_, *keys);
     }
@@ -64,7 +64,7 @@ void TelemetryIngest::receive_plane(const std::stop_token& stop, Planes plane) {
   }
 }
 
-std::shared_ptr<const KeyRing> TelemetryIngest::hand_over(TelemetryBatch& received) {
+std::shared_ptr<const KeyRing> TelemetryIngest::exchange_batch(TelemetryBatch& received) {
   const std::scoped_lock lock(mutex_);
   if (std::max(pending_.samples.size(), pending_.origins.size()) < max_pending_sample_count) {
     pending_.origins.insert(pending_.origins.end(), received.origins.begin(),

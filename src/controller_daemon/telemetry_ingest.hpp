@@ -40,7 +40,7 @@ class TelemetryIngest {
  private:
   void receive_plane(const std::stop_token& stop, Planes plane);
   /// Returns the current keys.
-  std::shared_ptr<const KeyRing> hand_over(TelemetryBatch& received);
+  std::shared_ptr<const KeyRing> exchange_batch(TelemetryBatch& received);
 
   const Wan& wan_;
   const NodeId self_;

@@ -15,9 +15,28 @@ auto find_last(const Pointers& pointers, Predicate predicate) {
   return match == reversed.end() ? nullptr : *match;
 }
 
+auto get_detection_order(const EventPointer& event) {
+  return std::pair(event->record.detected_at, event->record.id);
+}
+
 }  // namespace
 
+std::size_t History::insert_event(EventPointer event) {
+  const EventId id = event->record.id;
+  std::uint32_t& count = highest_counts[id.is_test ? 1 : 0][id.contingency];
+  count = std::max(count, id.operation_count);
+  const auto position =
+      std::ranges::upper_bound(events, get_detection_order(event), {}, get_detection_order);
+  const auto index = static_cast<std::size_t>(position - events.begin());
+  events.insert(position, std::move(event));
+  return index;
+}
+
 EventPointer History::find_event(const EventId& event) const {
+  if (!is_covered(highest_counts[event.is_test ? 1 : 0],
+                  {event.contingency, event.operation_count})) {
+    return nullptr;
+  }
   return find_last(events, [&](const StoredEvent& stored) { return stored.record.id == event; });
 }
 

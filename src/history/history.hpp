@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "history/records.hpp"
@@ -9,7 +10,7 @@ namespace ras {
 /// The readable part of the replicated state. A copy shares every record, so it is cheap, and
 /// other threads may read it while the original changes.
 struct History {
-  /// Real and test events, in detection order.
+  /// Real and test events, in detection order. Only insert_event may add one.
   std::vector<EventPointer> events;
   /// Under-frequency and manual trips, oldest first.
   std::shared_ptr<const std::vector<TripRecord>> other_trips =
@@ -20,6 +21,12 @@ struct History {
   /// Oldest first and never empty; the last is in force.
   std::deque<std::shared_ptr<const SettingsRevision>> settings;
   std::deque<std::shared_ptr<const OperatorAction>> actions;
+  /// Of the events that were inserted, indexed by is_test. Every confirmation looks up its event
+  /// before that is stored, which must not cost a search of the whole history.
+  std::array<OperationCounts, 2> highest_counts;
+
+  /// Returns the event's index in events.
+  std::size_t insert_event(EventPointer event);
 
   // Each of these returns null if nothing matches.
   EventPointer find_event(const EventId& event) const;

@@ -20,6 +20,20 @@ struct StandingOrders {
   RAS_FIELDS(trips, restorations, test, alarm_acknowledgements)
 };
 
+/// All of a ReplicatedState. It shares the history's records, so it is cheap to take, and any
+/// thread may encode it.
+struct SnapshotContent {
+  History history;
+  ShedLedger ledger;
+  StandingOrders orders;
+
+  RAS_FIELDS(history, ledger, orders)
+};
+
+Bytes encode_snapshot(const SnapshotContent& content);
+/// Returns nullopt for an unknown format version.
+std::optional<SnapshotContent> decode_snapshot(ByteView snapshot);
+
 /// What one command added.
 struct StateChanges {
   TablePointer table;
@@ -42,9 +56,8 @@ class ReplicatedState {
 
   StateChanges apply_command(const LogCommand& command);
 
-  Bytes encode_snapshot() const;
-  /// Throws InputError for an unknown format version.
-  void install_snapshot(ByteView snapshot);
+  SnapshotContent take_snapshot() const { return {history_, ledger_, orders_}; }
+  void install_snapshot(SnapshotContent content);
 
   const History& get_history() const { return history_; }
   const ShedLedger& get_ledger() const { return ledger_; }

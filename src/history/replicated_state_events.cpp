@@ -36,10 +36,6 @@ bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip)
   return std::ranges::binary_search(trips, get_trip_key(trip), {}, get_trip_key);
 }
 
-auto get_detection_order(const EventPointer& event) {
-  return std::pair(event->record.detected_at, event->record.id);
-}
-
 }  // namespace
 
 bool ReplicatedState::has_trip(const TripRecord& trip) const {
@@ -89,11 +85,8 @@ bool ReplicatedState::store_event(const EventRecord& record) {
   if (known) {
     old_index = events.erase(std::ranges::find(events, known)) - events.begin();
   }
-  const auto pointer = std::make_shared<const StoredEvent>(std::move(event));
-  const auto position = events.insert(
-      std::ranges::upper_bound(events, get_detection_order(pointer), {}, get_detection_order),
-      pointer);
-  const auto index = static_cast<std::size_t>(position - events.begin());
+  const std::size_t index =
+      history_.insert_event(std::make_shared<const StoredEvent>(std::move(event)));
   if (!record.id.is_test) {
     regroup_events(std::min(index, old_index.value_or(index)),
                    std::max(index, old_index.value_or(index)), record.id);

@@ -1,7 +1,6 @@
 // ReplicatedState: snapshots.
 
 #include "common/codec.hpp"
-#include "common/errors.hpp"
 #include "history/replicated_state.hpp"
 
 namespace msgpack {
@@ -28,33 +27,30 @@ namespace {
 
 constexpr std::uint8_t snapshot_format_version = 1;
 
-struct SnapshotContent {
-  History history;
-  ShedLedger ledger;
-  StandingOrders orders;
-
-  RAS_FIELDS(history, ledger, orders)
-};
-
 }  // namespace
 
-Bytes ReplicatedState::encode_snapshot() const {
+Bytes encode_snapshot(const SnapshotContent& content) {
   Bytes snapshot{snapshot_format_version};
-  append_encoded(snapshot, SnapshotContent{history_, ledger_, orders_});
+  append_encoded(snapshot, content);
   return snapshot;
 }
 
-void ReplicatedState::install_snapshot(ByteView snapshot) {
+std::optional<SnapshotContent> decode_snapshot(ByteView snapshot) {
   auto content = !snapshot.empty() && snapshot.front() == snapshot_format_version
                      ? decode<SnapshotContent>(snapshot.subspan(1))
                      : std::nullopt;
-  if (!content) {
-    throw InputError("a snapshot of {} bytes is not of format version {}", snapshot.size(),
-                     snapshot_format_version);
+  if (content) {
+    for (EventPointer& event : std::exchange(content->history.events, {})) {
+      content->history.insert_event(std::move(event));
+    }
   }
-  history_ = std::move(content->history);
-  ledger_ = std::move(content->ledger);
-  orders_ = std::move(content->orders);
+  return content;
+}
+
+void ReplicatedState::install_snapshot(SnapshotContent content) {
+  history_ = std::move(content.history);
+  ledger_ = std::move(content.ledger);
+  orders_ = std::move(content.orders);
   ++revision_;
 }
 

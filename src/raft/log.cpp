@@ -143,16 +143,20 @@ void Log::take_entries(const Config& config, Output& output) {
   for (const Entry& entry : output.committed_entries) {
     applied_bytes_ += entry.payload->size();
   }
-  output.is_snapshot_due = applied_bytes_ >= config.snapshot_threshold_bytes ||
-                           applied_index_ - get_base().index >= config.snapshot_threshold_entries;
+  if (applied_bytes_ >= config.snapshot_threshold_bytes ||
+      applied_index_ - get_base().index >= config.snapshot_threshold_entries) {
+    output.due_snapshot_index = applied_index_;
+  }
 }
 
-void Log::save_snapshot(Bytes state) {
-  RAS_CHECK(state.size() <= max_snapshot_size, "snapshot of {} bytes", state.size());
-  if (applied_index_ <= get_base().index) {
+void Log::save_snapshot(LogIndex index, Bytes state) {
+  RAS_CHECK(state.size() <= max_snapshot_size && index <= applied_index_,
+            "snapshot of {} bytes at index {}, with index {} applied", state.size(), index,
+            applied_index_);
+  if (index <= get_base().index) {
     return;
   }
-  const LogPosition position = get_entry(applied_index_).position;
+  const LogPosition position = get_entry(index).position;
   entries_.erase(entries_.begin(),
                  entries_.begin() + static_cast<std::ptrdiff_t>(position.index - get_base().index));
   snapshot_ = {position, share_bytes(std::move(state))};

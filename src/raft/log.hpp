@@ -34,10 +34,10 @@ class Log {
   LogIndex get_commit_index() const { return commit_index_; }
   void advance_commit_index(LogIndex index);
   bool is_uncommitted_limit_reached() const;
-  /// Fills snapshot_to_install, committed_entries, durable_entries and is_snapshot_due.
+  /// Fills snapshot_to_install, committed_entries, durable_entries and due_snapshot_index.
   void take_entries(const Config& config, Output& output);
   LogIndex get_applied_index() const { return applied_index_; }
-  void save_snapshot(Bytes state);
+  void save_snapshot(LogIndex index, Bytes state);
 
   /// The entries up to here are on disk, as they are in memory.
   LogIndex get_durable_index() const { return durable_index_; }

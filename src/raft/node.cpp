@@ -136,8 +136,8 @@ void Node::send_message(PeerId peer, Bytes message) {
   }
 }
 
-void Node::save_snapshot(Bytes state) {
-  state_->consensus.get_log().save_snapshot(std::move(state));
+void Node::save_snapshot(LogIndex index, Bytes state) {
+  state_->consensus.get_log().save_snapshot(index, std::move(state));
   state_->deadline = {};
 }
 

@@ -57,8 +57,9 @@ struct Output {
   /// Apply these in order. No no-ops. After a start, the entries that follow the snapshot are
   /// output again, once a leader has confirmed them.
   std::vector<Entry> committed_entries;
-  /// Call save_snapshot after applying committed_entries. The request recurs until it is served.
-  bool is_snapshot_due = false;
+  /// Call save_snapshot with this index, and the state after committed_entries. The request recurs
+  /// until it is served.
+  std::optional<LogIndex> due_snapshot_index;
   /// What peers passed to send_message, with the sender.
   std::vector<PeerBytes> messages;
 };
@@ -84,8 +85,9 @@ class Node {
   /// retransmitted for a few seconds. It may be lost or reordered, and arrives at most once at
   /// each start of the peer.
   void send_message(PeerId peer, Bytes message);
-  /// Takes the host's state after every entry output so far, and truncates the log.
-  void save_snapshot(Bytes state);
+  /// Takes the host's state after the entry at index, which must have been output, and truncates
+  /// the log. No effect if the log has a later snapshot by now.
+  void save_snapshot(LogIndex index, Bytes state);
   /// The operator's override: ends recovery with the best log among the peers that answer now.
   /// It can lose committed entries if this disk is old. No effect in another role.
   void force_recovery();

@@ -7,25 +7,11 @@
 namespace ras {
 
 StoreWriter::StoreWriter(RaftStore store, CompletionHandler handle_completion)
-    : store_(std::move(store)),
-      handle_completion_(std::move(handle_completion)),
-      thread_([this](const std::stop_token& stop) { run_writes(stop); }) {}
+    : store_(std::move(store)), handle_completion_(std::move(handle_completion)) {}
 
 void StoreWriter::submit_write(raft::WriteRequest request) {
-  const std::lock_guard lock(mutex_);
-  RAS_CHECK(!request_, "the write from index {} has not started", request_->first_index);
-  request_ = std::move(request);
-  request_submitted_.notify_one();
-}
-
-void StoreWriter::run_writes(const std::stop_token& stop) {
-  while (true) {
-    std::unique_lock lock(mutex_);
-    if (!request_submitted_.wait(lock, stop, [&] { return request_.has_value(); })) {
-      return;
-    }
-    const raft::WriteRequest request = *std::exchange(request_, std::nullopt);
-    lock.unlock();
+  const raft::LogIndex first_index = request.first_index;
+  const bool is_queued = worker_.try_submit([this, request = std::move(request)] {
     std::optional<std::string> error_message;
     try {
       store_.write_durably(request);
@@ -33,7 +19,8 @@ void StoreWriter::run_writes(const std::stop_token& stop) {
       error_message = error.what();
     }
     handle_completion_(std::move(error_message));
-  }
+  });
+  RAS_CHECK(is_queued, "the write before the one from index {} has not started", first_index);
 }
 
 }  // namespace ras

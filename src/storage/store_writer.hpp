@@ -1,11 +1,9 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
-#include <mutex>
-#include <thread>
 
 #include "storage/raft_store.hpp"
+#include "transport/background_worker.hpp"
 
 namespace ras {
 
@@ -21,15 +19,10 @@ class StoreWriter {
   void submit_write(raft::WriteRequest request);
 
  private:
-  void run_writes(const std::stop_token& stop);
-
   RaftStore store_;
   CompletionHandler handle_completion_;
-  std::mutex mutex_;
-  std::condition_variable_any request_submitted_;
-  std::optional<raft::WriteRequest> request_;
   /// Last, so that it is joined before the other members are destroyed.
-  std::jthread thread_;
+  BackgroundWorker worker_{1};
 };
 
 }  // namespace ras

@@ -137,6 +137,13 @@ Version SubstationNode::select_targets(std::span<const EventRecord> prefix, Time
 
 namespace {
 
+/// Once the event's deadline has been missed, only its expiry limits the hold.
+TimePoint get_overdue_release_time(const EventRecord& event, TimePoint now) {
+  return event.detected_at + (now <= event.detected_at + timing::trip_deadline
+                                  ? timing::arrival_bound
+                                  : timing::event_life - 50ms);
+}
+
 BreakerCommand make_trip_command(FeederId feeder, const EventRecord& event, Version version) {
   return {feeder,
           BreakerAction::trip,
@@ -157,7 +164,7 @@ void SubstationNode::select_overdue_targets(std::span<const EventRecord> prefix,
     return now >= event.detected_at + timing::event_life;
   });
   if (expired_count > 0 && !clock_.is_estimated() &&
-      now < prefix.back().detected_at + timing::arrival_bound) {
+      now < get_overdue_release_time(prefix.back(), now)) {
     select_targets(prefix.first(expired_count), now);
     overdue_feeders_.assign(selection_.begin(), selection_.end());
   }
@@ -183,7 +190,7 @@ void SubstationNode::trip_targets(std::span<const EventRecord> prefix, TimePoint
       continue;
     }
     if (version != default_version && std::ranges::count(overdue_feeders_, feeder) > 0) {
-      release_at_ = std::min(release_at_, event.detected_at + timing::arrival_bound);
+      release_at_ = std::min(release_at_, get_overdue_release_time(event, now));
     } else {
       breakers_.trip(make_trip_command(feeder, event, version), event, now, actions_.commands);
     }

@@ -21,7 +21,7 @@ BackgroundWorker::~BackgroundWorker() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  has_work_.notify_one();
+  has_work_.notify_all();
   thread_.join();
 }
 
@@ -33,16 +33,21 @@ bool BackgroundWorker::try_submit(Job job) {
     }
     jobs_.push_back(std::move(job));
   }
-  has_work_.notify_one();
+  has_work_.notify_all();
   return true;
 }
 
 void BackgroundWorker::run_jobs() {
   while (true) {
+    const std::uint32_t work_count = has_work_.get_count();
     std::unique_lock lock(mutex_);
-    has_work_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
     if (jobs_.empty()) {
-      return;
+      if (is_stopping_) {
+        return;
+      }
+      lock.unlock();
+      has_work_.wait_for_change(work_count);
+      continue;
     }
     const Job job = std::move(jobs_.front());
     jobs_.pop_front();

@@ -1,15 +1,16 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
 
+#include "common/realtime_sync.hpp"
+
 namespace ras {
 
 /// A thread that runs slow jobs, such as disk writes, in order. Its lock is never held during a
-/// job, so a stalled job cannot block a caller.
+/// job, so neither a stalled job nor a starved thread can block a caller.
 class BackgroundWorker {
  public:
   /// A job must not throw.
@@ -26,8 +27,8 @@ class BackgroundWorker {
   void run_jobs();
 
   const std::size_t max_queued_jobs_;
-  std::mutex mutex_;
-  std::condition_variable has_work_;
+  InheritingMutex mutex_;
+  EventCount has_work_;
   std::deque<Job> jobs_;
   bool is_stopping_ = false;
   std::thread thread_;

@@ -78,26 +78,27 @@ TEST(ReplicatedState, SnapshotSizeStopsGrowingAndRetainedEpisodesKeepTheirTables
     state.apply_command(table);
     if (version % 2 == 0) {
       state.apply_command(RecordTrips{{make_event(0, table, 2s)}});
-      sizes.push_back(state.encode_snapshot().size());
+      sizes.push_back(encode_snapshot(state.take_snapshot()).size());
     }
   }
   EXPECT_LT(sizes.back(), sizes[10] + sizes[10] / 50);
   ReplicatedState copy = make_state();
-  copy.install_snapshot(state.encode_snapshot());
-  EXPECT_EQ(copy.encode_snapshot(), state.encode_snapshot());
+  copy.install_snapshot(decode_snapshot(encode_snapshot(state.take_snapshot())).value());
+  EXPECT_EQ(encode_snapshot(copy.take_snapshot()), encode_snapshot(state.take_snapshot()));
   EXPECT_THAT(copy.get_history().events, SizeIs(6));
   for (const EventPointer& event : copy.get_history().events) {
     EXPECT_NE(copy.get_history().find_table(event->entry.table), nullptr);
+    EXPECT_EQ(copy.get_history().find_event(event->record.id), event);
   }
 }
 
 TEST(ReplicatedState, UnknownFormatVersionsAreRefused) {
   ReplicatedState state = make_state();
-  Bytes snapshot = state.encode_snapshot();
+  Bytes snapshot = encode_snapshot(state.take_snapshot());
   Bytes command = encode_log_command(RecordTrips{});
   ++snapshot[0];
   ++command[0];
-  EXPECT_THROW(state.install_snapshot(snapshot), InputError);
+  EXPECT_FALSE(decode_snapshot(snapshot));
   EXPECT_THROW(decode_log_command(command), InputError);
 }
 

@@ -10,11 +10,11 @@ class Reports : public ControllerCluster {
   void SetUp() override { run_until_armed(); }
 };
 
-TEST_F(Reports, EveryControllerReportsEveryTargetBy135MsAndResolvesItWithinOneSecond) {
+TEST_F(Reports, EveryControllerReportsEveryTargetBy117MsAndResolvesItWithinOneSecond) {
   const EventRecord event = trip_contingency(find_large_contingency());
   const FeederId lost = targets.front();
   open_targets(event, {lost});
-  run_for(135ms);
+  run_for(117ms);
   for (const Node& node : nodes) {
     auto statuses = node.record.get_statuses(event.id);
     EXPECT_EQ(statuses.size(), targets.size());
@@ -34,7 +34,7 @@ TEST_F(Reports, RecoveringControllerReportsFromTheBitmap) {
   nodes[index].is_cut_from_peers = true;
   start_controller(index);
   const EventRecord event = trip_contingency(find_large_contingency());
-  run_for(135ms);
+  run_for(117ms);
   EXPECT_EQ(get_view(index)->status.consensus.role, raft::NodeRole::recovering);
   EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
 }
@@ -46,7 +46,7 @@ TEST_F(Reports, ControllerReportsWhileItReplaysALongLog) {
   run_until([&] { return get_view(index)->history->find_newest_table() != nullptr; });
   EXPECT_FALSE(get_view(index)->status.consensus.is_caught_up);
   const EventRecord event = trip_contingency(find_large_contingency());
-  run_for(135ms);
+  run_for(117ms);
   EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
   EXPECT_TRUE(get_view(index)->status.is_armed);
 }
@@ -58,6 +58,19 @@ TEST_F(Reports, ControllerWithAnEstimatedTimeDoesNotRelyOnIt) {
   const EventRecord event = trip_contingency(find_large_contingency());
   run_for(55ms);
   EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
+}
+
+TEST_F(Reports, LateTripThatOneControllerSeesIsReportedByAllBeforeTheDeadline) {
+  const EventRecord event = trip_contingency(find_large_contingency());
+  run_for(125ms);
+  nodes[1].is_cut_from_field = nodes[2].is_cut_from_field = true;
+  open_targets(event, {targets.back()});
+  run_for(peer_delay + 8ms);
+  for (const Node& node : nodes) {
+    auto statuses = node.record.get_statuses(event.id);
+    EXPECT_EQ(statuses.extract(targets.back()).mapped(), TargetStatus::unconfirmed);
+    EXPECT_THAT(statuses, AllOf(SizeIs(targets.size() - 1), Each(Pair(_, TargetStatus::tripped))));
+  }
 }
 
 TEST_F(Reports, EventIsRepeatedOnlyToUnconfirmedSubstations) {

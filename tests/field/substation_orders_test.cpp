@@ -146,6 +146,14 @@ TEST_F(SubstationTest, TargetOfMissedEventWaitsForAnExclusion) {
   EXPECT_THAT(take_commands(), AllOf(Not(IsEmpty()), Each(Not(StartsWith("0 ")))));
 }
 
+TEST_F(SubstationTest, TargetOfMissedEventWaitsLongerOnceTheDeadlineHasPassed) {
+  deliver(detector_a, EventNotice{make_event(1, 5, 240ms), {make_event(0, 5, 900ms)}});
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1", "2 table 5 1-1"));
+  advance_to(now + 10ms);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 1-1"));
+}
+
 TEST_F(TrippedSubstationTest, MakeupIsExecutedAfterTheCoveringTableAndRefusedAfterAReclose) {
   push_table(6, {{0, 1}});
   finish_writes();

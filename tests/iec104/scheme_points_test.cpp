@@ -83,7 +83,7 @@ TEST_F(SchemePointsTest, AShedFeederHasTheTimeOfItsLatestRealTrip) {
     StoredEvent event{{id}};
     event.trips = {{{.feeder = 4, .commanded_at = start_time - age}},
                    {{.feeder = 5, .commanded_at = start_time - age}}};
-    history->events.push_back(std::make_shared<StoredEvent>(event));
+    history->insert_event(std::make_shared<StoredEvent>(event));
   };
   add_event({0, 1}, 60s);
   add_event({0, 2}, 3s);

@@ -136,8 +136,8 @@ void TestCluster::process_output(PeerId peer) {
     member.applied.push_back(*entry.payload);
   }
   check_applied(peer, first_new_index);
-  if (output.is_snapshot_due) {
-    member.node->save_snapshot(encode(member.applied));
+  if (output.due_snapshot_index) {
+    member.node->save_snapshot(*output.due_snapshot_index, encode(member.applied));
   }
   member.messages.insert(member.messages.end(), output.messages.begin(), output.messages.end());
   if (const Status status = get_status(peer); status.role == NodeRole::leader) {

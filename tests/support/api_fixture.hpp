@@ -76,7 +76,7 @@ class ApiFixture : public OperatorService {
                               .commanded_at = event.record.detected_at + 40ms,
                               .load_mw = 1.234F}});
     }
-    history.events.push_back(std::make_shared<StoredEvent>(std::move(event)));
+    history.insert_event(std::make_shared<StoredEvent>(std::move(event)));
     return id;
   }
 

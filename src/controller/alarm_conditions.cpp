@@ -9,6 +9,7 @@
 #include "controller/event_summary.hpp"
 #include "controller/field_monitor.hpp"
 #include "history/feeder_set.hpp"
+#include "protocol/timing.hpp"
 #include "table/episode_entry.hpp"
 
 namespace ras {
@@ -48,7 +49,25 @@ void add_node_conditions(const NodeHealth& node, ZoneId zone, TimePoint now, Nod
   }
 }
 
-std::vector<Alarm> review_episode(std::span<const EventPointer> episode) {
+/// The targets with no record of a trip.
+std::vector<FeederId> list_missing_targets(const ControllerContext& context,
+                                           const EpisodeSummary& summary, TimePoint now) {
+  const PrefixEntry& entry = summary.prefix_entries.back();
+  std::vector<FeederId> missing = subtract_feeders(entry.feeders, summary.tripped_feeders);
+  if (entry.table.version == default_version) {
+    // The local default also selects feeders that were open already or export, and these get no
+    // command. Only telemetry from soon after the episode tells them apart.
+    const bool is_recent = now < summary.events.back().detected_at + timing::table_life;
+    std::erase_if(missing, [&](FeederId feeder) {
+      const PointRecord& point = context.get_feeder_point(feeder);
+      return !is_recent || !point.is_closed || point.value < 0;
+    });
+  }
+  return missing;
+}
+
+std::vector<Alarm> review_episode(const ControllerContext& context,
+                                  std::span<const EventPointer> episode, TimePoint now) {
   const EpisodeSummary summary = summarize_episode(episode);
   const std::string subject = to_string(summary.events.front().id);
   std::vector<Alarm> alarms;
@@ -81,12 +100,11 @@ std::vector<Alarm> review_episode(std::span<const EventPointer> episode) {
               "feeders " + list_first_items(std::vector(failed.begin(), failed.end())));
   }
   const PrefixEntry& entry = summary.prefix_entries.back();
-  const auto missing = subtract_feeders(entry.feeders, summary.tripped_feeders);
+  const auto missing = list_missing_targets(context, summary, now);
   const bool is_made_up = subtract_feeders(missing, summary.excluded_feeders).empty() &&
                           episode.back()->is_makeup_sufficient &&
                           summary.tripped_mw >= min_shed_fraction * entry.load_mw;
-  // The local default also selects feeders that were open already.
-  if (entry.table.version != default_version && !missing.empty() && !is_made_up) {
+  if (!missing.empty() && !is_made_up) {
     add_alarm(alarms, alarm_names::shed_incomplete, subject,
               fmt::format("{:.1f} of {:.1f} MW is known to be shed; no trip of feeders {}",
                           summary.tripped_mw, entry.load_mw, list_first_items(missing)));
@@ -197,8 +215,8 @@ void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegi
       continue;
     }
     const auto cached = previous.find(episode);
-    findings_[episode] =
-        cached != previous.end() ? std::move(cached->second) : review_episode(episode);
+    findings_[episode] = cached != previous.end() ? std::move(cached->second)
+                                                  : review_episode(context, episode, now);
     add_unacknowledged(findings_[episode]);
 
     const EntryKey key(episode.back()->record.id, episode.size());

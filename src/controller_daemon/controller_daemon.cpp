@@ -170,11 +170,14 @@ void ControllerDaemon::execute_output(ControllerOutput output, Duration monotoni
 
 void ControllerDaemon::start_computation(Computation computation) {
   const auto kind = static_cast<std::size_t>(computation.kind);
-  const bool is_queued = workers_.at(kind)->try_submit([this, run = std::move(computation.run)] {
-    mailbox_.post([this, result = run(get_computation_thread_count())]() mutable {
-      controller_.handle_computation_result(std::move(result), read_monotonic_clock());
-    });
-  });
+  const bool is_queued =
+      workers_.at(kind)->try_submit([this, run = std::move(computation.run)]() mutable {
+        ComputationResult result = run(get_computation_thread_count());
+        // The inputs return too, so that the thread that allocated them frees them.
+        mailbox_.post([this, result = std::move(result), inputs = std::move(run)]() mutable {
+          controller_.handle_computation_result(std::move(result), read_monotonic_clock());
+        });
+      });
   RAS_CHECK(is_queued, "more than one computation of kind {} is outstanding", kind);
 }
 

@@ -13,9 +13,6 @@
 namespace ras {
 namespace {
 
-/// About seven minutes of rated tables. It bounds the replay at a restart.
-constexpr std::size_t snapshot_threshold_bytes = std::size_t{8} << 20;
-
 Settings load_settings(const GridModel& model, const std::filesystem::path& path) {
   const std::string text = read_file(path);
   try {

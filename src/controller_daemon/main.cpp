@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "api/api_server.hpp"
 #include "controller_daemon/controller_daemon.hpp"
 #include "daemon/daemon_program.hpp"
@@ -5,6 +7,9 @@
 
 int main(int argument_count, char** arguments) {
   using namespace ras;
+  // An allocator lock does not inherit priority, so no other thread may share the main thread's
+  // arena. glibc shares arenas from eight threads for each core on; the API has up to 512.
+  mallopt(M_ARENA_MAX, 1024);  // NOLINT(concurrency-mt-unsafe): no thread has been started.
   return run_daemon_program(
       argument_count, arguments, "Computes and commits arming tables, and follows every trip.",
       [](const std::filesystem::path& config_path) {

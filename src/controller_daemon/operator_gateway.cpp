@@ -63,10 +63,12 @@ void OperatorGateway::publish_view(Duration monotonic) {
   view_due_at_ = monotonic + view_interval;
   auto view = controller_.take_view(monotonic);
   auto snapshot = controller_.get_grid_snapshot();
-  // The lock is released before the previous view is destroyed.
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   view_.swap(view);
   grid_snapshot_.swap(snapshot);
+  lock.unlock();
+  retired_views_.push_back(std::move(view));
+  std::erase_if(retired_views_, [](const auto& retired) { return retired.use_count() <= 1; });
 }
 
 }  // namespace ras

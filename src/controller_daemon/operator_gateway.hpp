@@ -35,6 +35,9 @@ class OperatorGateway final : public OperatorService {
   Feed feed_;
   std::multimap<std::string, std::shared_ptr<std::promise<CommandResult>>> callers_;
   Duration view_due_at_{};
+  /// Earlier views that a reader still holds. A reader that freed one would take the allocator lock
+  /// of the controller's thread thousands of times, and could be preempted while holding it.
+  std::vector<std::shared_ptr<const ControllerView>> retired_views_;
 
   /// Held only to copy or exchange these two pointers.
   mutable InheritingMutex mutex_;

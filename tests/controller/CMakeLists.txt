@@ -1,2 +1,2 @@
-ras_add_test(controller_test ras_controller ras_physics)
+ras_add_test(controller_test ras_controller ras_physics ras_storage)
 target_compile_definitions(controller_test PRIVATE RAS_DOCS_DIRECTORY="${PROJECT_SOURCE_DIR}/docs")

@@ -1,4 +1,5 @@
 #include "history/feeder_set.hpp"
+#include "table/entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -143,6 +144,22 @@ TEST_F(Makeup, FlowsFromBothSidesOfAnElementsReturnAreNotCompared) {
   }
   run_for(3s);
   EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
+}
+
+TEST_F(ControllerCluster, ClosedTargetOfTheLocalDefaultIsAlarmedAndAnOpenOneIsNot) {
+  run_until_armed();
+  const ContingencyId contingency = find_large_contingency();
+  targets = get_entry(decode_stored_table(*get_test_default_table()).table, {&contingency, 1});
+  grid.set_feeder_closed(targets.front(), false);
+  run_for(300ms);
+  const EventRecord event{{contingency, 1}, get_now()};
+  send_to_controllers(get_detector(event.id), EventNotice{event});
+  open_targets(event, {targets.back()});
+  run_for(2s);
+  EXPECT_TRUE(has_alarm(0, alarm_names::shed_incomplete));
+  open_targets(event);
+  run_for(1s);
+  EXPECT_FALSE(has_alarm(0, alarm_names::shed_incomplete));
 }
 
 /// Twelve breakers are shown closed, and their make-up is in the leader's log and not committed.

@@ -1,0 +1,31 @@
+#include "tests/support/long_run.hpp"
+
+#include "tests/controller/controller_cluster.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace ras {
+namespace {
+
+TEST(LongRun, DiskUseAndTheLogToReplayStopGrowing) {
+  constexpr std::size_t threshold_bytes = 1 << 20;
+  const TemporaryDirectory directory;
+  {
+    LongRun run(*get_test_model(), directory.get_path(),
+                {.snapshot_threshold_bytes = threshold_bytes}, {.event_count = 20});
+    run.run_for(1h);
+    const std::uintmax_t early_bytes = run.max_disk_bytes;
+    run.run_for(3h);
+    EXPECT_LT(run.max_disk_bytes, early_bytes + early_bytes / 10);
+    EXPECT_LE(run.get_state().get_history().events.size(), 23);
+  }
+  const raft::StoredState stored = RaftStore(directory.get_path()).load_state();
+  std::size_t replayed_bytes = 0;
+  for (const raft::Entry& entry : stored.entries) {
+    replayed_bytes += entry.payload->size();
+  }
+  EXPECT_LT(replayed_bytes, threshold_bytes);
+  EXPECT_LT(stored.snapshot.value().data->size(), threshold_bytes);
+}
+
+}  // namespace
+}  // namespace ras

@@ -28,6 +28,7 @@ void FieldProcess::start_program(DiskContent disk) {
 void FieldProcess::stop_program() {
   node_.reset();
   partial_tables_.clear();
+  deferred_notices_ = {};
 }
 
 void FieldProcess::record_fragment(const TableFragment& fragment) {
@@ -66,9 +67,22 @@ void FieldProcess::handle_message(const ReceivedMessage& message, std::size_t /*
     }
   }
   const auto* const notice = std::get_if<EventNotice>(&message.message);
-  if (notice == nullptr || !node_->is_redundant(*notice, read_monotonic())) {
-    node_->handle_message(message, read_monotonic());
-    execute_actions();
+  if (notice != nullptr &&
+      (node_->is_redundant(*notice, read_monotonic()) ||
+       deferred_notices_.try_add(*node_, *notice, read_monotonic(), message))) {
+    update_timer();
+    return;
+  }
+  handle_deferred_notices();
+  node_->handle_message(message, read_monotonic());
+  execute_actions();
+}
+
+void FieldProcess::handle_deferred_notices() {
+  for (const ReceivedMessage& message : deferred_notices_.take_inputs()) {
+    if (!node_->is_redundant(std::get<EventNotice>(message.message), read_monotonic())) {
+      node_->handle_message(message, read_monotonic());
+    }
   }
 }
 
@@ -80,6 +94,9 @@ void FieldProcess::receive_samples(std::vector<PointSample> samples) {
 }
 
 void FieldProcess::handle_timer() {
+  if (read_monotonic() >= deferred_notices_.get_deadline()) {
+    handle_deferred_notices();
+  }
   node_->handle_timer(read_clocks());
   execute_actions();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "field/deferred_notices.hpp"
 #include "sim/deterministic/process.hpp"
 #include "substation/substation.hpp"
 
@@ -24,13 +25,17 @@ class FieldProcess final : public Process {
   void stop_program() override;
   void handle_message(const ReceivedMessage& message, std::size_t plane) override;
   void handle_timer() override;
-  Duration get_deadline() const override { return node_->get_deadline(); }
+  Duration get_deadline() const override {
+    return std::min(node_->get_deadline(), deferred_notices_.get_deadline());
+  }
   TimePoint get_program_time() const override { return node_->get_time(read_monotonic()); }
 
   void record_fragment(const TableFragment& fragment);
+  void handle_deferred_notices();
   void execute_actions();
 
   std::unique_ptr<FieldNode> node_;
+  DeferredNotices<ReceivedMessage> deferred_notices_;
   StoredFiles files_;
   StoredFiles old_files_;
   std::map<TableId, PartialTable> partial_tables_;

@@ -58,11 +58,28 @@ void FieldDaemon::run() {
 }
 
 void FieldDaemon::handle_datagram(const Datagram& datagram) {
-  const auto notice = peek_event_notice(datagram.payload);
-  if (notice && node_.is_redundant(*notice, read_monotonic_clock())) {
-    return;
+  if (const auto notice = peek_event_notice(datagram.payload)) {
+    const Duration monotonic = read_monotonic_clock();
+    if (node_.is_redundant(*notice, monotonic) ||
+        deferred_notices_.try_add(node_, *notice, monotonic, datagram.payload.begin(),
+                                  datagram.payload.end())) {
+      return;
+    }
   }
-  const auto result = authenticator_.open(datagram.payload);
+  handle_deferred_notices();
+  open_datagram(datagram.payload);
+}
+
+void FieldDaemon::handle_deferred_notices() {
+  for (const Bytes& datagram : deferred_notices_.take_inputs()) {
+    if (!node_.is_redundant(peek_event_notice(datagram).value(), read_monotonic_clock())) {
+      open_datagram(datagram);
+    }
+  }
+}
+
+void FieldDaemon::open_datagram(ByteView datagram) {
+  const auto result = authenticator_.open(datagram);
   if (const auto* const cause = std::get_if<DropCause>(&result)) {
     node_.count_drop(*cause);
     return;
@@ -102,6 +119,9 @@ void FieldDaemon::announce_keys(const KeyRing& keys) {
 
 void FieldDaemon::handle_timers() {
   const Duration monotonic = read_monotonic_clock();
+  if (monotonic >= deferred_notices_.get_deadline()) {
+    handle_deferred_notices();
+  }
   if (monotonic >= node_.get_deadline()) {
     node_.handle_timer(read_clocks());
     execute_actions();
@@ -123,7 +143,7 @@ Duration FieldDaemon::get_deadline() const {
   const TimePoint station_deadline = station_lan_.get_deadline();
   const Duration clock_offset = node_.get_time({}).time_since_epoch();
   return std::min({node_.get_deadline(), station_deadline.time_since_epoch() - clock_offset,
-                   unicast_.get_deadline()});
+                   unicast_.get_deadline(), deferred_notices_.get_deadline()});
 }
 
 void FieldDaemon::send_message(const OutgoingMessage& outgoing) {

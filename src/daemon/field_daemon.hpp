@@ -4,7 +4,7 @@
 
 #include "daemon/daemon_program.hpp"
 #include "daemon/unicast_scheduler.hpp"
-#include "field/field_node.hpp"
+#include "field/deferred_notices.hpp"
 #include "goose/station_lan.hpp"
 #include "transport/background_worker.hpp"
 #include "transport/event_loop.hpp"
@@ -28,6 +28,8 @@ class FieldDaemon {
   using Completion = std::function<void()>;
 
   void handle_datagram(const Datagram& datagram);
+  void handle_deferred_notices();
+  void open_datagram(ByteView datagram);
   void handle_station_messages(std::span<const StationMessage> messages);
   void handle_signal(int signal);
   void announce_keys(const KeyRing& keys);
@@ -52,6 +54,7 @@ class FieldDaemon {
   Wan wan_;
   UnicastScheduler unicast_;
   StationLan station_lan_;
+  DeferredNotices<Bytes> deferred_notices_;
   Bytes datagram_;
   Duration counters_due_at_{};
   std::uint64_t logged_drop_total_ = 0;

@@ -36,11 +36,15 @@ class FieldNode {
 
   /// Whether the notice would change nothing, so that its signature need not be checked.
   virtual bool is_redundant(const EventNotice& notice, Duration monotonic) const;
+  /// Whether no subset of the records, which are not empty, would make the node act. It changes no
+  /// state, so the records need not be authentic.
+  virtual bool is_unaffected_by(std::span<const EventRecord> /*unverified*/) { return false; }
   void count_drop(DropCause cause) { ++drop_counts_[static_cast<std::size_t>(cause)]; }
   void set_alarm(FieldAlarm alarm, bool is_active);
   /// Sets Heartbeat::key_epochs, from which operators follow a rotation.
   void set_key_epochs(Bytes epochs) { key_epochs_ = std::move(epochs); }
 
+  NodeId get_id() const { return self_; }
   FieldActions& get_actions() { return actions_; }
   /// On the monotonic clock.
   Duration get_deadline() const;

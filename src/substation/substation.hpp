@@ -30,6 +30,7 @@ class SubstationNode final : public FieldNode {
                  const StoredFiles& stored, const ClockReading& clocks);
 
   bool is_redundant(const EventNotice& notice, Duration monotonic) const override;
+  bool is_unaffected_by(std::span<const EventRecord> unverified) override;
   void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
 
  private:
@@ -72,6 +73,7 @@ class SubstationNode final : public FieldNode {
   Version select_targets(std::span<const EventRecord> prefix, TimePoint now);
   /// Leaves in overdue_feeders_ the targets that must still wait for a possible exclusion.
   void select_overdue_targets(std::span<const EventRecord> prefix, TimePoint now);
+  bool is_commanded_in(std::span<const EventRecord> episode, FeederId feeder) const;
   void trip_targets(std::span<const EventRecord> prefix, TimePoint now);
   void test_targets(const EventRecord& event, TimePoint now);
 

@@ -170,23 +170,25 @@ void SubstationNode::select_overdue_targets(std::span<const EventRecord> prefix,
   }
 }
 
+bool SubstationNode::is_commanded_in(std::span<const EventRecord> episode, FeederId feeder) const {
+  const auto& last_trip = breakers_.get_last_trip(feeder);
+  return last_trip && last_trip->event &&
+         std::ranges::count(episode, last_trip->event->id, &EventRecord::id) > 0;
+}
+
 void SubstationNode::trip_targets(std::span<const EventRecord> prefix, TimePoint now) {
   const EventRecord& event = prefix.back();
   select_overdue_targets(prefix, now);
   const Version version = select_targets(prefix, now);
   const auto episode = events_.find_episode(event.id);
   for (const FeederId feeder : selection_) {
-    const auto& last_trip = breakers_.get_last_trip(feeder);
-    const bool is_commanded =
-        last_trip && last_trip->event &&
-        std::ranges::count(episode, last_trip->event->id, &EventRecord::id) > 0;
     // The local default was computed earlier, and a feeder may have started to export since.
     const bool is_exporting = version == default_version && breakers_.get_load_mw(feeder) < 0;
     const auto exclusion = exclusions_.find(feeder);
     const bool is_replaced =
         version != default_version && exclusion != exclusions_.end() &&
         std::ranges::count(episode, exclusion->second.event, &EventRecord::id) > 0;
-    if (is_commanded || is_exporting || is_replaced) {
+    if (is_commanded_in(episode, feeder) || is_exporting || is_replaced) {
       continue;
     }
     if (version != default_version && std::ranges::count(overdue_feeders_, feeder) > 0) {

@@ -1,0 +1,56 @@
+#include "field/deferred_notices.hpp"
+
+#include <algorithm>
+
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Outlasts the deadlines of three events within 20 ms on the longest path.
+constexpr Duration min_deferral = 40ms;
+/// Nodes add up to this much by their index, so that the deferred work is no burst of its own.
+constexpr Duration deferral_spread = 100ms;
+static_assert(timing::trip_deadline + min_deferral + deferral_spread < timing::event_life);
+
+constexpr std::size_t max_notice_count = 128;
+constexpr std::size_t max_record_count = 32;
+
+}  // namespace
+
+bool DeferralState::try_add(FieldNode& node, const EventNotice& notice, Duration monotonic) {
+  if (notice_count_ == max_notice_count || notice.episode.size() >= max_record_count) {
+    return false;
+  }
+  const std::size_t previous_size = records_.size();
+  // Two different copies of one event are merged by their times of arrival, so neither may wait.
+  const auto add_record = [&](const EventRecord& record) {
+    const auto known = std::ranges::find(records_, record.id, &EventRecord::id);
+    if (known != records_.end()) {
+      return *known == record;
+    }
+    records_.push_back(record);
+    return records_.size() <= max_record_count;
+  };
+  const auto is_harmless = [&] {
+    return node.get_time(monotonic) <= notice.event.detected_at + timing::trip_deadline &&
+           node.is_unaffected_by(records_);
+  };
+  if (!add_record(notice.event) || !std::ranges::all_of(notice.episode, add_record) ||
+      (records_.size() > previous_size && !is_harmless())) {
+    records_.resize(previous_size);
+    return false;
+  }
+  if (notice_count_++ == 0) {
+    deadline_ = monotonic + min_deferral + 1ms * node.get_id().index % deferral_spread;
+  }
+  return true;
+}
+
+void DeferralState::clear() {
+  records_.clear();
+  notice_count_ = 0;
+  deadline_ = Duration::max();
+}
+
+}  // namespace ras

@@ -51,23 +51,37 @@ void FieldDaemon::run() {
   announce_keys(config_.keys);
   while (!loop_.is_stopped()) {
     run_completions();
-    handle_timers();
-    loop_.run_once(get_deadline());
+    // A wake-up for a repeat changes nothing, and then reads none of the node's cold state.
+    if (!deadline_ || read_monotonic_clock() >= *deadline_) {
+      handle_timers();
+      deadline_ = get_deadline();
+    }
+    loop_.run_once(*deadline_);
   }
   log_counters();
 }
 
 void FieldDaemon::handle_datagram(const Datagram& datagram) {
-  if (const auto notice = peek_event_notice(datagram.payload)) {
+  const ByteView payload = datagram.payload;
+  if (is_event_notice(payload)) {
     const Duration monotonic = read_monotonic_clock();
-    if (node_.is_redundant(*notice, monotonic) ||
-        deferred_notices_.try_add(node_, *notice, monotonic, datagram.payload.begin(),
-                                  datagram.payload.end())) {
+    const auto fingerprint = recent_notices_.compute_fingerprint(payload);
+    if (recent_notices_.contains(fingerprint, monotonic)) {
+      return;
+    }
+    recent_notices_.add(fingerprint, monotonic);
+    const auto notice = peek_event_notice(payload);
+    if (notice && node_.is_redundant(*notice, monotonic)) {
+      return;
+    }
+    if (notice &&
+        deferred_notices_.try_add(node_, *notice, monotonic, payload.begin(), payload.end())) {
+      deadline_.reset();
       return;
     }
   }
   handle_deferred_notices();
-  open_datagram(datagram.payload);
+  open_datagram(payload);
 }
 
 void FieldDaemon::handle_deferred_notices() {
@@ -165,6 +179,7 @@ void FieldDaemon::send_unicast_batches() {
 }
 
 void FieldDaemon::execute_actions() {
+  deadline_.reset();
   FieldActions& actions = node_.get_actions();
   if (!actions.commands.empty()) {
     station_lan_.publish(actions.commands, node_.get_time(read_monotonic_clock()));

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "daemon/daemon_program.hpp"
+#include "daemon/recent_datagrams.hpp"
 #include "daemon/unicast_scheduler.hpp"
 #include "field/deferred_notices.hpp"
 #include "goose/station_lan.hpp"
@@ -54,8 +55,11 @@ class FieldDaemon {
   Wan wan_;
   UnicastScheduler unicast_;
   StationLan station_lan_;
+  RecentDatagrams recent_notices_;
   DeferredNotices<Bytes> deferred_notices_;
   Bytes datagram_;
+  /// The last result of get_deadline, or nullopt if it may have changed.
+  std::optional<Duration> deadline_;
   Duration counters_due_at_{};
   std::uint64_t logged_drop_total_ = 0;
 

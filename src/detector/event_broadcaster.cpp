@@ -28,18 +28,20 @@ constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true},
                                           {40ms, BitmapPlanes::both, false},
                                           {160ms, BitmapPlanes::both, true}}};
 
-// Each pair fills a datagram.
+// A datagram holds max_record_count records, and a bitmap takes the room of some.
 constexpr std::size_t max_bitmap_size = 750;
-constexpr std::size_t max_records_with_bitmap = 4;
-constexpr std::size_t max_records_without_bitmap = 16;
+constexpr std::size_t max_record_count = 16;
+constexpr std::size_t max_record_size = 63;
 
 /// The prefix's last event, with the earliest and the latest of the others.
-EventNotice make_notice(std::span<const EventRecord> prefix, std::size_t max_record_count) {
-  EventNotice notice{prefix.back()};
+EventNotice make_notice(std::span<const EventRecord> prefix, const TargetBitmap& bitmap = {}) {
+  const std::size_t record_count =
+      max_record_count - (bitmap.bits.size() + max_record_size - 1) / max_record_size;
+  EventNotice notice{prefix.back(), {}, bitmap};
   auto others = prefix.first(prefix.size() - 1);
-  if (others.size() > max_record_count) {
+  if (others.size() > record_count) {
     notice.episode.push_back(others.front());
-    others = others.last(max_record_count - 1);
+    others = others.last(record_count - 1);
   }
   notice.episode.insert(notice.episode.end(), others.begin(), others.end());
   return notice;
@@ -108,24 +110,19 @@ void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
   if (selection != BitmapPlanes::none || !has_multicast_) {
     update_targets(broadcast, prefix, tables);
   }
-  const bool has_bitmap = selection != BitmapPlanes::none && !broadcast.bitmaps.empty();
-  const bool is_bitmap_on_a = (self_.index % 2 == 0) == (selection == BitmapPlanes::own);
-  if (!has_bitmap || prefix.size() > 1 + max_records_with_bitmap) {
-    messages.push_back(
-        {Destination::to_everyone(), make_notice(prefix, max_records_without_bitmap)});
-  } else if (selection != BitmapPlanes::both) {
-    messages.push_back({Destination::to_everyone(), make_notice(prefix, max_records_without_bitmap),
-                        is_bitmap_on_a ? Planes::b : Planes::a});
-  }
-  if (!has_bitmap) {
+  if (selection == BitmapPlanes::none || broadcast.bitmaps.empty()) {
+    messages.push_back({Destination::to_everyone(), make_notice(prefix)});
     return;
   }
-  const Planes single_plane = is_bitmap_on_a ? Planes::a : Planes::b;
+  Planes bitmap_planes = Planes::both;
+  if (selection != BitmapPlanes::both) {
+    const bool is_bitmap_on_a = (self_.index % 2 == 0) == (selection == BitmapPlanes::own);
+    bitmap_planes = is_bitmap_on_a ? Planes::a : Planes::b;
+    messages.push_back(
+        {Destination::to_everyone(), make_notice(prefix), is_bitmap_on_a ? Planes::b : Planes::a});
+  }
   for (const TargetBitmap& bitmap : broadcast.bitmaps) {
-    EventNotice notice = make_notice(prefix, max_records_with_bitmap);
-    notice.targets = bitmap;
-    messages.push_back({Destination::to_everyone(), std::move(notice),
-                        selection == BitmapPlanes::both ? Planes::both : single_plane});
+    messages.push_back({Destination::to_everyone(), make_notice(prefix, bitmap), bitmap_planes});
   }
 }
 

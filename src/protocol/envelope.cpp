@@ -61,6 +61,11 @@ struct Authenticator::State {
   }
 };
 
+bool is_event_notice(ByteView datagram) {
+  const auto frame = split_frame(datagram);
+  return frame && frame->type == event_notice_type;
+}
+
 std::optional<EventNotice> peek_event_notice(ByteView datagram) {
   const auto frame = split_frame(datagram);
   auto message = frame && frame->type == event_notice_type ? decode_body(*frame) : std::nullopt;

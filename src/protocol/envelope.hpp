@@ -14,6 +14,9 @@ struct ReceivedMessage {
   Message message;
 };
 
+/// Reads the header only.
+bool is_event_notice(ByteView datagram);
+
 /// Decodes an event notice WITHOUT checking its origin, so that a node can drop a copy that would
 /// change nothing before it pays for a signature check. Returns nullopt for any other datagram.
 std::optional<EventNotice> peek_event_notice(ByteView datagram);

@@ -1,1 +1,1 @@
-ras_add_library(ras_protocol ras_ed25519 ras_common ras_table PkgConfig::sodium)
+ras_add_library(ras_protocol ras_common ras_table PkgConfig::sodium)

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "ed25519/verification.hpp"
-
 namespace ras {
 namespace {
 
@@ -67,7 +65,8 @@ std::optional<DropCause> EpochKeys::verify_signature(NodeId signer, ByteView con
   }
   const Signature* const cached = verified_.find(content);
   if (cached == nullptr || !std::ranges::equal(*cached, signature)) {
-    if (!ed25519::is_valid_signature(signature.first<sizeof(Signature)>(), content, *key)) {
+    if (crypto_sign_verify_detached(signature.data(), content.data(), content.size(),
+                                    key->data()) != 0) {
       return DropCause::bad_authenticator;
     }
     verified_.add(content, signature);

@@ -1,6 +1,0 @@
-add_library(ras_ed25519 STATIC verification.cpp)
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  target_sources(ras_ed25519 PRIVATE point.cpp vector_verification.cpp)
-endif()
-target_compile_options(ras_ed25519 PRIVATE ${RAS_WERROR})
-target_link_libraries(ras_ed25519 PUBLIC PkgConfig::sodium)

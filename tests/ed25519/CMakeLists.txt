@@ -1,1 +1,0 @@
-ras_add_test(ed25519_test ras_ed25519)

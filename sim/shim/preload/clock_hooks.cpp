@@ -1,6 +1,7 @@
 // Shifts every reading of the wall clock, including the kernel's receive timestamps.
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 
 #include <chrono>
@@ -12,6 +13,10 @@ namespace {
 
 using namespace std::chrono_literals;
 using ras::sim::node_faults;
+
+/// A sanitizer's allocator reads the clock under its lock, and dlsym can allocate. So this symbol
+/// is resolved at initialization, and earlier calls go to the kernel.
+decltype(&::clock_gettime) const next_clock_gettime = RAS_NEXT(clock_gettime);
 
 void add_clock_offset(timespec& time) {
   if (node_faults != nullptr) {
@@ -38,7 +43,9 @@ void shift_timestamps(msghdr& message) {
 extern "C" {
 
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  const int result = RAS_NEXT(clock_gettime)(clock, time);
+  const int result = next_clock_gettime != nullptr
+                         ? next_clock_gettime(clock, time)
+                         : static_cast<int>(syscall(SYS_clock_gettime, clock, time));
   if (result == 0 &&
       (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI)) {
     add_clock_offset(*time);

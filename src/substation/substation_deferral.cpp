@@ -21,9 +21,10 @@ bool SubstationNode::is_unaffected_by(std::span<const EventRecord> unverified) {
   const auto add_to_episode = [&](const EventRecord& event) {
     contingencies_.push_back(event.id.contingency);
     const EventRecord* const known = events_.find(event.id);
-    return (known == nullptr || *known == event) && !event.id.is_test && !event.is_pin_inferred &&
-           event.pin == reference.pin && event.open_since == reference.open_since &&
-           event.detected_at >= event.open_since && !is_degraded(event.detected_at) &&
+    return (known == nullptr || *known == event) && correct_copy(event) == event &&
+           !event.id.is_test && !event.is_pin_inferred && event.pin == reference.pin &&
+           event.open_since == reference.open_since && event.detected_at >= event.open_since &&
+           !is_degraded(event.detected_at) &&
            !uses_default_table({&event, 1}, &table->content.common);
   };
   const auto log = events_.get_events();

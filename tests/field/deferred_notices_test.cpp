@@ -59,8 +59,7 @@ TEST_F(DeferralTest, AFeederCountsUntilItHasBeenCommanded) {
 TEST_F(DeferralTest, AForgedNoticeCannotMakeAGenuineOneWait) {
   push_table(8);
   // Contingency 2 selects nothing in any version.
-  for (const EventRecord& forged :
-       {make_event(2, 5, 90ms), make_event(2, 8, 90ms), make_event(1, 7, 90ms)}) {
+  for (const EventRecord& forged : {make_event(2, 8, 90ms), make_event(1, 7, 90ms)}) {
     EXPECT_TRUE(try_defer({forged}));
     EXPECT_FALSE(try_defer({make_event(0, 7)}));
     deferred.take_inputs();
@@ -78,6 +77,13 @@ TEST_F(DeferralTest, OnlyATimelyEventOnAHeldTableWaits) {
   EXPECT_FALSE(try_defer({make_event(1, 8)}));
   EXPECT_FALSE(try_defer({make_event(1, 7, 101ms)}));
   EXPECT_FALSE(try_defer({make_event(99, 7)}));
+}
+
+TEST_F(DeferralTest, AnEventWhosePinWouldBeCorrectedDoesNotWait) {
+  // Contingency 1 selects nothing in version 7, but version 8 is active at the detection.
+  push_table(8);
+  advance_to(16'500ms);
+  EXPECT_FALSE(try_defer({make_event(1, 7, 20ms, 85ms)}));
 }
 
 TEST_F(DeferralTest, TheQueueIsBounded) {

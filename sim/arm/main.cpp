@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "arming/compute_table.hpp"
+#include "arming/drift_meter.hpp"
 #include "arming/table_json.hpp"
 #include "common/errors.hpp"
 #include "common/files.hpp"
@@ -23,6 +24,7 @@ struct Arguments {
   std::string grid_file;
   std::string settings_file;
   std::string sets_file;
+  std::string history_file;
   double load_scale = 1;
   bool is_default = false;
   std::size_t thread_count = 4;
@@ -46,18 +48,34 @@ Json measure_sizes(const ComputedTable& computed) {
           {"details", encode_table_details(computed.details).size()}};
 }
 
+std::vector<float> measure_drifts(const GridModel& model, const std::string& path) {
+  DriftMeter meter(model);
+  TimePoint time{};
+  for (std::vector<float>& feeder_mw : load_json<std::vector<std::vector<float>>>(path)) {
+    if (feeder_mw.size() != model.feeders.size()) {
+      throw InputError("{}: a sample has {} loads, but the grid has {} feeders", path,
+                       feeder_mw.size(), model.feeders.size());
+    }
+    meter.add_sample(std::move(feeder_mw), time += DriftMeter::sample_period);
+  }
+  return meter.compute_zone_drifts();
+}
+
 void print_table(const Arguments& arguments) {
   const GridModel model = load_grid(arguments.grid_file);
   Settings settings = make_default_settings(model);
   if (!arguments.settings_file.empty()) {
     settings = apply_settings_patch(model, settings, load_json<Json>(arguments.settings_file));
   }
+  GridSnapshot snapshot = make_nominal_snapshot(model, arguments.load_scale);
+  if (!arguments.history_file.empty()) {
+    snapshot.zone_drifts = measure_drifts(model, arguments.history_file);
+  }
   const Duration start = read_monotonic_clock();
   const ComputedTable computed =
       arguments.is_default
           ? compute_default_table(model, settings, arguments.thread_count)
-          : compute_table(model, make_nominal_snapshot(model, arguments.load_scale), settings,
-                          {.thread_count = arguments.thread_count});
+          : compute_table(model, snapshot, settings, {.thread_count = arguments.thread_count});
   const std::chrono::duration<double, std::milli> elapsed = read_monotonic_clock() - start;
 
   Json document = convert_table_to_json(computed);
@@ -89,8 +107,11 @@ int main(int argc, char** argv) {
   auto* load_scale =
       app.add_option("--load-scale", arguments.load_scale, "Load relative to nominal")
           ->check(CLI::Range(0.1, 2.0));
+  auto* history = app.add_option(
+      "--load-history", arguments.history_file,
+      "JSON array of samples, 0.35 s apart, of every feeder's MW; margins cover their drift");
   app.add_flag("--default", arguments.is_default, "Compute the local default")
-      ->excludes(load_scale);
+      ->excludes(load_scale, history);
   app.add_option("--threads", arguments.thread_count, "Threads")->check(CLI::Range(1, 256));
   try {
     app.parse(argc, argv);

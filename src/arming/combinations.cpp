@@ -19,7 +19,7 @@ constexpr std::size_t max_optimization_count = 10;
 constexpr std::size_t max_amendment_size = 250;
 constexpr std::size_t feeders_per_term = 8;
 /// With more insecure triples than this, only the coupled ones are amended.
-constexpr std::size_t max_selected_triple_count = 20;
+constexpr std::size_t max_selected_triple_count = 50;
 /// See TripleSearchOptions.
 constexpr std::size_t max_evaluation_count = 20000;
 constexpr std::size_t max_triple_count = 3000;

@@ -40,7 +40,7 @@ class TableCalculation {
   ComputedTable compute(std::vector<LoadLevel> levels) const {
     const BalanceConstraint balance(model_, point_, snapshot_, levels, settings_);
     const OutageModel outages(model_, power_flow_, point_.feeder_mw, std::move(levels), settings_,
-                              options_.thread_count);
+                              options_.thread_count, snapshot_.zone_drifts);
     const ShedOrder order = make_shed_order(model_, outages, settings_, point_.feeder_mw, uses_,
                                             balance.compute_max_deficit_mw());
     CommonSection common = make_common_section(outages, order, balance);
@@ -152,6 +152,7 @@ class TableCalculation {
   void describe_state(TableDetails& details) const {
     store_operating_point(point_, details);
     details.zone_costs = compute_zone_costs(settings_);
+    details.zone_drifts = snapshot_.zone_drifts;
     details.zone_sheddable_mw.resize(model_.zones.size());
     for (FeederId feeder = 0; feeder < uses_.size(); ++feeder) {
       if (is_available(uses_[feeder])) {

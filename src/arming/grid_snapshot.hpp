@@ -35,6 +35,8 @@ struct GridSnapshot {
   std::vector<FeederId> reclosing_feeders;
   /// Out of service, but to be armed in case they return and trip again; in ascending order.
   std::vector<ContingencyId> returning_contingencies;
+  /// By zone, from a DriftMeter; empty if drift is not measured.
+  std::vector<float> zone_drifts;
 };
 
 /// The model's own state, with every feeder and every generating unit scaled by load_scale.

@@ -1,6 +1,7 @@
 #include "arming/outage_model.hpp"
 
 #include <cmath>
+#include <numeric>
 
 #include "arming/parallel_for.hpp"
 
@@ -9,9 +10,9 @@ namespace {
 
 /// An element that takes this much of its own transfer has no parallel path.
 constexpr double max_self_coupling = 1 - 1e-6;
-/// A flow that is the difference of large contributions drifts faster than the load does, so the
-/// margin is a fraction of the exposure where that exceeds the rating, up to this many times.
-constexpr double max_margin_factor = 5;
+/// A target is at least this far above the present flow, and the limit as far again, so that an
+/// unrelated contingency does not shed for a branch that is within its margin already.
+constexpr double base_flow_clearance = 0.005;
 
 std::vector<MonitoredBranch> list_monitored_branches(const GridModel& model,
                                                      const Topology& topology) {
@@ -63,7 +64,8 @@ std::vector<BusInjection> list_transfer_injections(const GridModel& model,
 
 OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
                          std::span<const double> feeder_mw, std::vector<LoadLevel> levels,
-                         const Settings& settings, std::size_t thread_count)
+                         const Settings& settings, std::size_t thread_count,
+                         std::span<const float> measured_drifts)
     : levels_(std::move(levels)),
       monitored_(list_monitored_branches(model, power_flow.get_topology())),
       sensitivities_(make_sensitivities(model, power_flow, monitored_)) {
@@ -73,8 +75,14 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
   }
   find_own_rows(model);
   compute_columns(model, power_flow, thread_count);
-  apply_margins(compute_exposures(model, feeder_mw, thread_count),
-                settings.branch_margin_percent / 100);
+  Eigen::ArrayXf zone_drifts = Eigen::ArrayXf::Constant(
+      std::ssize(model.zones), static_cast<float>(settings.branch_margin_percent / 100));
+  for (ZoneId zone = 0; zone < measured_drifts.size(); ++zone) {
+    zone_drifts[zone] = std::max(zone_drifts[zone], measured_drifts[zone]);
+  }
+  apply_margins(compute_branch_margins(
+      compute_exposure(model, feeder_mw, std::move(zone_drifts), thread_count), level_flows_.back(),
+      outage_columns_));
 
   base_flows_.resize(std::ssize(levels_) * std::ssize(monitored_));
   targets_.resize(base_flows_.size());
@@ -100,6 +108,14 @@ std::vector<ContingencyId> OutageModel::list_own_contingencies(std::uint32_t row
     }
   }
   return contingencies;
+}
+
+FlowVector OutageModel::compute_single_targets(ContingencyId contingency) const {
+  FlowVector targets = targets_;
+  for (const auto& [row, target] : single_targets_[contingency]) {
+    targets(Eigen::seq(row, Eigen::last, monitored_.size())).setConstant(target);
+  }
+  return targets;
 }
 
 void OutageModel::find_own_rows(const GridModel& model) {
@@ -133,33 +149,59 @@ void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power
   });
 }
 
-FlowVector OutageModel::compute_exposures(const GridModel& model, std::span<const double> feeder_mw,
-                                          std::size_t thread_count) const {
-  std::vector<std::vector<BusInjection>> zones(model.zones.size());
+DriftExposure OutageModel::compute_exposure(const GridModel& model,
+                                            std::span<const double> feeder_mw,
+                                            Eigen::ArrayXf zone_drifts,
+                                            std::size_t thread_count) const {
+  struct BusDrift {
+    ZoneId zone = 0;
+    float change_mw = 0;
+    float squares = 0;
+  };
+  std::vector<BusDrift> buses(model.buses.size());
   for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
-    zones[model.get_feeder_zone(feeder)].push_back({model.feeders[feeder].bus, feeder_mw[feeder]});
+    const ZoneId zone = model.get_feeder_zone(feeder);
+    const float change_mw =
+        zone_drifts[zone] * float(levels_.back().feeder_scale * feeder_mw[feeder]);
+    BusDrift& bus = buses[model.feeders[feeder].bus];
+    bus = {zone, bus.change_mw + change_mw, bus.squares + change_mw * change_mw};
   }
-  Eigen::MatrixXf zone_flows(outage_columns_.rows(), std::ssize(model.zones));
-  run_parallel_for(zones.size(), thread_count, [&](ZoneId zone) {
-    FlowVector effect = make_zero_vector();
-    sensitivities_.add_effect(zones[zone], effect);
-    zone_flows.col(zone) = effect;
-  });
-  return zone_flows.rowwise().norm();
+  std::vector<std::uint32_t> rows(outage_columns_.rows());
+  std::iota(rows.begin(), rows.end(), 0);
+  DriftExposure exposure{std::move(zone_drifts),
+                         Eigen::MatrixXf(std::ssize(rows), std::ssize(model.zones)),
+                         make_zero_vector()};
+  run_parallel_chunks(rows.size(), row_block_size, thread_count,
+                      [&, block = RowBlock()](std::size_t begin, std::size_t size) mutable {
+                        sensitivities_.compute_block({&rows[begin], size}, 1, block);
+                        RowBlock changes = RowBlock::Zero(row_block_size, std::ssize(model.zones));
+                        Eigen::Array<float, row_block_size, 1> squares =
+                            Eigen::Array<float, row_block_size, 1>::Zero();
+                        for (BusIndex bus = 0; bus < buses.size(); ++bus) {
+                          changes.col(buses[bus].zone) -= buses[bus].change_mw * block.col(bus);
+                          squares += buses[bus].squares * block.col(bus).square();
+                        }
+                        exposure.zone_changes.middleRows(Eigen::Index(begin), Eigen::Index(size)) =
+                            changes.topRows(Eigen::Index(size));
+                        exposure.feeder_squares.segment(Eigen::Index(begin), Eigen::Index(size)) =
+                            squares.head(Eigen::Index(size));
+                      });
+  return exposure;
 }
 
 /// Until here each monitored row is a fraction of the rating, and so is every quantity below.
-void OutageModel::apply_margins(const FlowVector& exposures, double margin_fraction) {
+void OutageModel::apply_margins(const BranchMargins& margins) {
   FlowVector scales = FlowVector::Ones(outage_columns_.rows());
+  std::vector<double> min_targets;
   for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
     double flow = 0;
     for (const FlowVector& flows : level_flows_) {
       flow = std::max<double>(flow, std::abs(flows[row]));
     }
-    const double margin =
-        margin_fraction * std::clamp<double>(exposures[row], 1, max_margin_factor);
-    const double target = std::max(1 - margin, flow + margin_fraction / 4);
-    const double limit = std::max(1 - margin / 2, target + margin_fraction / 4);
+    min_targets.push_back(flow + base_flow_clearance);
+    const double target = std::max<double>(1 - margins.target_margins[row], min_targets.back());
+    const double limit =
+        std::max<double>(1 - margins.limit_margins[row], min_targets.back() + base_flow_clearance);
     MonitoredBranch& monitored = monitored_[row];
     if (limit > 1) {
       base_overloads_.push_back(monitored.branch);
@@ -167,6 +209,11 @@ void OutageModel::apply_margins(const FlowVector& exposures, double margin_fract
     monitored = {monitored.branch, limit * monitored.limit_mw, static_cast<float>(target / limit)};
     scales[row] = static_cast<float>(1 / limit);
     sensitivities_.scale_row(row, 1 / limit);
+  }
+  single_targets_.resize(own_rows_.size());
+  for (const auto& [contingency, row, margin] : margins.exceptions) {
+    single_targets_[contingency].emplace_back(
+        row, scales[row] * std::max(1 - margin, float(min_targets[row])));
   }
   outage_columns_.array().colwise() *= scales.array();
   for (FlowVector& flows : level_flows_) {

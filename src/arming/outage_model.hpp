@@ -12,6 +12,7 @@
 //
 // That is exact for the DC power flow, for lines and generators alike.
 
+#include "arming/branch_margins.hpp"
 #include "arming/operating_point.hpp"
 #include "arming/settings.hpp"
 #include "arming/shed_sensitivities.hpp"
@@ -49,13 +50,17 @@ inline Loading make_loading(const FlowVector& flows, Eigen::Index index) {
 
 class OutageModel {
  public:
+  /// measured_drifts is GridSnapshot::zone_drifts.
   OutageModel(const GridModel& model, const PowerFlow& power_flow,
               std::span<const double> feeder_mw, std::vector<LoadLevel> levels,
-              const Settings& settings, std::size_t thread_count);
+              const Settings& settings, std::size_t thread_count,
+              std::span<const float> measured_drifts = {});
 
   /// A vector of monitored flows has the monitored rows of each load level in turn.
   const FlowVector& get_base_flows() const { return base_flows_; }
   const FlowVector& get_targets() const { return targets_; }
+  /// The targets for one contingency alone: lower where its outage exposes a branch to more drift.
+  FlowVector compute_single_targets(ContingencyId contingency) const;
   const MonitoredBranch& get_monitored(const Loading& loading) const {
     return monitored_[loading.flow_index % monitored_.size()];
   }
@@ -95,11 +100,10 @@ class OutageModel {
   void compute_columns(const GridModel& model, const PowerFlow& power_flow,
                        std::size_t thread_count);
 
-  /// For each row, the root sum of squares of the zones' contributions: the loads of one zone drift
-  /// together, and zones drift independently.
-  FlowVector compute_exposures(const GridModel& model, std::span<const double> feeder_mw,
-                               std::size_t thread_count) const;
-  void apply_margins(const FlowVector& exposures, double margin_fraction);
+  /// At the last load level, which is the highest.
+  DriftExposure compute_exposure(const GridModel& model, std::span<const double> feeder_mw,
+                                 Eigen::ArrayXf zone_drifts, std::size_t thread_count) const;
+  void apply_margins(const BranchMargins& margins);
 
   std::vector<LoadLevel> levels_;
   std::vector<MonitoredBranch> monitored_;
@@ -114,6 +118,8 @@ class OutageModel {
   std::vector<FlowVector> level_flows_;
   FlowVector base_flows_;
   FlowVector targets_;
+  /// By contingency: the rows and targets that differ from targets_.
+  std::vector<std::vector<std::pair<Eigen::Index, float>>> single_targets_;
   Eigen::MatrixXf outage_columns_;
 };
 

@@ -11,12 +11,12 @@ namespace {
 /// A feeder is listed if it relieves the branch by this fraction of its load.
 constexpr double min_sensitivity = 0.05;
 /// The cost of BusGroup::position.
-constexpr double nesting_weight = 1.5;
+constexpr double nesting_weight = 1;
 constexpr std::size_t max_list_size = 400;
 /// A list ends once it can relieve this multiple of the branch's limit.
 constexpr double max_relief_fraction = 1.5;
 /// The unit of a threshold, as a fraction of the branch's limit.
-constexpr double unit_fraction = 0.01;
+constexpr double unit_fraction = 0.005;
 
 }  // namespace
 

@@ -27,8 +27,8 @@ struct Settings {
   std::vector<FeederId> protected_feeders;
   /// Not shed for the time being, such as during maintenance. In ascending order.
   std::vector<FeederId> inhibited_feeders;
-  /// A shed brings each branch this far below its emergency rating.
-  double branch_margin_percent = 2;
+  /// Branch margins allow for this change of each zone's load, or the measured drift if larger.
+  double branch_margin_percent = 1.2;
   /// The part of the tolerable supply deficit that is kept in reserve.
   double balance_margin_percent = 0;
   /// A MW in the zone that is shed last costs this much more than one in the first.

@@ -24,6 +24,7 @@ class ShedProblem {
         order_(order),
         shed_(shed),
         goal_(goal),
+        targets_(goal.targets != nullptr ? *goal.targets : outages.get_targets()),
         free_mw_(compute_free_loads()),
         program_(get_costs(), free_mw_, goal.max_cost),
         taken_(shed.members) {}
@@ -52,8 +53,11 @@ class ShedProblem {
       const auto get_relief = [&](Eigen::Index group) {
         return sensitivity.get_relief(order_.groups[group].bus);
       };
+      const MonitoredBranch& monitored = outages_.get_monitored(*loading);
+      const double extra_margin_mw =
+          (monitored.target - targets_[loading->flow_index]) * monitored.limit_mw;
       add_row({Eigen::VectorXd::NullaryExpr(free_mw_.size(), get_relief),
-               sensitivity.get_excess_mw(shed_.effect), loading});
+               sensitivity.get_excess_mw(shed_.effect) + extra_margin_mw, loading});
     }
   }
 
@@ -146,7 +150,7 @@ class ShedProblem {
         flows[row.loading->flow_index] = 0;
       }
     }
-    const auto excesses = flows.cwiseAbs() - outages_.get_targets();
+    const auto excesses = flows.cwiseAbs() - targets_;
     if (flows.size() == 0 || excesses.maxCoeff() < target_tolerance) {
       return std::nullopt;
     }
@@ -237,6 +241,7 @@ class ShedProblem {
   const ShedOrder& order_;
   const Shed& shed_;
   const ShedGoal& goal_;
+  const FlowVector& targets_;
   /// By bus group: the load that is not shed yet.
   Eigen::VectorXd free_mw_;
   CoveringLp program_;

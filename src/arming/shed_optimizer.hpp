@@ -33,6 +33,8 @@ struct ShedGoal {
   bool accepts_shortfall = false;
   /// If not empty, only these zones shed.
   std::set<ZoneId> zones;
+  /// If not null, replaces OutageModel::get_targets.
+  const FlowVector* targets = nullptr;
 };
 
 /// Extends shed at the least cost until it covers the deficit and every branch is at its target.

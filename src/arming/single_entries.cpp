@@ -11,45 +11,74 @@ namespace {
 constexpr double max_cost = 1e4;
 constexpr double max_best_effort_cost = 12;
 /// Weighed in journal/feeder-order.md.
-constexpr std::array nesting_weights = {2.0, 1.0};
-constexpr double max_nesting_ratio = 1.3;
+constexpr double core_nesting_weight = 2;
+constexpr double core_share = 0.55;
+constexpr double max_nesting_ratio = 1.2;
 
-/// Trips cannot be undone, so two events shed the union of their entries. Within the zones of its
-/// optimum, an entry therefore keeps as close to the common order as max_nesting_ratio allows.
+/// The first core_share of the load of ranks in each zone. Both are in ascending order.
+std::vector<Rank> select_core(const ShedOrder& order, const std::vector<Rank>& ranks) {
+  std::map<ZoneId, double> remaining_mw;
+  for (const Rank rank : ranks) {
+    remaining_mw[order.feeders[rank].zone] += core_share * order.feeders[rank].load_mw;
+  }
+  std::vector<Rank> core;
+  for (const Rank rank : ranks) {
+    const RankedFeeder& feeder = order.feeders[rank];
+    if (remaining_mw[feeder.zone] > feeder.load_mw / 2) {
+      core.push_back(rank);
+    }
+    remaining_mw[feeder.zone] -= feeder.load_mw;
+  }
+  return core;
+}
+
+/// Trips cannot be undone, so two events shed the union of their entries, which is small only if
+/// they overlap. Within the zones of its optimum, an entry therefore starts with a core from the
+/// zone's common order, and takes the rest where it relieves most.
 void nest_entry(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
-                const Shed& initial, SingleEntry& entry) {
-  ShedGoal goal{.max_cost = max_cost};
+                ShedGoal goal, const Shed& initial, SingleEntry& entry) {
   for (const Rank rank : entry.plan.ranks) {
     goal.zones.insert(order.feeders[rank].zone);
   }
+  goal.nesting_weight = core_nesting_weight;
+  Shed shed = initial;
+  const std::vector<Rank> core =
+      select_core(order, optimize_shed(outages, order, outage, goal, shed).ranks);
+
+  goal.nesting_weight = 0;
+  shed = initial;
+  shed.add_feeders(outages, order, core);
+  const ShedPlan rest = optimize_shed(outages, order, outage, goal, shed);
+  std::vector<Rank> ranks;
+  std::ranges::merge(core, rest.ranks, std::back_inserter(ranks));
   FlowVector flows;
-  for (const double weight : nesting_weights) {
-    goal.nesting_weight = weight;
-    Shed shed = initial;
-    ShedPlan plan = optimize_shed(outages, order, outage, goal, shed);
-    if (order.compute_load_mw(plan.ranks) <= max_nesting_ratio * entry.plan.optimum_mw &&
-        !plan.has_shortfall() && !outage.find_overload(shed.effect, flows)) {
-      entry.shed = std::move(shed);
-      entry.plan.ranks = std::move(plan.ranks);
-      return;
-    }
+  if (order.compute_load_mw(ranks) <= max_nesting_ratio * entry.plan.optimum_mw &&
+      !rest.has_shortfall() && !outage.find_overload(shed.effect, flows)) {
+    entry.shed = std::move(shed);
+    entry.plan.ranks = std::move(ranks);
   }
 }
 
 /// Extends the entry's shed, and replaces its plan.
 void plan_shed(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
-               double deficit_mw, SingleEntry& entry) {
+               const FlowVector& single_targets, double deficit_mw, SingleEntry& entry) {
   const Shed initial = entry.shed;
-  entry.plan = optimize_shed(outages, order, outage, {deficit_mw, max_cost}, entry.shed);
-  if (entry.plan.has_shortfall()) {
-    entry.plan = optimize_shed(
-        outages, order, outage,
-        {.deficit_mw = deficit_mw, .max_cost = max_best_effort_cost, .accepts_shortfall = true},
-        entry.shed);
-  } else if (deficit_mw <= 0 && !entry.plan.ranks.empty()) {
-    // The balance list is in the common order already.
-    nest_entry(outages, order, outage, initial, entry);
+  // The lower targets of a single are no reason to give up on it.
+  for (const FlowVector* const targets : {&single_targets, &outages.get_targets()}) {
+    const ShedGoal goal{.deficit_mw = deficit_mw, .max_cost = max_cost, .targets = targets};
+    entry.plan = optimize_shed(outages, order, outage, goal, entry.shed);
+    if (!entry.plan.has_shortfall()) {
+      // The balance list is in the common order already.
+      if (deficit_mw <= 0 && !entry.plan.ranks.empty()) {
+        nest_entry(outages, order, outage, goal, initial, entry);
+      }
+      return;
+    }
   }
+  entry.plan = optimize_shed(
+      outages, order, outage,
+      {.deficit_mw = deficit_mw, .max_cost = max_best_effort_cost, .accepts_shortfall = true},
+      entry.shed);
 }
 
 }  // namespace
@@ -65,7 +94,8 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
   entry.shed.add_feeders(outages, order, credited_ranks);
   entry.credited_mw = order.compute_load_mw(credited_ranks);
   const Shed credited = entry.shed;
-  plan_shed(outages, order, outage, deficit_mw - entry.credited_mw, entry);
+  const FlowVector targets = outages.compute_single_targets(contingency);
+  plan_shed(outages, order, outage, targets, deficit_mw - entry.credited_mw, entry);
 
   // A gain above 1 is there for safety. If the larger shed would itself overload a branch under
   // the real flows, the gain applies to the balance alone.
@@ -73,7 +103,7 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
   if (real_outage.find_overload(entry.shed.effect, entry.flows) &&
       outages.get_gain(contingency) > 1) {
     entry.shed = credited;
-    plan_shed(outages, order, real_outage, deficit_mw - entry.credited_mw, entry);
+    plan_shed(outages, order, real_outage, targets, deficit_mw - entry.credited_mw, entry);
     real_outage.compute_flows(entry.shed.effect, entry.flows);
   }
   return entry;

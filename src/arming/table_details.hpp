@@ -64,12 +64,14 @@ struct TableDetails {
   /// The shed feeders that close at this table's activation, in ascending order. feeder_kw has
   /// their expected load.
   std::vector<FeederId> reclosing_feeders;
+  /// By zone: the measured drift, as a fraction of the load. Empty if it was not measured.
+  std::vector<float> zone_drifts;
 
   bool operator==(const TableDetails&) const = default;
   RAS_FIELDS(feeder_kw, unavailable_feeders, zone_sheddable_mw, zone_costs, generator_mw,
              open_generators, open_branches, contingencies, constraints, alarmed_cases,
              verified_case_count, balance_headroom_mw, import_mw, safe_import_limit_mw, alarms,
-             max_verified_size, reclosing_feeders)
+             max_verified_size, reclosing_feeders, zone_drifts)
 };
 
 struct ComputedTable {

@@ -74,6 +74,7 @@ Json convert_details(const TableDetails& details) {
           {"unavailable_feeders", details.unavailable_feeders},
           {"zone_sheddable_mw", details.zone_sheddable_mw},
           {"zone_costs", details.zone_costs},
+          {"zone_drifts", details.zone_drifts},
           {"generator_mw", details.generator_mw},
           {"open_generators", details.open_generators},
           {"open_branches", details.open_branches},

@@ -45,6 +45,7 @@ void TableScheduler::reserve_version(Version version) {
 }
 
 void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
+  drift_meter_.sample_telemetry(context_.telemetry, now);
   if (!context_.consensus.is_caught_up) {
     return;
   }
@@ -81,8 +82,9 @@ void TableScheduler::start_table(TimePoint now) {
 void TableScheduler::start_computation(const Slot& slot) {
   slot_ = slot;
   is_computing_table_ = true;
-  latest_snapshot_ =
-      std::make_shared<const GridSnapshot>(restorations_.take_planned_snapshot(slot.snapshot_time));
+  GridSnapshot snapshot = restorations_.take_planned_snapshot(slot.snapshot_time);
+  snapshot.zone_drifts = drift_meter_.compute_zone_drifts();
+  latest_snapshot_ = std::make_shared<const GridSnapshot>(std::move(snapshot));
   if (slot.term != 0) {
     context_.outbox.computations.push_back(make_proposal(slot));
     return;

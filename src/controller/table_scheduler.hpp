@@ -1,5 +1,6 @@
 #pragma once
 
+#include "arming/drift_meter.hpp"
 #include "controller/restoration_planner.hpp"
 
 namespace ras {
@@ -63,6 +64,7 @@ class TableScheduler {
   const EventRegistry& registry_;
   RestorationPlanner& restorations_;
   DetailsCache& details_cache_;
+  DriftMeter drift_meter_{context_.model};
   Slot slot_;
   /// The leader's table for slot_, from its computation until its proposal.
   std::optional<ComputationResult> candidate_;

@@ -22,7 +22,7 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
       if (ids.size() != 2) {
         continue;
       }
-      if (Outage(outages, {ids[0], ids[1]}).splits_grid() || random() % 20 == 0) {
+      if (Outage(outages, {ids[0], ids[1]}).splits_grid() || random() % 60 == 0) {
         insecure_pairs.insert(ids[0], ids[1]);
       } else if (random() % 3 == 0) {
         const auto weight = static_cast<std::uint32_t>(1 + random() % 15);
@@ -52,7 +52,7 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
   std::vector<SingleEntry> draw_singles() {
     std::vector<SingleEntry> singles;
     for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-      singles.push_back(compute_single_entry(outages, order, id, 0, draw_ranks(random() % 30)));
+      singles.push_back(compute_single_entry(outages, order, id, 0, draw_ranks(random() % 10)));
     }
     return singles;
   }

@@ -1,0 +1,95 @@
+#include <cmath>
+#include <functional>
+
+#include "arming/drift_meter.hpp"
+#include "arming_fixture.hpp"
+#include "common/time_units.hpp"
+
+namespace ras {
+namespace {
+
+using testing::Each;
+using testing::FloatNear;
+
+class DriftTest : public ArmingTest {
+ protected:
+  /// Adds samples for duration. get_scale takes the seconds since the first, and a feeder.
+  void add_samples(Duration duration, const std::function<double(double, FeederId)>& get_scale) {
+    for (const TimePoint end = now + duration; now < end; now += DriftMeter::sample_period) {
+      std::vector<float> feeder_mw(model.feeders.size());
+      for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
+        feeder_mw[feeder] =
+            float(model.feeders[feeder].load_mw * get_scale(to_seconds(now - start), feeder));
+      }
+      meter.add_sample(std::move(feeder_mw), now);
+    }
+  }
+
+  static double get_ramp(double time_s, FeederId /*feeder*/) { return std::exp(0.002 * time_s); }
+  static double get_constant(double /*time_s*/, FeederId /*feeder*/) { return 1; }
+
+  DriftMeter meter{model};
+  const TimePoint start = TimePoint() + 1000s;
+  TimePoint now = start;
+};
+
+TEST_F(DriftTest, ShortHistoryIsExtrapolatedToTheTableLife) {
+  EXPECT_THAT(meter.compute_zone_drifts(), testing::IsEmpty());
+  add_samples(2s, get_ramp);
+  EXPECT_THAT(meter.compute_zone_drifts(),
+              testing::AllOf(testing::SizeIs(model.zones.size()), Each(FloatNear(0.02, 0.001))));
+  add_samples(40s, get_ramp);
+  EXPECT_THAT(meter.compute_zone_drifts(), Each(FloatNear(0.02, 0.001)));
+}
+
+TEST_F(DriftTest, OscillationCountsFromPeakToPeakAndIsForgotten) {
+  add_samples(30s, [](double time_s, FeederId) { return 1 + 0.01 * std::sin(time_s); });
+  add_samples(30s, get_constant);
+  EXPECT_THAT(meter.compute_zone_drifts(), Each(FloatNear(0.02, 0.001)));
+  add_samples(40s, get_constant);
+  EXPECT_THAT(meter.compute_zone_drifts(), Each(0));
+}
+
+TEST_F(DriftTest, LoadStepsAndOpenFeedersAreNoDrift) {
+  add_samples(20s, [](double time_s, FeederId feeder) {
+    const bool is_open = time_s > 5 && time_s < 8 && feeder % 100 == 0;
+    return (is_open ? 0 : 1) * (time_s > 10 ? 1.08 : 1);
+  });
+  EXPECT_THAT(meter.compute_zone_drifts(), Each(0));
+}
+
+TEST_F(DriftTest, SteadyZoneGetsTheDriftOfTheOthers) {
+  add_samples(20s, [&](double time_s, FeederId feeder) {
+    return model.get_feeder_zone(feeder) == 0 ? 1 : get_ramp(time_s, feeder);
+  });
+  EXPECT_NEAR(meter.compute_zone_drifts().at(0), 0.02, 0.001);
+}
+
+TEST_F(DriftTest, FrozenFeedersDoNotDiluteTheDrift) {
+  TelemetryStore telemetry(model);
+  for (; now < start + 30s; now += 50ms) {
+    for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+      const double scale = feeder % 2 == 0 ? 1 : get_ramp(to_seconds(now - start), feeder);
+      telemetry.add_sample({.point = {PointKind::feeder, feeder},
+                            .value = float(scale * model.feeders[feeder].load_mw),
+                            .measured_at = now},
+                           now);
+    }
+    meter.sample_telemetry(telemetry, now);
+  }
+  EXPECT_THAT(meter.compute_zone_drifts(), Each(FloatNear(0.02, 0.001)));
+}
+
+TEST_F(DriftTest, SettingIsAFloorUnderTheMeasuredDrift) {
+  const ComputedTable unmeasured = compute();
+  const ContingencyId line = find_largest_line(unmeasured);
+  snapshot.zone_drifts.assign(model.zones.size(), 0.005F);
+  EXPECT_TRUE(compute().table == unmeasured.table);
+  settings.branch_margin_percent = 0.1;
+  EXPECT_LT(get_entry_mw(compute(), {line}), get_entry_mw(unmeasured, {line}));
+  snapshot.zone_drifts.assign(model.zones.size(), 0.025F);
+  EXPECT_GT(get_entry_mw(compute(), {line}), get_entry_mw(unmeasured, {line}));
+}
+
+}  // namespace
+}  // namespace ras

@@ -214,7 +214,8 @@ int main(int argc, char** argv) {
   std::size_t thread_count = 4;
   CLI::App app("Solves every triple that a table does not alarm.", "triple-check");
   app.add_option("grid", grid_file, "Grid file (JSON)")->required();
-  app.add_option("--load-scale", load_scale, "Load relative to nominal")->check(CLI::Range(0.1, 2.0));
+  app.add_option("--load-scale", load_scale, "Load relative to nominal")
+      ->check(CLI::Range(0.1, 2.0));
   app.add_option("--gain-scale", gain_scale, "The setting gain_scale")->check(CLI::Range(0.1, 3.0));
   app.add_flag("--default", is_default, "Check the local default at that load");
   app.add_option("--threads", thread_count, "Threads")->check(CLI::Range(1, 256));
@@ -227,8 +228,8 @@ int main(int argc, char** argv) {
     const ras::ComputedTable computed =
         is_default ? ras::compute_default_table(model, settings, thread_count)
                    : ras::compute_table(model, snapshot, settings, {.thread_count = thread_count});
-    const ras::Totals totals =
-        ras::check_triples(model, ras::make_operating_point(model, snapshot), computed, thread_count);
+    const ras::Totals totals = ras::check_triples(model, ras::make_operating_point(model, snapshot),
+                                                  computed, thread_count);
     fmt::print("{} triples, {} alarmed, {} overloaded and not alarmed; highest loading {:.2f}%\n",
                totals.triple_count, totals.alarmed_count, totals.overload_count,
                100 * totals.max_loading);

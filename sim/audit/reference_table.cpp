@@ -18,6 +18,11 @@ ReferenceTable::ReferenceTable(const json& table)
   if (table.at("format_version") != 1) {
     throw InputError("format_version is {}, but must be 1", table.at("format_version").dump());
   }
+  if (const auto& details = table.at("details"); details.contains("cascade_limits")) {
+    details.at("cascade_limits").at("loss_kw").get_to(cascade_losses_kw_);
+    details.at("cascade_limits").at("response_permille").get_to(response_permilles_);
+    details.at("cascade_limits").at("max_total_kw").get_to(max_cascade_totals_kw_);
+  }
   if (table.contains("snapshot_time_us")) {
     snapshot_time_ = read_time(table, "snapshot_time_us");
   }
@@ -98,10 +103,27 @@ double ReferenceTable::get_feeder_mw(FeederId feeder) const {
   return static_cast<double>(feeder_kw_.at(feeder)) / 1000;
 }
 
+bool ReferenceTable::exceeds_cascade_limit(const ContingencySet& contingencies) const {
+  int loss_count = 0;
+  std::int64_t total_kw = 0;
+  std::int64_t total_permille = 0;
+  for (const ContingencyId id : contingencies) {
+    if (id < cascade_losses_kw_.size()) {
+      loss_count += cascade_losses_kw_[id] + response_permilles_.at(id) > 0 ? 1 : 0;
+      total_kw += cascade_losses_kw_[id];
+      total_permille += response_permilles_.at(id);
+    }
+  }
+  const std::int64_t index = total_permille / 50;
+  return loss_count >= 4 &&
+         (index >= std::ssize(max_cascade_totals_kw_) || total_kw > max_cascade_totals_kw_[index]);
+}
+
 bool ReferenceTable::is_alarmed(const ContingencySet& contingencies) const {
-  return std::ranges::any_of(alarmed_cases_, [&](const ContingencySet& alarmed_case) {
-    return std::ranges::includes(contingencies, alarmed_case);
-  });
+  return exceeds_cascade_limit(contingencies) ||
+         std::ranges::any_of(alarmed_cases_, [&](const ContingencySet& alarmed_case) {
+           return std::ranges::includes(contingencies, alarmed_case);
+         });
 }
 
 }  // namespace ras::sim

@@ -44,6 +44,7 @@ class ReferenceTable {
   };
 
   std::int64_t compute_balance_level(const ContingencySet& armed) const;
+  bool exceeds_cascade_limit(const ContingencySet& contingencies) const;
 
   std::int64_t balance_headroom_;
   std::vector<std::int64_t> segment_sizes_;
@@ -52,6 +53,9 @@ class ReferenceTable {
   std::vector<Constraint> constraints_;
   std::vector<std::int64_t> feeder_kw_;
   std::vector<ContingencySet> alarmed_cases_;
+  std::vector<std::int64_t> cascade_losses_kw_;
+  std::vector<std::int64_t> response_permilles_;
+  std::vector<std::int64_t> max_cascade_totals_kw_;
   std::optional<std::string> digest_;
   std::optional<TimePoint> snapshot_time_;
 };

@@ -1,5 +1,6 @@
 #include "arming/balance_constraint.hpp"
 
+#include <cmath>
 #include <numeric>
 
 #include "arming/snapshot_estimation.hpp"
@@ -11,9 +12,7 @@ namespace {
 constexpr double full_headroom_drop_hz = 0.02;
 constexpr double no_headroom_drop_hz = 0.1;
 constexpr double stage_margin_hz = 0.03;
-/// The search for a safe total shrinks it by this factor, down to the minimum.
-constexpr double search_factor = 0.85;
-constexpr double min_total_mw = 1;
+constexpr int bisection_step_count = 8;
 /// After this many checks of triples, a pair with a doubtful triple is alarmed.
 constexpr std::size_t max_check_count = 2000;
 
@@ -23,8 +22,8 @@ double compute_allowed_drop_hz(const FrequencyModel& frequency, double frequency
   return std::min(frequency_hz, frequency.nominal_hz) - floor_hz;
 }
 
-double sum_three_largest(const std::vector<double>& values) {
-  std::array<double, ContingencySet::max_size> largest{};
+double sum_largest(const std::vector<double>& values, std::size_t count) {
+  std::vector<double> largest(count);
   std::ranges::partial_sort_copy(values, largest, std::greater{});
   return std::reduce(largest.begin(), largest.end());
 }
@@ -68,6 +67,25 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
       real_losses_mw_[id] = std::max(real_losses_mw_[id], level.losses_mw[id] / level.feeder_scale);
     }
   }
+  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
+    // Above the headroom, a loss that is not armed is alarmed by itself.
+    const bool is_unshed =
+        settings.modes[id] != ContingencyMode::armed && losses_mw_[id] <= headroom_mw_;
+    undersheds_mw_.push_back(std::max(0.0, real_losses_mw_[id] - (is_unshed ? 0 : losses_mw_[id])));
+  }
+  compute_response_shares();
+}
+
+void BalanceConstraint::compute_response_shares() {
+  const FrequencyResponse intact = compute_response(levels_.front(), {}, 0);
+  const auto get_share = [](double rest, double total) { return total > 0 ? 1 - rest / total : 0; };
+  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
+    const FrequencyResponse rest = model_.contingencies[id].kind == ContingencyKind::line
+                                       ? intact
+                                       : compute_response(levels_.front(), std::array{id}, 0);
+    inertia_shares_.push_back(get_share(rest.inertia_mw_s_per_hz, intact.inertia_mw_s_per_hz));
+    governor_shares_.push_back(get_share(rest.governor_mw_per_hz, intact.governor_mw_per_hz));
+  }
 }
 
 double BalanceConstraint::compute_effective_loss_mw(const Level& level,
@@ -89,7 +107,7 @@ double BalanceConstraint::compute_effective_loss_mw(const Level& level,
 }
 
 double BalanceConstraint::compute_max_deficit_mw() const {
-  return std::max(0.0, sum_three_largest(losses_mw_) - headroom_mw_);
+  return std::max(0.0, sum_largest(losses_mw_, ContingencySet::max_size) - headroom_mw_);
 }
 
 FrequencyResponse BalanceConstraint::compute_response(const Level& level,
@@ -123,31 +141,48 @@ bool BalanceConstraint::is_secure(const ContingencySet& contingencies, double sh
          });
 }
 
-double BalanceConstraint::compute_safe_total_mw(double sheddable_mw) const {
-  // The worst case loses the three units with the most inertia, and has the lowest gains.
-  std::vector<ContingencyId> units;
-  std::vector<double> undersheds_mw;
-  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
-    if (model_.contingencies[id].kind == ContingencyKind::generator) {
-      units.push_back(id);
-    }
-    undersheds_mw.push_back(std::max(0.0, real_losses_mw_[id] - losses_mw_[id]));
+double BalanceConstraint::compute_safe_total_mw(const WorstCase& worst, double max_total_mw) const {
+  const auto is_safe = [&](double total_mw) {
+    return std::ranges::all_of(levels_, [&](const Level& level) {
+      const double shed_mw =
+          level.feeder_scale * std::max(0.0, total_mw - headroom_mw_ - worst.undershed_mw);
+      FrequencyResponse response = compute_response(level, {}, shed_mw);
+      response.inertia_mw_s_per_hz *= 1 - worst.inertia_share;
+      response.governor_mw_per_hz *= std::max(0.0, 1 - worst.governor_share);
+      return response.inertia_mw_s_per_hz > 0 &&
+             compute_max_drop_hz(response, level.feeder_scale * total_mw, shed_mw, shed_delay) <=
+                 max_drop_hz_;
+    });
+  };
+  if (is_safe(max_total_mw)) {
+    return max_total_mw;
   }
-  std::ranges::stable_sort(units, std::greater{}, [&](ContingencyId id) {
-    return model_.generators[model_.contingencies[id].element].inertia_mw_s;
-  });
-  units.resize(std::min(units.size(), ContingencySet::max_size));
-  const double unshed_mw = headroom_mw_ + sum_three_largest(undersheds_mw);
+  double safe_mw = 0;
+  for (int step = 1; step <= bisection_step_count; ++step) {
+    const double total_mw = safe_mw + std::ldexp(max_total_mw, -step);
+    safe_mw = is_safe(total_mw) ? total_mw : safe_mw;
+  }
+  return safe_mw;
+}
 
-  double total_mw = headroom_mw_ + sheddable_mw;
-  for (const Level& level : levels_) {
-    const double scale = level.feeder_scale;
-    while (total_mw > 0 && compute_drop_hz(level, units, scale * total_mw,
-                                           scale * (total_mw - unshed_mw)) > max_drop_hz_) {
-      total_mw = total_mw > min_total_mw ? total_mw * search_factor : 0;
-    }
+CascadeLimits BalanceConstraint::compute_cascade_limits(double sheddable_mw) const {
+  CascadeLimits limits;
+  std::uint32_t permille_sum = 0;
+  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
+    const double share = std::max(inertia_shares_[id], governor_shares_[id]);
+    limits.loss_kw.push_back(static_cast<std::uint32_t>(std::ceil(1000 * real_losses_mw_[id])));
+    limits.response_permille.push_back(static_cast<std::uint32_t>(std::ceil(1000 * share)));
+    permille_sum += limits.response_permille.back();
   }
-  return total_mw;
+  const double undershed_mw = std::reduce(undersheds_mw_.begin(), undersheds_mw_.end());
+  double total_mw = headroom_mw_ + sheddable_mw;
+  for (std::uint32_t permille = 0; permille <= permille_sum && total_mw > 0;
+       permille += CascadeLimits::step_permille) {
+    const double share = (permille + CascadeLimits::step_permille) / 1000.0;
+    total_mw = compute_safe_total_mw({share, share, undershed_mw}, total_mw);
+    limits.max_total_kw.push_back(static_cast<std::uint64_t>(1000 * total_mw));
+  }
+  return limits;
 }
 
 std::vector<ContingencySet> BalanceConstraint::list_insecure_cases(double sheddable_mw) const {
@@ -180,7 +215,10 @@ std::vector<ContingencySet> BalanceConstraint::list_insecure_cases(double shedda
       }
     }
   };
-  search(search, {}, 0, compute_safe_total_mw(sheddable_mw));
+  constexpr std::size_t size = ContingencySet::max_size;
+  const WorstCase worst = {sum_largest(inertia_shares_, size), sum_largest(governor_shares_, size),
+                           sum_largest(undersheds_mw_, size)};
+  search(search, {}, 0, compute_safe_total_mw(worst, headroom_mw_ + sheddable_mw));
   std::ranges::sort(insecure_cases);
   return insecure_cases;
 }

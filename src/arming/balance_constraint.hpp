@@ -30,6 +30,8 @@ class BalanceConstraint {
   /// The sets whose deficit exceeds sheddable_mw, or whose frequency falls to the first
   /// under-frequency stage in spite of the shed, in ascending order. Supersets are left out.
   std::vector<ContingencySet> list_insecure_cases(double sheddable_mw) const;
+  /// The same for larger sets, as limits on their total loss.
+  CascadeLimits compute_cascade_limits(double sheddable_mw) const;
 
  private:
   struct Level {
@@ -39,6 +41,14 @@ class BalanceConstraint {
     std::vector<double> losses_mw;
   };
 
+  /// Bounds on the sums over a set of losses.
+  struct WorstCase {
+    double inertia_share = 0;
+    double governor_share = 0;
+    double undershed_mw = 0;
+  };
+
+  void compute_response_shares();
   FrequencyResponse compute_response(const Level& level, std::span<const ContingencyId> lost,
                                      double shed_mw) const;
   /// The loss that the rule must assume for the contingency alone to be secure.
@@ -46,8 +56,8 @@ class BalanceConstraint {
   double compute_drop_hz(const Level& level, std::span<const ContingencyId> lost, double loss_mw,
                          double shed_mw) const;
   bool is_secure(const ContingencySet& contingencies, double sheddable_mw) const;
-  /// A total below which any three of the losses are secure.
-  double compute_safe_total_mw(double sheddable_mw) const;
+  /// A total of up to max_total_mw, below which any set of losses within worst is secure.
+  double compute_safe_total_mw(const WorstCase& worst, double max_total_mw) const;
 
   const GridModel& model_;
   const OperatingPoint& point_;
@@ -58,6 +68,11 @@ class BalanceConstraint {
   std::vector<double> losses_mw_;
   /// By contingency: the largest over the levels, with no gain.
   std::vector<double> real_losses_mw_;
+  /// By contingency: the fractions of the grid's inertia and governor response that it removes.
+  std::vector<double> inertia_shares_;
+  std::vector<double> governor_shares_;
+  /// By contingency: the part of its loss that the rule does not count.
+  std::vector<double> undersheds_mw_;
 };
 
 }  // namespace ras

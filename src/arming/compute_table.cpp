@@ -54,6 +54,7 @@ class TableCalculation {
     ComputedTable computed;
     export_table(draft, computed);
     describe_state(computed.details);
+    computed.details.cascade_limits = balance.compute_cascade_limits(order.available_mw);
     report_table(model_, settings_, solution_, draft, summary, computed.details);
     return computed;
   }

@@ -34,6 +34,23 @@ double get_total_mw(const TableDetails& details, std::span<const FeederId> feede
   return static_cast<double>(total_kw) / 1000;
 }
 
+bool CascadeLimits::is_exceeded(std::span<const ContingencyId> contingencies) const {
+  std::size_t loss_count = 0;
+  std::uint64_t total_kw = 0;
+  std::uint64_t total_permille = 0;
+  for (const ContingencyId id : std::set(contingencies.begin(), contingencies.end())) {
+    if (id < loss_kw.size() && (loss_kw[id] > 0 || response_permille.at(id) > 0)) {
+      ++loss_count;
+      total_kw += loss_kw[id];
+      total_permille += response_permille.at(id);
+    }
+  }
+  // Lines do not affect the frequency, so alarmed_cases covers every set with fewer losses.
+  const std::size_t index = total_permille / step_permille;
+  return loss_count > ContingencySet::max_size &&
+         (index >= max_total_kw.size() || total_kw > max_total_kw[index]);
+}
+
 Assurance get_assurance(const TableDetails& details, std::span<const ContingencyId> contingencies) {
   if (is_alarmed(details, contingencies)) {
     return Assurance::alarmed;
@@ -43,9 +60,10 @@ Assurance get_assurance(const TableDetails& details, std::span<const Contingency
 }
 
 bool is_alarmed(const TableDetails& details, std::span<const ContingencyId> contingencies) {
-  return std::ranges::any_of(
-      details.alarmed_cases.list_cases(),
-      [&](const ContingencySet& alarmed) { return alarmed.is_subset_of(contingencies); });
+  return details.cascade_limits.is_exceeded(contingencies) ||
+         std::ranges::any_of(
+             details.alarmed_cases.list_cases(),
+             [&](const ContingencySet& alarmed) { return alarmed.is_subset_of(contingencies); });
 }
 
 }  // namespace ras

@@ -31,6 +31,23 @@ struct ConstraintDetails {
   RAS_FIELDS(branches)
 };
 
+/// Within these, a set of four or more keeps the frequency above the first under-frequency stage.
+struct CascadeLimits {
+  static constexpr std::uint32_t step_permille = 50;
+
+  /// By contingency: the supply that it removes, with no gain.
+  std::vector<std::uint32_t> loss_kw;
+  /// By contingency: the larger of its shares of the grid's inertia and governor response.
+  std::vector<std::uint32_t> response_permille;
+  /// The largest safe total loss, by the total response_permille in whole steps.
+  std::vector<std::uint64_t> max_total_kw;
+
+  bool is_exceeded(std::span<const ContingencyId> contingencies) const;
+
+  bool operator==(const CascadeLimits&) const = default;
+  RAS_FIELDS(loss_kw, response_permille, max_total_kw)
+};
+
 /// The part of a table that only controllers hold. Encode it with encode_table_details, which
 /// compresses it.
 struct TableDetails {
@@ -66,12 +83,13 @@ struct TableDetails {
   std::vector<FeederId> reclosing_feeders;
   /// By zone: the measured drift, as a fraction of the load. Empty if it was not measured.
   std::vector<float> zone_drifts;
+  CascadeLimits cascade_limits;
 
   bool operator==(const TableDetails&) const = default;
   RAS_FIELDS(feeder_kw, unavailable_feeders, zone_sheddable_mw, zone_costs, generator_mw,
              open_generators, open_branches, contingencies, constraints, alarmed_cases,
              verified_case_count, balance_headroom_mw, import_mw, safe_import_limit_mw, alarms,
-             max_verified_size, reclosing_feeders, zone_drifts)
+             max_verified_size, reclosing_feeders, zone_drifts, cascade_limits)
 };
 
 struct ComputedTable {
@@ -99,7 +117,7 @@ inline constexpr std::array<std::string_view, 3> assurance_names = {"verified", 
 
 Assurance get_assurance(const TableDetails& details, std::span<const ContingencyId> contingencies);
 
-/// Whether the contingencies contain one of the alarmed cases.
+/// Whether the contingencies contain one of the alarmed cases, or exceed the cascade limits.
 bool is_alarmed(const TableDetails& details, std::span<const ContingencyId> contingencies);
 
 }  // namespace ras

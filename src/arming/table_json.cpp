@@ -13,6 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BalanceCredit, segment, amount)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ContingencyDetails, flow_mw, required_mw, armed_mw, shortfall_mw,
                                    feeder_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConstraintDetails, branches)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CascadeLimits, loss_kw, response_permille, max_total_kw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExplainedFeeder, feeder, load_mw, constraint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExplainedZone, zone, load_mw, feeders)
 
@@ -81,6 +82,7 @@ Json convert_details(const TableDetails& details) {
           {"contingencies", details.contingencies},
           {"constraints", details.constraints},
           {"alarmed_cases", details.alarmed_cases.list_cases()},
+          {"cascade_limits", details.cascade_limits},
           {"max_verified_size", details.max_verified_size},
           {"verified_case_count", details.verified_case_count},
           {"balance_headroom_mw", details.balance_headroom_mw},

@@ -134,6 +134,32 @@ TEST_F(AssuranceTest, VouchesOnlyForTheSizesThatWereVerified) {
   EXPECT_EQ(get_assurance(singles, Contingencies{4, 9}), Assurance::unverified);
 }
 
+TEST_F(AssuranceTest, AlarmsEveryCascadeThatReachesTheFirstUnderfrequencyStage) {
+  const ComputedTable computed = compute();
+  Contingencies losses;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (model.contingencies[id].kind != ContingencyKind::line) {
+      losses.push_back(id);
+    }
+  }
+  std::mt19937 random(1);
+  std::size_t insecure_count = 0;
+  std::size_t unalarmed_count = 0;
+  for (std::size_t trial = 0; trial < 500; ++trial) {
+    std::ranges::shuffle(losses, random);
+    const Contingencies ids(losses.begin(),
+                            losses.begin() + 4 + std::ptrdiff_t(trial % (losses.size() - 3)));
+    const bool is_insecure = assess_entry(model, computed.details, ids, list_entry(computed, ids))
+                                 .reaches_underfrequency_stage;
+    const bool is_set_alarmed = is_alarmed(computed.details, ids);
+    EXPECT_TRUE(is_set_alarmed || !is_insecure) << testing::PrintToString(ids);
+    insecure_count += is_insecure ? 1 : 0;
+    unalarmed_count += is_set_alarmed ? 0 : 1;
+  }
+  EXPECT_GT(insecure_count, 0);
+  EXPECT_GT(unalarmed_count, 0);
+}
+
 TEST_F(AssuranceTest, VerifiesSetsWithADisarmedMemberThatNeedsNoShedAlone) {
   snapshot = make_nominal_snapshot(model, 0.85);
   const TableDetails armed = compute().details;

@@ -66,8 +66,19 @@ class Table:
         selected = [feeders[level > thresholds] for (feeders, thresholds), level in lists]
         return np.unique(np.concatenate(selected))
 
+    def _exceeds_cascade_limit(self, contingencies):
+        limits = self.details["cascade_limits"]
+        losses = np.array([limits["loss_kw"], limits["response_permille"]]).T[
+            list(set(contingencies))
+        ]
+        total_kw, total_permille = losses.sum(axis=0)
+        index, totals_kw = total_permille // 50, limits["max_total_kw"]
+        return losses.any(axis=1).sum() >= 4 and (
+            index >= len(totals_kw) or total_kw > totals_kw[index]
+        )
+
     def is_alarmed(self, contingencies):
-        return any(
+        return (len(contingencies) > 3 and bool(self._exceeds_cascade_limit(contingencies))) or any(
             frozenset(subset) in self.alarmed_cases
             for size in range(self.max_alarmed_size + 1)
             for subset in combinations(contingencies, size)

@@ -133,7 +133,8 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   }
   registry_.advance(now);
   coverage_.advance(now);
-  if (coverage_.should_abdicate(now)) {
+  if (coverage_.should_abdicate(now) ||
+      (controller_count_ > 1 && scheduler_.is_computation_stalled(now))) {
     raft_.abdicate();
   }
   scheduler_.advance(coverage_.is_sufficient() && clock_.is_confirmed(), now);

@@ -2,7 +2,7 @@
 
 #include "arming/entry_physics.hpp"
 #include "arming/makeup.hpp"
-#include "controller/makeup_surplus.hpp"
+#include "controller/makeup_need.hpp"
 #include "history/feeder_set.hpp"
 #include "protocol/timing.hpp"
 #include "table/episode_entry.hpp"
@@ -183,18 +183,14 @@ bool MakeupPlanner::may_plan(std::span<const EventPointer> episode, TimePoint no
       context_.state.get_orders().restorations,
       [&](const auto& restoration) { return restoration.second > latest.record.detected_at; });
   const auto known = registry_.get_log().get_events();
-  // The local default has a margin of its own, and no measured loads to match.
   return age >= timing::event_life && age < planning_window && !was_restored && !known.empty() &&
-         known.back().id == latest.record.id && latest.entry.table.version != default_version &&
+         known.back().id == latest.record.id && uses_real_version(episode) &&
          context_.get_history().find_table(latest.entry.table) != nullptr;
 }
 
 FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> episode,
                                                  const EpisodeSummary& summary, TimePoint now) {
   const TimePoint expired_at = summary.events.back().detected_at + timing::event_life;
-  std::vector<FeederId> unresolved =
-      subtract_feeders(unite_feeders(summary.prefix_entries.back().feeders, summary.makeup_feeders),
-                       unite_feeders(summary.tripped_feeders, summary.excluded_feeders));
   const auto trips = collect_episode_trips(episode);
   // Flows are comparable only if all were measured after the last breaker has moved, whether
   // the scheme moved it or not.
@@ -208,10 +204,7 @@ FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> e
   }
   FailedTargets failed;
   std::vector<FeederId> suspects;
-  for (const FeederId feeder : unresolved) {
-    if (context_.is_shown_open(feeder, summary.table.snapshot_time)) {
-      continue;
-    }
+  for (const FeederId feeder : list_unresolved_targets(context_, summary)) {
     const auto order = order_expiries.find(feeder);
     const TimePoint deadline =
         order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "controller/makeup_surplus.hpp"
+#include "controller/makeup_need.hpp"
 #include "history/feeder_set.hpp"
 #include "protocol/timing.hpp"
 

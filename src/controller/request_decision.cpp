@@ -4,6 +4,7 @@
 
 #include "arming/makeup.hpp"
 #include "common/errors.hpp"
+#include "controller/makeup_need.hpp"
 #include "history/feeder_set.hpp"
 #include "protocol/timing.hpp"
 
@@ -14,10 +15,11 @@ constexpr std::size_t max_name_size = 256;
 constexpr std::size_t max_comment_size = 2048;
 /// The substations report on a test well within this time of its detection.
 constexpr Duration test_duration = 500ms;
-/// By then every target of an event has its final status, a first make-up has been ordered, and
-/// the next snapshot covers the event.
+/// By then every target of an event has its final status, and the next snapshot covers the event.
 constexpr Duration restoration_delay = 1s;
 static_assert(restoration_delay > timing::settling_time);
+/// A restoration ends the make-up, so it waits this long for evidence about unresolved targets.
+constexpr Duration evidence_timeout = 3s;
 
 void check_text(std::string_view field, const std::string& text, std::size_t min_size,
                 std::size_t max_size) {
@@ -69,6 +71,12 @@ CommandResult decide_restoration(const ControllerContext& context, const EventRe
   if (std::ranges::any_of(context.state.get_orders().trips,
                           [&](const TripOrder& order) { return now < order.expires_at; })) {
     return refuse("a make-up or a manual shed is still being carried out");
+  }
+  for (const auto& episode : context.get_history().get_episodes(1)) {
+    if (now < episode.back()->record.detected_at + evidence_timeout && uses_real_version(episode) &&
+        !list_unresolved_targets(context, summarize_episode(episode)).empty()) {
+      return refuse("the episode is open: some targets have not opened, and may need a make-up");
+    }
   }
   CommandResult result{.feeders = context.state.get_ledger().get_shed_feeders()};
   std::erase_if(result.feeders, [&](FeederId feeder) {

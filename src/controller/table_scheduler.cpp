@@ -17,6 +17,8 @@ constexpr Duration min_snapshot_lead = 600ms;
 constexpr Duration proposal_lead = 1100ms;
 /// A snapshot can fall in the middle of a change, which shows once more samples have arrived.
 constexpr Duration min_review_delay = 100ms;
+/// Leaves time for an election and a new leader's table within the life of the previous one.
+constexpr Duration min_stall_time = 2500ms;
 /// Two snapshots further apart than this are not of the same grid.
 constexpr Duration max_comparable_skew = 200ms;
 /// An event between two controllers' snapshots makes them differ once.
@@ -163,6 +165,7 @@ void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
   is_computing_table_ = false;
   computation_time_ = now - slot_.snapshot_time;
   if (result.command) {
+    leader_computation_time_ = computation_time_;
     candidate_ = std::move(result);
     review_candidate(now);
   } else {
@@ -172,6 +175,11 @@ void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
 
 bool TableScheduler::is_leading_slot() const {
   return context_.consensus.is_ready_leader && context_.consensus.term == slot_.term;
+}
+
+bool TableScheduler::is_computation_stalled(TimePoint now) const {
+  return is_computing_table_ && is_leading_slot() && leader_computation_time_ &&
+         now - slot_.snapshot_time > std::max(min_stall_time, 4 * *leader_computation_time_);
 }
 
 bool TableScheduler::can_recompute(TimePoint now) const {

@@ -35,6 +35,9 @@ class TableScheduler {
   /// Null until a table has been computed.
   std::shared_ptr<const GridSnapshot> get_latest_snapshot() const { return latest_snapshot_; }
   Duration get_computation_time() const { return computation_time_; }
+  /// Whether this leader's table is taking so much longer than its last one that a peer should take
+  /// over. With no last one there is no verdict: on a large grid every leader may be that slow.
+  bool is_computation_stalled(TimePoint now) const;
 
  private:
   struct Slot {
@@ -76,6 +79,7 @@ class TableScheduler {
   Version highest_version_ = 0;
   std::shared_ptr<const GridSnapshot> latest_snapshot_;
   Duration computation_time_{};
+  std::optional<Duration> leader_computation_time_;
   std::optional<SlotDetails> newest_;
   std::optional<SlotDetails> own_;
   std::string difference_;

@@ -61,7 +61,7 @@ LogSegment Log::make_segment(std::optional<LogIndex> previous_index) const {
     const LogIndex index = std::min(*previous_index, get_last().index);
     segment.previous = {*find_term(index), index};
   } else {
-    segment.snapshot = *snapshot_->data;
+    segment.snapshot = std::const_pointer_cast<Bytes>(snapshot_->data);
   }
   std::size_t size = 0;
   for (LogIndex index = segment.previous.index + 1;
@@ -85,7 +85,7 @@ std::optional<LogIndex> Log::merge_segment(LogSegment segment) {
     }
     truncate_after(commit_index_);
     entries_.clear();
-    snapshot_ = {segment.previous, share_bytes(std::move(*segment.snapshot))};
+    snapshot_ = {segment.previous, std::move(segment.snapshot)};
     commit_index_ = index;
   }
   for (SegmentEntry& entry : segment.entries) {

@@ -61,7 +61,8 @@ struct LogSegment {
   LogPosition source_last;
   LogPosition previous;
   /// The state at `previous`, if the sender no longer has the entries that the recipient lacks.
-  std::optional<Bytes> snapshot;
+  /// Not const, so that it can be decoded; a sender's is shared with its log, and never modified.
+  std::shared_ptr<Bytes> snapshot;
   std::vector<SegmentEntry> entries;
 
   RAS_FIELDS(request_id, term, source_last, previous, snapshot, entries)

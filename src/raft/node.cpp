@@ -49,7 +49,11 @@ struct Node::State {
       if (!segment) {
         break;
       }
-      stream.push_message(encode(*segment));
+      // A snapshot has tens of megabytes, which a growing buffer would copy again.
+      Bytes encoded;
+      encoded.reserve(segment->snapshot ? segment->snapshot->size() + 2 * max_entry_size : 0);
+      append_encoded(encoded, *segment);
+      stream.push_message(std::move(encoded));
     }
   }
 

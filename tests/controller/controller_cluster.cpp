@@ -126,6 +126,9 @@ void ControllerCluster::run_controller(std::uint32_t index) {
     node.record.answers[answer.request_id] = answer.result;
   }
   std::ranges::copy(output.milestones, std::back_inserter(node.record.milestones));
+  if (node.is_starved) {
+    output.computations.clear();
+  }
   for (const Computation& computation : output.computations) {
     node.controller->handle_computation_result(computation.run(1), monotonic_);
   }

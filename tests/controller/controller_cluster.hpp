@@ -53,6 +53,8 @@ class ControllerCluster : public testing::Test {
     bool is_cut_from_peers = false;
     bool is_cut_from_field = false;
     bool is_disk_full = false;
+    /// Its computations never finish.
+    bool is_starved = false;
   };
 
   ControllerCluster();

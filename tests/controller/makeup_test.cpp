@@ -1,3 +1,4 @@
+#include "controller/makeup_need.hpp"
 #include "history/feeder_set.hpp"
 #include "table/entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
@@ -207,6 +208,29 @@ TEST_F(UncommittedMakeup, IsReducedByTheLoadOfTheTargetsThatOpen) {
   EXPECT_NEAR(get_total_mw(details, std::vector(ordered.begin(), ordered.end())),
               get_total_mw(details, std::span(slow_feeders).subspan(6)),
               0.25 * get_total_mw(details, slow_feeders));
+}
+
+TEST_F(Makeup, RestorationWaitsUpTo3SecondsForAnUnresolvedTarget) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  for (const FeederId feeder : silenced) {
+    grid.set_feeder_closed(feeder, false);
+  }
+  run_for(1500ms);
+  EXPECT_EQ(execute(0, RestoreFeeders{}).status, CommandStatus::refused);
+  run_for(1500ms);
+  EXPECT_EQ(execute(0, RestoreFeeders{}).status, CommandResult{}.status);
+}
+
+TEST(UsesRealVersion, InferredPinNeedsATripFromItsVersion) {
+  StoredEvent event{.record = {.is_pin_inferred = true}, .entry = {.table = {.version = 7}}};
+  const auto check_event = [&] {
+    return uses_real_version(std::array{std::make_shared<const StoredEvent>(event)});
+  };
+  event.trips.push_back({{.version = default_version}});
+  EXPECT_FALSE(check_event());
+  event.trips.push_back({{.feeder = 1, .version = 7}});
+  EXPECT_TRUE(check_event());
 }
 
 TEST_F(Makeup, IsRecomputedAfterALaterEvent) {

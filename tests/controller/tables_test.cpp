@@ -78,6 +78,14 @@ TEST_F(Tables, LeaderThatHearsNoTelemetryYields) {
   EXPECT_LT(get_now() - get_newest_id().snapshot_time, timing::table_period + 100ms);
 }
 
+TEST_F(Tables, LeaderWhoseComputationStallsYieldsBeforeItsTableExpires) {
+  run_until_armed();
+  const TableId last = get_newest_id();
+  nodes[get_leader()].is_starved = true;
+  run_until([&] { return get_history().find_active_table(get_now())->image.id > last; });
+  EXPECT_LT(get_now(), last.snapshot_time + timing::table_life);
+}
+
 TEST_F(Tables, SubstationsDegradedByAnOutageOfTheControllersAreArmedAgain) {
   const Heartbeat degraded{.alarm_mask = 1U << static_cast<unsigned>(FieldAlarm::degraded)};
   const auto send_degraded = [&] {

@@ -1,8 +1,31 @@
-#include "controller/makeup_surplus.hpp"
+#include "controller/makeup_need.hpp"
 
-#include "controller/event_summary.hpp"
+#include "history/feeder_set.hpp"
 
 namespace ras {
+
+bool uses_real_version(std::span<const EventPointer> episode) {
+  const Version version = episode.back()->entry.table.version;
+  const auto has_trip = [&](const EventPointer& event) {
+    return std::ranges::any_of(event->trips, [&](const StoredTrip& stored) {
+      return !stored.is_inferred && stored.trip.version == version;
+    });
+  };
+  // A controller can infer a pin from a version that was committed and never reached the field.
+  return version != default_version &&
+         (!episode.front()->record.is_pin_inferred || std::ranges::any_of(episode, has_trip));
+}
+
+std::vector<FeederId> list_unresolved_targets(const ControllerContext& context,
+                                              const EpisodeSummary& summary) {
+  std::vector<FeederId> unresolved =
+      subtract_feeders(unite_feeders(summary.prefix_entries.back().feeders, summary.makeup_feeders),
+                       unite_feeders(summary.tripped_feeders, summary.excluded_feeders));
+  std::erase_if(unresolved, [&](FeederId feeder) {
+    return context.is_shown_open(feeder, summary.table.snapshot_time);
+  });
+  return unresolved;
+}
 
 std::vector<FeederId> find_surplus_feeders(const ControllerContext& context,
                                            const TripOrder& order) {

@@ -3,73 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include "arming/table_json.hpp"
+#include "sim/deterministic/expected_record.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
-
-/// The record as a node corrects it that knows the tables up to the newest table.
-EventRecord correct_record(const Trace& trace, EventRecord record, const TableId& newest_table) {
-  for (const auto& [id, table] : trace.tables) {
-    const Duration age = record.detected_at - table.header.activation_time;
-    if (id > newest_table || id.version == default_version || !table.holder_mask_at_release ||
-        age < 0s) {
-      continue;
-    }
-    if (record.pin.version == default_version && age < limits::table_period) {
-      record = {record.id, record.detected_at, id, table.header.covered_until, record.hold, true};
-    }
-    if (table.is_restoration()) {
-      record.pin = record.pin.version == default_version ? record.pin : std::max(record.pin, id);
-      record.open_since = std::max(record.open_since, table.header.covered_until);
-    }
-  }
-  return record;
-}
-
-/// The newest table that the node has had by the time. With is_certain, only one that this start
-/// of it is sure to hold and that was active at the detection counts.
-TableId find_newest_receipt(const Trace& trace, const NodeTrace& node, TimePoint time,
-                            TimePoint detected_at, bool is_certain) {
-  TableId newest;
-  for (const TableReceipt& receipt : node.tables) {
-    if (receipt.time <= time && receipt.table.version != default_version &&
-        (!is_certain || (receipt.is_certain && receipt.time >= node.started_at.get_value(time) &&
-                         trace.tables.at(receipt.table).header.activation_time <= detected_at))) {
-      newest = std::max(newest, receipt.table);
-    }
-  }
-  return newest;
-}
-
-/// A detector's real pin wins, and then the newer. Then the later open_since does, or for version 0
-/// the earlier.
-EventRecord combine_timely_copies(std::span<const RecordCopy> copies, TimePoint detected_at) {
-  const auto get_rank = [](const EventRecord& record) {
-    const int sign = record.pin.version == default_version ? 1 : -1;
-    return std::tuple(sign == 1 || record.is_pin_inferred,
-                      -record.pin.snapshot_time.time_since_epoch(),
-                      sign * record.open_since.time_since_epoch());
-  };
-  EventRecord best = copies.front().record;
-  for (const RecordCopy& copy : copies) {
-    if (copy.time <= detected_at + limits::trip_deadline &&
-        get_rank(copy.record) < get_rank(best)) {
-      best = copy.record;
-    }
-  }
-  return best;
-}
-
-/// Whether the node, with the tables that it had, took the copy for the event's record.
-bool is_same_record(const Trace& trace, const NodeTrace& node, const RecordCopy& copy,
-                    const EventRecord& record) {
-  return std::ranges::all_of(std::array{true, false}, [&](bool is_certain) {
-    const EventRecord corrected = correct_record(
-        trace, copy.record,
-        find_newest_receipt(trace, node, copy.time, copy.record.detected_at, is_certain));
-    return corrected.pin == record.pin && corrected.open_since == record.open_since;
-  });
-}
 
 /// When the start of the node that ran at the time first had the event's combined record. A copy
 /// after the trip deadline does not replace another.
@@ -124,15 +61,8 @@ std::set<ContingencyId> Prefix::list_contingencies() const {
 
 Analysis::Analysis(const Trace& run_trace) : trace(run_trace) {
   for (const DetectionTrace& detection : trace.detections) {
-    if (const auto copies = get_copies(trace.sent_copies, detection.id); !copies.empty()) {
-      TableId newest_table;
-      for (const NodeTrace& node : std::span(trace.nodes).last(trace.numbering.substation_count)) {
-        newest_table = std::max(
-            newest_table, find_newest_receipt(trace, node, detection.time, detection.time, false));
-      }
-      events_.push_back(
-          {&detection,
-           correct_record(trace, combine_timely_copies(copies, detection.time), newest_table)});
+    if (trace.sent_copies.contains(detection.id)) {
+      events_.push_back({&detection, compute_expected_record(trace, detection)});
     }
   }
   std::ranges::sort(events_, {}, [](const AnalyzedEvent& event) {

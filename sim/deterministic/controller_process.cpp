@@ -37,6 +37,11 @@ void ControllerProcess::submit_command(OperatorCommand command) {
 }
 
 void ControllerProcess::handle_message(const ReceivedMessage& message, std::size_t plane) {
+  const auto* const heartbeat = std::get_if<Heartbeat>(&message.message);
+  if (heartbeat != nullptr && message.sender.role == Role::substation &&
+      heartbeat->newest_table > trace_.delivered_table.get_value(world_.get_time())) {
+    trace_.delivered_table.set_value(world_.get_time(), heartbeat->newest_table);
+  }
   controller_->handle_message(message, plane, read_monotonic());
   // Telemetry only changes what the next tick reads.
   if (!std::holds_alternative<Telemetry>(message.message)) {

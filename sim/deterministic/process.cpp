@@ -21,7 +21,9 @@ Process::Process(World& world, NodeId id)
       id_(id),
       trace_(world.trace.nodes[world.trace.numbering.get_index(id)]),
       monotonic_offset_(world.random.draw_duration(10s, 1000s)),
-      wall_clock_bias_(world.random.draw_duration(-max_wall_clock_bias, max_wall_clock_bias)) {}
+      wall_clock_bias_(world.random.draw_duration(-max_wall_clock_bias, max_wall_clock_bias)) {
+  trace_.role = id.role;
+}
 
 Duration Process::read_monotonic() const {
   return world_.get_time() - simulation_start + monotonic_offset_;
@@ -44,6 +46,7 @@ void Process::start(DiskContent disk) {
   trace_.is_active.set_value(now, true);
   trace_.started_at.set_value(now, now);
   trace_.has_degraded_alarm.set_value(now, false);
+  trace_.delivered_table.set_value(now, {});
   if (disk != DiskContent::intact) {
     trace_.disk_lost_at.set_value(now, now);
   }

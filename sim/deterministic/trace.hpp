@@ -89,6 +89,7 @@ struct Exclusion {
 };
 
 struct NodeTrace {
+  Role role = Role::controller;
   /// Running and not paused.
   Timeline<bool> is_active;
   Timeline<TimePoint> started_at;
@@ -97,6 +98,8 @@ struct NodeTrace {
   Timeline<TimePoint> disk_lost_at;
   Timeline<bool> has_degraded_alarm;
   std::vector<TableReceipt> tables;
+  /// The newest table in the substations' heartbeats that this start of a controller has received.
+  Timeline<TableId> delivered_table;
   std::map<EventId, std::vector<RecordCopy>> received_copies;
   /// Copies that the network dropped on their way to this node.
   std::map<EventId, std::vector<RecordCopy>> lost_copies;

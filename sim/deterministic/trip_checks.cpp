@@ -123,30 +123,27 @@ bool check_targets(const Analysis& analysis, const Prefix& prefix, SubstationId 
   return true;
 }
 
-/// The released tables that reclose feeders, and that an event at the time can use.
-std::set<TableId> list_restoration_tables(const Trace& trace, TimePoint time) {
+/// The versions that the node has held or heard of, and that an event at the time can still use.
+std::set<TableId> list_known_tables(const Trace& trace, const NodeTrace& node, TimePoint time,
+                                    TimePoint heard_by) {
   std::set<TableId> tables;
-  for (const auto& [id, table] : trace.tables) {
-    if (table.is_restoration() && table.header.activation_time <= time &&
-        time <= id.snapshot_time + limits::table_life) {
-      tables.insert(id);
+  for (const TableReceipt& receipt : node.tables) {
+    if (receipt.time <= heard_by) {
+      tables.insert(
+          {receipt.table, trace.tables.at(receipt.table).header.earlier_restoration.table});
     }
   }
-  return tables;
-}
-
-/// The real pins that the node has heard, and that an event at the time can still use.
-std::set<TableId> list_heard_pins(const NodeTrace& node, TimePoint time, TimePoint heard_by) {
-  std::set<TableId> pins;
   for (const auto& [event, copies] : node.received_copies) {
     for (const RecordCopy& copy : copies) {
-      if (copy.time <= heard_by && copy.record.pin.version != default_version &&
-          time <= copy.record.pin.snapshot_time + limits::table_life) {
-        pins.insert(copy.record.pin);
+      if (copy.time <= heard_by) {
+        tables.insert(copy.record.pin);
       }
     }
   }
-  return pins;
+  std::erase_if(tables, [&](const TableId& table) {
+    return table.version == default_version || time > table.snapshot_time + limits::table_life;
+  });
+  return tables;
 }
 
 /// A substation that has heard other records than the episode's still sheds on time: at least the
@@ -165,8 +162,10 @@ void check_own_version(const Analysis& analysis, const Prefix& prefix, Substatio
   const auto is_dated_exactly = [&](const RecordCopy& copy) {
     return copy.record.detected_at == time;
   };
-  std::set<TableId> tables = list_heard_pins(node, time, deadline);
-  tables.merge(list_restoration_tables(trace, time));
+  std::set<TableId> tables = list_known_tables(trace, node, time, deadline);
+  if (prefix.get_pin().version != default_version && prefix.size() > 1) {
+    tables.insert(prefix.get_pin());
+  }
   if (!findings.assume("P2 own version",
                        is_working(node, time, deadline, ClockQuality::estimated) &&
                            !copies.empty() && copies.front().time <= heard_by &&
@@ -175,14 +174,15 @@ void check_own_version(const Analysis& analysis, const Prefix& prefix, Substatio
     return;
   }
   std::ranges::copy(analysis.list_tables(default_version), std::inserter(tables, tables.end()));
-  for (const TableReceipt& receipt : node.tables) {
-    if (receipt.table.snapshot_time + limits::table_life >= time && receipt.time <= deadline) {
-      tables.insert(receipt.table);
+  FeederSet excluded;
+  for (const Exclusion& exclusion : node.exclusions) {
+    if (exclusion.time <= deadline && exclusion.time >= time - limits::table_life) {
+      excluded.set(exclusion.feeder);
     }
   }
   const auto is_shed = [&](const TableId& table) {
     const FeederSet entry = analysis.compute_entry(table, {prefix.get_last_id().contingency});
-    return list_missed_feeders(analysis, prefix, substation, entry, deadline).empty();
+    return list_missed_feeders(analysis, prefix, substation, entry & ~excluded, deadline).empty();
   };
   findings.check("P2 own version", std::ranges::any_of(tables, is_shed), [&] {
     return fmt::format("substation {} opened no entry for {}", substation,

@@ -102,6 +102,8 @@ class Controller {
  private:
   // Messages; in controller_messages.cpp. Each returns the cause if it drops the message.
   using Verdict = std::optional<DropCause>;
+  /// A detector's copy as the substations correct it.
+  EventRecord correct_copy(const EventRecord& copy) const;
   Verdict handle_notice(NodeId sender, EventNotice notice, TimePoint now);
   Verdict handle_confirmation(NodeId sender, const Confirmation& confirmation, TimePoint now);
   Verdict handle_heartbeat(NodeId sender, const Heartbeat& heartbeat, std::size_t plane,

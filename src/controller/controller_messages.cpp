@@ -5,17 +5,9 @@
 #include "controller/request_decision.hpp"
 #include "controller/sender_checks.hpp"
 #include "protocol/record_correction.hpp"
+#include "protocol/timing.hpp"
 
 namespace ras {
-namespace {
-
-/// A detector's copy as the substations correct it.
-EventRecord correct_copy(const History& history, const EventRecord& copy) {
-  const TablePointer active = history.find_active_table(copy.detected_at);
-  return active ? correct_record(copy, active->image.id, active->image.header) : copy;
-}
-
-}  // namespace
 
 void Controller::handle_message(const ReceivedMessage& received, std::size_t plane,
                                 Duration monotonic) {
@@ -63,6 +55,16 @@ void Controller::handle_samples(NodeId sender, std::span<const PointSample> samp
   }
 }
 
+EventRecord Controller::correct_copy(const EventRecord& copy) const {
+  // A table that no substation has received corrects nothing there. The next one activates over a
+  // period after this one's snapshot.
+  const TimePoint delivered_until =
+      field_monitor_.get_delivered_table().snapshot_time + timing::table_period;
+  const TablePointer table =
+      state_.get_history().find_active_table(std::min(copy.detected_at, delivered_until));
+  return table ? correct_record(copy, table->image.id, table->image.header) : copy;
+}
+
 Controller::Verdict Controller::handle_notice(NodeId sender, EventNotice notice, TimePoint now) {
   if (!may_send(*model_, sender, notice)) {
     return DropCause::unauthorized;
@@ -75,10 +77,10 @@ Controller::Verdict Controller::handle_notice(NodeId sender, EventNotice notice,
     dispatcher_.expedite();
   }
   for (EventRecord& earlier : notice.episode) {
-    earlier = correct_copy(state_.get_history(), earlier);
+    earlier = correct_copy(earlier);
     registry_.add_trusted_copy(earlier, now);
   }
-  notice.event = correct_copy(state_.get_history(), notice.event);
+  notice.event = correct_copy(notice.event);
   registry_.add_trusted_copy(notice.event, now);
   tracker_.add_notice(notice, now);
   return std::nullopt;
@@ -91,7 +93,7 @@ Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirm
   }
   for (const EventRecord& event : confirmation.events) {
     if (sender.role == Role::detector) {
-      registry_.add_trusted_copy(correct_copy(state_.get_history(), event), now);
+      registry_.add_trusted_copy(correct_copy(event), now);
     } else {
       const bool has_table_trip = std::ranges::any_of(confirmation.trips, [&](const auto& trip) {
         return trip.event == event.id && trip.cause == TripCause::table;

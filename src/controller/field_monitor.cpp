@@ -35,6 +35,9 @@ bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std:
   node.heartbeat = heartbeat;
   node.heard_at.at(plane) = now;
   node.is_silent = false;
+  if (sender.role == Role::substation && heartbeat.newest_table.snapshot_time <= now) {
+    delivered_table_ = std::max(delivered_table_, heartbeat.newest_table);
+  }
   return true;
 }
 

@@ -22,12 +22,15 @@ class FieldMonitor {
   void shift_times(Duration step);
 
   const FieldHealth& get_health() const { return health_; }
+  /// The newest table that a substation has reported.
+  const TableId& get_delivered_table() const { return delivered_table_; }
 
  private:
   std::optional<TimePoint> find_settlement_time(const TableId& table, TimePoint now) const;
 
   const ControllerContext& context_;
   FieldHealth health_;
+  TableId delivered_table_;
   TimePoint started_at_;
   RateLimit silence_checks_{500ms};
   Settlement settlement_;

@@ -55,7 +55,7 @@ void Detector::process_samples(std::span<const PointSample> samples, TimePoint r
 }
 
 void Detector::report_event(const Detection& detection, TimePoint now) {
-  const EventRecord event = correct_copy(stamper_.stamp(detection, tables_, get_start_time()));
+  const EventRecord event = stamper_.stamp(detection, tables_, get_start_time());
   events_.add_received(event, now);
   broadcaster_.add_event(event, now);
   confirmations_.add_event(*events_.find(event.id), now + confirmation_delay);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/record_correction.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -76,12 +75,6 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
   }
 }
 
-EventRecord FieldNode::correct_copy(const EventRecord& copy) const {
-  const EventRecord corrected = apply_restoration(copy, own_restoration_);
-  const HeldTable* const active = tables_.find_active(copy.detected_at);
-  return active != nullptr ? correct_record(corrected, active->id, active->header) : corrected;
-}
-
 bool FieldNode::is_redundant(const EventNotice& notice, Duration monotonic) const {
   const TimePoint now = get_time(monotonic);
   const auto is_new = [&](const EventRecord& event) {
@@ -120,10 +113,6 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
       covered_counts_[contingency] = std::max(covered_counts_[contingency], count);
     }
     table_receiver_.request_table(table->header.default_table, now);
-    if (const TableId& restored = table->header.earlier_restoration.table;
-        restored.version != default_version) {
-      table_receiver_.request_table(restored, now);
-    }
     events_.erase_episodes_before(table->header.covered_until - event_retention);
     table->received_at = now;
     // An earlier run of this process may have acknowledged an older table without a dispute.

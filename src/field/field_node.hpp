@@ -56,6 +56,8 @@ class FieldNode {
   FieldNode(NodeId self, SchemeLayout layout, std::optional<ZoneId> zone,
             const ClockReading& clocks);
 
+  /// The form in which a received record enters the event log.
+  virtual EventRecord correct_copy(const EventRecord& copy) const { return copy; }
   /// Called once the notice's real events are in the event log.
   virtual void process_notice(const EventNotice& notice, TimePoint now) = 0;
   /// Called for the message types that only one role handles. Returns false for any other.
@@ -74,8 +76,6 @@ class FieldNode {
   /// degraded while it fetches its first.
   bool is_degraded(TimePoint time) const { return time > get_fresh_until(); }
   TimePoint get_start_time() const { return get_time(started_at_); }
-  /// The copy as this node's tables and journal correct it.
-  EventRecord correct_copy(const EventRecord& copy) const;
   void set_default_table(const TableId& table);
   void send_telemetry(std::span<const PointSample> samples, bool is_urgent);
   void send_heartbeat(TimePoint now);
@@ -88,8 +88,6 @@ class FieldNode {
   EventLog events_;
   /// The highest operation counts that any table has covered.
   OperationCounts covered_counts_;
-  /// The restoration of a substation's latest reclose, which its journal keeps across a restart.
-  Restoration own_restoration_;
   ConfirmationQueue confirmations_;
   FieldActions actions_;
 

@@ -27,6 +27,9 @@ class TableStore {
  public:
   void add(HeldTable table);
 
+  /// Oldest first.
+  const std::map<TableId, HeldTable>& get_tables() const { return tables_; }
+
   // Each of these returns nullptr if there is no such table.
   const HeldTable* find(const TableId& table) const;
   const HeldTable* find_newest() const;

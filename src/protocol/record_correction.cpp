@@ -28,7 +28,7 @@ EventRecord apply_restoration(EventRecord event, const Restoration& restoration)
 
 EventRecord correct_record(EventRecord event, const TableId& table, const TableHeader& header) {
   if (event.pin.version == default_version && !event.id.is_test &&
-      !is_overdue(header, event.detected_at)) {
+      event.detected_at >= header.activation_time && !is_overdue(header, event.detected_at)) {
     event.pin = table;
     event.open_since = header.covered_until;
     event.is_pin_inferred = true;

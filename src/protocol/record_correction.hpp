@@ -10,6 +10,7 @@
 // - The pin is version 0. Each period has one table, so all that hold it infer the same pin, and
 // the
 //   others use the local default as they would have.
+// Detectors relay records uncorrected, so a substation without those tables still trips on time.
 
 #include "protocol/table_fragments.hpp"
 
@@ -23,7 +24,7 @@ bool is_overdue(const TableHeader& header, TimePoint time);
 /// Returns the record with a pin and an open_since that are no older than the restoration's, if
 /// the event is real and follows it. A pin of version 0 stays.
 EventRecord apply_restoration(EventRecord event, const Restoration& restoration);
-/// Both corrections, given the receiver's table that was active at the detection.
+/// Both corrections, as far as one of the receiver's tables calls for them.
 EventRecord correct_record(EventRecord event, const TableId& table, const TableHeader& header);
 
 }  // namespace ras

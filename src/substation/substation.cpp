@@ -35,7 +35,7 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
   if (const auto journal = decode_journal(stored.journal)) {
     durable_journal_ = *journal;
     covered_counts_ = reclosed_counts_ = journal->covered_counts;
-    own_restoration_ = journal->restoration;
+    ordered_restoration_ = stored_restoration_ = journal->restoration;
     for (const ConfirmationQueue::Item& item : journal->unacknowledged) {
       if (item.trip) {
         confirmations_.add_trip(*item.trip, item.event, clocks.wall);
@@ -65,6 +65,11 @@ void SubstationNode::process_table(const TableImage& image,
   if (image.id.version == default_version && adopt_default_table(image)) {
     local_default_file_ = encode_table_image(image);
     default_state_.mark_changed(now);
+  }
+  // A stale pin is raised to this table, for which no detector would send a bitmap.
+  if (const TableId& table = image.header.earlier_restoration.table;
+      table.version != default_version) {
+    table_receiver_.request_table(table, now);
   }
   evaluate_events(now);
 }
@@ -123,7 +128,7 @@ void SubstationNode::process_timer(TimePoint now) {
 
 void SubstationNode::write_files(TimePoint now) {
   if (journal_state_.start_write(now)) {
-    journal_being_written_ = {covered_counts_, confirmations_.get_items(), own_restoration_};
+    journal_being_written_ = {covered_counts_, confirmations_.get_items(), ordered_restoration_};
     actions_.writes.push_back({StoredFile::journal, encode_journal(journal_being_written_)});
   }
   if (default_state_.start_write(now)) {

@@ -64,6 +64,7 @@ class SubstationNode final : public FieldNode {
   void write_files(TimePoint now);
 
   // substation_trips.cpp
+  EventRecord correct_copy(const EventRecord& copy) const override;
   bool is_live(const EventRecord& event, TimePoint now) const;
   bool is_released(std::span<const EventRecord> prefix, TimePoint now);
   const LiveEvent* find_live_event(const EventId& event) const;
@@ -99,6 +100,9 @@ class SubstationNode final : public FieldNode {
   /// The events for which a feeder may have been reclosed: the durable counts at the latest close
   /// order or start. Coverage alone does not end a make-up, which can follow the covering table.
   OperationCounts reclosed_counts_;
+  /// The restoration of the latest close order, and the one that the journal held at the start.
+  Restoration ordered_restoration_;
+  Restoration stored_restoration_;
   /// A close order that waits for the journal, or until close_at_ for its table's activation.
   std::optional<BreakerOrder> pending_close_;
   TimePoint close_at_ = no_deadline;

@@ -51,16 +51,18 @@ void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint no
   }
   // The order's table is the first one that is computed for closed feeders. The journal is written
   // while it waits, so that the feeders close at the very activation.
-  const HeldTable* const active = tables_.find_active(now);
+  // An estimated time can be ahead by the longest delay.
+  const Duration time_error = clock_.is_estimated() ? timing::arrival_bound : Duration{};
+  const HeldTable* const active = tables_.find_active(now - time_error);
   const bool is_early = active == nullptr || active->id < order.table;
   const HeldTable* const named = tables_.find(order.table);
   const HeldTable& table = named != nullptr ? *named : *newest;
-  own_restoration_ = std::max(own_restoration_, get_restoration(table.id, table.header));
+  ordered_restoration_ = std::max(ordered_restoration_, get_restoration(table.id, table.header));
   const bool is_durable = durable_journal_.covered_counts == covered_counts_ &&
-                          durable_journal_.restoration == own_restoration_;
+                          durable_journal_.restoration == ordered_restoration_;
   if (is_early || !is_durable) {
     pending_close_ = order;
-    close_at_ = is_early ? table.header.activation_time : no_deadline;
+    close_at_ = is_early ? table.header.activation_time + time_error : no_deadline;
     if (!is_durable) {
       journal_state_.mark_changed(now);
     }

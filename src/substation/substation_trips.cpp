@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/record_correction.hpp"
 #include "protocol/target_bitmap.hpp"
 #include "protocol/timing.hpp"
 #include "substation/substation.hpp"
@@ -10,6 +11,17 @@
 #include "table/episode_entry.hpp"
 
 namespace ras {
+
+EventRecord SubstationNode::correct_copy(const EventRecord& copy) const {
+  EventRecord record = apply_restoration(copy, stored_restoration_);
+  for (const auto& [id, table] : tables_.get_tables()) {
+    // A table that arrives during the hold would reach only some substations before its end.
+    if (table.received_at <= copy.detected_at) {
+      record = correct_record(record, id, table.header);
+    }
+  }
+  return record;
+}
 
 bool SubstationNode::is_live(const EventRecord& event, TimePoint now) const {
   // The allowance before the detection covers a time that is estimated from round trips.

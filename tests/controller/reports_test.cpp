@@ -164,6 +164,19 @@ TEST_F(Reports, DegradedSubstationsDoNotOutvoteANewerPin) {
   EXPECT_EQ(get_history().find_event(event.id)->record, event);
 }
 
+TEST_F(Reports, DefaultPinIsInferredOnlyFromATableThatASubstationHolds) {
+  const TableId active = get_history().find_active_table(get_now())->image.id;
+  const auto report_default_pin = [&](ContingencyId contingency) {
+    const EventRecord event{{contingency, 1}, get_now()};
+    send_to_controllers(get_detector(event.id), EventNotice{event});
+    run_for(300ms);
+    return get_history().find_event(event.id)->record.pin;
+  };
+  EXPECT_EQ(report_default_pin(0), TableId{});
+  send_to_controllers(get_substation(0), Heartbeat{get_now(), {}, active, get_now()});
+  EXPECT_EQ(report_default_pin(1), active);
+}
+
 TEST_F(Reports, DataOfAnotherNodeIsDroppedAndCounted) {
   const NodeId stranger{Role::substation, (get_substation(0).index + 1) % 60};
   const NodeId other_detector{Role::detector, get_detector({}).index ^ 2U};

@@ -80,8 +80,10 @@ TEST_F(DeferralTest, OnlyATimelyEventOnAHeldTableWaits) {
 }
 
 TEST_F(DeferralTest, AnEventWhosePinWouldBeCorrectedDoesNotWait) {
-  // Contingency 1 selects nothing in version 7, but version 8 is active at the detection.
-  push_table(8);
+  // Contingency 1 selects nothing in version 7, but version 8 has reclosed feeders since.
+  TableImage image = make_image(8, make_table(8));
+  image.header.recloses_feeders = true;
+  deliver_image(image);
   advance_to(16'500ms);
   EXPECT_FALSE(try_defer({make_event(1, 7, 20ms, 85ms)}));
 }

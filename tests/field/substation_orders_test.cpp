@@ -103,6 +103,18 @@ TEST_F(RestoredSubstationTest, RestartedSubstationIgnoresTheRestoredEpisodesBitm
   EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
 }
 
+TEST_F(SubstationTest, TableThatArrivesDuringTheHoldDoesNotCorrectTheRecord) {
+  advance_to(12'100ms);
+  const EventNotice notice{make_event(0, 5, 20ms, 85ms)};
+  deliver(detector_a, notice);
+  TableImage image = make_image(6, make_table(6));
+  image.header.recloses_feeders = true;
+  deliver_image(image);
+  deliver(detector_b, notice);
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
+}
+
 TEST_F(TrippedSubstationTest, CoveredEpisodeIsKeptForADetectorThatMissedItsTables) {
   report_feeder(0, false);
   push_table(20, {{0, 1}});

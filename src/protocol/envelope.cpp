@@ -29,13 +29,14 @@ struct Authenticator::State {
 
   std::optional<DropCause> verify_frame(const Frame& frame) {
     const TypePolicy& policy = get_type_policy(frame.type);
+    const Scheme scheme = policy.get_scheme(self.role);
     // Field nodes share a MAC key with the controllers only.
-    const bool lacks_shared_key = policy.scheme == Scheme::mac && self.role != Role::controller &&
+    const bool lacks_shared_key = scheme == Scheme::mac && self.role != Role::controller &&
                                   frame.sender.role != Role::controller;
     if (!policy.may_send[static_cast<std::size_t>(frame.sender.role)] || lacks_shared_key) {
       return DropCause::unauthorized;
     }
-    if (policy.scheme == Scheme::embedded) {
+    if (scheme == Scheme::embedded) {
       const bool is_canonical = frame.epoch == 0 && frame.sender == NodeId{};
       return is_canonical ? std::nullopt : std::optional(DropCause::malformed);
     }
@@ -43,7 +44,7 @@ struct Authenticator::State {
     if (keys == epochs.end()) {
       return DropCause::unknown_key;
     }
-    return policy.scheme == Scheme::mac
+    return scheme == Scheme::mac
                ? keys->second.verify_mac(frame)
                : keys->second.verify_signature(frame.sender, frame.content, frame.tag);
   }
@@ -62,12 +63,12 @@ struct Authenticator::State {
 };
 
 bool is_event_notice(ByteView datagram) {
-  const auto frame = split_frame(datagram);
+  const auto frame = split_frame(datagram, Role::substation);
   return frame && frame->type == event_notice_type;
 }
 
 std::optional<EventNotice> peek_event_notice(ByteView datagram) {
-  const auto frame = split_frame(datagram);
+  const auto frame = split_frame(datagram, Role::substation);
   auto message = frame && frame->type == event_notice_type ? decode_body(*frame) : std::nullopt;
   return message ? std::optional(std::get<EventNotice>(std::move(*message))) : std::nullopt;
 }
@@ -86,7 +87,7 @@ Authenticator& Authenticator::operator=(Authenticator&&) noexcept = default;
 Authenticator::~Authenticator() = default;
 
 void Authenticator::seal(const Destination& destination, const Message& message, Bytes& datagram) {
-  const Scheme scheme = get_type_policy(message.index()).scheme;
+  const Scheme scheme = get_type_policy(message.index()).get_scheme(destination.node.role);
   const bool is_anonymous = scheme == Scheme::embedded;
   encode_frame_content(message, is_anonymous ? 0 : state_->sending_epoch,
                        is_anonymous ? NodeId{} : state_->self, datagram);
@@ -103,7 +104,7 @@ void Authenticator::seal(const Destination& destination, const Message& message,
 }
 
 std::variant<ReceivedMessage, DropCause> Authenticator::open(ByteView datagram) {
-  const auto frame = split_frame(datagram);
+  const auto frame = split_frame(datagram, state_->self.role);
   if (!frame) {
     return DropCause::malformed;
   }

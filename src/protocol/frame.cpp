@@ -22,8 +22,10 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::mac, {true, false, false}},        // TimeReply
     {Scheme::signature, {true, false, false}},  // Settlement
     {Scheme::embedded, {true, false, false}},   // TableFragment
-    {Scheme::signature, {true, true, true}},    // TableRequest
-    {Scheme::mac, {true, false, false}},        // PeerPacket
+    // When a push is late, every substation asks at once, and signatures would saturate a
+    // controller.
+    {Scheme::signature, {true, true, true}, Scheme::mac},  // TableRequest
+    {Scheme::mac, {true, false, false}},                   // PeerPacket
 }};
 
 }  // namespace
@@ -43,14 +45,15 @@ void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sen
   append_encoded(datagram, message);
 }
 
-std::optional<Frame> split_frame(ByteView datagram) {
+std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
   constexpr std::array<std::size_t, 3> tag_sizes = {sizeof(Signature), sizeof(Digest), 0};
   if (datagram.size() < header_size || datagram.size() > max_datagram_size ||
       datagram[0] != wire_version || datagram[1] >= policies.size() ||
       datagram[3] > static_cast<std::uint8_t>(Role::substation)) {
     return std::nullopt;
   }
-  const std::size_t tag_size = tag_sizes[static_cast<std::size_t>(policies[datagram[1]].scheme)];
+  const std::size_t tag_size =
+      tag_sizes[static_cast<std::size_t>(policies[datagram[1]].get_scheme(recipient))];
   if (datagram.size() < header_size + tag_size) {
     return std::nullopt;
   }

@@ -16,6 +16,12 @@ struct TypePolicy {
   AuthenticationScheme scheme;
   /// Indexed by Role.
   std::array<bool, 3> may_send;
+  /// Replaces scheme when the recipient is a controller.
+  std::optional<AuthenticationScheme> controller_scheme;
+
+  AuthenticationScheme get_scheme(Role recipient) const {
+    return recipient == Role::controller ? controller_scheme.value_or(scheme) : scheme;
+  }
 };
 
 inline constexpr std::uint8_t event_notice_type = 0;
@@ -39,7 +45,7 @@ const TypePolicy& get_type_policy(std::size_t type);
 void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sender,
                           Bytes& datagram);
 
-std::optional<Frame> split_frame(ByteView datagram);
+std::optional<Frame> split_frame(ByteView datagram, Role recipient);
 std::optional<Message> decode_body(const Frame& frame);
 
 }  // namespace ras

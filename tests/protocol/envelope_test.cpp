@@ -115,6 +115,21 @@ TEST(Envelope, StolenSubstationKeyForgesNothingElse) {
             DropCause::bad_authenticator);
 }
 
+TEST(Envelope, TableRequestHasAMacForAControllerAndASignatureForADetector) {
+  const Bytes with_mac = seal(make_authenticator(substation), controller, TableRequest{});
+  const Bytes with_signature = seal(make_authenticator(substation), detector, TableRequest{});
+  EXPECT_EQ(with_signature.size() - with_mac.size(), sizeof(Signature) - sizeof(Digest));
+  EXPECT_EQ(find_drop_cause(controller, with_mac), std::nullopt);
+  EXPECT_EQ(find_drop_cause(detector, with_signature), std::nullopt);
+  EXPECT_NE(find_drop_cause(detector, with_mac), std::nullopt);
+  EXPECT_NE(find_drop_cause(controller, with_signature), std::nullopt);
+  for (const NodeId recipient : {controller, detector}) {
+    const Bytes forged =
+        seal(make_impostor(other_substation, substation), recipient, TableRequest{});
+    EXPECT_EQ(find_drop_cause(recipient, forged), DropCause::bad_authenticator);
+  }
+}
+
 TEST(Envelope, DetectorRelaysFragmentsUnchanged) {
   const TableFragment fragment = make_fragment(make_authenticator(controller));
   EXPECT_EQ(seal(make_authenticator(detector), substation, fragment),

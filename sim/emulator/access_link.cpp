@@ -38,8 +38,10 @@ std::optional<LinkTime> AccessLink::transmit(TrafficClass traffic_class, LinkTim
   const auto class_index = static_cast<std::size_t>(traffic_class);
   // A class whose thread is behind on an overloaded host sees the link as a higher class left it
   // at a later time. That gap is no backlog, and must not be reported as the network's drops.
-  last_arrival_[class_index].store(arrival, std::memory_order_relaxed);
-  LinkTime latest_arrival = arrival;
+  // The same holds for a packet that the real network between two hosts has delayed.
+  LinkTime latest_arrival =
+      std::max(arrival, last_arrival_[class_index].load(std::memory_order_relaxed));
+  last_arrival_[class_index].store(latest_arrival, std::memory_order_relaxed);
   for (std::size_t higher = 0; higher < class_index; ++higher) {
     latest_arrival =
         std::max(latest_arrival, last_arrival_[higher].load(std::memory_order_relaxed));

@@ -38,6 +38,12 @@ TEST(AccessLink, ProtectionWaitsOnlyForThePacketInTransmission) {
   EXPECT_NEAR(transmit_ms(link, TrafficClass::telemetry, 11ms), 53, 0.001);
 }
 
+TEST(AccessLink, APacketThatTheHostDelayedIsNotDropped) {
+  AccessLink link;
+  transmit_ms(link, TrafficClass::protection, 900ms);
+  EXPECT_NEAR(transmit_ms(link, TrafficClass::protection, 0ms), 902, 0.001);
+}
+
 TEST(AccessLink, AFullQueueDropsOnlyItsOwnClass) {
   AccessLink link;
   std::size_t accepted_count = 0;

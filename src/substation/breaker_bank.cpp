@@ -14,6 +14,8 @@ constexpr Duration opening_timeout = 100ms;
 constexpr Duration closing_timeout = 1s;
 /// Confirmations wait this long, so that they do not compete with other substations' trips.
 constexpr Duration confirmation_delay = 6ms;
+/// Held trips are all commanded at one instant, and their confirmations have no time to spare.
+constexpr Duration held_confirmation_delay = 1ms;
 
 }  // namespace
 
@@ -45,7 +47,10 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint now) {
     breaker.load_mw = sample.value;
   }
   if (has_changed && breaker.is_opening) {
-    breaker.check_at = std::min(breaker.check_at, now + confirmation_delay);
+    const auto& event = breaker.last_trip->event;
+    const bool is_held = event && event->hold > Duration{};
+    breaker.check_at =
+        std::min(breaker.check_at, now + (is_held ? held_confirmation_delay : confirmation_delay));
   }
   return has_changed;
 }

@@ -37,6 +37,7 @@ class SubstationNode final : public FieldNode {
   /// A live event, with those of this substation's feeders that a sender's bitmap selects.
   struct LiveEvent {
     EventRecord event;
+    TimePoint heard_at{};
     /// With the version of each, since a copy that is still to arrive may change the episode's.
     std::vector<std::pair<Version, FeederId>> bitmap_feeders;
     /// The last one that was decoded.
@@ -72,6 +73,7 @@ class SubstationNode final : public FieldNode {
   void evaluate_events(TimePoint now);
   /// Leaves the feeders in selection_, and returns the version that they come from.
   Version select_targets(std::span<const EventRecord> prefix, TimePoint now);
+  TimePoint get_overdue_release_time(const EventRecord& event) const;
   /// Leaves in overdue_feeders_ the targets that must still wait for a possible exclusion.
   void select_overdue_targets(std::span<const EventRecord> prefix, TimePoint now);
   bool is_commanded_in(std::span<const EventRecord> episode, FeederId feeder) const;

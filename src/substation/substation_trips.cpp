@@ -55,7 +55,7 @@ bool SubstationNode::needs_bitmap(const LiveEvent& live, const EventNotice& noti
 
 void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {
   if (is_live(notice.event, now) && find_live_event(notice.event.id) == nullptr) {
-    live_events_.push_back({notice.event});
+    live_events_.push_back({notice.event, now});
   }
   for (LiveEvent& live : live_events_) {
     if (live.event.id != notice.event.id) {
@@ -149,12 +149,10 @@ Version SubstationNode::select_targets(std::span<const EventRecord> prefix, Time
 
 namespace {
 
-/// Once the event's deadline has been missed, only its expiry limits the hold.
-TimePoint get_overdue_release_time(const EventRecord& event, TimePoint now) {
-  return event.detected_at + (now <= event.detected_at + timing::trip_deadline
-                                  ? timing::arrival_bound
-                                  : timing::event_life - 50ms);
-}
+/// Controllers repeat their exclusions every 50 ms while an event is live.
+constexpr Duration exclusion_timeout = 60ms;
+/// After the detection. It leaves the trip command time to be repeated before it expires.
+constexpr Duration max_overdue_hold = 290ms;
 
 BreakerCommand make_trip_command(FeederId feeder, const EventRecord& event, Version version) {
   return {feeder,
@@ -167,6 +165,14 @@ BreakerCommand make_trip_command(FeederId feeder, const EventRecord& event, Vers
 
 }  // namespace
 
+TimePoint SubstationNode::get_overdue_release_time(const EventRecord& event) const {
+  const LiveEvent* const live = find_live_event(event.id);
+  if (live == nullptr || live->heard_at <= event.detected_at + timing::trip_deadline) {
+    return event.detected_at + timing::arrival_bound;
+  }
+  return std::min(live->heard_at + exclusion_timeout, event.detected_at + max_overdue_hold);
+}
+
 // A target of the expired events that is still closed has missed its deadline, so a make-up may
 // have replaced it. The controllers send their exclusions when they hear the new event, so such a
 // target is held for as long as the new event's deadline allows.
@@ -176,7 +182,7 @@ void SubstationNode::select_overdue_targets(std::span<const EventRecord> prefix,
     return now >= event.detected_at + timing::event_life;
   });
   if (expired_count > 0 && !clock_.is_estimated() &&
-      now < get_overdue_release_time(prefix.back(), now)) {
+      now < get_overdue_release_time(prefix.back())) {
     select_targets(prefix.first(expired_count), now);
     overdue_feeders_.assign(selection_.begin(), selection_.end());
   }
@@ -204,7 +210,7 @@ void SubstationNode::trip_targets(std::span<const EventRecord> prefix, TimePoint
       continue;
     }
     if (version != default_version && std::ranges::count(overdue_feeders_, feeder) > 0) {
-      release_at_ = std::min(release_at_, get_overdue_release_time(event, now));
+      release_at_ = std::min(release_at_, get_overdue_release_time(event));
     } else {
       breakers_.trip(make_trip_command(feeder, event, version), event, now, actions_.commands);
     }

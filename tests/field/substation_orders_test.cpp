@@ -159,8 +159,8 @@ TEST_F(SubstationTest, TargetOfMissedEventWaitsForAnExclusion) {
 }
 
 TEST_F(SubstationTest, TargetOfMissedEventWaitsLongerOnceTheDeadlineHasPassed) {
-  deliver(detector_a, EventNotice{make_event(1, 5, 240ms), {make_event(0, 5, 900ms)}});
-  advance_to(now + 100ms);
+  deliver(detector_a, EventNotice{make_event(1, 5, 150ms), {make_event(0, 5, 900ms)}});
+  advance_to(now + 50ms);
   EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1", "2 table 5 1-1"));
   advance_to(now + 10ms);
   EXPECT_THAT(take_commands(), ElementsAre("0 table 5 1-1"));

@@ -6,8 +6,12 @@ namespace {
 constexpr int max_list_step_count = 8;
 /// A combination is alarmed if securing it costs more than this for each MW of overload.
 constexpr double max_cost = 1e4;
+/// A pair that cannot be secured sheds only what lessens its overload at this cost.
+constexpr double max_best_effort_cost = 50;
 /// An explicit entry is the last resort, so it keeps close to the optimum.
 constexpr double nesting_weight = 0.25;
+/// As a fraction of the limit. The rest is for the rounding to whole feeders.
+constexpr float last_resort_target = 0.9995F;
 
 }  // namespace
 
@@ -96,18 +100,25 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
     return false;
   }
   ++results.optimization_count;
-  Shed shed = entry_.shed;
-  ShedPlan plan = optimize_shed(table_.get_outages(), table_.get_order(), outage,
-                                {.max_cost = max_cost,
-                                 .nesting_weight = nesting_weight,
-                                 .accepts_shortfall = keeps_partial_relief},
-                                shed);
-  const auto remaining = outage.find_overload(shed.effect, flows_);
-  if (!remaining || (keeps_partial_relief && remaining->fraction < overload->fraction)) {
+  // The target leaves room for further events, but the limit is enough for this set.
+  const FlowVector limits = FlowVector::Constant(flows_.size(), last_resort_target);
+  const auto optimize_entry = [&](ShedGoal goal, float max_fraction) {
+    goal.nesting_weight = nesting_weight;
+    Shed shed = entry_.shed;
+    ShedPlan plan = optimize_shed(table_.get_outages(), table_.get_order(), outage, goal, shed);
+    const auto remaining = outage.find_overload(shed.effect, flows_);
+    if (remaining && remaining->fraction >= max_fraction) {
+      return false;
+    }
     results.amendments.push_back({contingencies, {}, std::move(plan)});
     entry_.shed = std::move(shed);
-  }
-  return !remaining;
+    return !remaining;
+  };
+  return optimize_entry({.max_cost = max_cost}, 1) ||
+         optimize_entry({.max_cost = max_cost, .targets = &limits}, 1) ||
+         (keeps_partial_relief &&
+          optimize_entry({.max_cost = max_best_effort_cost, .accepts_shortfall = true},
+                         overload->fraction));
 }
 
 }  // namespace ras

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "arming/parallel_for.hpp"
+#include "arming/sort_unique.hpp"
+
 namespace ras {
 namespace {
 
@@ -25,6 +28,7 @@ constexpr float min_flow_change = 0.001F;
 constexpr float gap_per_contingency = 1e-4F;
 constexpr float min_gap = 0.004F;
 constexpr float max_gap = 0.01F;
+constexpr std::size_t rows_per_task = 512;
 
 /// The independent changes of one flow.
 struct FlowDrift {
@@ -45,24 +49,38 @@ struct FlowDrift {
 class MarginCalculation {
  public:
   MarginCalculation(const DriftExposure& exposure, const Eigen::VectorXf& flows,
-                    const Eigen::MatrixXf& outage_columns)
-      : zone_drifts_(exposure.zone_drifts),
+                    const Eigen::MatrixXf& outage_columns, std::size_t thread_count)
+      : exposure_(exposure),
+        zone_drifts_(exposure.zone_drifts),
         flows_(flows),
         outage_columns_(outage_columns),
+        thread_count_(thread_count),
         branch_count_(flows.size() - outage_columns.cols()),
         bounds_(flows.size()) {
-    for (Eigen::Index row = 0; row < flows.size(); ++row) {
-      drifts_.push_back(
-          {exposure.zone_changes.row(row).transpose(), std::sqrt(exposure.feeder_squares[row])});
-      bounds_[row] = drifts_.back().compute_bound(target_factor);
-    }
+    run_parallel_chunks(flows.size(), rows_per_task, thread_count, [&](auto begin, auto size) {
+      for (auto row = Eigen::Index(begin); row < Eigen::Index(begin + size); ++row) {
+        bounds_[row] = make_drift(row).compute_bound(target_factor);
+      }
+    });
   }
 
   BranchMargins compute() const {
-    BranchMargins margins{Eigen::ArrayXf::NullaryExpr(
-        branch_count_, [&](Eigen::Index row) { return drifts_[row].compute_bound(limit_factor); })};
-    for (ContingencyId contingency = 0; contingency < outage_columns_.cols(); ++contingency) {
-      include_outage(contingency, margins);
+    BranchMargins margins{Eigen::ArrayXf(branch_count_)};
+    Eigen::ArrayXf gaps(branch_count_);
+    std::vector<std::vector<BranchMargins::Exception>> exceptions(branch_count_ / rows_per_task +
+                                                                  1);
+    run_parallel_chunks(branch_count_, rows_per_task, thread_count_, [&](auto begin, auto size) {
+      const RowRange rows = {Eigen::Index(begin), Eigen::Index(size)};
+      for (Eigen::Index row = rows.begin; row < rows.begin + rows.size; ++row) {
+        margins.limit_margins[row] = make_drift(row).compute_bound(limit_factor);
+      }
+      for (ContingencyId contingency = 0; contingency < outage_columns_.cols(); ++contingency) {
+        include_outage(contingency, rows, margins.limit_margins, exceptions[begin / rows_per_task]);
+      }
+      gaps.segment(rows.begin, rows.size) = compute_gaps(rows);
+    });
+    for (const auto& part : exceptions) {
+      append(margins.exceptions, part);
     }
     const float max_drift = zone_drifts_.maxCoeff();
     const Eigen::ArrayXf caps = (max_spare_share * (1 - flows_.head(branch_count_).array().abs()))
@@ -70,7 +88,7 @@ class MarginCalculation {
     const Eigen::ArrayXf common_caps = caps.min(max_drift_multiple * max_drift);
     margins.limit_margins = margins.limit_margins.max(zone_drifts_.minCoeff()).min(common_caps);
     margins.target_margins =
-        bounds_.head(branch_count_).min(common_caps).max(margins.limit_margins + compute_gaps());
+        bounds_.head(branch_count_).min(common_caps).max(margins.limit_margins + gaps);
     for (BranchMargins::Exception& exception : margins.exceptions) {
       exception.margin = std::min(exception.margin, caps[exception.row]);
     }
@@ -81,20 +99,32 @@ class MarginCalculation {
   }
 
  private:
-  Eigen::ArrayXf compute_gaps() const {
-    Eigen::ArrayXf counts = Eigen::ArrayXf::Zero(branch_count_);
+  struct RowRange {
+    Eigen::Index begin = 0;
+    Eigen::Index size = 0;
+  };
+
+  /// With no outage.
+  FlowDrift make_drift(Eigen::Index row) const {
+    return {exposure_.zone_changes.col(row), std::sqrt(exposure_.feeder_squares[row])};
+  }
+
+  Eigen::ArrayXf compute_gaps(const RowRange& rows) const {
+    Eigen::ArrayXf counts = Eigen::ArrayXf::Zero(rows.size);
     for (Eigen::Index contingency = 0; contingency < outage_columns_.cols(); ++contingency) {
       const auto changes = flows_[branch_count_ + contingency] *
-                           outage_columns_.col(contingency).head(branch_count_).array();
+                           outage_columns_.col(contingency).segment(rows.begin, rows.size).array();
       counts += (changes.abs() > min_flow_change).cast<float>();
     }
     return (gap_per_contingency * counts).max(min_gap).min(max_gap);
   }
 
   /// Raises the margins of the branches that drift could overload after the outage.
-  void include_outage(ContingencyId contingency, BranchMargins& margins) const {
+  void include_outage(ContingencyId contingency, const RowRange& rows,
+                      Eigen::ArrayXf& limit_margins,
+                      std::vector<BranchMargins::Exception>& exceptions) const {
     const Eigen::Index element = branch_count_ + contingency;
-    for (Eigen::Index row = 0; row < branch_count_; ++row) {
+    for (Eigen::Index row = rows.begin; row < rows.begin + rows.size; ++row) {
       const float distribution = outage_columns_(row, contingency);
       const float flow = flows_[row] + distribution * flows_[element];
       if (std::abs(flow) + bounds_[row] + std::abs(distribution) * bounds_[element] <= 1) {
@@ -102,9 +132,8 @@ class MarginCalculation {
       }
       const FlowDrift drift = compute_outage_drift(row, element, distribution, flow);
       if (const float bound = drift.compute_bound(target_factor); std::abs(flow) + bound > 1) {
-        margins.limit_margins[row] =
-            std::max(margins.limit_margins[row], drift.compute_bound(limit_factor));
-        margins.exceptions.push_back({contingency, row, bound});
+        limit_margins[row] = std::max(limit_margins[row], drift.compute_bound(limit_factor));
+        exceptions.push_back({contingency, row, bound});
       }
     }
   }
@@ -112,10 +141,11 @@ class MarginCalculation {
   /// The drift in the direction of flow, after the outage and a shed that removes the overload.
   FlowDrift compute_outage_drift(Eigen::Index row, Eigen::Index element, float distribution,
                                  float flow) const {
-    FlowDrift drift{
-        std::copysign(1.0F, flow) *
-            (drifts_[row].zone_changes + distribution * drifts_[element].zone_changes),
-        drifts_[row].feeder_norm + std::abs(distribution) * drifts_[element].feeder_norm};
+    FlowDrift drift = make_drift(row);
+    const FlowDrift moved = make_drift(element);
+    drift.zone_changes =
+        std::copysign(1.0F, flow) * (drift.zone_changes + distribution * moved.zone_changes);
+    drift.feeder_norm += std::abs(distribution) * moved.feeder_norm;
     // Load that is shed no longer drifts.
     Eigen::Index zone = 0;
     const float largest = std::max(0.0F, drift.zone_changes.maxCoeff(&zone));
@@ -124,21 +154,22 @@ class MarginCalculation {
     return drift;
   }
 
+  const DriftExposure& exposure_;
   const Eigen::ArrayXf& zone_drifts_;
   const Eigen::VectorXf& flows_;
   const Eigen::MatrixXf& outage_columns_;
+  std::size_t thread_count_;
   Eigen::Index branch_count_;
-  /// By row, with no outage.
-  std::vector<FlowDrift> drifts_;
-  /// Their bounds at target_factor.
+  /// By row: the bound of its drift at target_factor, with no outage.
   Eigen::ArrayXf bounds_;
 };
 
 }  // namespace
 
 BranchMargins compute_branch_margins(const DriftExposure& exposure, const Eigen::VectorXf& flows,
-                                     const Eigen::MatrixXf& outage_columns) {
-  return MarginCalculation(exposure, flows, outage_columns).compute();
+                                     const Eigen::MatrixXf& outage_columns,
+                                     std::size_t thread_count) {
+  return MarginCalculation(exposure, flows, outage_columns, thread_count).compute();
 }
 
 }  // namespace ras

@@ -17,7 +17,7 @@ namespace ras {
 struct DriftExposure {
   /// By zone: the fraction by which its load can change.
   Eigen::ArrayXf zone_drifts;
-  /// One column for each zone: the change of each row when that zone's load rises by its drift.
+  /// One column for each row: its change when each zone's load rises by its drift.
   Eigen::MatrixXf zone_changes;
   /// The sum over the feeders of the squared change, when one rises by its zone's drift.
   Eigen::VectorXf feeder_squares;
@@ -44,6 +44,7 @@ struct BranchMargins {
 /// flows is the flow vector with no outage. outage_columns has one column for each contingency: the
 /// change of each row for each MW through its element.
 BranchMargins compute_branch_margins(const DriftExposure& exposure, const Eigen::VectorXf& flows,
-                                     const Eigen::MatrixXf& outage_columns);
+                                     const Eigen::MatrixXf& outage_columns,
+                                     std::size_t thread_count);
 
 }  // namespace ras

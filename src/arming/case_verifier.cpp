@@ -72,8 +72,9 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
     const std::uint64_t level = std::uint64_t{list.thresholds[depth - 1]} + 1;
     weight->level = level;
     weight->weight = level - table_.get_level(list, entry_);
-    entry_.shed.add_feeders(table_.get_outages(), order,
-                            {list.ranks.data(), list.get_depth(level)});
+    table_.get_outages().get_sensitivities().add_recurring_effect(
+        entry_.shed.add_members(order, {list.ranks.data(), list.get_depth(level)}),
+        entry_.shed.effect);
 
     const auto next = outage.find_overload(entry_.shed.effect, flows_);
     if (!next) {

@@ -187,8 +187,7 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
     }
     ++summary.case_count;
     if (verifier.verify_case({id}, results) &&
-        (state == ContingencyState::armed ||
-         table.get_singles()[id].shed.members.list_ranks().empty()) &&
+        (state == ContingencyState::armed || table.get_singles()[id].shed.members.empty()) &&
         !std::ranges::binary_search(unbalanced_cases, ContingencySet{id})) {
       participants.push_back(id);
     }

@@ -127,7 +127,7 @@ class TableCalculation {
   /// Also fills in the credits of common.
   std::vector<SingleEntry> compute_singles(const OutageModel& outages, const ShedOrder& order,
                                            CommonSection& common) const {
-    std::vector singles(model_.contingencies.size(), SingleEntry{.shed = Shed(outages, order)});
+    std::vector<SingleEntry> singles(model_.contingencies.size());
     run_parallel_for(singles.size(), options_.thread_count, [&](ContingencyId id) {
       ContingencyRule& rule = common.contingencies[id];
       if (rule.state == ContingencyState::armed) {
@@ -135,6 +135,8 @@ class TableCalculation {
         singles[id] =
             compute_single_entry(outages, order, id, deficit_mw, list_credited_ranks(order, id));
         rule.credits = compute_credits(order, singles[id], rule.loss);
+      } else {
+        singles[id].shed = Shed(outages, order);
       }
     });
     return singles;

@@ -1,5 +1,7 @@
 #include "arming/draft_table.hpp"
 
+#include <ranges>
+
 #include "table/entry.hpp"
 
 namespace ras {
@@ -66,9 +68,35 @@ void DraftTable::compute_levels(const ContingencySet& contingencies, CaseEntry& 
 
 void DraftTable::compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const {
   compute_members(contingencies, entry);
-  entry.shed.effect.setZero();
-  outages_.get_sensitivities().add_effect(order_.list_injections(entry.shed.members.list_ranks()),
-                                          entry.shed.effect);
+  entry.shed.effect = singles_[contingencies[0]].shed.effect;
+  for (const ContingencyId contingency : contingencies | std::views::drop(1)) {
+    entry.shed.effect += singles_[contingency].shed.effect;
+  }
+  outages_.get_sensitivities().add_recurring_effect(
+      list_corrections(contingencies, entry.shed.members), entry.shed.effect);
+}
+
+std::vector<BusInjection> DraftTable::list_corrections(const ContingencySet& contingencies,
+                                                       const RankSet& members) const {
+  std::vector<BusInjection> corrections;
+  members.visit_words([&](std::size_t index, std::uint64_t word) {
+    std::uint64_t counted = 0;
+    std::uint64_t repeated = 0;
+    for (const ContingencyId contingency : contingencies) {
+      const std::uint64_t single = singles_[contingency].shed.members.get_word(index);
+      repeated |= counted & single;
+      counted |= single;
+    }
+    for (word = (word & ~counted) | repeated; word != 0; word &= word - 1) {
+      const auto rank = static_cast<Rank>(index * RankSet::word_size + std::countr_zero(word));
+      const auto count = std::ranges::count_if(contingencies, [&](ContingencyId id) {
+        return singles_[id].shed.members.contains(rank);
+      });
+      const RankedFeeder& feeder = order_.feeders[rank];
+      corrections.push_back({feeder.bus, static_cast<double>(1 - count) * feeder.load_mw});
+    }
+  });
+  return corrections;
 }
 
 void DraftTable::compute_members(const ContingencySet& contingencies, CaseEntry& entry) const {

@@ -74,6 +74,9 @@ class DraftTable {
 
   void index_last_term(std::uint32_t constraint);
   void compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const;
+  /// The difference between an entry's load and the sum of the loads of its single entries.
+  std::vector<BusInjection> list_corrections(const ContingencySet& contingencies,
+                                             const RankSet& members) const;
 
   const OutageModel& outages_;
   const ShedOrder& order_;

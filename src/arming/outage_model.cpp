@@ -81,8 +81,9 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
     zone_drifts[zone] = std::max(zone_drifts[zone], measured_drifts[zone]);
   }
   apply_margins(compute_branch_margins(
-      compute_exposure(model, feeder_mw, std::move(zone_drifts), thread_count), level_flows_.back(),
-      outage_columns_));
+                    compute_exposure(model, feeder_mw, std::move(zone_drifts), thread_count),
+                    level_flows_.back(), outage_columns_, thread_count),
+                thread_count);
 
   base_flows_.resize(std::ssize(levels_) * std::ssize(monitored_));
   targets_.resize(base_flows_.size());
@@ -140,7 +141,7 @@ void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power
     const Contingency& contingency = model.contingencies[id];
     Eigen::VectorXd transfer = Eigen::VectorXd::Zero(outage_columns_.rows());
     if (power_flow.get_topology().is_in_service(contingency)) {
-      sensitivities_.add_effect(list_transfer_injections(model, contingency), transfer);
+      transfer = sensitivities_.solve_effect(list_transfer_injections(model, contingency));
     }
     const double self_coupling = transfer[get_element_row(id)];
     splits_grid_[id] = self_coupling > max_self_coupling ? 1 : 0;
@@ -169,28 +170,27 @@ DriftExposure OutageModel::compute_exposure(const GridModel& model,
   std::vector<std::uint32_t> rows(outage_columns_.rows());
   std::iota(rows.begin(), rows.end(), 0);
   DriftExposure exposure{std::move(zone_drifts),
-                         Eigen::MatrixXf(std::ssize(rows), std::ssize(model.zones)),
+                         Eigen::MatrixXf(std::ssize(model.zones), std::ssize(rows)),
                          make_zero_vector()};
-  run_parallel_chunks(rows.size(), row_block_size, thread_count,
-                      [&, block = RowBlock()](std::size_t begin, std::size_t size) mutable {
-                        sensitivities_.compute_block({&rows[begin], size}, 1, block);
-                        RowBlock changes = RowBlock::Zero(row_block_size, std::ssize(model.zones));
-                        Eigen::Array<float, row_block_size, 1> squares =
-                            Eigen::Array<float, row_block_size, 1>::Zero();
-                        for (BusIndex bus = 0; bus < buses.size(); ++bus) {
-                          changes.col(buses[bus].zone) -= buses[bus].change_mw * block.col(bus);
-                          squares += buses[bus].squares * block.col(bus).square();
-                        }
-                        exposure.zone_changes.middleRows(Eigen::Index(begin), Eigen::Index(size)) =
-                            changes.topRows(Eigen::Index(size));
-                        exposure.feeder_squares.segment(Eigen::Index(begin), Eigen::Index(size)) =
-                            squares.head(Eigen::Index(size));
-                      });
+  auto add_block = [&, block = RowBlock()](std::size_t begin, std::size_t size) mutable {
+    sensitivities_.compute_block({&rows[begin], size}, 1, block);
+    RowBlock changes = RowBlock::Zero(row_block_size, std::ssize(model.zones));
+    BlockColumn squares = BlockColumn::Zero();
+    for (BusIndex bus = 0; bus < buses.size(); ++bus) {
+      changes.col(buses[bus].zone) -= buses[bus].change_mw * block.col(bus);
+      squares += buses[bus].squares * block.col(bus).square();
+    }
+    const auto count = Eigen::Index(size);
+    exposure.zone_changes.middleCols(Eigen::Index(begin), count) =
+        changes.topRows(count).transpose();
+    exposure.feeder_squares.segment(Eigen::Index(begin), count) = squares.head(count);
+  };
+  run_parallel_chunks(rows.size(), row_block_size, thread_count, std::move(add_block));
   return exposure;
 }
 
 /// Until here each monitored row is a fraction of the rating, and so is every quantity below.
-void OutageModel::apply_margins(const BranchMargins& margins) {
+void OutageModel::apply_margins(const BranchMargins& margins, std::size_t thread_count) {
   FlowVector scales = FlowVector::Ones(outage_columns_.rows());
   std::vector<double> min_targets;
   for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
@@ -215,7 +215,8 @@ void OutageModel::apply_margins(const BranchMargins& margins) {
     single_targets_[contingency].emplace_back(
         row, scales[row] * std::max(1 - margin, float(min_targets[row])));
   }
-  outage_columns_.array().colwise() *= scales.array();
+  run_parallel_for(outage_columns_.cols(), thread_count,
+                   [&](ContingencyId id) { outage_columns_.col(id).array() *= scales.array(); });
   for (FlowVector& flows : level_flows_) {
     flows.array() *= scales.array();
   }

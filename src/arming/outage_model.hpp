@@ -103,7 +103,7 @@ class OutageModel {
   /// At the last load level, which is the highest.
   DriftExposure compute_exposure(const GridModel& model, std::span<const double> feeder_mw,
                                  Eigen::ArrayXf zone_drifts, std::size_t thread_count) const;
-  void apply_margins(const BranchMargins& margins);
+  void apply_margins(const BranchMargins& margins, std::size_t thread_count);
 
   std::vector<LoadLevel> levels_;
   std::vector<MonitoredBranch> monitored_;

@@ -4,19 +4,28 @@
 
 namespace ras {
 
-PrefixIndex::PrefixIndex(const ShedOrder& order) {
-  for (const RankedFeeder& feeder : order.feeders) {
-    if (runs_.empty() || runs_.back().bus != feeder.bus) {
-      runs_.push_back({feeder.bus});
-    }
+PrefixIndex::PrefixIndex(const ShedOrder& order, std::span<const BusIndex> buses) {
+  std::vector<bool> is_included(buses.empty() ? 0 : std::ranges::max(buses) + 1);
+  for (const BusIndex bus : buses) {
+    is_included[bus] = true;
+  }
+  // Until the end, a fraction is in MW. The first run is empty, so that there always is one.
+  runs_.emplace_back();
+  const auto add_position = [&] {
     positions_.push_back({static_cast<std::uint32_t>(runs_.size() - 1), runs_.back().load_mw});
-    runs_.back().load_mw += feeder.load_mw;
+  };
+  for (const RankedFeeder& feeder : order.feeders) {
+    add_position();
+    if (feeder.bus < is_included.size() && is_included[feeder.bus]) {
+      if (runs_.size() == 1 || runs_.back().bus != feeder.bus) {
+        runs_.push_back({feeder.bus});
+      }
+      runs_.back().load_mw += feeder.load_mw;
+    }
   }
+  add_position();
   for (Position& position : positions_) {
-    position.fraction /= runs_[position.run].load_mw;
-  }
-  if (!positions_.empty()) {
-    positions_.push_back({positions_.back().run, 1});
+    position.fraction = position.run == 0 ? 0 : position.fraction / runs_[position.run].load_mw;
   }
 }
 

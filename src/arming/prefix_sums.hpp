@@ -34,7 +34,8 @@ class EntryWeights {
 /// Groups the ranks into runs of one bus. A row has one prefix sum before each run, and one after.
 class PrefixIndex {
  public:
-  explicit PrefixIndex(const ShedOrder& order);
+  /// Leaves out the ranks at other buses, which no entry may then contain.
+  PrefixIndex(const ShedOrder& order, std::span<const BusIndex> buses);
 
   Eigen::Index get_sum_count() const { return std::ssize(runs_) + 1; }
   /// The prefix sums of one row of sensitivities, which has a column for each bus.

@@ -15,7 +15,8 @@ class RankSet {
  public:
   static constexpr std::size_t word_size = 64;
 
-  explicit RankSet(std::size_t rank_count = 0)
+  RankSet() = default;
+  explicit RankSet(std::size_t rank_count)
       : words_(rank_count / word_size + 1), used_words_(words_.size() / word_size + 1) {}
 
   bool contains(Rank rank) const { return (words_[rank / word_size] & make_bit(rank)) != 0; }
@@ -26,9 +27,12 @@ class RankSet {
   /// Here and in intersects, other must have the same rank_count.
   void insert_all(const RankSet& other);
   bool intersects(const RankSet& other) const;
+  bool empty() const { return !intersects(*this); }
   void clear();
   std::vector<Rank> list_ranks() const;
 
+  /// The members from index * word_size, as bits.
+  std::uint64_t get_word(std::size_t index) const { return words_[index]; }
   /// Calls function(index, word) in ascending order, for at least the words that are not 0.
   void visit_words(const auto& function) const {
     for (std::size_t group = 0; group < used_words_.size(); ++group) {

@@ -27,6 +27,12 @@ std::optional<ShedEnvelope::Partner> ShedEnvelope::find_partner(ContingencyId co
   return found.empty() ? std::nullopt : std::optional(found.front());
 }
 
+std::vector<BusIndex> ShedEnvelope::list_buses() const {
+  std::vector<BusIndex> buses;
+  std::ranges::transform(loads_, std::back_inserter(buses), &BusLoad::bus);
+  return buses;
+}
+
 void ShedEnvelope::add_list(const ShedOrder& order, std::span<const Rank> ranks,
                             std::vector<Mark> marks) {
   std::ranges::stable_sort(marks, {}, &Mark::depth);
@@ -111,18 +117,17 @@ void ShedEnvelope::add_constraint(const ShedOrder& order, const DraftConstraint&
 }
 
 void ShedEnvelope::compute_ranges(const RowBlock& sensitivities, EffectRanges& ranges) const {
-  using Column = Eigen::Array<float, RowBlock::RowsAtCompileTime, 1>;
   ranges.lower.setZero(Eigen::NoChange, part_count_);
   ranges.upper.setZero(Eigen::NoChange, part_count_);
-  Column sum = Column::Zero();
-  Column upper = Column::Zero();
+  BlockColumn sum = BlockColumn::Zero();
+  BlockColumn upper = BlockColumn::Zero();
   std::size_t index = 0;
   for (const auto& [end, starts_list, mark] : checkpoints_) {
     if (starts_list) {
-      sum = upper = Column::Zero();
+      sum = upper = BlockColumn::Zero();
     }
     for (; index < end; ++index) {
-      const Column effect = loads_[index].load_mw * sensitivities.col(loads_[index].bus);
+      const BlockColumn effect = loads_[index].load_mw * sensitivities.col(loads_[index].bus);
       sum += effect;
       upper += effect.max(0.0F);
     }

@@ -41,6 +41,8 @@ class ShedEnvelope {
     return partners_[contingency];
   }
   std::optional<Partner> find_partner(ContingencyId contingency, ContingencyId other) const;
+  /// The buses of all parts, with repeats.
+  std::vector<BusIndex> list_buses() const;
 
   /// sensitivities has a column for each bus.
   void compute_ranges(const RowBlock& sensitivities, EffectRanges& ranges) const;

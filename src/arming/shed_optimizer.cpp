@@ -25,6 +25,7 @@ class ShedProblem {
         shed_(shed),
         goal_(goal),
         targets_(goal.targets != nullptr ? *goal.targets : outages.get_targets()),
+        groups_(select_groups()),
         free_mw_(compute_free_loads()),
         program_(get_costs(), free_mw_, goal.max_cost),
         taken_(shed.members) {}
@@ -40,7 +41,7 @@ class ShedProblem {
       for (Eigen::Index group = 0; group < applied_mw.size(); ++group) {
         const double change_mw = program_.get_values()[group] - applied_mw[group];
         if (change_mw != 0) {
-          changes.push_back({order_.groups[group].bus, change_mw});
+          changes.push_back({groups_[group]->bus, change_mw});
         }
       }
       outages_.get_sensitivities().add_effect(changes, effect);
@@ -51,7 +52,7 @@ class ShedProblem {
       }
       const Outage::Sensitivity sensitivity = outage.make_sensitivity(*loading);
       const auto get_relief = [&](Eigen::Index group) {
-        return sensitivity.get_relief(order_.groups[group].bus);
+        return sensitivity.get_relief(groups_[group]->bus);
       };
       const MonitoredBranch& monitored = outages_.get_monitored(*loading);
       const double extra_margin_mw =
@@ -82,10 +83,16 @@ class ShedProblem {
       row.requirement_mw = std::min(row.requirement_mw, row.relief.dot(program_.get_values()));
     }
     std::vector<Candidate> spares;
+    std::set<ZoneId> zones;
     for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
       if (program_.get_values()[group] > tolerance_mw) {
-        zones_.insert(order_.feeders[order_.groups[group].ranks.front()].zone);
+        zones.insert(groups_[group]->zone);
         split_group(group, spares);
+      }
+    }
+    for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
+      if (zones.contains(groups_[group]->zone)) {
+        closing_groups_.push_back(group);
       }
     }
     for (const Candidate& spare : spares) {
@@ -117,19 +124,29 @@ class ShedProblem {
 
   Eigen::VectorXd get_costs() const {
     return Eigen::VectorXd::NullaryExpr(free_mw_.size(), [&](Eigen::Index group) {
-      return order_.groups[group].cost + goal_.nesting_weight * order_.groups[group].position;
+      return groups_[group]->cost + goal_.nesting_weight * groups_[group]->position;
     });
   }
 
+  std::vector<const BusGroup*> select_groups() const {
+    std::vector<const BusGroup*> groups;
+    for (const BusGroup& group : order_.groups) {
+      if (goal_.zones.empty() || goal_.zones.contains(group.zone)) {
+        groups.push_back(&group);
+      }
+    }
+    return groups;
+  }
+
   Eigen::VectorXd compute_free_loads() const {
-    return Eigen::VectorXd::NullaryExpr(std::ssize(order_.groups), [&](Eigen::Index group) {
+    const bool has_shed = !shed_.members.empty();
+    return Eigen::VectorXd::NullaryExpr(std::ssize(groups_), [&](Eigen::Index group) {
+      if (!has_shed) {
+        return groups_[group]->load_mw;
+      }
       double load_mw = 0;
-      for (const Rank rank : order_.groups[group].ranks) {
-        const RankedFeeder& feeder = order_.feeders[rank];
-        if (!shed_.members.contains(rank) &&
-            (goal_.zones.empty() || goal_.zones.contains(feeder.zone))) {
-          load_mw += feeder.load_mw;
-        }
+      for (const Rank rank : groups_[group]->ranks) {
+        load_mw += shed_.members.contains(rank) ? 0 : order_.feeders[rank].load_mw;
       }
       return load_mw;
     });
@@ -162,7 +179,7 @@ class ShedProblem {
   /// Chooses the group's feeders, largest first, while they fit within its optimum. Appends one of
   /// the others, the smallest, to spares: it exceeds what is left.
   void split_group(Eigen::Index group, std::vector<Candidate>& spares) {
-    std::vector<Rank> ranks = order_.groups[group].ranks;
+    std::vector<Rank> ranks = groups_[group]->ranks;
     std::erase_if(ranks, [&](Rank rank) { return shed_.members.contains(rank); });
     std::ranges::sort(ranks, std::greater{},
                       [&](Rank rank) { return std::pair(order_.feeders[rank].load_mw, rank); });
@@ -220,11 +237,8 @@ class ShedProblem {
   std::optional<Candidate> find_closing_feeder() const {
     std::optional<Candidate> best;
     double best_cost = std::numeric_limits<double>::max();
-    for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
-      const BusGroup& bus = order_.groups[group];
-      if (!zones_.contains(order_.feeders[bus.ranks.front()].zone)) {
-        continue;
-      }
+    for (const Eigen::Index group : closing_groups_) {
+      const BusGroup& bus = *groups_[group];
       for (const Rank rank : bus.ranks) {
         const double load_mw = order_.feeders[rank].load_mw;
         if (bus.cost * load_mw < best_cost && !taken_.contains(rank) &&
@@ -242,13 +256,16 @@ class ShedProblem {
   const Shed& shed_;
   const ShedGoal& goal_;
   const FlowVector& targets_;
+  /// The variables of the program, in the goal's zones.
+  std::vector<const BusGroup*> groups_;
   /// By bus group: the load that is not shed yet.
   Eigen::VectorXd free_mw_;
   CoveringLp program_;
   std::vector<Row> rows_;
   RankSet taken_;
   std::vector<Candidate> chosen_;
-  std::set<ZoneId> zones_;
+  /// The groups in the zones of the optimum, which may close its gap.
+  std::vector<Eigen::Index> closing_groups_;
 };
 
 }  // namespace

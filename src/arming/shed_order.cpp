@@ -51,9 +51,10 @@ void group_by_bus(const GridModel& model, const std::vector<float>& zone_costs, 
       const double surcharge = feeder.is_estimated ? max_zone_cost : 0;
       const double tie_break = tie_break_cost * rank / static_cast<double>(available.size());
       order.groups.push_back(
-          {feeder.bus, zone_costs[feeder.zone] + surcharge + tie_break, position});
+          {feeder.bus, zone_costs[feeder.zone] + surcharge + tie_break, position, feeder.zone});
     }
     ++zone_positions[feeder.zone];
+    order.groups[*group_index].load_mw += feeder.load_mw;
     order.groups[*group_index].ranks.push_back(rank);
   }
 }
@@ -66,15 +67,6 @@ double ShedOrder::compute_load_mw(std::span<const Rank> shed_ranks) const {
     load_mw += feeders[rank].load_mw;
   }
   return load_mw;
-}
-
-std::vector<BusInjection> ShedOrder::list_injections(std::span<const Rank> shed_ranks) const {
-  std::vector<BusInjection> injections;
-  injections.reserve(shed_ranks.size());
-  for (const Rank rank : shed_ranks) {
-    injections.push_back({feeders[rank].bus, feeders[rank].load_mw});
-  }
-  return injections;
 }
 
 std::size_t ShedOrder::get_depth(std::uint64_t level) const {
@@ -133,14 +125,18 @@ ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
 
 void Shed::add_feeders(const OutageModel& outages, const ShedOrder& order,
                        std::span<const Rank> ranks) {
-  std::vector<Rank> added;
+  outages.get_sensitivities().add_effect(add_members(order, ranks), effect);
+}
+
+std::vector<BusInjection> Shed::add_members(const ShedOrder& order, std::span<const Rank> ranks) {
+  std::vector<BusInjection> injections;
   for (const Rank rank : ranks) {
     if (!members.contains(rank)) {
       members.insert(rank);
-      added.push_back(rank);
+      injections.push_back({order.feeders[rank].bus, order.feeders[rank].load_mw});
     }
   }
-  outages.get_sensitivities().add_effect(order.list_injections(added), effect);
+  return injections;
 }
 
 }  // namespace ras

@@ -25,6 +25,8 @@ struct BusGroup {
   /// From 0 to 1 through each zone. As a cost, it makes the entries of nearby contingencies prefer
   /// the same feeders, so that their union is smaller.
   double position = 0;
+  ZoneId zone = 0;
+  double load_mw = 0;
   std::vector<Rank> ranks;
 };
 
@@ -56,7 +58,6 @@ struct ShedOrder {
   std::vector<std::uint32_t> segment_sizes;
 
   double compute_load_mw(std::span<const Rank> shed_ranks) const;
-  std::vector<BusInjection> list_injections(std::span<const Rank> shed_ranks) const;
   /// How many ranks a balance level selects.
   std::size_t get_depth(std::uint64_t level) const;
 };
@@ -73,11 +74,14 @@ ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
 
 /// A set of shed feeders and its effect on the flows.
 struct Shed {
+  Shed() = default;
   Shed(const OutageModel& outages, const ShedOrder& order)
       : members(order.feeders.size()), effect(outages.make_zero_vector()) {}
 
   /// Ignores the ranks that are members already.
   void add_feeders(const OutageModel& outages, const ShedOrder& order, std::span<const Rank> ranks);
+  /// add_feeders, except that the caller adds the effect of the returned injections.
+  std::vector<BusInjection> add_members(const ShedOrder& order, std::span<const Rank> ranks);
 
   RankSet members;
   FlowVector effect;

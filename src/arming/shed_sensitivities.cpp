@@ -1,12 +1,19 @@
 #include "arming/shed_sensitivities.hpp"
 
 namespace ras {
+namespace {
+
+/// Adding this many columns takes about as long as one solve.
+constexpr std::size_t max_column_count = 8;
+
+}  // namespace
 
 ShedSensitivities::ShedSensitivities(const GridModel& model, const PowerFlow& power_flow,
                                      std::span<const std::uint32_t> branches)
     : power_flow_(power_flow),
       bus_count_(model.buses.size()),
-      cached_rows_(branches.size() + model.contingencies.size()) {
+      cached_rows_(branches.size() + model.contingencies.size()),
+      cached_columns_(bus_count_) {
   const NetworkFactors& factors = power_flow.get_factors();
   std::vector<double> response_angles(bus_count_);
   for (std::size_t index = 0; index < model.generators.size(); ++index) {
@@ -39,11 +46,8 @@ void ShedSensitivities::scale_row(std::uint32_t row, double factor) {
 }
 
 template <typename Scalar>
-void ShedSensitivities::add_effect(std::span<const BusInjection> injections,
-                                   Eigen::VectorX<Scalar>& effect) const {
-  if (injections.empty()) {
-    return;
-  }
+void ShedSensitivities::add_solved_effect(std::span<const BusInjection> injections,
+                                          Scalar* effect) const {
   std::vector<double> angles(bus_count_);
   std::vector<double> island_mw(power_flow_.get_island_count());
   for (const auto [bus, power_mw] : injections) {
@@ -51,15 +55,52 @@ void ShedSensitivities::add_effect(std::span<const BusInjection> injections,
     island_mw[power_flow_.get_island(bus)] += power_mw;
   }
   power_flow_.get_factors().solve_angles(angles);
-  Scalar* value = effect.data();
   for (const Row& row : rows_) {
-    *value++ += static_cast<Scalar>(row.weight * (angles[row.from_bus] - angles[row.to_bus]) +
-                                    row.response * island_mw[row.island]);
+    *effect++ += static_cast<Scalar>(row.weight * (angles[row.from_bus] - angles[row.to_bus]) +
+                                     row.response * island_mw[row.island]);
   }
 }
 
-template void ShedSensitivities::add_effect(std::span<const BusInjection>, Eigen::VectorXf&) const;
-template void ShedSensitivities::add_effect(std::span<const BusInjection>, Eigen::VectorXd&) const;
+void ShedSensitivities::add_effect(std::span<const BusInjection> injections,
+                                   FlowVector& effect) const {
+  if (!injections.empty()) {
+    add_solved_effect(injections, effect.data());
+  }
+}
+
+Eigen::VectorXd ShedSensitivities::solve_effect(std::span<const BusInjection> injections) const {
+  Eigen::VectorXd effect = Eigen::VectorXd::Zero(get_row_count());
+  add_solved_effect(injections, effect.data());
+  return effect;
+}
+
+const Eigen::ArrayXf& ShedSensitivities::get_column(BusIndex bus) const {
+  CachedVector& cached = cached_columns_[bus];
+  std::call_once(cached.compute_flag, [&] {
+    cached.values.setZero(get_row_count());
+    add_solved_effect(std::array{BusInjection{bus, 1}}, cached.values.data());
+  });
+  return cached.values;
+}
+
+/// The choice does not depend on what is cached, so neither does the rounding.
+void ShedSensitivities::add_recurring_effect(std::span<const BusInjection> injections,
+                                             FlowVector& effect) const {
+  std::vector<BusInjection> merged;
+  for (const BusInjection& injection : injections) {
+    if (!merged.empty() && merged.back().bus == injection.bus) {
+      merged.back().power_mw += injection.power_mw;
+    } else if (merged.size() < max_column_count) {
+      merged.push_back(injection);
+    } else {
+      add_solved_effect(injections, effect.data());
+      return;
+    }
+  }
+  for (const auto [bus, power_mw] : merged) {
+    effect.array() += static_cast<float>(power_mw) * get_column(bus);
+  }
+}
 
 /// An injection at the grounded bus raises every angle of its island by the same amount.
 std::vector<BusInjection> ShedSensitivities::list_adjoint_injections(std::uint32_t row,
@@ -71,7 +112,7 @@ std::vector<BusInjection> ShedSensitivities::list_adjoint_injections(std::uint32
 }
 
 const Eigen::ArrayXf& ShedSensitivities::get_row(std::uint32_t row) const {
-  CachedRow& cached = cached_rows_[row];
+  CachedVector& cached = cached_rows_[row];
   std::call_once(cached.compute_flag, [&] {
     std::vector<double> angles(bus_count_);
     for (const auto [bus, power_mw] : list_adjoint_injections(row, 1)) {

@@ -1,8 +1,8 @@
 #pragma once
 
 // The matrix of how each row of a flow vector responds to a shed at each bus. It is dense, and
-// takes a gigabyte at 12,000 substations, so it is never stored: a product with it is one sparse
-// solve, and so is each of its rows.
+// takes a gigabyte at 12,000 substations, so it is never stored whole: a product with it is one
+// sparse solve, and so is each of its rows and columns, which are kept once they have been used.
 
 #include <mutex>
 
@@ -14,6 +14,7 @@ namespace ras {
 using FlowVector = Eigen::VectorXf;
 /// A few rows of the matrix, which are processed together. Columns are buses, or sums over them.
 using RowBlock = NetworkFactors::AngleBlock;
+using BlockColumn = Eigen::Array<float, NetworkFactors::block_size, 1>;
 inline constexpr std::size_t row_block_size = NetworkFactors::block_size;
 
 /// Const methods may be called from several threads.
@@ -25,12 +26,15 @@ class ShedSensitivities {
                     std::span<const std::uint32_t> branches);
 
   Eigen::Index get_row_count() const { return std::ssize(rows_); }
-  /// Must precede the first get_row.
+  /// Must precede the first get_row and add_effect.
   void scale_row(std::uint32_t row, double factor);
 
   /// Adds the effect of the injections, and of the generators' response, to a flow vector.
-  template <typename Scalar>
-  void add_effect(std::span<const BusInjection> injections, Eigen::VectorX<Scalar>& effect) const;
+  void add_effect(std::span<const BusInjection> injections, FlowVector& effect) const;
+  /// add_effect for a few buses that are likely to recur, whose columns are then worth keeping.
+  void add_recurring_effect(std::span<const BusInjection> injections, FlowVector& effect) const;
+  /// The effect alone, in double precision.
+  Eigen::VectorXd solve_effect(std::span<const BusInjection> injections) const;
   /// By bus: the effect of 1 MW. Computed on first use.
   const Eigen::ArrayXf& get_row(std::uint32_t row) const;
   /// Up to row_block_size rows, each times factor. The rest of the block is 0.
@@ -47,18 +51,22 @@ class ShedSensitivities {
     double response = 0;
   };
 
-  struct CachedRow {
+  struct CachedVector {
     std::once_flag compute_flag;
     Eigen::ArrayXf values;
   };
 
+  template <typename Scalar>
+  void add_solved_effect(std::span<const BusInjection> injections, Scalar* effect) const;
+  const Eigen::ArrayXf& get_column(BusIndex bus) const;
   /// The matrix is symmetric, so the angles after these injections are the row times factor.
   std::vector<BusInjection> list_adjoint_injections(std::uint32_t row, double factor) const;
 
   const PowerFlow& power_flow_;
   std::size_t bus_count_;
   std::vector<Row> rows_;
-  mutable std::vector<CachedRow> cached_rows_;
+  mutable std::vector<CachedVector> cached_rows_;
+  mutable std::vector<CachedVector> cached_columns_;
 };
 
 }  // namespace ras

@@ -210,7 +210,7 @@ std::vector<ContingencySet> find_insecure_triples(const DraftTable& table,
                                                   const PairSet& insecure_pairs,
                                                   const TripleSearchOptions& options) {
   const ShedEnvelope envelope(table, participants);
-  const PrefixIndex prefix_index(table.get_order());
+  const PrefixIndex prefix_index(table.get_order(), envelope.list_buses());
   PairResult total;
   for (std::uint32_t level = 0; level < table.get_outages().get_levels().size(); ++level) {
     search_level({table, participants, insecure_pairs, envelope, prefix_index, level,

@@ -12,9 +12,12 @@ namespace {
 
 using LowerFactor = Eigen::SparseMatrix<double>;
 
-/// The deepest columns of the elimination tree first, and those of one depth by their length.
-/// Neighbors are then independent and have equal loop counts, which lets the processor overlap
-/// them.
+/// Columns are reordered within groups of this size, whose buses fit in the fastest cache.
+constexpr std::ptrdiff_t group_size = 256;
+
+/// In each group, the deepest columns of the elimination tree first, and those of one depth by
+/// their length. Neighbors are then independent and have equal loop counts, so the processor
+/// overlaps them.
 std::vector<Eigen::Index> order_columns(const LowerFactor& lower) {
   std::vector<std::pair<int, Eigen::Index>> keys(lower.cols());
   for (Eigen::Index column = lower.cols() - 1; column >= 0; --column) {
@@ -24,8 +27,11 @@ std::vector<Eigen::Index> order_columns(const LowerFactor& lower) {
   }
   std::vector<Eigen::Index> order(keys.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater{},
-                           [&](Eigen::Index column) { return keys[column]; });
+  for (std::ptrdiff_t begin = 0; begin < std::ssize(order); begin += group_size) {
+    std::ranges::stable_sort(order.begin() + begin,
+                             order.begin() + std::min(begin + group_size, std::ssize(order)),
+                             std::greater{}, [&](Eigen::Index column) { return keys[column]; });
+  }
   return order;
 }
 

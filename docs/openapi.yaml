@@ -854,6 +854,7 @@ components:
         entry_mw: {type: number}
         prefix_feeders: {type: array, items: *ids, description: "The entry of the first event, the first two, and so on."}
         prefix_versions: {<<: *ids, description: 0 from the event at which the episode fell back to the local default.}
+        standing_contingencies: {type: array, items: *ids, description: "For each event: earlier contingencies that count with it in the local default's entry."}
         tripped_feeders: *ids
         tripped_mw: {type: number}
         excluded_feeders: {<<: *ids, description: Targets shown not to have opened.}

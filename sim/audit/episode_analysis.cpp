@@ -24,10 +24,21 @@ const ReferenceTable* find_table(const RunRecords& run, Version version,
   return first == end ? nullptr : &(table == end ? first : table)->second;
 }
 
+/// A standing contingency deepens the shed, so it must have occurred.
+void check_standing_contingencies(const RunRecords& run, const Prefix& prefix, Findings& findings) {
+  for (const ContingencyId contingency : prefix.standing_contingencies) {
+    const bool has_occurred = std::ranges::any_of(run.events, [&](const auto& event) {
+      return event.second.contingency == contingency && event.second.time < prefix.event->time;
+    });
+    findings.check(Promise::p8, has_occurred,
+                   "event {} counts contingency {} as standing, which had not occurred",
+                   prefix.event->id, contingency);
+  }
+}
+
 std::optional<Episode> recompute_episode(const RunRecords& run, const EpisodeRecord& record,
                                          Findings& findings) {
   Episode episode{.record = &record, .span = {TimePoint::max(), TimePoint::min()}};
-  ContingencySet contingencies;
   FeederSet entry;
   for (std::size_t index = 0; index < record.event_ids.size(); ++index) {
     const std::string& id = record.event_ids[index];
@@ -35,8 +46,12 @@ std::optional<Episode> recompute_episode(const RunRecords& run, const EpisodeRec
                         "the controllers recorded event {}, which no relay detected", id)) {
       return std::nullopt;
     }
-    Prefix prefix{&run.events.at(id), record.prefix_versions[index]};
-    contingencies.insert(prefix.event->contingency);
+    Prefix& prefix = episode.prefixes.emplace_back(
+        Prefix{.event = &run.events.at(id),
+               .version = record.prefix_versions[index],
+               .standing_contingencies = record.standing_contingencies[index]});
+    check_standing_contingencies(run, prefix, findings);
+    const ContingencySet contingencies = episode.list_contingencies(prefix.version);
     prefix.table =
         find_table(run, prefix.version, contingencies, entry, record.prefix_feeders[index]);
     if (!findings.check(Promise::p1, prefix.table != nullptr,
@@ -55,7 +70,6 @@ std::optional<Episode> recompute_episode(const RunRecords& run, const EpisodeRec
                    id, record.prefix_feeders[index].size(), entry.size(), prefix.version);
     episode.span = {std::min(episode.span.from, prefix.event->time),
                     std::max(episode.span.to, prefix.event->time)};
-    episode.prefixes.push_back(std::move(prefix));
   }
   return episode;
 }
@@ -107,11 +121,15 @@ void assign_trips(const RunRecords& run, std::vector<Episode>& episodes) {
 
 }  // namespace
 
-ContingencySet Episode::list_contingencies(TimePoint time) const {
+ContingencySet Episode::list_contingencies(Version version, TimePoint time) const {
   ContingencySet contingencies;
   for (const Prefix& prefix : prefixes) {
     if (prefix.event->time <= time) {
       contingencies.insert(prefix.event->contingency);
+      if (version == 0) {
+        contingencies.insert(prefix.standing_contingencies.begin(),
+                             prefix.standing_contingencies.end());
+      }
     }
   }
   return contingencies;

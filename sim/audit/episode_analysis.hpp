@@ -28,6 +28,8 @@ struct Prefix {
   FeederSet targets;
   /// The entry of this event alone.
   FeederSet single_entry;
+  /// The earlier contingencies that count with this event on version 0.
+  ContingencySet standing_contingencies;
 };
 
 struct FeederCommand {
@@ -47,8 +49,8 @@ struct Episode {
   Interval span;
 
   const std::string& get_name() const { return prefixes.front().event->id; }
-  /// Those detected up to the time.
-  ContingencySet list_contingencies(TimePoint time = TimePoint::max()) const;
+  /// What the version's entry rule takes for the events that were detected up to the time.
+  ContingencySet list_contingencies(Version version, TimePoint time = TimePoint::max()) const;
   bool uses_default() const { return prefixes.back().version == 0; }
   /// Whether a trip that is not labelled as a default trip has another version than the episode.
   bool has_mixed_versions() const;

@@ -133,11 +133,14 @@ class RecordReader {
     const std::size_t event_count = episode.event_ids.size();
     episode.prefix_versions =
         record.value("prefix_versions", std::vector<Version>(event_count, episode.version));
+    episode.standing_contingencies =
+        record.value("standing_contingencies", std::vector<ContingencySet>(event_count));
     for (const json& feeders : record.at("prefix_feeders")) {
       episode.prefix_feeders.push_back(read_feeders(feeders));
     }
     if (event_count == 0 || episode.prefix_feeders.size() != event_count ||
-        episode.prefix_versions.size() != event_count) {
+        episode.prefix_versions.size() != event_count ||
+ episode.standing_contingencies.size() != event_count) {
       throw InputError("event_ids must not be empty, and each event must have one prefix");
     }
     if (!is_test_event(episode.event_ids.front())) {

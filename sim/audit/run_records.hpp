@@ -46,6 +46,8 @@ struct EpisodeRecord {
   /// The version for each prefix: 0 from the event at which the episode fell back to the default.
   std::vector<Version> prefix_versions;
   std::vector<FeederSet> prefix_feeders;
+  /// For each event: the earlier contingencies that count with it on version 0.
+  std::vector<ContingencySet> standing_contingencies;
   FeederSet entry_feeders;
   double entry_mw = 0;
   FeederSet tripped_feeders;

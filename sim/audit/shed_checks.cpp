@@ -95,7 +95,7 @@ void check_trips_are_selected(const Audit& audit, const Episode& episode) {
                          feeder, command->event_id);
     const auto [first, end] = audit.run.tables.equal_range(command->version);
     const auto [entry, is_new] =
-        entries.try_emplace({command->version, episode.list_contingencies(time)});
+        entries.try_emplace({command->version, episode.list_contingencies(command->version, time)});
     for (auto table = first; is_new && table != end; ++table) {
       entry->second.merge(table->second.compute_entry(entry->first.second));
     }

@@ -104,9 +104,8 @@ const char* find_security_exception(const Audit& audit, const PhysicsRecord& rec
       const TimePoint last_time = audit.run.events.contains(record.event_ids.back())
                                       ? audit.run.events.at(record.event_ids.back()).time
                                       : episode.span.to;
-      const ContingencySet contingencies = episode.list_contingencies(last_time + trip_deadline);
       if (std::ranges::any_of(episode.prefixes, [&](const Prefix& prefix) {
-            return prefix.table->is_alarmed(contingencies);
+            return prefix.table->is_alarmed(episode.list_contingencies(prefix.version, last_time + trip_deadline));
           })) {
         return "alarmed by the table beforehand";
       }

@@ -59,6 +59,23 @@ std::set<ContingencyId> Prefix::list_contingencies() const {
   return contingencies;
 }
 
+std::set<ContingencyId> Prefix::list_standing_contingencies() const {
+  std::set<ContingencyId> contingencies;
+  for (const AnalyzedEvent& event : *this) {
+    const auto& standing = event.record.standing_contingencies;
+    contingencies.insert(standing.begin(), standing.end());
+  }
+  return contingencies;
+}
+
+std::set<ContingencyId> Prefix::list_contingencies(const TableId& table) const {
+  std::set<ContingencyId> contingencies = list_contingencies();
+  if (table.version == default_version) {
+    contingencies.merge(list_standing_contingencies());
+  }
+  return contingencies;
+}
+
 Analysis::Analysis(const Trace& run_trace) : trace(run_trace) {
   for (const DetectionTrace& detection : trace.detections) {
     if (trace.sent_copies.contains(detection.id)) {
@@ -123,7 +140,7 @@ FeederSet Analysis::compute_common_default_entry(const Prefix& prefix) const {
   FeederSet entry = ~FeederSet();
   for (const TableId& table :
        list_tables(default_version, prefix.get_last_time() + limits::report_deadline)) {
-    entry &= compute_entry(table, prefix.list_contingencies());
+    entry &= compute_entry(table, prefix.list_contingencies(table));
   }
   return entry;
 }

@@ -42,6 +42,9 @@ struct Prefix : std::span<const AnalyzedEvent> {
   const EventId& get_last_id() const { return back().record.id; }
   bool contains(const std::optional<EventId>& event) const;
   std::set<ContingencyId> list_contingencies() const;
+  std::set<ContingencyId> list_standing_contingencies() const;
+  /// The input of the table's entry rule: a local default also takes the standing contingencies.
+  std::set<ContingencyId> list_contingencies(const TableId& table) const;
 };
 
 enum class Certainty : std::uint8_t { no, possible, yes };

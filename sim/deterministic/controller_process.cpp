@@ -89,6 +89,14 @@ void ControllerProcess::record_feed(const FeedContent& content) {
     }
   } else if (const auto* const committed = std::get_if<VersionCommitted>(&content)) {
     trace_.tables.push_back({now, committed->table});
+  } else if (const auto* const batch = std::get_if<AlarmBatch>(&content)) {
+    for (const Alarm& alarm : batch->alarms) {
+      if (alarm.name == alarm_names::table_outdated) {
+        world_.log("{} {} {}: {}", to_string(id_), alarm.is_active ? "raises" : "clears",
+                   alarm.name, alarm.detail);
+        trace_.has_outdated_alarm.set_value(now, alarm.is_active);
+      }
+    }
   }
 }
 

@@ -16,6 +16,7 @@ constexpr Duration max_lan_delay = 500us;
 constexpr Duration max_breaker_time = 50ms;
 /// The deadline, plus the breaker's time and a margin.
 constexpr Duration shed_completion_time = 160ms;
+constexpr double light_load_scale = 0.92;
 
 FieldProcess& get_field_process(World& world, NodeId node) {
   return static_cast<FieldProcess&>(world.get_process(node));
@@ -72,17 +73,19 @@ void Plant::publish_measurements() {
 
 void Plant::trip_element(ContingencyId contingency) {
   grid_.advance_to(world_.get_time());
-  if (state_.lost_elements.empty()) {
-    grid_.reset_min_frequency();
-  }
   std::vector<double> generator_mw = grid_.get_flows().generator_output_mw;
+  std::vector<double> feeder_mw;
+  for (FeederId feeder = 0; feeder < world_.model.feeders.size(); ++feeder) {
+    feeder_mw.push_back(grid_.get_feeder_load_mw(feeder));
+  }
   if (!grid_.trip_element(contingency)) {
     return;
   }
+  grid_.reset_min_frequency();
   const PointSample sample = grid_.measure_point({PointKind::contingency, contingency});
   auto& detections = world_.trace.detections;
   detections.push_back(
-      {{contingency, sample.operation_count}, world_.get_time(), state_, std::move(generator_mw)});
+      {{contingency, sample.operation_count}, world_.get_time(), state_, std::move(generator_mw), std::move(feeder_mw)});
   world_.log("EVENT {}, with {} feeders open", to_string(detections.back().id),
              state_.open_feeders.count());
   state_.lost_elements.insert(contingency);
@@ -105,8 +108,17 @@ void Plant::restore_elements() {
   for (const ContingencyId contingency : std::exchange(state_.lost_elements, {})) {
     world_.log("element {} returns", contingency);
     grid_.restore_element(contingency);
+    world_.trace.element_returned_at.set_value(world_.get_time(), world_.get_time());
     publish_relay_sample(grid_.measure_point({PointKind::contingency, contingency}));
   }
+}
+
+void Plant::step_load() {
+  grid_.advance_to(world_.get_time());
+  is_load_light_ = !is_load_light_;
+  world_.log("the load steps {}", is_load_light_ ? "down" : "up");
+  grid_.step_load(100 * ((is_load_light_ ? light_load_scale : 1 / light_load_scale) - 1));
+  world_.trace.load_stepped_at.set_value(world_.get_time(), world_.get_time());
 }
 
 void Plant::send_false_signal(ContingencyId contingency) {

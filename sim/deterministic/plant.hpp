@@ -17,6 +17,8 @@ class Plant {
   /// No effect on an element that is out of service.
   void trip_element(ContingencyId contingency);
   void restore_elements();
+  /// Alternates every load between its nominal value and 8% less.
+  void step_load();
   /// The relay's contact reads open once, while its element still carries power.
   void send_false_signal(ContingencyId contingency);
   void set_jammed_feeders(const FeederSet& feeders) { jammed_feeders_ = feeders; }
@@ -39,6 +41,7 @@ class Plant {
   std::vector<std::vector<PointId>> all_points_;
   std::vector<std::vector<PointId>> station_points_;
   std::uint64_t publication_count_ = 0;
+  bool is_load_light_ = false;
   GridState state_;
   FeederSet jammed_feeders_;
 };

@@ -28,6 +28,21 @@ std::set<ContingencyId> list_contingencies(const Trace& trace, TimePoint from, T
   return contingencies;
 }
 
+/// Those that detectors had sent by the time, from tables no older than the restoration's.
+std::set<ContingencyId> list_standing_contingencies(const Trace& trace, TimePoint covered_until,
+                                                    TimePoint time) {
+  std::set<ContingencyId> contingencies;
+  for (const auto& [event, copies] : trace.sent_copies) {
+    for (const RecordCopy& copy : copies) {
+      if (copy.time <= time && copy.record.open_since >= covered_until) {
+        contingencies.insert(copy.record.standing_contingencies.begin(),
+                             copy.record.standing_contingencies.end());
+      }
+    }
+  }
+  return contingencies;
+}
+
 }  // namespace
 
 void check_restored_feeders(const Analysis& analysis, Findings& findings) {
@@ -55,7 +70,10 @@ void check_restored_feeders(const Analysis& analysis, Findings& findings) {
                              list_contingencies(trace, covered_until, closed_at).empty())) {
       continue;
     }
-    const auto contingencies = list_contingencies(trace, closed_at, entry.time);
+    auto contingencies = list_contingencies(trace, closed_at, entry.time);
+    if (command.version == default_version) {
+      contingencies.merge(list_standing_contingencies(trace, covered_until, entry.time));
+    }
     const auto is_selected_by = [&](const TableId& table) {
       return analysis.compute_entry(table, contingencies).test(command.feeder);
     };

@@ -10,6 +10,14 @@ constexpr double max_drift = 0.02;
 /// With the error of an estimated clock.
 constexpr Duration max_trip_age = limits::event_life + 100ms;
 constexpr Duration max_makeup_age = 10s;
+/// A change has reached the controllers by then: feeders publish twice a second.
+constexpr Duration telemetry_delay = 600ms;
+/// A snapshot trusts a value up to this age.
+constexpr Duration max_value_age = 3500ms;
+/// With two comparisons of the telemetry.
+constexpr Duration alarm_delay = telemetry_delay + 200ms;
+/// The copies of an event and the orders to close take a path's delay, and a breaker 50 ms more.
+constexpr Duration reclose_window = limits::max_delay + 51ms;
 
 void check_trip_cause(const Analysis& analysis, const CommandTrace& trace, Findings& findings) {
   const BreakerCommand& command = trace.command;
@@ -38,55 +46,129 @@ void check_trip_cause(const Analysis& analysis, const CommandTrace& trace, Findi
   }
 }
 
-/// Whether the table was computed for these breaker positions.
-bool matches_state(const GridModel& model, const TableDetails& details, const GridState& state) {
-  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
-    if ((details.feeder_kw[feeder] == 0) != state.open_feeders[feeder]) {
-      return false;
-    }
-  }
-  return state.lost_elements.empty() && details.open_branches.empty() &&
-         details.open_generators.empty();
-}
-
-/// Measurements from before and after a reclose can meet in one snapshot.
-bool matches_generation(const TableDetails& details, const DetectionTrace& detection) {
-  return std::ranges::equal(details.generator_mw, detection.generator_mw_before,
-                            [](double table_mw, double true_mw) {
-                              return std::abs(table_mw - true_mw) <= max_drift * std::abs(true_mw);
-                            });
-}
-
-bool is_shed_on_time(const Analysis& analysis, const Prefix& episode, const TableId& table) {
-  std::set<ContingencyId> contingencies;
-  return std::ranges::all_of(episode, [&](const AnalyzedEvent& event) {
-    contingencies.insert(event.record.id.contingency);
-    return (analysis.compute_entry(table, contingencies) &
-            ~event.detection->state_after.open_feeders)
-        .none();
+bool has_any_fault(const Trace& trace, TimePoint from, TimePoint to) {
+  return std::ranges::any_of(trace.faults, [&](const FaultTrace& fault) {
+    return fault.from <= to && fault.to >= from;
   });
 }
 
-void check_grid_security(const Analysis& analysis, const Prefix& episode, Findings& findings) {
-  const GridModel& model = *analysis.trace.model;
-  const GridState& before = episode.front().detection->state_before;
+FeederSet list_open_feeders(const TableDetails& details) {
+  FeederSet open_feeders;
+  for (FeederId feeder = 0; feeder < details.feeder_kw.size(); ++feeder) {
+    open_feeders[feeder] = details.feeder_kw[feeder] == 0;
+  }
+  return open_feeders;
+}
+
+std::set<ContingencyId> list_lost_elements(const GridModel& model, const TableDetails& details) {
+  std::set<ContingencyId> lost;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const Contingency& contingency = model.contingencies[id];
+    const bool is_line = contingency.kind == ContingencyKind::line;
+    if (std::ranges::count(is_line ? details.open_branches : details.open_generators,
+                           contingency.element) > 0) {
+      lost.insert(id);
+    }
+  }
+  return lost;
+}
+
+/// A reclose is the scheme's own doing, so no event may meet a table that does not have it.
+void check_armed_reclose(const Analysis& analysis, const Prefix& episode, Findings& findings) {
+  const Trace& trace = analysis.trace;
+  const TimePoint time = episode.get_first_time();
+  const FeederSet open_feeders = episode.front().detection->state_before.open_feeders;
+  const auto has_closed = [&](const FeederSet& earlier) { return (earlier & ~open_feeders).any(); };
+  if (findings.assume("P8 armed reclose",
+                      episode.get_pin().version != default_version &&
+                          !has_any_fault(trace, time - limits::table_life, time) &&
+                          !trace.open_feeders.is_ever(time - reclose_window, time, has_closed))) {
+    findings.check("P8 armed reclose",
+                   !has_closed(list_open_feeders(trace.tables.at(episode.get_pin()).content.details)),
+                   [&] { return describe_event(*episode.front().detection) + " follows a reclose"; });
+  }
+}
+
+/// Nothing announces a load step or an element's return, so the most is an alarm soon after.
+void check_outdated_alarm(const Analysis& analysis, const Prefix& episode, Findings& findings) {
+  const Trace& trace = analysis.trace;
+  const TimePoint time = episode.get_first_time();
+  const TimePoint changed_at =
+      std::max(trace.load_stepped_at.get_value(time), trace.element_returned_at.get_value(time));
+  if (episode.get_pin().version == default_version || changed_at < episode.get_pin().snapshot_time ||
+      !findings.assume("P8 outdated table",
+                       time >= changed_at + alarm_delay &&
+                           !has_any_fault(trace, time - limits::table_life, time))) {
+    return;
+  }
+  for (std::uint32_t index = 0; index < trace.numbering.controller_count; ++index) {
+    findings.check("P8 outdated table",
+                   trace.get_node({Role::controller, index}).has_outdated_alarm.get_value(time), [&] {
+                     return fmt::format("controller {} had no alarm at {}", index,
+                                        describe_event(*episode.front().detection));
+                   });
+  }
+}
+
+/// Whether the entry of each prefix opened in time, and no other feeder or element moved.
+bool is_shed_as_planned(const Analysis& analysis, const Prefix& episode, const TableId& table) {
+  GridState expected = episode.front().detection->state_before;
+  for (std::size_t count = 1; count <= episode.size(); ++count) {
+    const Prefix prefix(episode.data(), count);
+    expected.open_feeders |= analysis.compute_entry(table, prefix.list_contingencies(table));
+    if (!expected.lost_elements.insert(prefix.get_last_id().contingency).second ||
+        (expected.open_feeders & ~prefix.back().detection->state_after.open_feeders).any()) {
+      return false;
+    }
+  }
+  const GridState& after = episode.back().detection->state_after;
+  return after.open_feeders == expected.open_feeders &&
+         after.lost_elements == expected.lost_elements &&
+         episode.list_contingencies().size() == episode.size();
+}
+
+bool matches_power(const TableDetails& details, const DetectionTrace& detection) {
+  const auto is_close = [](double table_mw, double true_mw) {
+    return std::abs(table_mw - true_mw) <= max_drift * std::abs(true_mw);
+  };
+  return std::ranges::equal(details.generator_mw, detection.generator_mw_before, is_close) &&
+         std::ranges::equal(details.feeder_kw, detection.feeder_mw_before, is_close,
+                            [](std::int32_t load_kw) { return load_kw / 1000.0; });
+}
+
+/// Whether the episode leads to a state that its table was computed for. An element that has
+/// returned since the snapshot counts only if it is still in service.
+bool is_state_foreseen(const Analysis& analysis, const Prefix& episode, const TableId& table) {
+  const Trace& trace = analysis.trace;
+  const TableDetails& details = trace.tables.at(table).content.details;
   const DetectionTrace& last = *episode.back().detection;
-  const std::set<ContingencyId> contingencies = episode.list_contingencies();
+  std::set<ContingencyId> lost = list_lost_elements(*trace.model, details);
+  lost.merge(episode.list_contingencies(table));
+  const FeederSet open_feeders = episode.front().detection->state_before.open_feeders;
+  if (table.version == default_version) {
+    const auto standing = episode.list_standing_contingencies();
+    return lost == last.state_after.lost_elements && open_feeders.any() != standing.empty() &&
+           episode.list_contingencies(table).size() == episode.size() + standing.size();
+  }
+  // A fault can keep a change out of the telemetry, and so can the delay of a load step's samples.
+  const bool is_telemetry_current =
+      !has_any_fault(trace, table.snapshot_time - max_value_age, table.snapshot_time) &&
+      trace.load_stepped_at.get_value(last.time) < table.snapshot_time - 2 * telemetry_delay;
+  return lost == last.state_after.lost_elements && open_feeders == list_open_feeders(details) &&
+         trace.load_stepped_at.get_value(last.time) < episode.get_first_time() &&
+         (is_telemetry_current || matches_power(details, *episode.front().detection));
+}
+
+void check_grid_security(const Analysis& analysis, const Prefix& episode, Findings& findings) {
+  const DetectionTrace& last = *episode.back().detection;
   const TableId table = analysis.uses_default(episode)
                             ? analysis.list_tables(default_version, last.time).back()
                             : episode.get_pin();
-  const bool is_as_planned =
-      matches_state(model, analysis.trace.tables.at(table).content.details, before) &&
-      contingencies.size() == episode.size() && last.state_after.lost_elements == contingencies &&
-      last.state_after.open_feeders ==
-          (before.open_feeders | analysis.compute_entry(table, contingencies)) &&
-      is_shed_on_time(analysis, episode, table) &&
-      (table.version == default_version ||
-       matches_generation(analysis.trace.tables.at(table).content.details,
-                          *episode.front().detection));
+  const std::set<ContingencyId> contingencies = episode.list_contingencies(table);
   // Arming verifies singles, pairs and triples.
   if (!findings.assume("P8 branch ratings",
-                       is_as_planned && episode.size() <= 3 &&
+                       contingencies.size() <= 3 && is_shed_as_planned(analysis, episode, table) &&
+                           is_state_foreseen(analysis, episode, table) &&
                            !analysis.get_table(table).is_alarmed(contingencies))) {
     return;
   }
@@ -96,12 +178,15 @@ void check_grid_security(const Analysis& analysis, const Prefix& episode, Findin
                        table.version);
   };
   findings.check("P8 branch ratings", last.max_loading_percent <= 100, describe);
-  // The frequency model has no redispatch for load that is still shed: it takes a lost unit's
-  // scheduled output, where the power flow and the table have its reduced one.
-  if (findings.assume("P8 frequency", before.open_feeders.none())) {
+  // An earlier episode that was insecure can have left the frequency below the security limit.
+  const FrequencyModel& frequency = analysis.trace.model->frequency;
+  const auto is_insecure = [&](double drop_hz) {
+    return frequency.nominal_hz - drop_hz < frequency.security_limit_hz;
+  };
+  if (findings.assume("P8 frequency",
+                      !is_insecure(analysis.trace.frequency_drop_hz.get_value(episode.get_first_time())))) {
     findings.check("P8 frequency",
-                   last.min_frequency_hz > model.frequency.underfrequency_stages_hz.front(),
-                   describe);
+                   last.min_frequency_hz > frequency.underfrequency_stages_hz.front(), describe);
   }
 }
 
@@ -114,6 +199,8 @@ void check_security(const Analysis& analysis, Findings& findings) {
     }
   }
   for (const Prefix& episode : analysis.get_episodes()) {
+    check_armed_reclose(analysis, episode, findings);
+    check_outdated_alarm(analysis, episode, findings);
     check_grid_security(analysis, episode, findings);
   }
 }

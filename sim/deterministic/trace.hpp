@@ -97,6 +97,7 @@ struct NodeTrace {
   /// When the node last started on an old or empty disk.
   Timeline<TimePoint> disk_lost_at;
   Timeline<bool> has_degraded_alarm;
+  Timeline<bool> has_outdated_alarm;
   std::vector<TableReceipt> tables;
   /// The newest table in the substations' heartbeats that this start of a controller has received.
   Timeline<TableId> delivered_table;
@@ -135,6 +136,7 @@ struct DetectionTrace {
   TimePoint time{};
   GridState state_before;
   std::vector<double> generator_mw_before;
+  std::vector<double> feeder_mw_before;
   // Once the shed is complete.
   GridState state_after;
   double max_loading_percent = 0;
@@ -202,6 +204,9 @@ struct Trace {
   std::vector<CommandTrace> commands;
   Timeline<FeederSet> open_feeders;
   Timeline<double> frequency_drop_hz;
+  /// The times of the latest load step, and of the latest return of an element to service.
+  Timeline<TimePoint> load_stepped_at;
+  Timeline<TimePoint> element_returned_at;
   std::vector<FaultTrace> faults;
   std::set<HistoryItem> acknowledged_items;
   /// Each controller's history after the final power loss; nullopt if it did not recover.

@@ -85,6 +85,10 @@ class Workload {
       reverse_priorities();
       run_for(random_.draw_one_of({0s, 2s}));
     }
+    if (random_.draw_chance(0.1)) {
+      run_for(random_.draw_duration(0s, 2s));
+      world_.plant.step_load();
+    }
     const std::vector<PlannedEvent> burst = draw_burst();
     faults_.inject_around(burst);
     for (const PlannedEvent& event : burst) {

@@ -105,11 +105,14 @@ bool GridSimulation::set_element_in_service(ContingencyId contingency, bool is_i
 
 bool GridSimulation::trip_element(ContingencyId contingency) {
   const double surplus_before_mw = compute_main_island_surplus_mw();
+  // A unit also takes with it its share of the imbalance that dispatch has already replaced.
+  const double redispatch_mw =
+      compute_participation_share(contingency) * (-surplus_before_mw - deficit_mw_);
   if (!set_element_in_service(contingency, false)) {
     return false;
   }
   ++element_breakers_[contingency].operation_count;
-  deficit_mw_ += surplus_before_mw - compute_main_island_surplus_mw();
+  deficit_mw_ += surplus_before_mw - compute_main_island_surplus_mw() + redispatch_mw;
   return true;
 }
 
@@ -175,6 +178,20 @@ double GridSimulation::compute_main_island_surplus_mw() const {
     }
   }
   return surplus_mw;
+}
+
+double GridSimulation::compute_participation_share(ContingencyId contingency) const {
+  const Contingency& lost = model_->contingencies[contingency];
+  double own = 0;
+  double total = 0;
+  for (std::size_t index = 0; index < setpoint_mw_.size(); ++index) {
+    const Generator& generator = model_->generators[index];
+    if (power_flow_.get_topology().generators[index] && power_flow_.get_island(generator.bus) == 0) {
+      total += generator.participation;
+      own += lost.kind != ContingencyKind::line && lost.element == index ? generator.participation : 0;
+    }
+  }
+  return own > 0 ? own / total : 0;
 }
 
 const FrequencyResponse& GridSimulation::get_response() const {

@@ -73,6 +73,8 @@ class GridSimulation {
   std::vector<double> get_connected_loads() const;
   /// Scheduled generation minus connected load on the main island.
   double compute_main_island_surplus_mw() const;
+  /// The share of the main island's imbalance that the element carries; 0 for a line.
+  double compute_participation_share(ContingencyId contingency) const;
   const FrequencyResponse& get_response() const;
 
   const GridModel* model_;

@@ -112,6 +112,7 @@ Json convert_episode(const EpisodeSummary& episode) {
   Json document;
   for (const EventRecord& event : episode.events) {
     document["event_ids"].push_back(to_string(event.id));
+    document["standing_contingencies"].emplace_back(event.standing_contingencies);
   }
   for (const PrefixEntry& prefix : episode.prefix_entries) {
     document["prefix_feeders"].emplace_back(prefix.feeders);

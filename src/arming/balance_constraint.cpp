@@ -22,6 +22,27 @@ double compute_allowed_drop_hz(const FrequencyModel& frequency, double frequency
   return std::min(frequency_hz, frequency.nominal_hz) - floor_hz;
 }
 
+std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& snapshot,
+                                   const FlowSolution& solution) {
+  // An untrusted unit is estimated high. The power flow takes that surplus from every unit, which
+  // must not make a loss smaller than it was measured or estimated.
+  const bool has_estimate = std::ranges::any_of(snapshot.generators, [](const PointState& state) {
+    return state.is_closed && !state.is_trusted;
+  });
+  std::vector<double> losses_mw;
+  for (const Contingency& contingency : model.contingencies) {
+    double& loss_mw = losses_mw.emplace_back();
+    if (contingency.kind != ContingencyKind::line) {
+      loss_mw = std::max({0.0, get_element_flow_mw(contingency, solution),
+                          has_estimate ? snapshot.generators[contingency.element].mw : 0.0});
+    }
+  }
+  for (const ContingencyId id : snapshot.returning_contingencies) {
+    losses_mw[id] = estimate_returning_supply_mw(model, snapshot, model.contingencies[id]);
+  }
+  return losses_mw;
+}
+
 double sum_largest(const std::vector<double>& values, std::size_t count) {
   std::vector<double> largest(count);
   std::ranges::partial_sort_copy(values, largest, std::greater{});
@@ -39,22 +60,17 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
       headroom_mw_(std::numeric_limits<double>::max()),
       losses_mw_(model.contingencies.size()),
       real_losses_mw_(losses_mw_) {
-  const double drop_hz = model.frequency.nominal_hz - snapshot.frequency_hz;
+  const double drop_hz = snapshot.has_recent_loss
+                             ? no_headroom_drop_hz
+                             : model.frequency.nominal_hz - snapshot.frequency_hz;
   const double usable_fraction =
       (1 - settings.balance_margin_percent / 100) *
       std::clamp((no_headroom_drop_hz - drop_hz) / (no_headroom_drop_hz - full_headroom_drop_hz),
                  0.0, 1.0);
   const double load_mw = std::reduce(point.feeder_mw.begin(), point.feeder_mw.end());
   for (const auto& [feeder_scale, solution] : levels) {
-    Level& level = levels_.emplace_back(Level{feeder_scale, feeder_scale * load_mw});
-    for (const Contingency& contingency : model.contingencies) {
-      const bool is_line = contingency.kind == ContingencyKind::line;
-      level.losses_mw.push_back(
-          is_line ? 0 : std::max(0.0, get_element_flow_mw(contingency, solution)));
-    }
-    for (const ContingencyId id : snapshot.returning_contingencies) {
-      level.losses_mw[id] = estimate_returning_supply_mw(model, snapshot, model.contingencies[id]);
-    }
+    const Level& level = levels_.emplace_back(
+        Level{feeder_scale, feeder_scale * load_mw, list_losses_mw(model, snapshot, solution)});
     const double max_loss_mw =
         compute_max_loss_mw(compute_response(level, {}, 0),
                             model.frequency.nominal_hz - model.frequency.security_limit_hz);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "arming/arming_alarm.hpp"
 #include "common/time.hpp"
 #include "grid/grid_model.hpp"
@@ -18,6 +20,8 @@ struct PointState {
   float mw = 0;
   bool is_closed = true;
   bool is_trusted = true;
+  /// A plausible value to which the point has jumped, and which has not yet persisted.
+  std::optional<float> jump_mw;
 };
 
 /// The screened state of the grid at one instant. Each vector is indexed as in GridModel.
@@ -30,6 +34,8 @@ struct GridSnapshot {
   std::vector<SubstationHealth> substations;
   /// The median over the substations; nominal if none reports it.
   double frequency_hz = 0;
+  /// Supply has been lost so recently that the frequency does not yet show all of its effect.
+  bool has_recent_loss = false;
   std::vector<ArmingAlarm> alarms;
   /// Shown closed above, although they close only at the table's activation; in ascending order.
   std::vector<FeederId> reclosing_feeders;

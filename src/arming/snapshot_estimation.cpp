@@ -3,11 +3,48 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "arming/alarm_text.hpp"
 
 namespace ras {
 namespace {
+
+/// Independent faults do not make this share of the feeders jump to plausible values at once.
+constexpr double min_step_share = 0.25;
+
+/// Believes the feeders' jumps at once if they are a step of the whole load.
+void accept_load_step(std::vector<PointState>& feeders) {
+  const auto jump_count = std::ranges::count_if(
+      feeders, [](const PointState& state) { return state.jump_mw.has_value(); });
+  const auto closed_count = std::ranges::count(feeders, true, &PointState::is_closed);
+  if (static_cast<double>(jump_count) <= min_step_share * static_cast<double>(closed_count)) {
+    return;
+  }
+  for (PointState& state : feeders) {
+    if (state.jump_mw) {
+      state = {*state.jump_mw};
+    }
+  }
+}
+
+double sum_mw(const std::vector<PointState>& states) {
+  return std::transform_reduce(states.begin(), states.end(), 0.0, std::plus{},
+                               [](const PointState& state) { return state.mw; });
+}
+
+/// Units jump whenever another trips or returns, or much load is switched. Believes each jump that
+/// brings the supply closer to the load, which a spike does not.
+void accept_redispatch(double load_mw, std::vector<PointState>& generators) {
+  double surplus_mw = sum_mw(generators) - load_mw;
+  for (PointState& state : generators) {
+    const double change_mw = state.jump_mw.value_or(state.mw) - state.mw;
+    if (std::abs(surplus_mw + change_mw) < std::abs(surplus_mw)) {
+      surplus_mw += change_mw;
+      state = {state.mw + static_cast<float>(change_mw)};
+    }
+  }
+}
 
 /// The measured total over the nominal total.
 struct LoadRatio {
@@ -111,8 +148,10 @@ void report_topology_changes(std::string_view name, const std::vector<Element>& 
 void complete_snapshot(const GridModel& model, std::span<const PointState> from_ends,
                        std::span<const PointState> to_ends, std::span<const PointState> frequencies,
                        std::span<const ContingencyId> open_relays, GridSnapshot& snapshot) {
+  accept_load_step(snapshot.feeders);
   const LoadRatio load_ratio = compute_grid_ratio(model, snapshot.feeders);
   substitute_feeders(model, load_ratio, snapshot.feeders);
+  accept_redispatch(sum_mw(snapshot.feeders), snapshot.generators);
   substitute_generators(model, load_ratio, snapshot.generators);
   std::ranges::transform(from_ends, to_ends, std::back_inserter(snapshot.branches),
                          merge_branch_ends);

@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <utility>
 
 #include "arming/alarm_text.hpp"
 #include "arming/snapshot_estimation.hpp"
@@ -25,6 +26,8 @@ constexpr Duration max_clock_lead = 500ms;
 constexpr Duration frozen_time = 5s;
 /// A jump is believed once the new value has persisted for this long.
 constexpr Duration step_confirmation_time = 400ms;
+/// The frequency has reached its lowest point by this time after a loss of supply.
+constexpr Duration max_nadir_delay = 5s;
 /// In multiples of PointRecord::scale.
 constexpr float max_jump = 0.3F;
 constexpr float max_injection_magnitude = 2.5F;
@@ -52,19 +55,23 @@ bool is_plausible(const GridModel& model, const PointSample& sample, float scale
   }
 }
 
-/// Returns whether a plausible value is believed.
-bool confirm_value(PointRecord& record, const PointSample& sample, bool has_moved) {
+/// Returns whether a plausible value is believed. earlier_jump is the previous sample's value, if
+/// that was a jump too.
+bool confirm_value(PointRecord& record, const PointSample& sample,
+                   std::optional<float> earlier_jump, bool has_moved) {
   const float tolerance = max_jump * record.scale;
   if (has_moved || record.value_at == TimePoint() ||
       std::abs(sample.value - record.value) <= tolerance) {
     return true;
   }
-  if (record.fault != ArmingAlarmKind::telemetry_spike ||
-      std::abs(sample.value - record.suspect_value) > tolerance) {
-    record.suspect_value = sample.value;
+  if (!earlier_jump || std::abs(sample.value - *earlier_jump) > tolerance) {
     record.suspect_since = sample.measured_at;
   }
-  return sample.measured_at - record.suspect_since >= step_confirmation_time;
+  if (sample.measured_at - record.suspect_since >= step_confirmation_time) {
+    return true;
+  }
+  record.suspect_value = sample.value;
+  return false;
 }
 
 std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint now) {
@@ -143,6 +150,7 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
     return;
   }
   record.measured_at = sample.measured_at;
+  const auto earlier_jump = std::exchange(record.suspect_value, std::nullopt);
   // A contact that reads open while the element carries power is a false signal.
   if (!sample.is_valid || (sample.point.kind == PointKind::contingency && !sample.is_closed &&
                            !(std::abs(sample.value) <= max_open_flow_mw))) {
@@ -156,12 +164,13 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   }
   record.is_closed = sample.is_closed;
   record.position_at = sample.measured_at;
+  record.closed_at = sample.is_closed ? sample.measured_at : record.closed_at;
   record.operation_count = sample.operation_count;
   const float value = sample.is_closed ? sample.value : 0;
   if (!std::isfinite(value)) {
     record.fault = ArmingAlarmKind::telemetry_invalid;
   } else if (sample.is_closed && (!is_plausible(*model_, sample, record.scale) ||
-                                  !confirm_value(record, sample, has_moved))) {
+                                  !confirm_value(record, sample, earlier_jump, has_moved))) {
     record.fault = ArmingAlarmKind::telemetry_spike;
   } else {
     if (value != record.value || record.value_at == TimePoint()) {
@@ -202,6 +211,11 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
     }
   }
   complete_snapshot(*model_, from_ends, to_ends, frequencies, open_relays, snapshot);
+  for (std::size_t index = 0; index < snapshot.generators.size(); ++index) {
+    const TimePoint closed_at = points_[get_kind_index(PointKind::generator)][index].closed_at;
+    snapshot.has_recent_loss |=
+        !snapshot.generators[index].is_closed && now < closed_at + max_nadir_delay;
+  }
   return snapshot;
 }
 
@@ -211,12 +225,17 @@ std::vector<PointState> TelemetryStore::screen_points(PointKind kind,
   states.reserve(points_[get_kind_index(kind)].size());
   for (const PointRecord& record : points_[get_kind_index(kind)]) {
     const auto fault = find_fault(record, snapshot.time);
-    if (fault && snapshot.substations[record.substation] != SubstationHealth::silent) {
+    const bool is_silent = snapshot.substations[record.substation] == SubstationHealth::silent;
+    if (fault && !is_silent) {
       add_alarm_item(snapshot.alarms, *fault, [&] {
         return fmt::format("{} {}", point_kind_names[get_kind_index(kind)], states.size());
       });
     }
-    states.push_back({record.is_closed ? record.value : 0, record.is_closed, !fault});
+    // A unit follows every change of the grid within seconds, so its last value soon misleads.
+    const bool is_trusted = !fault && !(is_silent && kind == PointKind::generator);
+    states.push_back({record.is_closed ? record.value : 0, record.is_closed, is_trusted,
+                      fault == ArmingAlarmKind::telemetry_spike ? record.suspect_value
+                                                                : std::nullopt});
   }
   return states;
 }

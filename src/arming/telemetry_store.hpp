@@ -13,6 +13,8 @@ struct PointRecord {
   /// The position in the latest valid sample, and when that was measured.
   bool is_closed = true;
   TimePoint position_at{};
+  /// When the latest valid sample that showed the breaker closed was measured.
+  TimePoint closed_at{};
   /// When the latest sample was received, whatever its quality; the epoch if none was.
   TimePoint received_at{};
   /// Contingency points: the breaker's count of openings in the latest valid sample.
@@ -22,7 +24,8 @@ struct PointRecord {
   TimePoint measured_at{};
   TimePoint changed_at{};
   TimePoint suspect_since{};
-  float suspect_value = 0;
+  /// Present while the latest sample is a plausible jump that is not yet believed.
+  std::optional<float> suspect_value;
   /// Nominal magnitude, against which a jump is judged.
   float scale = 0;
   /// False where a constant value is normal.

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "arming/explain.hpp"
+#include "arming/sort_unique.hpp"
 #include "controller/event_summary.hpp"
 #include "controller/field_monitor.hpp"
 #include "history/feeder_set.hpp"
@@ -123,6 +124,10 @@ std::vector<Alarm> review_entry(const GridModel& model, const TablePointer& tabl
   }
   std::vector<ContingencyId> contingencies;
   list_contingencies(summary.events, contingencies);
+  if (summary.table.version == default_version) {
+    add_standing_contingencies(summary.events, contingencies);
+    sort_unique(contingencies);
+  }
   const EntrySecurity security =
       assess_entry(model, decode_stored_details(*table), contingencies, entry.feeders);
   if (!security.is_secure()) {

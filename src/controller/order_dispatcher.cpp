@@ -4,6 +4,7 @@
 
 #include "controller/makeup_need.hpp"
 #include "history/feeder_set.hpp"
+#include "controller/ticks.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -16,6 +17,7 @@ constexpr Duration trip_follower_delay = 600ms;
 /// A substation holds a close order until its table activates. By this long before, the push has
 /// ended, and there is time for three rounds.
 constexpr Duration close_order_lead = 850ms;
+constexpr Duration max_clock_error = 1ms;
 constexpr Duration close_follower_delay = 450ms;
 /// A close order that is delayed or replayed beyond this time is void.
 constexpr Duration close_order_life = 1s;
@@ -109,8 +111,10 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
   for (const auto& [table, issued_at, feeders] : restorations_.list_armed_recloses(now)) {
     // If this is the first table to cover the episode, a substation with a fast clock could close
     // inside the episode, so the orders wait for the activation itself.
-    const TimePoint due_at = table->image.header.activation_time -
-                             (registry_.is_episode_open(now) ? Duration{} : close_order_lead);
+    const TimePoint due_at =
+        table->image.header.activation_time +
+        (registry_.is_episode_open(now - max_clock_error) ? max_clock_error : -close_order_lead);
+    is_expedited_ = is_expedited_ || (now < due_at && due_at < now + ticks::slow);
     if (now >= due_at && has_started(due_at, close_follower_delay, now)) {
       close_rounds_.restart(now);
       queue_by_substation({.action = BreakerAction::close,

@@ -1,10 +1,17 @@
 #include "controller/restoration_planner.hpp"
 
+#include <ranges>
+
 #include "arming/operating_point.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
 namespace {
+
+constexpr std::size_t reviewed_episode_count = 16;
+/// An episode stands until all but this share of its entry is restored. A standing one is shed
+/// again in full, which is too much for a few feeders; the default's margin covers those.
+constexpr double min_standing_share = 0.1;
 
 std::vector<ContingencyId> list_lost_elements(const GridModel& model,
                                               const GridSnapshot& snapshot) {
@@ -102,6 +109,45 @@ std::vector<RestorationPlanner::Reclose> RestorationPlanner::list_armed_recloses
     }
   }
   return recloses;
+}
+
+bool RestorationPlanner::is_shed_standing(std::span<const EventPointer> episode,
+TimePoint ended_at, const GridSnapshot& snapshot) const {
+  const auto& entries = context_.state.get_ledger().get_entries();
+  const std::vector<FeederId>& targets = episode.back()->entry.feeders;
+  const auto open_count = std::ranges::count_if(targets, [&](FeederId feeder) {
+    const auto entry = entries.find(feeder);
+    return entry != entries.end() && entry->second.is_shed() &&
+           entry->second.opened_at < ended_at && !snapshot.feeders[feeder].is_closed;
+  });
+  return static_cast<double>(open_count) > min_standing_share * static_cast<double>(targets.size());
+}
+
+std::vector<ContingencyId> RestorationPlanner::list_standing_contingencies(
+    const GridSnapshot& snapshot) const {
+  std::vector<ContingencyId> standing;
+  const auto add_contingency = [&](ContingencyId id) {
+    if (standing.size() < EventRecord::max_standing_count && std::ranges::count(standing, id) == 0) {
+      standing.push_back(id);
+    }
+  };
+  const auto episodes = context_.get_history().get_episodes(reviewed_episode_count);
+  TimePoint ended_at = no_deadline;
+  for (const auto& episode : episodes | std::views::reverse) {
+    if (is_shed_standing(episode, ended_at, snapshot)) {
+      for (const EventPointer& event : episode) {
+        add_contingency(event->record.id.contingency);
+      }
+    }
+    ended_at = episode.front()->record.detected_at;
+  }
+  // A unit that is out with no load shed has been replaced, and must not be shed for again.
+  for (const ContingencyId id : list_lost_elements(context_.model, snapshot)) {
+    if (context_.model.contingencies[id].kind == ContingencyKind::line) {
+      add_contingency(id);
+    }
+  }
+  return standing;
 }
 
 }  // namespace ras

@@ -30,8 +30,11 @@ class RestorationPlanner {
   GridSnapshot take_planned_snapshot(TimePoint now);
   /// The pending feeders that the active or the next table is computed for.
   std::vector<Reclose> list_armed_recloses(TimePoint now) const;
+  /// For TableHeader::standing_contingencies: the latest first, and then the lines that are out.
+  std::vector<ContingencyId> list_standing_contingencies(const GridSnapshot& snapshot) const;
 
  private:
+  bool is_shed_standing(std::span<const EventPointer> episode, TimePoint ended_at, const GridSnapshot& snapshot) const;
   /// The feeders that are ordered to close and do not show closed, with the time of that order.
   std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
   /// Empty for a null table, or one that a later event has overtaken.

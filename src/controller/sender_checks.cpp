@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "grid/measurement_points.hpp"
+#include "protocol/episode.hpp"
 
 namespace ras {
 namespace {
@@ -17,9 +18,9 @@ bool owns_point(const GridModel& model, NodeId sender, PointId point) {
   return sender.role == Role::substation && find_point_substation(model, point) == sender.index;
 }
 
-bool has_known_contingencies(const GridModel& model, std::span<const EventRecord> events) {
+bool are_events_valid(const GridModel& model, std::span<const EventRecord> events) {
   return std::ranges::all_of(events, [&](const EventRecord& event) {
-    return event.id.contingency < model.contingencies.size();
+    return has_known_contingencies(event, model.contingencies.size());
   });
 }
 
@@ -32,17 +33,18 @@ bool is_field_node(const GridModel& model, NodeId node) {
 
 bool may_send(const GridModel& model, NodeId sender, const EventNotice& notice) {
   return owns_contingency(model, sender, notice.event.id.contingency) &&
-         has_known_contingencies(model, notice.episode);
+         are_events_valid(model, {&notice.event, 1}) &&
+         are_events_valid(model, notice.episode);
 }
 
 bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirmation) {
   if (sender.role == Role::detector) {
-    return confirmation.trips.empty() &&
+    return confirmation.trips.empty() && are_events_valid(model, confirmation.events) &&
            std::ranges::all_of(confirmation.events, [&](const EventRecord& event) {
              return owns_contingency(model, sender, event.id.contingency);
            });
   }
-  return !confirmation.trips.empty() && has_known_contingencies(model, confirmation.events) &&
+  return !confirmation.trips.empty() && are_events_valid(model, confirmation.events) &&
          std::ranges::all_of(confirmation.trips, [&](const TripRecord& trip) {
            return owns_point(model, sender, {PointKind::feeder, trip.feeder}) &&
                   trip.cause <= TripCause::manual && trip.outcome <= TripOutcome::breaker_failed &&

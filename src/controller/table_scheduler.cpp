@@ -114,6 +114,7 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
       !latest_snapshot_->reclosing_feeders.empty(),
       previous ? get_restoration(previous->image.id, previous->image.header) : Restoration{}};
   registry_.count_events_before(header.covered_until, header.covered_counts);
+  header.standing_contingencies = restorations_.list_standing_contingencies(*latest_snapshot_);
   return {ComputationKind::table,
           [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
            local_default = history.default_table, id,

@@ -41,6 +41,8 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   if (!has_outlived_table(event, table->id)) {
     event.pin = table->id;
     event.hold = get_hold(*table, detection.detected_at);
+  } else {
+    event.standing_contingencies = table->header.standing_contingencies;
   }
   return event;
 }

@@ -53,7 +53,7 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
 void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoint now) {
   const auto& sites = layout_.contingency_sites;
   const auto is_invalid = [&](const EventRecord& event) {
-    return event.id.contingency >= sites.size();
+    return !has_known_contingencies(event, sites.size());
   };
   if (is_invalid(notice.event) || std::ranges::any_of(notice.episode, is_invalid) ||
       (sender.role == Role::detector && sites[notice.event.id.contingency] != sender.index / 2)) {

@@ -18,7 +18,7 @@ auto get_copy_order(const EventRecord& event) {
   const Duration open_since = event.open_since.time_since_epoch();
   const bool is_default = event.pin.version == default_version;
   return std::tuple(!is_default && !event.is_pin_inferred, event.pin,
-                    is_default ? -open_since : open_since, -event.hold);
+                    is_default ? -open_since : open_since, -event.hold, event.standing_contingencies);
 }
 
 }  // namespace
@@ -27,6 +27,13 @@ EventRecord merge_copies(const EventRecord& first, const EventRecord& second) {
   EventRecord merged = get_copy_order(second) > get_copy_order(first) ? second : first;
   merged.detected_at = std::min(first.detected_at, second.detected_at);
   return merged;
+}
+
+bool has_known_contingencies(const EventRecord& event, std::size_t contingency_count) {
+  const auto is_known = [&](ContingencyId id) { return id < contingency_count; };
+  return is_known(event.id.contingency) &&
+         event.standing_contingencies.size() <= EventRecord::max_standing_count &&
+         std::ranges::all_of(event.standing_contingencies, is_known);
 }
 
 bool EventLog::add(const EventRecord& copy) {

@@ -14,6 +14,9 @@ namespace ras {
 /// Commutative and idempotent.
 EventRecord merge_copies(const EventRecord& first, const EventRecord& second);
 
+/// Whether the record names only contingencies below the count, and not too many.
+bool has_known_contingencies(const EventRecord& event, std::size_t contingency_count);
+
 /// Real events in detection order.
 class EventLog {
  public:

@@ -29,6 +29,10 @@ struct TableId {
 
 /// An event as a detector stamped it. Copies are combined by protocol/episode.hpp.
 struct EventRecord {
+  /// So many take no more room than the pin that a record with any of them lacks.
+  static constexpr std::size_t max_standing_count = 6;
+
+
   EventId id;
   TimePoint detected_at{};
   /// The table active at detection; version 0 and no other field if the detector was degraded.
@@ -39,9 +43,11 @@ struct EventRecord {
   Duration hold{};
   /// The detector pinned version 0, and a receiver replaced that with the table of the period.
   bool is_pin_inferred = false;
+  /// With a pin of version 0: TableHeader::standing_contingencies of the detector's last table.
+  std::vector<ContingencyId> standing_contingencies;
 
   bool operator==(const EventRecord&) const = default;
-  RAS_FIELDS(id, detected_at, pin, open_since, hold, is_pin_inferred)
+  RAS_FIELDS(id, detected_at, pin, open_since, hold, is_pin_inferred, standing_contingencies)
 };
 
 /// The sender's result for the feeders from first_feeder on, one bit each, lowest bit first. bits

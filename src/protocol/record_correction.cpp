@@ -22,7 +22,10 @@ EventRecord apply_restoration(EventRecord event, const Restoration& restoration)
   if (event.pin.version != default_version) {
     event.pin = std::max(event.pin, restoration.table);
   }
-  event.open_since = std::max(event.open_since, restoration.covered_until);
+  if (event.open_since < restoration.covered_until) {
+    event.open_since = restoration.covered_until;
+    event.standing_contingencies.clear();
+  }
   return event;
 }
 
@@ -32,6 +35,7 @@ EventRecord correct_record(EventRecord event, const TableId& table, const TableH
     event.pin = table;
     event.open_since = header.covered_until;
     event.is_pin_inferred = true;
+    event.standing_contingencies.clear();
   }
   return apply_restoration(event, get_restoration(table, header));
 }

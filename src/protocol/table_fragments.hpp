@@ -27,9 +27,12 @@ struct TableHeader {
   bool recloses_feeders = false;
   /// The latest restoration before this table.
   Restoration earlier_restoration;
+  /// The contingencies whose shed feeders are still open, and the lines that are out. The local
+  /// default is computed for an intact grid, so it must count them with each later event.
+  std::vector<ContingencyId> standing_contingencies;
 
   RAS_FIELDS(activation_time, covered_until, covered_counts, default_table, recloses_feeders,
-             earlier_restoration)
+             earlier_restoration, standing_contingencies)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local

@@ -141,6 +141,9 @@ Version SubstationNode::select_targets(std::span<const EventRecord> prefix, Time
     select_test_feeders(content.common, content.zones.front(), event.id.contingency, selection_);
   } else {
     list_contingencies(prefix, contingencies_);
+    if (table == &local_default_) {
+      add_standing_contingencies(prefix, contingencies_);
+    }
     select_feeders(content.common, content.zones.front(), contingencies_, selection_);
   }
   std::erase_if(selection_, [&](FeederId feeder) { return !breakers_.has_feeder(feeder); });

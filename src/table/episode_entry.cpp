@@ -22,4 +22,12 @@ void list_contingencies(std::span<const EventRecord> events,
   }
 }
 
+void add_standing_contingencies(std::span<const EventRecord> events,
+                                std::vector<ContingencyId>& contingencies) {
+  for (const EventRecord& event : events) {
+    contingencies.insert(contingencies.end(), event.standing_contingencies.begin(),
+                         event.standing_contingencies.end());
+  }
+}
+
 }  // namespace ras

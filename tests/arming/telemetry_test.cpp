@@ -106,6 +106,44 @@ TEST_F(Telemetry, PlausibleStepIsBelievedOnceItPersists) {
   EXPECT_FLOAT_EQ(snapshot.feeders[0].mw, 1.5 * simulation.get_feeder_load_mw(0));
 }
 
+TEST_F(Telemetry, StepOfTheWholeLoadIsBelievedAtOnce) {
+  run_for(1s);
+  simulation.step_load(-40);
+  run_for(250ms);
+  EXPECT_FLOAT_EQ(snapshot.feeders[0].mw, simulation.get_feeder_load_mw(0));
+  for (std::size_t index = 0; index < model.generators.size(); ++index) {
+    EXPECT_NEAR(snapshot.generators[index].mw, simulation.get_flows().generator_output_mw[index],
+                0.01);
+  }
+}
+
+TEST_F(Telemetry, EstimateOfOneUnitDoesNotLessenTheLossOfAnother) {
+  run_for(1s);
+  const ComputedTable before = compute();
+  const auto first = std::ranges::find(model.contingencies, ContingencyKind::generator,
+                                       &Contingency::kind);
+  PointState& estimated = snapshot.generators[std::next(first)->element];
+  estimated = {.mw = 3 * estimated.mw, .is_trusted = false};
+  const std::size_t id = first - model.contingencies.begin();
+  EXPECT_GE(compute().table.common.contingencies[id].loss + 1,
+            before.table.common.contingencies[id].loss);
+}
+
+TEST_F(Telemetry, RecentLossLeavesNoHeadroomWhateverTheFrequency) {
+  run_for(1s);
+  simulation.trip_element(0);
+  const Fault nominal_frequency = [&](PointSample& sample) {
+    if (sample.point.kind == PointKind::frequency) {
+      sample.value = static_cast<float>(model.frequency.nominal_hz);
+    }
+    return true;
+  };
+  run_for(1s, nominal_frequency);
+  EXPECT_EQ(compute().details.balance_headroom_mw, 0);
+  run_for(5s, nominal_frequency);
+  EXPECT_GT(compute().details.balance_headroom_mw, 0);
+}
+
 TEST_F(Telemetry, NanAndBadQualityAreSubstituted) {
   run_for(1s, on_first_feeder([](PointSample& sample) { sample.value = std::nanf(""); }));
   expect_first_feeder_substituted(ArmingAlarmKind::telemetry_invalid);

@@ -117,6 +117,19 @@ TEST_F(TableValidity, LostUnitIsArmedOnOtherFeedersForASecondTrip) {
   EXPECT_GT(get_total_mw(active.details, entry), 0.95 * entry_mw);
 }
 
+TEST_F(TableValidity, ContingencyStandsUntilItsFeedersClose) {
+  const auto get_standing = [&] {
+    return get_history().find_active_table(get_now())->image.header.standing_contingencies;
+  };
+  const ContingencyId contingency = shed_largest();
+  grid.restore_element(contingency);
+  run_for(4s);
+  EXPECT_THAT(get_standing(), ElementsAre(contingency));
+  close_feeders(targets);
+  run_for(4s);
+  EXPECT_THAT(get_standing(), IsEmpty());
+}
+
 TEST_F(TableValidity, LoadStepJustAfterTheSnapshotIsInTheSameSlotsTable) {
   run_until_lead(timing::snapshot_lead - 50ms);
   grid.step_load(-8);

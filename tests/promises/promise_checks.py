@@ -46,7 +46,7 @@ def check_entries(run):
             continue
         prefixes, loads_kw = [], {}
         for count, table in enumerate(episode.prefix_tables, 1):
-            entry = table.compute_entry(episode.contingencies[:count]).tolist()
+            entry = table.compute_entry(episode.list_rule_inputs(count)).tolist()
             loads_kw = {feeder: table.details["feeder_kw"][feeder] for feeder in entry} | loads_kw
             prefixes.append(set(loads_kw))
         if prefixes != list(map(set, record["prefix_feeders"])):

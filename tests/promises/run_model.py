@@ -39,9 +39,15 @@ class Episode:
         self.targets = list(self.find_targets(run))
         self.table = run.get_table(self.version, self.times_us[0])
         # An episode that outlives its version continues on version 0.
-        versions = record.get("prefix_versions", [self.version] * len(self.event_ids))
-        self.uses_default = 0 in versions
-        self.prefix_tables = list(map(run.get_table, versions, self.times_us))
+        self.versions = record.get("prefix_versions", [self.version] * len(self.event_ids))
+        self.uses_default = 0 in self.versions
+        self.prefix_tables = list(map(run.get_table, self.versions, self.times_us))
+
+    def list_rule_inputs(self, count):
+        """The contingencies of the first events, and on version 0 their standing ones."""
+        standing = self.record.get("standing_contingencies", [])[:count]
+        is_default = self.versions[count - 1] == 0
+        return self.contingencies[:count] + [c for ids in standing if is_default for c in ids]
 
     def find_targets(self, run):
         selected = set()

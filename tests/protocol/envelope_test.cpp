@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/codec.hpp"
 #include "protocol/table_fragments.hpp"
 
 namespace ras {
@@ -160,6 +161,9 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   const TimePoint time = TimePoint(4'000'000'000s);
   const TableId table{time, 1ULL << 40, UINT64_MAX};
   const EventRecord event{{60'000, UINT32_MAX}, time, table, time, 85ms};
+  EventRecord default_event{event.id, time, {}, time, 85ms};
+  default_event.standing_contingencies.assign(EventRecord::max_standing_count, 60'000);
+  EXPECT_LE(encode(default_event).size(), encode(event).size());
   const TripRecord trip{UINT32_MAX, event.id, table.version, {}, {}, time, 1.5F};
   const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, UINT32_MAX, time};
   const TableImage image = make_image(table, 6'000'000);

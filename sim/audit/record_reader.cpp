@@ -140,7 +140,7 @@ class RecordReader {
     }
     if (event_count == 0 || episode.prefix_feeders.size() != event_count ||
         episode.prefix_versions.size() != event_count ||
- episode.standing_contingencies.size() != event_count) {
+        episode.standing_contingencies.size() != event_count) {
       throw InputError("event_ids must not be empty, and each event must have one prefix");
     }
     if (!is_test_event(episode.event_ids.front())) {

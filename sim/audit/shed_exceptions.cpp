@@ -105,7 +105,8 @@ const char* find_security_exception(const Audit& audit, const PhysicsRecord& rec
                                       ? audit.run.events.at(record.event_ids.back()).time
                                       : episode.span.to;
       if (std::ranges::any_of(episode.prefixes, [&](const Prefix& prefix) {
-            return prefix.table->is_alarmed(episode.list_contingencies(prefix.version, last_time + trip_deadline));
+            return prefix.table->is_alarmed(
+                episode.list_contingencies(prefix.version, last_time + trip_deadline));
           })) {
         return "alarmed by the table beforehand";
       }

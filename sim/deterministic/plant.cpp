@@ -84,8 +84,11 @@ void Plant::trip_element(ContingencyId contingency) {
   grid_.reset_min_frequency();
   const PointSample sample = grid_.measure_point({PointKind::contingency, contingency});
   auto& detections = world_.trace.detections;
-  detections.push_back(
-      {{contingency, sample.operation_count}, world_.get_time(), state_, std::move(generator_mw), std::move(feeder_mw)});
+  detections.push_back({{contingency, sample.operation_count},
+                        world_.get_time(),
+                        state_,
+                        std::move(generator_mw),
+                        std::move(feeder_mw)});
   world_.log("EVENT {}, with {} feeders open", to_string(detections.back().id),
              state_.open_feeders.count());
   state_.lost_elements.insert(contingency);

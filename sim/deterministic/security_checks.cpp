@@ -47,9 +47,8 @@ void check_trip_cause(const Analysis& analysis, const CommandTrace& trace, Findi
 }
 
 bool has_any_fault(const Trace& trace, TimePoint from, TimePoint to) {
-  return std::ranges::any_of(trace.faults, [&](const FaultTrace& fault) {
-    return fault.from <= to && fault.to >= from;
-  });
+  return std::ranges::any_of(
+      trace.faults, [&](const FaultTrace& fault) { return fault.from <= to && fault.to >= from; });
 }
 
 FeederSet list_open_feeders(const TableDetails& details) {
@@ -83,9 +82,10 @@ void check_armed_reclose(const Analysis& analysis, const Prefix& episode, Findin
                       episode.get_pin().version != default_version &&
                           !has_any_fault(trace, time - limits::table_life, time) &&
                           !trace.open_feeders.is_ever(time - reclose_window, time, has_closed))) {
-    findings.check("P8 armed reclose",
-                   !has_closed(list_open_feeders(trace.tables.at(episode.get_pin()).content.details)),
-                   [&] { return describe_event(*episode.front().detection) + " follows a reclose"; });
+    findings.check(
+        "P8 armed reclose",
+        !has_closed(list_open_feeders(trace.tables.at(episode.get_pin()).content.details)),
+        [&] { return describe_event(*episode.front().detection) + " follows a reclose"; });
   }
 }
 
@@ -95,7 +95,8 @@ void check_outdated_alarm(const Analysis& analysis, const Prefix& episode, Findi
   const TimePoint time = episode.get_first_time();
   const TimePoint changed_at =
       std::max(trace.load_stepped_at.get_value(time), trace.element_returned_at.get_value(time));
-  if (episode.get_pin().version == default_version || changed_at < episode.get_pin().snapshot_time ||
+  if (episode.get_pin().version == default_version ||
+      changed_at < episode.get_pin().snapshot_time ||
       !findings.assume("P8 outdated table",
                        time >= changed_at + alarm_delay &&
                            !has_any_fault(trace, time - limits::table_life, time))) {
@@ -103,7 +104,8 @@ void check_outdated_alarm(const Analysis& analysis, const Prefix& episode, Findi
   }
   for (std::uint32_t index = 0; index < trace.numbering.controller_count; ++index) {
     findings.check("P8 outdated table",
-                   trace.get_node({Role::controller, index}).has_outdated_alarm.get_value(time), [&] {
+                   trace.get_node({Role::controller, index}).has_outdated_alarm.get_value(time),
+                   [&] {
                      return fmt::format("controller {} had no alarm at {}", index,
                                         describe_event(*episode.front().detection));
                    });
@@ -183,8 +185,8 @@ void check_grid_security(const Analysis& analysis, const Prefix& episode, Findin
   const auto is_insecure = [&](double drop_hz) {
     return frequency.nominal_hz - drop_hz < frequency.security_limit_hz;
   };
-  if (findings.assume("P8 frequency",
-                      !is_insecure(analysis.trace.frequency_drop_hz.get_value(episode.get_first_time())))) {
+  if (findings.assume("P8 frequency", !is_insecure(analysis.trace.frequency_drop_hz.get_value(
+                                          episode.get_first_time())))) {
     findings.check("P8 frequency",
                    last.min_frequency_hz > frequency.underfrequency_stages_hz.front(), describe);
   }

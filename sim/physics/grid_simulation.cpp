@@ -186,9 +186,11 @@ double GridSimulation::compute_participation_share(ContingencyId contingency) co
   double total = 0;
   for (std::size_t index = 0; index < setpoint_mw_.size(); ++index) {
     const Generator& generator = model_->generators[index];
-    if (power_flow_.get_topology().generators[index] && power_flow_.get_island(generator.bus) == 0) {
+    if (power_flow_.get_topology().generators[index] &&
+        power_flow_.get_island(generator.bus) == 0) {
       total += generator.participation;
-      own += lost.kind != ContingencyKind::line && lost.element == index ? generator.participation : 0;
+      own +=
+          lost.kind != ContingencyKind::line && lost.element == index ? generator.participation : 0;
     }
   }
   return own > 0 ? own / total : 0;

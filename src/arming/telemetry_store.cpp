@@ -233,9 +233,9 @@ std::vector<PointState> TelemetryStore::screen_points(PointKind kind,
     }
     // A unit follows every change of the grid within seconds, so its last value soon misleads.
     const bool is_trusted = !fault && !(is_silent && kind == PointKind::generator);
-    states.push_back({record.is_closed ? record.value : 0, record.is_closed, is_trusted,
-                      fault == ArmingAlarmKind::telemetry_spike ? record.suspect_value
-                                                                : std::nullopt});
+    states.push_back(
+        {record.is_closed ? record.value : 0, record.is_closed, is_trusted,
+         fault == ArmingAlarmKind::telemetry_spike ? record.suspect_value : std::nullopt});
   }
   return states;
 }

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "controller/makeup_need.hpp"
-#include "history/feeder_set.hpp"
 #include "controller/ticks.hpp"
+#include "history/feeder_set.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {

@@ -111,8 +111,8 @@ std::vector<RestorationPlanner::Reclose> RestorationPlanner::list_armed_recloses
   return recloses;
 }
 
-bool RestorationPlanner::is_shed_standing(std::span<const EventPointer> episode,
-TimePoint ended_at, const GridSnapshot& snapshot) const {
+bool RestorationPlanner::is_shed_standing(std::span<const EventPointer> episode, TimePoint ended_at,
+                                          const GridSnapshot& snapshot) const {
   const auto& entries = context_.state.get_ledger().get_entries();
   const std::vector<FeederId>& targets = episode.back()->entry.feeders;
   const auto open_count = std::ranges::count_if(targets, [&](FeederId feeder) {
@@ -127,7 +127,8 @@ std::vector<ContingencyId> RestorationPlanner::list_standing_contingencies(
     const GridSnapshot& snapshot) const {
   std::vector<ContingencyId> standing;
   const auto add_contingency = [&](ContingencyId id) {
-    if (standing.size() < EventRecord::max_standing_count && std::ranges::count(standing, id) == 0) {
+    if (standing.size() < EventRecord::max_standing_count &&
+        std::ranges::count(standing, id) == 0) {
       standing.push_back(id);
     }
   };

@@ -34,7 +34,8 @@ class RestorationPlanner {
   std::vector<ContingencyId> list_standing_contingencies(const GridSnapshot& snapshot) const;
 
  private:
-  bool is_shed_standing(std::span<const EventPointer> episode, TimePoint ended_at, const GridSnapshot& snapshot) const;
+  bool is_shed_standing(std::span<const EventPointer> episode, TimePoint ended_at,
+                        const GridSnapshot& snapshot) const;
   /// The feeders that are ordered to close and do not show closed, with the time of that order.
   std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
   /// Empty for a null table, or one that a later event has overtaken.

@@ -33,8 +33,7 @@ bool is_field_node(const GridModel& model, NodeId node) {
 
 bool may_send(const GridModel& model, NodeId sender, const EventNotice& notice) {
   return owns_contingency(model, sender, notice.event.id.contingency) &&
-         are_events_valid(model, {&notice.event, 1}) &&
-         are_events_valid(model, notice.episode);
+         are_events_valid(model, {&notice.event, 1}) && are_events_valid(model, notice.episode);
 }
 
 bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirmation) {

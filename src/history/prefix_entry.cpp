@@ -22,10 +22,10 @@ PrefixEntry compute_prefix_entry(std::span<const EventRecord> prefix, const Pref
   if (stored->image.id.version == default_version) {
     add_standing_contingencies(prefix, contingencies);
   }
-  const std::vector<FeederId> added =
-      subtract_feeders(prefix.back().id.is_test ? get_test_entry(table->table, prefix.back().id.contingency)
-                                                : get_entry(table->table, contingencies),
-                       earlier.feeders);
+  const std::vector<FeederId> added = subtract_feeders(
+      prefix.back().id.is_test ? get_test_entry(table->table, prefix.back().id.contingency)
+                               : get_entry(table->table, contingencies),
+      earlier.feeders);
   return {stored->image.id, true, unite_feeders(earlier.feeders, added),
           earlier.load_mw + get_total_mw(table->details, added)};
 }

@@ -18,7 +18,8 @@ auto get_copy_order(const EventRecord& event) {
   const Duration open_since = event.open_since.time_since_epoch();
   const bool is_default = event.pin.version == default_version;
   return std::tuple(!is_default && !event.is_pin_inferred, event.pin,
-                    is_default ? -open_since : open_since, -event.hold, event.standing_contingencies);
+                    is_default ? -open_since : open_since, -event.hold,
+                    event.standing_contingencies);
 }
 
 }  // namespace

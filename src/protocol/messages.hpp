@@ -32,7 +32,6 @@ struct EventRecord {
   /// So many take no more room than the pin that a record with any of them lacks.
   static constexpr std::size_t max_standing_count = 6;
 
-
   EventId id;
   TimePoint detected_at{};
   /// The table active at detection; version 0 and no other field if the detector was degraded.

@@ -120,8 +120,8 @@ TEST_F(Telemetry, StepOfTheWholeLoadIsBelievedAtOnce) {
 TEST_F(Telemetry, EstimateOfOneUnitDoesNotLessenTheLossOfAnother) {
   run_for(1s);
   const ComputedTable before = compute();
-  const auto first = std::ranges::find(model.contingencies, ContingencyKind::generator,
-                                       &Contingency::kind);
+  const auto first =
+      std::ranges::find(model.contingencies, ContingencyKind::generator, &Contingency::kind);
   PointState& estimated = snapshot.generators[std::next(first)->element];
   estimated = {.mw = 3 * estimated.mw, .is_trusted = false};
   const std::size_t id = first - model.contingencies.begin();

@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 from cluster_support import SCENARIO_DIRECTORY, load_scenario, run_small_scenario
 
+FIRST_STAGE_HZ = 48.8
+
 
 def get_entry(records, index):
     return set(records.find_records("episodes")[index]["entry_feeders"])
@@ -84,7 +86,18 @@ def check_settings_survive(records):
     assert len(get_entry(records, 0) & get_entry(records, 1)) > 0.8 * len(get_entry(records, 0))
 
 
+def check_grid_is_secure(records):
+    """With no exception for an alarm."""
+    for episode in records.find_records("physics"):
+        assert episode["max_loading_percent"] <= 100, episode
+        assert episode["min_frequency_hz"] > FIRST_STAGE_HZ, episode
+
+
 CHECKS = {
+    "changes/event_after_reclose": check_grid_is_secure,
+    "changes/load_step_after_snapshot": check_grid_is_secure,
+    "changes/second_trip_after_return": check_grid_is_secure,
+    "degraded/default_after_unrestored_episode": check_grid_is_secure,
     "degraded/no_controllers_light_load": check_local_default,
     "degraded/no_controllers_peak_load": check_local_default,
     "degraded/some_substations": make_alarm_check("degraded"),

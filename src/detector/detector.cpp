@@ -94,6 +94,11 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     return true;
   }
   if (const auto* const request = std::get_if<TableRequest>(&received.message)) {
+    if (request->time_request && clock_.is_confirmed() && !clock_.is_estimated()) {
+      actions_.messages.push_back(
+          {Destination::to_node(received.sender),
+           DetectorTimeReply{received.sender, {*request->time_request, now}}});
+    }
     if (request->sent_at < now - request_life) {
       count_drop(DropCause::expired);
     } else {

@@ -1,6 +1,7 @@
 #include "field/field_node.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/timing.hpp"
 
@@ -43,6 +44,9 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
     handle_fragment(*fragment, now);
   } else if (const auto* const reply = std::get_if<TimeReply>(&message)) {
     handle_time_reply(received.sender, *reply, monotonic);
+  } else if (const auto* const relayed = std::get_if<DetectorTimeReply>(&message);
+             relayed != nullptr && relayed->recipient == self_) {
+    handle_time_reply(received.sender, relayed->reply, monotonic);
   } else if (const auto* const acknowledgement = std::get_if<Acknowledgement>(&message)) {
     confirmations_.handle_acknowledgement(*acknowledgement);
   } else if (!process_message(received, now)) {
@@ -64,6 +68,12 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
     count_drop(DropCause::expired);
   }
   if (!notice.event.id.is_test) {
+    // If it is this node's time that is wrong, a round trip corrects it within the event's life.
+    if (std::chrono::abs(now - notice.event.detected_at) > timing::event_life &&
+        events_.find(notice.event.id) == nullptr && !is_covered(covered_counts_, notice.event.id)) {
+      is_time_request_due_ = true;
+      heartbeat_at_ = now;
+    }
     for (const EventRecord& event : notice.episode) {
       events_.add_received(correct_copy(event), now);
     }
@@ -128,7 +138,11 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
 
 void FieldNode::handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic) {
   const TimePoint previous_time = get_time(monotonic);
-  clock_.handle_reply(sender.index, reply, monotonic);
+  if (sender.role == Role::controller) {
+    clock_.handle_reply(sender.index, reply, monotonic);
+  } else {
+    clock_.handle_detector_reply(reply, monotonic);
+  }
   const TimePoint now = get_time(monotonic);
   if (now != previous_time) {
     heartbeat_at_ = now + first_heartbeat_interval;
@@ -151,10 +165,19 @@ void FieldNode::handle_timer(const ClockReading& clocks) {
   const TimePoint now = get_time(clocks.monotonic);
   process_timer(now);
   confirmations_.handle_timer(now, actions_.messages);
-  table_receiver_.handle_timer(now, actions_.messages);
+  send_table_requests(now);
   update_status(now);
   if (now >= heartbeat_at_) {
     send_heartbeat(now);
+  }
+}
+
+void FieldNode::send_table_requests(TimePoint now) {
+  const std::size_t first_index = actions_.messages.size();
+  table_receiver_.handle_timer(now, actions_.messages);
+  if (!clock_.is_confirmed() && first_index < actions_.messages.size()) {
+    std::get<TableRequest>(actions_.messages.back().message).time_request =
+        clock_.get_monotonic(now);
   }
 }
 
@@ -223,8 +246,8 @@ void FieldNode::send_heartbeat(TimePoint now) {
     heartbeat.disputes_newest_table = newest->is_disputed();
   }
   const Duration monotonic = clock_.get_monotonic(now);
-  if (++heartbeat_count_ % heartbeats_per_time_request == 0 || !clock_.is_confirmed() ||
-      clock_.is_suspect()) {
+  if (++heartbeat_count_ % heartbeats_per_time_request == 0 ||
+      std::exchange(is_time_request_due_, false) || !clock_.is_confirmed() || clock_.is_suspect()) {
     heartbeat.time_request = monotonic;
   }
   actions_.messages.push_back({Destination::to_controllers(), heartbeat});

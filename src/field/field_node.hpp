@@ -95,6 +95,7 @@ class FieldNode {
   void handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
   void handle_fragment(const TableFragment& fragment, TimePoint now);
   void handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic);
+  void send_table_requests(TimePoint now);
   void update_status(TimePoint now);
   TimePoint get_fresh_until() const;
 
@@ -109,6 +110,7 @@ class FieldNode {
   std::uint32_t alarm_mask_ = 0;
   DropCounts drop_counts_{};
   Bytes key_epochs_;
+  bool is_time_request_due_ = false;
   bool is_armed_ = false;
   bool is_decoding_deferred_ = false;
 };

@@ -26,6 +26,7 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     // controller.
     {Scheme::signature, {true, true, true}, Scheme::mac},  // TableRequest
     {Scheme::mac, {true, false, false}},                   // PeerPacket
+    {Scheme::signature, {false, true, false}},             // DetectorTimeReply
 }};
 
 }  // namespace

@@ -248,8 +248,11 @@ struct TableRequest {
   /// newest tables that is newer than this one.
   TableId table;
   std::vector<SectionRequest> sections;
+  /// Until the controllers have confirmed the sender's time: its monotonic clock, to be echoed in a
+  /// DetectorTimeReply.
+  std::optional<Duration> time_request;
 
-  RAS_FIELDS(sent_at, table, sections)
+  RAS_FIELDS(sent_at, table, sections, time_request)
 };
 
 /// Controller to controller: one datagram of the consensus transport.
@@ -260,9 +263,18 @@ struct PeerPacket {
   RAS_FIELDS(payload)
 };
 
+/// Detector to the sender of a TableRequest that has a time_request, so that a node that can hear
+/// events can also get the time. It is signed, and so must name its recipient.
+struct DetectorTimeReply {
+  NodeId recipient;
+  TimeReply reply;
+
+  RAS_FIELDS(recipient, reply)
+};
+
 /// The index of an alternative is its wire type: append only.
-using Message =
-    std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder, TestOrder,
-                 Heartbeat, TimeReply, Settlement, TableFragment, TableRequest, PeerPacket>;
+using Message = std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder,
+                             TestOrder, Heartbeat, TimeReply, Settlement, TableFragment,
+                             TableRequest, PeerPacket, DetectorTimeReply>;
 
 }  // namespace ras

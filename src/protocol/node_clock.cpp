@@ -28,21 +28,39 @@ void NodeClock::observe_wall_clock(Duration monotonic, TimePoint wall) {
   }
 }
 
-void NodeClock::handle_reply(std::uint32_t controller, const TimeReply& reply, Duration monotonic) {
+std::optional<NodeClock::OffsetBounds> NodeClock::compute_bounds(const TimeReply& reply,
+                                                                 Duration monotonic) {
   const Duration round_trip = monotonic - reply.time_request;
-  if (controller >= bounds_.size() || round_trip < 0us || round_trip > max_round_trip) {
-    return;
+  if (round_trip < 0us || round_trip > max_round_trip) {
+    return std::nullopt;
   }
   const Duration lower = reply.controller_time.time_since_epoch() - monotonic - tolerance;
-  const Duration upper = lower + round_trip + 2 * tolerance;
+  return OffsetBounds{lower, lower + round_trip + 2 * tolerance, reply.time_request};
+}
+
+void NodeClock::handle_reply(std::uint32_t controller, const TimeReply& reply, Duration monotonic) {
+  const auto received = compute_bounds(reply, monotonic);
+  if (controller >= bounds_.size() || !received) {
+    return;
+  }
   OffsetBounds& bounds = bounds_[controller];
   if (bounds.requested_at == reply.time_request) {
     // Another copy of the same exchange, over the other plane or replayed: it can only narrow.
-    bounds = {std::max(bounds.lower, lower), std::min(bounds.upper, upper), reply.time_request};
+    bounds = {std::max(bounds.lower, received->lower), std::min(bounds.upper, received->upper),
+              reply.time_request};
   } else if (bounds.requested_at < reply.time_request) {
-    bounds = {lower, upper, reply.time_request};
+    bounds = *received;
   }
   apply_bounds(monotonic);
+}
+
+void NodeClock::handle_detector_reply(const TimeReply& reply, Duration monotonic) {
+  const auto bounds = compute_bounds(reply, monotonic);
+  if (is_confirmed_ || !bounds || (bounds->lower <= offset_ && offset_ <= bounds->upper)) {
+    return;
+  }
+  is_estimated_ = wall_offset_ < bounds->lower || wall_offset_ > bounds->upper;
+  offset_ = is_estimated_ ? bounds->lower + (bounds->upper - bounds->lower) / 2 : wall_offset_;
 }
 
 void NodeClock::apply_bounds(Duration monotonic) {

@@ -25,6 +25,8 @@ class NodeClock {
   /// Call about once a second.
   void observe_wall_clock(Duration monotonic, TimePoint wall);
   void handle_reply(std::uint32_t controller, const TimeReply& reply, Duration monotonic);
+  /// One detector's reply corrects the offset only until the controllers have confirmed it.
+  void handle_detector_reply(const TimeReply& reply, Duration monotonic);
 
   /// Whether a majority of controllers has bounded the offset since the start.
   bool is_confirmed() const { return is_confirmed_; }
@@ -40,6 +42,8 @@ class NodeClock {
     Duration requested_at = Duration::min();
   };
 
+  /// Returns nullopt if the round trip is negative or too long.
+  static std::optional<OffsetBounds> compute_bounds(const TimeReply& reply, Duration monotonic);
   void apply_bounds(Duration monotonic);
 
   std::vector<OffsetBounds> bounds_;

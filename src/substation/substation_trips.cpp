@@ -24,8 +24,9 @@ EventRecord SubstationNode::correct_copy(const EventRecord& copy) const {
 }
 
 bool SubstationNode::is_live(const EventRecord& event, TimePoint now) const {
-  // The allowance before the detection covers a time that is estimated from round trips.
-  return now >= event.detected_at - timing::trip_deadline &&
+  // The allowance before the detection covers a time that is estimated from round trips. Once the
+  // time is confirmed, an event from the future is no replay: its detector's time is ahead.
+  return (clock_.is_confirmed() || now >= event.detected_at - timing::trip_deadline) &&
          now < event.detected_at + timing::event_life && !is_covered(covered_counts_, event.id);
 }
 
@@ -98,8 +99,10 @@ void SubstationNode::evaluate_events(TimePoint now) {
 
 bool SubstationNode::is_released(std::span<const EventRecord> prefix, TimePoint now) {
   // The deadline outranks a hold, which an estimated time cannot place within its 15 ms of slack.
-  // A degraded substation has no choice of version to wait for.
-  if (clock_.is_estimated() || is_degraded(prefix.back().detected_at)) {
+  // A degraded substation has no choice of version to wait for, and a detector whose time is ahead
+  // gives no instant to wait for.
+  if (clock_.is_estimated() || is_degraded(prefix.back().detected_at) ||
+      now < prefix.back().detected_at - timing::trip_deadline) {
     return true;
   }
   TimePoint held_until = now;

@@ -180,6 +180,15 @@ TEST_F(DetectorTest, WrongRelayClockYieldsToReceiveTime) {
   EXPECT_EQ(take_messages<EventNotice>().at(0).event.detected_at, TimePoint(now));
 }
 
+TEST_F(DetectorTest, AnswersTheTimeRequestOfANodeWhoseClockIsMinutesSlow) {
+  const NodeId substation{Role::substation, 3};
+  deliver(substation, TableRequest{TimePoint(now - 5min), {}, {}, 7s});
+  const DetectorTimeReply answer = take_messages<DetectorTimeReply>().at(0);
+  EXPECT_EQ(answer.recipient, substation);
+  EXPECT_EQ(answer.reply.time_request, 7s);
+  EXPECT_EQ(answer.reply.controller_time, TimePoint(now));
+}
+
 TEST_F(DetectorTest, ServesTablesToSubstations) {
   deliver({Role::substation, 3}, TableRequest{TimePoint(now), get_table_id(5), {{0}, {1}}});
   EXPECT_EQ(take_messages<TableFragment>().size(), 2);

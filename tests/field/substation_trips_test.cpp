@@ -143,5 +143,35 @@ TEST_F(SubstationTest, UnderfrequencyTripsAfterItsDelayOnly) {
   EXPECT_THAT(take_commands(), ElementsAre("9 underfrequency 0 none"));
 }
 
+TEST_F(SubstationTest, DetectorSuppliesTheTimeWhileNoControllerDoes) {
+  restart();
+  advance_to(now);
+  const Duration requested_at = take_messages<TableRequest>().back().time_request.value();
+  deliver(detector_a, EventNotice{make_event(0, default_version, -37s)});
+  const TimeReply reply{requested_at, TimePoint(now + 37s)};
+  deliver(detector_a, DetectorTimeReply{{Role::substation, 1}, reply});
+  EXPECT_THAT(take_commands(), testing::IsEmpty());
+  deliver(detector_a, DetectorTimeReply{{Role::substation, 0}, reply});
+  EXPECT_THAT(take_commands(), testing::ElementsAre("6 default 0 0-1"));
+}
+
+TEST_F(SubstationTest, EventFromTheFutureTripsAtOnceOnAConfirmedTime) {
+  deliver(controller, TimeReply{now, TimePoint(now)});
+  deliver(detector_a, EventNotice{make_event(0, 5, -1s, 85ms)});
+  EXPECT_THAT(take_commands(), testing::ElementsAre("0 table 5 0-1"));
+}
+
+TEST_F(SubstationTest, UnknownEventThatSeemsExpiredPromptsATimeRequest) {
+  deliver(controller, TimeReply{now, TimePoint(now)});
+  advance_to(now + 10ms);
+  take_messages<Heartbeat>();
+  deliver(detector_a, EventNotice{make_event(0, default_version, 1s)});
+  advance_to(now);
+  EXPECT_THAT(take_commands(), testing::IsEmpty());
+  deliver(controller,
+          TimeReply{take_messages<Heartbeat>().at(0).time_request.value(), TimePoint(now - 1s)});
+  EXPECT_THAT(take_commands(), testing::ElementsAre("6 default 0 0-1"));
+}
+
 }  // namespace
 }  // namespace ras

@@ -29,6 +29,19 @@ TEST(NodeClock, DoesNotFollowWrongStep) {
   }
 }
 
+TEST(NodeClock, DetectorCorrectsOnlyATimeThatNoControllerHasConfirmed) {
+  NodeClock clock(5, 0s, get_true_time(0s) - 37s);
+  clock.handle_detector_reply({0s, get_true_time(30ms)}, 80ms);
+  EXPECT_EQ(clock.get_time(1s), get_true_time(1s) - 10ms);
+  EXPECT_TRUE(clock.is_estimated());
+  EXPECT_FALSE(clock.is_confirmed());
+
+  exchange_times(clock, 1s);
+  const TimePoint confirmed_time = clock.get_time(3s);
+  clock.handle_detector_reply({2s, get_true_time(2s) + 37s}, 2080ms);
+  EXPECT_EQ(clock.get_time(3s), confirmed_time);
+}
+
 TEST(NodeClock, EstimatesTimeAfterWrongStartThenFollowsCorrectedWallClock) {
   NodeClock clock(5, 0s, get_true_time(0s) + 37s);
   EXPECT_FALSE(clock.is_confirmed());

@@ -27,6 +27,7 @@ struct Arguments {
   std::string history_file;
   double load_scale = 1;
   bool is_default = false;
+  bool assesses_sets = false;
   std::size_t thread_count = 4;
 };
 
@@ -61,6 +62,16 @@ std::vector<float> measure_drifts(const GridModel& model, const std::string& pat
   return meter.compute_zone_drifts();
 }
 
+void check_contingencies(const GridModel& model, const std::vector<ContingencyId>& set,
+                         const std::string& path) {
+  for (const ContingencyId id : set) {
+    if (id >= model.contingencies.size()) {
+      throw InputError("{}: contingency {} is not in the grid, which has {}", path, id,
+                       model.contingencies.size());
+    }
+  }
+}
+
 void print_table(const Arguments& arguments) {
   const GridModel model = load_grid(arguments.grid_file);
   Settings settings = make_default_settings(model);
@@ -85,10 +96,16 @@ void print_table(const Arguments& arguments) {
   if (!arguments.sets_file.empty()) {
     // Field nodes evaluate the decoded table, so the entries come from that.
     const ArmingTable decoded = decode_arming_table(make_table_image(computed.table)).value();
-    Json& entries = document["entries"] = Json::array();
+    document["entries"] = Json::array();
     for (const auto& set :
          load_json<std::vector<std::vector<ContingencyId>>>(arguments.sets_file)) {
-      entries.push_back(get_entry(decoded, set));
+      const std::vector<FeederId> entry = get_entry(decoded, set);
+      document["entries"].push_back(entry);
+      if (arguments.assesses_sets) {
+        check_contingencies(model, set, arguments.sets_file);
+        document["is_secure"].push_back(
+            assess_entry(model, computed.details, set, entry).is_secure());
+      }
     }
   }
   std::cout << document << '\n';
@@ -104,6 +121,9 @@ int main(int argc, char** argv) {
   app.add_option("--settings", arguments.settings_file, "JSON object of the settings to change");
   app.add_option("--sets", arguments.sets_file,
                  "JSON array of arrays of contingency IDs; adds their feeders as \"entries\"");
+  app.add_flag("--assess", arguments.assesses_sets,
+               "Adds the result of a power flow of each set as \"is_secure\"")
+      ->needs("--sets");
   auto* load_scale =
       app.add_option("--load-scale", arguments.load_scale, "Load relative to nominal")
           ->check(CLI::Range(0.1, 2.0));

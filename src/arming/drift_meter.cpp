@@ -20,6 +20,10 @@ constexpr Duration max_unchanged_time = 2s;
 constexpr float step_median_multiple = 4;
 constexpr std::size_t step_window_size = 15;
 constexpr float min_step = 0.0025F;
+/// A change that is complete within the usual age of a table meets every event, and not only those
+/// during an outage of the controllers. It counts this many times.
+constexpr float usual_age_factor = 1.25F;
+constexpr Duration usual_table_age = timing::snapshot_lead + timing::table_period;
 /// A history shorter than a table's life is extrapolated, but not beyond this drift.
 constexpr float max_extrapolated_drift = 0.03F;
 
@@ -41,6 +45,19 @@ bool is_step(std::span<const float> changes, std::size_t index) {
     magnitudes.push_back(std::abs(change));
   }
   return excess > step_median_multiple * select_quantile(std::move(magnitudes), 0.5);
+}
+
+/// The largest magnitude of the sum of up to window_size consecutive changes.
+float find_max_change(std::span<const float> changes, std::size_t window_size) {
+  float max_change = 0;
+  for (std::size_t first = 0; first < changes.size(); ++first) {
+    float total = 0;
+    for (std::size_t last = first; last < std::min(first + window_size, changes.size()); ++last) {
+      total += changes[last];
+      max_change = std::max(max_change, std::abs(total));
+    }
+  }
+  return max_change;
 }
 
 }  // namespace
@@ -95,18 +112,14 @@ float DriftMeter::compute_zone_drift(ZoneId zone) const {
   }
 
   const Duration mean_interval = (sampled_at_ - intervals_.front().start) / std::ssize(intervals_);
-  const auto window_size = static_cast<std::size_t>(
-      std::ceil(to_seconds(timing::table_life) / to_seconds(mean_interval)));
-  float drift = 0;
-  for (std::size_t first = 0; first < changes.size(); ++first) {
-    float total = 0;
-    for (std::size_t last = first; last < std::min(first + window_size, changes.size()); ++last) {
-      total += changes[last];
-      drift = std::max(drift, std::abs(total));
-    }
-  }
+  const auto count_intervals = [&](Duration duration) {
+    return static_cast<std::size_t>(std::ceil(to_seconds(duration) / to_seconds(mean_interval)));
+  };
+  const std::size_t window_size = count_intervals(timing::table_life);
+  const float drift = find_max_change(changes, window_size);
   const float extrapolated = drift * float(window_size) / float(changes.size());
-  return std::max(drift, std::min(extrapolated, max_extrapolated_drift));
+  return std::max({drift, std::min(extrapolated, max_extrapolated_drift),
+                   usual_age_factor * find_max_change(changes, count_intervals(usual_table_age))});
 }
 
 std::vector<float> DriftMeter::compute_zone_drifts() const {

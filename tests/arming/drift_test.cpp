@@ -42,10 +42,10 @@ TEST_F(DriftTest, ShortHistoryIsExtrapolatedToTheTableLife) {
   EXPECT_THAT(meter.compute_zone_drifts(), Each(FloatNear(0.02, 0.001)));
 }
 
-TEST_F(DriftTest, OscillationCountsFromPeakToPeakAndIsForgotten) {
+TEST_F(DriftTest, FastOscillationCountsWithHeadroomAndIsForgotten) {
   add_samples(30s, [](double time_s, FeederId) { return 1 + 0.01 * std::sin(time_s); });
   add_samples(30s, get_constant);
-  EXPECT_THAT(meter.compute_zone_drifts(), Each(FloatNear(0.02, 0.001)));
+  EXPECT_THAT(meter.compute_zone_drifts(), Each(FloatNear(1.25 * 0.02, 0.001)));
   add_samples(40s, get_constant);
   EXPECT_THAT(meter.compute_zone_drifts(), Each(0));
 }

@@ -1,6 +1,7 @@
 """Plays a small version of each scenario. The audit checks the promises; a scenario's own check
 below shows that its fault took effect, or what the system must do beyond the promises."""
 
+import json
 import os
 from pathlib import Path
 
@@ -91,6 +92,10 @@ def check_grid_is_secure(records):
     for episode in records.find_records("physics"):
         assert episode["max_loading_percent"] <= 100, episode
         assert episode["min_frequency_hz"] > FIRST_STAGE_HZ, episode
+def check_drift_is_measured(records):
+    version = records.find_records("episodes")[-1]["version"]
+    table = json.loads((records.directory / f"tables/{version}.json").read_text())
+    assert all(0.02 < drift < 0.04 for drift in table["details"]["zone_drifts"])
 
 
 CHECKS = {
@@ -100,6 +105,7 @@ CHECKS = {
     "degraded/default_after_unrestored_episode": check_grid_is_secure,
     "degraded/no_controllers_light_load": check_local_default,
     "degraded/no_controllers_peak_load": check_local_default,
+    "degraded/old_table": check_last_event_trips_in_full,
     "degraded/some_substations": make_alarm_check("degraded"),
     "degraded/underfrequency": check_underfrequency,
     "faults/controller_full_disk": make_alarm_check("disk_failure"),
@@ -123,6 +129,7 @@ CHECKS = {
     "makeup/unreachable_targets": check_makeup,
     "overlap/gain_change": check_gain_change,
     "telemetry/corrupt_values": check_telemetry_alarms,
+    "telemetry/fast_drift": check_drift_is_measured,
 }
 NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in SCENARIO_DIRECTORY.glob("*/*.toml"))
 

@@ -7,51 +7,59 @@ from scipy.optimize import linprog
 
 MAX_ROUND_COUNT = 100
 ROWS_PER_ROUND = 20
+TOLERANCE_MW = 1e-3
+#: Drift is ignored on less loaded branches. That can only lower the minimum.
+MIN_DRIFT_LOADING = 0.85
 
 
-@cache
-def compute_arming_limits_mw(grid, margin_percent):
-    """Return each branch's rating less the margin that docs/arming.md gives it."""
-    base = grid.base
-    base_mw = base.compute_flows_mw()
-    zone_flows_mw = [
-        base.compute_flows_mw(base.bus_load_mw * (grid.bus_zones == zone)) - base_mw
-        for zone in np.unique(grid.bus_zones)
-    ]
-    exposure = np.clip(np.linalg.norm(zone_flows_mw, axis=0) / grid.rating_mw, 1, 5)
-    limit_mw = grid.rating_mw * (1 - exposure * margin_percent / 100)
-    return np.maximum(limit_mw, np.abs(base_mw) + 0.005 * grid.rating_mw)
+def _list_violated_rows(outage, get_sensitivities, shed_mw, zone_drift):
+    """Return (coefficients by bus, bound in MW) of the constraints that shed_mw violates most."""
+    grid = outage.grid
+    flow_mw = outage.compute_flows_mw(shed_mw)
+    loadings = np.abs(flow_mw) / grid.rating_mw
+    rows = []
+    for branch in np.argsort(-loadings):
+        if loadings[branch] <= (MIN_DRIFT_LOADING if zone_drift else 1):
+            break
+        sensitivities = get_sensitivities(branch)
+        zone_flows_mw = np.bincount(grid.bus_zones, sensitivities * (outage.bus_load_mw - shed_mw))
+        zone = np.abs(zone_flows_mw).argmax()
+        drift_mw = zone_drift * zone_flows_mw[zone]
+        excess_mw = abs(flow_mw[branch]) + abs(drift_mw) - grid.rating_mw[branch]
+        if excess_mw > TOLERANCE_MW:
+            # Load that is shed no longer drifts.
+            drift_scales = zone_drift * np.sign(drift_mw) * (grid.bus_zones == zone)
+            coefficients = (np.sign(flow_mw[branch]) - drift_scales) * sensitivities
+            rows.append((coefficients, coefficients @ shed_mw - excess_mw))
+        if len(rows) == ROWS_PER_ROUND:
+            break
+    return rows
 
 
-def compute_minimum_shed_mw(outage, zone_costs, limit_mw, limit_hz, forced_feeders=()):
-    """Return the MW of the cheapest shed that meets both limits, or None if there is none.
+def compute_minimum_shed_mw(outage, zone_costs, limit_hz, zone_drift=0.0, forced_feeders=()):
+    """Return the MW of the cheapest shed that secures the grid, or None if there is none.
 
-    A branch's constraint is added once a solution violates it.
+    Each branch must stay within its rating when the load of any one zone rises or falls by the
+    fraction zone_drift. A constraint is added once a solution violates it.
     """
     grid = outage.grid
     lower_mw = grid.compute_bus_shed_mw(np.array(forced_feeders, dtype=int))
     upper_mw = np.maximum(grid.sum_by_bus(grid.load_mw * grid.is_sheddable), lower_mw)
     buses = np.flatnonzero(upper_mw > 0)
     costs = np.asarray(zone_costs)[grid.bus_zones[buses]]
-    unshed_flow_mw = outage.compute_flows_mw()
+    ranges_mw = np.column_stack([lower_mw[buses], upper_mw[buses]])
+    get_sensitivities = cache(outage.compute_sensitivities)
 
-    rows = [-1.0 * outage.is_main_island[buses]]
-    bounds_mw = [outage.compute_headroom_mw(limit_hz) - outage.compute_loss_mw()]
+    deficit_mw = outage.compute_loss_mw() - outage.compute_headroom_mw(limit_hz)
+    rows = [(-1.0 * outage.is_main_island, -deficit_mw)]
     shed_mw = lower_mw.astype(float)
     for _ in range(MAX_ROUND_COUNT):
-        flow_mw = outage.compute_flows_mw(shed_mw)
-        excess_mw = np.abs(flow_mw) - limit_mw
-        violated = [
-            index for index in np.argsort(-excess_mw)[:ROWS_PER_ROUND] if excess_mw[index] > 1e-3
-        ]
-        if not violated and rows[0] @ shed_mw[buses] <= bounds_mw[0] + 1e-3:
+        violated = _list_violated_rows(outage, get_sensitivities, shed_mw, zone_drift)
+        if not violated and shed_mw[outage.is_main_island].sum() >= deficit_mw - TOLERANCE_MW:
             return shed_mw.sum()
-        for branch in violated:
-            direction = np.sign(flow_mw[branch])
-            rows.append(direction * outage.compute_sensitivities(branch)[buses])
-            bounds_mw.append(limit_mw[branch] - direction * unshed_flow_mw[branch])
-        ranges_mw = np.column_stack([lower_mw[buses], upper_mw[buses]])
-        result = linprog(costs, np.array(rows), bounds_mw, bounds=ranges_mw, method="highs")
+        rows += violated
+        matrix, bounds_mw = map(np.array, zip(*rows, strict=True))
+        result = linprog(costs, matrix[:, buses], bounds_mw, bounds=ranges_mw, method="highs")
         if result.status == 2:
             return None
         assert result.success, result.message

@@ -28,13 +28,17 @@ class Grid:
         self.bus_zones = substation_zones[_to_columns(document["buses"])["substation"]]
         self.load_mw = self.feeders["load_mw"] * load_scale
         self.is_sheddable = (self.load_mw > 0) & ~self.feeders["is_protected"]
-        scales = np.where(self.generators["is_interconnector"], 1, load_scale)
-        self.setpoint_mw = self.generators["output_mw"] * scales * self.generators["is_in_service"]
-        weights = self.generators["participation"] * self.generators["is_in_service"]
-        self.setpoint_mw += (self.load_mw.sum() - self.setpoint_mw.sum()) * weights / weights.sum()
+        self.setpoint_mw = self.compute_setpoints_mw(self.load_mw)
         rating_mw = self.branches["emergency_rating_mw"]
         self.rating_mw = np.where(rating_mw > 0, rating_mw, np.inf)
         self.base = Outage(self, ())
+
+    def compute_setpoints_mw(self, load_mw):
+        load_scale = load_mw.sum() / self.feeders["load_mw"].sum()
+        scales = np.where(self.generators["is_interconnector"], 1, load_scale)
+        setpoint_mw = self.generators["output_mw"] * scales * self.generators["is_in_service"]
+        weights = self.generators["participation"] * self.generators["is_in_service"]
+        return setpoint_mw + (load_mw.sum() - setpoint_mw.sum()) * weights / weights.sum()
 
     def sum_by_bus(self, feeder_mw):
         return np.bincount(self.feeders["bus"], feeder_mw, self.bus_count)
@@ -98,6 +102,11 @@ class Outage:
 
     def compute_loading(self, bus_shed_mw=0.0):
         return np.max(np.abs(self.compute_flows_mw(bus_shed_mw)) / self.grid.rating_mw)
+
+    def compute_loading_at(self, connected_load_mw, setpoint_mw):
+        """Return the highest loading with other loads and outputs than the grid's."""
+        injection_mw = self._sum_generators(setpoint_mw) - self.grid.sum_by_bus(connected_load_mw)
+        return self.compute_loading(injection_mw - self.injection_mw)
 
     def compute_sensitivities(self, branch):
         """Return the change of the branch's flow for each MW that is shed at each bus."""

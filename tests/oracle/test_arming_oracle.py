@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import verification
+from load_drift import DriftingGrid, compute_drifted_loadings
 from product_tools import compute_table, make_grid
 from reference_physics import Grid
 
@@ -75,6 +76,30 @@ def test_shed_is_near_the_minimum(generated):
     median, p95 = verification.compute_ratio_percentiles(verdicts, "monotone_minimum_mw")
     assert 0.98 <= median <= 1.10
     assert p95 <= 1.25
+
+
+def test_drift_minimum_is_between_the_bare_minimum_and_the_shed(generated):
+    table = compute_table(generated.document)
+    verdicts = [verification.judge_case(generated, table, (line,)) for line in range(20, 50)]
+    for item in verdicts:
+        assert 0 < item.bare_minimum_mw < item.drift_minimum_mw < item.shed_mw, item.contingencies
+
+
+@pytest.mark.parametrize("percent_per_s", [0.2, 0.5, 2])
+def test_singles_stay_secure_under_drift_for_the_life_of_the_table(generated, percent_per_s):
+    runs = []
+    for seed, history_s in enumerate((3, 3, 20, 60)):
+        drifting = DriftingGrid(generated, percent_per_s, seed)
+        runs.append((drifting, drifting.compute_table(history_s)))
+    singles = verification.list_singles(generated)
+    assert (compute_drifted_loadings(generated, runs, singles, (1.4, 3.4, 6, 10)) <= 1).all()
+
+
+def test_fast_drift_overloads_a_table_without_a_load_history(generated):
+    grids = [DriftingGrid(generated, 2, seed) for seed in range(4)]
+    runs = [(drifting, drifting.compute_table(history_s=0.1)) for drifting in grids]
+    singles = verification.list_singles(generated)
+    assert compute_drifted_loadings(generated, runs, singles, (1.4, 3.4)).max() > 1
 
 
 @pytest.mark.parametrize("level", ["light", "peak"])

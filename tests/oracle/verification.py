@@ -2,13 +2,17 @@
 
 import random
 from dataclasses import dataclass
+from functools import cache
 from itertools import combinations
 
 import numpy as np
-from minimum_shed import compute_arming_limits_mw, compute_minimum_shed_mw
+from load_drift import compute_max_zone_change
+from minimum_shed import compute_minimum_shed_mw
 from reference_physics import Outage
 
 NEIGHBOUR_COUNT = 8
+#: What a zone's load can change by within a table's life, at the simulator's default drift.
+ZONE_DRIFT = compute_max_zone_change(percent_per_s=0.2, duration_s=10)
 
 
 def list_singles(grid):
@@ -63,11 +67,36 @@ class Verdict:
     splits_grid: bool
     #: Whether any shed could secure the case; only computed if it is alarmed.
     is_securable: bool = True
-    #: The linear program's MW with no margin on the branches.
+    #: The linear program's MW with no allowance for drift.
     bare_minimum_mw: float | None = None
-    #: Its MW with the table's margins, without and with the entries of the proper subsets forced.
-    minimum_mw: float | None = None
+    #: The largest bare minimum over the subsets, which a rule that undoes no trip must shed.
+    monotone_bound_mw: float | None = None
+    #: The MW with ZONE_DRIFT allowed for, without and with the entries of the subsets forced.
+    drift_minimum_mw: float | None = None
     monotone_minimum_mw: float | None = None
+
+
+@cache
+def _compute_bare_minimum_mw(grid, costs, contingencies):
+    limit_hz = grid.frequency["security_limit_hz"]
+    return compute_minimum_shed_mw(Outage(grid, contingencies), costs, limit_hz)
+
+
+def _add_minima(verdict, outage, table):
+    grid, members = outage.grid, tuple(sorted(verdict.contingencies))
+    costs = tuple(table.details["zone_costs"])
+    verdict.bare_minimum_mw = _compute_bare_minimum_mw(grid, costs, members)
+    verdict.monotone_bound_mw = max(
+        _compute_bare_minimum_mw(grid, costs, subset) or 0
+        for size in range(1, len(members) + 1)
+        for subset in combinations(members, size)
+    )
+    problem = (outage, costs, grid.frequency["security_limit_hz"], ZONE_DRIFT)
+    verdict.drift_minimum_mw = verdict.monotone_minimum_mw = compute_minimum_shed_mw(*problem)
+    if len(members) > 1:
+        subsets = combinations(members, len(members) - 1)
+        forced = np.unique(np.concatenate([table.compute_entry(subset) for subset in subsets]))
+        verdict.monotone_minimum_mw = compute_minimum_shed_mw(*problem, forced)
 
 
 def judge_case(grid, table, contingencies, computes_minimum=True):
@@ -83,22 +112,12 @@ def judge_case(grid, table, contingencies, computes_minimum=True):
         table.is_alarmed(contingencies),
         not outage.is_main_island.all(),
     )
-    costs = table.details["zone_costs"]
     if verdict.is_alarmed:
         first_stage_hz = grid.frequency["underfrequency_stages_hz"][0]
-        verdict.is_securable = (
-            compute_minimum_shed_mw(outage, costs, grid.rating_mw, first_stage_hz) is not None
-        )
+        minimum_mw = compute_minimum_shed_mw(outage, table.details["zone_costs"], first_stage_hz)
+        verdict.is_securable = minimum_mw is not None
     elif computes_minimum:
-        limit_hz = grid.frequency["security_limit_hz"]
-        verdict.bare_minimum_mw = compute_minimum_shed_mw(outage, costs, grid.rating_mw, limit_hz)
-        margin_percent = table.document["settings"]["branch_margin_percent"]
-        limits = (costs, compute_arming_limits_mw(grid, margin_percent), limit_hz)
-        verdict.minimum_mw = verdict.monotone_minimum_mw = compute_minimum_shed_mw(outage, *limits)
-        if len(contingencies) > 1:
-            subsets = combinations(contingencies, len(contingencies) - 1)
-            forced = np.unique(np.concatenate([table.compute_entry(subset) for subset in subsets]))
-            verdict.monotone_minimum_mw = compute_minimum_shed_mw(outage, *limits, forced)
+        _add_minima(verdict, outage, table)
     return verdict
 
 
@@ -107,9 +126,9 @@ def list_silent_failures(verdicts):
 
 
 def find_silent_overloads(grid, table, sets):
-    """Return the highest loading of each set that is insecure and not alarmed. Solves no LP."""
+    """Return the highest loading of each set that is verified, yet insecure. Solves no LP."""
     loadings = {}
-    for case in (case for case in sets if not table.is_alarmed(case)):
+    for case in (case for case in sets if table.is_verified(case)):
         outage = Outage(grid, case)
         bus_shed_mw = grid.compute_bus_shed_mw(table.compute_entry(case))
         if not outage.is_secure(bus_shed_mw):
@@ -123,15 +142,15 @@ def list_needless_alarms(verdicts):
     return [item.contingencies for item in alarmed if item.is_securable]
 
 
-def compute_ratio_percentiles(verdicts, attribute):
+def compute_ratio_percentiles(verdicts, attribute, numerator="shed_mw"):
     """Return the median and p95 of the shed over a minimum, or None if no case has either.
 
     A shed for a case whose minimum is 0 counts as an infinite ratio.
     """
-    pairs = [(item.shed_mw, getattr(item, attribute)) for item in verdicts]
+    pairs = [(getattr(item, numerator), getattr(item, attribute)) for item in verdicts]
     ratios = [
         shed_mw / minimum_mw if minimum_mw > 0 else np.inf
         for shed_mw, minimum_mw in pairs
-        if minimum_mw is not None and shed_mw + minimum_mw > 0
+        if None not in (shed_mw, minimum_mw) and shed_mw + minimum_mw > 0
     ]
     return tuple(np.percentile(ratios, [50, 95], method="nearest")) if ratios else None

@@ -1,7 +1,6 @@
 """Plays a small version of each scenario. The audit checks the promises; a scenario's own check
 below shows that its fault took effect, or what the system must do beyond the promises."""
 
-import json
 import os
 from pathlib import Path
 
@@ -94,7 +93,7 @@ def check_grid_is_secure(records):
         assert episode["min_frequency_hz"] > FIRST_STAGE_HZ, episode
 def check_drift_is_measured(records):
     version = records.find_records("episodes")[-1]["version"]
-    table = json.loads((records.directory / f"tables/{version}.json").read_text())
+    table = records.read_json(f"tables/{version}.json")
     assert all(0.02 < drift < 0.04 for drift in table["details"]["zone_drifts"])
 
 

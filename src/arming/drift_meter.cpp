@@ -102,13 +102,12 @@ void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time) {
 }
 
 float DriftMeter::compute_zone_drift(ZoneId zone) const {
-  std::vector<float> measured;
-  for (const Interval& interval : intervals_) {
-    measured.push_back(interval.changes[zone]);
-  }
-  std::vector<float> changes;
+  std::vector<float> measured(intervals_.size());
+  std::ranges::transform(intervals_, measured.begin(),
+                         [&](const Interval& interval) { return interval.changes[zone]; });
+  std::vector<float> changes(measured.size());
   for (std::size_t index = 0; index < measured.size(); ++index) {
-    changes.push_back(is_step(measured, index) ? 0 : measured[index]);
+    changes[index] = is_step(measured, index) ? 0 : measured[index];
   }
 
   const Duration mean_interval = (sampled_at_ - intervals_.front().start) / std::ssize(intervals_);
@@ -126,9 +125,9 @@ std::vector<float> DriftMeter::compute_zone_drifts() const {
   if (intervals_.empty()) {
     return {};
   }
-  std::vector<float> drifts;
+  std::vector<float> drifts(model_->zones.size());
   for (ZoneId zone = 0; zone < model_->zones.size(); ++zone) {
-    drifts.push_back(compute_zone_drift(zone));
+    drifts[zone] = compute_zone_drift(zone);
   }
   // A zone that has been steady, or is not measured, can start to move as the others do.
   const float upper_quartile = select_quantile(drifts, 0.75);

@@ -91,7 +91,10 @@ def check_grid_is_secure(records):
     for episode in records.find_records("physics"):
         assert episode["max_loading_percent"] <= 100, episode
         assert episode["min_frequency_hz"] > FIRST_STAGE_HZ, episode
+
+
 def check_drift_is_measured(records):
+    check_grid_is_secure(records)
     version = records.find_records("episodes")[-1]["version"]
     table = records.read_json(f"tables/{version}.json")
     assert all(0.02 < drift < 0.04 for drift in table["details"]["zone_drifts"])
@@ -104,7 +107,7 @@ CHECKS = {
     "degraded/default_after_unrestored_episode": check_grid_is_secure,
     "degraded/no_controllers_light_load": check_local_default,
     "degraded/no_controllers_peak_load": check_local_default,
-    "degraded/old_table": check_last_event_trips_in_full,
+    "degraded/old_table": check_grid_is_secure,
     "degraded/some_substations": make_alarm_check("degraded"),
     "degraded/underfrequency": check_underfrequency,
     "faults/controller_full_disk": make_alarm_check("disk_failure"),

@@ -33,7 +33,39 @@ which fixes its zones, and is then solved again within them with weight 2, or el
 is kept if it is within 1.3 of the optimum. Lists use 1.5. That p95 is then 1.15.
 
 The cost is real: the typical single event sheds about 5% more, so that the worst overlapping
-events shed about 15% less. `nesting_weights` in `src/arming/single_entries.cpp` sets the balance.
+events shed about 15% less.
+
+## Only a core in the common order
+
+I took that trade-off for inherent. To check, I solved one linear program for each zone, over its three
+corridors' singles, pairs and triple together, with each entry containing its subsets'. Amounts are
+continuous, and ratios are to each set's own minimum.
+
+| method, 40 zones of the first grid | singles | pairs | triples |
+| --- | --- | --- | --- |
+| each single at its optimum | 1.00 / 1.00 | 1.35 / 1.51 | 1.59 / 1.76 |
+| common order, weight 2 | 1.08 / 1.24 | 1.04 / 1.11 | 1.04 / 1.11 |
+| common order by the least relief over the three | 1.08 / 1.18 | 1.04 / 1.10 | 1.04 / 1.08 |
+| a discount on the buses of the pairs' optima | 1.00 / 1.15 | 1.29 / 1.51 | 1.37 / 1.55 |
+| a discount on the neighbors' buses, two sweeps | 1.06 / 1.19 | 1.02 / 1.14 | 1.03 / 1.18 |
+| joint optimum | 1.03 / 1.10 | 1.04 / 1.09 | 1.04 / 1.06 |
+
+So there was room, and none of the cost heuristics found it. Relief is a plateau with a peak at each
+corridor, and a pair needs only about half of its singles to overlap. An entry can thus take a core
+from the common order, and still keep its own peak. In the product, against the bare program:
+
+| share of the entry in the core | singles | pairs | triples |
+| --- | --- | --- | --- |
+| none | 1.15 / 1.29 | 1.19 / 1.60 | 1.16 / 1.61 |
+| 40% | 1.18 / 1.33 | 1.19 / 1.37 | 1.14 / 1.34 |
+| 55% (chosen) | 1.20 / 1.35 | 1.17 / 1.35 | 1.12 / 1.31 |
+| 70% | 1.22 / 1.37 | 1.16 / 1.36 | 1.12 / 1.31 |
+| all, as before | 1.26 / 1.38 | 1.18 / 1.44 | 1.13 / 1.31 |
+
+By itself, the core saves a typical single 4% and costs the combinations nothing. It does little on
+the public cases, whose zones are too large for one order to mean much. Thresholds of a relief list in
+units of 0.2% of the limit, and not 1%, saved triples 0.7% for 2 to 10 KB; the unit is now 0.5%. The
+lists' weight is 1: at 0.3, pairs gained 2% and triples lost 2%.
 
 ## Rounding
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Prints the figures of docs/verification.md. Exits with 1 if a table is wrong or unsafe."""
 
+import json
 import sys
 
 import grid_survey
@@ -44,7 +45,7 @@ def verify_live_table(name, document, options):
     rule_sets = singles + close_sets
     for size in (2, 3):
         rule_sets += verification.draw_random_sets(grid, size, options.random_sets, options.seed)
-    table = compute_table(document, sets=rule_sets)
+    table = compute_table(document, sets=rule_sets, settings=options.settings)
     errors, rows, verdicts = [], [], {}
     if count := verification.count_rule_disagreements(table, rule_sets):
         errors.append(f"{name}: the two rules disagree on {count} of {len(rule_sets)} sets")
@@ -114,6 +115,7 @@ def main():
     parser = grid_survey.make_parser(__doc__)
     parser.add_argument("--close-sets", type=int, default=2000, help="pairs and triples to solve")
     parser.add_argument("--random-sets", type=int, default=10000, help="pairs and triples, of each")
+    parser.add_argument("--settings", type=json.loads, help="JSON, for singles and close sets")
     checks = (verify_live_table, verify_random_triples, verify_cascades, verify_default_table)
     return grid_survey.run_checks(checks, parser.parse_args())
 

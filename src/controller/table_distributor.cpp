@@ -6,12 +6,6 @@
 #include "protocol/timing.hpp"
 
 namespace ras {
-namespace {
-
-/// A detector receives the whole table, so an unpaced push would overflow its access link.
-constexpr Duration push_duration = 150ms;
-
-}  // namespace
 
 std::optional<VersionPushed> TableDistributor::advance(TimePoint now) {
   update_served_tables();
@@ -76,7 +70,7 @@ void TableDistributor::start_push(const StoredTable& table) {
       queue_.push_back({Destination::to_everyone(), fragment});
     }
   }
-  constexpr std::size_t tick_count = push_duration / ticks::fast;
+  constexpr std::size_t tick_count = timing::push_pacing / ticks::fast;
   messages_per_tick_ = (queue_.size() + tick_count - 1) / tick_count;
 }
 

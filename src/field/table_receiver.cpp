@@ -59,13 +59,19 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   if (zone_ && fragment.section != 0 && fragment.section != 1 + *zone_) {
     return std::nullopt;
   }
+  // A push starts with the zones' sections, and an answer to a discovery with the common one. If
+  // every node asked for the rest of a late push, the sources would send it again to each.
+  const Duration min_wait = (fragment.section == 0 ? 0ms : timing::push_pacing) + 20ms;
   Assembly* const assembly = find_or_add_assembly(
-      table, std::clamp(table.snapshot_time + push_duration, now + 20ms, now + push_duration));
+      table, std::clamp(table.snapshot_time + push_duration, now + min_wait, now + push_duration));
   if (assembly == nullptr ||
       !assembly->sections[fragment.section].try_emplace(fragment.index, fragment).second) {
     return std::nullopt;
   }
   has_source_answered_ = true;
+  if (fragment.section != 0 && assembly->request_count == 0) {
+    discover_at_ = std::max(discover_at_, now + min_wait);
+  }
   assembly->request_count = std::min(assembly->request_count, 1U);
   assembly->section_count = fragment.manifest.section_count;
   if (!find_missing(*assembly, 1).empty()) {

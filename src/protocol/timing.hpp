@@ -8,6 +8,8 @@ namespace ras::timing {
 inline constexpr Duration table_period = 2s;
 /// The leader takes a version's snapshot this long before its activation.
 inline constexpr Duration snapshot_lead = 1400ms;
+/// A push is spread over this time, since the whole table at once would overflow a detector's link.
+inline constexpr Duration push_pacing = 150ms;
 /// A table whose snapshot is older than this at the detection time is not used.
 inline constexpr Duration table_life = 10s;
 /// Nodes keep the tables whose snapshot is within this time of the newest one's.

@@ -65,6 +65,16 @@ TEST_F(SubstationTest, MissingTableTripsFromBitmapThenFetchesTheRest) {
   EXPECT_THAT(take_commands(), ElementsAre("4 table 6 1-1", "5 table 6 1-1"));
 }
 
+TEST_F(SubstationTest, LatePushIsRepairedOnlyAfterItsPacing) {
+  advance_to(11'700ms);
+  take_messages<TableRequest>();
+  deliver(controller, split_into_fragments(make_image(6, make_table(6))).back());
+  advance_to(now + timing::push_pacing);
+  EXPECT_THAT(take_messages<TableRequest>(), IsEmpty());
+  advance_to(now + 20ms);
+  EXPECT_EQ(take_messages<TableRequest>().at(0).table, get_table_id(6));
+}
+
 TEST_F(SubstationTest, StaleTableRaisesDegradedAndUsesTheDefault) {
   advance_to(18'600ms);
   EXPECT_FALSE(has_alarm(FieldAlarm::degraded));

@@ -5,7 +5,7 @@ import json
 import os
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from campaign_scenarios import (
@@ -81,18 +81,23 @@ def describe_run(result: Table) -> str:
         return f"{text}, no audit"
     text += f", armed after {result['armed_after_s']:.1f} s, {result['detections']} events"
     text += f", {result['telemetry_received_per_s']:.0f} telemetry/s"
+    text += f", longest stall {result['longest_stall_ms']:.0f} ms"
     return text + "".join(f", max {name} {result[name]['max']}" for name in LATENCIES)
 
 
 def print_totals(results: list[Table]) -> None:
     checked: Counter[str] = Counter()
     violated: Counter[str] = Counter()
+    excepted: defaultdict[str, Counter[str]] = defaultdict(Counter)
     for result in results:
         for name, counts in result.get("promises", {}).items():
             checked[name] += counts["checked"]
             violated[name] += counts["violated"]
+            excepted[name].update(counts["exceptions"])
     for name in checked:
         print(f"  {name:32} {checked[name]:9} checked {violated[name]:7} violated")
+        for reason, count in excepted[name].items():
+            print(f"    {count} excepted: {reason}")
     failed_count = sum(result["exit_status"] != 0 for result in results)
     print(f"{len(results) - failed_count} of {len(results)} runs passed")
     for unit, key in (("event", "detections"), ("episode", "episodes")):

@@ -44,7 +44,7 @@ struct Findings {
   std::array<PromiseResult, promise_count> promises;
   /// The violations that are a trip or a report which did come, but late.
   std::size_t late_count = 0;
-  /// The violations that a stall of the host explains. A wrong action is never among them.
+  /// The violations that a stall of the host explains.
   std::size_t stalled_count = 0;
   std::vector<Duration> trip_latencies;
   std::vector<Duration> report_latencies;

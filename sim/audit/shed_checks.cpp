@@ -15,11 +15,21 @@ constexpr Duration max_event_age = 1s;
 constexpr Duration frequency_lag = 1s;
 constexpr Duration frequency_period = 150ms;
 
+/// A stalled test bed also shows open breakers as closed, which is evidence for a make-up.
+bool has_long_stall(const RunRecords& run, const std::vector<std::string>& event_ids) {
+  return std::ranges::any_of(event_ids, [&](const std::string& id) {
+    const auto event = run.events.find(id);
+    return event != run.events.end() &&
+           run.stalls.has_long_stall({event->second.time, event->second.time + follow_up_time});
+  });
+}
+
 struct ShedTotals {
   /// The entry without the feeders that something else had opened.
   double expected_mw = 0;
   double shed_mw = 0;
   double default_mw = 0;
+  double makeup_mw = 0;
   double max_feeder_mw = 0;
 };
 
@@ -31,6 +41,7 @@ ShedTotals compute_totals(const RunRecords& run, const Episode& episode) {
       operated.insert(feeder);
       totals.shed_mw += command->load_mw;
       totals.default_mw += command->cause == "default" ? command->load_mw : 0;
+      totals.makeup_mw += command->cause == "makeup" ? command->load_mw : 0;
       totals.max_feeder_mw =
           std::max(totals.max_feeder_mw, command->cause == "makeup" ? command->load_mw : 0);
     }
@@ -81,9 +92,13 @@ void check_trips_are_selected(const Audit& audit, const Episode& episode) {
   std::map<std::pair<Version, ContingencySet>, FeederSet> entries;
   for (const auto& [feeder, command] : episode.trips) {
     if (command->cause == "makeup") {
-      audit.findings.check(Promise::p8, compute_unshed_mw(audit.run, episode, command->time) > 0,
-                           "episode {}: feeder {} got a make-up trip, but every target was open",
-                           episode.get_name(), feeder);
+      if (!audit.findings.check(
+              Promise::p8, compute_unshed_mw(audit.run, episode, command->time) > 0,
+              "episode {}: feeder {} got a make-up trip, but every target was open",
+              episode.get_name(), feeder)) {
+        audit.findings.stalled_count +=
+            has_long_stall(audit.run, episode.record->event_ids) ? 1 : 0;
+      }
       continue;
     }
     const TimePoint time = command->time;
@@ -124,14 +139,6 @@ const char* find_total_exception(const RunRecords& run, const Episode& episode,
              : nullptr;
 }
 
-bool has_long_stall(const RunRecords& run, const std::vector<std::string>& event_ids) {
-  return std::ranges::any_of(event_ids, [&](const std::string& id) {
-    const auto event = run.events.find(id);
-    return event != run.events.end() &&
-           run.stalls.has_long_stall({event->second.time, event->second.time + follow_up_time});
-  });
-}
-
 }  // namespace
 
 void check_shed_totals(const Audit& audit) {
@@ -149,8 +156,10 @@ void check_shed_totals(const Audit& audit) {
                                      "tolerance is {:.1f} MW",
                                      episode.get_name(), totals.shed_mw, totals.expected_mw,
                                      tolerance_mw)) {
-      audit.findings.stalled_count +=
-          excess_mw < 0 && has_long_stall(audit.run, episode.record->event_ids) ? 1 : 0;
+      audit.findings.stalled_count += excess_mw - totals.makeup_mw <= tolerance_mw &&
+                                              has_long_stall(audit.run, episode.record->event_ids)
+                                          ? 1
+                                          : 0;
     }
   }
 }

@@ -40,6 +40,14 @@ TEST_F(HostStallTest, MissingTripNeedsALongStall) {
   EXPECT_TRUE(is_explained("P2"));
 }
 
+TEST_F(HostStallTest, NeedlessMakeupNeedsALongStall) {
+  add_trip(5700, 5, "1-1", {{"cause", "makeup"}});
+  records_["episodes"][0]["tripped_feeders"].push_back(5);
+  EXPECT_FALSE(is_explained("P8"));
+  add_stall(5200, 400);
+  EXPECT_TRUE(is_explained("P8"));
+}
+
 TEST_F(HostStallTest, NoStallExplainsAWrongTrip) {
   add_stall(4000, 3000);
   add_trip(8000, 5, "2-1");

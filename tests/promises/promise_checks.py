@@ -249,6 +249,12 @@ def check_history(run):
         tripped = set(episode.record["tripped_feeders"])
         acknowledged = {r["feeder"] for e in episode.event_ids for r in acknowledgements[e]}
         opened = {trip["feeder"] for trip in episode.operations}
+        # A controller infers the trip of a target that under-frequency shedding has opened.
+        opened |= {t.feeder for t in episode.targets} & {
+            trip["feeder"]
+            for trip in run.trips
+            if trip["cause"] == "underfrequency" and trip["time_us"] >= episode.times_us[0]
+        }
         for rule, feeders in (
             ("acknowledged trip lost", acknowledged - {None} - tripped),
             ("history has a trip that did not happen", tripped - opened),

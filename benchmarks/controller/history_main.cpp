@@ -1,36 +1,15 @@
-// The longest steps of the controller's thread, on a rated grid with over 100,000 stored trips.
+// The longest steps of the replicated state, on a rated grid with over 100,000 stored trips.
 
 #include <fmt/core.h>
 
 #include "arming/compute_table.hpp"
+#include "benchmarks/controller/step_timer.hpp"
 #include "controller/event_summary.hpp"
 #include "history/replicated_state.hpp"
 #include "sim/physics/grid_generator.hpp"
 
 namespace ras {
 namespace {
-
-/// Collects the durations of each named step.
-class StepTimer {
- public:
-  void measure_step(const std::string& name, const auto& run_step) {
-    const Duration start = read_monotonic_clock();
-    run_step();
-    durations_[name].push_back(read_monotonic_clock() - start);
-  }
-
-  void print_results() {
-    fmt::print("{:32}{:>12}{:>12}\n", "step", "median us", "max us");
-    for (auto& [name, durations] : durations_) {
-      std::ranges::sort(durations);
-      fmt::print("{:32}{:12}{:12}\n", name, durations[durations.size() / 2].count(),
-                 durations.back().count());
-    }
-  }
-
- private:
-  std::map<std::string, std::vector<Duration>> durations_;
-};
 
 void commit_episode(ReplicatedState& state, const CommitTable& table, StepTimer& timer) {
   const TableId& pin = table.table.image.id;

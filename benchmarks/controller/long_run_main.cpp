@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "benchmarks/controller/step_timer.hpp"
 #include "common/errors.hpp"
 #include "controller/controller.hpp"
 #include "controller_daemon/controller_files.hpp"
@@ -21,7 +22,7 @@ double to_milliseconds(Duration duration) {
 class RestartedCluster {
  public:
   struct Cost {
-    /// The work of all its threads but the disk's.
+    /// The CPU time of all its threads but the disk's.
     Duration total_work{};
     Duration longest_main_step{};
   };
@@ -55,9 +56,9 @@ class RestartedCluster {
 
  private:
   void measure_step(std::uint32_t index, bool is_main_thread, const auto& run_step) {
-    const Duration start = read_monotonic_clock();
+    const Duration start = read_thread_clock();
     run_step(*controllers_[index]);
-    const Duration elapsed = read_monotonic_clock() - start;
+    const Duration elapsed = read_thread_clock() - start;
     Cost& cost = costs.at(index);
     cost.total_work += elapsed;
     cost.longest_main_step = std::max(cost.longest_main_step, is_main_thread ? elapsed : 0us);

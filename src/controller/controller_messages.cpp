@@ -47,7 +47,7 @@ void Controller::handle_samples(NodeId sender, std::span<const PointSample> samp
   const TimePoint now = get_time(monotonic);
   ++view_.status.telemetry_datagram_count;
   for (const PointSample& sample : samples) {
-    if (may_send(*model_, sender, sample)) {
+    if (may_send(*model_, telemetry_, sender, sample)) {
       telemetry_.add_sample(sample, now);
     } else {
       count_drops(DropCause::unauthorized);

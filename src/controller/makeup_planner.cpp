@@ -191,6 +191,10 @@ bool MakeupPlanner::may_plan(std::span<const EventPointer> episode, TimePoint no
 FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> episode,
                                                  const EpisodeSummary& summary, TimePoint now) {
   const TimePoint expired_at = summary.events.back().detected_at + timing::event_life;
+  const std::vector<FeederId> unresolved = list_unresolved_targets(context_, summary);
+  if (unresolved.empty()) {
+    return {};
+  }
   const auto trips = collect_episode_trips(episode);
   // Flows are comparable only if all were measured after the last breaker has moved, whether
   // the scheme moved it or not.
@@ -204,7 +208,7 @@ FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> e
   }
   FailedTargets failed;
   std::vector<FeederId> suspects;
-  for (const FeederId feeder : list_unresolved_targets(context_, summary)) {
+  for (const FeederId feeder : unresolved) {
     const auto order = order_expiries.find(feeder);
     const TimePoint deadline =
         order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);

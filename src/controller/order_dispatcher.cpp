@@ -108,14 +108,25 @@ void OrderDispatcher::queue_exclusions(TimePoint now) {
 }
 
 void OrderDispatcher::queue_close_orders(TimePoint now) {
-  for (const auto& [table, issued_at, feeders] : restorations_.list_armed_recloses(now)) {
+  const auto is_due = [&](const TablePointer& table) {
+    if (!table || !table->image.header.recloses_feeders) {
+      return false;
+    }
     // If this is the first table to cover the episode, a substation with a fast clock could close
     // inside the episode, so the orders wait for the activation itself.
     const TimePoint due_at =
         table->image.header.activation_time +
         (registry_.is_episode_open(now - max_clock_error) ? max_clock_error : -close_order_lead);
     is_expedited_ = is_expedited_ || (now < due_at && due_at < now + ticks::slow);
-    if (now >= due_at && has_started(due_at, close_follower_delay, now)) {
+    return now >= due_at && has_started(due_at, close_follower_delay, now);
+  };
+  // This runs on every tick until a table is due, and listing the feeders takes milliseconds.
+  const History& history = context_.get_history();
+  if (!is_due(history.find_active_table(now)) && !is_due(history.find_newest_table())) {
+    return;
+  }
+  for (const auto& [table, issued_at, feeders] : restorations_.list_armed_recloses(now)) {
+    if (is_due(table)) {
       close_rounds_.restart(now);
       queue_by_substation({.action = BreakerAction::close,
                            .cause = TripCause::manual,

@@ -49,7 +49,7 @@ std::map<FeederId, TimePoint> RestorationPlanner::list_pending_feeders(TimePoint
                                  : restorations.end();
     if (restoration != restorations.end() && entry.opened_at < restoration->second &&
         !context_.is_shown_closed(feeder, entry.opened_at + timing::event_life)) {
-      pending.emplace(feeder, restoration->second);
+      pending.emplace_hint(pending.end(), feeder, restoration->second);
     }
   }
   return pending;

@@ -51,10 +51,14 @@ bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirm
          });
 }
 
-bool may_send(const GridModel& model, NodeId sender, const PointSample& sample) {
-  return sample.point.kind == PointKind::contingency
-             ? owns_contingency(model, sender, sample.point.index)
-             : owns_point(model, sender, sample.point);
+bool may_send(const GridModel& model, const TelemetryStore& telemetry, NodeId sender,
+              const PointSample& sample) {
+  if (sample.point.kind == PointKind::contingency) {
+    return owns_contingency(model, sender, sample.point.index);
+  }
+  // The record is about to be updated, whereas the model would cost two more cache misses.
+  const PointRecord* const point = telemetry.find_point(sample.point);
+  return point != nullptr && sender == NodeId{Role::substation, point->substation};
 }
 
 }  // namespace ras

@@ -3,6 +3,7 @@
 // Whether an authenticated sender owns what its message names, and whether the IDs exist. They
 // confine a stolen key to its own node's data.
 
+#include "arming/telemetry_store.hpp"
 #include "grid/grid_model.hpp"
 #include "protocol/messages.hpp"
 
@@ -15,6 +16,7 @@ bool may_send(const GridModel& model, NodeId sender, const EventNotice& notice);
 /// A detector confirms its site's events, and a substation the trips of its own feeders.
 bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirmation);
 /// A detector measures its site's contingencies, and a substation its own other points.
-bool may_send(const GridModel& model, NodeId sender, const PointSample& sample);
+bool may_send(const GridModel& model, const TelemetryStore& telemetry, NodeId sender,
+              const PointSample& sample);
 
 }  // namespace ras

@@ -11,12 +11,25 @@ namespace {
 /// After every confirmation of a healthy substation has arrived, and early enough to arrive
 /// before the event expires.
 constexpr std::array<Duration, 2> repeat_delays = {200ms, 290ms};
+constexpr std::size_t max_repeats_per_tick = 128;
+/// No more could be sent before their event expires.
+constexpr std::size_t max_queued_repeat_count = 4096;
 constexpr Duration report_deadline = 150ms;
 /// A trip that one controller has seen before this age reaches all the others by the deadline.
 constexpr Duration relay_start = report_deadline - timing::arrival_bound;
 
 TargetStatus to_status(TripOutcome outcome) {
   return outcome == TripOutcome::tripped ? TargetStatus::tripped : TargetStatus::breaker_failed;
+}
+
+std::optional<TargetStatus> find_confirmed_status(const auto& events, FeederId feeder) {
+  std::optional<TargetStatus> status;
+  for (const auto* const event : events) {
+    if (const auto outcome = event->outcomes.find(feeder); outcome != event->outcomes.end()) {
+      status = std::max(status, std::optional(to_status(outcome->second)));
+    }
+  }
+  return status;
 }
 
 std::vector<FeederId> list_feeders(const TargetBitmap& bitmap, std::size_t feeder_count) {
@@ -52,6 +65,11 @@ void TargetTracker::add_confirmed_trip(const TripRecord& trip, TimePoint now) {
   TripOutcome& outcome =
       event->second.outcomes.try_emplace(trip.feeder, trip.outcome).first->second;
   outcome = trip.outcome == TripOutcome::tripped ? trip.outcome : outcome;
+  for (auto& [id, other] : events_) {
+    if (const auto target = other.pending.find(trip.feeder); target != other.pending.end()) {
+      target->second.may_have_outcome = true;
+    }
+  }
   // A feeder is also reported under the event that its command names, target of it or not.
   add_target(event->second, trip.feeder, {now, now});
 }
@@ -67,9 +85,9 @@ void TargetTracker::add_committed_trip(const TripRecord& trip, TimePoint now) {
 void TargetTracker::add_relayed_trips(const TripRelay& relay) {
   if (const auto event = events_.find(relay.event); event != events_.end()) {
     for (const FeederId feeder : relay.feeders) {
-      if (event->second.pending.contains(feeder)) {
-        event->second.relayed_feeders.insert(feeder);
-        is_busy_ = true;
+      const auto target = event->second.pending.find(feeder);
+      if (target != event->second.pending.end()) {
+        target->second.is_relayed = is_busy_ = true;
       }
     }
   }
@@ -103,7 +121,13 @@ void TargetTracker::withdraw_makeup(std::span<const FeederId> feeders) {
 }
 
 void TargetTracker::synchronize_events(TimePoint now) {
-  registry_revision_ = registry_.get_revision();
+  if (std::exchange(registry_revision_, registry_.get_revision()) != registry_.get_revision()) {
+    for (auto& [id, event] : events_) {
+      for (auto& [feeder, target] : event.pending) {
+        target.may_have_outcome = true;
+      }
+    }
+  }
   has_unknown_entry_ = false;
   const auto& known_events = registry_.get_events();
   std::erase_if(events_, [&](const auto& event) { return !known_events.contains(event.first); });
@@ -185,8 +209,8 @@ TargetTracker::Deadlines TargetTracker::get_deadlines(const TrackedEvent& event,
 }
 
 void TargetTracker::add_target(Event& event, FeederId feeder, const Deadlines& deadlines) {
-  if (event.progress.targets[feeder].status != TargetStatus::tripped) {
-    event.pending.try_emplace(feeder, deadlines);
+  if (const auto status = event.progress.targets[feeder].status; status != TargetStatus::tripped) {
+    event.pending.try_emplace(feeder, PendingTarget{deadlines, status});
     is_busy_ = true;
   }
 }
@@ -212,66 +236,71 @@ std::vector<TripRelay> TargetTracker::advance(TimePoint now) {
       }
     }
   }
+  for (std::size_t count = 0; count < max_repeats_per_tick && !repeats_.empty(); ++count) {
+    context_.outbox.messages.push_back(std::move(repeats_.front()));
+    repeats_.pop_front();
+  }
+  is_busy_ |= !repeats_.empty();
   if (!reports_.empty()) {
     context_.outbox.feed.emplace_back(ReportBatch{std::exchange(reports_, {})});
   }
   return relays;
 }
 
-std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now) {
+std::vector<const TargetTracker::Event*> TargetTracker::list_siblings(const Event& event) const {
   const EventRecord& record = event.progress.record;
-  const auto episode = registry_.get_log().find_episode(record.id);
   std::vector<const Event*> siblings{&event};
-  for (const EventRecord& other : episode) {
+  for (const EventRecord& other : registry_.get_log().find_episode(record.id)) {
     // A feeder that a much earlier event has tripped may have been restored since.
     if (other.id != record.id && events_.contains(other.id) &&
         other.detected_at + timing::settling_time > record.detected_at) {
       siblings.push_back(&events_.at(other.id));
     }
   }
+  return siblings;
+}
+
+std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now) {
+  const EventRecord& record = event.progress.record;
+  const auto episode = registry_.get_log().find_episode(record.id);
+  const std::vector<const Event*> siblings = list_siblings(event);
   // An open breaker says nothing about a test, or about an episode that a later one has followed.
   const bool trusts_telemetry =
       !episode.empty() && episode.back().id == registry_.get_log().get_events().back().id;
   std::vector<FeederId> opened;
-  std::erase_if(event.pending, [&](const auto& target) {
-    const auto& [feeder, deadlines] = target;
-    std::optional<TargetStatus> status = event.progress.targets.at(feeder).status;
-    for (const Event* const sibling : siblings) {
-      const auto outcome = sibling->outcomes.find(feeder);
-      if (outcome != sibling->outcomes.end()) {
-        status = std::max(status, std::optional(to_status(outcome->second)));
-      }
+  for (auto item = event.pending.begin(); item != event.pending.end();) {
+    auto& [feeder, target] = *item;
+    std::optional<TargetStatus> status = target.reported_status;
+    if (std::exchange(target.may_have_outcome, false)) {
+      status = std::max(status, find_confirmed_status(siblings, feeder));
     }
-    const bool is_relayed = event.relayed_feeders.erase(feeder) > 0;
-    if (is_relayed || (trusts_telemetry && context_.is_shown_open(feeder, record.detected_at))) {
+    if (target.is_relayed ||
+        (trusts_telemetry && context_.is_shown_open(feeder, record.detected_at))) {
       status = TargetStatus::tripped;
-    } else if (now >= deadlines.first_report_at) {
+    } else if (status < TargetStatus::unreachable && now >= target.deadlines.first_report_at) {
       const bool is_unreachable =
-          now >= deadlines.final_report_at ||
-          context_.is_silent(context_.model.get_feeder_substation(feeder), now);
-      status = std::max(status, std::optional(is_unreachable ? TargetStatus::unreachable
-                                                             : TargetStatus::unconfirmed));
+          now >= target.deadlines.final_report_at ||
+          context_.is_silent(context_.get_feeder_point(feeder).substation, now);
+      status = is_unreachable ? TargetStatus::unreachable : TargetStatus::unconfirmed;
     }
-    if (status) {
+    if (std::exchange(target.reported_status, status) != status) {
       report_status(event, feeder, *status, now);
     }
     is_busy_ |= status <= TargetStatus::unconfirmed;
-    if (status == TargetStatus::tripped && !is_relayed) {
+    if (status == TargetStatus::tripped && !target.is_relayed) {
       opened.push_back(feeder);
     }
-    return status == TargetStatus::tripped;
-  });
+    item = status == TargetStatus::tripped ? event.pending.erase(item) : std::next(item);
+  }
   return opened;
 }
 
 void TargetTracker::report_status(Event& event, FeederId feeder, TargetStatus status,
                                   TimePoint now) {
   TargetProgress& target = event.progress.targets.at(feeder);
-  if (target.status != status) {
-    target = {status, target.status ? target.first_reported_at : now};
-    reports_.push_back({event.progress.record.id, feeder, status});
-    event.view.reset();
-  }
+  target = {status, target.status ? target.first_reported_at : now};
+  reports_.push_back({event.progress.record.id, feeder, status});
+  event.view.reset();
 }
 
 void TargetTracker::repeat_event(Event& event, TimePoint now) {
@@ -286,14 +315,13 @@ void TargetTracker::repeat_event(Event& event, TimePoint now) {
   }
   ++event.repeat_count;
   std::set<SubstationId> substations;
-  for (const auto& [feeder, deadlines] : event.pending) {
+  for (const auto& [feeder, target] : event.pending) {
     const SubstationId substation = context_.model.get_feeder_substation(feeder);
-    if (event.progress.targets.at(feeder).status < TargetStatus::breaker_failed &&
-        substations.insert(substation).second) {
+    if (target.reported_status < TargetStatus::breaker_failed &&
+        repeats_.size() < max_queued_repeat_count && substations.insert(substation).second) {
       const auto next = event.notices.upper_bound(feeder);
-      context_.outbox.messages.push_back(
-          {Destination::to_node({Role::substation, substation}),
-           (next == event.notices.begin() ? next : std::prev(next))->second});
+      repeats_.push_back({Destination::to_node({Role::substation, substation}),
+                          (next == event.notices.begin() ? next : std::prev(next))->second});
     }
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "controller/controller_view.hpp"
 #include "controller/event_registry.hpp"
 
@@ -44,6 +46,16 @@ class TargetTracker {
     TimePoint final_report_at{};
   };
 
+  /// Every tick visits each of these, so it holds all that the usual visit needs.
+  struct PendingTarget {
+    Deadlines deadlines;
+    std::optional<TargetStatus> reported_status;
+    /// Set when an outcome for the feeder arrives or the episodes change, until the next visit.
+    bool may_have_outcome = true;
+    /// Another controller has seen it open.
+    bool is_relayed = false;
+  };
+
   struct Event {
     TrackedEvent progress;
     /// Null while progress has changed since the last copy.
@@ -54,11 +66,9 @@ class TargetTracker {
     /// The latest notice for each first feeder of a bitmap, under the event's present pin.
     std::map<FeederId, EventNotice> notices;
     /// The targets that are not known to have tripped.
-    std::map<FeederId, Deadlines> pending;
+    std::map<FeederId, PendingTarget> pending;
     /// The outcomes of the commands that name this event.
     std::map<FeederId, TripOutcome> outcomes;
-    /// The targets that another controller has seen open.
-    std::set<FeederId> relayed_feeders;
     std::vector<FeederId> makeup_feeders;
     std::size_t repeat_count = 0;
   };
@@ -69,6 +79,8 @@ class TargetTracker {
                     TimePoint now);
   Deadlines get_deadlines(const TrackedEvent& event, TimePoint now) const;
   void add_target(Event& event, FeederId feeder, const Deadlines& deadlines);
+  /// The event, and those of its episode whose commands can have tripped its targets.
+  std::vector<const Event*> list_siblings(const Event& event) const;
   /// Returns the targets that this controller itself has newly seen open.
   std::vector<FeederId> update_targets(Event& event, TimePoint now);
   void report_status(Event& event, FeederId feeder, TargetStatus status, TimePoint now);
@@ -78,6 +90,8 @@ class TargetTracker {
   const EventRegistry& registry_;
   std::map<EventId, Event> events_;
   std::vector<TargetReport> reports_;
+  /// The rest of the latest repeats, which are spread over ticks because each is signed.
+  std::deque<OutgoingMessage> repeats_;
   std::uint64_t registry_revision_ = 0;
   /// Some entry rests on bitmaps, so a new notice or table may change it.
   bool has_unknown_entry_ = false;

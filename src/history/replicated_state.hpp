@@ -82,8 +82,7 @@ class ReplicatedState {
   void regroup_events(std::size_t first, std::size_t last, const EventId& changed);
   void record_targets(const StoredEvent& event, std::span<const FeederId> feeders, TripCause cause,
                       TimePoint time);
-  void store_event_trips(const EventId& event, std::span<const StoredTrip> trips,
-                         StateChanges& changes);
+  void store_event_trips(const EventId& event, std::span<StoredTrip> trips, StateChanges& changes);
   void store_other_trips(std::span<const StoredTrip> trips, StateChanges& changes);
   void replace_event(StoredEvent event);
   void add_trip_order(const TripOrder& order);

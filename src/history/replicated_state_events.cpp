@@ -56,7 +56,7 @@ void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
   for (const StoredTrip& stored : command.trips) {
     trips_by_event[stored.trip.event].push_back(stored);
   }
-  for (const auto& [event, trips] : trips_by_event) {
+  for (auto& [event, trips] : trips_by_event) {
     if (event) {
       store_event_trips(*event, trips, changes);
     } else {
@@ -157,14 +157,23 @@ void ReplicatedState::record_targets(const StoredEvent& event, std::span<const F
   }
 }
 
-void ReplicatedState::store_event_trips(const EventId& event, std::span<const StoredTrip> trips,
+void ReplicatedState::store_event_trips(const EventId& event, std::span<StoredTrip> trips,
                                         StateChanges& changes) {
   const EventPointer known = history_.find_event(event);
   if (!known) {
     return;
   }
   StoredEvent updated = *known;
+  // A merge, since inserting each record would take time quadratic in the event's size.
+  updated.trips.clear();
+  updated.trips.reserve(known->trips.size() + trips.size());
+  std::ranges::stable_sort(trips, {}, [](const StoredTrip& stored) { return stored.trip.feeder; });
+  auto unmerged = known->trips.begin();
   for (const StoredTrip& added : trips) {
+    for (; unmerged != known->trips.end() && unmerged->trip.feeder <= added.trip.feeder;
+         ++unmerged) {
+      updated.trips.push_back(*unmerged);
+    }
     if (is_redundant(updated.trips, added)) {
       continue;
     }
@@ -173,10 +182,11 @@ void ReplicatedState::store_event_trips(const EventId& event, std::span<const St
     if (inferred != records.end() && added.trip.outcome == TripOutcome::tripped) {
       updated.trips[inferred - updated.trips.cbegin()] = added;
     } else {
-      updated.trips.insert(records.end(), added);
+      updated.trips.push_back(added);
     }
     changes.trips.push_back(added.trip);
   }
+  updated.trips.insert(updated.trips.end(), unmerged, known->trips.end());
   replace_event(std::move(updated));
 }
 

@@ -97,6 +97,22 @@ PlaneEndpoints AddressPlan::get_send_endpoints(const Destination& destination) c
   return make_endpoints(fixed_group_block, static_cast<std::uint32_t>(index), get_emulator_port());
 }
 
+std::size_t AddressPlan::count_members(const Destination& destination) const {
+  switch (destination.kind) {
+    case Kind::everyone:
+      return get_node_count();
+    case Kind::controllers:
+      return controller_count;
+    case Kind::detectors:
+      return detector_count;
+    case Kind::zone:
+      return std::ranges::count(substation_zones, destination.zone);
+    case Kind::node:
+      break;
+  }
+  return 1;
+}
+
 WanConfig AddressPlan::make_wan_config(NodeId node, bool multicast) const {
   WanConfig config{.listen = get_listen_endpoints(node), .multicast = multicast};
   for (const Role role : roles) {

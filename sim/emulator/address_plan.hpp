@@ -26,6 +26,7 @@ struct AddressPlan {
   std::uint32_t get_node_number(NodeId node) const;
   NodeId get_node(std::uint32_t node_number) const;
   std::vector<Destination> list_node_groups(NodeId node) const;
+  std::size_t count_members(const Destination& destination) const;
 
   PlaneEndpoints get_listen_endpoints(NodeId node) const;
   /// Where any node sends for this node or group.

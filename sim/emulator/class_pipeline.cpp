@@ -92,7 +92,7 @@ std::shared_ptr<const Packet> ClassPipeline::admit_datagram(
   const auto departure = network_.uplinks[number][source->plane].transmit(
       policy_.traffic_class, sent_at, datagram.payload.size(), model->get_link_rate_mbit_s(number));
   if (!departure) {
-    counters.link_queue_drops.add();
+    counters.link_queue_drops.add(plan.count_members(target->destination));
     return nullptr;
   }
   return share_packet(
@@ -149,7 +149,7 @@ ClassStatistics ClassPipeline::get_statistics() const {
     overflow_count += ingress.socket.get_overflow_count();
   }
   for (const Shard& shard : shards_) {
-    counters.push_back(&shard.get_counters());
+    std::ranges::copy(shard.get_counters(), std::back_inserter(counters));
     overflow_count += shard.get_inbox_drop_count();
   }
   ClassStatistics statistics = sum_counters(counters);

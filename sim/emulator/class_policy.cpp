@@ -39,7 +39,7 @@ bool configure_thread(const ClassPolicy& policy, std::string_view job, int prior
   const std::string name = fmt::format("{}-{}", job, static_cast<int>(policy.traffic_class));
   pthread_setname_np(pthread_self(), name.c_str());
   minimize_timer_slack();
-  return request_test_bed_priority(priority);
+  return request_realtime_priority(priority);
 }
 
 }  // namespace ras::sim

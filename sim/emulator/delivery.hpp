@@ -22,12 +22,16 @@ struct Packet {
 /// Copies the packet and its payload.
 std::shared_ptr<const Packet> share_packet(Packet packet);
 
+/// A repeat is a protection datagram whose node is due an identical one earlier.
+enum class CopyKind : std::uint8_t { first, repeat };
+
 /// One copy of a packet on its way to one node.
 struct Delivery {
   LinkTime due{};
   std::uint32_t destination = 0;
   /// Until this is set, due assumes that the destination's access link is idle.
   bool has_crossed_link = false;
+  CopyKind kind = CopyKind::first;
   std::shared_ptr<const Packet> packet;
 };
 

@@ -1,9 +1,13 @@
 #include "sim/emulator/delivery_queue.hpp"
 
+#include <algorithm>
+
 #include "sim/emulator/random_bits.hpp"
 
 namespace ras::sim {
 namespace {
+
+constexpr std::size_t leading_delivery_count = 4;
 
 LinkTime get_downlink_time(const Packet& packet, std::uint32_t destination) {
   return AccessLink::get_transmission_time(packet.payload.size(),
@@ -24,9 +28,12 @@ double DeliveryQueue::draw_fraction() {
 }
 
 void DeliveryQueue::push(Delivery delivery) {
-  if (calendar_.get_size() >= max_delivery_count) {
+  if (calendar_.get_size() + get_lane(delivery.kind).due.size() >= max_delivery_count) {
     counters_.overload_drops.add();
     return;
+  }
+  if (has_lanes()) {
+    get_lane(delivery.kind).due_times.push(delivery.due);
   }
   calendar_.push(std::move(delivery));
 }
@@ -46,7 +53,11 @@ void DeliveryQueue::add(const std::shared_ptr<const Packet>& packet, std::uint32
   const int copy_count = draw_fraction() * 100 < model.get_settings().duplicate_percent ? 2 : 1;
   for (int copy = 0; copy < copy_count; ++copy) {
     const LinkTime arrival = packet->departure + model.get_packet_delay(path, draw_fraction());
-    push({arrival + link_time, destination, false, packet});
+    Delivery delivery{.due = arrival + link_time, .destination = destination, .packet = packet};
+    if (has_lanes() && copies_.note_delivery(delivery)) {
+      delivery.kind = CopyKind::repeat;
+    }
+    push(std::move(delivery));
   }
 }
 
@@ -67,22 +78,56 @@ bool DeliveryQueue::cross_downlink(Delivery& delivery) {
 
 // A packet enters the link's queue only when it could have left an idle link, so that the usual
 // case takes one timer and not two.
-void DeliveryQueue::take_due(LinkTime now, std::size_t max_count, std::vector<Delivery>& due) {
-  while (calendar_.get_earliest_time() <= now && due.size() < max_count) {
+std::optional<Delivery> DeliveryQueue::pop_due(LinkTime now) {
+  while (calendar_.get_earliest_time() <= now) {
     Delivery delivery = calendar_.pop_earliest();
+    if (has_lanes()) {
+      get_lane(delivery.kind).due_times.pop();
+    }
     if (!delivery.has_crossed_link && !cross_downlink(delivery)) {
       continue;
     }
-    if (delivery.due > now) {
-      push(std::move(delivery));
-    } else {
-      due.push_back(std::move(delivery));
+    if (delivery.due <= now) {
+      return delivery;
     }
+    push(std::move(delivery));
+  }
+  return std::nullopt;
+}
+
+void DeliveryQueue::take_due(LinkTime now, std::size_t max_count, std::vector<Delivery>& batch) {
+  for (std::optional<Delivery> delivery; batch.size() < max_count && (delivery = pop_due(now));) {
+    batch.push_back(std::move(*delivery));
   }
 }
 
-LinkTime DeliveryQueue::get_deadline() const {
-  return calendar_.get_earliest_time();
+// Both kinds cross the access links in one order, whichever is taken first.
+void DeliveryQueue::take_leading_nodes(LinkTime now, CopyKind kind, std::vector<Delivery>& batch) {
+  while (auto delivery = pop_due(now)) {
+    get_lane(delivery->kind).due.push_back(std::move(*delivery));
+  }
+  std::vector<Delivery>& due = get_lane(kind).due;
+  std::array<std::uint32_t, leading_delivery_count> nodes{};
+  for (std::size_t index = 0; !due.empty() && index < nodes.size(); ++index) {
+    nodes[index] = due[std::min(index, due.size() - 1)].destination;
+  }
+  for (Delivery& delivery : due) {
+    if (std::ranges::count(nodes, delivery.destination) > 0) {
+      batch.push_back(std::move(delivery));
+    }
+  }
+  std::erase_if(due, [](const Delivery& delivery) { return !delivery.packet; });
+}
+
+LinkTime DeliveryQueue::get_deadline(CopyKind kind) const {
+  if (!has_lanes()) {
+    return calendar_.get_earliest_time();
+  }
+  const Lane& lane = lanes_[static_cast<std::size_t>(kind)];
+  if (!lane.due.empty()) {
+    return lane.due.front().due;
+  }
+  return lane.due_times.empty() ? LinkTime::max() : lane.due_times.top();
 }
 
 }  // namespace ras::sim

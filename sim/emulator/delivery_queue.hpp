@@ -1,5 +1,8 @@
 #pragma once
 
+#include <queue>
+
+#include "sim/emulator/copy_tracker.hpp"
 #include "sim/emulator/counters.hpp"
 #include "sim/emulator/delivery_calendar.hpp"
 
@@ -17,13 +20,28 @@ class DeliveryQueue {
   /// Draws the fate of the packet's copy for one node.
   void add(const std::shared_ptr<const Packet>& packet, std::uint32_t destination);
 
-  /// Moves the deliveries that are due at now to due, earliest first, until it has max_count.
-  void take_due(LinkTime now, std::size_t max_count, std::vector<Delivery>& due);
+  /// Moves to batch up to max_count deliveries that are due at now, earliest first. Not for the
+  /// protection class.
+  void take_due(LinkTime now, std::size_t max_count, std::vector<Delivery>& batch);
+  /// For the protection class: moves to batch all that is due of the kind for the few nodes that
+  /// have waited longest. When the host is behind, a node then reads its copies in one wake-up.
+  void take_leading_nodes(LinkTime now, CopyKind kind, std::vector<Delivery>& batch);
 
-  /// When take_due must next be called; LinkTime::max() if nothing is in flight.
-  LinkTime get_deadline() const;
+  /// When a delivery of the kind is next due; LinkTime::max() if none is in flight.
+  LinkTime get_deadline(CopyKind kind = CopyKind::first) const;
 
  private:
+  /// The protection deliveries of one CopyKind.
+  struct Lane {
+    /// The due times of those in the calendar.
+    std::priority_queue<LinkTime, std::vector<LinkTime>, std::greater<>> due_times;
+    /// Those that have left the calendar and are not yet taken, earliest first.
+    std::vector<Delivery> due;
+  };
+
+  Lane& get_lane(CopyKind kind) { return lanes_[static_cast<std::size_t>(kind)]; }
+  bool has_lanes() const { return traffic_class_ == TrafficClass::protection; }
+  std::optional<Delivery> pop_due(LinkTime now);
   double draw_fraction();
   void push(Delivery delivery);
   /// Sets the final due time. Returns false if the link drops the packet.
@@ -34,6 +52,8 @@ class DeliveryQueue {
   Counters& counters_;
   std::uint64_t random_key_;
   DeliveryCalendar calendar_;
+  CopyTracker copies_;
+  std::array<Lane, 2> lanes_;
 };
 
 }  // namespace ras::sim

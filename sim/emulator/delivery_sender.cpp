@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/emulator/shared_network.hpp"
+
 namespace ras::sim {
 namespace {
 
@@ -68,6 +70,11 @@ void DeliverySender::send_deliveries(std::vector<Delivery>& deliveries) {
   }
   counters_.overload_drops.add(datagrams_.size() - socket_.send(datagrams_));
   counters_.delivered.add(deliveries.size());
+  const LinkTime now = read_link_clock();
+  for (const Delivery& delivery : deliveries) {
+    counters_.record_lateness(std::chrono::floor<Duration>(now - delivery.due));
+  }
+  deliveries.clear();
 }
 
 }  // namespace ras::sim

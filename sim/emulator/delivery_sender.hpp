@@ -10,8 +10,7 @@ class DeliverySender {
  public:
   DeliverySender(const AddressPlan& plan, TrafficClass traffic_class, Counters& counters);
 
-  /// Sends the deliveries, all of which are due. Sorts them by node and size, so that more of them
-  /// can be joined.
+  /// Sends the deliveries, all of which are due, counts their lateness and clears the vector.
   void send_deliveries(std::vector<Delivery>& deliveries);
 
  private:

@@ -10,19 +10,16 @@ namespace ras::sim {
 // the equipment are hardware in the field, so other work on the host must not delay them.
 inline constexpr int relay_priority = 21;
 inline constexpr int protection_ingress_priority = 20;
-/// A shard takes turns with the nodes on its core. When the core is behind, they finish with first
-/// copies before repeats are sent, and later copies reach a node together, in one wake-up.
+/// A shard takes turns with the nodes on its core. When the core is behind, later copies then reach
+/// a node together, in one wake-up.
 inline constexpr int protection_shard_priority = trip_path_priority;
 inline constexpr int control_network_priority = 7;
 inline constexpr int grid_priority = 7;
 inline constexpr int feeder_priority = 6;
 inline constexpr int telemetry_network_priority = 5;
+inline constexpr int protection_repeat_priority = 4;
 /// The thread that times the steps and stamps the log lines.
 inline constexpr int runner_priority = 6;
-
-/// Requests the real-time priority for a thread of the test bed, and returns whether it got it.
-/// Any user may lower a priority, so a refused thread that ranks below the reports does that.
-bool request_test_bed_priority(int priority);
 
 /// How many of the cores have field nodes. The others stay free for the controllers' reports and
 /// the telemetry, even when an event keeps every field core busy.

@@ -1,6 +1,7 @@
 #include "sim/emulator/shard.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "sim/emulator/placement.hpp"
 #include "transport/scheduling.hpp"
@@ -10,23 +11,10 @@ namespace {
 
 constexpr std::size_t max_inbox_size = 500'000;
 constexpr std::size_t max_due_count = 4096;
-/// Protection traffic is sent to the nodes of this many of the earliest deliveries at a time.
-constexpr std::size_t leading_delivery_count = 4;
-
-/// Moves to batch the earliest deliveries, with all others for the same nodes. When a shard is
-/// behind, further copies for a node then cost little: its socket is already in the cache.
-void take_leading_nodes(std::vector<Delivery>& due, std::vector<Delivery>& batch) {
-  const auto leading_count =
-      static_cast<std::ptrdiff_t>(std::min(due.size(), leading_delivery_count));
-  std::move(due.begin(), due.begin() + leading_count, std::back_inserter(batch));
-  for (Delivery& delivery : std::span(due).subspan(leading_count)) {
-    if (std::ranges::count(batch.begin(), batch.begin() + leading_count, delivery.destination,
-                           &Delivery::destination) > 0) {
-      batch.push_back(std::move(delivery));
-    }
-  }
-  std::erase_if(due, [](const Delivery& delivery) { return !delivery.packet; });
-}
+/// A repeat thread that is this far behind sleeps for as long as it works. It would otherwise keep
+/// its core from ordinary threads, and the kernel then stops every real-time thread for 50 ms.
+constexpr Duration max_unthrottled_lateness = 20ms;
+constexpr Duration throttle_period = 1ms;
 
 }  // namespace
 
@@ -34,7 +22,6 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
     : policy_(policy),
       plan_(network.config.plan),
       index_(index),
-      sender_(network.config.plan, policy.traffic_class, counters_),
       queue_(policy.traffic_class, network.downlinks, counters_,
              network.config.seed << 16 ^ index << 2 ^
                  static_cast<std::uint64_t>(policy.traffic_class)) {
@@ -51,12 +38,16 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
       }
     }
   }
-  thread_ = std::thread([this, core = get_home_core(index)] {
-    if (!policy_.is_batched()) {
+  if (policy.is_batched()) {
+    threads_.emplace_back([this] { run_batches(); });
+    return;
+  }
+  for (const auto run : {&Shard::run_first_copies, &Shard::run_repeats}) {
+    threads_.emplace_back([this, run, core = get_home_core(index)] {
       pin_to_core(core);
-    }
-    run();
-  });
+      (this->*run)();
+    });
+  }
 }
 
 Shard::~Shard() {
@@ -65,7 +56,8 @@ Shard::~Shard() {
     is_stopping_ = true;
   }
   has_work_.notify_one();
-  thread_.join();
+  repeat_deadline_changed_.notify_all();
+  std::ranges::for_each(threads_, &std::thread::join);
 }
 
 std::span<const std::uint32_t> Shard::find_members(const Packet& packet) const {
@@ -103,10 +95,10 @@ void Shard::submit(std::span<const std::shared_ptr<const Packet>> packets) {
   }
 }
 
-bool Shard::wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets) {
+bool Shard::wait_for_work(LinkTime deadline, Packets& packets) {
   const auto is_ready = [this] { return is_stopping_ || !inbox_.empty(); };
   std::unique_lock lock(mutex_);
-  wake_time_ = due_.empty() ? queue_.get_deadline() : due_.front().due;
+  wake_time_ = deadline;
   if (wake_time_ > read_link_clock()) {
     has_work_.wait_until(lock, std::chrono::steady_clock::time_point(wake_time_), is_ready);
   }
@@ -115,28 +107,70 @@ bool Shard::wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets) {
   return !is_stopping_;
 }
 
-void Shard::run() {
-  const bool is_realtime = configure_thread(policy_, "shard", policy_.shard_priority);
-  std::vector<std::shared_ptr<const Packet>> packets;
+void Shard::run_batches() {
+  configure_thread(policy_, "shard", policy_.shard_priority);
+  DeliverySender sender(plan_, policy_.traffic_class, counters_);
+  Packets packets;
   std::vector<Delivery> batch;
-  while (wait_for_work(packets)) {
+  while (wait_for_work(queue_.get_deadline(), packets)) {
     const auto start = std::chrono::steady_clock::now();
-    for (const auto& packet : packets) {
-      replicate_packet(packet);
-    }
-    queue_.take_due(read_link_clock(), max_due_count, due_);
-    if (policy_.is_batched()) {
-      batch.swap(due_);
-    } else {
-      take_leading_nodes(due_, batch);
-    }
-    send_deliveries(batch);
-    if (policy_.is_batched() && batch.size() < max_due_count) {
+    std::ranges::for_each(packets, std::bind_front(&Shard::replicate_packet, this));
+    queue_.take_due(read_link_clock(), max_due_count, batch);
+    const bool is_behind = batch.size() == max_due_count;
+    sender.send_deliveries(batch);
+    if (!is_behind) {
       std::this_thread::sleep_until(start + policy_.batch_period);
-    } else if (is_realtime && !batch.empty()) {
-      std::this_thread::yield();
     }
-    batch.clear();
+  }
+}
+
+void Shard::run_first_copies() {
+  const bool is_realtime = configure_thread(policy_, "shard", policy_.shard_priority);
+  DeliverySender sender(plan_, policy_.traffic_class, first_copy_counters_);
+  Packets packets;
+  std::vector<Delivery> batch;
+  for (LinkTime deadline = LinkTime::max(); wait_for_work(deadline, packets);) {
+    {
+      const std::lock_guard lock(queue_mutex_);
+      const LinkTime repeat_deadline = queue_.get_deadline(CopyKind::repeat);
+      std::ranges::for_each(packets, std::bind_front(&Shard::replicate_packet, this));
+      if (queue_.get_deadline(CopyKind::repeat) < repeat_deadline) {
+        repeat_deadline_changed_.notify_all();
+      }
+      queue_.take_leading_nodes(read_link_clock(), CopyKind::first, batch);
+      deadline = queue_.get_deadline(CopyKind::first);
+    }
+    if (!batch.empty()) {
+      sender.send_deliveries(batch);
+      if (is_realtime) {
+        std::this_thread::yield();
+      }
+    }
+  }
+}
+
+void Shard::run_repeats() {
+  configure_thread(policy_, "repeats", protection_repeat_priority);
+  DeliverySender sender(plan_, policy_.traffic_class, repeat_counters_);
+  std::vector<Delivery> batch;
+  LinkTime woken_at = read_link_clock();
+  for (std::uint32_t count = repeat_deadline_changed_.get_count(); !is_stopping_;
+       count = repeat_deadline_changed_.get_count()) {
+    std::unique_lock lock(queue_mutex_);
+    queue_.take_leading_nodes(read_link_clock(), CopyKind::repeat, batch);
+    const LinkTime deadline = queue_.get_deadline(CopyKind::repeat);
+    lock.unlock();
+    sender.send_deliveries(batch);
+
+    const LinkTime now = read_link_clock();
+    if (deadline > now) {
+      repeat_deadline_changed_.wait_for_change(
+          count, std::chrono::ceil<Duration>(std::min<LinkTime>(deadline - now, 1h)));
+      woken_at = read_link_clock();
+    } else if (now - deadline > max_unthrottled_lateness && now - woken_at > throttle_period) {
+      std::this_thread::sleep_for(throttle_period);
+      woken_at = read_link_clock();
+    }
   }
 }
 
@@ -150,14 +184,6 @@ void Shard::replicate_packet(const std::shared_ptr<const Packet>& packet) {
     if (member != packet->source) {
       queue_.add(local_packet, member);
     }
-  }
-}
-
-void Shard::send_deliveries(std::vector<Delivery>& deliveries) {
-  sender_.send_deliveries(deliveries);
-  const LinkTime now = read_link_clock();
-  for (const Delivery& delivery : deliveries) {
-    counters_.record_lateness(std::chrono::floor<Duration>(now - delivery.due));
   }
 }
 

@@ -4,14 +4,19 @@
 #include <map>
 #include <thread>
 
+#include "common/realtime_sync.hpp"
 #include "sim/emulator/class_policy.hpp"
 #include "sim/emulator/delivery_sender.hpp"
 #include "sim/emulator/shared_network.hpp"
 
 namespace ras::sim {
 
-/// A thread that delivers one traffic class to the nodes that the policy assigns to its index. It
-/// replicates a group's packets to those nodes, as a router would.
+/// Delivers one traffic class to the nodes that the policy assigns to its index. It replicates a
+/// group's packets to those nodes, as a router would.
+///
+/// Every protection datagram is sent when it is due, if the host has the time. If it has not, a
+/// datagram that tells its node nothing should be the one that is late, so repeats have a thread of
+/// their own at the lowest priority. Their lateness is counted like any other.
 class Shard {
  public:
   Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t index);
@@ -20,36 +25,45 @@ class Shard {
   /// Queues those of the packets that are for this shard's nodes. Any thread may call it.
   void submit(std::span<const std::shared_ptr<const Packet>> packets);
 
-  const Counters& get_counters() const { return counters_; }
+  std::array<const Counters*, 3> get_counters() const {
+    return {&counters_, &first_copy_counters_, &repeat_counters_};
+  }
   std::uint64_t get_inbox_drop_count() const { return inbox_drop_count_; }
 
  private:
+  using Packets = std::vector<std::shared_ptr<const Packet>>;
+
   std::span<const std::uint32_t> find_members(const Packet& packet) const;
 
-  void run();
+  /// The thread of a batched class.
+  void run_batches();
+  // The two threads of the protection class.
+  void run_first_copies();
+  void run_repeats();
   /// Swaps the inbox into packets once there is work. Returns false when the shard is stopping.
-  bool wait_for_work(std::vector<std::shared_ptr<const Packet>>& packets);
+  bool wait_for_work(LinkTime deadline, Packets& packets);
   void replicate_packet(const std::shared_ptr<const Packet>& packet);
-  void send_deliveries(std::vector<Delivery>& deliveries);
 
   const ClassPolicy policy_;
   const AddressPlan& plan_;
   const std::size_t index_;
   std::array<std::map<Destination, std::vector<std::uint32_t>>, plane_count> members_;
   Counters counters_;
-  DeliverySender sender_;
+  Counters first_copy_counters_;
+  Counters repeat_counters_;
+  /// In the protection class, guards queue_ and counters_.
+  InheritingMutex queue_mutex_;
   DeliveryQueue queue_;
-  /// Deliveries that are due and not yet sent, earliest first.
-  std::vector<Delivery> due_;
+  EventCount repeat_deadline_changed_;
 
   std::mutex mutex_;
   std::condition_variable has_work_;
-  std::vector<std::shared_ptr<const Packet>> inbox_;
+  Packets inbox_;
   std::atomic<std::uint64_t> inbox_drop_count_ = 0;
   /// When the thread will next read the inbox without being woken.
   LinkTime wake_time_{};
-  bool is_stopping_ = false;
-  std::thread thread_;
+  std::atomic<bool> is_stopping_ = false;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace ras::sim

@@ -127,15 +127,20 @@ struct QueueFixture {
   Counters counters;
   DeliveryQueue queue{TrafficClass::protection, downlinks, counters, 1};
 
-  void add_packet(const NetworkModel& model, LinkTime departure) {
-    queue.add(
-        share_packet(
-            {1, 0, {}, departure, Bytes(payload_size), std::make_shared<NetworkModel>(model)}),
-        3);
+  void add_packet(const NetworkModel& model, LinkTime departure, std::uint8_t content = 0) {
+    queue.add(share_packet({1,
+                            0,
+                            {},
+                            departure,
+                            Bytes(payload_size, content),
+                            std::make_shared<NetworkModel>(model)}),
+              3);
   }
   std::size_t take_due(LinkTime now) {
     std::vector<Delivery> due;
-    queue.take_due(now, 1'000'000, due);
+    for (const CopyKind kind : {CopyKind::first, CopyKind::repeat}) {
+      queue.take_leading_nodes(now, kind, due);
+    }
     return due.size();
   }
 };
@@ -166,12 +171,27 @@ TEST(DeliveryQueue, DeliversAnIdenticalCopyOnTime) {
   const NetworkModel model =
       make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = rate_mbit_s});
   QueueFixture fixture;
-  fixture.add_packet(model, start + 10ms);
   fixture.add_packet(model, start);
-  for (const LinkTime due : {81ms, 91ms}) {
-    EXPECT_NEAR(to_milliseconds(fixture.queue.get_deadline() - start - due), 0, 0.001);
+  fixture.add_packet(model, start + 10ms);
+  for (const auto& [kind, due] : {std::pair(CopyKind::first, 81ms), {CopyKind::repeat, 91ms}}) {
+    EXPECT_NEAR(to_milliseconds(fixture.queue.get_deadline(kind) - start - due), 0, 0.001);
     EXPECT_EQ(fixture.take_due(start + due + 1us), 1);
   }
+}
+
+TEST(DeliveryQueue, ARepeatThatIsNotYetTakenStillOccupiesTheLink) {
+  const NetworkModel model =
+      make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = rate_mbit_s});
+  QueueFixture fixture;
+  fixture.add_packet(model, start);
+  fixture.add_packet(model, start + 1us);
+  fixture.add_packet(model, start + 2us, 1);
+  std::vector<Delivery> due;
+  for (const LinkTime now : {81'500us, 82'500us}) {
+    fixture.queue.take_leading_nodes(start + now, CopyKind::first, due);
+    EXPECT_EQ(due.size(), 1);
+  }
+  EXPECT_NEAR(to_milliseconds(fixture.queue.get_deadline(CopyKind::first) - start), 83, 0.001);
 }
 
 TEST(Counters, LatenessQuantilesAreCloseUpperBounds) {

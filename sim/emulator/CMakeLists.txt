@@ -1,1 +1,1 @@
-ras_add_library(ras_emulator ras_transport)
+ras_add_library(ras_emulator ras_protocol ras_transport)

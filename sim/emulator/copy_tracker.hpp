@@ -6,7 +6,7 @@
 
 namespace ras::sim {
 
-/// Tells a node's first copy of a datagram from the byte-identical ones that follow it.
+/// Tells a node's first copy of a message from the identical ones that follow it.
 class CopyTracker {
  public:
   /// Notes a delivery that has just been drawn. Returns whether an identical one is due before it.

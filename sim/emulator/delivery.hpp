@@ -22,7 +22,7 @@ struct Packet {
 /// Copies the packet and its payload.
 std::shared_ptr<const Packet> share_packet(Packet packet);
 
-/// A repeat is a protection datagram whose node is due an identical one earlier.
+/// A repeat is a protection datagram whose node is due the same message earlier.
 enum class CopyKind : std::uint8_t { first, repeat };
 
 /// One copy of a packet on its way to one node.

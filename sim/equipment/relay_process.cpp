@@ -103,10 +103,11 @@ class RelaySite {
 
   /// Returns when it is next due.
   TimePoint run_cycle(TimePoint now) {
+    record_detections();
     TimePoint deadline = now + measurement_interval;
     for (Relay& relay : relays_) {
       if (const auto event = relay.scan_inputs(now)) {
-        events_.push_back(*event);
+        events_.emplace_back(*event, now);
       }
       if (const auto pdu = relay.poll_message(now)) {
         std::ranges::for_each(ports_, [&](goose::Port& port) { port.queue_message(*pdu); });
@@ -114,14 +115,14 @@ class RelaySite {
       deadline = std::min(deadline, relay.get_deadline(now));
     }
     std::ranges::for_each(ports_, &goose::Port::flush_messages);
-    record_detections(now);
     return deadline;
   }
 
- private:
-  void record_detections(TimePoint now) {
-    for (const EventId& event : events_) {
-      detections_.add_record({{"time_us", now.time_since_epoch().count()},
+  /// Runs in the cycle after the detection, which is its first retransmission. Detector A shares
+  /// this core, and would otherwise wait for the write.
+  void record_detections() {
+    for (const auto& [event, detected_at] : events_) {
+      detections_.add_record({{"time_us", detected_at.time_since_epoch().count()},
                               {"event_id", to_string(event)},
                               {"contingency", event.contingency}});
     }
@@ -129,11 +130,12 @@ class RelaySite {
     detections_.flush_records();
   }
 
+ private:
   StationDropCounts drop_counts_{};
   /// To detectors A and B.
   std::list<goose::Port> ports_;
   std::vector<Relay> relays_;
-  std::vector<EventId> events_;
+  std::vector<std::pair<EventId, TimePoint>> events_;
   RecordFile detections_;
 };
 
@@ -152,6 +154,7 @@ int run_relay(const std::filesystem::path& config_file, std::uint32_t detector_s
     const std::uint32_t seen_count = signal.get_count();
     signal.wait_for_change(seen_count, site.run_cycle(read_wall_clock()));
   }
+  site.record_detections();
   return 0;
 }
 

@@ -31,6 +31,10 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
 
 }  // namespace
 
+ByteView Frame::get_body() const {
+  return content.subspan(header_size);
+}
+
 const TypePolicy& get_type_policy(std::size_t type) {
   return policies.at(type);
 }
@@ -65,7 +69,7 @@ std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
 }
 
 std::optional<Message> decode_body(const Frame& frame) {
-  auto message = decode<Message>(frame.content.subspan(header_size));
+  auto message = decode<Message>(frame.get_body());
   return message && message->index() == frame.type ? std::move(message) : std::nullopt;
 }
 

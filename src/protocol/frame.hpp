@@ -36,6 +36,8 @@ struct Frame {
   NodeId sender;
   ByteView content;  ///< Header and body.
   ByteView tag;
+
+  ByteView get_body() const;
 };
 
 /// type is an index of Message.

@@ -10,7 +10,7 @@ namespace ras::sim {
 bool CopyTracker::note_delivery(const Delivery& delivery) {
   // The two detectors of a site send the same notice under different headers and signatures.
   const ByteView bytes = delivery.packet->payload;
-  const auto frame = split_frame(bytes);
+  const auto frame = split_frame(bytes, Role::substation);
   const bool is_notice = frame && frame->type == event_notice_type;
   const std::size_t hash =
       std::hash<std::string_view>()(as_text(is_notice ? frame->get_body() : bytes));

@@ -74,21 +74,24 @@ class BranchScreen {
     max_envelopes_.setZero(Eigen::NoChange, scope_.get_contingency_count());
     for (const ContingencyId id : scope_.participants) {
       for (const ShedEnvelope::Partner& partner : scope_.envelope.get_partners(id)) {
-        max_envelopes_.col(id) = max_envelopes_.col(id).max(max_effects.col(partner.envelope_part));
+        if (partner.is_owner) {
+          max_envelopes_.col(id) =
+              max_envelopes_.col(id).max(max_effects.col(partner.envelope_part));
+        }
       }
     }
   }
 
-  /// A member is in two pairs, and is charged half of the envelope of each.
+  /// A member can own both of its pairs, but only one of them lacks the anchor.
   SuspectFlow screen_flow(std::uint32_t row, Eigen::Index index, float direction) {
     SuspectFlow flow{.base = direction * outages_.get_level_flows(scope_.level)[row],
                      .distribution = direction * outages_.get_outage_columns().row(row),
                      .own_contingencies = outages_.list_own_contingencies(row)};
     const auto max_effects = get_max_effects(direction).row(index).transpose();
-    half_envelopes_ = max_envelopes_.row(index).transpose() / 2;
+    owned_envelopes_ = max_envelopes_.row(index).transpose();
     const auto& [center, radius] = transfers_.get_transfers_mw();
     shares_ = flow.distribution * center + flow.distribution.abs() * radius +
-              max_effects.head(center.size()) + 2 * half_envelopes_ + exclusions_;
+              max_effects.head(center.size()) + 2 * owned_envelopes_ + exclusions_;
     shares_(flow.own_contingencies) = excluded_bound;
     const auto anchors = list_leading_members(shares_, 3, 1 - bound_tolerance - flow.base);
     if (!anchors.empty()) {
@@ -98,7 +101,7 @@ class BranchScreen {
     for (const ContingencyId anchor : anchors) {
       add_pairs(anchor, flow);
       // The remaining triples do not contain this anchor.
-      half_envelopes_[anchor] = excluded_bound;
+      owned_envelopes_[anchor] = excluded_bound;
     }
     return flow;
   }
@@ -117,8 +120,8 @@ class BranchScreen {
     shares_ = distribution * center + distribution.abs() * radius +
               factor * power_shares.center.col(anchor) +
               std::abs(factor) * power_shares.radius.col(anchor) +
-              flow.max_effects.head(center.size()) + half_envelopes_ + exclusions_;
-    for (const auto [other, part] : scope_.envelope.get_partners(anchor)) {
+              flow.max_effects.head(center.size()) + owned_envelopes_ + exclusions_;
+    for (const auto [other, part, is_owner] : scope_.envelope.get_partners(anchor)) {
       shares_[other] += flow.max_effects[part];
     }
     shares_(flow.own_contingencies) = excluded_bound;
@@ -139,9 +142,9 @@ class BranchScreen {
   RowBlock sensitivities_;
   /// With lower negated: the largest effect in the negative direction.
   EffectRanges ranges_;
-  /// By contingency: the largest effect of any of its envelopes, in the present direction.
+  /// By contingency: the largest effect of any envelope that it owns, in the present direction.
   RowBlock max_envelopes_;
-  Eigen::ArrayXf half_envelopes_;
+  Eigen::ArrayXf owned_envelopes_;
   Eigen::ArrayXf shares_;
 };
 

@@ -108,11 +108,14 @@ class CombinationSearch {
   std::vector<ContingencySet> list_dependent_pairs() const {
     const PairFilter filter(table_, participants_, thread_count_);
     std::vector<std::vector<ContingencySet>> pairs(participants_.size());
-    run_parallel_for(participants_.size(), thread_count_, [&](std::size_t first) {
-      for (std::size_t second = first + 1; second < participants_.size(); ++second) {
-        if (const ContingencySet pair = {participants_[first], participants_[second]};
-            !filter.is_independent(pair)) {
-          pairs[first].push_back(pair);
+    // Consecutive first members read the same cache lines of each second member's vectors.
+    run_parallel_chunks(pairs.size(), cases_per_task, thread_count_, [&](auto begin, auto size) {
+      for (std::size_t second = begin + 1; second < participants_.size(); ++second) {
+        for (std::size_t first = begin; first < std::min(begin + size, second); ++first) {
+          if (const ContingencySet pair = {participants_[first], participants_[second]};
+              !filter.is_independent(pair)) {
+            pairs[first].push_back(pair);
+          }
         }
       }
     });

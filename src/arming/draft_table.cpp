@@ -1,7 +1,5 @@
 #include "arming/draft_table.hpp"
 
-#include <ranges>
-
 #include "table/entry.hpp"
 
 namespace ras {
@@ -68,10 +66,12 @@ void DraftTable::compute_levels(const ContingencySet& contingencies, CaseEntry& 
 
 void DraftTable::compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const {
   compute_members(contingencies, entry);
-  entry.shed.effect = singles_[contingencies[0]].shed.effect;
-  for (const ContingencyId contingency : contingencies | std::views::drop(1)) {
-    entry.shed.effect += singles_[contingency].shed.effect;
-  }
+  std::array<ScaledVector, ContingencySet::max_size> effects;
+  std::ranges::transform(contingencies, effects.begin(), [&](ContingencyId id) {
+    return ScaledVector{1, singles_[id].shed.effect.data()};
+  });
+  entry.shed.effect.setZero();
+  add_scaled_vectors({effects.data(), contingencies.size()}, entry.shed.effect);
   outages_.get_sensitivities().add_recurring_effect(
       list_corrections(contingencies, entry.shed.members), entry.shed.effect);
 }

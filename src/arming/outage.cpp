@@ -1,6 +1,7 @@
 #include <Eigen/LU>
 
 #include "arming/outage_model.hpp"
+#include "common/vectorized.hpp"
 
 namespace ras {
 namespace {
@@ -53,13 +54,20 @@ void Outage::compute_level_flows(std::uint32_t level, const FlowVector& shed_eff
   const auto scale = static_cast<float>(model_->levels_[level].feeder_scale);
   const Eigen::Vector3f transfers = compute_transfers(level, shed_effect).cast<float>();
   const Eigen::Index count = std::ssize(model_->monitored_);
-  const auto before = model_->level_flows_[level].head(count) + scale * shed_effect.head(count);
   // One fused pass. An absent member has a transfer of 0, and reads the first member's column.
-  const auto scale_column = [&](std::size_t member) {
+  const auto get_column = [&](std::size_t member) {
     const ContingencyId contingency = contingencies_[member < contingencies_.size() ? member : 0];
-    return transfers[Eigen::Index(member)] * model_->outage_columns_.col(contingency).head(count);
+    return model_->outage_columns_.col(contingency).data();
   };
-  flows = before + scale_column(0) + scale_column(1) + scale_column(2);
+  run_vectorized([=, after = flows.data(), base = model_->level_flows_[level].data(),
+                  effect = shed_effect.data(), first = get_column(0), second = get_column(1),
+                  third = get_column(2)] {
+#pragma omp simd
+    for (Eigen::Index row = 0; row < count; ++row) {
+      after[row] = base[row] + scale * effect[row] + transfers[0] * first[row] +
+                   transfers[1] * second[row] + transfers[2] * third[row];
+    }
+  });
   for (const ContingencyId contingency : contingencies_) {
     if (const auto row = model_->own_rows_[contingency]) {
       flows[*row] = 0;
@@ -70,15 +78,24 @@ void Outage::compute_level_flows(std::uint32_t level, const FlowVector& shed_eff
 std::optional<Loading> Outage::find_overload(const FlowVector& shed_effect,
                                              FlowVector& flows) const {
   compute_flows(shed_effect, flows);
-  const float maximum = flows.size() == 0 ? 0 : flows.cwiseAbs().maxCoeff();
-  if (!(maximum > 1)) {
-    return std::nullopt;
+  // Few flows are overloaded, so whole blocks are tested first.
+  constexpr Eigen::Index block_size = 32;
+  std::optional<Loading> overload;
+  float maximum = 1;
+  for (Eigen::Index begin = 0; begin < flows.size(); begin += block_size) {
+    const Eigen::Index end = std::min(begin + block_size, flows.size());
+    if (end - begin == block_size &&
+        flows.segment<block_size>(begin).cwiseAbs().maxCoeff() <= maximum) {
+      continue;
+    }
+    for (Eigen::Index index = begin; index < end; ++index) {
+      if (std::abs(flows[index]) > maximum) {
+        overload = make_loading(flows, index);
+        maximum = overload->fraction;
+      }
+    }
   }
-  Eigen::Index index = 0;
-  while (std::abs(flows[index]) < maximum) {
-    ++index;
-  }
-  return make_loading(flows, index);
+  return overload;
 }
 
 Outage::Sensitivity Outage::make_sensitivity(const Loading& loading) const {

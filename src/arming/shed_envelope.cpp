@@ -8,11 +8,14 @@
 namespace ras {
 
 ShedEnvelope::ShedEnvelope(const DraftTable& table, const std::vector<ContingencyId>& participants)
-    : part_count_(table.get_singles().size()), partners_(table.get_singles().size()) {
+    : part_count_(table.get_singles().size()),
+      entry_sizes_(part_count_),
+      partners_(table.get_singles().size()) {
   CaseEntry entry = table.make_case_entry();
   for (const ContingencyId id : participants) {
     table.compute_members({id}, entry);
     const std::vector<Rank> ranks = entry.shed.members.list_ranks();
+    entry_sizes_[id] = {table.get_common().contingencies[id].loss, ranks.size()};
     add_list(table.get_order(), ranks, {{ranks.size(), id}});
   }
   add_balance_list(table, participants);
@@ -58,11 +61,12 @@ void ShedEnvelope::mark_pair(const ContingencySet& pair, std::size_t own_depth,
   if (!partner) {
     partner = {pair[1], part_count_};
     part_count_ += 2;
+    const std::size_t owner = entry_sizes_[pair[0]] >= entry_sizes_[pair[1]] ? 0 : 1;
     for (std::size_t member = 0; member < 2; ++member) {
       std::vector<Partner>& partners = partners_[pair[member]];
       const ContingencyId other = pair[1 - member];
       partners.insert(std::ranges::upper_bound(partners, other, {}, &Partner::other),
-                      {other, partner->envelope_part});
+                      {other, partner->envelope_part, member == owner});
     }
   }
   marks.push_back({envelope_depth, partner->envelope_part});

@@ -28,6 +28,9 @@ class ShedEnvelope {
   struct Partner {
     ContingencyId other = 0;
     std::uint32_t envelope_part = 0;
+    /// A bound that has one share for each member charges the envelope to the owner alone. That is
+    /// the member with the larger entry, whose share is large already.
+    bool is_owner = false;
 
     /// The envelope without the prefixes that the pair sheds by itself.
     std::uint32_t get_extension_part() const { return envelope_part + 1; }
@@ -75,6 +78,8 @@ class ShedEnvelope {
   void add_constraint(const ShedOrder& order, const DraftConstraint& constraint);
 
   std::uint32_t part_count_;
+  /// By contingency: its loss, and the size of its entry.
+  std::vector<std::pair<std::uint32_t, std::size_t>> entry_sizes_;
   /// By contingency, in ascending order of the other member.
   std::vector<std::vector<Partner>> partners_;
   std::vector<BusLoad> loads_;

@@ -1,5 +1,7 @@
 #include "arming/shed_sensitivities.hpp"
 
+#include "common/vectorized.hpp"
+
 namespace ras {
 namespace {
 
@@ -7,6 +9,23 @@ namespace {
 constexpr std::size_t max_column_count = 8;
 
 }  // namespace
+
+void add_scaled_vectors(std::span<const ScaledVector> vectors, FlowVector& sum) {
+  for (std::size_t index = 0; index < vectors.size(); index += 3) {
+    const auto get_vector = [&](std::size_t offset) {
+      return index + offset < vectors.size() ? vectors[index + offset]
+                                             : ScaledVector{0, vectors[index].values};
+    };
+    run_vectorized([first = get_vector(0), second = get_vector(1), third = get_vector(2),
+                    values = sum.data(), count = sum.size()] {
+#pragma omp simd
+      for (Eigen::Index row = 0; row < count; ++row) {
+        values[row] += first.weight * first.values[row] + second.weight * second.values[row] +
+                       third.weight * third.values[row];
+      }
+    });
+  }
+}
 
 ShedSensitivities::ShedSensitivities(const GridModel& model, const PowerFlow& power_flow,
                                      std::span<const std::uint32_t> branches)
@@ -97,9 +116,12 @@ void ShedSensitivities::add_recurring_effect(std::span<const BusInjection> injec
       return;
     }
   }
+  std::vector<ScaledVector> columns;
+  columns.reserve(merged.size());
   for (const auto [bus, power_mw] : merged) {
-    effect.array() += static_cast<float>(power_mw) * get_column(bus);
+    columns.push_back({static_cast<float>(power_mw), get_column(bus).data()});
   }
+  add_scaled_vectors(columns, effect);
 }
 
 /// An injection at the grounded bus raises every angle of its island by the same amount.

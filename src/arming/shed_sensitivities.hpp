@@ -17,6 +17,14 @@ using RowBlock = NetworkFactors::AngleBlock;
 using BlockColumn = Eigen::Array<float, NetworkFactors::block_size, 1>;
 inline constexpr std::size_t row_block_size = NetworkFactors::block_size;
 
+struct ScaledVector {
+  float weight = 0;
+  const float* values = nullptr;
+};
+
+/// Adds vectors of the size of sum to it, several in each pass.
+void add_scaled_vectors(std::span<const ScaledVector> vectors, FlowVector& sum);
+
 /// Const methods may be called from several threads.
 class ShedSensitivities {
  public:

@@ -84,7 +84,7 @@ void TransferBounds::compute_element_ranges() {
                       });
 }
 
-/// The envelope of the two other members is charged half to each.
+/// The envelope of the two other members is charged to its owner.
 void TransferBounds::compute_power_shares() {
   const Eigen::Index count = scope_.get_contingency_count();
   const auto& [center, radius] = part_effects_mw_;
@@ -93,14 +93,16 @@ void TransferBounds::compute_power_shares() {
   run_parallel_for(count, scope_.thread_count, [&](ContingencyId id) {
     Eigen::ArrayXf lower = Eigen::ArrayXf::Zero(count);
     Eigen::ArrayXf upper = lower;
-    for (const auto [other, part] : scope_.envelope.get_partners(id)) {
-      lower = lower.min(center.col(part) - radius.col(part));
-      upper = upper.max(center.col(part) + radius.col(part));
+    for (const auto [other, part, is_owner] : scope_.envelope.get_partners(id)) {
+      if (is_owner) {
+        lower = lower.min(center.col(part) - radius.col(part));
+        upper = upper.max(center.col(part) + radius.col(part));
+      }
       partner_effects_mw_.center(other, id) += center(other, part);
       partner_effects_mw_.radius(other, id) += radius(other, part);
     }
-    shares.center.col(id) = partner_effects_mw_.center.col(id) + (upper + lower) / 4;
-    shares.radius.col(id) = partner_effects_mw_.radius.col(id) + (upper - lower) / 4;
+    shares.center.col(id) = partner_effects_mw_.center.col(id) + (upper + lower) / 2;
+    shares.radius.col(id) = partner_effects_mw_.radius.col(id) + (upper - lower) / 2;
     shares.center(id, id) = shares.radius(id, id) = 0;
   });
   power_shares_mw_ = {shares.center.transpose(), shares.radius.transpose()};
@@ -227,7 +229,7 @@ void TransferBounds::compute_power_changes(ContingencyId member, ContingencyId o
   const auto& [center, radius] = part_effects_mw_;
   changes_mw.center = transposed_partner_effects_mw_.center.col(member);
   changes_mw.radius = transposed_partner_effects_mw_.radius.col(member);
-  for (const auto [third, part] : scope_.envelope.get_partners(other)) {
+  for (const auto [third, part, is_owner] : scope_.envelope.get_partners(other)) {
     changes_mw.center[third] += center(member, part);
     changes_mw.radius[third] += radius(member, part);
   }

@@ -17,6 +17,9 @@ struct Intervals {
   Array center;
   Array radius;
 
+  float get_max_product(Eigen::Index index, float factor) const {
+    return factor * center[index] + std::abs(factor) * radius[index];
+  }
   static Intervals from_bounds(const Array& lower, const Array& upper) {
     return {(lower + upper) / 2, (upper - lower) / 2};
   }

@@ -5,6 +5,7 @@
 #include "arming/branch_screen.hpp"
 #include "arming/parallel_for.hpp"
 #include "arming/sort_unique.hpp"
+#include "common/vectorized.hpp"
 
 namespace ras {
 namespace {
@@ -88,6 +89,9 @@ class ThirdSearch {
       exclude_thirds(suspect.flows[index], max_flows_[index]);
       highest_flows_ = highest_flows_.max(max_flows_[index]);
     }
+    if (highest_flows_.maxCoeff() <= 1 - bound_tolerance) {
+      return;
+    }
     for (const ContingencyId third : scope_.participants) {
       if (highest_flows_[third] <= 1 - bound_tolerance || !scope_.is_third(pair, third)) {
         continue;
@@ -122,21 +126,26 @@ class ThirdSearch {
       max_flows.setZero(flow.distribution.size());
       return;
     }
-    const auto bound_change = [&](Eigen::Index member) {
-      const auto& [center, radius] = bounds_.power_changes_mw[member];
-      return factors[member] * center + std::abs(factors[member]) * radius;
-    };
-    const auto distribution = flow.distribution +
-                              factors[0] * transfers_.get_couplings_into(pair[0]) +
-                              factors[1] * transfers_.get_couplings_into(pair[1]);
     const auto partner = scope_.envelope.find_partner(pair[0], pair[1]);
     const float max_extension = partner ? flow.max_effects[partner->get_extension_part()] : 0;
-    max_flows = pair_flow + distribution * bounds_.transfers_mw.center +
-                distribution.abs() * bounds_.transfers_mw.radius + bound_change(0) +
-                bound_change(1) + flow.max_effects.head(flow.distribution.size()) +
-                max_extension * bounds_.extends_lists;
+    max_flows.resize(flow.distribution.size());
+    const std::array<const float*, 2> couplings = {transfers_.get_couplings_into(pair[0]).data(),
+                                                   transfers_.get_couplings_into(pair[1]).data()};
+    run_vectorized([=, &flow, &max_flows, &bounds = bounds_] {
+      const IntervalVector& first = bounds.power_changes_mw[0];
+      const IntervalVector& second = bounds.power_changes_mw[1];
+#pragma omp simd
+      for (Eigen::Index third = 0; third < max_flows.size(); ++third) {
+        const float distribution = flow.distribution[third] + factors[0] * couplings[0][third] +
+                                   factors[1] * couplings[1][third];
+        max_flows[third] = pair_flow + bounds.transfers_mw.get_max_product(third, distribution) +
+                           first.get_max_product(third, factors[0]) +
+                           second.get_max_product(third, factors[1]) + flow.max_effects[third] +
+                           max_extension * bounds.extends_lists[third];
+      }
+    });
     for (const ContingencyId member : pair) {
-      for (const auto [third, part] : scope_.envelope.get_partners(member)) {
+      for (const auto [third, part, is_owner] : scope_.envelope.get_partners(member)) {
         max_flows[third] += flow.max_effects[part];
       }
     }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/errors.hpp"
+#include "common/vectorized.hpp"
 
 namespace ras {
 
@@ -134,21 +135,36 @@ void NetworkFactors::solve_block(std::span<const std::vector<BusInjection>> case
     for (const Entry& entry : get_entries(columns_[reached[slot]])) {
       forward.col(slots[entry.bus]) -= entry.value * pivot;
     }
+    forward.col(slot) *= columns_[reached[slot]].inverse_diagonal;
   }
 
   angles.resize(Eigen::NoChange, std::ssize(columns_));
-  Eigen::Index slot = forward.cols();
-  for (std::size_t index = columns_.size(); index-- > 0;) {
-    const Column& column = columns_[index];
-    Eigen::Array<float, block_size, 1> sum = Eigen::Array<float, block_size, 1>::Zero();
-    if (slot > 0 && reached[slot - 1] == index) {
-      sum = (forward.col(--slot) * column.inverse_diagonal).cast<float>();
+  const AngleBlock scaled = forward.cast<float>();
+  run_vectorized([&, values = angles.data()] {
+    Eigen::Index slot = scaled.cols();
+    for (std::size_t index = columns_.size(); index-- > 0;) {
+      const Column& column = columns_[index];
+      std::array<float, block_size> sums{};
+      if (slot > 0 && reached[slot - 1] == index) {
+        --slot;
+#pragma GCC unroll 16
+        for (int row = 0; row < block_size; ++row) {
+          sums[row] = scaled(row, slot);
+        }
+      }
+      for (const Entry& entry : get_entries(column)) {
+        const float* const known = values + std::size_t{entry.bus} * block_size;
+#pragma GCC unroll 16
+        for (int row = 0; row < block_size; ++row) {
+          sums[row] -= entry.rounded_value * known[row];
+        }
+      }
+#pragma GCC unroll 16
+      for (int row = 0; row < block_size; ++row) {
+        values[std::size_t{column.bus} * block_size + row] = sums[row];
+      }
     }
-    for (const Entry& entry : get_entries(column)) {
-      sum -= entry.rounded_value * angles.col(entry.bus);
-    }
-    angles.col(column.bus) = sum;
-  }
+  });
 }
 
 }  // namespace ras

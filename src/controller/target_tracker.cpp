@@ -62,9 +62,11 @@ void TargetTracker::add_confirmed_trip(const TripRecord& trip, TimePoint now) {
   if (event == events_.end()) {
     return;
   }
-  TripOutcome& outcome =
-      event->second.outcomes.try_emplace(trip.feeder, trip.outcome).first->second;
-  outcome = trip.outcome == TripOutcome::tripped ? trip.outcome : outcome;
+  const auto [outcome, is_new] = event->second.outcomes.try_emplace(trip.feeder, trip.outcome);
+  if (!is_new && (outcome->second == trip.outcome || outcome->second == TripOutcome::tripped)) {
+    return;
+  }
+  outcome->second = trip.outcome;
   for (auto& [id, other] : events_) {
     if (const auto target = other.pending.find(trip.feeder); target != other.pending.end()) {
       target->second.may_have_outcome = true;
@@ -211,6 +213,7 @@ TargetTracker::Deadlines TargetTracker::get_deadlines(const TrackedEvent& event,
 void TargetTracker::add_target(Event& event, FeederId feeder, const Deadlines& deadlines) {
   if (const auto status = event.progress.targets[feeder].status; status != TargetStatus::tripped) {
     event.pending.try_emplace(feeder, PendingTarget{deadlines, status});
+    event.lowest_status = std::min(event.lowest_status, status);
     is_busy_ = true;
   }
 }
@@ -227,7 +230,11 @@ std::vector<TripRelay> TargetTracker::advance(TimePoint now) {
     if (event.pending.empty()) {
       continue;
     }
-    std::vector<FeederId> opened = update_targets(event, now);
+    std::vector<FeederId> opened;
+    if (!event.lowest_status || age < report_deadline || event.late_visits.try_acquire(now)) {
+      opened = update_targets(event, now);
+    }
+    is_busy_ |= event.lowest_status <= TargetStatus::unconfirmed;
     repeat_event(event, now);
     if (age >= relay_start && age < report_deadline) {
       is_urgent_ |= !event.pending.empty();
@@ -268,6 +275,7 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
   const bool trusts_telemetry =
       !episode.empty() && episode.back().id == registry_.get_log().get_events().back().id;
   std::vector<FeederId> opened;
+  event.lowest_status = TargetStatus::tripped;
   for (auto item = event.pending.begin(); item != event.pending.end();) {
     auto& [feeder, target] = *item;
     std::optional<TargetStatus> status = target.reported_status;
@@ -286,7 +294,7 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
     if (std::exchange(target.reported_status, status) != status) {
       report_status(event, feeder, *status, now);
     }
-    is_busy_ |= status <= TargetStatus::unconfirmed;
+    event.lowest_status = std::min(event.lowest_status, status);
     if (status == TargetStatus::tripped && !target.is_relayed) {
       opened.push_back(feeder);
     }

@@ -71,6 +71,10 @@ class TargetTracker {
     std::map<FeederId, TripOutcome> outcomes;
     std::vector<FeederId> makeup_feeders;
     std::size_t repeat_count = 0;
+    /// The least advanced status in pending, where no status at all is the least.
+    std::optional<TargetStatus> lowest_status;
+    /// Limits the visits of pending once every target has a status and the deadline has passed.
+    RateLimit late_visits{25ms};
   };
 
   void synchronize_events(TimePoint now);

@@ -39,8 +39,9 @@ void ControllerProcess::submit_command(OperatorCommand command) {
 void ControllerProcess::handle_message(const ReceivedMessage& message, std::size_t plane) {
   const auto* const heartbeat = std::get_if<Heartbeat>(&message.message);
   if (heartbeat != nullptr && message.sender.role == Role::substation &&
-      heartbeat->newest_table > trace_.delivered_table.get_value(world_.get_time())) {
-    trace_.delivered_table.set_value(world_.get_time(), heartbeat->newest_table);
+      heartbeat->newest_table.version != default_version) {
+    trace_.deliveries.push_back(
+        {world_.get_time(), heartbeat->newest_table, heartbeat->newest_table_received_at});
   }
   controller_->handle_message(message, plane, read_monotonic());
   // Telemetry only changes what the next tick reads.

@@ -22,6 +22,17 @@ EventRecord combine_timely_copies(std::span<const RecordCopy> copies, TimePoint 
   return best;
 }
 
+/// Whether the record has the table of its period and that table's coverage, so that no table
+/// corrects it. Most do, and the search for the tables of a node is slow.
+bool is_current(const Trace& trace, const EventRecord& record) {
+  if (record.pin.version == default_version) {
+    return false;
+  }
+  const TableHeader& header = trace.tables.at(record.pin).header;
+  return record.detected_at < header.activation_time + limits::table_period &&
+         record.open_since == header.covered_until;
+}
+
 EventRecord correct_record(const Trace& trace, EventRecord record,
                            const std::set<TableId>& tables) {
   const auto apply_restoration = [&](const TableId& id) {
@@ -62,8 +73,8 @@ std::set<TableId> list_receipts(const NodeTrace& node, TimePoint time, TimePoint
 }
 
 /// The tables with which the node is sure to correct the copy, or else those with which it may.
-std::set<TableId> list_correcting_tables(const Trace& trace, const NodeTrace& node,
-                                         const RecordCopy& copy, bool is_certain) {
+std::set<TableId> list_correcting_tables(const NodeTrace& node, const RecordCopy& copy,
+                                         bool is_certain) {
   const TimePoint detected_at = copy.record.detected_at;
   if (node.role != Role::controller) {
     // A substation dates its receipts with its own clock.
@@ -74,16 +85,14 @@ std::set<TableId> list_correcting_tables(const Trace& trace, const NodeTrace& no
     return list_receipts(node, std::min(copy.time, detected_at + (is_certain ? -margin : margin)),
                          copy.time, is_certain);
   }
-  std::set<TableId> tables = list_receipts(node, copy.time, copy.time, true);
-  for (const auto& [id, table] : trace.tables) {
-    if (!is_certain && id.version != default_version && table.holder_mask != 0) {
-      tables.insert(id);
+  std::set<TableId> tables;
+  for (const DeliveryReport& delivery : node.deliveries) {
+    if (delivery.time <= copy.time && delivery.time >= node.started_at.get_value(copy.time) &&
+        delivery.received_at <= detected_at &&
+        (!is_certain || holds_table(node, delivery.table, copy.time) == Certainty::yes)) {
+      tables.insert(delivery.table);
     }
   }
-  std::erase_if(tables, [&](const TableId& id) {
-    return id > node.delivered_table.get_value(copy.time) ||
-           trace.tables.at(id).header.activation_time > detected_at;
-  });
   return tables;
 }
 
@@ -104,7 +113,9 @@ bool is_same_record(const Trace& trace, const NodeTrace& node, const RecordCopy&
                     const EventRecord& record) {
   return std::ranges::all_of(std::array{true, false}, [&](bool is_certain) {
     const EventRecord corrected =
-        correct_record(trace, copy.record, list_correcting_tables(trace, node, copy, is_certain));
+        is_current(trace, copy.record)
+            ? copy.record
+            : correct_record(trace, copy.record, list_correcting_tables(node, copy, is_certain));
     return corrected.pin == record.pin && corrected.open_since == record.open_since &&
            corrected.is_pin_inferred == record.is_pin_inferred;
   });

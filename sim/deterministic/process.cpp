@@ -47,7 +47,6 @@ void Process::start(DiskContent disk) {
   trace_.started_at.set_value(now, now);
   trace_.has_degraded_alarm.set_value(now, false);
   trace_.has_outdated_alarm.set_value(now, false);
-  trace_.delivered_table.set_value(now, {});
   if (disk != DiskContent::intact) {
     trace_.disk_lost_at.set_value(now, now);
   }

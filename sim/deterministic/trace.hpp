@@ -76,6 +76,13 @@ struct TableReceipt {
   bool is_certain = true;
 };
 
+struct DeliveryReport {
+  TimePoint time{};
+  TableId table;
+  /// As the substation dates it.
+  TimePoint received_at{};
+};
+
 struct ReportRecord {
   TimePoint time{};
   TargetReport report;
@@ -99,8 +106,8 @@ struct NodeTrace {
   Timeline<bool> has_degraded_alarm;
   Timeline<bool> has_outdated_alarm;
   std::vector<TableReceipt> tables;
-  /// The newest table in the substations' heartbeats that this start of a controller has received.
-  Timeline<TableId> delivered_table;
+  /// The tables in the substations' heartbeats that a controller has received.
+  std::vector<DeliveryReport> deliveries;
   std::map<EventId, std::vector<RecordCopy>> received_copies;
   /// Copies that the network dropped on their way to this node.
   std::map<EventId, std::vector<RecordCopy>> lost_copies;

@@ -7,6 +7,7 @@ namespace {
 
 /// A detector has sent every copy that can meet the deadline on the longest path.
 constexpr Duration sending_time = 20ms;
+constexpr Duration full_hold = 85ms;
 /// From a receipt to the breaker's command.
 constexpr Duration processing_time = 1ms;
 /// The event is still live on a clock that is only estimated.
@@ -37,19 +38,18 @@ void check_delivery(const Trace& trace, const DetectionTrace& detection, Substat
   }
 }
 
-/// Whether a detector pinned the episode's table, one had time to send a bitmap, and none was lost.
+/// Whether the detector whose pin is the episode's had time to send a bitmap, and none was lost. An
+/// unsettled pin needs no time, since the partner's copy may have another.
 bool is_bitmap_due(const Trace& trace, const NodeTrace& node, const Prefix& prefix) {
   const TimePoint time = prefix.get_last_time();
-  const std::vector<RecordCopy>& copies = trace.sent_copies.at(prefix.get_last_id());
-  const auto is_original = [&](const RecordCopy& copy) {
-    return copy.record.pin == prefix.get_pin() && copy.time <= time + processing_time;
-  };
-  const auto has_working_sender = [&](const RecordCopy& copy) {
-    return is_working(trace.get_node(copy.sender), time, time + sending_time, ClockQuality::exact);
+  const auto has_sent_bitmap = [&](const RecordCopy& copy) {
+    return copy.record.pin == prefix.get_pin() && copy.time <= time + processing_time &&
+           is_working(trace.get_node(copy.sender), time,
+                      copy.record.hold >= full_hold ? copy.time : time + sending_time,
+                      ClockQuality::exact);
   };
   return prefix.size() == 1 && !node.lost_copies.contains(prefix.get_last_id()) &&
-         std::ranges::any_of(copies, is_original) &&
-         std::ranges::any_of(copies, has_working_sender);
+         std::ranges::any_of(trace.sent_copies.at(prefix.get_last_id()), has_sent_bitmap);
 }
 
 /// What the substation must open by the deadline; nullopt outside the assumptions.
@@ -174,7 +174,8 @@ void check_own_version(const Analysis& analysis, const Prefix& prefix, Substatio
     return;
   }
   std::ranges::copy(analysis.list_tables(default_version), std::inserter(tables, tables.end()));
-  FeederSet excluded;
+  // In its own view of the episode, a feeder may have been replaced or have failed already.
+  FeederSet excluded = find_tripped_feeders(trace, node.started_at.get_value(time), deadline);
   for (const Exclusion& exclusion : node.exclusions) {
     if (exclusion.time <= deadline && exclusion.time >= time - limits::table_life) {
       excluded.set(exclusion.feeder);

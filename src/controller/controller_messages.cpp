@@ -5,7 +5,6 @@
 #include "controller/request_decision.hpp"
 #include "controller/sender_checks.hpp"
 #include "protocol/record_correction.hpp"
-#include "protocol/timing.hpp"
 
 namespace ras {
 
@@ -56,13 +55,14 @@ void Controller::handle_samples(NodeId sender, std::span<const PointSample> samp
 }
 
 EventRecord Controller::correct_copy(const EventRecord& copy) const {
-  // A table that no substation has received corrects nothing there. The next one activates over a
-  // period after this one's snapshot.
-  const TimePoint delivered_until =
-      field_monitor_.get_delivered_table().snapshot_time + timing::table_period;
-  const TablePointer table =
-      state_.get_history().find_active_table(std::min(copy.detected_at, delivered_until));
-  return table ? correct_record(copy, table->image.id, table->image.header) : copy;
+  EventRecord record = copy;
+  for (const auto& [id, received_at] : field_monitor_.get_delivered_tables()) {
+    const TablePointer table = state_.get_history().find_table(id);
+    if (table && received_at <= copy.detected_at) {
+      record = correct_record(record, id, table->image.header);
+    }
+  }
+  return record;
 }
 
 Controller::Verdict Controller::handle_notice(NodeId sender, EventNotice notice, TimePoint now) {

@@ -7,6 +7,7 @@ namespace {
 
 /// One on each tick. A detector that misses them all only holds its events.
 constexpr std::size_t settlement_copy_count = 3;
+constexpr std::size_t max_delivered_table_count = timing::table_retention / timing::table_period;
 
 TimePoint get_last_heard(const NodeHealth& node) {
   return std::ranges::max(node.heard_at);
@@ -35,10 +36,19 @@ bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std:
   node.heartbeat = heartbeat;
   node.heard_at.at(plane) = now;
   node.is_silent = false;
-  if (sender.role == Role::substation && heartbeat.newest_table.snapshot_time <= now) {
-    delivered_table_ = std::max(delivered_table_, heartbeat.newest_table);
+  if (sender.role == Role::substation && heartbeat.newest_table.version != default_version &&
+      heartbeat.newest_table.snapshot_time <= now) {
+    record_delivery(heartbeat.newest_table, heartbeat.newest_table_received_at);
   }
   return true;
+}
+
+void FieldMonitor::record_delivery(const TableId& table, TimePoint received_at) {
+  TimePoint& earliest = delivered_tables_.try_emplace(table, received_at).first->second;
+  earliest = std::min(earliest, received_at);
+  if (delivered_tables_.size() > max_delivered_table_count) {
+    delivered_tables_.erase(delivered_tables_.begin());
+  }
 }
 
 void FieldMonitor::shift_times(Duration step) {

@@ -22,15 +22,16 @@ class FieldMonitor {
   void shift_times(Duration step);
 
   const FieldHealth& get_health() const { return health_; }
-  /// The newest table that a substation has reported.
-  const TableId& get_delivered_table() const { return delivered_table_; }
+  /// The latest tables that substations have reported, each with its earliest receipt.
+  const std::map<TableId, TimePoint>& get_delivered_tables() const { return delivered_tables_; }
 
  private:
+  void record_delivery(const TableId& table, TimePoint received_at);
   std::optional<TimePoint> find_settlement_time(const TableId& table, TimePoint now) const;
 
   const ControllerContext& context_;
   FieldHealth health_;
-  TableId delivered_table_;
+  std::map<TableId, TimePoint> delivered_tables_;
   TimePoint started_at_;
   RateLimit silence_checks_{500ms};
   Settlement settlement_;

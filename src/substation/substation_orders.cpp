@@ -44,6 +44,10 @@ void SubstationNode::retry_close_order(TimePoint now) {
 }
 
 void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint now) {
+  // On a slow clock, a replayed order could undo a later trip that the restart has erased.
+  if (!clock_.is_confirmed()) {
+    return;
+  }
   const HeldTable* const newest = tables_.find_newest();
   if (newest == nullptr || newest->id < order.table) {
     table_receiver_.request_table(order.table, now);

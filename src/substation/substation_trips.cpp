@@ -24,10 +24,14 @@ EventRecord SubstationNode::correct_copy(const EventRecord& copy) const {
 }
 
 bool SubstationNode::is_live(const EventRecord& event, TimePoint now) const {
-  // The allowance before the detection covers a time that is estimated from round trips. Once the
-  // time is confirmed, an event from the future is no replay: its detector's time is ahead.
-  return (clock_.is_confirmed() || now >= event.detected_at - timing::trip_deadline) &&
-         now < event.detected_at + timing::event_life && !is_covered(covered_counts_, event.id);
+  if (now >= event.detected_at + timing::event_life || is_covered(covered_counts_, event.id)) {
+    return false;
+  }
+  // On a confirmed time, an event from the future is no replay: its detector's time is ahead.
+  // Otherwise the allowance covers an estimated time, and the last restoration's coverage refuses
+  // the events before it that no table has counted.
+  return clock_.is_confirmed() || (now >= event.detected_at - timing::trip_deadline &&
+                                   event.detected_at >= ordered_restoration_.covered_until);
 }
 
 const SubstationNode::LiveEvent* SubstationNode::find_live_event(const EventId& event) const {

@@ -173,8 +173,10 @@ TEST_F(Reports, DefaultPinIsInferredOnlyFromATableThatASubstationHolds) {
     return get_history().find_event(event.id)->record.pin;
   };
   EXPECT_EQ(report_default_pin(0), TableId{});
+  send_to_controllers(get_substation(0), Heartbeat{get_now(), {}, active, get_now() + 1ms});
+  EXPECT_EQ(report_default_pin(1), TableId{}) << "the table arrived after the detection";
   send_to_controllers(get_substation(0), Heartbeat{get_now(), {}, active, get_now()});
-  EXPECT_EQ(report_default_pin(1), active);
+  EXPECT_EQ(report_default_pin(2), active);
 }
 
 TEST_F(Reports, DataOfAnotherNodeIsDroppedAndCounted) {

@@ -24,6 +24,7 @@ BreakerOrder make_exclusion(const EventRecord& event) {
 class TrippedSubstationTest : public SubstationTest {
  protected:
   TrippedSubstationTest() : notice{make_event(0, 5)} {
+    deliver(controller, TimeReply{now, TimePoint(now)});
     report_feeder(0, true);
     deliver(detector_a, notice);
     take_commands();
@@ -101,6 +102,26 @@ TEST_F(RestoredSubstationTest, RestartedSubstationIgnoresTheRestoredEpisodesBitm
   EXPECT_THAT(take_commands(), IsEmpty());
   deliver_image(make_image(7, make_table(7), {{0, 1}}));
   EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
+}
+
+TEST_F(RestoredSubstationTest, EventThatTheRestorationsLeaderMissedIsRefusedOnASlowClock) {
+  now = 11s;
+  restart(disk);
+  deliver(detector_a, EventNotice{make_event(1, default_version, 90ms)});
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
+TEST_F(TrippedSubstationTest, RecloseNeedsAConfirmedTime) {
+  restart();
+  push_table(6, {{0, 1}});
+  advance_to(12s);
+  deliver(controller, make_close_order(6));
+  finish_writes();
+  EXPECT_THAT(take_commands(), IsEmpty());
+  deliver(controller, TimeReply{now, TimePoint(now)});
+  deliver(controller, make_close_order(6));
+  finish_writes();
+  EXPECT_THAT(take_commands(), ElementsAre("0 close"));
 }
 
 TEST_F(SubstationTest, TableThatArrivesDuringTheHoldDoesNotCorrectTheRecord) {

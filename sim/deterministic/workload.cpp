@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t burst_count = 16;
 constexpr Duration restoration_timeout = 6s;
+/// The final power loss must not interrupt the last burst's make-up.
+constexpr Duration final_makeup_time = 2s;
 constexpr Duration final_recovery_timeout = 20s;
 
 class Workload {
@@ -25,7 +27,7 @@ class Workload {
         restore_grid();
       }
     }
-    run_for(1s);
+    run_for(final_makeup_time);
     faults_.stop();
     record_final_histories();
   }

@@ -133,9 +133,9 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   }
   registry_.advance(now);
   coverage_.advance(now);
-  if (coverage_.should_abdicate(now) ||
+  if (coverage_.should_resign_leadership(now) ||
       (controller_count_ > 1 && scheduler_.is_computation_stalled(now))) {
-    raft_.abdicate();
+    raft_.resign_leadership();
   }
   scheduler_.advance(coverage_.is_sufficient() && clock_.is_confirmed(), now);
   field_monitor_.advance(now);

@@ -14,7 +14,7 @@ constexpr double min_heard_fraction = 0.25;
 constexpr double outdone_fraction = 0.1;
 constexpr Duration report_life = 1500ms;
 /// Longer than a report is old, so that a partition that every controller sees deposes none.
-constexpr Duration abdication_delay = 1500ms;
+constexpr Duration resignation_delay = 1500ms;
 
 }  // namespace
 
@@ -71,9 +71,9 @@ bool TelemetryCoverage::is_mostly_silent() const {
              min_heard_fraction * static_cast<double>(context_.model.substations.size());
 }
 
-bool TelemetryCoverage::should_abdicate(TimePoint now) const {
+bool TelemetryCoverage::should_resign_leadership(TimePoint now) const {
   return context_.consensus.is_ready_leader && outdone_since_ &&
-         now >= *outdone_since_ + abdication_delay;
+         now >= *outdone_since_ + resignation_delay;
 }
 
 }  // namespace ras

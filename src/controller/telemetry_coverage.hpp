@@ -20,7 +20,7 @@ class TelemetryCoverage {
   bool is_mostly_silent() const;
   std::uint32_t get_heard_substation_count() const { return heard_substation_count_; }
   /// Whether this leader has for a while heard much less than a follower, which should lead.
-  bool should_abdicate(TimePoint now) const;
+  bool should_resign_leadership(TimePoint now) const;
 
  private:
   struct PeerCoverage {

@@ -35,7 +35,7 @@ class Consensus {
   void handle_segment(PeerId peer, LogSegment segment);
   std::optional<LogPosition> propose(Bytes payload);
   void force_recovery() { is_recovery_forced_ = true; }
-  void abdicate();
+  void resign_leadership();
 
   /// Applies every rule whose condition now holds. Call it after any input.
   void advance(Duration now);
@@ -139,7 +139,7 @@ class Consensus {
 
   /// A follower's time to campaign, or the end of a candidate's first timeout.
   std::optional<Duration> election_deadline_;
-  Duration abdicated_until_{};
+  Duration resigned_until_{};
   std::optional<Duration> term_adopted_at_;
   std::optional<Subscription> subscription_;
   std::uint64_t request_count_ = 0;

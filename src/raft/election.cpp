@@ -11,7 +11,7 @@ constexpr Duration campaign_jitter = 20ms;
 constexpr Duration vote_timeout = 400ms;
 /// It waits this much longer while those votes only await slow disks.
 constexpr Duration vote_durability_timeout = 10s;
-constexpr Duration abdication_time = 4s;
+constexpr Duration resignation_time = 4s;
 
 }  // namespace
 
@@ -63,7 +63,7 @@ Duration Consensus::draw_duration(Duration limit) {
 Duration Consensus::draw_campaign_delay() {
   // A working disk first, then the best log, then the lowest ID.
   const auto own_fitness = std::tuple(!log_.has_disk_fault(now_), log_.get_last(), ~config_.self);
-  std::uint32_t rank = now_ < abdicated_until_ ? config_.peer_count : 0;
+  std::uint32_t rank = now_ < resigned_until_ ? config_.peer_count : 0;
   for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
     const PeerStatus& status = peers_[peer].status;
     if (is_voter(peers_[peer]) &&
@@ -121,10 +121,10 @@ bool Consensus::has_healthy_majority() const {
          }) >= get_majority();
 }
 
-void Consensus::abdicate() {
+void Consensus::resign_leadership() {
   if (role_ == NodeRole::leader) {
     role_ = NodeRole::follower;
-    abdicated_until_ = now_ + abdication_time;
+    resigned_until_ = now_ + resignation_time;
   }
 }
 

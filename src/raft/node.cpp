@@ -150,8 +150,8 @@ void Node::force_recovery() {
   state_->deadline = {};
 }
 
-void Node::abdicate() {
-  state_->consensus.abdicate();
+void Node::resign_leadership() {
+  state_->consensus.resign_leadership();
   state_->deadline = {};
 }
 

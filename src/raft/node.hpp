@@ -92,7 +92,7 @@ class Node {
   /// It can lose committed entries if this disk is old. No effect in another role.
   void force_recovery();
   /// A leader steps down, and for a few seconds campaigns only after every other peer's turn.
-  void abdicate();
+  void resign_leadership();
 
   /// Runs the timers that are due, and returns what the inputs since the last call have caused.
   Output take_output(TimePoint now);

@@ -30,6 +30,13 @@ TEST_P(QuickSeedsTest, KeepEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Simulation, QuickSeedsTest,
                          testing::Range<std::uint64_t>(1, 100, seeds_per_test));
 
+TEST(Simulation, FocusedFaultsKeepEveryPromise) {
+  for (std::uint64_t seed = 1; seed <= seeds_per_test; ++seed) {
+    EXPECT_THAT(simulate_seed(seed, FaultMix::focused).findings.violations, testing::IsEmpty())
+        << "seed " << seed;
+  }
+}
+
 TEST(Simulation, ReplaysASeedExactly) {
   const SeedResult first = simulate_seed(7, FaultMix::broad);
   EXPECT_NE(simulate_seed(8, FaultMix::broad).action_count, first.action_count);

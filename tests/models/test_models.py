@@ -9,7 +9,15 @@ import pytest
 MODEL_DIRECTORY = Path(__file__).resolve().parents[2] / "models"
 WEAKENED_VARIANTS = {
     "recovery": ["NO_RECOVERY", "TWO_PEERS", "ANY_THREE_PEERS", "NO_LOG_ADOPTION", "NO_ROUNDS"],
-    "episode_version": ["NO_PIN", "NO_EARLIEST_PIN", "NO_NEWER_PIN", "NO_GUARD", "NO_HOLD"],
+    "episode_version": [
+        "NO_PIN",
+        "NO_EARLIEST_PIN",
+        "NO_NEWER_PIN",
+        "NO_GUARD",
+        "NO_HOLD",
+        "NO_DISPUTE",
+        "NO_RESTART_RULE",
+    ],
 }
 
 

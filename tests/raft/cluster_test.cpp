@@ -93,10 +93,10 @@ TEST(Cluster, ElectsAndCommitsWhenEveryDiskIsSlow) {
   EXPECT_TRUE(cluster.commit(cluster.wait_for_leader()));
 }
 
-TEST(Cluster, AbdicatingLeaderIsNotElectedAgain) {
+TEST(Cluster, ResigningLeaderIsNotElectedAgain) {
   TestCluster cluster(five_nodes);
   const PeerId leader = cluster.wait_for_leader();
-  cluster[leader].node->abdicate();
+  cluster[leader].node->resign_leadership();
   EXPECT_TRUE(wait_for_new_leader(cluster, leader, 1s));
 }
 

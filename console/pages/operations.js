@@ -104,7 +104,7 @@ function createRestorationSection(context, zones) {
     ),
     context.status.is_episode_open &&
       createParagraph(
-        "An episode is open. Restoration is refused until a table covers it.",
+        "An episode is open. No feeder closes until a table covers it.",
         "warning",
       ),
   );

@@ -24,8 +24,8 @@ double compute_allowed_drop_hz(const FrequencyModel& frequency, double frequency
 
 std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& snapshot,
                                    const FlowSolution& solution) {
-  // An untrusted unit is estimated high. The power flow takes that surplus from every unit, which
-  // must not make a loss smaller than it was measured or estimated.
+  // The power flow spreads the error of an estimate over every unit, which must not make a loss
+  // smaller than it was measured or may be.
   const bool has_estimate = std::ranges::any_of(snapshot.generators, [](const PointState& state) {
     return state.is_closed && !state.is_trusted;
   });
@@ -33,8 +33,9 @@ std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& s
   for (const Contingency& contingency : model.contingencies) {
     double& loss_mw = losses_mw.emplace_back();
     if (contingency.kind != ContingencyKind::line) {
+      const PointState& unit = snapshot.generators[contingency.element];
       loss_mw = std::max({0.0, get_element_flow_mw(contingency, solution),
-                          has_estimate ? snapshot.generators[contingency.element].mw : 0.0});
+                          has_estimate ? std::max(unit.mw, unit.max_mw) : 0.0});
     }
   }
   for (const ContingencyId id : snapshot.returning_contingencies) {

@@ -22,6 +22,8 @@ struct PointState {
   bool is_trusted = true;
   /// A plausible value to which the point has jumped, and which has not yet persisted.
   std::optional<float> jump_mw;
+  /// For an untrusted unit: a high estimate, for which its loss is sized.
+  float max_mw = 0;
 };
 
 /// The screened state of the grid at one instant. Each vector is indexed as in GridModel.

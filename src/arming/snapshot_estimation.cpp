@@ -95,15 +95,26 @@ float compute_nominal_output_mw(const Generator& generator, const LoadRatio& loa
              : static_cast<float>(generator.output_mw);
 }
 
-/// An untrusted unit gets the higher of its last good value and its nominal output at the present
-/// load, so that its loss is not underestimated.
-void substitute_generators(const GridModel& model, const LoadRatio& load_ratio,
+/// An untrusted unit lies between its last good value and its nominal output at the present load,
+/// where supply and load balance best. A deficit beyond that is theirs too, by participation.
+void substitute_generators(const GridModel& model, const LoadRatio& load_ratio, double load_mw,
                            std::vector<PointState>& generators) {
+  std::vector<double> ranges_mw(generators.size());
+  std::vector<double> participations(generators.size());
   for (std::size_t index = 0; index < generators.size(); ++index) {
-    PointState& state = generators[index];
-    if (!state.is_trusted && state.is_closed) {
-      state.mw = std::max(state.mw, compute_nominal_output_mw(model.generators[index], load_ratio));
+    if (PointState& state = generators[index]; !state.is_trusted && state.is_closed) {
+      const float nominal_mw = compute_nominal_output_mw(model.generators[index], load_ratio);
+      ranges_mw[index] = std::abs(state.mw - nominal_mw);
+      participations[index] = model.generators[index].participation;
+      state.max_mw = state.mw = std::max(state.mw, nominal_mw);
     }
+  }
+  const double surplus_mw = sum_mw(generators) - load_mw;
+  const std::vector<double>& weights = surplus_mw > 0 ? ranges_mw : participations;
+  const double total_weight = std::reduce(weights.begin(), weights.end());
+  const double change_mw = surplus_mw > 0 ? -std::min(surplus_mw, total_weight) : -surplus_mw;
+  for (std::size_t index = 0; index < generators.size() && total_weight > 0; ++index) {
+    generators[index].mw += static_cast<float>(change_mw * weights[index] / total_weight);
   }
 }
 
@@ -151,8 +162,6 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
   accept_load_step(snapshot.feeders);
   const LoadRatio load_ratio = compute_grid_ratio(model, snapshot.feeders);
   substitute_feeders(model, load_ratio, snapshot.feeders);
-  accept_redispatch(sum_mw(snapshot.feeders), snapshot.generators);
-  substitute_generators(model, load_ratio, snapshot.generators);
   std::ranges::transform(from_ends, to_ends, std::back_inserter(snapshot.branches),
                          merge_branch_ends);
   for (const ContingencyId id : open_relays) {
@@ -163,6 +172,9 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
       elements[contingency.element] = {.is_closed = false, .is_trusted = false};
     }
   }
+  const double load_mw = sum_mw(snapshot.feeders);
+  accept_redispatch(load_mw, snapshot.generators);
+  substitute_generators(model, load_ratio, load_mw, snapshot.generators);
   snapshot.frequency_hz = compute_median_hz(model, frequencies);
   report_topology_changes("branch", model.branches, snapshot.branches, snapshot.alarms);
   report_topology_changes("generator", model.generators, snapshot.generators, snapshot.alarms);

@@ -28,6 +28,14 @@ constexpr Duration frozen_time = 5s;
 constexpr Duration step_confirmation_time = 400ms;
 /// The frequency has reached its lowest point by this time after a loss of supply.
 constexpr Duration max_nadir_delay = 5s;
+/// Every point reports each second, so one that is live has changed within this time.
+constexpr Duration max_report_gap = 1200ms;
+/// A change between two samples by this share of the value is a step. A step of the load needs this
+/// share of the feeders that have changed since, in one direction.
+constexpr float min_step = 0.01F;
+constexpr double min_step_agreement = 0.75;
+/// Fewer points than this share of their kind outvote no others.
+constexpr double min_live_share = 0.05;
 /// In multiples of PointRecord::scale.
 constexpr float max_jump = 0.3F;
 constexpr float max_injection_magnitude = 2.5F;
@@ -74,7 +82,7 @@ bool confirm_value(PointRecord& record, const PointSample& sample,
   return false;
 }
 
-std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint now) {
+std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint load_stepped_at, TimePoint now) {
   if (now - record.received_at > max_value_age) {
     return ArmingAlarmKind::telemetry_missing;
   }
@@ -86,6 +94,12 @@ std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint n
   }
   if (record.can_freeze && record.value != 0 && record.value_at - record.changed_at > frozen_time) {
     return ArmingAlarmKind::telemetry_frozen;
+  }
+  // After a step of the load, a value from before it is wrong however recent it is.
+  if (record.can_freeze && record.value != 0 && record.changed_at < load_stepped_at &&
+ record.stepped_at < load_stepped_at - max_report_gap) {
+    return record.value_at < load_stepped_at ? ArmingAlarmKind::telemetry_late
+                                             : ArmingAlarmKind::telemetry_frozen;
   }
   return std::nullopt;
 }
@@ -173,6 +187,10 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
                                   !confirm_value(record, sample, earlier_jump, has_moved))) {
     record.fault = ArmingAlarmKind::telemetry_spike;
   } else {
+    if (!has_moved && record.value_at != TimePoint() && std::abs(value - record.value) > min_step * std::abs(record.value)) {
+      record.stepped_at = sample.measured_at;
+      record.has_stepped_up = std::abs(value) > std::abs(record.value);
+    }
     if (value != record.value || record.value_at == TimePoint()) {
       record.changed_at = sample.measured_at;
     }
@@ -198,16 +216,29 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
                      [&] { return fmt::format("substation {}", id); });
     }
   }
-  snapshot.feeders = screen_points(PointKind::feeder, snapshot);
-  snapshot.generators = screen_points(PointKind::generator, snapshot);
-  const auto from_ends = screen_points(PointKind::branch_from, snapshot);
-  const auto to_ends = screen_points(PointKind::branch_to, snapshot);
-  const auto frequencies = screen_points(PointKind::frequency, snapshot);
+  const TimePoint load_stepped_at = find_load_step(now);
+  snapshot.feeders = screen_points(PointKind::feeder, load_stepped_at, snapshot);
+  snapshot.generators = screen_points(PointKind::generator, load_stepped_at, snapshot);
+  auto from_ends = screen_points(PointKind::branch_from, load_stepped_at, snapshot);
+  auto to_ends = screen_points(PointKind::branch_to, load_stepped_at, snapshot);
+  auto frequencies = screen_points(PointKind::frequency, load_stepped_at, snapshot);
+  prefer_live_frequencies(now, frequencies);
   std::vector<ContingencyId> open_relays;
   for (ContingencyId id = 0; id < model_->contingencies.size(); ++id) {
     const PointRecord& relay = points_[get_kind_index(PointKind::contingency)][id];
     if (!relay.is_closed && !relay.fault && now - relay.received_at <= max_value_age) {
       open_relays.push_back(id);
+      const Contingency& contingency = model_->contingencies[id];
+      const auto distrust_if_older = [&](PointKind kind, std::vector<PointState>& states) {
+        states[contingency.element].is_trusted &=
+            find_point({kind, contingency.element})->position_at >= relay.position_at;
+      };
+      if (contingency.kind == ContingencyKind::line) {
+        distrust_if_older(PointKind::branch_from, from_ends);
+        distrust_if_older(PointKind::branch_to, to_ends);
+      } else {
+        distrust_if_older(PointKind::generator, snapshot.generators);
+      }
     }
   }
   complete_snapshot(*model_, from_ends, to_ends, frequencies, open_relays, snapshot);
@@ -219,12 +250,51 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   return snapshot;
 }
 
-std::vector<PointState> TelemetryStore::screen_points(PointKind kind,
+TimePoint TelemetryStore::find_load_step(TimePoint now) const {
+  const std::vector<PointRecord>& feeders = points_[get_kind_index(PointKind::feeder)];
+  std::vector<const PointRecord*> stepped;
+  for (const PointRecord& record : feeders) {
+    if (record.stepped_at > now - frozen_time) {
+      stepped.push_back(&record);
+    }
+  }
+  if (static_cast<double>(stepped.size()) <= min_live_share * static_cast<double>(feeders.size())) {
+    return {};
+  }
+  // A feeder reports a step up to a second after it, so the time is that of the first tenth.
+  const auto first = stepped.begin() + std::ssize(stepped) / 10;
+  std::ranges::nth_element(stepped, first, {}, &PointRecord::stepped_at);
+  const TimePoint stepped_at = (*first)->stepped_at;
+  const auto up_count = std::ranges::count(stepped, true, &PointRecord::has_stepped_up);
+  const auto live_count = std::ranges::count_if(feeders, [&](const PointRecord& record) {
+    return record.is_closed && record.changed_at >= stepped_at;
+  });
+  const auto majority_count = std::max(up_count, std::ssize(stepped) - up_count);
+  return static_cast<double>(majority_count) >= min_step_agreement * static_cast<double>(live_count)
+             ? stepped_at
+             : TimePoint{};
+}
+
+void TelemetryStore::prefer_live_frequencies(TimePoint now,
+                                             std::vector<PointState>& frequencies) const {
+  const std::vector<PointRecord>& records = points_[get_kind_index(PointKind::frequency)];
+  const auto is_live = [&](const PointRecord& record) {
+    return !record.fault && now - record.changed_at <= max_report_gap;
+  };
+  if (static_cast<double>(std::ranges::count_if(records, is_live)) >
+ min_live_share * static_cast<double>(records.size())) {
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      frequencies[index].is_trusted &= is_live(records[index]);
+    }
+  }
+}
+
+std::vector<PointState> TelemetryStore::screen_points(PointKind kind, TimePoint load_stepped_at,
                                                       GridSnapshot& snapshot) const {
   std::vector<PointState> states;
   states.reserve(points_[get_kind_index(kind)].size());
   for (const PointRecord& record : points_[get_kind_index(kind)]) {
-    const auto fault = find_fault(record, snapshot.time);
+    const auto fault = find_fault(record, load_stepped_at, snapshot.time);
     const bool is_silent = snapshot.substations[record.substation] == SubstationHealth::silent;
     if (fault && !is_silent) {
       add_alarm_item(snapshot.alarms, *fault, [&] {

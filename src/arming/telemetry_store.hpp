@@ -23,6 +23,9 @@ struct PointRecord {
   // Screening state.
   TimePoint measured_at{};
   TimePoint changed_at{};
+  /// When the value last stepped by more than drift and noise do, and in which direction.
+  TimePoint stepped_at{};
+  bool has_stepped_up = false;
   TimePoint suspect_since{};
   /// Present while the latest sample is a plausible jump that is not yet believed.
   std::optional<float> suspect_value;
@@ -56,8 +59,13 @@ class TelemetryStore {
   GridSnapshot take_snapshot(TimePoint now) const;
 
  private:
+  /// When most of the live feeders stepped in one direction; the epoch if they have not lately.
+  TimePoint find_load_step(TimePoint now) const;
   /// Adds the points' alarms to snapshot, whose time and substations are set.
-  std::vector<PointState> screen_points(PointKind kind, GridSnapshot& snapshot) const;
+  std::vector<PointState> screen_points(PointKind kind, TimePoint load_stepped_at,
+                                        GridSnapshot& snapshot) const;
+  /// A frozen frequency is no fault, but the points that move outvote those that do not.
+  void prefer_live_frequencies(TimePoint now, std::vector<PointState>& frequencies) const;
 
   const GridModel* model_;
   /// Indexed by PointKind, then by PointId::index.

@@ -13,6 +13,8 @@ namespace {
 /// its way at the activation meets closed feeders with the earlier table. Two comparisons fit in
 /// this time before that window.
 constexpr Duration reclose_warning_time = timing::arrival_bound + 200ms;
+/// With fewer trusted feeders than this share, some zones have none to be estimated from.
+constexpr double min_trusted_share = 0.1;
 
 }  // namespace
 
@@ -46,9 +48,15 @@ std::optional<std::string> TableMonitor::compare_with_grid(TimePoint now) const 
   if (!table || now > table->image.id.snapshot_time + timing::table_life) {
     return std::nullopt;
   }
+  const GridSnapshot grid = context_.telemetry.take_snapshot(now);
+  const auto trusted_count = std::ranges::count(grid.feeders, true, &PointState::is_trusted);
+  if (static_cast<double>(trusted_count) < min_trusted_share * static_cast<double>(grid.feeders.size())) {
+    return fmt::format("only {} of {} feeders are measured, so a change of load would not be seen",
+                       trusted_count, grid.feeders.size());
+  }
   const auto deviation = describe_deviation(context_.model, *details_cache_.get_details(*table),
                                             now - table->image.id.snapshot_time,
-                                            context_.telemetry.take_snapshot(now), contingencies);
+                                            grid, contingencies);
   return deviation ? std::optional(fmt::format("{} since the snapshot of version {}", *deviation,
                                                table->image.id.version))
                    : std::nullopt;

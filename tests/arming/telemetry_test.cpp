@@ -1,4 +1,5 @@
 #include <bit>
+#include <random>
 
 #include "arming/telemetry_store.hpp"
 #include "grid/measurement_points.hpp"
@@ -142,6 +143,50 @@ TEST_F(Telemetry, RecentLossLeavesNoHeadroomWhateverTheFrequency) {
   EXPECT_EQ(compute().details.balance_headroom_mw, 0);
   run_for(5s, nominal_frequency);
   EXPECT_GT(compute().details.balance_headroom_mw, 0);
+}
+
+TEST_F(Telemetry, ValueThatMissesALoadStepIsSubstitutedAtOnce) {
+  run_for(1s);
+  const float frozen_mw = snapshot.feeders[0].mw;
+  simulation.step_load(8);
+  run_for(250ms, on_first_feeder([&](PointSample& sample) { sample.value = frozen_mw; }));
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_frozen);
+}
+
+TEST_F(Telemetry, NoisyLoadsAreNoLoadStep) {
+  std::mt19937 random(1);
+  std::uniform_real_distribution<float> noise(0.95F, 1.05F);
+  run_for(1s);
+  run_for(2s, [&](PointSample& sample) {
+    sample.value *= sample.point.kind == PointKind::feeder ? noise(random) : 1;
+    return sample.point != PointId{PointKind::feeder, 0};
+  });
+  EXPECT_THAT(snapshot.alarms, IsEmpty());
+}
+
+TEST_F(Telemetry, UntrustedUnitsFollowAFallOfLoadButKeepTheirLoss) {
+  run_for(1s);
+  const GridSnapshot before = snapshot;
+  simulation.step_load(-8);
+  run_for(1s, [](PointSample& sample) {
+    sample.is_valid = sample.point.kind != PointKind::generator;
+    return true;
+  });
+  EXPECT_THAT(compute().details.alarms, Not(has_alarm(ArmingAlarmKind::flow_mismatch)));
+  for (std::size_t index = 0; index < model.generators.size(); ++index) {
+    if (!model.generators[index].is_interconnector) {
+      EXPECT_LT(snapshot.generators[index].mw, 0.95 * before.generators[index].mw);
+    }
+    EXPECT_GE(snapshot.generators[index].max_mw, before.generators[index].mw);
+  }
+}
+
+TEST_F(Telemetry, RelayOverrulesAnOlderPositionOfItsElement) {
+  run_for(1s);
+  simulation.advance_to(now + 10ms);
+  simulation.trip_element(0);
+  run_for(250ms, [](PointSample& sample) { return sample.point.kind == PointKind::contingency; });
+  EXPECT_FALSE(snapshot.generators[model.contingencies[0].element].is_closed);
 }
 
 TEST_F(Telemetry, NanAndBadQualityAreSubstituted) {

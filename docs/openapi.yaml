@@ -365,7 +365,7 @@ paths:
   /restorations:
     post:
       summary: Reclose the feeders that the scheme has opened
-      description: 409 while an episode is open.
+      description: The feeders close at the activation of the next table that is computed. 409 within 1 to 3 s of an event.
       x-role: operator
       parameters: *write
       requestBody:

@@ -72,6 +72,7 @@ Json convert_details(const TableDetails& details) {
                       {"detail", alarm.detail}});
   }
   return {{"feeder_kw", details.feeder_kw},
+          {"reclosing_feeders", details.reclosing_feeders},
           {"unavailable_feeders", details.unavailable_feeders},
           {"zone_sheddable_mw", details.zone_sheddable_mw},
           {"zone_costs", details.zone_costs},

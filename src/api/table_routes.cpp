@@ -84,11 +84,10 @@ Reply list_tables(Context& /*context*/, const Request& request) {
 Reply get_table(Context& context, const Request& request) {
   const auto table = get_cached_table(context, request, request.path_parameter);
   return {json_content_type, table->table_document.get([&] {
-            Json document = convert_table_to_json(table->get_computed());
-            document.update(convert_version(*table->stored));
+            Json document = convert_version(*table->stored);
             document["default_digest"] =
                 fmt::format("{:016x}", table->stored->image.header.default_table.digest_prefix);
-            return serialize_json(document);
+            return serialize_table(table->get_computed(), std::move(document));
           })};
 }
 

@@ -1,5 +1,7 @@
 #include "arming/table_json.hpp"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "common/errors.hpp"
@@ -39,29 +41,42 @@ Json convert_common(const CommonSection& common) {
           {"contingencies", std::move(contingencies)}};
 }
 
-Json convert_armed_feeders(const ZoneSection& zone, const std::vector<ArmedFeeder>& list) {
-  Json feeders = Json::array();
-  for (const ArmedFeeder& armed : list) {
-    feeders.push_back(
-        {{"feeder", zone.feeders[armed.feeder_index]}, {"threshold", armed.threshold}});
+// The zones are most of a table and hold only integers, so they are written as text: a document of
+// their tens of thousands of objects takes several times as long to build and to serialize.
+
+template <typename Item>
+void write_array(std::string& text, const std::vector<Item>& items, const auto& write_item) {
+  text += '[';
+  for (const Item& item : items) {
+    text += &item == items.data() ? "" : ",";
+    write_item(item);
   }
-  return feeders;
+  text += ']';
 }
 
-Json convert_zone(const ZoneSection& zone) {
-  Json constraints = Json::array();
-  for (const Constraint& constraint : zone.constraints) {
-    Json terms = Json::array();
-    for (const Term& term : constraint.terms) {
-      terms.push_back({{"contingencies", term.contingencies}, {"weight", term.weight}});
-    }
-    constraints.push_back({{"id", constraint.id},
-                           {"terms", std::move(terms)},
-                           {"feeders", convert_armed_feeders(zone, constraint.feeders)}});
-  }
-  return {{"zone", zone.zone},
-          {"balance_feeders", convert_armed_feeders(zone, zone.balance_feeders)},
-          {"constraints", std::move(constraints)}};
+void write_armed_feeders(std::string& text, const ZoneSection& zone,
+                         const std::vector<ArmedFeeder>& list) {
+  write_array(text, list, [&](const ArmedFeeder& armed) {
+    fmt::format_to(std::back_inserter(text), R"({{"feeder":{},"threshold":{}}})",
+                   zone.feeders[armed.feeder_index], armed.threshold);
+  });
+}
+
+void write_zone(std::string& text, const ZoneSection& zone) {
+  text += fmt::format(R"({{"zone":{},"balance_feeders":)", zone.zone);
+  write_armed_feeders(text, zone, zone.balance_feeders);
+  text += R"(,"constraints":)";
+  write_array(text, zone.constraints, [&](const Constraint& constraint) {
+    text += fmt::format(R"({{"id":{},"terms":)", constraint.id);
+    write_array(text, constraint.terms, [&](const Term& term) {
+      fmt::format_to(std::back_inserter(text), R"({{"contingencies":[{}],"weight":{}}})",
+                     fmt::join(term.contingencies, ","), term.weight);
+    });
+    text += R"(,"feeders":)";
+    write_armed_feeders(text, zone, constraint.feeders);
+    text += '}';
+  });
+  text += '}';
 }
 
 Json convert_details(const TableDetails& details) {
@@ -138,13 +153,20 @@ ZoneSection parse_zone(const Json& zone) {
 
 }  // namespace
 
+std::string serialize_table(const ComputedTable& computed, Json members) {
+  members["format_version"] = json_format_version;
+  members["common"] = convert_common(computed.table.common);
+  members["details"] = convert_details(computed.details);
+  std::string text = members.dump(-1, ' ', false, Json::error_handler_t::replace);
+  // The zones take the place of the closing brace.
+  text.back() = ',';
+  text += R"("zones":)";
+  write_array(text, computed.table.zones, [&](const ZoneSection& zone) { write_zone(text, zone); });
+  return std::move(text) + '}';
+}
+
 Json convert_table_to_json(const ComputedTable& computed) {
-  Json zones = Json::array();
-  std::ranges::transform(computed.table.zones, std::back_inserter(zones), convert_zone);
-  return {{"format_version", json_format_version},
-          {"common", convert_common(computed.table.common)},
-          {"zones", std::move(zones)},
-          {"details", convert_details(computed.details)}};
+  return Json::parse(serialize_table(computed, Json::object()));
 }
 
 ArmingTable convert_table_from_json(const Json& document) {

@@ -9,6 +9,8 @@ namespace ras {
 /// The whole table, as docs/table-format.md specifies it. The caller adds the members that name
 /// the version.
 nlohmann::json convert_table_to_json(const ComputedTable& computed);
+/// The same as text, with the further members of an object.
+std::string serialize_table(const ComputedTable& computed, nlohmann::json members);
 
 /// The rule of a table in that form. Throws nlohmann::json::exception if a member is missing, and
 /// InputError if the table breaks an invariant.

@@ -82,7 +82,8 @@ bool confirm_value(PointRecord& record, const PointSample& sample,
   return false;
 }
 
-std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint load_stepped_at, TimePoint now) {
+std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint load_stepped_at,
+                                          TimePoint now) {
   if (now - record.received_at > max_value_age) {
     return ArmingAlarmKind::telemetry_missing;
   }
@@ -97,7 +98,7 @@ std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint l
   }
   // After a step of the load, a value from before it is wrong however recent it is.
   if (record.can_freeze && record.value != 0 && record.changed_at < load_stepped_at &&
- record.stepped_at < load_stepped_at - max_report_gap) {
+      record.stepped_at < load_stepped_at - max_report_gap) {
     return record.value_at < load_stepped_at ? ArmingAlarmKind::telemetry_late
                                              : ArmingAlarmKind::telemetry_frozen;
   }
@@ -187,7 +188,8 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
                                   !confirm_value(record, sample, earlier_jump, has_moved))) {
     record.fault = ArmingAlarmKind::telemetry_spike;
   } else {
-    if (!has_moved && record.value_at != TimePoint() && std::abs(value - record.value) > min_step * std::abs(record.value)) {
+    if (!has_moved && record.value_at != TimePoint() &&
+        std::abs(value - record.value) > min_step * std::abs(record.value)) {
       record.stepped_at = sample.measured_at;
       record.has_stepped_up = std::abs(value) > std::abs(record.value);
     }
@@ -282,7 +284,7 @@ void TelemetryStore::prefer_live_frequencies(TimePoint now,
     return !record.fault && now - record.changed_at <= max_report_gap;
   };
   if (static_cast<double>(std::ranges::count_if(records, is_live)) >
- min_live_share * static_cast<double>(records.size())) {
+      min_live_share * static_cast<double>(records.size())) {
     for (std::size_t index = 0; index < records.size(); ++index) {
       frequencies[index].is_trusted &= is_live(records[index]);
     }

@@ -50,13 +50,14 @@ std::optional<std::string> TableMonitor::compare_with_grid(TimePoint now) const 
   }
   const GridSnapshot grid = context_.telemetry.take_snapshot(now);
   const auto trusted_count = std::ranges::count(grid.feeders, true, &PointState::is_trusted);
-  if (static_cast<double>(trusted_count) < min_trusted_share * static_cast<double>(grid.feeders.size())) {
+  if (static_cast<double>(trusted_count) <
+      min_trusted_share * static_cast<double>(grid.feeders.size())) {
     return fmt::format("only {} of {} feeders are measured, so a change of load would not be seen",
                        trusted_count, grid.feeders.size());
   }
-  const auto deviation = describe_deviation(context_.model, *details_cache_.get_details(*table),
-                                            now - table->image.id.snapshot_time,
-                                            grid, contingencies);
+  const auto deviation =
+      describe_deviation(context_.model, *details_cache_.get_details(*table),
+                         now - table->image.id.snapshot_time, grid, contingencies);
   return deviation ? std::optional(fmt::format("{} since the snapshot of version {}", *deviation,
                                                table->image.id.version))
                    : std::nullopt;

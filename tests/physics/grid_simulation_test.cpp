@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "sim/physics/grid_generator.hpp"
 
 namespace ras::sim {
@@ -68,6 +70,28 @@ TEST_F(GridSimulationTest, RelayPointCountsOperationsAndRestorationResetsTheFreq
   EXPECT_EQ(simulation_.get_frequency_hz(), 50);
   simulation_.trip_element(largest);
   EXPECT_EQ(simulation_.measure_point({PointKind::contingency, largest}).operation_count, 2);
+}
+
+TEST_F(GridSimulationTest, LostUnitTakesItsRedispatchedOutput) {
+  const auto unit = static_cast<ContingencyId>(
+      std::ranges::find(model_.contingencies, ContingencyKind::generator, &Contingency::kind) -
+      model_.contingencies.begin());
+  const auto compute_drop_hz_per_mw = [&](GridSimulation simulation) {
+    const double output_mw = simulation.measure_point({PointKind::contingency, unit}).value;
+    simulation.trip_element(unit);
+    return (50 - simulation.predict_min_frequency_hz()) / output_mw;
+  };
+  const double intact_hz_per_mw = compute_drop_hz_per_mw(simulation_);
+  const double intact_mw = simulation_.measure_point({PointKind::contingency, unit}).value;
+  // The element's return resets the frequency, and dispatch has then followed the open feeders.
+  simulation_.trip_element(largest);
+  for (FeederId feeder = 0; feeder < model_.feeders.size() / 5; ++feeder) {
+    simulation_.set_feeder_closed(feeder, false);
+  }
+  simulation_.restore_element(largest);
+  ASSERT_LT(simulation_.measure_point({PointKind::contingency, unit}).value, 0.85 * intact_mw);
+  // The open feeders no longer damp, which adds 8%. The scheduled output would add over 17% more.
+  EXPECT_NEAR(compute_drop_hz_per_mw(simulation_) / intact_hz_per_mw, 1.08, 0.05);
 }
 
 TEST_F(GridSimulationTest, SheddingRelievesTheTwinOfALostCircuit) {

@@ -32,8 +32,8 @@ empty disk must get the history from a peer, and one with a full disk must still
 history is part of the replicated state, as immutable shared records. A view copies only pointers:
 0.01 ms with 100,000 trips. The price is that history must fit in a snapshot, which takes 18 ms to
 encode for each 100,000 trips. That set the retention limit, first guessed at a million records and
-then lowered to 600,000 so that the pause stays under the 50 ms of slack. A snapshot is also
-postponed while a known event's reports are due.
+then lowered to 600,000 so that the pause stays under the 50 ms of slack. That was a miscalculation, and
+the encoding has since left the main thread: see [report-deadline.md](report-deadline.md).
 
 The first guess for a rated table was 100 to 300 kB, which would have needed a separate archive. It
 is 40 kB, so 400 episode tables fit in 16 MiB.

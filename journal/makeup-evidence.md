@@ -66,3 +66,38 @@ once in 11,000 episodes: the partition healed, telemetry showed the targets that
 closed, and the same load was replaced again, 375 MW for an entry of 288 MW. Those exclusions are
 now marked as presumed. Later calculations count them as shed until they are seen closed, and count
 any excluded feeder as shed once it is seen open.
+
+## Three wrong answers in a million episodes
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| 379 MW for 231 MW | The readings were each recent enough, but from different instants: one substation's from 298 ms ago, before three elements returned, and the others' from after. The balance of such a mixture means nothing. | Only flows measured after the latest switching of any point count. |
+| 107 MW for 132 MW | The substation refused a second make-up. It took "the event is covered on my disk" to mean "I may have reclosed", but its own `breaker_failed` records had caused that write. A table covers an event after 600 ms, and a make-up can come for 8 s. | Only a close order or a restart ends make-up at a substation. |
+| 99 MW for 77 MW | The make-up was right. A restarted substation held the exclusion, but had never heard its event, so it did not see that the next event was in the same episode. | An order's event enters the substation's log. |
+
+The first fix leaves a race: a flow from after the switching can arrive up to 75 ms before the
+position does. So a verdict must also be reached at two checks 100 ms apart. That delays a make-up
+from the infeed by 100 ms. The wait for a partial result was shortened by as much, since its second
+check is what counts.
+
+## A target and its replacement
+
+| case | option | result |
+| --- | --- | --- |
+| `breaker_failed` from a slow station LAN | Believe it after 1 s without a measurement. | Removed. A stall of over 1 s would replace open feeders. Without a position, the infeed decides. |
+| The target opens while the order is being committed | Only hold the order back. | Not enough: the replacements are then reported `unreachable` at the expiry. |
+| | **Hold it back at once, and commit a withdrawal.** | Chosen. A withdrawal is an exclusion, so substations also refuse a follower's copy. |
+| A substation returns and hears the next event before its exclusion | Never open the targets of an expired event. | Not built. With no leader the shed would stay short, which is the worse error. |
+| | Hold those targets for 200 ms. | Not kept: it breaks the next event's 100 ms. |
+| | Hold them until 85 ms. | 2 excesses in 78,498 episodes with the checker's allowance for this case removed. In both, the notice itself came over 200 ms late. |
+| | Hold until 350 ms if the notice is late. | Wrong. In 28 of 3,000 runs of the focused mix it kept needed load connected for over 300 ms; the one that was replayed had no make-up at all. |
+| | **Hold until 85 ms, or for 60 ms after a late notice, and repeat exclusions every 50 ms.** | Chosen. |
+
+What remains is a substation that hears a detector and no controller. It cannot know, and it sheds.
+
+## A restoration cancelled the make-up
+
+Arming a restoration beforehand let the controllers accept one 1 s after an event, where they had
+waited at least 2 s for a covering version. An accepted restoration ends the make-up, but the feeders
+close up to 3.4 s later. Five seeds with jammed breakers left the shed short. The likely
+reason is that lost telemetry delayed the evidence beyond 1 s; they pass with the change. A restoration now waits up to 3 s for unresolved targets.

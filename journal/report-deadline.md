@@ -1,0 +1,95 @@
+# The 150 ms of a report
+
+## Problem
+
+Reports left at 130 to 135 ms. On a loaded host single controllers were seen at 158, 172, 199 and
+487 ms, with no known cause. And for an event that is held until 85 ms, 10 to 14% of the healthy
+targets were still `unconfirmed` at 150 ms, where the goal is under 2%.
+
+## Where the main thread waits
+
+An ordinary rated run on a busy host showed nothing: no step over 7 ms, and none that slept. So two
+controllers were confined to two cores with 16 busy loops, each with eight clients reading a
+1,000-target event and eight streams, and with slow and full disks. Temporary probes recorded the
+wall time, CPU time and voluntary context switches of each step, and `perf record -e cs -g` the stack
+of each switch.
+
+| cause | longest | change |
+| --- | --- | --- |
+| glibc's allocator lock. A reader that dropped the last reference to a view freed its thousands of nodes into the main thread's arena, and was preempted with the lock. | 19 ms | The main thread keeps old views until it is their only owner, and shares no arena. |
+| `pthread_cond_broadcast`, which in glibc 2.36 waits until earlier waiters have run. | 2 waits in 33 s | A futex. Shared mutexes inherit priority, which no measurement required. |
+| The power flow of an episode's entry. | 3.5 ms | Another thread. |
+| Encoding and decoding a snapshot. | 12 and 17 ms for 4.9 MB; a full history is 27 MB | Other threads. Postponing it could not help an event that had not been heard yet. |
+| Copying a snapshot three times to send it. | 36 to 77 ms, with preemption | One copy. |
+| Looking up an uncommitted event, once for each confirmed trip, searched the whole history. | Found by reading; no short run has a long history. | The highest stored count of each contingency answers it. |
+
+The two confined main threads waited 5 times in 33 s before, 4 times with the futex alone, and
+never in the one run with both changes.
+The log and the disk, the first suspects, never appeared.
+
+An allocator without cross-thread locks would close the class, and was not added for the sake of one
+known case. The 487 ms remain unexplained by any of this: four controllers stalled at once then, which
+points to the host.
+
+The same experiment found a worse fault. When the confined controller was the leader, its table took
+over 16 s, its real-time main thread kept the leadership, and the field degraded. A leader now steps
+down if a table takes far longer than its last. A fixed limit would depose every leader of a grid
+that is simply large.
+
+## When to report the unresolved
+
+| first report | slack | targets of an ordinary event that are ever `unconfirmed` |
+| --- | --- | --- |
+| 130 ms | 15 ms | 0 to 0.3% |
+| **115 ms** | 33 ms | 0 to 1.4% |
+| as soon as the event is heard | 65 ms or more | nearly all; not built |
+
+The last would meet the deadline with a status that says nothing, and double every operator's stream.
+
+## Held events
+
+A trip at 85 ms leaves 65 ms, and the faster of two planes takes longer than that for
+(15/75)^2 = 4% of the pairs of substation and controller. So no tuning of the direct path reaches 2%.
+But five controllers have ten paths, and can tell each other. A Monte Carlo model of the default
+network gives the mean share that is late, for a given processing time at the substation:
+
+| processing | direct | one relay | two relays |
+| --- | --- | --- | --- |
+| 0 ms | 4.0% | 0.14% | 0.09% |
+| 4 ms | 6.4% | 0.36% | 0.25% |
+| 8 ms | 9.4% | 0.83% | 0.61% |
+| 12 ms | 13.0% | 1.7% | 1.3% |
+
+A second relay gains less than 4 ms of processing does, so there is one. Measured on held events of
+1,000 targets at rated size, seed 1:
+
+| design | unconfirmed at 150 ms | worst controller |
+| --- | --- | --- |
+| direct, 5 ms ticks | 10.0 and 12.2% | 16% |
+| relay, 2 ms ticks | 0.3 to 3.2% | 8.8% |
+| and a held trip's confirmation waits 1 ms, not 6 ms | 0.4 to 0.7% | 2.3% |
+
+The urgent telemetry of the opening, which has no such wait, had been assumed to arrive first. On one
+host it does not, because telemetry is the emulator's lowest class.
+
+These hold only while the host keeps up. Held triples with starved controllers left 1 to 5%, and a run
+in which the emulator lost a quarter of the telemetry left 11% of an ordinary event.
+
+A relay says only what its sender reports itself, so it adds no way to call a closed feeder `tripped`.
+The worst controller is the one whose links to its peers are all slow. In the model, with 4 ms of
+processing, 2.5% of controllers are above 2%.
+
+## Large events
+
+The 2 ms tick made things worse at first: each tick looked up every pending target in several maps.
+`report-benchmark --scale 10` has 20,699 targets. Three alternating runs, in CPU time:
+
+| | before | after |
+| --- | --- | --- |
+| mean load of the first 150 ms | 1.8 to 2.7 cores | 1.0 to 1.4 cores |
+| longest step from 150 ms to 2 s | 16 to 25 ms | 7 to 8 ms |
+
+The changes were measured only together: a pending target holds its own status, a repeated
+confirmation is dropped at once, an event past its deadline is visited every 25 ms, and trips are
+merged into the history where they had been inserted one by one. The benchmark forces a tick every
+2 ms; a real main thread that is behind ticks less often.

@@ -27,6 +27,16 @@ protocol, so each finding would be that assumption.
 Our own BER, IEC 104, MATPOWER and CSV code gave nothing in two to four minutes each. The one memory
 error was in the layer that a library was chosen to make safe.
 
+## Sanitizers on the whole test bed
+
 g++ 12 with AddressSanitizer and UndefinedBehaviorSanitizer compiled 71 of 365 files in 9 minutes on the loaded host,
-and was abandoned for the fuzzer's clang build. There `ras-sim` does not link, because clang 19 and Debian's fmt
-disagree on one symbol of `fmt::format_to`; the unit tests do not need it.
+and was abandoned for clang. Three things then kept the runner and the shim out of the sanitizer builds:
+
+- **Every process under the shim hung at start-up.** AddressSanitizer's allocator reads the clock under its lock. That
+  reached the shim's `clock_gettime`, whose first call ran `dlsym`, which allocated. The shim now resolves that symbol
+  when it is initialized, and makes the system call until then. Its disk hooks are instrumented; its clock hooks
+  are not, since the runtime calls them.
+- **ThreadSanitizer takes any `clone` for a fork**, so a child that shared the runner's memory reset the runner's
+  sanitizer state. That build starts its children without `CLONE_VM`.
+- **`ras-sim` did not link**, because clang 19 and Debian's fmt disagree on one symbol of `fmt::format_to`. It had one
+  caller.

@@ -26,7 +26,7 @@ In the second run the power loss also killed chronyd on the time server. The oth
 reporting their last RMS offset, at most 0.06 ms, while a direct query after the run found up to
 2.9 ms. The first run's figure may be stale in the same way.
 
-## Stress size
+## Stress size, first round: 4 times rated
 
 | attempt | outcome |
 | --- | --- |
@@ -42,7 +42,7 @@ reporting their last RMS offset, at most 0.06 ms, while a direct query after the
 
 The blocked solves cut the computation on an idle host from 1.29 to 0.94 s at 6 times, and from 3.2
 to 2.5 s at 10 times. Reaching 1.4 s with room for the commit and push needs sparse sensitivities, or
-reuse of the matrix while the topology is unchanged. Neither is built.
+reuse of the matrix while the topology is unchanged.
 
 **Wrong guess: the controller's main thread is saturated.** `top -H` showed it at 85 to 100%, but
 also showed the emulator's sleeping main thread at 100%: the first thread's row held the process's
@@ -56,7 +56,74 @@ together took under 0.2 core, so the replica stays. The emulator's telemetry thr
 cause is signed table requests, which were not counted: a field node asks every 170 ms once a push is
 800 ms behind its snapshot, and above 4 times rated every push is. Asking later would remove that
 load, but would shorten the time to repair a lost push at every size. The thread was not saturated,
-so the timing is unchanged.
+so the timing was left unchanged.
+
+## Stress size, second round
+
+### The emulator on a controller's host
+
+`trunk-benchmark` reproduces that host on one machine. Two fifths of the delivery thread was
+`pop_heap` on 25,000 deliveries in flight. Half of the trunk's thread was `malloc`, of chunks that
+another core had just freed. Each row adds to the one before. Three alternating runs at 600,000
+datagrams/s, on a host with a load average of 60:
+
+| change | cores | lateness p99, ms |
+| --- | --- | --- |
+| None | 1.54, 1.47, 1.51 | 2,884, 459, 2,621: it fell behind |
+| A heap for the next millisecond only, and unsorted buckets for the rest | 1.25, 1.33, 1.58 | 11, 3.3, 721 |
+| One owner for a trunk batch, not two allocations for each packet | 0.98, 1.06, 0.93 | 2.0, 2.3, 1.9 |
+| Batches of 3 ms, not 1 ms, and the trunk sleeps between reads | 0.65, 0.74, 0.74 | 2.0, 2.6, 2.3 |
+| A delivery thread for each plane | 0.72, 0.88, 0.86 | 1.5, 1.9, 5.6 |
+
+The obvious fix, more threads, is the only step that costs CPU. It stays because the real hosts were
+slower: there the two threads took 0.33 to 0.42 core each, which would leave one too little margin.
+
+### A late push amplifies itself
+
+With the telemetry delivered and a table that took 1.3 s at the median, 17 of 22 pushes came after
+their activation time. 4,819 trips of one episode missed the deadline, and the latest report took
+762 ms. Three things amplified the lateness:
+
+- **Signed requests.** Every substation asks six times a second for an overdue table. A controller's
+  main thread was at 0.96 core, much of it in libsodium. The first round had seen this and left it.
+  A request to a controller now has a MAC; only a detector needs the signature.
+- **Repair during the push.** A substation asked for the common section 20 ms after its zone's had
+  arrived, while the paced push had it queued for up to 150 ms. So each fetched it by unicast. They
+  now wait until the pacing has ended.
+- **The emulator turned lateness into loss.** A datagram that the real network had delayed by 100 ms
+  saw the access link as later ones had left it, and was dropped as if its queue were full: up to
+  14,000 protection datagrams at one controller.
+
+The next run had these three fixes and a faster table computation, so their separate gains are not
+known. It passed, with one of 22 pushes late and the leader's table at 1.05 s. A further run told
+glibc to keep freed memory (`mmap_threshold` and `trim_threshold`): 0.97 s, and no late push. That is
+one run each, and every arena would keep its peak, so the setting was not adopted.
+
+## What a detector needs
+
+The aim was that an event's size and a detector's cost do not grow with the grid. Both grow for the
+sake of one case: a substation that lacks the pinned table, and hears nothing but this detector. It
+has no time for a round trip, so the event must tell it exactly which feeders to open. Only the last
+option was built; the figures for the others come from the stress grid's entries.
+
+| option | finding |
+| --- | --- |
+| A depth for each zone | It needs a feeder order that both versions share. There is none: after a load change of 0.4%, an entry of 11 feeders differed in 7. |
+| The difference from the substation's older table | Small in steady state: 41 of 10,001 feeders for that change. But there are four possible bases to evaluate, and after a change of priorities the difference is the whole entry. |
+| A bitmap on each zone's group | Constant for a receiver. The detector signs and sends 76 to 278 datagrams a round, which would hold its 10 Mbit/s link for 10 to 40 ms. |
+| Controllers precompute each site's single entries | Constant for a line's site. But a cut-off substation is then late for every combined entry, and detectors can no longer relay tables. |
+| Detectors receive only the zones that have not acknowledged the version | The only design whose cost follows the faults and not the grid. It adds a round trip to a 1.4 s lead that is already the limit. It also fails a substation or controller that acknowledged and then restarted. |
+| **Compress the bitmap** | Chosen. Nothing that was on time becomes late. |
+
+No design is constant in the worst case. If the entry changes completely and every target missed the
+push, the whole entry must pass through the detector. So the event's size now follows the entry, at
+under a bit for each target of a large one, and no longer the span of its feeder IDs. A detector
+still receives every zone.
+
+**A misleading measurement.** On the generated grid, zlib took the bitmap of 10,001 targets to 68
+bytes, and that of 36,674 to 70. The generator protects feeders with a period of 25, and the
+compressor had found it. With the protected feeders drawn at random, the first takes 918 bytes
+against about 1,420 uncompressed. `node-cost-benchmark` uses the random grid.
 
 ## Faults found in the test bed
 
@@ -66,3 +133,6 @@ so the timing is unchanged.
   overloaded controller's records were copied before it finished, so the audit passed and named the
   second slowest telemetry rate as the slowest. Unfinished records now fail the run unless a declared
   fault stops that host.
+- **A shortfall that passed.** The merge printed the slowest controller's rate and exited with 0. Each
+  host knows only its own share, and a real partition drops datagrams where no emulator counts them.
+  So the merge judges the controllers' logged rates, outside the declared faults.

@@ -110,6 +110,7 @@ CHECKS = {
     "degraded/old_table": check_grid_is_secure,
     "degraded/some_substations": make_alarm_check("degraded"),
     "degraded/underfrequency": check_underfrequency,
+    "degraded/wrong_clocks_without_controllers": check_local_default,
     "faults/controller_full_disk": make_alarm_check("disk_failure"),
     "faults/detector_side_lost": check_last_event_trips_in_full,
     "faults/field_clocks_wrong": make_alarm_check("clock_suspect"),

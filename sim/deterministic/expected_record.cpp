@@ -39,7 +39,10 @@ EventRecord correct_record(const Trace& trace, EventRecord record,
     const TableHeader& header = trace.tables.at(id).header;
     if (header.activation_time <= record.detected_at) {
       record.pin = record.pin.version == default_version ? record.pin : std::max(record.pin, id);
-      record.open_since = std::max(record.open_since, header.covered_until);
+      if (record.open_since < header.covered_until) {
+        record.open_since = header.covered_until;
+        record.standing_contingencies.clear();
+      }
     }
   };
   for (const TableId& id : tables) {
@@ -117,7 +120,8 @@ bool is_same_record(const Trace& trace, const NodeTrace& node, const RecordCopy&
             ? copy.record
             : correct_record(trace, copy.record, list_correcting_tables(node, copy, is_certain));
     return corrected.pin == record.pin && corrected.open_since == record.open_since &&
-           corrected.is_pin_inferred == record.is_pin_inferred;
+           corrected.is_pin_inferred == record.is_pin_inferred &&
+           corrected.standing_contingencies == record.standing_contingencies;
   });
 }
 

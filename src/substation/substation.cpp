@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/errors.hpp"
+#include "protocol/record_correction.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration journal_delay = timing::trip_deadline;
 /// A sample that has waited longer, as during a pause, may show an excursion that has ended.
 constexpr Duration max_frequency_age = 250ms;
+constexpr std::size_t max_restoration_count = 8;
 
 }  // namespace
 
@@ -35,7 +37,8 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
   if (const auto journal = decode_journal(stored.journal)) {
     durable_journal_ = *journal;
     covered_counts_ = reclosed_counts_ = journal->covered_counts;
-    ordered_restoration_ = stored_restoration_ = journal->restoration;
+    ordered_restoration_ = journal->restoration;
+    known_restorations_.emplace(journal->restoration, TimePoint{});
     for (const ConfirmationQueue::Item& item : journal->unacknowledged) {
       if (item.trip) {
         confirmations_.add_trip(*item.trip, item.event, clocks.wall);
@@ -65,6 +68,10 @@ void SubstationNode::process_table(const TableImage& image,
   if (image.id.version == default_version && adopt_default_table(image)) {
     local_default_file_ = encode_table_image(image);
     default_state_.mark_changed(now);
+  }
+  known_restorations_.try_emplace(get_restoration(image.id, image.header), now);
+  if (known_restorations_.size() > max_restoration_count) {
+    known_restorations_.erase(known_restorations_.begin());
   }
   // A stale pin is raised to this table, for which no detector would send a bitmap.
   if (const TableId& table = image.header.earlier_restoration.table;

@@ -102,9 +102,11 @@ class SubstationNode final : public FieldNode {
   /// The events for which a feeder may have been reclosed: the durable counts at the latest close
   /// order or start. Coverage alone does not end a make-up, which can follow the covering table.
   OperationCounts reclosed_counts_;
-  /// The restoration of the latest close order, and the one that the journal held at the start.
+  /// The restoration of the latest close order.
   Restoration ordered_restoration_;
-  Restoration stored_restoration_;
+  /// The latest restorations, each with the time since which it is known. They outlast their
+  /// tables.
+  std::map<Restoration, TimePoint> known_restorations_;
   /// A close order that waits for the journal, or until close_at_ for its table's activation.
   std::optional<BreakerOrder> pending_close_;
   TimePoint close_at_ = no_deadline;

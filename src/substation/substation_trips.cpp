@@ -13,11 +13,16 @@
 namespace ras {
 
 EventRecord SubstationNode::correct_copy(const EventRecord& copy) const {
-  EventRecord record = apply_restoration(copy, stored_restoration_);
+  EventRecord record = copy;
+  for (const auto& [restoration, known_since] : known_restorations_) {
+    if (known_since <= copy.detected_at) {
+      record = apply_restoration(std::move(record), restoration);
+    }
+  }
   for (const auto& [id, table] : tables_.get_tables()) {
     // A table that arrives during the hold would reach only some substations before its end.
     if (table.received_at <= copy.detected_at) {
-      record = correct_record(record, id, table.header);
+      record = correct_record(std::move(record), id, table.header);
     }
   }
   return record;

@@ -104,6 +104,16 @@ TEST_F(RestoredSubstationTest, RestartedSubstationIgnoresTheRestoredEpisodesBitm
   EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
 }
 
+TEST_F(RestoredSubstationTest, LateReportIsCorrectedAfterTheRestorationsTableHasBeenDropped) {
+  EventRecord late = make_event(2, 5);
+  late.open_since = notice.event.open_since;
+  push_table(20, {{0, 1}});
+  EventRecord event = make_event(1, default_version, 90ms);
+  event.open_since = late.open_since;
+  deliver(detector_a, EventNotice{event, {notice.event, late}});
+  EXPECT_THAT(take_commands(), ElementsAre("7 default 0 1-1"));
+}
+
 TEST_F(RestoredSubstationTest, EventThatTheRestorationsLeaderMissedIsRefusedOnASlowClock) {
   now = 11s;
   restart(disk);

@@ -41,7 +41,7 @@ ClassPipeline::~ClassPipeline() {
 }
 
 void ClassPipeline::run_ingress(Ingress& ingress) {
-  configure_thread(policy_, "ingress", policy_.ingress_priority);
+  configure_thread(policy_, network_.config.plan, "ingress", policy_.ingress_priority);
   ReceiveBatch batch(ingress_batch_size);
   SharedNetwork::ModelCache cache;
   Packets packets;

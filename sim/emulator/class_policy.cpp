@@ -35,11 +35,12 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
           2ms};
 }
 
-bool configure_thread(const ClassPolicy& policy, std::string_view job, int priority) {
+bool configure_thread(const ClassPolicy& policy, const AddressPlan& plan, std::string_view job,
+                      int priority) {
   const std::string name = fmt::format("{}-{}", job, static_cast<int>(policy.traffic_class));
   pthread_setname_np(pthread_self(), name.c_str());
   minimize_timer_slack();
-  return request_realtime_priority(priority);
+  return request_test_bed_priority(priority, plan.get_count(Role::substation));
 }
 
 }  // namespace ras::sim

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/routing.hpp"
+#include "sim/emulator/address_plan.hpp"
 
 namespace ras::sim {
 
@@ -30,6 +31,7 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count);
 
 /// Names the calling thread, and sets its timer slack. Returns whether it got the real-time
 /// priority.
-bool configure_thread(const ClassPolicy& policy, std::string_view job, int priority);
+bool configure_thread(const ClassPolicy& policy, const AddressPlan& plan, std::string_view job,
+                      int priority);
 
 }  // namespace ras::sim

@@ -21,6 +21,11 @@ inline constexpr int protection_repeat_priority = 4;
 /// The thread that times the steps and stamps the log lines.
 inline constexpr int runner_priority = 6;
 
+/// Requests the real-time priority for a thread of the test bed, and returns whether it got it. If
+/// not, a thread of a large cluster that ranks below the reports raises its nice value. A small
+/// cluster does not fill its cores, and other work on the host would starve such a thread.
+bool request_test_bed_priority(int priority, std::size_t substation_count);
+
 /// How many of the cores have field nodes. The others stay free for the controllers' reports and
 /// the telemetry, even when an event keeps every field core busy.
 constexpr std::size_t count_field_cores(std::size_t core_count) {

@@ -108,7 +108,7 @@ bool Shard::wait_for_work(LinkTime deadline, Packets& packets) {
 }
 
 void Shard::run_batches() {
-  configure_thread(policy_, "shard", policy_.shard_priority);
+  configure_thread(policy_, plan_, "shard", policy_.shard_priority);
   DeliverySender sender(plan_, policy_.traffic_class, counters_);
   Packets packets;
   std::vector<Delivery> batch;
@@ -125,7 +125,7 @@ void Shard::run_batches() {
 }
 
 void Shard::run_first_copies() {
-  const bool is_realtime = configure_thread(policy_, "shard", policy_.shard_priority);
+  const bool is_realtime = configure_thread(policy_, plan_, "shard", policy_.shard_priority);
   DeliverySender sender(plan_, policy_.traffic_class, first_copy_counters_);
   Packets packets;
   std::vector<Delivery> batch;
@@ -150,7 +150,7 @@ void Shard::run_first_copies() {
 }
 
 void Shard::run_repeats() {
-  configure_thread(policy_, "repeats", protection_repeat_priority);
+  configure_thread(policy_, plan_, "repeats", protection_repeat_priority);
   DeliverySender sender(plan_, policy_.traffic_class, repeat_counters_);
   std::vector<Delivery> batch;
   LinkTime woken_at = read_link_clock();

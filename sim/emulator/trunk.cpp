@@ -133,7 +133,7 @@ void Trunk::forward_packets(const Packets& packets) const {
 }
 
 void Trunk::run(const std::function<void(const Packets&)>& handle_packets) {
-  configure_thread(policy_, "trunk", policy_.ingress_priority);
+  configure_thread(policy_, network_.config.plan, "trunk", policy_.ingress_priority);
   ReceiveBatch buffers(receive_buffer_count, max_udp_payload_size);
   SharedNetwork::ModelCache cache;
   Packets packets;

@@ -164,7 +164,7 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
   FeederBay bay(config, shared, substation,
                 load_equipment_side(config, {Role::substation, substation}));
   wait_for_first_step(shared);
-  request_realtime_priority(feeder_priority);
+  request_test_bed_priority(feeder_priority, shared.get_header().substation_count);
   Duration next_tick = bay.compute_next_tick(read_monotonic_clock());
   Duration last_tick = next_tick;
   while (!is_stop_requested()) {

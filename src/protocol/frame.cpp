@@ -29,6 +29,29 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::signature, {false, true, false}},             // DetectorTimeReply
 }};
 
+// A notice's times and pins travel as differences, which MessagePack stores in fewer bytes: each
+// byte delays the event on two access links. sign is -1 to encode and 1 to decode. A record without
+// a table has nothing in common with the others, and keeps its pin and open_since.
+
+void shift_episode_records(EventNotice& notice, int sign) {
+  const EventRecord& base = notice.event;
+  for (EventRecord& record : notice.episode) {
+    record.detected_at += sign * base.detected_at.time_since_epoch();
+    if (record.pin.version != default_version) {
+      record.pin.snapshot_time += sign * base.pin.snapshot_time.time_since_epoch();
+      record.pin.digest_prefix ^= base.pin.digest_prefix;
+      record.open_since += sign * base.open_since.time_since_epoch();
+    }
+  }
+}
+
+void shift_own_record(EventRecord& event, int sign) {
+  if (event.pin.version != default_version) {
+    event.pin.snapshot_time += sign * event.detected_at.time_since_epoch();
+    event.open_since += sign * event.detected_at.time_since_epoch();
+  }
+}
+
 }  // namespace
 
 ByteView Frame::get_body() const {
@@ -47,7 +70,15 @@ void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sen
               static_cast<std::uint8_t>(sender.role),
               static_cast<std::uint8_t>(sender.index >> 8),
               static_cast<std::uint8_t>(sender.index)};
-  append_encoded(datagram, message);
+  if (!std::holds_alternative<EventNotice>(message)) {
+    append_encoded(datagram, message);
+    return;
+  }
+  Message relative = message;
+  auto& notice = std::get<EventNotice>(relative);
+  shift_episode_records(notice, -1);
+  shift_own_record(notice.event, -1);
+  append_encoded(datagram, relative);
 }
 
 std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
@@ -70,7 +101,14 @@ std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
 
 std::optional<Message> decode_body(const Frame& frame) {
   auto message = decode<Message>(frame.get_body());
-  return message && message->index() == frame.type ? std::move(message) : std::nullopt;
+  if (!message || message->index() != frame.type) {
+    return std::nullopt;
+  }
+  if (auto* const notice = std::get_if<EventNotice>(&*message)) {
+    shift_own_record(notice->event, 1);
+    shift_episode_records(*notice, 1);
+  }
+  return message;
 }
 
 }  // namespace ras

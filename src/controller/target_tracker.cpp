@@ -18,6 +18,11 @@ constexpr Duration report_deadline = 150ms;
 /// A trip that one controller has seen before this age reaches all the others by the deadline.
 constexpr Duration relay_start = report_deadline - timing::arrival_bound;
 
+/// Otherwise the notice's bitmap is for another table or other earlier events.
+bool has_same_episode(const EventNotice& notice, const EventRecord& record) {
+  return notice.event.pin == record.pin && notice.event.open_since == record.open_since;
+}
+
 TargetStatus to_status(TripOutcome outcome) {
   return outcome == TripOutcome::tripped ? TargetStatus::tripped : TargetStatus::breaker_failed;
 }
@@ -45,7 +50,7 @@ void TargetTracker::add_notice(const EventNotice& notice, TimePoint now) {
     synchronize_events(now);
   }
   const auto event = events_.find(notice.event.id);
-  if (event == events_.end() || event->second.progress.record.pin != notice.event.pin) {
+  if (event == events_.end() || !has_same_episode(notice, event->second.progress.record)) {
     return;
   }
   EventNotice& held = event->second.notices[notice.targets.first_feeder];
@@ -170,7 +175,7 @@ void TargetTracker::update_entry(Event& event, std::span<const EventRecord> pref
   }
   const EventRecord& record = prefix.back();
   std::erase_if(event.notices,
-                [&](const auto& held) { return held.second.event.pin != record.pin; });
+                [&](const auto& held) { return !has_same_episode(held.second, record); });
   event.prefix.assign(prefix.begin(), prefix.end());
   event.progress.record = record;
   event.entry = compute_prefix_entry(prefix, earlier, context_.get_history(),

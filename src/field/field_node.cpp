@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/record_correction.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -127,8 +128,10 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
     table->received_at = now;
     // An earlier run of this process may have acknowledged an older table without a dispute.
     if (table->id.snapshot_time > get_start_time()) {
+      const TableHeader& header = table->header;
       table->open_since =
-          events_.find_open_since(table->header.covered_until, table->header.covered_counts);
+          std::max(events_.find_open_since(header.covered_until, header.covered_counts),
+                   get_restoration(table->id, header).covered_until);
     }
     tables_.add(std::move(*table));
   }

@@ -1,3 +1,4 @@
+#include "protocol/target_bitmap.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -36,6 +37,19 @@ TEST_F(Reports, RecoveringControllerReportsFromTheBitmap) {
   const EventRecord event = trip_contingency(find_large_contingency());
   run_for(117ms);
   EXPECT_EQ(get_view(index)->status.consensus.role, raft::NodeRole::recovering);
+  EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
+}
+
+TEST_F(Reports, RecoveringControllerIgnoresTheBitmapOfALosingCopy) {
+  const std::uint32_t index = get_follower();
+  nodes[index].disk = {};
+  nodes[index].is_cut_from_peers = true;
+  start_controller(index);
+  const EventRecord event = trip_contingency(find_large_contingency());
+  EventNotice disputed{event, {}, encode_target_bitmaps(1, std::span(targets).first(1), 750).at(0)};
+  disputed.event.open_since -= 1s;
+  send_to_controllers(get_detector(event.id), disputed);
+  run_for(117ms);
   EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
 }
 

@@ -150,6 +150,15 @@ TEST_F(DetectorTest, TableThatMissesAKnownEventIsDisputedAndLeavesItsEpisodeOpen
   EXPECT_EQ(second.hold, 85ms);
 }
 
+TEST_F(DetectorTest, RestoredEpisodeIsNotDisputed) {
+  trip(0);
+  advance_to(13s);
+  TableImage image = make_image(7, make_table(7));
+  image.header.recloses_feeders = true;
+  deliver_image(image);
+  EXPECT_FALSE(take_messages<Heartbeat>().back().disputes_newest_table);
+}
+
 TEST_F(DetectorTest, EventHeardAfterTheAcknowledgementDoesNotReopenItsEpisode) {
   push_table(7);
   EXPECT_FALSE(take_messages<Heartbeat>().back().disputes_newest_table);

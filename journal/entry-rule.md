@@ -64,6 +64,8 @@ Other things tried, on the same grid:
 
 ## Finding the triples that fail
 
+This screen, and the allowance below, have been replaced by [a proof](triple-proof.md).
+
 My guess was that misses would be three lines at one substation. Most were distant: one entry sheds
 hundreds of MW, which loads some other branch, and two such effects add. Adding the pairs' flows by
 inclusion and exclusion predicted nearly every miss that I looked at, so that became the screen.
@@ -152,6 +154,8 @@ and raise `entry_insecure`. It runs once for each entry, on the reporting thread
 last event.
 
 ## Time on large grids
+
+[table-time.md](table-time.md) continues this, without the dense matrix.
 
 On one thread at 12,000 substations, the solves for the sensitivities (with their permutations and
 flows) were 31% of the samples, adding bus columns to flows 17%, and reading rows of the column-major

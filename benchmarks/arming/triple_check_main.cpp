@@ -82,9 +82,9 @@ class DenseGrid {
   DenseGrid(const GridModel& model, const OperatingPoint& point)
       : model_(model), point_(point), power_flow_(model, point.topology) {
     base_ = make_state(power_flow_.solve(point.feeder_mw, point.generator_mw));
-    std::vector<double> responses;
+    std::vector<double> responses(model.generators.size());
     for (std::size_t generator = 0; generator < model.generators.size(); ++generator) {
-      responses.push_back(-power_flow_.get_slack_share(generator));
+      responses[generator] = -power_flow_.get_slack_share(generator);
     }
     for (BusIndex bus = 0; bus < model.buses.size(); ++bus) {
       bus_effects_.push_back(make_state({power_flow_.compute_ptdf_column(bus), responses}));

@@ -87,7 +87,8 @@ void TransferBounds::compute_element_ranges() {
 /// The envelope of the two other members is charged to its owner.
 void TransferBounds::compute_power_shares() {
   const Eigen::Index count = scope_.get_contingency_count();
-  const auto& [center, radius] = part_effects_mw_;
+  const Eigen::ArrayXXf& center = part_effects_mw_.center;
+  const Eigen::ArrayXXf& radius = part_effects_mw_.radius;
   partner_effects_mw_ = {center.leftCols(count), radius.leftCols(count)};
   IntervalMatrix shares = partner_effects_mw_;
   run_parallel_for(count, scope_.thread_count, [&](ContingencyId id) {

@@ -4,6 +4,7 @@ namespace ras {
 
 #ifdef __x86_64__
 template <typename Kernel>
+// NOLINTNEXTLINE(performance-unnecessary-value-param): stores cannot alias the captures of a copy.
 [[gnu::target("avx2"), gnu::flatten]] auto run_with_avx2(Kernel kernel) {
   return kernel();
 }

@@ -85,12 +85,13 @@ void NetworkFactors::solve_angles(std::span<double> values) const {
       }
     }
   }
-  for (auto column = columns_.rbegin(); column != columns_.rend(); ++column) {
-    double sum = values[column->bus] * column->inverse_diagonal;
-    for (const Entry& entry : get_entries(*column)) {
+  for (std::size_t index = columns_.size(); index-- > 0;) {
+    const Column& column = columns_[index];
+    double sum = values[column.bus] * column.inverse_diagonal;
+    for (const Entry& entry : get_entries(column)) {
       sum -= entry.value * values[entry.bus];
     }
-    values[column->bus] = sum;
+    values[column.bus] = sum;
   }
 }
 

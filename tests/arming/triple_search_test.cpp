@@ -51,6 +51,7 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
 
   std::vector<SingleEntry> draw_singles() {
     std::vector<SingleEntry> singles;
+    singles.reserve(model.contingencies.size());
     for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
       singles.push_back(compute_single_entry(outages, order, id, 0, draw_ranks(random() % 10)));
     }

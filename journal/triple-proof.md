@@ -1,0 +1,108 @@
+# A proof for every triple
+
+## Problem
+
+The triple screen of [entry-rule.md](entry-rule.md) predicted flows from singles and pairs, with an
+empirical allowance. On the public cases 54 of 400,000 random triples overloaded a branch with no
+alarm, the worst to 120%. The allowance also listed up to twice the triples that overload. A power
+flow of each of the 4.5 million triples takes about 70 s of CPU.
+
+Two things make a strict bound hard. A single's shed leaves its branch only 0.4 to 1% below the limit,
+so the bound must be that tight for any two other contingencies. And an entry is not a sum: singles
+overlap, and levels add up on shared lists.
+
+## Options rejected on paper
+
+- **A strict bound on the third-order term of the old prediction.** The term is large whenever three
+  entries overlap, which is usual on a stressed grid, and one bound for all branches is set by the
+  smallest rating.
+- **All triples on the few hundred critical branches.** About 1 s of CPU for 300 contingencies, but
+  the 200 ms of the generated grid and the 166 million triples of 1,000 contingencies rule it out.
+- **One bound that is a sum over pairs.** Two circuits of a double line multiply each other's
+  transfers. Every triple with such a pair would fail the bound: millions at 1,000 contingencies.
+
+## Chosen: branch and bound, exact at each level
+
+Each level starts from an exact flow and bounds only what is left, so the crude bounds apply only to
+the members that matter least. Outages are solved exactly, and only the shed is an interval. The
+*envelope* of a pair covers what any third member can add to its lists, which makes those intervals
+sums over singles and pairs.
+
+| stressed ACTIVSg2000, first version | count |
+| --- | --- |
+| flows, in both directions | 6,424 |
+| flows that levels 1 and 2 do not clear | 1,170 |
+| pairs with one of those flows | 161,784 |
+| triples solved exactly | 1,404,760 |
+| the same, skipping a triple that an earlier pair of the flow covers | 412,788 |
+| insecure triples | 117,110 |
+| triples that the prediction had listed | 192,726 |
+
+The search finds exactly the insecure triples, so the table did not change for those that were amended
+before. Coupled triples used to be verified whether or not they failed. They are now only a priority
+among the failures, and a generated grid never computes them.
+
+`docs/arming.md` has the exhaustive checks. The unit test gives a draft random entries and terms,
+which overlap and harm far more than real ones, and compares the search with an enumeration.
+
+## A hole found on the way
+
+A contingency that was not armed, and needed no shed alone, was left out of the combinations but was
+not alarmed. No pair or triple with it was verified. It now takes part, with no terms of its own.
+
+## Alarms on close sets that a shed could secure
+
+I expected the causes to be the budgets and the rule that a superset of an alarmed pair is alarmed.
+Sorting the alarmed sets by cause showed the cost limit instead: nearly all need 1 to 30 GW to relieve
+a small branch, far above 50 MW for each MW. Each cell is the securable sets that are alarmed, of 2,000
+close ones, and the size of all sections. Budgets were lifted for the last three rows.
+
+| cost limit | ACTIVSg2000 | stressed | case1354pegase | stressed |
+| --- | --- | --- | --- | --- |
+| 50 | 112, 23 KB | 107, 91 KB | 74, 124 KB | 83, 88 KB |
+| 200 | 73, 32 KB | 48, 120 KB | 3, 147 KB | 34, 111 KB |
+| 1,000 | 2, 58 KB | 27, 140 KB | 3, 147 KB | 17, 123 KB |
+| 10,000 (chosen, as for singles) | 2, 58 KB | 16, 152 KB | 3, 147 KB | 16, 127 KB |
+
+The price is the shed: the mean over the close sets rose from 248 to 641 MW on ACTIVSg2000. It also
+costs about half as much CPU again on the stressed case, because large entries have wide envelopes.
+
+With the margins of [branch-margins.md](branch-margins.md) the last row became 4, 19, 3 and 17. A second
+linear program that aims at the limit and not the target made it 4, 15, 3 and 16. In the same change,
+a pair that cannot be secured went back to a cheap partial relief. The higher limit had made it shed
+gigawatts in vain: the mean on stressed ACTIVSg2000 fell from 1,400 to 1,031 MW. Of the 38 that remain,
+16 have no shed with a margin of 2%, 12 are within the rating but above the limit, 5 contain an alarmed
+pair, 3 are spoiled by the entries of their subsets, and 2 have no such excuse.
+
+The insecure triples that are not coupled, 3 to 5% of all on three of the cases, stay alarmed. Amending
+them took 10 s and 435 KB when it was tried with the old screen.
+
+## Sets of four or more
+
+**Branch flows.** I did not find a useful certificate. A bound that is a sum over members must fit
+into the same 0.4 to 1% for nine others and not two, so it would clear almost no set of ten, also on
+the generated grid, where 999 of 1,000 are secure. That is an estimate; it was not built. Alarming
+every large set would be sound, but would say nothing and would excuse every cascade in the audit. So
+the table has a third statement, `unverified`, which the audit does not accept as an excuse, and any
+one set can be solved beforehand on the table's published state.
+
+| of 1,000 random sets | size 4 | size 6 | size 10 |
+| --- | --- | --- | --- |
+| generated: alarmed; unverified and insecure | 0; 0 | 0; 0 | 0; 1 |
+| ACTIVSg2000 | 17; 1 | 47; 0 | 215; 3 |
+| stressed | 100; 0 | 308; 2 | 769; 3 |
+| case1354pegase | 85; 0 | 317; 0 | 726; 3 |
+| stressed | 95; 0 | 282; 0 | 717; 8 |
+
+**Frequency.** I had assumed that cascades on the generated grid are secure, because random ones are.
+A run with the ten largest losses showed otherwise. The six largest together reach 48.73 Hz, and the
+eight largest 48.18 Hz, mostly before any breaker can open. Here a certificate is cheap, since the nadir
+depends on three sums: the loss, the inertia and the governor response.
+
+| certificate | four largest (49.05 Hz) | five (48.91 Hz) | six (48.73 Hz) | random tens alarmed |
+| --- | --- | --- | --- | --- |
+| a limit on the loss for each number of losses | alarmed | alarmed | alarmed | 35 of 1,000 |
+| a limit for each 5% of lost response (chosen) | not alarmed | not alarmed | alarmed | 0 |
+
+The first assumes that any four losses take the four largest units with them, which put its limit at
+621 MW, below the headroom.

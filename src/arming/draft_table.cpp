@@ -3,6 +3,18 @@
 #include "table/entry.hpp"
 
 namespace ras {
+namespace {
+
+/// Inserts the feeders that level selects and lower_level does not.
+void insert_list_members(const DraftConstraint& list, std::uint64_t lower_level,
+                         std::uint64_t level, RankSet& members) {
+  for (std::size_t depth = lower_level == 0 ? 0 : list.get_depth(lower_level);
+       depth < list.ranks.size() && list.thresholds[depth] < level; ++depth) {
+    members.insert(list.ranks[depth]);
+  }
+}
+
+}  // namespace
 
 DraftTable::DraftTable(const OutageModel& outages, const ShedOrder& order, CommonSection common,
                        std::vector<SingleEntry> singles)
@@ -99,23 +111,41 @@ std::vector<BusInjection> DraftTable::list_corrections(const ContingencySet& con
   return corrections;
 }
 
+void DraftTable::insert_balance_members(const ContingencySet& contingencies,
+                                        RankSet& members) const {
+  members.insert_prefix(order_.get_depth(
+      compute_balance_level(common_, {contingencies.begin(), contingencies.end()})));
+}
+
 void DraftTable::compute_members(const ContingencySet& contingencies, CaseEntry& entry) const {
-  const std::size_t balance_depth = order_.get_depth(
-      compute_balance_level(common_, {contingencies.begin(), contingencies.end()}));
-  entry.shed.members.clear();
-  entry.shed.members.insert_prefix(balance_depth);
+  RankSet& members = entry.shed.members;
+  members.clear();
+  insert_balance_members(contingencies, members);
   for (const ContingencyId contingency : contingencies) {
-    entry.shed.members.insert_all(singles_[contingency].shed.members);
+    members.insert_all(singles_[contingency].shed.members);
   }
   compute_levels(contingencies, entry);
   for (const std::uint32_t index : entry.active_constraints) {
-    const DraftConstraint& constraint = constraints_[index];
-    const std::uint64_t level = entry.levels[index];
-    for (std::size_t depth = 0;
-         depth < constraint.ranks.size() && constraint.thresholds[depth] < level; ++depth) {
-      entry.shed.members.insert(constraint.ranks[depth]);
+    insert_list_members(constraints_[index], 0, entry.levels[index], members);
+  }
+}
+
+void DraftTable::compute_added_members(const ContingencySet& triple, ContingencyId third,
+                                       const CaseEntry& pair_entry, CaseEntry& entry) const {
+  RankSet& members = entry.shed.members;
+  members.clear();
+  if (common_.contingencies[third].loss > 0) {
+    insert_balance_members(triple, members);
+  }
+  members.insert_all(singles_[third].shed.members);
+  compute_levels(triple, entry);
+  for (const std::uint32_t index : entry.active_constraints) {
+    if (entry.levels[index] > pair_entry.levels[index]) {
+      insert_list_members(constraints_[index], pair_entry.levels[index], entry.levels[index],
+                          members);
     }
   }
+  members.erase_all(pair_entry.shed.members);
 }
 
 }  // namespace ras

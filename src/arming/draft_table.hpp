@@ -63,6 +63,10 @@ class DraftTable {
   /// compute_entry without the shed's effect.
   void compute_members(const ContingencySet& contingencies, CaseEntry& entry) const;
 
+  /// The members that a third contingency adds to pair_entry, which is the entry of the other two.
+  void compute_added_members(const ContingencySet& triple, ContingencyId third,
+                             const CaseEntry& pair_entry, CaseEntry& entry) const;
+
   void add_amendment(const Amendment& amendment);
 
  private:
@@ -73,6 +77,7 @@ class DraftTable {
   };
 
   void index_last_term(std::uint32_t constraint);
+  void insert_balance_members(const ContingencySet& contingencies, RankSet& members) const;
   void compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const;
   /// The difference between an entry's load and the sum of the loads of its single entries.
   std::vector<BusInjection> list_corrections(const ContingencySet& contingencies,

@@ -23,6 +23,10 @@ void RankSet::insert_all(const RankSet& other) {
   std::ranges::transform(used_words_, other.used_words_, used_words_.begin(), std::bit_or{});
 }
 
+void RankSet::erase_all(const RankSet& other) {
+  visit_words([&](std::size_t index, std::uint64_t) { words_[index] &= ~other.words_[index]; });
+}
+
 bool RankSet::intersects(const RankSet& other) const {
   std::uint64_t overlap = 0;
   visit_words(

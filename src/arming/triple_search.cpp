@@ -76,16 +76,23 @@ void exclude_thirds(const PairFlow& item, Eigen::ArrayXf& max_flows) {
 class ThirdSearch {
  public:
   ThirdSearch(const SearchScope& scope, const TransferBounds& transfers)
-      : scope_(scope), transfers_(transfers), entry_(scope.table.make_case_entry()) {}
+      : scope_(scope),
+        transfers_(transfers),
+        entry_(scope.table.make_case_entry()),
+        added_entry_(entry_) {}
 
   void search_pair(const SuspectPair& suspect, bool can_evaluate, PairResult& result) {
     const ContingencySet& pair = suspect.pair;
-    compute_weights(pair);
+    scope_.table.compute_members(pair, entry_);
+    scope_.prefix_index.compute_weights(entry_.shed.members, weights_);
     transfers_.compute_third_bounds(pair, weights_, bounds_);
     max_flows_.resize(std::max(max_flows_.size(), suspect.flows.size()));
+    intact_flows_.clear();
     highest_flows_.setZero(scope_.get_contingency_count());
     for (std::size_t index = 0; index < suspect.flows.size(); ++index) {
-      bound_flow(pair, *suspect.flows[index].flow, max_flows_[index]);
+      const SuspectFlow& flow = *suspect.flows[index].flow;
+      intact_flows_.push_back(flow.base + weights_.compute_effect(flow.prefix_sums));
+      bound_flow(pair, flow, intact_flows_.back(), max_flows_[index]);
       exclude_thirds(suspect.flows[index], max_flows_[index]);
       highest_flows_ = highest_flows_.max(max_flows_[index]);
     }
@@ -108,20 +115,14 @@ class ThirdSearch {
   }
 
  private:
-  void compute_weights(const ContingencySet& contingencies) {
-    scope_.table.compute_members(contingencies, entry_);
-    scope_.prefix_index.compute_weights(entry_.shed.members, weights_);
-  }
-
-  /// Fills max_flows by third member. weights_ and bounds_ must be those of the pair.
-  void bound_flow(const ContingencySet& pair, const SuspectFlow& flow,
+  /// Fills max_flows by third member.
+  void bound_flow(const ContingencySet& pair, const SuspectFlow& flow, float intact_flow,
                   Eigen::ArrayXf& max_flows) const {
     // The change of the flow, after both outages, for each MW of a member's power.
     const Eigen::Vector2f factors =
         bounds_.inverse_coupling.transpose() *
         Eigen::Vector2f(flow.distribution[pair[0]], flow.distribution[pair[1]]);
-    const float pair_flow =
-        flow.base + weights_.compute_effect(flow.prefix_sums) + factors.dot(bounds_.powers_mw);
+    const float pair_flow = intact_flow + factors.dot(bounds_.powers_mw);
     if (scope_.applies_gains && pair_flow > 1) {
       max_flows.setZero(flow.distribution.size());
       return;
@@ -157,16 +158,20 @@ class ThirdSearch {
     if (outage.splits_grid()) {
       return true;
     }
-    compute_weights(triple);
-    const auto get_power_mw = [&](Eigen::Index member) {
-      return double{transfers_.compute_power_mw(triple[member], weights_)};
-    };
-    const Eigen::Vector3d transfers_mw =
-        outage.get_inverse_coupling() * Eigen::Vector3d::NullaryExpr(get_power_mw).eval();
+    scope_.table.compute_added_members(triple, third, entry_, added_entry_);
+    scope_.prefix_index.compute_weights(added_entry_.shed.members, added_weights_);
+    Eigen::Vector3d powers_mw;
+    for (Eigen::Index member = 0; member < 3; ++member) {
+      const ContingencyId id = triple[member];
+      powers_mw[member] = transfers_.compute_shed_effect_mw(id, added_weights_) +
+                          (id == third ? transfers_.compute_power_mw(id, weights_)
+                                       : bounds_.powers_mw[id == suspect.pair[0] ? 0 : 1]);
+    }
+    const Eigen::Vector3d transfers_mw = outage.get_inverse_coupling() * powers_mw;
     for (std::size_t index = 0; index < suspect.flows.size(); ++index) {
       if (max_flows_[index][third] > 1 - bound_tolerance) {
         const SuspectFlow& flow = *suspect.flows[index].flow;
-        double value = flow.base + weights_.compute_effect(flow.prefix_sums);
+        double value = intact_flows_[index] + added_weights_.compute_effect(flow.prefix_sums);
         for (Eigen::Index member = 0; member < 3; ++member) {
           value += flow.distribution[triple[member]] * transfers_mw[member];
         }
@@ -180,9 +185,15 @@ class ThirdSearch {
 
   const SearchScope& scope_;
   const TransferBounds& transfers_;
+  /// Of the present pair.
   CaseEntry entry_;
   EntryWeights weights_;
   ThirdBounds bounds_;
+  /// What the present third adds to the pair's entry.
+  CaseEntry added_entry_;
+  EntryWeights added_weights_;
+  /// By the index into SuspectPair::flows: the flow with the pair's shed, but with no outage.
+  std::vector<float> intact_flows_;
   /// By the index into SuspectPair::flows, and then by third member.
   std::vector<Eigen::ArrayXf> max_flows_;
   Eigen::ArrayXf highest_flows_;

@@ -1,0 +1,69 @@
+# The time of a table on large grids
+
+## Problem
+
+A table must be ready 1.4 s after its snapshot. In a running cluster it took 2.2 s at the growth size
+(2,400 substations, 1,000 contingencies) and 2.5 s at the stress size (12,000 substations, 300
+contingencies). The aim was well under 0.5 s for both, on 4 to 8 threads. **That was not reached on 4
+threads;** `docs/arming.md` has the present times.
+
+Two corrections of wrong answers came first, and both added work: [the proof for
+triples](triple-proof.md), and [margins](branch-margins.md) with a smaller gap between target and limit.
+The second tripled the insecure triples at the growth size, from 5,658 to 17,288.
+
+At the stress size, the dense matrix of load buses by branches (1.1 GB) was most of the time: 3.1 s of
+CPU to fill it, 3.8 s to read it by rows for the bounds, and much of the singles' 1.5 s.
+
+## Reuse across cycles, rejected
+
+The matrix depends on the topology alone, so it could be kept. But the topology changes at every event,
+when a late table matters most, and each controller would hold a gigabyte. Once the matrix is gone,
+what depends on the topology alone is the factors and the outage columns: 56 of 3,100 ms at the growth
+size. So nothing is kept, and a table still depends only on its inputs.
+
+## Steps
+
+The host was shared, at a load average of 35 to 400, and one binary's times vary by up to half. The
+first two columns are seconds of CPU for `ras-arm --threads 1`, file handling included, as the range of
+three alternated runs. Each row adds to the one above. Most single steps are within that noise, so the
+last column has the phase or function that the step aimed at, from one profile each.
+
+| step | growth | stress | its own target, in ms of CPU |
+| --- | --- | --- | --- |
+| dense matrix, with the proof | 3.8 to 4.1 | 10.3 to 13.4 | |
+| one sparse solve for each effect; rows in blocks of 16 | 3.1 to 3.9 | 2.8 to 3.7 | stress: model 3,090 to 165, bounds 3,767 to 866, balance list 219 to 14 |
+| columns of the factors ordered by level | 3.6 to 4.2 | 3.7 to 3.8 | a solve, relative to its flows: 2.1 to 1.7 at growth, no gain at stress |
+| entry sets with an index of their words | 2.9 to 3.8 | 2.5 to 2.9 | growth: 274 to about 70 in set operations |
+| a strong pair solved for all thirds at once; pair filter on all threads | 2.8 to 3.5 | 2.9 to 3.5 | growth: transfer bounds 400 to 264 |
+| *the new margins and the cascade limits* | 4.1 to 4.7 | 3.3 to 6.7 | |
+| columns of recurring buses kept | 4.3 to 4.9 | 3.1 to 5.7 | growth: amendments 1,427 to 615 |
+| linear programs over the goal's zones only | 3.9 to 4.3 | 3.1 to 5.3 | stress: 279 to about 70 in the optimizer's loops over all feeders |
+| no kept columns for singles; margins on all threads; prefix sums over used buses; level order in groups | 3.4 to 4.3 | 3.2 to 4.0 | singles 728 to 416 at growth, 1,097 to 663 at stress |
+| an envelope charged to one member; pairs filtered in tiles | 2.7 to 3.8 | 3.2 to 3.6 | growth: 44,814 to 24,549 pairs at level 3 |
+| AVX2 in four loops, and arrays aligned to 64 bytes | 2.9 to 3.3 | 3.1 to 3.3 | growth: flows 397 to 162, bounds 314 to 136; stress: block solves 781 to 562 |
+| a triple evaluated from what its third adds | | | stressed ACTIVSg2000, levels 3 and 4: 2,754 to 3,493 before, 2,003 to 3,453 after |
+
+The sparse solves gave the same entries and alarms as the dense matrix on five of seven grids, and
+changed a few by rounding on the others. They also removed the checkpoints of the balance list and their
+bit-plane corrections.
+
+Rows are solved in floats, which is twice as fast. That is accurate only because the forward
+substitution, where the two ends of a branch cancel, is sparse and stays in double precision.
+
+## What did not work
+
+- **`-O3`** for the whole library: no difference in three alternated runs on four grids.
+- **Kept columns for every small shed.** A single entry's buses seldom recur, and at the stress size
+  each column is 95 KB of fresh pages. The singles became slower.
+- **The first AVX2 block solve** was slower than the baseline. It copied its sums through the stack in
+  16-byte pieces, and a column straddled two cache lines.
+- **Numbering the envelopes by owner**, so that a hub's are adjacent: about 7%, within the noise.
+- **Keeping freed memory** (`trim_threshold`) removes nearly all page faults from the second table on,
+  but only 4% of the time. It would also apply to every arena of the API's threads.
+
+## What is left
+
+No phase is above 30% of the time. At the stress size, the margins and the bounds each visit all 330
+million sensitivities, at about 1.5 ns each, and the singles run about ten solves each. At the growth
+size, half of the time goes to finding and amending 17,000 triples that exceed a limit. A wider gap
+between target and limit would remove most of those, at the price of a larger shed for every single.

@@ -168,7 +168,7 @@ void Shard::run_repeats() {
           count, std::chrono::ceil<Duration>(std::min<LinkTime>(deadline - now, 1h)));
       woken_at = read_link_clock();
     } else if (now - deadline > max_unthrottled_lateness && now - woken_at > throttle_period) {
-      std::this_thread::sleep_for(throttle_period);
+      std::this_thread::sleep_for(std::min<LinkTime>(now - woken_at, max_unthrottled_lateness));
       woken_at = read_link_clock();
     }
   }

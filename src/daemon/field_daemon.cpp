@@ -62,26 +62,33 @@ void FieldDaemon::run() {
 }
 
 void FieldDaemon::handle_datagram(const Datagram& datagram) {
-  const ByteView payload = datagram.payload;
-  if (is_event_notice(payload)) {
-    const Duration monotonic = read_monotonic_clock();
-    const auto fingerprint = recent_notices_.compute_fingerprint(payload);
-    if (recent_notices_.contains(fingerprint, monotonic)) {
-      return;
-    }
-    recent_notices_.add(fingerprint, monotonic);
-    const auto notice = peek_event_notice(payload);
-    if (notice && node_.is_redundant(*notice, monotonic)) {
-      return;
-    }
-    if (notice &&
-        deferred_notices_.try_add(node_, *notice, monotonic, payload.begin(), payload.end())) {
-      deadline_.reset();
-      return;
-    }
+  if (is_event_notice(datagram.payload) && screen_notice(datagram.payload)) {
+    return;
   }
   handle_deferred_notices();
-  open_datagram(payload);
+  open_datagram(datagram.payload);
+}
+
+bool FieldDaemon::screen_notice(ByteView datagram) {
+  const Duration monotonic = read_monotonic_clock();
+  const auto fingerprint = recent_notices_.compute_fingerprint(datagram);
+  if (recent_notices_.contains(fingerprint, monotonic)) {
+    return true;
+  }
+  recent_notices_.add(fingerprint, monotonic);
+  const auto notice = peek_event_notice(datagram);
+  if (!notice) {
+    return false;
+  }
+  if (node_.is_expired_copy(*notice, monotonic)) {
+    node_.count_drop(DropCause::expired);
+    return true;
+  }
+  if (node_.is_redundant(*notice, monotonic)) {
+    return true;
+  }
+  deadline_.reset();
+  return deferred_notices_.try_add(node_, *notice, monotonic, datagram.begin(), datagram.end());
 }
 
 void FieldDaemon::handle_deferred_notices() {

@@ -29,6 +29,8 @@ class FieldDaemon {
   using Completion = std::function<void()>;
 
   void handle_datagram(const Datagram& datagram);
+  /// Returns whether the notice is dropped or deferred, with no signature check.
+  bool screen_notice(ByteView datagram);
   void handle_deferred_notices();
   void open_datagram(ByteView datagram);
   void handle_station_messages(std::span<const StationMessage> messages);

@@ -86,14 +86,21 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
   }
 }
 
-bool FieldNode::is_redundant(const EventNotice& notice, Duration monotonic) const {
-  const TimePoint now = get_time(monotonic);
+bool FieldNode::has_new_record(const EventNotice& notice, TimePoint now) const {
   const auto is_new = [&](const EventRecord& event) {
     return events_.would_change(correct_copy(event), now);
   };
-  // An expired notice takes the full path, which counts it.
-  return now <= notice.event.detected_at + timing::event_life && !is_new(notice.event) &&
-         std::ranges::none_of(notice.episode, is_new);
+  return is_new(notice.event) || std::ranges::any_of(notice.episode, is_new);
+}
+
+bool FieldNode::is_redundant(const EventNotice& notice, Duration monotonic) const {
+  const TimePoint now = get_time(monotonic);
+  return now <= notice.event.detected_at + timing::event_life && !has_new_record(notice, now);
+}
+
+bool FieldNode::is_expired_copy(const EventNotice& notice, Duration monotonic) const {
+  const TimePoint now = get_time(monotonic);
+  return now > notice.event.detected_at + timing::event_life && !has_new_record(notice, now);
 }
 
 void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {

@@ -36,6 +36,8 @@ class FieldNode {
 
   /// Whether the notice would change nothing, so that its signature need not be checked.
   virtual bool is_redundant(const EventNotice& notice, Duration monotonic) const;
+  /// Whether the notice has expired and would change nothing. The shell then only counts it.
+  bool is_expired_copy(const EventNotice& notice, Duration monotonic) const;
   /// Whether no subset of the records, which are not empty, would make the node act. It changes no
   /// state, so the records need not be authentic.
   virtual bool is_unaffected_by(std::span<const EventRecord> /*unverified*/) { return false; }
@@ -92,6 +94,7 @@ class FieldNode {
   FieldActions actions_;
 
  private:
+  bool has_new_record(const EventNotice& notice, TimePoint now) const;
   void handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
   void handle_fragment(const TableFragment& fragment, TimePoint now);
   void handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic);

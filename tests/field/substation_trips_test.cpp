@@ -19,6 +19,15 @@ TEST_F(SubstationTest, TripsOnArrivalAndOnlyOnce) {
   EXPECT_THAT(take_commands(), IsEmpty());
 }
 
+TEST_F(SubstationTest, ALateCopyIsExpiredUnlessItHasAnUnknownEvent) {
+  const EventNotice notice{make_event(1, 5)};
+  deliver(detector_a, notice);
+  EXPECT_FALSE(node->is_expired_copy(notice, now));
+  const EventNotice with_earlier_event{notice.event, {make_event(0, 5, 30ms)}};
+  EXPECT_TRUE(node->is_expired_copy(notice, now + timing::event_life));
+  EXPECT_FALSE(node->is_expired_copy(with_earlier_event, now + timing::event_life));
+}
+
 TEST_F(SubstationTest, HeldEventUsesThePinOfAnEarlierEventThatArrivesLater) {
   push_table(6);
   advance_to(12'015ms);

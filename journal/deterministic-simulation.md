@@ -62,9 +62,9 @@ later one would then be under-shed as well.
 
 ## A better search
 
-At one failure in 12,000 seeds, each fix cost a million episodes to find and another to confirm. All
-six failures needed three or four faults within milliseconds of one event, and a run that draws each
-fault independently gets about one try at a given combination.
+At one failure in 12,000 seeds, each fix cost a million episodes to find and another to confirm. The
+failures needed several faults at once, timed by one event, and a run that draws each fault
+independently rarely gets even one try at a given combination.
 
 The `focused` mix draws two to six *patterns* for each seed: a kind, the nodes (such as the event's own
 detectors) and a timing (such as ending just before the event). It repeats them around most of the 16
@@ -81,7 +81,7 @@ bursts. On the same code it failed 12 of 9,500 seeds, against 6 of 72,000: 15 ti
 | An event that is reported 8 s late joins a restored episode, because the restoration's table has been dropped | Keep the last eight restorations. |
 
 It also caught two of my own fixes making things worse (`episodes.md`), which the broad mix showed at
-about a third of the rate. Both had passed several hundred seeds.
+about half the rate. Both had passed several hundred seeds.
 
 Two findings changed the simulator and not the product:
 

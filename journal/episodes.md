@@ -72,7 +72,7 @@ about 40 of 42,000, in three ways:
 | --- | --- | --- |
 | A table that arrived during the hold corrected the record | It reached only some substations before the hold ended. | Use only tables received before the detection. |
 | Detectors relayed corrected records | A substation without that table had no bitmap for it either, and was late. | Detectors relay records unchanged. |
-| A controller corrected with any committed table | It reported targets from a table that was never delivered. | Use only tables that a substation has reported. A first try, "any table up to the newest reported", still failed twice in the next run. |
+| A controller corrected with any committed table | It reported targets from a table that was never delivered. | Use only tables that a substation has reported. A first try, "any table up to the newest reported", still failed in the next run. |
 
 ## When a hold may be skipped
 

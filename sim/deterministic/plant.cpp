@@ -78,6 +78,7 @@ void Plant::trip_element(ContingencyId contingency) {
   for (FeederId feeder = 0; feeder < world_.model.feeders.size(); ++feeder) {
     feeder_mw.push_back(grid_.get_feeder_load_mw(feeder));
   }
+  const double min_frequency_hz = grid_.predict_min_frequency_hz();
   if (!grid_.trip_element(contingency)) {
     return;
   }
@@ -88,7 +89,8 @@ void Plant::trip_element(ContingencyId contingency) {
                         world_.get_time(),
                         state_,
                         std::move(generator_mw),
-                        std::move(feeder_mw)});
+                        std::move(feeder_mw),
+                        min_frequency_hz});
   world_.log("EVENT {}, with {} feeders open", to_string(detections.back().id),
              state_.open_feeders.count());
   state_.lost_elements.insert(contingency);

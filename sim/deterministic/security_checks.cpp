@@ -1,5 +1,6 @@
 // P8: why a feeder trips, and whether the shed secures the grid.
 
+#include "protocol/timing.hpp"
 #include "sim/deterministic/checkers.hpp"
 
 namespace ras::sim::deterministic {
@@ -7,6 +8,8 @@ namespace {
 
 /// 0.2% each second, for the life of a table.
 constexpr double max_drift = 0.02;
+/// A shed that aims at the security limit can end this far below it.
+constexpr double max_limit_error_hz = 0.1;
 /// With the error of an estimated clock.
 constexpr Duration max_trip_age = limits::event_life + 100ms;
 constexpr Duration max_makeup_age = 10s;
@@ -51,6 +54,12 @@ bool has_any_fault(const Trace& trace, TimePoint from, TimePoint to) {
       trace.faults, [&](const FaultTrace& fault) { return fault.from <= to && fault.to >= from; });
 }
 
+bool has_outdated_alarm(const Trace& trace, TimePoint time) {
+  return std::ranges::any_of(trace.nodes, [&](const NodeTrace& node) {
+    return node.is_active.get_value(time) && node.has_outdated_alarm.get_value(time);
+  });
+}
+
 FeederSet list_open_feeders(const TableDetails& details) {
   FeederSet open_feeders;
   for (FeederId feeder = 0; feeder < details.feeder_kw.size(); ++feeder) {
@@ -78,9 +87,14 @@ void check_armed_reclose(const Analysis& analysis, const Prefix& episode, Findin
   const TimePoint time = episode.get_first_time();
   const FeederSet open_feeders = episode.front().detection->state_before.open_feeders;
   const auto has_closed = [&](const FeederSet& earlier) { return (earlier & ~open_feeders).any(); };
+  const TableId& pin = episode.get_pin();
+  // A close order can be late, and the telemetry that shows its effect can be lost.
+  const bool is_position_unknown =
+      analysis.has_fault({FaultKind::loss_storm, FaultKind::partition},
+                         pin.snapshot_time - max_value_age, time) ||
+      (has_outdated_alarm(trace, time) && has_any_fault(trace, time - limits::table_life, time));
   if (findings.assume("P8 armed reclose",
-                      episode.get_pin().version != default_version &&
-                          !has_any_fault(trace, time - limits::table_life, time) &&
+                      pin.version != default_version && !is_position_unknown &&
                           !trace.open_feeders.is_ever(time - reclose_window, time, has_closed))) {
     findings.check(
         "P8 armed reclose",
@@ -95,16 +109,25 @@ void check_outdated_alarm(const Analysis& analysis, const Prefix& episode, Findi
   const TimePoint time = episode.get_first_time();
   const TimePoint changed_at =
       std::max(trace.load_stepped_at.get_value(time), trace.element_returned_at.get_value(time));
-  if (episode.get_pin().version == default_version ||
-      changed_at < episode.get_pin().snapshot_time ||
-      !findings.assume("P8 outdated table",
-                       time >= changed_at + alarm_delay &&
-                           !has_any_fault(trace, time - limits::table_life, time))) {
+  const TableId& pin = episode.get_pin();
+  if (pin.version == default_version || changed_at < pin.snapshot_time) {
+    return;
+  }
+  // The controllers judge the table that is due, and they must be running and hear the grid.
+  const bool is_observable =
+      time >= changed_at + alarm_delay &&
+      time < trace.tables.at(pin).header.activation_time + timing::table_period &&
+      !analysis.has_fault({FaultKind::loss_storm, FaultKind::partition, FaultKind::kill,
+                           FaultKind::pause, FaultKind::power_loss, FaultKind::lost_disk,
+                           FaultKind::wrong_clock_start, FaultKind::replay_at_past_time},
+                          pin.snapshot_time - max_value_age, time);
+  if (!findings.assume("P8 outdated table", is_observable)) {
     return;
   }
   for (std::uint32_t index = 0; index < trace.numbering.controller_count; ++index) {
     findings.check("P8 outdated table",
-                   trace.get_node({Role::controller, index}).has_outdated_alarm.get_value(time),
+                   trace.get_node({Role::controller, index})
+                       .has_outdated_alarm.get_value(time - limits::clock_tolerance),
                    [&] {
                      return fmt::format("controller {} had no alarm at {}", index,
                                         describe_event(*episode.front().detection));
@@ -153,8 +176,11 @@ bool is_state_foreseen(const Analysis& analysis, const Prefix& episode, const Ta
            episode.list_contingencies(table).size() == episode.size() + standing.size();
   }
   // A fault can keep a change out of the telemetry, and so can the delay of a load step's samples.
+  // A lost sample does too, which the alarm then says. After a return, the alarm is no excuse.
   const bool is_telemetry_current =
       !has_any_fault(trace, table.snapshot_time - max_value_age, table.snapshot_time) &&
+      !(has_outdated_alarm(trace, episode.get_first_time()) &&
+        trace.element_returned_at.get_value(last.time) < table.snapshot_time) &&
       trace.load_stepped_at.get_value(last.time) < table.snapshot_time - 2 * telemetry_delay;
   return lost == last.state_after.lost_elements && open_feeders == list_open_feeders(details) &&
          trace.load_stepped_at.get_value(last.time) < episode.get_first_time() &&
@@ -180,13 +206,11 @@ void check_grid_security(const Analysis& analysis, const Prefix& episode, Findin
                        table.version);
   };
   findings.check("P8 branch ratings", last.max_loading_percent <= 100, describe);
-  // An earlier episode that was insecure can have left the frequency below the security limit.
+  // A loss that was not shed for, as when no detector reported it, has used up the frequency's
+  // range.
   const FrequencyModel& frequency = analysis.trace.model->frequency;
-  const auto is_insecure = [&](double drop_hz) {
-    return frequency.nominal_hz - drop_hz < frequency.security_limit_hz;
-  };
-  if (findings.assume("P8 frequency", !is_insecure(analysis.trace.frequency_drop_hz.get_value(
-                                          episode.get_first_time())))) {
+  if (findings.assume("P8 frequency", episode.front().detection->min_frequency_hz_before >
+                                          frequency.security_limit_hz - max_limit_error_hz)) {
     findings.check("P8 frequency",
                    last.min_frequency_hz > frequency.underfrequency_stages_hz.front(), describe);
   }

@@ -144,6 +144,8 @@ struct DetectionTrace {
   GridState state_before;
   std::vector<double> generator_mw_before;
   std::vector<double> feeder_mw_before;
+  /// The nadir that earlier events would still have caused.
+  double min_frequency_hz_before = 0;
   // Once the shed is complete.
   GridState state_after;
   double max_loading_percent = 0;

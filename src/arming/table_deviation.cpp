@@ -22,8 +22,7 @@ std::optional<std::string> describe_switching(std::string_view name,
                                               const std::vector<PointState>& states) {
   for (std::size_t index = 0; index < states.size(); ++index) {
     if (states[index].is_closed != expected_positions[index]) {
-      return fmt::format("{} {} has {}", name, index,
-                         states[index].is_closed ? "closed" : "opened");
+      return fmt::format("{} {} is {}", name, index, states[index].is_closed ? "closed" : "open");
     }
   }
   return std::nullopt;
@@ -44,7 +43,7 @@ std::optional<std::string> describe_load_change(const GridModel& model, const Op
   }
   for (ZoneId zone = 0; zone < changes_mw.size(); ++zone) {
     if (std::abs(changes_mw[zone]) > tolerance * sizes_mw[zone]) {
-      return fmt::format("the load of zone {} has changed by {:+.1f} MW", zone, changes_mw[zone]);
+      return fmt::format("the load of zone {} differs by {:+.1f} MW", zone, changes_mw[zone]);
     }
   }
   return std::nullopt;
@@ -58,7 +57,7 @@ std::optional<std::string> describe_redispatch(const GridModel& model, const Ope
     const double size_mw =
         std::max(model.generators[index].capacity_mw, std::abs(point.generator_mw[index]));
     if (state.is_trusted && size_mw > 0 && std::abs(change_mw) > tolerance * size_mw) {
-      return fmt::format("the output of generator {} has changed by {:+.1f} MW", index, change_mw);
+      return fmt::format("the output of generator {} differs by {:+.1f} MW", index, change_mw);
     }
   }
   return std::nullopt;

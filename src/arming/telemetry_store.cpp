@@ -177,9 +177,11 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   if (sample.is_closed != record.is_closed) {
     switched_at_ = std::min(now, std::max(switched_at_, sample.measured_at));
   }
+  if (sample.is_closed || record.is_closed) {
+    record.closed_at = sample.measured_at;
+  }
   record.is_closed = sample.is_closed;
   record.position_at = sample.measured_at;
-  record.closed_at = sample.is_closed ? sample.measured_at : record.closed_at;
   record.operation_count = sample.operation_count;
   const float value = sample.is_closed ? sample.value : 0;
   if (!std::isfinite(value)) {

@@ -13,7 +13,8 @@ struct PointRecord {
   /// The position in the latest valid sample, and when that was measured.
   bool is_closed = true;
   TimePoint position_at{};
-  /// When the latest valid sample that showed the breaker closed was measured.
+  /// The latest time at which the breaker can have been closed. One that is open when it is first
+  /// heard can have opened just before.
   TimePoint closed_at{};
   /// When the latest sample was received, whatever its quality; the epoch if none was.
   TimePoint received_at{};

@@ -158,7 +158,7 @@ class Controller {
   OrderDispatcher dispatcher_{context_, registry_, restorations_};
   TelemetryCoverage coverage_{context_};
   TableScheduler scheduler_{context_, registry_, restorations_, details_cache_};
-  TableMonitor table_monitor_{context_, registry_, restorations_, details_cache_};
+  TableMonitor table_monitor_{context_, registry_, details_cache_};
   TableDistributor distributor_;
   FieldMonitor field_monitor_;
   RequestBroker broker_{context_, registry_};

@@ -64,22 +64,22 @@ std::vector<FeederId> RestorationPlanner::list_reclosing_feeders(const TablePoin
 GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
   GridSnapshot snapshot = context_.telemetry.take_snapshot(now);
   estimator_.record_loads(snapshot);
+  // A feeder that was due to close and does not show closed may have closed unseen, and may close
+  // at any time or never. So its load is counted, and it is the last to be armed.
+  const std::vector<FeederId> overdue =
+      list_reclosing_feeders(context_.get_history().find_active_table(now));
   std::vector<FeederId> feeders;
   for (const auto& [feeder, issued_at] : list_pending_feeders(now)) {
     const SubstationId substation = context_.model.get_feeder_substation(feeder);
-    if (snapshot.substations[substation] == SubstationHealth::healthy &&
-        !context_.is_silent(substation, now)) {
+    if (std::ranges::binary_search(overdue, feeder) ||
+        (snapshot.substations[substation] == SubstationHealth::healthy &&
+         !context_.is_silent(substation, now))) {
       feeders.push_back(feeder);
     }
   }
   estimator_.apply_reclose(feeders, snapshot);
-  // A feeder that has failed to close once may close at any time or never, so its load is counted
-  // and it is the last to be armed.
-  for (const FeederId feeder :
-       list_reclosing_feeders(context_.get_history().find_active_table(now))) {
-    if (std::ranges::binary_search(feeders, feeder)) {
-      snapshot.feeders[feeder].is_trusted = false;
-    }
+  for (const FeederId feeder : feeders) {
+    snapshot.feeders[feeder].is_trusted &= !std::ranges::binary_search(overdue, feeder);
   }
   // A second trip of an element restores this table's state only if its shed feeders are still
   // open. Otherwise the element is left to the local default.

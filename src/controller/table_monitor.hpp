@@ -1,6 +1,7 @@
 #pragma once
 
-#include "controller/restoration_planner.hpp"
+#include "controller/details_cache.hpp"
+#include "controller/event_registry.hpp"
 
 namespace ras {
 
@@ -8,11 +9,8 @@ namespace ras {
 class TableMonitor {
  public:
   TableMonitor(const ControllerContext& context, const EventRegistry& registry,
-               const RestorationPlanner& restorations, DetailsCache& details_cache)
-      : context_(context),
-        registry_(registry),
-        restorations_(restorations),
-        details_cache_(details_cache) {}
+               DetailsCache& details_cache)
+      : context_(context), registry_(registry), details_cache_(details_cache) {}
 
   /// Returns whether a deviation has begun or ended.
   bool advance(TimePoint now);
@@ -20,12 +18,11 @@ class TableMonitor {
   const std::optional<std::string>& get_deviation() const { return deviation_; }
 
  private:
-  std::optional<std::string> compare_with_grid(TimePoint now) const;
-  std::optional<std::string> describe_imminent_reclose(TimePoint now) const;
+  /// With the table that is in force at the time.
+  std::optional<std::string> compare_with_grid(const GridSnapshot& grid, TimePoint time) const;
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
-  const RestorationPlanner& restorations_;
   DetailsCache& details_cache_;
   RateLimit comparisons_{90ms};
   bool was_different_ = false;

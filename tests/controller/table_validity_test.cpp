@@ -94,6 +94,15 @@ TEST_F(TableValidity, FeedersThatFailedToCloseAreAlarmedAndNoLongerArmed) {
               AllOf(Not(IsEmpty()), Each(Not(AnyOfArray(targets)))));
 }
 
+TEST_F(TableValidity, FeederThatMayHaveClosedUnseenStaysInTheTable) {
+  shed_largest();
+  execute(0, RestoreFeeders{});
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  silent_substations = {get_substation(targets.front()).index};
+  run_for(6s);
+  EXPECT_GT(get_active_table().details.feeder_kw[targets.front()], 0);
+}
+
 TEST_F(TableValidity, SilentSubstationIsRestoredOnceItIsHeard) {
   shed_largest();
   silent_substations = {get_substation(targets.front()).index};
@@ -149,6 +158,15 @@ TEST_F(TableValidity, LoadStepIsAlarmedUntilATableHasIt) {
   EXPECT_TRUE(is_outdated());
   run_for(300ms);
   EXPECT_FALSE(is_outdated());
+}
+
+TEST_F(TableValidity, AlarmPrecedesAReclose) {
+  shed_largest();
+  execute(0, RestoreFeeders{});
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  EXPECT_FALSE(is_outdated());
+  run_until_lead(timing::arrival_bound + 5ms);
+  EXPECT_TRUE(is_outdated());
 }
 
 TEST_F(TableValidity, ReturnOfAnElementIsAlarmed) {

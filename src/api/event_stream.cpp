@@ -7,6 +7,10 @@
 namespace ras::api {
 namespace {
 
+/// A client that comes from another stream may have been away during an event, whose reports are
+/// sent only once.
+constexpr Duration replay_duration = 10s;
+
 struct FormattedEvent {
   std::string_view type;
   std::string data;
@@ -75,8 +79,9 @@ EventStream::EventStream(const Context& context, const std::string& last_event_i
     : context_(context), feed_(context.service.get_feed()), sequence_(feed_.get_last_sequence()) {
   if (const auto sequence = find_resume_sequence(feed_, last_event_id)) {
     sequence_ = *sequence;
-  } else {
-    is_reset_due_ = !last_event_id.empty();
+  } else if (!last_event_id.empty()) {
+    is_reset_due_ = true;
+    sequence_ = feed_.find_sequence_before(replay_duration);
   }
 }
 

@@ -28,6 +28,13 @@ std::uint64_t Feed::get_last_sequence() const {
   return last_sequence_;
 }
 
+std::uint64_t Feed::find_sequence_before(Duration duration) const {
+  const std::scoped_lock lock(mutex_);
+  const auto first = std::ranges::partition_point(
+      items_, [&](const auto& item) { return item->time < items_.back()->time - duration; });
+  return last_sequence_ - static_cast<std::uint64_t>(items_.end() - first);
+}
+
 FeedPage Feed::read_after(std::uint64_t sequence, Duration timeout) const {
   FeedPage page;
   page.items.reserve(max_page_size);

@@ -36,6 +36,8 @@ class Feed {
   /// Differs between controllers, and at each start.
   std::uint64_t get_stream_id() const { return stream_id_; }
   std::uint64_t get_last_sequence() const;
+  /// The sequence after which every item is within the duration of the newest.
+  std::uint64_t find_sequence_before(Duration duration) const;
   /// Returns the items after the sequence, waiting no longer than the timeout for the first.
   FeedPage read_after(std::uint64_t sequence, Duration timeout) const;
 

@@ -43,7 +43,8 @@ TEST_F(Api, StreamResumesOrSaysThatItCannot) {
   EXPECT_THAT(read_backlog("7-1"), ElementsAre("7-2 reset", "7-3 report", "7-4 report",
                                                "7-5 report", "7-6 report", "7-6 status"));
   for (const char* const foreign_id : {"8-4", "7-9", "7-x"}) {
-    EXPECT_THAT(read_backlog(foreign_id), ElementsAre("7-6 reset", "7-6 status"));
+    EXPECT_THAT(read_backlog(foreign_id), ElementsAre("7-2 reset", "7-3 report", "7-4 report",
+                                                      "7-5 report", "7-6 report", "7-6 status"));
   }
 }
 

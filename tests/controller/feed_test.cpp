@@ -16,5 +16,15 @@ TEST(Feed, ResumesWithoutAGapUntilItemsAreEvicted) {
   EXPECT_TRUE(feed.read_after(5, {}).items.empty());
 }
 
+TEST(Feed, FindsTheStartOfItsRecentItems) {
+  Feed feed(1);
+  EXPECT_EQ(feed.find_sequence_before(10s), 0);
+  for (const Duration time : {0s, 5s, 12s}) {
+    feed.publish({AlarmBatch{}}, TimePoint(time));
+  }
+  EXPECT_EQ(feed.find_sequence_before(10s), 1);
+  EXPECT_EQ(feed.find_sequence_before(20s), 0);
+}
+
 }  // namespace
 }  // namespace ras

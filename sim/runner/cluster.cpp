@@ -120,10 +120,18 @@ void Cluster::wait_until_armed() {
                    "the event stream of every controller");
   require_start_up(
       [&] {
-        return last_push_ && last_push_->activation_time - timing::snapshot_lead >= complete_at &&
-               tables_.has_table(last_push_->version) && tables_.has_table(default_version);
+        return last_push_ && last_push_->activation_time - timing::snapshot_lead >= complete_at;
       },
       "a table from the controllers");
+  // A large table can take longer to fetch than the next one takes to arrive.
+  const Version first_version = last_push_->version;
+  require_start_up(
+      [&] { return tables_.has_table_since(first_version) && tables_.has_table(default_version); },
+      "the download of a table");
+  if (last_push_->activation_time + start_offset < read_wall_clock()) {
+    const Version active_version = last_push_->version;
+    require_start_up([&] { return last_push_->version > active_version; }, "the next table");
+  }
   const TimePoint armed_at = last_push_->activation_time + start_offset;
   while (read_wall_clock() < armed_at) {
     run_once(armed_at);

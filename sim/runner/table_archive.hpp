@@ -25,6 +25,9 @@ class TableArchive {
   /// Keeps on disk every version that an event at this time could pin.
   void add_event_time(TimePoint time) { last_event_time_ = std::max(last_event_time_, time); }
 
+  bool has_table_since(Version version) const {
+    return tables_.lower_bound(version) != tables_.end();
+  }
   bool has_table(Version version) const { return tables_.contains(version); }
   /// The table that the field nodes use now: the local default if no version is fresh.
   const FetchedTable& get_active_table(TimePoint now) const;

@@ -28,6 +28,25 @@ double get_median(std::vector<double> values) {
   return *middle;
 }
 
+/// The median relative change of the feeders that carried load both times.
+double estimate_load_drift(const InfeedMeter::Readings& before,
+                           const InfeedMeter::Readings& after) {
+  std::vector<double> drifts;
+  const std::size_t feeder_count = before.mw[static_cast<std::size_t>(PointKind::feeder)].size();
+  for (PointId point{PointKind::feeder, 0}; point.index < feeder_count; ++point.index) {
+    if (before.get_mw(point) > 0 && after.get_mw(point) > 0) {
+      drifts.push_back(after.get_mw(point) / before.get_mw(point) - 1);
+    }
+  }
+  return get_median(std::move(drifts));
+}
+
+/// The size of the load's change beyond ordinary drift, as a fraction; 0 if it cannot be measured.
+double estimate_load_step(const InfeedMeter::Readings& before, const InfeedMeter::Readings& after) {
+  const double elapsed_s = std::chrono::duration<double>(after.taken_at - before.taken_at).count();
+  return std::fmax(0, std::abs(estimate_load_drift(before, after)) - load_error_per_s * elapsed_s);
+}
+
 }  // namespace
 
 struct InfeedMeter::Comparison {
@@ -46,14 +65,7 @@ struct InfeedMeter::Comparison {
   }
 
   void estimate_trends(const GridModel& model) {
-    std::vector<double> drifts;
-    for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
-      const PointId point{PointKind::feeder, feeder};
-      if (before.get_mw(point) > 0 && after.get_mw(point) > 0) {
-        drifts.push_back(get_change_mw(point) / before.get_mw(point));
-      }
-    }
-    load_drift = get_median(std::move(drifts));
+    load_drift = estimate_load_drift(before, after);
     std::vector<double> pickups;
     for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
       const PointId point{PointKind::generator, index};
@@ -76,13 +88,13 @@ struct InfeedMeter::Area {
   double unmeasured_pickup_mw = 0;
 
   FailedTargets select_connected(std::vector<FeederId> suspects, const auto& get_load_mw,
-                                 double elapsed_s, bool accepts_partial_shed) const {
+                                 double relative_load_error, bool accepts_partial_shed) const {
     double expected_mw = 0;
     for (const FeederId feeder : suspects) {
       expected_mw += get_load_mw(feeder);
     }
-    const double error_mw = unmeasured_load_mw * (load_error + load_error_per_s * elapsed_s) +
-                            unmeasured_pickup_mw * pickup_error;
+    const double error_mw =
+        unmeasured_load_mw * relative_load_error + unmeasured_pickup_mw * pickup_error;
     // A load that seems to have risen by much means that the balance is not to be trusted.
     const bool is_conclusive =
         has_measured_tie && expected_mw >= 3 * error_mw && unexplained_shed_mw >= -expected_mw / 2;
@@ -256,12 +268,22 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
     return comparison.get_baseline_mw({PointKind::feeder, feeder}, model.feeders[feeder].load_mw);
   };
   const double elapsed_s = std::chrono::duration<double>(now - baseline->taken_at).count();
+  // A baseline's points are up to max_baseline_age old, so each may be from either side of a step
+  // of the load in that time. The whole step is then uncertain.
+  const auto earlier =
+      std::ranges::find_if(baseline, newest_first.end(), [&](const Readings& readings) {
+        return readings.taken_at <= baseline->taken_at - max_baseline_age;
+      });
+  const double relative_load_error =
+      load_error + load_error_per_s * elapsed_s +
+      estimate_load_step(earlier == newest_first.end() ? baselines_.front() : *earlier,
+                         comparison.after);
   FailedTargets connected;
   for (std::vector<FeederId> remaining(suspects.begin(), suspects.end()); !remaining.empty();) {
     const Area area = measure_area(model.get_feeder_substation(remaining.front()), comparison);
     const std::vector<FeederId> members = intersect_feeders(remaining, area.feeders);
     remaining = subtract_feeders(std::span(remaining).subspan(1), members);
-    connected.add(area.select_connected(members, get_load_mw, elapsed_s,
+    connected.add(area.select_connected(members, get_load_mw, relative_load_error,
                                         now >= settled_at + measurement_delay));
   }
   return connected;

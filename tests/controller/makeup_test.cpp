@@ -147,6 +147,38 @@ TEST_F(Makeup, FlowsFromBothSidesOfAnElementsReturnAreNotCompared) {
   EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
 }
 
+TEST_F(ControllerCluster, BaselineFromBothSidesOfALoadStepCausesNoMakeup) {
+  run_until_armed();
+  const ContingencyId contingency = find_large_contingency();
+  run_for(2s);
+  const FeederId first_target =
+      get_entry(decode_stored_table(*get_history().find_active_table(get_now())).table,
+                {&contingency, 1})
+          .front();
+  const SubstationId shedding = get_substation(first_target).index;
+  // The ties of one substation are measured after the step, and most feeders before it.
+  for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+    silent_substations.insert(substation);
+  }
+  for (const Branch& branch : model.branches) {
+    const SubstationId from = model.buses[branch.from_bus].substation;
+    const SubstationId to = model.buses[branch.to_bus].substation;
+    if ((from == shedding) != (to == shedding)) {
+      silent_substations.erase(from == shedding ? to : from);
+    }
+  }
+  grid.step_load(-30);
+  run_for(1s);
+  const EventRecord event = trip_contingency(contingency);
+  silent_substations = {shedding};
+  for (const FeederId feeder : targets) {
+    grid.set_feeder_closed(feeder, false);
+  }
+  run_for(4s);
+  ASSERT_NE(get_history().find_event(event.id), nullptr);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
+}
+
 TEST_F(ControllerCluster, ClosedTargetOfTheLocalDefaultIsAlarmedAndAnOpenOneIsNot) {
   run_until_armed();
   const ContingencyId contingency = find_large_contingency();

@@ -27,7 +27,7 @@ class DiskLock {
  public:
   DiskLock() : lock_(node_faults->disk_mutex) {
     auto& remaining_count = node_faults->state.operations_until_crash;
-    if (remaining_count > 0 && --remaining_count == 0) {
+    if (remaining_count > 0 && remaining_count.fetch_sub(1) == 1) {
       kill(getpid(), SIGKILL);
     }
     is_inside_hook = true;

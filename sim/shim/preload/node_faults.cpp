@@ -15,6 +15,8 @@ namespace {
   if (fault_directory != nullptr && data_directory != nullptr) {
     node_faults =
         new NodeFaults{*map_fault_state(fault_directory), UndoLog(fault_directory, data_directory)};
+    // A sanitizer's symbolizer, the only child that a node can have, cannot load this library.
+    unsetenv("LD_PRELOAD");
   }
 }
 

@@ -60,3 +60,10 @@ feeder choices that the table keeps from earlier versions. The two can still fal
 Replicated accounts would need no copying. But the recovery override is needed exactly when there is no quorum, and a controller on an old
 disk would accept a removed user. So accounts are a provisioned file, and a session is a signed cookie that any controller can check.
 The cost: a change must be copied to five machines, and a logout is known to one controller only.
+
+## The download of a table
+
+`/tables/active` took 36 to 53 ms at the median and up to 79 ms for 1,250 kB, most of it in
+building and freeing a document of small objects. Building those without initializer lists gave 50 ms
+against 64 in one noisy run, which was not enough. The zones hold only integers, so they are now
+written as text: 13 to 21 ms, and at most 33 (three alternating runs on a loaded host).

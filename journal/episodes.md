@@ -115,7 +115,8 @@ locking can leave the grid insecure.
 
 The active table's snapshot has the element out, so its entry is empty, and that is a missed trip.
 Carrying the pre-outage entry forward fails, because its feeders were open in that snapshot. The
-episode uses the local default instead. The exposure is about 4 s after each return to service.
+episode used the local default instead, for about 4 s after each return to service. The element now
+stays armed; see `outdated-tables.md`.
 
 ## Make-up as explicit orders
 

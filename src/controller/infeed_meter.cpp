@@ -265,7 +265,8 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
     }
   }
   const auto get_load_mw = [&](FeederId feeder) {
-    return comparison.get_baseline_mw({PointKind::feeder, feeder}, model.feeders[feeder].load_mw);
+    return comparison.get_baseline_mw({PointKind::feeder, feeder}, model.feeders[feeder].load_mw) *
+           (1 + comparison.load_drift);
   };
   const double elapsed_s = std::chrono::duration<double>(now - baseline->taken_at).count();
   // A baseline's points are up to max_baseline_age old, so each may be from either side of a step

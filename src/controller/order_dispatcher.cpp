@@ -109,7 +109,10 @@ void OrderDispatcher::queue_exclusions(TimePoint now) {
 
 void OrderDispatcher::queue_close_orders(TimePoint now) {
   const auto is_due = [&](const TablePointer& table) {
-    if (!table || !table->image.header.recloses_feeders) {
+    // A table whose successor is overdue belongs to an outage of the controllers, in which they may
+    // have missed an event. The next table arms the feeders that are left.
+    if (!table || !table->image.header.recloses_feeders ||
+        now >= table->image.header.activation_time + timing::table_period) {
       return false;
     }
     // If this is the first table to cover the episode, a substation with a fast clock could close

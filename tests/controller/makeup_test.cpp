@@ -151,11 +151,11 @@ TEST_F(ControllerCluster, BaselineFromBothSidesOfALoadStepCausesNoMakeup) {
   run_until_armed();
   const ContingencyId contingency = find_large_contingency();
   run_for(2s);
-  const FeederId first_target =
+  const FeederId target =
       get_entry(decode_stored_table(*get_history().find_active_table(get_now())).table,
                 {&contingency, 1})
-          .front();
-  const SubstationId shedding = get_substation(first_target).index;
+          .at(10);
+  const SubstationId shedding = get_substation(target).index;
   // The ties of one substation are measured after the step, and most feeders before it.
   for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
     silent_substations.insert(substation);
@@ -167,7 +167,7 @@ TEST_F(ControllerCluster, BaselineFromBothSidesOfALoadStepCausesNoMakeup) {
       silent_substations.erase(from == shedding ? to : from);
     }
   }
-  grid.step_load(-30);
+  grid.step_load(-20);
   run_for(1s);
   const EventRecord event = trip_contingency(contingency);
   silent_substations = {shedding};

@@ -1,3 +1,4 @@
+#include "protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -83,6 +84,19 @@ TEST_F(Requests, RestorationIsRepeatedUntilEachBreakerShowsClosed) {
   run_for(3s);
   EXPECT_THAT(get_ordered_feeders(BreakerAction::close), ElementsAre(targets.front()));
   EXPECT_THAT(*get_view(0)->shed_feeders, ElementsAre(targets.front()));
+}
+
+TEST_F(Requests, TableWhoseSuccessorIsOverdueClosesNothing) {
+  shed_and_wait_for_cover();
+  execute(0, RestoreFeeders{});
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  for (Node& node : nodes) {
+    node.is_starved = true;
+  }
+  run_for(timing::table_period + 1s);
+  clear_messages();
+  run_for(2s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), IsEmpty());
 }
 
 TEST_F(Requests, RestorationOfOneZoneEndsAtTheNextEvent) {

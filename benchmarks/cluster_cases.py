@@ -60,6 +60,8 @@ GROWTH = Case(
 CASES = {
     "rated": Case(),
     "rated_unprivileged": Case(is_realtime=False),
+    # One long episode, for enough events to have a p99.
+    "rated_series": Case(steps=[make_trip("random", list(range(0, 3200, 160)), AFTER_GUARD)]),
     "large_triple": Case(steps=[make_trip("largest", [0, 50, 100], AFTER_GUARD)]),
     "cascade": Case(steps=CASCADE),
     "80ms": Case(network={"delay_ms": [80, 80]}),
@@ -103,6 +105,7 @@ CASES = {
         steps=[make_trip("largest", [0], AFTER_GUARD)],
     ),
     "growth": GROWTH,
+    "growth_random_cascade": replace(GROWTH, steps=CASCADE),
     "growth_cascade": replace(
         GROWTH, steps=[make_trip("largest", list(range(0, 1000, 100)), AFTER_GUARD)]
     ),

@@ -157,6 +157,12 @@ void Shard::run_repeats() {
   for (std::uint32_t count = repeat_deadline_changed_.get_count(); !is_stopping_;
        count = repeat_deadline_changed_.get_count()) {
     std::unique_lock lock(queue_mutex_);
+    // Without real-time priority, this thread gets a turn even while first copies are overdue.
+    if (queue_.get_deadline(CopyKind::first) < read_link_clock() - throttle_period) {
+      lock.unlock();
+      std::this_thread::sleep_for(throttle_period);
+      continue;
+    }
     queue_.take_leading_nodes(read_link_clock(), CopyKind::repeat, batch);
     const LinkTime deadline = queue_.get_deadline(CopyKind::repeat);
     lock.unlock();

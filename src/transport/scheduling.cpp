@@ -37,8 +37,9 @@ bool request_realtime_priority(int priority) {
   if (set_scheduling({.policy = SCHED_FIFO, .priority = static_cast<std::uint32_t>(priority)})) {
     return true;
   }
-  constexpr std::uint64_t shortest_slice_ns = 100'000;
-  set_scheduling({.nice = getpriority(PRIO_PROCESS, 0), .runtime_ns = shortest_slice_ns});
+  // Below the default of 3 ms, and long enough to handle several events without being preempted.
+  constexpr std::uint64_t slice_ns = 1'000'000;
+  set_scheduling({.nice = getpriority(PRIO_PROCESS, 0), .runtime_ns = slice_ns});
   return false;
 }
 

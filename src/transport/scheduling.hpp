@@ -13,7 +13,7 @@ inline constexpr int report_stream_priority = 8;
 
 /// Asks the kernel to run the calling thread ahead of ordinary work, and returns whether it got
 /// the real-time class (which needs CAP_SYS_NICE or RLIMIT_RTPRIO). Otherwise the thread gets
-/// what any user may have: the shortest time slice, which preempts on wake-up from Linux 6.12.
+/// what any user may have: a short time slice, which preempts on wake-up from Linux 6.12.
 /// Threads that it starts later are ordinary. Use it only on threads whose work is brief.
 /// The priority, 1 to 99, orders real-time threads among themselves.
 bool request_realtime_priority(int priority = trip_path_priority);

@@ -60,8 +60,8 @@ GROWTH = Case(
 CASES = {
     "rated": Case(),
     "rated_unprivileged": Case(is_realtime=False),
-    # One long episode, for enough events to have a p99.
-    "rated_series": Case(steps=[make_trip("random", list(range(0, 3200, 160)), AFTER_GUARD)]),
+    # Twelve events an episode, so that nine episodes have a p99.
+    "rated_series": Case(steps=[make_trip("random", list(range(0, 1920, 160)), AFTER_GUARD)]),
     "large_triple": Case(steps=[make_trip("largest", [0, 50, 100], AFTER_GUARD)]),
     "cascade": Case(steps=CASCADE),
     "80ms": Case(network={"delay_ms": [80, 80]}),

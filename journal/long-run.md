@@ -26,4 +26,5 @@ A new leader is ready after about 1 s, and takes a slot that is at least 600 ms 
 worst case is 1.1 + 0.6 + 2 = 3.7 s. In the first 144 faults, 143 took at most 3.9 s. One took 5.6 s:
 all four controllers finished the write of the new table 1.4 s late, within 20 ms of each other,
 which only their shared disk explains, and the leadership changed once more. The long-run benchmark
-and builds were using that disk. The limit of 5 s has no room for a second fault of that size.
+and builds were using that disk. A second 144 faults had one of 7.4 s, with `disk_failure` raised on
+every controller, again beside the long-run benchmark. The limit of 5 s has no room for a second fault of that size.

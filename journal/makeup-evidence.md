@@ -101,3 +101,18 @@ Arming a restoration beforehand let the controllers accept one 1 s after an even
 waited at least 2 s for a covering version. An accepted restoration ends the make-up, but the feeders
 close up to 3.4 s later. Five seeds with jammed breakers left the shed short. The likely
 reason is that lost telemetry delayed the evidence beyond 1 s; they pass with the change. A restoration now waits up to 3 s for unresolved targets.
+
+## Load steps
+
+Once the simulator stepped the load, two seeds replaced targets that had opened. A baseline's points
+are up to 1.5 s old, so the ties were from after the step and the feeders from before it, and the
+median drift then explained the shed away. Any step since 1.5 s before the baseline now adds to the
+uncertainty in full.
+
+The first unit test for this passed without the fix. Searching for a substation where it failed showed
+a second fault, which the fix did not cure: the suspects' load was still the baseline's, so after a
+fall of 8% a complete shed looked like 92% of one. It is now scaled by the drift.
+
+One more seed shed twice its entry. Controllers came back from an outage without the latest episode,
+repeated the close orders of a table that was 14 s old, then learned of the events, and made up for
+the feeders that they had closed themselves. Close orders now end 2 s after their table's activation.

@@ -20,7 +20,7 @@ of each switch.
 | `pthread_cond_broadcast`, which in glibc 2.36 waits until earlier waiters have run. | 2 waits in 33 s | A futex. Shared mutexes inherit priority, which no measurement required. |
 | The power flow of an episode's entry. | 3.5 ms | Another thread. |
 | Encoding and decoding a snapshot. | 12 and 17 ms for 4.9 MB; a full history is 27 MB | Other threads. Postponing it could not help an event that had not been heard yet. |
-| Copying a snapshot three times to send it. | 36 to 77 ms, with preemption | One copy. |
+| Copying a snapshot three times to send it. | 36 to 77 ms, with preemption | One copy: 20 to 28 ms of CPU time, and once 170 ms. Sending it in parts would remove it. |
 | Looking up an uncommitted event, once for each confirmed trip, searched the whole history. | Found by reading; no short run has a long history. | The highest stored count of each contingency answers it. |
 
 The two confined main threads waited 5 times in 33 s before, 4 times with the futex alone, and
@@ -93,3 +93,7 @@ The changes were measured only together: a pending target holds its own status, 
 confirmation is dropped at once, an event past its deadline is visited every 25 ms, and trips are
 merged into the history where they had been inserted one by one. The benchmark forces a tick every
 2 ms; a real main thread that is behind ticks less often.
+
+A cascade of ten events on the growth grid, with 11,000 targets on one host, still has late reports:
+196 ms at worst after these changes, against 245 and 299 ms before the last two. The emulator was
+0.1 to 2.6 s late in those runs, so they do not show what the controller alone would do.

@@ -40,6 +40,11 @@ The old code had no correct table before those later times either. To keep that 
 now accepted while the episode is open, so that the first covering table can carry it. One real loss:
 if every controller dies in those seconds, the feeders stay open.
 
+At rated size, in one run, 997 feeders closed within 1 ms of each other under held orders, and within
+80 ms when the table was the first to cover the episode. The same contingency, 0.25 s after the first
+of those recloses, shed 2,652.6 MW for an entry of 2,653.6 MW. `table_outdated` also came on for 0.5 s,
+1.5 s after the second; I presume from the estimated loads, and did not confirm it.
+
 Mistakes on the way, all found by the deterministic simulator:
 
 - With the first covering table, substations closed 0.3 ms inside the episode, and one with a fast

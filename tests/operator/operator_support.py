@@ -107,14 +107,16 @@ class OperatorCluster(LiveCluster):
         wait_until(is_current)
 
     def trip_largest(self):
-        """Returns the event's report, once every target's confirmation is committed."""
+        """Returns the event's report, once every target's confirmation is committed and the test
+        bed has recorded its operation."""
         event_id = json.loads(self.run_step("trip", "select=largest"))["event_ids"][0]
 
         def find_report():
             event = self.send_request("GET", f"/events/{event_id}").json
             targets = event.get("targets")
             is_complete = targets and all(t["command_delay_ms"] is not None for t in targets)
-            return event if is_complete else None
+            is_recorded = len(self.list_operations(event_id=event_id)) >= len(targets or [])
+            return event if is_complete and is_recorded else None
 
         return wait_until(find_report, 30)
 

@@ -54,17 +54,26 @@ void FieldProcess::record_fragment(const TableFragment& fragment) {
   }
 }
 
+void FieldProcess::record_order(const BreakerOrder& order, NodeId sender) {
+  // A substation that has missed the event takes its record from the order.
+  trace_.received_copies[order.event->id].push_back({world_.get_time(), *order.event, sender});
+  if (!order.is_exclusion) {
+    return;
+  }
+  for (const FeederId feeder : order.feeders) {
+    world_.log("{} hears that feeder {} is excluded", to_string(id_), feeder);
+    trace_.exclusions.push_back({world_.get_time(), feeder, order.event->id});
+  }
+}
+
 void FieldProcess::handle_message(const ReceivedMessage& message, std::size_t /*plane*/) {
   if (const auto* const fragment = std::get_if<TableFragment>(&message.message)) {
     record_fragment(*fragment);
   }
   if (const auto* const order = std::get_if<BreakerOrder>(&message.message);
-      order != nullptr && order->is_exclusion && get_program_time() <= order->expires_at &&
+      order != nullptr && order->event && get_program_time() <= order->expires_at &&
       get_program_time() >= order->issued_at - 100ms) {
-    for (const FeederId feeder : order->feeders) {
-      world_.log("{} hears that feeder {} is excluded", to_string(id_), feeder);
-      trace_.exclusions.push_back({world_.get_time(), feeder, order->event->id});
-    }
+    record_order(*order, message.sender);
   }
   const auto* const notice = std::get_if<EventNotice>(&message.message);
   if (notice != nullptr &&

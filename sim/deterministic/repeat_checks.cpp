@@ -7,13 +7,13 @@
 namespace ras::sim::deterministic {
 namespace {
 
-bool is_covered_by_then(const Trace& trace, const EventId& event, TimePoint time) {
+bool is_covered_by_then(const Trace& trace, const EventId& event, TimePoint time,
+                        Duration clock_error) {
   return std::ranges::any_of(trace.tables, [&](const auto& entry) {
     const TableHeader& header = entry.second.header;
     const auto count = header.covered_counts.find(event.contingency);
     return 2U * std::popcount(entry.second.holder_mask) > trace.numbering.controller_count &&
-           entry.second.computed_at <= time &&
-           header.activation_time <= time + limits::clock_tolerance &&
+           entry.second.computed_at <= time && header.activation_time <= time + clock_error &&
            count != header.covered_counts.end() && count->second >= event.operation_count;
   });
 }
@@ -32,6 +32,10 @@ void check_single_operation(const Analysis& analysis, Findings& findings) {
     FeederHistory& history = histories[command.feeder];
     const NodeTrace& node = analysis.trace.get_feeder_node(command.feeder);
     if (command.action == BreakerAction::close && trace.has_operated) {
+      // Round trips do not show a start-up error below the longest delay, so a node can keep one.
+      const Duration clock_error = node.clock_quality.get_value(trace.time) == ClockQuality::exact
+                                       ? limits::clock_tolerance
+                                       : limits::max_delay;
       for (const auto& opening : history.open_events) {
         // If no controller has heard of the event, only the substation's memory refuses the close.
         if (!findings.assume("P4 closed episode",
@@ -39,7 +43,8 @@ void check_single_operation(const Analysis& analysis, Findings& findings) {
           continue;
         }
         findings.check(
-            "P4 closed episode", is_covered_by_then(analysis.trace, opening.first, trace.time),
+            "P4 closed episode",
+            is_covered_by_then(analysis.trace, opening.first, trace.time, clock_error),
             [&] { return describe_command(trace) + " precedes a table that covers its event"; });
       }
       history.closed_events.merge(history.open_events);

@@ -10,10 +10,10 @@ struct SubstationJournal {
   /// Events at or below these counts are closed. They are durable before any reclose.
   OperationCounts covered_counts;
   std::vector<ConfirmationQueue::Item> unacknowledged;
-  /// Durable before the reclose that it is for.
-  Restoration restoration;
+  /// The latest ones, oldest first. They too are durable before any reclose.
+  std::vector<Restoration> restorations;
 
-  RAS_FIELDS(covered_counts, unacknowledged, restoration)
+  RAS_FIELDS(covered_counts, unacknowledged, restorations)
 };
 
 Bytes encode_journal(const SubstationJournal& journal);

@@ -1,6 +1,7 @@
 #include "substation/substation.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "common/errors.hpp"
@@ -37,8 +38,9 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
   if (const auto journal = decode_journal(stored.journal)) {
     durable_journal_ = *journal;
     covered_counts_ = reclosed_counts_ = journal->covered_counts;
-    ordered_restoration_ = journal->restoration;
-    known_restorations_.emplace(journal->restoration, TimePoint{});
+    for (const Restoration& restoration : journal->restorations) {
+      known_restorations_.emplace(restoration, TimePoint{});
+    }
     for (const ConfirmationQueue::Item& item : journal->unacknowledged) {
       if (item.trip) {
         confirmations_.add_trip(*item.trip, item.event, clocks.wall);
@@ -69,7 +71,9 @@ void SubstationNode::process_table(const TableImage& image,
     local_default_file_ = encode_table_image(image);
     default_state_.mark_changed(now);
   }
-  known_restorations_.try_emplace(get_restoration(image.id, image.header), now);
+  if (const Restoration latest = get_restoration(image.id, image.header); latest != Restoration{}) {
+    known_restorations_.try_emplace(latest, now);
+  }
   if (known_restorations_.size() > max_restoration_count) {
     known_restorations_.erase(known_restorations_.begin());
   }
@@ -133,9 +137,14 @@ void SubstationNode::process_timer(TimePoint now) {
   write_files(now);
 }
 
+std::vector<Restoration> SubstationNode::list_restorations() const {
+  const auto restorations = std::views::keys(known_restorations_);
+  return {restorations.begin(), restorations.end()};
+}
+
 void SubstationNode::write_files(TimePoint now) {
   if (journal_state_.start_write(now)) {
-    journal_being_written_ = {covered_counts_, confirmations_.get_items(), ordered_restoration_};
+    journal_being_written_ = {covered_counts_, confirmations_.get_items(), list_restorations()};
     actions_.writes.push_back({StoredFile::journal, encode_journal(journal_being_written_)});
   }
   if (default_state_.start_write(now)) {

@@ -62,6 +62,7 @@ class SubstationNode final : public FieldNode {
   void restart_role_timers(TimePoint now) override;
 
   bool adopt_default_table(const TableImage& image);
+  std::vector<Restoration> list_restorations() const;
   void write_files(TimePoint now);
 
   // substation_trips.cpp
@@ -102,8 +103,6 @@ class SubstationNode final : public FieldNode {
   /// The events for which a feeder may have been reclosed: the durable counts at the latest close
   /// order or start. Coverage alone does not end a make-up, which can follow the covering table.
   OperationCounts reclosed_counts_;
-  /// The restoration of the latest close order.
-  Restoration ordered_restoration_;
   /// The latest restorations, each with the time since which it is known. They outlast their
   /// tables.
   std::map<Restoration, TimePoint> known_restorations_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/record_correction.hpp"
 #include "protocol/timing.hpp"
 #include "substation/substation.hpp"
 
@@ -61,9 +60,8 @@ void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint no
   const bool is_early = active == nullptr || active->id < order.table;
   const HeldTable* const named = tables_.find(order.table);
   const HeldTable& table = named != nullptr ? *named : *newest;
-  ordered_restoration_ = std::max(ordered_restoration_, get_restoration(table.id, table.header));
   const bool is_durable = durable_journal_.covered_counts == covered_counts_ &&
-                          durable_journal_.restoration == ordered_restoration_;
+                          durable_journal_.restorations == list_restorations();
   if (is_early || !is_durable) {
     pending_close_ = order;
     close_at_ = is_early ? table.header.activation_time + time_error : no_deadline;

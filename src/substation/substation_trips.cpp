@@ -35,8 +35,10 @@ bool SubstationNode::is_live(const EventRecord& event, TimePoint now) const {
   // On a confirmed time, an event from the future is no replay: its detector's time is ahead.
   // Otherwise the allowance covers an estimated time, and the last restoration's coverage refuses
   // the events before it that no table has counted.
-  return clock_.is_confirmed() || (now >= event.detected_at - timing::trip_deadline &&
-                                   event.detected_at >= ordered_restoration_.covered_until);
+  return clock_.is_confirmed() ||
+         (now >= event.detected_at - timing::trip_deadline &&
+          (known_restorations_.empty() ||
+           event.detected_at >= known_restorations_.rbegin()->first.covered_until));
 }
 
 const SubstationNode::LiveEvent* SubstationNode::find_live_event(const EventId& event) const {

@@ -114,6 +114,17 @@ TEST_F(RestoredSubstationTest, LateReportIsCorrectedAfterTheRestorationsTableHas
   EXPECT_THAT(take_commands(), ElementsAre("7 default 0 1-1"));
 }
 
+TEST_F(RestoredSubstationTest, LaterRestorationDoesNotReplaceTheCurrentOneInTheJournal) {
+  TableImage image = make_image(8, make_table(8), {{0, 1}});
+  image.header.recloses_feeders = true;
+  deliver_image(image);
+  deliver(controller, make_close_order(8));
+  finish_writes();
+  restart(disk);
+  deliver_stale_event(5);
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
 TEST_F(RestoredSubstationTest, EventThatTheRestorationsLeaderMissedIsRefusedOnASlowClock) {
   now = 11s;
   restart(disk);

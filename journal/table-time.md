@@ -4,8 +4,18 @@
 
 A table must be ready 1.4 s after its snapshot. In a running cluster it took 2.2 s at the growth size
 (2,400 substations, 1,000 contingencies) and 2.5 s at the stress size (12,000 substations, 300
-contingencies). The aim was well under 0.5 s for both, on 4 to 8 threads. **That was not reached on 4
-threads;** `docs/arming.md` has the present times.
+contingencies). The aim was well under 0.5 s for both, on 4 to 8 threads. **That was not reached.**
+These are alternated runs of the first and the last version, in ms, at a load average of 90 to 160:
+
+| grid | 4 threads, before | after | 8 threads, before | after |
+| --- | --- | --- | --- | --- |
+| rated | 171 to 226 | 206 to 359 | 108 to 109 | 130 to 146 |
+| growth | 1,183 to 1,720 | 1,305 to 1,696 | 638 to 815 | 697 to 731 |
+| stress | 2,591 to 2,879 | 905 to 985 | 1,775 to 1,962 | 549 to 709 |
+| stressed ACTIVSg2000 | 518 to 532 | 1,208 to 1,414 | 449 to 1,382 | 1,079 to 1,509 |
+
+So the stress size is three times as fast. At the growth size, the steps below only paid for the new
+work, and the public cases are slower than they were.
 
 Two corrections of wrong answers came first, and both added work: [the proof for
 triples](triple-proof.md), and [margins](branch-margins.md) with a smaller gap between target and limit.
@@ -33,7 +43,7 @@ last column has the phase or function that the step aimed at, from one profile e
 | dense matrix, with the proof | 3.8 to 4.1 | 10.3 to 13.4 | |
 | one sparse solve for each effect; rows in blocks of 16 | 3.1 to 3.9 | 2.8 to 3.7 | stress: model 3,090 to 165, bounds 3,767 to 866, balance list 219 to 14 |
 | columns of the factors ordered by level | 3.6 to 4.2 | 3.7 to 3.8 | a solve, relative to its flows: 2.1 to 1.7 at growth, no gain at stress |
-| entry sets with an index of their words | 2.9 to 3.8 | 2.5 to 2.9 | growth: 274 to about 70 in set operations |
+| entry sets with an index of their words | 2.9 to 3.8 | 2.5 to 2.9 | growth: 274 in two set functions, to 51 in the largest |
 | a strong pair solved for all thirds at once; pair filter on all threads | 2.8 to 3.5 | 2.9 to 3.5 | growth: transfer bounds 400 to 264 |
 | *the new margins and the cascade limits* | 4.1 to 4.7 | 3.3 to 6.7 | |
 | columns of recurring buses kept | 4.3 to 4.9 | 3.1 to 5.7 | growth: amendments 1,427 to 615 |
@@ -43,11 +53,10 @@ last column has the phase or function that the step aimed at, from one profile e
 | AVX2 in four loops, and arrays aligned to 64 bytes | 2.9 to 3.3 | 3.1 to 3.3 | growth: flows 397 to 162, bounds 314 to 136; stress: block solves 781 to 562 |
 | a triple evaluated from what its third adds | | | stressed ACTIVSg2000, levels 3 and 4: 2,754 to 3,493 before, 2,003 to 3,453 after |
 
-The sparse solves gave the same entries and alarms as the dense matrix on five of seven grids, and
-changed a few by rounding on the others. They also removed the checkpoints of the balance list and their
+The sparse solves changed the size of a table by under 0.1%, through rounding. They also removed the checkpoints of the balance list and their
 bit-plane corrections.
 
-Rows are solved in floats, which is twice as fast. That is accurate only because the forward
+Rows are solved in floats, which halves the vector operations. That is accurate only because the forward
 substitution, where the two ends of a branch cancel, is sparse and stays in double precision.
 
 ## What did not work
@@ -63,7 +72,7 @@ substitution, where the two ends of a branch cancel, is sparse and stays in doub
 
 ## What is left
 
-No phase is above 30% of the time. At the stress size, the margins and the bounds each visit all 330
-million sensitivities, at about 1.5 ns each, and the singles run about ten solves each. At the growth
+On the generated grids, no phase is above 30% of the time. At the stress size, the margins and the bounds each visit all 330
+million sensitivities, at under 2 ns each, and the singles run about ten solves each. At the growth
 size, half of the time goes to finding and amending 17,000 triples that exceed a limit. A wider gap
 between target and limit would remove most of those, at the price of a larger shed for every single.

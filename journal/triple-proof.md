@@ -81,18 +81,20 @@ them took 10 s and 435 KB when it was tried with the old screen.
 
 **Branch flows.** I did not find a useful certificate. A bound that is a sum over members must fit
 into the same 0.4 to 1% for nine others and not two, so it would clear almost no set of ten, also on
-the generated grid, where 999 of 1,000 are secure. That is an estimate; it was not built. Alarming
+the generated grid, where nearly all are secure. That is an estimate; it was not built. Alarming
 every large set would be sound, but would say nothing and would excuse every cascade in the audit. So
 the table has a third statement, `unverified`, which the audit does not accept as an excuse, and any
 one set can be solved beforehand on the table's published state.
 
 | of 1,000 random sets | size 4 | size 6 | size 10 |
 | --- | --- | --- | --- |
-| generated: alarmed; unverified and insecure | 0; 0 | 0; 0 | 0; 1 |
-| ACTIVSg2000 | 17; 1 | 47; 0 | 215; 3 |
-| stressed | 100; 0 | 308; 2 | 769; 3 |
-| case1354pegase | 85; 0 | 317; 0 | 726; 3 |
-| stressed | 95; 0 | 282; 0 | 717; 8 |
+| generated: alarmed; unverified and insecure | 0; 0 | 0; 0 | 0; 0 |
+| ACTIVSg2000 | 14; 0 | 62; 1 | 256; 4 |
+| stressed | 148; 0 | 436; 2 | 845; 0 |
+| case1354pegase | 119; 0 | 331; 1 | 791; 0 |
+| stressed | 122; 0 | 354; 0 | 815; 0 |
+
+With the earlier margins, the same sets of ten had 1, 3, 3, 3 and 8 that were unverified and insecure.
 
 **Frequency.** I had assumed that cascades on the generated grid are secure, because random ones are.
 A run with the ten largest losses showed otherwise. The six largest together reach 48.73 Hz, and the

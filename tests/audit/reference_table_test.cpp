@@ -21,5 +21,19 @@ TEST(ReferenceTableTest, DropsContingenciesThatAreNotArmed) {
   EXPECT_EQ(ReferenceTable(document).compute_entry({0, 1}), FeederSet({0}));
 }
 
+TEST(ReferenceTable, AlarmsFourLossesAboveTheLimitForTheirResponse) {
+  nlohmann::json document = make_example_table();
+  document["details"]["alarmed_cases"] = nlohmann::json::array();
+  document["details"]["cascade_limits"] = {{"loss_kw", {10, 10, 10, 10, 11, 10, 10, 0}},
+                                           {"response_permille", {0, 0, 0, 49, 0, 1, 51, 0}},
+                                           {"max_total_kw", {40, 39}}};
+  const ReferenceTable table(document);
+  EXPECT_FALSE(table.is_alarmed({0, 1, 2, 3, 7}));
+  EXPECT_TRUE(table.is_alarmed({0, 1, 2, 4}));
+  EXPECT_TRUE(table.is_alarmed({0, 1, 3, 5}));
+  EXPECT_TRUE(table.is_alarmed({0, 1, 3, 6}));
+  EXPECT_FALSE(table.is_alarmed({0, 3, 6, 7}));
+}
+
 }  // namespace
 }  // namespace ras::sim

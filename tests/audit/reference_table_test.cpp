@@ -21,9 +21,9 @@ TEST(ReferenceTableTest, DropsContingenciesThatAreNotArmed) {
   EXPECT_EQ(ReferenceTable(document).compute_entry({0, 1}), FeederSet({0}));
 }
 
-TEST(ReferenceTable, AlarmsFourLossesAboveTheLimitForTheirResponse) {
-  nlohmann::json document = make_example_table();
-  document["details"]["alarmed_cases"] = nlohmann::json::array();
+TEST(ReferenceTableTest, AlarmsFourLossesAboveTheLimitForTheirResponse) {
+  json document = make_example_table();
+  document["details"]["alarmed_cases"] = json::array();
   document["details"]["cascade_limits"] = {{"loss_kw", {10, 10, 10, 10, 11, 10, 10, 0}},
                                            {"response_permille", {0, 0, 0, 49, 0, 1, 51, 0}},
                                            {"max_total_kw", {40, 39}}};

@@ -51,7 +51,8 @@ Mistakes on the way, all found by the deterministic simulator:
   clock 63 ms. A margin at the substation cannot fix the second, so those orders wait at the controller.
 - Accepting a request 1 s after the event cancelled make-ups. It now waits for unresolved targets.
 - A feeder that closed while its telemetry was lost dropped out of the next table, in 0.7% of the
-  episodes. It now stays in as load until it is seen.
+  episodes. It now stays in as load until it is seen. The first fix ended with the restoration, so 14
+  of 59,000 runs still lost such feeders, most of them to a later event while their substation was down.
 
 ## A second trip
 

@@ -74,9 +74,9 @@ void Plant::publish_measurements() {
 void Plant::trip_element(ContingencyId contingency) {
   grid_.advance_to(world_.get_time());
   std::vector<double> generator_mw = grid_.get_flows().generator_output_mw;
-  std::vector<double> feeder_mw;
-  for (FeederId feeder = 0; feeder < world_.model.feeders.size(); ++feeder) {
-    feeder_mw.push_back(grid_.get_feeder_load_mw(feeder));
+  std::vector<double> feeder_mw(world_.model.feeders.size());
+  for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
+    feeder_mw[feeder] = grid_.get_feeder_load_mw(feeder);
   }
   const double min_frequency_hz = grid_.predict_min_frequency_hz();
   if (!grid_.trip_element(contingency)) {

@@ -60,6 +60,13 @@ bool has_outdated_alarm(const Trace& trace, TimePoint time) {
   });
 }
 
+bool has_close_between(const Trace& trace, TimePoint from, TimePoint to) {
+  return std::ranges::any_of(trace.commands, [&](const CommandTrace& entry) {
+    return entry.command.action == BreakerAction::close && entry.has_operated &&
+           entry.time >= from && entry.time <= to;
+  });
+}
+
 FeederSet list_open_feeders(const TableDetails& details) {
   FeederSet open_feeders;
   for (FeederId feeder = 0; feeder < details.feeder_kw.size(); ++feeder) {
@@ -88,18 +95,25 @@ void check_armed_reclose(const Analysis& analysis, const Prefix& episode, Findin
   const FeederSet open_feeders = episode.front().detection->state_before.open_feeders;
   const auto has_closed = [&](const FeederSet& earlier) { return (earlier & ~open_feeders).any(); };
   const TableId& pin = episode.get_pin();
-  // A close order can be late, and the telemetry that shows its effect can be lost.
+  if (pin.version == default_version) {
+    return;
+  }
+  const TableTrace& table = trace.tables.at(pin);
+  // The telemetry that shows a close can be lost. Under other faults, a close order of an earlier
+  // table can be late, or a new leader can have missed its effect.
   const bool is_position_unknown =
       analysis.has_fault({FaultKind::loss_storm, FaultKind::partition},
                          pin.snapshot_time - max_value_age, time) ||
-      (has_outdated_alarm(trace, time) && has_any_fault(trace, time - limits::table_life, time));
+      (has_any_fault(trace, time - limits::table_life, time) &&
+       (has_outdated_alarm(trace, time) ||
+        has_close_between(trace, pin.snapshot_time - 2 * telemetry_delay,
+                          table.header.activation_time - reclose_window)));
   if (findings.assume("P8 armed reclose",
-                      pin.version != default_version && !is_position_unknown &&
+                      !is_position_unknown &&
                           !trace.open_feeders.is_ever(time - reclose_window, time, has_closed))) {
-    findings.check(
-        "P8 armed reclose",
-        !has_closed(list_open_feeders(trace.tables.at(episode.get_pin()).content.details)),
-        [&] { return describe_event(*episode.front().detection) + " follows a reclose"; });
+    findings.check("P8 armed reclose", !has_closed(list_open_feeders(table.content.details)), [&] {
+      return describe_event(*episode.front().detection) + " follows a reclose";
+    });
   }
 }
 
@@ -125,13 +139,16 @@ void check_outdated_alarm(const Analysis& analysis, const Prefix& episode, Findi
     return;
   }
   for (std::uint32_t index = 0; index < trace.numbering.controller_count; ++index) {
-    findings.check("P8 outdated table",
-                   trace.get_node({Role::controller, index})
-                       .has_outdated_alarm.get_value(time - limits::clock_tolerance),
-                   [&] {
-                     return fmt::format("controller {} had no alarm at {}", index,
-                                        describe_event(*episode.front().detection));
-                   });
+    const NodeTrace& node = trace.get_node({Role::controller, index});
+    // One that is still recovering has no table to compare.
+    if (findings.assume("P8 outdated table",
+                        holds_table(node, pin, time - 400ms) == Certainty::yes)) {
+      findings.check("P8 outdated table",
+                     node.has_outdated_alarm.get_value(time - limits::clock_tolerance), [&] {
+                       return fmt::format("controller {} had no alarm at {}", index,
+                                          describe_event(*episode.front().detection));
+                     });
+    }
   }
 }
 

@@ -67,7 +67,6 @@ void RecloseEstimator::apply_reclose(std::span<const FeederId> feeders,
   for (PointState& branch : snapshot.branches) {
     branch.is_trusted = false;
   }
-  snapshot.reclosing_feeders.assign(feeders.begin(), feeders.end());
 }
 
 }  // namespace ras

@@ -15,7 +15,7 @@ class RecloseEstimator {
 
   /// Remembers the loads of the feeders that are closed and trusted.
   void record_loads(const GridSnapshot& snapshot);
-  /// Closes the feeders, which are in ascending order, and shares their load among the generators.
+  /// Closes the feeders, and shares their load among the generators.
   /// They count as trusted, so that a table arms them in their usual order.
   void apply_reclose(std::span<const FeederId> feeders, GridSnapshot& snapshot) const;
 

@@ -8,6 +8,8 @@
 namespace ras {
 namespace {
 
+/// Every feeder reports each second.
+constexpr Duration max_sample_delay = 1200ms;
 constexpr std::size_t reviewed_episode_count = 16;
 /// An episode stands until all but this share of its entry is restored. A standing one is shed
 /// again in full, which is too much for a few feeders; the default's margin covers those.
@@ -61,6 +63,28 @@ std::vector<FeederId> RestorationPlanner::list_reclosing_feeders(const TablePoin
              : std::vector<FeederId>{};
 }
 
+std::vector<FeederId> RestorationPlanner::list_unseen_recloses(TimePoint now) const {
+  std::vector<FeederId> feeders;
+  const TablePointer table = context_.get_history().find_active_table(now);
+  if (!table) {
+    return feeders;
+  }
+  const auto details = details_cache_.get_details(*table);
+  for (FeederId feeder = 0; feeder < details->feeder_kw.size(); ++feeder) {
+    const PointRecord& point = context_.get_feeder_point(feeder);
+    // A load in spite of an earlier open position means that this table had presumed it too.
+    const bool is_presumed_closed =
+        !point.is_closed && details->feeder_kw[feeder] != 0 &&
+        (point.received_at < table->image.id.snapshot_time ||
+         std::ranges::binary_search(details->reclosing_feeders, feeder));
+    if (is_presumed_closed &&
+        (context_.is_silent(point.substation, now) || point.position_at < now - max_sample_delay)) {
+      feeders.push_back(feeder);
+    }
+  }
+  return feeders;
+}
+
 GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
   GridSnapshot snapshot = context_.telemetry.take_snapshot(now);
   estimator_.record_loads(snapshot);
@@ -77,7 +101,13 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
       feeders.push_back(feeder);
     }
   }
+  const std::vector<FeederId> unseen = list_unseen_recloses(now);
   estimator_.apply_reclose(feeders, snapshot);
+  estimator_.apply_reclose(unseen, snapshot);
+  snapshot.reclosing_feeders = feeders;
+  for (const FeederId feeder : unseen) {
+    snapshot.feeders[feeder].is_trusted = false;
+  }
   for (const FeederId feeder : feeders) {
     snapshot.feeders[feeder].is_trusted &= !std::ranges::binary_search(overdue, feeder);
   }

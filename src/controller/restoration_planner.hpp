@@ -38,6 +38,9 @@ class RestorationPlanner {
                         const GridSnapshot& snapshot) const;
   /// The feeders that are ordered to close and do not show closed, with the time of that order.
   std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
+  /// The feeders that were due to close and have not been heard since. They stay in every table as
+  /// load until they are, even if an event has ended their restoration.
+  std::vector<FeederId> list_unseen_recloses(TimePoint now) const;
   /// Empty for a null table, or one that a later event has overtaken.
   std::vector<FeederId> list_reclosing_feeders(const TablePointer& table) const;
 

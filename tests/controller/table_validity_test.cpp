@@ -99,8 +99,14 @@ TEST_F(TableValidity, FeederThatMayHaveClosedUnseenStaysInTheTable) {
   execute(0, RestoreFeeders{});
   run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
   silent_substations = {get_substation(targets.front()).index};
+  const FeederId unseen = targets.front();
+  run_for(2s);
+  close_feeders(targets);
+  run_for(4s);
+  EXPECT_GT(get_active_table().details.feeder_kw[unseen], 0);
+  shed_largest();
   run_for(6s);
-  EXPECT_GT(get_active_table().details.feeder_kw[targets.front()], 0);
+  EXPECT_GT(get_active_table().details.feeder_kw[unseen], 0) << "after the restoration has ended";
 }
 
 TEST_F(TableValidity, SilentSubstationIsRestoredOnceItIsHeard) {

@@ -61,8 +61,8 @@ Each cell is the singles' median ratio, the alarmed close sets of 600, and their
   with a budget of 50 triples for each contingency and not 20. That cost a third more CPU time.
 - **Caps.** Three branches of the public cases can drift by 26 to 52% of their rating. With no cap,
   many unrelated contingencies shed for them: the singles of ACTIVSg2000 added up to 73,000 MW, against
-  31,000 before and 42,000 now. The remaining overloads there are the price of the caps, and of 2.5
-  standard deviations.
+  31,000 before and 42,000 now. I attribute the remaining overloads there to the caps and to 2.5
+  standard deviations, but did not separate the two.
 - **Security cost shed on the public cases.** Their ratios are worse than before, and their overloads
   6 to 35 times rarer.
 
@@ -88,3 +88,14 @@ is no drift. Sampling at the snapshots would alias a drift of 6.3% a second to n
   reached 100.3%, so a change within 3.4 s counts 1.25 times.
 - The setting stays a floor of 1.2%. A lower default would save shed on a steady grid, but a
   controller that has just started has measured nothing.
+
+## On running systems
+
+Twenty-four clusters of 120 substations each played three random contingencies: six seeds with every
+controller killed 6.3 s earlier, and six each at 0.5, 2 and 10% a second. The highest loading was
+99.1%. The deterministic simulator checked branch ratings in 20,502 episodes at the default drift, with
+no overload. On 100 generated grids, the largest entry had 979 to 1,025 feeders, and two grids alarmed
+any set (10 and 14).
+
+On fresh seeds the pooled p95 against the drift program was 1.22 to 1.26, where 400 close sets had
+suggested 1.19 to 1.21. The smaller sample gave the singles too much weight.

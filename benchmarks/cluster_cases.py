@@ -169,6 +169,7 @@ def read_figures(run_directory: Path) -> dict[str, Any]:
         "event_count": summary["event_latency_ms"]["count"],
         "violations": {name: count for name, count in violated.items() if count},
         "telemetry_received_per_s": round(summary["telemetry_received_per_s"]),
+        "repeat_lateness_p99_us": emulator["protection"].get("repeat_lateness_p99_us"),
         "emulator_lateness_us": {
             quantile: emulator["protection"][f"lateness_{quantile}_us"]
             for quantile in ("p50", "p99")

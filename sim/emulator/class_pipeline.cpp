@@ -143,6 +143,7 @@ void ClassPipeline::replay_packets(Duration age) {
 
 ClassStatistics ClassPipeline::get_statistics() const {
   std::vector<const Counters*> counters;
+  std::vector<const Counters*> repeat_counters;
   std::uint64_t overflow_count = trunk_ ? trunk_->get_drop_count() : 0;
   for (const Ingress& ingress : ingresses_) {
     counters.push_back(&ingress.counters);
@@ -150,10 +151,15 @@ ClassStatistics ClassPipeline::get_statistics() const {
   }
   for (const Shard& shard : shards_) {
     std::ranges::copy(shard.get_counters(), std::back_inserter(counters));
+    repeat_counters.push_back(&shard.get_repeat_counters());
     overflow_count += shard.get_inbox_drop_count();
   }
   ClassStatistics statistics = sum_counters(counters);
-  statistics.overload_drop_count += overflow_count;
+  const ClassStatistics repeats = sum_counters(repeat_counters);
+  statistics.delivered_count += repeats.delivered_count;
+  statistics.overload_drop_count += overflow_count + repeats.overload_drop_count;
+  statistics.repeat_lateness_p99 = repeats.lateness_p99;
+  statistics.repeat_lateness_max = repeats.lateness_max;
   return statistics;
 }
 

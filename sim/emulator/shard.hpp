@@ -16,7 +16,7 @@ namespace ras::sim {
 ///
 /// Every protection datagram is sent when it is due, if the host has the time. If it has not, a
 /// datagram that tells its node nothing should be the one that is late, so repeats have a thread of
-/// their own at the lowest priority. Their lateness is counted like any other.
+/// their own at the lowest priority. Their lateness is reported separately.
 class Shard {
  public:
   Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t index);
@@ -25,9 +25,10 @@ class Shard {
   /// Queues those of the packets that are for this shard's nodes. Any thread may call it.
   void submit(std::span<const std::shared_ptr<const Packet>> packets);
 
-  std::array<const Counters*, 3> get_counters() const {
-    return {&counters_, &first_copy_counters_, &repeat_counters_};
+  std::array<const Counters*, 2> get_counters() const {
+    return {&counters_, &first_copy_counters_};
   }
+  const Counters& get_repeat_counters() const { return repeat_counters_; }
   std::uint64_t get_inbox_drop_count() const { return inbox_drop_count_; }
 
  private:

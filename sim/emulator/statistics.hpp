@@ -26,9 +26,14 @@ struct ClassStatistics {
   Duration lateness_p50{};
   Duration lateness_p99{};
   Duration lateness_max{};
+  /// The same for the protection class's repeats, which the figures above leave out. A late repeat
+  /// delays no trip, so it must not excuse a late one.
+  Duration repeat_lateness_p99{};
+  Duration repeat_lateness_max{};
 
   RAS_FIELDS(received_count, delivered_count, lost_count, partitioned_count, link_queue_drop_count,
-             unroutable_count, overload_drop_count, lateness_p50, lateness_p99, lateness_max)
+             unroutable_count, overload_drop_count, lateness_p50, lateness_p99, lateness_max,
+             repeat_lateness_p99, repeat_lateness_max)
 };
 
 /// Indexed by TrafficClass.

@@ -38,7 +38,9 @@ json describe_traffic(const ClassStatistics& traffic) {
           {"overload_drops", traffic.overload_drop_count},
           {"lateness_p50_us", traffic.lateness_p50.count()},
           {"lateness_p99_us", traffic.lateness_p99.count()},
-          {"lateness_max_us", traffic.lateness_max.count()}};
+          {"lateness_max_us", traffic.lateness_max.count()},
+          {"repeat_lateness_p99_us", traffic.repeat_lateness_p99.count()},
+          {"repeat_lateness_max_us", traffic.repeat_lateness_max.count()}};
 }
 
 }  // namespace

@@ -75,6 +75,7 @@ void UnicastScheduler::add_round(const UnicastRound& round, Planes planes, ByteV
   const auto shared_datagram = std::make_shared<const Bytes>(datagram.begin(), datagram.end());
   const auto field_nodes = classify_field_nodes(config_, round);
   std::vector<NodeId> controllers;
+  controllers.reserve(config_.layout.controller_count);
   for (std::uint32_t index = 0; index < config_.layout.controller_count; ++index) {
     controllers.push_back({Role::controller, index});
   }

@@ -72,6 +72,14 @@ CASES = {
         network=WORST_NETWORK, steps=SIMULTANEOUS, is_realtime=False
     ),
     "held": Case(steps=[make_trip("largest", [0], {"align": "table_switch", "offset_ms": 1})]),
+    # The two events pin different tables.
+    "80ms_across_switch": Case(
+        network=WORST_NETWORK,
+        steps=[
+            {"action": "set_settings", "zone_priorities": "shuffle", "at_s": 0},
+            make_trip("largest", [0, 2], {"align": "table_switch", "offset_ms": -1}),
+        ],
+    ),
     "no_wan": Case(
         network={"delay_ms": [0, 0], "jitter_ms": 0, "loss_percent": 0}
         | {"substation_link_mbit_s": 10_000}

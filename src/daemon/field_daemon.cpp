@@ -57,6 +57,7 @@ void FieldDaemon::run() {
       deadline_ = get_deadline();
     }
     loop_.run_once(*deadline_);
+    handle_overdue_notices();
   }
   log_counters();
 }
@@ -88,14 +89,36 @@ bool FieldDaemon::screen_notice(ByteView datagram) {
     return true;
   }
   deadline_.reset();
-  return deferred_notices_.try_add(node_, *notice, monotonic, datagram.begin(), datagram.end());
+  if (deferred_notices_.try_add(node_, *notice, monotonic, datagram.begin(), datagram.end())) {
+    return true;
+  }
+  const EventRecord& event = notice->event;
+  if (event.hold > 0us && node_.get_time(monotonic) >= event.detected_at + event.hold) {
+    overdue_notices_.emplace(event.detected_at, Bytes(datagram.begin(), datagram.end()));
+    return true;
+  }
+  return false;
+}
+
+void FieldDaemon::handle_overdue_notices() {
+  if (overdue_notices_.empty()) {
+    return;
+  }
+  handle_deferred_notices();
+  for (const auto& [detected_at, datagram] : std::exchange(overdue_notices_, {})) {
+    open_unless_redundant(datagram);
+  }
 }
 
 void FieldDaemon::handle_deferred_notices() {
   for (const Bytes& datagram : deferred_notices_.take_inputs()) {
-    if (!node_.is_redundant(peek_event_notice(datagram).value(), read_monotonic_clock())) {
-      open_datagram(datagram);
-    }
+    open_unless_redundant(datagram);
+  }
+}
+
+void FieldDaemon::open_unless_redundant(ByteView notice) {
+  if (!node_.is_redundant(peek_event_notice(notice).value(), read_monotonic_clock())) {
+    open_datagram(notice);
   }
 }
 

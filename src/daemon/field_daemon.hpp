@@ -32,6 +32,8 @@ class FieldDaemon {
   /// Returns whether the notice is dropped or deferred, with no signature check.
   bool screen_notice(ByteView datagram);
   void handle_deferred_notices();
+  void handle_overdue_notices();
+  void open_unless_redundant(ByteView notice);
   void open_datagram(ByteView datagram);
   void handle_station_messages(std::span<const StationMessage> messages);
   void handle_signal(int signal);
@@ -59,6 +61,9 @@ class FieldDaemon {
   StationLan station_lan_;
   RecentDatagrams recent_notices_;
   DeferredNotices<Bytes> deferred_notices_;
+  /// Notices that were read after their hold had ended, by detection time. The earlier event that a
+  /// hold waits for may be in the same batch or in the other plane's, so they are handled last.
+  std::multimap<TimePoint, Bytes> overdue_notices_;
   Bytes datagram_;
   /// The last result of get_deadline, or nullopt if it may have changed.
   std::optional<Duration> deadline_;

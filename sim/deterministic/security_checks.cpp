@@ -88,6 +88,26 @@ std::set<ContingencyId> list_lost_elements(const GridModel& model, const TableDe
   return lost;
 }
 
+/// The targets of earlier episodes at substations that have been down from then until the snapshot.
+/// Nothing has reclosed them, and a table cannot know whether they opened.
+FeederSet list_unreachable_targets(const Analysis& analysis, TimePoint snapshot_time) {
+  FeederSet feeders;
+  for (const Prefix& earlier : analysis.get_episodes()) {
+    const TimePoint ended_at = earlier.get_last_time() + limits::event_life;
+    const auto is_down = [&](const NodeTrace& node) {
+      return node.role == Role::substation &&
+             !node.is_active.is_ever(ended_at, snapshot_time, std::identity());
+    };
+    if (ended_at > snapshot_time || std::ranges::none_of(analysis.trace.nodes, is_down)) {
+      continue;
+    }
+    for (const FeederId feeder : list_feeders(analysis.compute_targets(earlier))) {
+      feeders[feeder] = feeders[feeder] || is_down(analysis.trace.get_feeder_node(feeder));
+    }
+  }
+  return feeders;
+}
+
 /// A reclose is the scheme's own doing, so no event may meet a table that does not have it.
 void check_armed_reclose(const Analysis& analysis, const Prefix& episode, Findings& findings) {
   const Trace& trace = analysis.trace;
@@ -111,7 +131,11 @@ void check_armed_reclose(const Analysis& analysis, const Prefix& episode, Findin
   if (findings.assume("P8 armed reclose",
                       !is_position_unknown &&
                           !trace.open_feeders.is_ever(time - reclose_window, time, has_closed))) {
-    findings.check("P8 armed reclose", !has_closed(list_open_feeders(table.content.details)), [&] {
+    const FeederSet assumed_open = list_open_feeders(table.content.details);
+    const bool is_armed =
+        !has_closed(assumed_open) ||
+        !has_closed(assumed_open & ~list_unreachable_targets(analysis, pin.snapshot_time));
+    findings.check("P8 armed reclose", is_armed, [&] {
       return describe_event(*episode.front().detection) + " follows a reclose";
     });
   }
@@ -163,8 +187,12 @@ bool is_shed_as_planned(const Analysis& analysis, const Prefix& episode, const T
       return false;
     }
   }
+  // An element that returns and trips again, with no detector to report it, leaves the same state.
+  const auto trip_count = std::ranges::count_if(analysis.trace.detections, [&](const auto& trip) {
+    return trip.time >= episode.get_first_time() && trip.time <= episode.get_last_time();
+  });
   const GridState& after = episode.back().detection->state_after;
-  return after.open_feeders == expected.open_feeders &&
+  return trip_count == std::ssize(episode) && after.open_feeders == expected.open_feeders &&
          after.lost_elements == expected.lost_elements &&
          episode.list_contingencies().size() == episode.size();
 }

@@ -242,6 +242,8 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
         distrust_if_older(PointKind::branch_to, to_ends);
       } else {
         distrust_if_older(PointKind::generator, snapshot.generators);
+        // The unit's own substation may be silent.
+        snapshot.has_recent_loss |= now < relay.closed_at + max_nadir_delay;
       }
     }
   }

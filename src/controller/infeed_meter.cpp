@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ranges>
 #include <set>
+#include <utility>
 
 namespace ras {
 namespace {
@@ -87,14 +88,17 @@ struct InfeedMeter::Area {
   double unmeasured_load_mw = 0;
   double unmeasured_pickup_mw = 0;
 
+  double get_error_mw(double relative_load_error) const {
+    return unmeasured_load_mw * relative_load_error + unmeasured_pickup_mw * pickup_error;
+  }
+
   FailedTargets select_connected(std::vector<FeederId> suspects, const auto& get_load_mw,
                                  double relative_load_error, bool accepts_partial_shed) const {
     double expected_mw = 0;
     for (const FeederId feeder : suspects) {
       expected_mw += get_load_mw(feeder);
     }
-    const double error_mw =
-        unmeasured_load_mw * relative_load_error + unmeasured_pickup_mw * pickup_error;
+    const double error_mw = get_error_mw(relative_load_error);
     // A load that seems to have risen by much means that the balance is not to be trusted.
     const bool is_conclusive =
         has_measured_tie && expected_mw >= 3 * error_mw && unexplained_shed_mw >= -expected_mw / 2;
@@ -239,7 +243,7 @@ bool InfeedMeter::has_reclose_since(TimePoint time) const {
 
 FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> suspects,
                                                   std::span<const EventPointer> episode,
-                                                  TimePoint settled_at, TimePoint now) const {
+                                                  TimePoint settled_at, TimePoint now) {
   const GridModel& model = context_.model;
   auto newest_first = baselines_ | std::views::reverse;
   const auto baseline = std::ranges::find_if(newest_first, [&](const Readings& readings) {
@@ -279,11 +283,21 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
       load_error + load_error_per_s * elapsed_s +
       estimate_load_step(earlier == newest_first.end() ? baselines_.front() : *earlier,
                          comparison.after);
+  if (std::exchange(proven_since_, settled_at) != settled_at) {
+    proven_shed_mw_.clear();
+  }
   FailedTargets connected;
   for (std::vector<FeederId> remaining(suspects.begin(), suspects.end()); !remaining.empty();) {
-    const Area area = measure_area(model.get_feeder_substation(remaining.front()), comparison);
+    Area area = measure_area(model.get_feeder_substation(remaining.front()), comparison);
     const std::vector<FeederId> members = intersect_feeders(remaining, area.feeders);
     remaining = subtract_feeders(std::span(remaining).subspan(1), members);
+    // The flows show a step of the load before the feeders' slower samples do.
+    if (area.has_measured_tie && !std::isnan(area.unexplained_shed_mw)) {
+      double& proven_mw = proven_shed_mw_.try_emplace(members, -HUGE_VAL).first->second;
+      proven_mw =
+          std::max(proven_mw, area.unexplained_shed_mw - area.get_error_mw(relative_load_error));
+      area.unexplained_shed_mw = std::max(area.unexplained_shed_mw, proven_mw);
+    }
     connected.add(area.select_connected(members, get_load_mw, relative_load_error,
                                         now >= settled_at + measurement_delay));
   }

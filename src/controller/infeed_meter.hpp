@@ -48,7 +48,7 @@ class InfeedMeter {
   /// that add up to no more than that part. Only measurements from settled_at on are used.
   FailedTargets find_connected_feeders(std::span<const FeederId> suspects,
                                        std::span<const EventPointer> episode, TimePoint settled_at,
-                                       TimePoint now) const;
+                                       TimePoint now);
 
   /// The MW of every point, indexed by PointKind up to branch_to. NaN where there is no value.
   struct Readings {
@@ -86,6 +86,10 @@ class InfeedMeter {
   /// Indexed by SubstationId.
   std::vector<Equipment> equipment_;
   std::deque<Readings> baselines_;
+  /// The load that each area's suspects are proven to have shed, in measurements from
+  /// proven_since_ on. Until the next switching, a fall of it can only be a rise of other load.
+  std::map<std::vector<FeederId>, double> proven_shed_mw_;
+  TimePoint proven_since_{};
   RateLimit sampling_{500ms};
 };
 

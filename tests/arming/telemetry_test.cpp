@@ -145,6 +145,16 @@ TEST_F(Telemetry, RecentLossLeavesNoHeadroomWhateverTheFrequency) {
   EXPECT_GT(compute().details.balance_headroom_mw, 0);
 }
 
+TEST_F(Telemetry, RecentLossAtASilentSubstationLeavesNoHeadroom) {
+  const Fault silent =
+      silence(model.buses[model.generators[model.contingencies[0].element].bus].substation);
+  run_for(6s, silent);
+  ASSERT_FALSE(snapshot.has_recent_loss);
+  simulation.trip_element(0);
+  run_for(500ms, silent);
+  EXPECT_TRUE(snapshot.has_recent_loss);
+}
+
 TEST_F(Telemetry, ValueThatMissesALoadStepIsSubstitutedAtOnce) {
   run_for(1s);
   const float frozen_mw = snapshot.feeders[0].mw;

@@ -81,3 +81,40 @@ partitioned targets, jammed breakers, 37 s of clock error, replays and chatter.
 
 The only exceptions that the audit used were unreachable targets and stopped controllers. Both runs
 have the same seed, and 18 events bound no failure rate; the campaigns do that.
+
+## Second pass: scenarios from the interface alone
+
+The audit's exceptions were [narrowed](audit.md#exceptions-against-the-promises-own-text) first. Then 165
+directed scenarios and 140 seeded mixes ran on 60 substations or fewer, or on ACTIVSg200, each with a
+new seed, and both checkers read every run. The former cover every action: trips 0.05 to 6 s after a
+restoration, a change of settings, a heal or a restart; dead controllers from -30 to +15% load; clocks
+1 s and 37 s off on each role, with and without a restart; 1 to 7 controllers. A mix has three episodes,
+each with one to three random faults from 6 s before it to 1.5 s after. The generators are not kept.
+
+The host's load average was 50 to 560 on 32 cores. `stalls.jsonl` separated its stalls from faults.
+
+| finding | outcome |
+| --- | --- |
+| With no controller, substations that restarted on a clock 37 s off never tripped, and on a slow clock were never flagged degraded. | Fixed: detectors answer time requests. Kept as `degraded/wrong_clocks_without_controllers.toml`. |
+| The default shed 0 MW while an earlier episode's feeders were open: 48.64 Hz. | Fixed: the default counts standing contingencies. |
+| Detectors cut off across a restoration shed 1,120 MW for an entry of 581 MW. | Fixed: substations correct the record. |
+| Neither large public case armed. Their tables had grown to 21 MB of JSON, and the runner waited for the latest one, which it never caught up with. | Fixed in the runner. No test runs those cases, so only this check saw it. |
+| A client that reconnected to a controller restarted 0.23 s before an event got none of its reports. | Fixed: the stream replays recent events. |
+| Mixed versions at 4 substations, at rated size with every path at 80 ms and events 0.7 ms before and 1.5 ms after a switch. The emulator was up to 16 ms late. | The order of reading is inferred, not observed. A substation now reads both planes before it acts on a notice whose hold has ended. |
+| All controllers restart on a clock 37 s fast, and an event comes while the field is following them: missed trips, 48.6 to 48.7 Hz, in two runs of three. | **Open.** |
+| The same element trips twice with its feeders still open, on the default: 48.63 Hz. | **Open.** |
+| A load step of 8% or more, 1 s before the event, moves the shed by as much. | **Open**; the table cannot be replaced that fast. |
+| A short run with a saturated 0.5 Mbit/s link exits with status 3, because 12% of its telemetry is still in the link's queue at the end. | **Open**, in the test bed. |
+
+The mixes had no violation outside stalls of 1 to 3.6 s, which failed five of them with status 3.
+The faults came from the directed cases, which pair a fault with the loss of the mechanism that
+corrects it: a wrong clock with no controller, or the default after an earlier shed.
+
+Wrong guesses:
+
+- I expected a cascade of ten events 1 s apart to need no default trip. No table can cover all of its
+  events until they stop, so it outlives its version, as designed.
+- A make-up that came 3.3 s late looked like a fault of the controller. All five had raised
+  `disk_failure`: the host's disk had stalled, which the probe does not see.
+- I suspected the deferred signature check for the mixed versions. It refuses to defer a notice whose
+  pin differs from a known event's.

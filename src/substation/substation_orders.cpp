@@ -7,6 +7,12 @@
 #include "substation/substation.hpp"
 
 namespace ras {
+namespace {
+
+/// Longer than the lives of a close order and of an event together.
+constexpr Duration min_reclose_uptime = 2s;
+
+}  // namespace
 
 void SubstationNode::execute_trip_order(const BreakerOrder& order, TimePoint now) {
   if (order.event && !order.is_exclusion && is_covered(reclosed_counts_, order.event->id)) {
@@ -43,8 +49,9 @@ void SubstationNode::retry_close_order(TimePoint now) {
 }
 
 void SubstationNode::execute_close_order(const BreakerOrder& order, TimePoint now) {
-  // On a slow clock, a replayed order could undo a later trip that the restart has erased.
-  if (!clock_.is_confirmed()) {
+  // An old order could undo a later trip that a restart has erased: on a slow clock, or before it
+  // has expired.
+  if (!clock_.is_confirmed() || now < get_start_time() + min_reclose_uptime) {
     return;
   }
   const HeldTable* const newest = tables_.find_newest();

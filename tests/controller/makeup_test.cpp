@@ -147,6 +147,21 @@ TEST_F(Makeup, FlowsFromBothSidesOfAnElementsReturnAreNotCompared) {
   EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
 }
 
+TEST_F(Makeup, LaterRiseOfAnAreasLoadDoesNotUndoAMeasuredShed) {
+  const FeederId target = targets.at(10);
+  silent_substations = {get_substation(target).index};
+  for (const FeederId feeder : targets) {
+    grid.set_feeder_closed(feeder, false);
+  }
+  run_for(1200ms);
+  // To the ties, this is a step of the load that no feeder's sample shows yet.
+  for (const FeederId feeder : targets) {
+    grid.set_feeder_closed(feeder, get_substation(feeder) == get_substation(target));
+  }
+  run_for(1s);
+  EXPECT_THAT(get_summary().excluded_feeders, IsEmpty());
+}
+
 TEST_F(ControllerCluster, BaselineFromBothSidesOfALoadStepCausesNoMakeup) {
   run_until_armed();
   const ContingencyId contingency = find_large_contingency();

@@ -132,10 +132,20 @@ TEST_F(RestoredSubstationTest, EventThatTheRestorationsLeaderMissedIsRefusedOnAS
   EXPECT_THAT(take_commands(), IsEmpty());
 }
 
+TEST_F(TrippedSubstationTest, RestartDoesNotLetAnEarlierCloseOrderUndoATrip) {
+  const BreakerOrder order = make_close_order(5);
+  restart();
+  deliver(controller, TimeReply{now, TimePoint(now)});
+  deliver_image(make_image(5, make_table(5)));
+  deliver(controller, order);
+  finish_writes();
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
 TEST_F(TrippedSubstationTest, RecloseNeedsAConfirmedTime) {
   restart();
   push_table(6, {{0, 1}});
-  advance_to(12s);
+  advance_to(13s);
   deliver(controller, make_close_order(6));
   finish_writes();
   EXPECT_THAT(take_commands(), IsEmpty());

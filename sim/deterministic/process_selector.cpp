@@ -49,7 +49,7 @@ Process& select_process(World& world, Role role) {
 std::vector<Process*> select_processes(World& world, FaultScope scope, std::uint32_t site) {
   Random& random = world.random;
   std::vector<Process*> detectors{&world.get_process({Role::detector, 2 * site}),
-                                        &world.get_process({Role::detector, 2 * site + 1})};
+                                  &world.get_process({Role::detector, 2 * site + 1})};
   switch (scope) {
     case FaultScope::any:
       break;

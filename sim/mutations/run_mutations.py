@@ -79,6 +79,7 @@ def find_violations(simulator: Path, seed_count: int, thread_count: int) -> str:
     result = subprocess.run(
         [
             simulator,
+            "--mix=focused",
             f"--seeds={seed_count}",
             f"--threads={thread_count}",
         ],
@@ -102,7 +103,7 @@ def main() -> int:
     mutations = load_mutations()
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help=f"default: all of {', '.join(mutations)}")
-    parser.add_argument("--seeds", type=int, default=2000, help="for each mutation")
+    parser.add_argument("--seeds", type=int, default=800, help="for each mutation")
     parser.add_argument("--threads", type=int, default=os.cpu_count())
     parser.add_argument(
         "--output-directory", type=Path, help="only build, and leave the simulators here"

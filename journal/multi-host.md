@@ -99,6 +99,28 @@ known. It passed, with one of 22 pushes late and the leader's table at 1.05 s. A
 glibc to keep freed memory (`mmap_threshold` and `trim_threshold`): 0.97 s, and no late push. That is
 one run each, and every arena would keep its peak, so the setting was not adopted.
 
+### Every run at the stress size since then
+
+| scenario | leader's table, median | late pushes | latest trip, ms | latest report, ms | result |
+| --- | --- | --- | --- | --- | --- |
+| `stress` | 1.05 s | 1 of 22 | 77.6 | 123.2 | Passed. |
+| `stress`, with the glibc setting | 0.97 s | 0 of 22 | 80.6 | 121.4 | Passed. |
+| `stress_held` | 1.08 s | 1 of 22 | 89.6 | 129.2 | Passed. |
+| `stress` | 1.06 s | 3 of 21 | 76.9 | 119.9 | Passed. |
+| `stress_held`, final code | 0.77 s | 0 of 22 | 111.3 | 123.6 | 46 late trips. |
+| `stress`, final code | 2.00 s | 18 of 19 | 97.7 | 218.9 | 26,181 late reports. |
+
+After four passes I reported that the stress size held. The last two runs, on a new set of machines,
+showed that it has no margin. In the first, all the late trips were on one zone host, which was also
+the only one with a trip over 95 ms in the second. In the second, the leader's host computed tables
+2.6 times more slowly than 90 s before, and its emulator ran up to 2.4 s late. That points to
+contention for the physical machines, but neither run recorded steal time, and one run each cannot
+rule out the code that changed in between. I did not repeat them, and measured 8 times rated instead,
+where both scenarios passed with every push over 400 ms early.
+
+Not tried: a longer lead for larger grids, and followers that skip their own computation, which takes
+most of a core at this size.
+
 ## What a detector needs
 
 The aim was that an event's size and a detector's cost do not grow with the grid. Both grow for the

@@ -25,7 +25,7 @@ made a store unreadable. Both losses were syncs that our code omitted.
 | --- | --- | --- |
 | As it was | 57 | 52 |
 | The data directory's creation synced | 0 | 3 |
-| What is loaded is synced first | 0 | 0 |
+| What is loaded is synced first (12,000 runs) | 0 | 0 |
 
 - **The data directory was created, but its parent was not synced.** The whole store could vanish after writes that had
   been reported durable. The shim had treated `mkdir` as durable at once.

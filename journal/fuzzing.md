@@ -40,3 +40,7 @@ and was abandoned for clang. Three things then kept the runner and the shim out 
   sanitizer state. That build starts its children without `CLONE_VM`.
 - **`ras-sim` did not link**, because clang 19 and Debian's fmt disagree on one symbol of `fmt::format_to`. It had one
   caller.
+
+The only report was ThreadSanitizer's, on the guarded static in which the shim cached each `dlsym` result. The guard
+should order those accesses, but was not seen to inside an interceptor. The cache is now an atomic. The symbolizer
+then failed too, because it inherited the instrumented shim, so the shim removes itself from the environment.

@@ -33,7 +33,7 @@ Not tried, with the reason:
 
 - **Fewer cross-plane copies.** With one detector down, 4 copies in the slack in place of 6 would raise
   the chance of a miss at 5% loss from 2e-8 to 6e-6 for each substation, to save work that only a
-  shared host notices. The emulator batches identical copies instead; see [trip-path.md](trip-path.md).
+  shared host notices. The emulator sends repeats at its lowest priority instead; see [trip-path.md](trip-path.md).
 - **The bitmap in one round, on both planes.** At 2 Mbit/s a bitmap holds a link for 3.7 ms. Two of them
   on each plane would delay the next event's first copy by 7 ms. So the second and third rounds each
   carry it on one plane, and the first round never does.

@@ -50,7 +50,9 @@ large differences count. Commit 8df0130 has the kept attempts up to 7, and runs 
   a controller's long cycle. A lower-priority controller moves, if a core is free (11).
 - **That verification was the largest part.** It is a quarter of a burst. Wake-ups are most of the rest.
 
-## What batching identical copies hides
+## What batching identical copies hid
+
+This was removed in commit 6721684; the section after it has what replaced it.
 
 Attempts 8 to 10 make the emulator depart from its delay model, so they need an argument. A copy is held
 only if the node has been sent the same bytes, or is due to be sent them earlier. It changes no state at
@@ -59,13 +61,49 @@ the other nodes on the core, which do not share a processor in the field. A trip
 the model if the earlier copy then waits in, or is dropped by, a link's queue. `repeat_batch_ms = 0` turns
 it off: on an idle host a rated cascade passes either way (1.5 / 2.2 against 1.5 / 3.6).
 
+## Delivering every copy on time
+
+Scenarios promise that no packet exceeds the longest delay, so the batching had to go. Without it the
+80 ms triple took 115 ms. *Idle* is a Zen 3 guest, three seeds, with the variants alternating. Figures are
+the worst overhead in ms unless stated. [signatures.md](signatures.md) has the largest gain.
+
+| | change | measured with | before | after | kept |
+| --- | --- | --- | --- | --- | --- |
+| 14 | `UDP_GRO` on protection sockets, and a private packet for each shard | the shards' processor time in a triple, shared, one run | 282 ms | 202 ms | yes |
+| 15 | A socket filter that drops known copies | attaching one, in a loop | | 25 us alone; 54 us with 16 processes | no |
+| 16 | Nice values for feeders and batched classes | unprivileged triple, idle | 13.8, 13.0, 15.3 | 12.4, 12.9, 14.7 | removed, then 19 |
+| 17 | Repeats on a second thread, of equal weight without real-time priority | the same | 18.5, 21.6, 24.9 | 25.0, 22.7, 49.2 | with 18 |
+| 18 | That thread at nice 19 | the same, with 16 | 16.6, 20.2, 13.6 | 11.3, 12.6, 14.8 | yes |
+| 19 | 16 again, in large clusters only | the same, with 18 | 21.3, 12.9, 14.7 | 11.3, 12.6, 14.8 | yes |
+| 20 | A 1 ms slice for unprivileged nodes, in place of 100 us | unprivileged, three events at once, idle | 24.7, 44.7, 24.8 | 15.0, 25.7, 24.7 | yes |
+| 21 | Wake the shard 80 us early, and spin | p50 with no jitter, idle | 1.09, 0.99, 0.97 | 0.98, 0.98, 0.97 | no |
+| 22 | A second copy straight after the first | p50 of 20 events, idle | 1.70, 1.48, 1.55 | 1.42, 1.28, 1.70 | no |
+| 23 | No second notice beside the bitmap in a long episode | copies for each node and event | about 31, counted | 20, by construction | yes |
+| 24 | Times and pins as differences | bytes for each earlier event | about 47 | at most 22 | yes |
+
+Kept but not measured by themselves: dropping an identical repeat by its hash before decoding, writing the
+relay's and the feeder's records later, and holding repeats while first copies are overdue.
+
+- **The socket filter** looked ideal, and needs no privilege. But each attachment is compiled under a global
+  lock, at about 3.4 us each across the host: 10 ms for one event's 2,800 sockets. A cascade would need about
+  three attachments for each event, since the episode in a notice changes between rounds.
+- **A host that is behind must be late with something.** In one queue, repeats delayed first copies and
+  starved the feeders and reports for the whole of a cascade. Repeats are still due at their modelled times,
+  but have the lowest priority. This is no free gain: their p99 lateness is 2 to 3 ms for most spaced events
+  at rated size, 27 ms over all copies of a long series, 40 to 115 ms in a burst, and a second at growth size.
+- **Making the repeat thread ordinary when it is behind** left repeats 3.4 s late on a shared host. It sleeps
+  instead. It must leave some time, since late trips on saturated cores came almost exactly 50 ms late, which
+  is what the kernel reserves for ordinary threads in each second.
+- **Attempt 22** should gain 0.14 ms, the minimum of two jitters. That needs jitter to be independent between
+  consecutive packets, which holds in the model and hardly in a real queue. It also adds a fifth to the copies.
+- **A late wake-up could mix versions.** A substation that woke after the guard had ended found two events in
+  its sockets, and tripped on the later one's table if it read that first. Such a notice is now handled after
+  both planes' batches. Three seeds of `80ms_across_switch` pass; no unit test covers it.
+
 ## Not built
 
+- **Static linking, huge pages and an allocation-free trip path.** The fault shim needs a dynamic C library,
+  and a huge page is a quarter of a substation's memory limit. `malloc` is 1 to 2% of a burst's profile.
 - **A one-time authenticator in the table.** A hash preimage proves which contingency tripped, but does
   not bind the detection time or the pin, and those decide the version.
-- **Deferring verification where an event selects no feeder.** Only 471 of 1,200 substations act on the
-  three largest events, so I estimate a fifth of the burst. It would put unverified input into the
-  safety logic, to save time that a substation with its own computer does not lose.
 - **Shorter holds.** The 85 ms is the longest path plus a margin; less allows mixed versions.
-- **A faster unicast sender.** A detector makes 2,800 sends for each round on one thread, and on a shared
-  host the nodes on its core wait meanwhile. That is my unverified explanation for the unicast miss.

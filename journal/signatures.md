@@ -2,7 +2,7 @@
 
 ## Problem
 
-With every repeat delivered on time, the three largest events on 80 ms paths took 115 ms. In a profile of
+With every repeat delivered on time, the three largest events on 80 ms paths took 115 ms in one profiled run. In
 that burst, libsodium had 370 ms of 1,050 ms of processor time: 88 us for each of 1,396 nodes and three
 events. Only 471 substations had anything to open.
 

@@ -64,12 +64,12 @@ it off: on an idle host a rated cascade passes either way (1.5 / 2.2 against 1.5
 ## Delivering every copy on time
 
 Scenarios promise that no packet exceeds the longest delay, so the batching had to go. Without it the
-80 ms triple took 115 ms. *Idle* is a Zen 3 guest, three seeds, with the variants alternating. Figures are
+80 ms triple took 115 ms, in one profiled run on a shared host. *Idle* is a Zen 3 guest, three seeds, with the variants alternating. Figures are
 the worst overhead in ms unless stated. [signatures.md](signatures.md) has the largest gain.
 
 | | change | measured with | before | after | kept |
 | --- | --- | --- | --- | --- | --- |
-| 14 | `UDP_GRO` on protection sockets, and a private packet for each shard | the shards' processor time in a triple, shared, one run | 282 ms | 202 ms | yes |
+| 14 | `UDP_GRO` on protection sockets, and a private packet for each shard | the shards' processor time in a triple, shared; one run each, and only the first had real-time priority | 282 ms | 202 ms | yes |
 | 15 | A socket filter that drops known copies | attaching one, in a loop | | 25 us alone; 54 us with 16 processes | no |
 | 16 | Nice values for feeders and batched classes | unprivileged triple, idle | 13.8, 13.0, 15.3 | 12.4, 12.9, 14.7 | removed, then 19 |
 | 17 | Repeats on a second thread, of equal weight without real-time priority | the same | 18.5, 21.6, 24.9 | 25.0, 22.7, 49.2 | with 18 |

@@ -6,6 +6,7 @@
 
 #include "benchmarks/controller/step_timer.hpp"
 #include "common/errors.hpp"
+#include "common/time_units.hpp"
 #include "controller/controller.hpp"
 #include "controller_daemon/controller_files.hpp"
 #include "sim/physics/grid_generator.hpp"
@@ -13,10 +14,6 @@
 
 namespace ras {
 namespace {
-
-double to_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
 
 /// Three controllers on virtual time with no network delay; the last starts with an empty disk.
 class RestartedCluster {

@@ -18,7 +18,6 @@ namespace {
 
 constexpr NodeId controller{Role::controller, 0};
 constexpr NodeId detector{Role::detector, 0};
-constexpr std::size_t max_bitmap_size = 750;
 
 Authenticator make_authenticator(NodeId node) {
   const SecretKey master{1};

@@ -246,9 +246,7 @@ Certainty holds_fresh_table(const NodeTrace& node, TimePoint known_at, TimePoint
 bool can_reject_replay(const Trace& trace, const NodeTrace& node, const EventId& event,
                        TimePoint time) {
   const auto covers_event = [&](const TableId& table) {
-    const OperationCounts& counts = trace.tables.at(table).header.covered_counts;
-    const auto count = counts.find(event.contingency);
-    return count != counts.end() && count->second >= event.operation_count;
+    return trace.tables.at(table).covers_event(event);
   };
   return node.clock_quality.get_value(time) != ClockQuality::wrong ||
          find_receipt(node, time - 1us, covers_event) == Certainty::yes;

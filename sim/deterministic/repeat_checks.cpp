@@ -11,10 +11,9 @@ bool is_covered_by_then(const Trace& trace, const EventId& event, TimePoint time
                         Duration clock_error) {
   return std::ranges::any_of(trace.tables, [&](const auto& entry) {
     const TableHeader& header = entry.second.header;
-    const auto count = header.covered_counts.find(event.contingency);
     return 2U * std::popcount(entry.second.holder_mask) > trace.numbering.controller_count &&
            entry.second.computed_at <= time && header.activation_time <= time + clock_error &&
-           count != header.covered_counts.end() && count->second >= event.operation_count;
+           entry.second.covers_event(event);
   });
 }
 

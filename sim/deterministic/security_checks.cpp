@@ -1,6 +1,5 @@
 // P8: why a feeder trips, and whether the shed secures the grid.
 
-#include "protocol/timing.hpp"
 #include "sim/deterministic/checkers.hpp"
 
 namespace ras::sim::deterministic {
@@ -154,7 +153,7 @@ void check_outdated_alarm(const Analysis& analysis, const Prefix& episode, Findi
   // The controllers judge the table that is due, and they must be running and hear the grid.
   const bool is_observable =
       time >= changed_at + alarm_delay &&
-      time < trace.tables.at(pin).header.activation_time + timing::table_period &&
+      time < trace.tables.at(pin).header.activation_time + limits::table_period &&
       !analysis.has_fault({FaultKind::loss_storm, FaultKind::partition, FaultKind::kill,
                            FaultKind::pause, FaultKind::power_loss, FaultKind::lost_disk,
                            FaultKind::wrong_clock_start, FaultKind::replay_at_past_time},

@@ -127,6 +127,10 @@ struct TableTrace {
   /// holder_mask when its first fragment left a controller.
   std::optional<std::uint32_t> holder_mask_at_release;
 
+  bool covers_event(const EventId& event) const {
+    const auto count = header.covered_counts.find(event.contingency);
+    return count != header.covered_counts.end() && count->second >= event.operation_count;
+  }
   /// Whether it was sent out, and feeders are to reclose at its activation.
   bool is_restoration() const {
     return holder_mask_at_release && !content.details.reclosing_feeders.empty();

@@ -182,18 +182,10 @@ double GridSimulation::compute_main_island_surplus_mw() const {
 
 double GridSimulation::compute_participation_share(ContingencyId contingency) const {
   const Contingency& lost = model_->contingencies[contingency];
-  double own = 0;
-  double total = 0;
-  for (std::size_t index = 0; index < setpoint_mw_.size(); ++index) {
-    const Generator& generator = model_->generators[index];
-    if (power_flow_.get_topology().generators[index] &&
-        power_flow_.get_island(generator.bus) == 0) {
-      total += generator.participation;
-      own +=
-          lost.kind != ContingencyKind::line && lost.element == index ? generator.participation : 0;
-    }
-  }
-  return own > 0 ? own / total : 0;
+  const bool is_main_island_unit =
+      lost.kind != ContingencyKind::line &&
+      power_flow_.get_island(model_->generators[lost.element].bus) == 0;
+  return is_main_island_unit ? power_flow_.get_slack_share(lost.element) : 0;
 }
 
 const FrequencyResponse& GridSimulation::get_response() const {

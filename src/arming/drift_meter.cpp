@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "common/quantile.hpp"
 #include "common/time_units.hpp"
 #include "protocol/timing.hpp"
 
@@ -26,12 +27,6 @@ constexpr float usual_age_factor = 1.25F;
 constexpr Duration usual_table_age = timing::snapshot_lead + timing::table_period;
 /// A history shorter than a table's life is extrapolated, but not beyond this drift.
 constexpr float max_extrapolated_drift = 0.03F;
-
-float select_quantile(std::vector<float> values, double fraction) {
-  const auto quantile = values.begin() + std::ptrdiff_t(fraction * double(values.size()));
-  std::ranges::nth_element(values, quantile);
-  return *quantile;
-}
 
 bool is_step(std::span<const float> changes, std::size_t index) {
   const float excess = std::abs(changes[index]) - min_step;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "arming/alarm_text.hpp"
+#include "common/quantile.hpp"
 
 namespace ras {
 namespace {
@@ -136,9 +137,7 @@ double compute_median_hz(const GridModel& model, std::span<const PointState> fre
   if (values.empty()) {
     return model.frequency.nominal_hz;
   }
-  const auto median = values.begin() + std::ssize(values) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
+  return select_quantile(std::move(values), 0.5);
 }
 
 template <typename Element>

@@ -17,8 +17,8 @@ std::string serialize_table(const ComputedTable& computed, nlohmann::json member
 ArmingTable convert_table_from_json(const nlohmann::json& document);
 
 /// {"feeders": [ids], "load_mw", "is_alarmed", "assurance", "is_secure", "max_loading_percent",
-/// "min_frequency_hz",
-///  "zones": [{"zone", "load_mw", "feeders": [{"feeder", "load_mw", "constraint"}]}]}
+///  "min_frequency_hz", "zones": [{"zone", "load_mw", "feeders": [{"feeder", "load_mw",
+///  "constraint"}]}]}
 nlohmann::json convert_explanation_to_json(const EntryExplanation& explanation);
 
 }  // namespace ras

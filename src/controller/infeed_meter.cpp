@@ -5,6 +5,9 @@
 #include <set>
 #include <utility>
 
+#include "common/quantile.hpp"
+#include "common/time_units.hpp"
+
 namespace ras {
 namespace {
 
@@ -21,12 +24,7 @@ constexpr Duration measurement_delay = 600ms;
 
 /// NaN if there is no value. An estimate that needs it is then NaN too, and proves nothing.
 double get_median(std::vector<double> values) {
-  if (values.empty()) {
-    return NAN;
-  }
-  const auto middle = values.begin() + std::ssize(values) / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
+  return values.empty() ? NAN : select_quantile(std::move(values), 0.5);
 }
 
 /// The median relative change of the feeders that carried load both times.
@@ -44,7 +42,7 @@ double estimate_load_drift(const InfeedMeter::Readings& before,
 
 /// The size of the load's change beyond ordinary drift, as a fraction; 0 if it cannot be measured.
 double estimate_load_step(const InfeedMeter::Readings& before, const InfeedMeter::Readings& after) {
-  const double elapsed_s = std::chrono::duration<double>(after.taken_at - before.taken_at).count();
+  const double elapsed_s = to_seconds(after.taken_at - before.taken_at);
   return std::fmax(0, std::abs(estimate_load_drift(before, after)) - load_error_per_s * elapsed_s);
 }
 
@@ -272,7 +270,7 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
     return comparison.get_baseline_mw({PointKind::feeder, feeder}, model.feeders[feeder].load_mw) *
            (1 + comparison.load_drift);
   };
-  const double elapsed_s = std::chrono::duration<double>(now - baseline->taken_at).count();
+  const double elapsed_s = to_seconds(now - baseline->taken_at);
   // A baseline's points are up to max_baseline_age old, so each may be from either side of a step
   // of the load in that time. The whole step is then uncertain.
   const auto earlier =

@@ -5,6 +5,7 @@
 #include "controller/makeup_need.hpp"
 #include "controller/ticks.hpp"
 #include "history/feeder_set.hpp"
+#include "protocol/record_correction.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -111,8 +112,7 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
   const auto is_due = [&](const TablePointer& table) {
     // A table whose successor is overdue belongs to an outage of the controllers, in which they may
     // have missed an event. The next table arms the feeders that are left.
-    if (!table || !table->image.header.recloses_feeders ||
-        now >= table->image.header.activation_time + timing::table_period) {
+    if (!table || !table->image.header.recloses_feeders || is_overdue(table->image.header, now)) {
       return false;
     }
     // If this is the first table to cover the episode, a substation with a fast clock could close

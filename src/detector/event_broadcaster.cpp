@@ -29,7 +29,6 @@ constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true},
                                           {160ms, BitmapPlanes::both, true}}};
 
 // A datagram holds max_record_count records, and a bitmap takes the room of some.
-constexpr std::size_t max_bitmap_size = 750;
 constexpr std::size_t max_record_count = 16;
 constexpr std::size_t max_record_size = 63;
 
@@ -64,7 +63,8 @@ void EventBroadcaster::update_targets(Broadcast& broadcast, std::span<const Even
       entry ? encode_target_bitmaps(prefix.front().pin.version, *entry, max_bitmap_size)
             : std::vector<TargetBitmap>();
   if (!has_multicast_) {
-    broadcast.unicast_targets = compute_unicast_targets(prefix, tables);
+    broadcast.unicast_targets =
+        entry ? std::optional(compute_unicast_targets(prefix, *entry, tables)) : std::nullopt;
   }
 }
 

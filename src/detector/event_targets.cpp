@@ -44,16 +44,12 @@ std::optional<std::vector<FeederId>> compute_entry(std::span<const EventRecord> 
   return get_entry(table->content, contingencies);
 }
 
-std::optional<UnicastTargets> compute_unicast_targets(std::span<const EventRecord> prefix,
-                                                      const TableStore& tables) {
-  const auto entry = compute_entry(prefix, tables);
-  if (!entry) {
-    return std::nullopt;
-  }
+UnicastTargets compute_unicast_targets(std::span<const EventRecord> prefix,
+                                       std::span<const FeederId> entry, const TableStore& tables) {
   const auto earlier_entry =
       prefix.size() > 1 ? compute_entry(prefix.first(prefix.size() - 1), tables) : std::nullopt;
   UnicastTargets targets;
-  std::ranges::set_difference(*entry, earlier_entry.value_or(std::vector<FeederId>()),
+  std::ranges::set_difference(entry, earlier_entry.value_or(std::vector<FeederId>()),
                               std::back_inserter(targets.added_feeders));
 
   const ArmingTable& table = tables.find(prefix.front().pin)->content;

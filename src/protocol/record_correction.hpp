@@ -7,9 +7,8 @@
 // - Feeders have reclosed since the pin. It describes a grid that no longer exists, and would join
 //   the event to the restored episode. Every later table names the restoration, and a substation
 //   cannot reclose without holding one.
-// - The pin is version 0. Each period has one table, so all that hold it infer the same pin, and
-// the
-//   others use the local default as they would have.
+// - The pin is version 0. Each period has one table, so all that hold it infer the same pin,
+//   and the others use the local default as they would have.
 // Detectors relay records uncorrected, so a substation without those tables still trips on time.
 
 #include "protocol/table_fragments.hpp"

@@ -12,14 +12,14 @@ struct NumberKey {
   double max;
 };
 
-constexpr std::array<NumberKey, 7> number_keys = {{
+constexpr auto number_keys = std::to_array<NumberKey>({
     {"jitter_ms", &NetworkSettings::jitter_ms, 0, max_delay_ms},
     {"loss_percent", &NetworkSettings::loss_percent, 0, 100},
     {"loss_burst_ms", &NetworkSettings::loss_burst_ms, 0, max_delay_ms},
     {"duplicate_percent", &NetworkSettings::duplicate_percent, 0, 100},
     {"substation_link_mbit_s", &NetworkSettings::substation_link_mbit_s, 0.001, 1e6},
     {"controller_link_mbit_s", &NetworkSettings::controller_link_mbit_s, 0.001, 1e6},
-}};
+});
 
 }  // namespace
 

@@ -82,6 +82,7 @@ TEST(Scenario, ErrorsNameTheLineAndTheKey) {
       {"duration_s = 0", ":1: duration_s must be more than 0"},
       {"duration_s = nan", ":1: duration_s is nan"},
       {"duration_s = 1\n[grid]\nzonez = 3", ":3: unknown key 'zonez'"},
+      {"duration_s = 1\n[network]\n'' = 0", ":3: unknown key ''"},
       {"duration_s = 1\n[grid]\ncase = 'absent.m'", ":3: case names"},
       {"duration_s = 1\n[network]\ndelay_ms = [80, 5]", ":3: delay_ms is 5"},
       {"duration_s = 1\n[[step]]\nat_s = 2\naction = 'heal'", ":3: at_s is later"},

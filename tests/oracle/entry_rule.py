@@ -77,10 +77,6 @@ class Table:
             index >= len(totals_kw) or total_kw > totals_kw[index]
         )
 
-    def is_verified(self, contingencies):
-        is_small = len(set(contingencies)) <= self.details["max_verified_size"]
-        return is_small and not self.is_alarmed(contingencies)
-
     def is_alarmed(self, contingencies):
         return (len(contingencies) > 3 and bool(self._exceeds_cascade_limit(contingencies))) or any(
             frozenset(subset) in self.alarmed_cases

@@ -126,9 +126,9 @@ def list_silent_failures(verdicts):
 
 
 def find_silent_overloads(grid, table, sets):
-    """Return the highest loading of each set that is verified, yet insecure. Solves no LP."""
+    """Return the highest loading of each set that is insecure and not alarmed. Solves no LP."""
     loadings = {}
-    for case in (case for case in sets if table.is_verified(case)):
+    for case in (case for case in sets if not table.is_alarmed(case)):
         outage = Outage(grid, case)
         bus_shed_mw = grid.compute_bus_shed_mw(table.compute_entry(case))
         if not outage.is_secure(bus_shed_mw):

@@ -707,7 +707,7 @@ components:
         contingencies: *ids
         feeders: *ids
         load_mw: {type: number}
-        is_alarmed: {type: boolean, description: "The table lists the set, or a subset, as insecure."}
+        is_alarmed: {type: boolean, description: "True when assurance is alarmed."}
         assurance:
           type: string
           enum: [verified, alarmed, unverified]

@@ -116,3 +116,18 @@ fall of 8% a complete shed looked like 92% of one. It is now scaled by the drift
 One more seed shed twice its entry. Controllers came back from an outage without the latest episode,
 repeated the close orders of a table that was 14 s old, then learned of the events, and made up for
 the feeders that they had closed themselves. Close orders now end 2 s after their table's activation.
+
+## A proof that outlived its area
+
+The ties can show a load step before the feeders do, so a shed that the infeed has proven stands until
+the next switching. The first version kept that proof under the list of suspects. In the first 200 ms
+of measurement, however, the area still spans most of the grid, and its 380 to 410 MW of unexplained
+shed came from other feeders. The suspects kept that credit and got no make-up. A million simulated
+episodes missed it, since no rule checks make-up for unreachable targets; two cluster scenarios failed.
+
+The proof is now kept under the area's unmeasured feeders. On 60 substations:
+
+| scenario | make-up before, 4 runs | after, 8 runs |
+| --- | --- | --- |
+| `faults/zone_partitioned` | 3.3 to 3.6 s, once the partition had healed | 0.9 s |
+| `makeup/unreachable_targets` | none in two runs | 0.7 s |

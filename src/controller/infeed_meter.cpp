@@ -291,7 +291,7 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
     remaining = subtract_feeders(std::span(remaining).subspan(1), members);
     // The flows show a step of the load before the feeders' slower samples do.
     if (area.has_measured_tie && !std::isnan(area.unexplained_shed_mw)) {
-      double& proven_mw = proven_shed_mw_.try_emplace(members, -HUGE_VAL).first->second;
+      double& proven_mw = proven_shed_mw_.try_emplace(area.feeders, -HUGE_VAL).first->second;
       proven_mw =
           std::max(proven_mw, area.unexplained_shed_mw - area.get_error_mw(relative_load_error));
       area.unexplained_shed_mw = std::max(area.unexplained_shed_mw, proven_mw);

@@ -86,8 +86,9 @@ class InfeedMeter {
   /// Indexed by SubstationId.
   std::vector<Equipment> equipment_;
   std::deque<Readings> baselines_;
-  /// The load that each area's suspects are proven to have shed, in measurements from
-  /// proven_since_ on. Until the next switching, a fall of it can only be a rise of other load.
+  /// The load that each area's unmeasured feeders are proven to have shed, in measurements from
+  /// proven_since_ on. Until the next switching, a fall of it can only be a rise of other load. An
+  /// area shrinks as samples arrive, and the proof says nothing about a subset of its feeders.
   std::map<std::vector<FeederId>, double> proven_shed_mw_;
   TimePoint proven_since_{};
   RateLimit sampling_{500ms};

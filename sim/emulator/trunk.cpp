@@ -2,38 +2,17 @@
 
 #include <algorithm>
 
-#include "common/codec.hpp"
 #include "common/files.hpp"
+#include "sim/emulator/trunk_batch.hpp"
 
 namespace ras::sim {
 namespace {
 
-constexpr std::uint32_t trunk_format_version = 2;
 /// A batch is sent once it may be this large, so that one more packet always fits in a datagram.
 constexpr std::size_t full_batch_size = 56'000;
 constexpr std::size_t max_packet_header_size = 40;
 constexpr std::size_t receive_buffer_count = 64;
 constexpr int socket_buffer_bytes = 64 << 20;
-
-struct TrunkPacket {
-  std::uint32_t source = 0;
-  std::uint32_t plane = 0;
-  Destination destination;
-  TimePoint departure{};
-  std::string_view payload;
-
-  RAS_FIELDS(source, plane, destination.kind, destination.node, destination.zone, departure,
-             payload)
-};
-
-struct Batch {
-  std::uint32_t format_version = trunk_format_version;
-  std::vector<TrunkPacket> packets;
-  /// An upper bound, for the sender.
-  std::size_t encoded_size = 0;
-
-  RAS_FIELDS(format_version, packets)
-};
 
 /// The wall clock minus the link clock.
 Duration read_clock_offset() {
@@ -47,17 +26,12 @@ void unpack_batch(ByteView datagram, const std::shared_ptr<const NetworkModel>& 
   const auto owner = std::make_shared<std::pair<Bytes, std::vector<Packet>>>();
   auto& [bytes, owned_packets] = *owner;
   bytes.assign(datagram.begin(), datagram.end());
-  const auto batch = decode<Batch>(bytes);
-  if (!batch || batch->format_version != trunk_format_version) {
-    return;
-  }
-  owned_packets.reserve(batch->packets.size());
-  for (const TrunkPacket& packet : batch->packets) {
-    if (packet.source < model->get_plan().get_node_count() && packet.plane < plane_count) {
-      owned_packets.push_back({packet.source, packet.plane, packet.destination,
-                               packet.departure.time_since_epoch() - clock_offset,
-                               as_byte_view(packet.payload), model});
-    }
+  const std::vector<TrunkPacket> received = decode_trunk_batch(bytes, model->get_plan());
+  owned_packets.reserve(received.size());
+  for (const TrunkPacket& packet : received) {
+    owned_packets.push_back({packet.source, packet.plane, packet.destination,
+                             packet.departure.time_since_epoch() - clock_offset,
+                             as_byte_view(packet.payload), model});
   }
   for (const Packet& packet : owned_packets) {
     packets.emplace_back(owner, &packet);
@@ -104,8 +78,8 @@ Endpoint Trunk::get_endpoint(std::uint32_t host) const {
 
 void Trunk::forward_packets(const Packets& packets) const {
   const Duration clock_offset = read_clock_offset();
-  std::map<std::uint32_t, Batch> batches;
-  const auto send_batch = [&](std::uint32_t host, Batch& batch) {
+  std::map<std::uint32_t, TrunkBatch> batches;
+  const auto send_batch = [&](std::uint32_t host, TrunkBatch& batch) {
     if (!batch.packets.empty() && !socket_.send(get_endpoint(host), encode(batch))) {
       unsent_count_ += batch.packets.size();
     }
@@ -118,7 +92,7 @@ void Trunk::forward_packets(const Packets& packets) const {
     }
     const TimePoint departure(std::chrono::ceil<Duration>(packet->departure) + clock_offset);
     for (const std::uint32_t host : hosts->second) {
-      Batch& batch = batches[host];
+      TrunkBatch& batch = batches[host];
       batch.packets.push_back({packet->source, static_cast<std::uint32_t>(packet->plane),
                                packet->destination, departure, as_text(packet->payload)});
       batch.encoded_size += max_packet_header_size + packet->payload.size();

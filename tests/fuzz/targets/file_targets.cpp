@@ -1,10 +1,12 @@
-// The files that users write.
+// The files that users write, and those that provisioning writes for a node.
 
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "accounts/users_file.hpp"
+#include "common/files.hpp"
 #include "config/client_profile.hpp"
+#include "config/file_names.hpp"
 #include "config/key_files.hpp"
 #include "config/node_file.hpp"
 #include "config/scheme_file.hpp"
@@ -14,18 +16,15 @@
 #include "grid/matpower_import.hpp"
 #include "grid/measurement_points.hpp"
 #include "iec104/server_config.hpp"
+#include "protocol/digest.hpp"
 #include "provisioning/inventory.hpp"
 #include "registers/register.hpp"
 #include "sim/scenario/scenario.hpp"
-#include "tests/fuzz/targets/fuzz_target.hpp"
+#include "tests/fuzz/targets/file_target.hpp"
 #include "tests/fuzz/targets/sample_data.hpp"
-#include "tests/support/temporary_directory.hpp"
 
 namespace ras::fuzz {
 namespace {
-
-using Path = std::filesystem::path;
-using Texts = std::vector<std::string>;
 
 constexpr const char* matpower_text = R"(function mpc = sample
 mpc.version = '2';
@@ -64,28 +63,6 @@ masters = ["127.0.0.1"]
 k = 12
 t1_s = 15
 )";
-
-/// A target for a parser that reads a path.
-FuzzTarget make_file_target(std::string_view name, const std::function<void(const Path&)>& load,
-                            const std::function<Texts()>& make_texts) {
-  const auto run = [load](ByteView input) {
-    static const TemporaryDirectory directory;
-    const Path path = directory.get_path() / "input";
-    // Truncating a file would make ext4 flush it.
-    std::filesystem::remove(path);
-    std::ofstream(path) << std::string(input.begin(), input.end());
-    load(path);
-    return true;
-  };
-  const auto make_seeds = [make_texts] {
-    std::vector<Bytes> seeds;
-    for (const std::string& text : make_texts()) {
-      seeds.emplace_back(text.begin(), text.end());
-    }
-    return seeds;
-  };
-  return {name, run, make_seeds};
-}
 
 FuzzTarget make_register_target(std::string_view name, const Register& kind) {
   const auto load = [&kind](const Path& path) {
@@ -140,6 +117,24 @@ Texts make_users_texts() {
   return {format_users_file({digest, {{"name", UserRole::engineer, digest, digest}}})};
 }
 
+/// The input is the content of the file, without its checksum.
+bool run_public_keys(ByteView input) {
+  static const TemporaryDirectory directory;
+  static const KeyRing keys = make_sample_keys({});
+  static const std::uint8_t format_version = encode_public_keys(keys.epochs[0]).front();
+  replace_file(directory.get_path() / file_names::secrets, format_secrets(keys, "controller:0"));
+  replace_file(directory.get_path() / file_names::get_public_keys(keys.sending_epoch),
+               as_text(add_checksum(format_version, input)));
+  load_key_ring(directory.get_path(), {});
+  return true;
+}
+
+std::vector<Bytes> make_public_keys_seeds() {
+  const Bytes file = encode_public_keys(make_sample_keys({}).epochs[0]);
+  const ByteView content = remove_checksum(file.front(), file).value();
+  return {Bytes(content.begin(), content.end())};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_file_targets() {
@@ -165,6 +160,7 @@ std::vector<FuzzTarget> list_file_targets() {
           make_file_target(
               "secrets_file", [](const Path& path) { load_secrets(path, "controller:0"); },
               [] { return Texts{format_secrets(make_sample_keys({}), "controller:0")}; }),
+          {"public_keys", run_public_keys, make_public_keys_seeds},
           make_file_target("users_file", load_users_file, make_users_texts),
           make_file_target(
               "profile_file", load_client_profile,

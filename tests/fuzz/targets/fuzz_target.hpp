@@ -20,7 +20,9 @@ std::vector<FuzzTarget> list_station_targets();
 std::vector<FuzzTarget> list_wan_targets();
 std::vector<FuzzTarget> list_field_node_targets();
 std::vector<FuzzTarget> list_controller_targets();
+std::vector<FuzzTarget> list_api_targets();
 std::vector<FuzzTarget> list_file_targets();
+std::vector<FuzzTarget> list_test_bed_targets();
 std::vector<FuzzTarget> list_targets();
 
 /// Treats InputError as a refusal.

@@ -48,7 +48,8 @@ std::vector<Message> make_sample_messages() {
           TimeReply{sample_time.time_since_epoch(), sample_time},
           Settlement{table, sample_time - 1s},
           TableRequest{sample_time, table, {{0, {0}}, {1, {}}}},
-          PeerPacket{{1, 2, 3}}};
+          PeerPacket{{1, 2, 3}},
+          DetectorTimeReply{{Role::substation, 0}, {sample_time.time_since_epoch(), sample_time}}};
 }
 
 KeyRing make_sample_keys(NodeId node) {

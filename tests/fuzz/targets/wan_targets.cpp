@@ -5,6 +5,8 @@
 #include "arming/table_details.hpp"
 #include "common/codec.hpp"
 #include "controller/peer_message.hpp"
+#include "field/table_store.hpp"
+#include "protocol/digest.hpp"
 #include "protocol/table_fragments.hpp"
 #include "raft/link.hpp"
 #include "table/compression.hpp"
@@ -16,6 +18,7 @@
 namespace ras::fuzz {
 namespace {
 
+constexpr NodeId detector{Role::detector, 0};
 constexpr NodeId substation{Role::substation, 0};
 
 bool run_envelope(ByteView input) {
@@ -29,6 +32,7 @@ bool run_envelope(ByteView input) {
 std::vector<Bytes> make_envelope_seeds() {
   Authenticator controller_side({}, make_sample_keys({}));
   Authenticator substation_side(substation, make_sample_keys(substation));
+  Authenticator detector_side(detector, make_sample_keys(detector));
   std::vector<TableFragment> fragments =
       split_into_fragments(make_table_image(make_sample_table()));
   controller_side.sign_fragments(fragments);
@@ -40,7 +44,9 @@ std::vector<Bytes> make_envelope_seeds() {
         std::holds_alternative<Telemetry>(message) || std::holds_alternative<Confirmation>(message);
     const NodeId recipient =
         is_report || std::holds_alternative<PeerPacket>(message) ? NodeId{} : substation;
-    (is_report ? substation_side : controller_side)
+    Authenticator& other_side =
+        std::holds_alternative<DetectorTimeReply>(message) ? detector_side : controller_side;
+    (is_report ? substation_side : other_side)
         .seal(Destination::to_node(recipient), message, seeds.emplace_back());
   }
   return seeds;
@@ -75,6 +81,17 @@ std::vector<Bytes> make_table_seeds() {
       .feeder_kw = {1, 2}, .contingencies = {{1, 2}}, .alarms = {{{}, 1, "text"}}};
   return {encode(TableInput{expand(image.common), expand(image.zones[0]),
                             expand(encode_table_details(details))})};
+}
+
+/// The input is a stored local default, without its checksum.
+bool run_table_file(ByteView input) {
+  static const std::uint8_t format_version = encode_table_image({}).front();
+  const auto image = decode_table_image(add_checksum(format_version, input));
+  return image && decode_held_table(*image, 0, {});
+}
+
+std::vector<Bytes> make_table_file_seeds() {
+  return {encode(make_table_image(make_sample_table()))};
 }
 
 constexpr std::uint64_t link_incarnation = 1000;
@@ -121,8 +138,10 @@ std::vector<Bytes> make_raft_link_seeds() {
     if (round == 6) {
       peer.get_stream(raft::Channel::log)
           .push_message(encode(raft::LogSegment{.entries = {{1, Bytes(1200, 1)}}}));
-      peer.get_stream(raft::Channel::host).push_message(encode_peer_message(OperatorRequest{}));
-      peer.get_stream(raft::Channel::host).push_message(encode_peer_message(RecordTrips{}));
+      for (const PeerMessage& message : std::initializer_list<PeerMessage>{
+               OperatorRequest{}, RequestAnswer{}, RecordTrips{}, CoverageReport{}, TripRelay{}}) {
+        peer.get_stream(raft::Channel::host).push_message(encode_peer_message(message));
+      }
     }
     std::vector<raft::PeerBytes> packets;
     peer.set_status({.term = static_cast<raft::Term>(round)}, 100ms, now);
@@ -154,6 +173,7 @@ std::vector<Bytes> make_event_stream_seeds() {
 std::vector<FuzzTarget> list_wan_targets() {
   return {{"envelope", run_envelope, make_envelope_seeds},
           {"table", run_table, make_table_seeds},
+          {"table_file", run_table_file, make_table_file_seeds},
           {"raft_link", run_raft_link, make_raft_link_seeds},
           {"event_stream", run_event_stream, make_event_stream_seeds}};
 }

@@ -12,14 +12,20 @@ namespace {
 constexpr double full_headroom_drop_hz = 0.02;
 constexpr double no_headroom_drop_hz = 0.1;
 constexpr double stage_margin_hz = 0.03;
+/// A shed that is sized for the security limit can end this far below it, because of its delay.
+constexpr double limit_error_hz = 0.1;
 constexpr int bisection_step_count = 8;
 /// After this many checks of triples, a pair with a doubtful triple is alarmed.
 constexpr std::size_t max_check_count = 2000;
 
-double compute_allowed_drop_hz(const FrequencyModel& frequency, double frequency_hz) {
+double compute_allowed_drop_hz(const FrequencyModel& frequency, const GridSnapshot& snapshot) {
   const auto& stages_hz = frequency.underfrequency_stages_hz;
   const double floor_hz = stages_hz.empty() ? 0 : stages_hz.front() + stage_margin_hz;
-  return std::min(frequency_hz, frequency.nominal_hz) - floor_hz;
+  // After a recent loss the frequency is still falling, and the next event can come at its nadir.
+  const double max_start_hz = snapshot.has_recent_loss
+                                  ? frequency.security_limit_hz - limit_error_hz
+                                  : frequency.nominal_hz;
+  return std::min(snapshot.frequency_hz, max_start_hz) - floor_hz;
 }
 
 std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& snapshot,
@@ -57,7 +63,7 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
                                      const std::vector<LoadLevel>& levels, const Settings& settings)
     : model_(model),
       point_(point),
-      max_drop_hz_(compute_allowed_drop_hz(model.frequency, snapshot.frequency_hz)),
+      max_drop_hz_(compute_allowed_drop_hz(model.frequency, snapshot)),
       headroom_mw_(std::numeric_limits<double>::max()),
       losses_mw_(model.contingencies.size()),
       real_losses_mw_(losses_mw_) {

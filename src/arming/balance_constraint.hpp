@@ -7,11 +7,14 @@
 
 #include "arming/outage_model.hpp"
 #include "grid/frequency_response.hpp"
+#include "protocol/timing.hpp"
 
 namespace ras {
 
-/// The deadline of a trip, and the time for the breaker to open.
-inline constexpr Duration shed_delay = 120ms;
+/// A three-cycle breaker at 60 Hz interrupts its current this long after the command.
+inline constexpr Duration breaker_time = 50ms;
+/// A held trip uses nearly all of its deadline, so the frequency must be secure with all of it.
+inline constexpr Duration shed_delay = timing::trip_deadline + breaker_time;
 
 /// Every power is in MW of the operating point's feeders, and holds at every load level.
 class BalanceConstraint {
@@ -62,7 +65,7 @@ class BalanceConstraint {
   const GridModel& model_;
   const OperatingPoint& point_;
   std::vector<Level> levels_;
-  /// From the present frequency to just above the first under-frequency stage.
+  /// From the frequency at the event to just above the first under-frequency stage.
   double max_drop_hz_;
   double headroom_mw_;
   std::vector<double> losses_mw_;

@@ -1,0 +1,67 @@
+#include <numeric>
+
+#include "arming/operating_point.hpp"
+#include "grid/frequency_response.hpp"
+#include "tests/arming/arming_fixture.hpp"
+
+namespace ras {
+namespace {
+
+/// A grid with so little inertia that the delay of a shed decides the nadir.
+class Balance : public ArmingTest {
+ protected:
+  Balance() {
+    for (Generator& generator : model.generators) {
+      generator.inertia_mw_s *= 0.5;
+    }
+  }
+
+  double compute_nadir_hz(const ComputedTable& computed, const Contingencies& ids,
+                          double start_hz) const {
+    // The promised deadline of 100 ms, and a three-cycle breaker.
+    constexpr Duration slowest_shed_delay = 150ms;
+    const OperatingPoint point = make_operating_point(model, computed.details);
+    Topology topology = point.topology;
+    double loss_mw = 0;
+    for (const ContingencyId id : ids) {
+      topology.set_in_service(model.contingencies[id], false);
+      loss_mw += model.contingencies[id].kind == ContingencyKind::line
+                     ? 0
+                     : computed.details.contingencies[id].flow_mw;
+    }
+    const double shed_mw = get_entry_mw(computed, ids);
+    const double load_mw = std::reduce(point.feeder_mw.begin(), point.feeder_mw.end());
+    return start_hz -
+           compute_max_drop_hz(compute_frequency_response(model, topology, load_mw - shed_mw),
+                               loss_mw, shed_mw, slowest_shed_delay);
+  }
+
+  void expect_secure_or_alarmed(double start_hz) const {
+    const ComputedTable computed = compute();
+    const std::vector<Contingencies> cases = list_all_cases();
+    std::size_t alarmed_count = 0;
+    for (const Contingencies& ids : cases) {
+      if (is_alarmed(computed.details, ids)) {
+        ++alarmed_count;
+      } else {
+        EXPECT_GT(compute_nadir_hz(computed, ids, start_hz), model.frequency.get_first_stage_hz())
+            << testing::PrintToString(ids);
+      }
+    }
+    EXPECT_LT(alarmed_count, cases.size() / 2);
+  }
+};
+
+TEST_F(Balance, CoversATripAtItsDeadlineAndASlowBreaker) {
+  snapshot.frequency_hz = model.frequency.security_limit_hz;
+  expect_secure_or_alarmed(snapshot.frequency_hz);
+}
+
+TEST_F(Balance, CoversAnEventAtTheNadirOfARecentLoss) {
+  snapshot.frequency_hz = model.frequency.nominal_hz - 0.3;
+  snapshot.has_recent_loss = true;
+  expect_secure_or_alarmed(model.frequency.security_limit_hz);
+}
+
+}  // namespace
+}  // namespace ras

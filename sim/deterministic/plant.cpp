@@ -14,8 +14,6 @@ namespace {
 constexpr Duration publication_period = 250ms;
 constexpr Duration max_lan_delay = 500us;
 constexpr Duration max_breaker_time = 50ms;
-/// The deadline, plus the breaker's time and a margin.
-constexpr Duration shed_completion_time = 160ms;
 constexpr double light_load_scale = 0.92;
 
 FieldProcess& get_field_process(World& world, NodeId node) {

@@ -187,8 +187,10 @@ bool is_shed_as_planned(const Analysis& analysis, const Prefix& episode, const T
     }
   }
   // An element that returns and trips again, with no detector to report it, leaves the same state.
+  // Its loss is in the outcome if it comes before that is measured.
+  const TimePoint measured_at = episode.get_last_time() + shed_completion_time;
   const auto trip_count = std::ranges::count_if(analysis.trace.detections, [&](const auto& trip) {
-    return trip.time >= episode.get_first_time() && trip.time <= episode.get_last_time();
+    return trip.time >= episode.get_first_time() && trip.time <= measured_at;
   });
   const GridState& after = episode.back().detection->state_after;
   return trip_count == std::ssize(episode) && after.open_feeders == expected.open_feeders &&

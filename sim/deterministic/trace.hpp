@@ -142,6 +142,9 @@ struct GridState {
   std::set<ContingencyId> lost_elements;
 };
 
+/// The deadline of a trip, plus the slowest breaker's time and a margin.
+inline constexpr Duration shed_completion_time = 160ms;
+
 struct DetectionTrace {
   EventId id;
   TimePoint time{};
@@ -150,7 +153,7 @@ struct DetectionTrace {
   std::vector<double> feeder_mw_before;
   /// The nadir that earlier events would still have caused.
   double min_frequency_hz_before = 0;
-  // Once the shed is complete.
+  // Measured shed_completion_time later.
   GridState state_after;
   double max_loading_percent = 0;
   double min_frequency_hz = 0;

@@ -7,7 +7,6 @@
 #include <sstream>
 
 #include "common/errors.hpp"
-#include "common/file_descriptor.hpp"
 
 namespace ras {
 
@@ -21,15 +20,19 @@ std::string read_file(const std::filesystem::path& path) {
   return std::move(content).str();
 }
 
+FileDescriptor write_file(const std::string& path, ByteView content, mode_t mode) {
+  FileDescriptor file(check_system_call(
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), "open " + path));
+  while (!content.empty()) {
+    content = content.subspan(
+        check_system_call(::write(file.get(), content.data(), content.size()), "write " + path));
+  }
+  return file;
+}
+
 void write_file_durably(const std::filesystem::path& path, ByteView content) {
   const std::string temporary_path = path.string() + ".tmp";
-  const FileDescriptor file(check_system_call(
-      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
-      "open " + temporary_path));
-  while (!content.empty()) {
-    content = content.subspan(check_system_call(::write(file.get(), content.data(), content.size()),
-                                                "write " + temporary_path));
-  }
+  const FileDescriptor file = write_file(temporary_path, content, 0600);
   check_system_call(::fsync(file.get()), "sync " + temporary_path);
   std::filesystem::rename(temporary_path, path);
   sync_path(std::filesystem::absolute(path).parent_path());

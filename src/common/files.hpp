@@ -5,11 +5,16 @@
 #include <string_view>
 
 #include "common/bytes.hpp"
+#include "common/file_descriptor.hpp"
 
 namespace ras {
 
 /// Throws InputError, naming the path, if the file cannot be read.
 std::string read_file(const std::filesystem::path& path);
+
+/// Creates or truncates the file, writes content, and returns it open and not synced. Throws
+/// std::system_error.
+FileDescriptor write_file(const std::string& path, ByteView content, mode_t mode);
 
 /// Replaces the file atomically, and returns once the content and the rename are durable.
 /// Throws std::system_error, leaving the previous content in place.

@@ -18,7 +18,6 @@ struct ApiConfig {
   std::uint32_t controller_index = 0;
   /// One for each controller. This controller listens on its own.
   std::vector<ApiEndpoint> endpoints;
-  std::filesystem::path ca_path;
   std::filesystem::path certificate_path;
   std::filesystem::path private_key_path;
   std::filesystem::path users_path;

@@ -2,21 +2,14 @@
 
 #include <fcntl.h>
 
-#include "common/file_descriptor.hpp"
+#include "common/files.hpp"
 
 namespace ras {
 
 void FileWriter::write(const std::filesystem::path& path, std::string_view content,
                        FileAccess access) {
   const std::string temporary_path = path.string() + ".tmp";
-  const mode_t mode = access == FileAccess::owner_only ? 0600 : 0644;
-  const FileDescriptor file(check_system_call(
-      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode),
-      "open " + temporary_path));
-  while (!content.empty()) {
-    content.remove_prefix(check_system_call(::write(file.get(), content.data(), content.size()),
-                                            "write " + temporary_path));
-  }
+  write_file(temporary_path, as_byte_view(content), access == FileAccess::owner_only ? 0600 : 0644);
   std::filesystem::rename(temporary_path, path);
 }
 

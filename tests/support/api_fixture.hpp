@@ -92,17 +92,13 @@ class ApiFixture : public OperatorService {
     const std::filesystem::path& path = directory_.get_path();
     const auto port =
         static_cast<std::uint16_t>(ports_.get_base_port() + sim::AddressPlan::wan_port_count);
-    ApiConfig config{0,
-                     {{"127.0.0.1", port}},
-                     path / "ca.pem",
-                     path / "certificate.pem",
-                     path / "key.pem",
-                     path / "users.toml"};
-    client_options_ = {config.endpoints[0].get_url(), config.ca_path, generate_token()};
+    ApiConfig config{
+        0, {{"127.0.0.1", port}}, path / "certificate.pem", path / "key.pem", path / "users.toml"};
+    client_options_ = {config.endpoints[0].get_url(), path / "ca.pem", generate_token()};
     const CertifiedKey authority = create_certificate_authority();
     const CertifiedKey server = issue_server_certificate(authority, "127.0.0.1");
     const User user{"kim", UserRole::engineer, "", hash_token(client_options_.token)};
-    FileWriter::write(config.ca_path, authority.certificate);
+    FileWriter::write(client_options_.ca_file, authority.certificate);
     FileWriter::write(config.certificate_path, server.certificate);
     FileWriter::write(config.private_key_path, server.private_key);
     FileWriter::write(config.users_path, format_users_file({generate_secret(32), {user}}));

@@ -1,15 +1,16 @@
-// Telemetry ingest at rated size: CPU and loss from the socket to the store, over loopback. Each
+// Telemetry ingest: CPU and loss from the socket to the store, over loopback. Each
 // datagram is sent on its own, so the receiver gains nothing from segmentation offload.
 
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
+#include <random>
 
 #include "arming/telemetry_store.hpp"
+#include "benchmarks/scaled_grid.hpp"
 #include "controller/sender_checks.hpp"
 #include "controller_daemon/telemetry_ingest.hpp"
-#include "sim/physics/grid_generator.hpp"
 
 namespace ras {
 namespace {
@@ -23,7 +24,8 @@ double read_cpu_time_s(clockid_t clock) {
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
 }
 
-/// One datagram for each feeder, sealed by its substation.
+/// One datagram for each feeder, sealed by its substation. The order is random, as on a WAN: the
+/// order of the IDs would hide the cache misses.
 std::vector<Bytes> seal_datagrams(const GridModel& model, const SecretKey& master_secret) {
   std::vector<Bytes> datagrams(model.feeders.size());
   for (FeederId feeder = 0; feeder < datagrams.size(); ++feeder) {
@@ -34,6 +36,7 @@ std::vector<Bytes> seal_datagrams(const GridModel& model, const SecretKey& maste
     Authenticator(sender, {0, {{0, derive_node_secret(master_secret, sender)}}})
         .seal(Destination::to_controllers(), Telemetry{{sample}}, datagrams[feeder]);
   }
+  std::ranges::shuffle(datagrams, std::mt19937(std::random_device()()));
   return datagrams;
 }
 
@@ -76,8 +79,9 @@ std::size_t store_telemetry(const GridModel& model, TelemetryIngest& ingest, Dur
   return stored_count;
 }
 
-void measure_ingest(std::size_t rate_per_s, int duration_s, std::uint16_t port) {
-  const GridModel model = sim::generate_grid({}, 1);
+void measure_ingest(std::uint32_t scale, std::size_t rate_per_s, int duration_s,
+                    std::uint16_t port) {
+  const GridModel model = sim::generate_grid(scale_rated_size(scale), 1);
   KeyEpoch keys{0, generate_master_secret()};
   keys.substation_public_keys.resize(model.substations.size());
   const std::vector<Bytes> datagrams = seal_datagrams(model, keys.secret);
@@ -94,10 +98,14 @@ void measure_ingest(std::size_t rate_per_s, int duration_s, std::uint16_t port) 
     senders[index] = std::jthread([&, index] {
       Endpoint destination = listen[index % plane_count];
       destination.port += static_cast<std::uint16_t>(TrafficClass::telemetry);
-      results[index] = send_datagrams(datagrams, destination, rate_per_s / sender_count, duration);
+      const std::size_t part_size = datagrams.size() / sender_count;
+      results[index] = send_datagrams(std::span(datagrams).subspan(index * part_size, part_size),
+                                      destination, rate_per_s / sender_count, duration);
     });
   }
+  double store_time_s = -read_cpu_time_s(CLOCK_THREAD_CPUTIME_ID);
   const std::size_t stored_count = store_telemetry(model, ingest, duration + 200ms);
+  store_time_s += read_cpu_time_s(CLOCK_THREAD_CPUTIME_ID);
   senders.clear();
   cpu_time_s += read_cpu_time_s(CLOCK_PROCESS_CPUTIME_ID);
   std::size_t sent_count = 0;
@@ -105,10 +113,12 @@ void measure_ingest(std::size_t rate_per_s, int duration_s, std::uint16_t port) 
     sent_count += result.sent_count;
     cpu_time_s -= result.cpu_time_s;
   }
-  fmt::print("sent {} datagrams/s, lost {:.4f}%, {:.3f} cores, {:.2f} us for each\n",
-             sent_count / duration_s,
-             100 - 100 * static_cast<double>(stored_count) / static_cast<double>(sent_count),
-             cpu_time_s / duration_s, 1e6 * cpu_time_s / static_cast<double>(stored_count));
+  fmt::print(
+      "sent {} datagrams/s, lost {:.4f}%, {:.3f} cores ({:.3f} to store), {:.2f} us for each\n",
+      sent_count / duration_s,
+      100 - 100 * static_cast<double>(stored_count) / static_cast<double>(sent_count),
+      cpu_time_s / duration_s, store_time_s / duration_s,
+      1e6 * cpu_time_s / static_cast<double>(stored_count));
 }
 
 }  // namespace
@@ -116,12 +126,15 @@ void measure_ingest(std::size_t rate_per_s, int duration_s, std::uint16_t port) 
 
 int main(int argument_count, char** arguments) {
   CLI::App app("Measures one controller's telemetry ingest.");
+  std::uint32_t scale = 1;
   std::size_t rate_per_s = 60'000;
   int duration_s = 5;
   std::uint16_t port = 17'400;
+  app.add_option("--scale", scale, "Multiple of the rated substations, zones and feeders")
+      ->check(CLI::Range(1, 10));
   app.add_option("--rate-per-s", rate_per_s)->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--duration-s", duration_s)->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--port", port, "The first of three on loopback")->capture_default_str();
   CLI11_PARSE(app, argument_count, arguments);
-  ras::measure_ingest(rate_per_s, duration_s, port);
+  ras::measure_ingest(scale, rate_per_s, duration_s, port);
 }

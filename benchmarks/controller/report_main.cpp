@@ -7,10 +7,10 @@
 
 #include "arming/compute_table.hpp"
 #include "benchmarks/controller/step_timer.hpp"
+#include "benchmarks/scaled_grid.hpp"
 #include "common/errors.hpp"
 #include "controller/controller.hpp"
 #include "grid/measurement_points.hpp"
-#include "sim/physics/grid_generator.hpp"
 #include "sim/physics/grid_simulation.hpp"
 #include "table/entry.hpp"
 
@@ -155,8 +155,5 @@ int main(int argument_count, char** arguments) {
   app.add_option("--scale", scale, "Multiple of the rated substations, zones and feeders")
       ->check(CLI::Range(1, 10));
   CLI11_PARSE(app, argument_count, arguments);
-  const ras::sim::GridSize rated;
-  ras::Leader(
-      {scale * rated.substation_count, scale * rated.zone_count, scale * rated.feeder_count})
-      .measure_episode();
+  ras::Leader(ras::scale_rated_size(scale)).measure_episode();
 }

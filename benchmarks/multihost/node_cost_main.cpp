@@ -3,27 +3,16 @@
 #include <fmt/core.h>
 
 #include <numeric>
-#include <random>
 
 #include "arming/compute_table.hpp"
+#include "benchmarks/multihost/cost_inputs.hpp"
 #include "field/table_decoding.hpp"
-#include "protocol/envelope.hpp"
 #include "protocol/target_bitmap.hpp"
-#include "sim/physics/grid_generator.hpp"
 #include "table/entry.hpp"
 #include "table/table_codec.hpp"
 
 namespace ras {
 namespace {
-
-constexpr NodeId controller{Role::controller, 0};
-constexpr NodeId detector{Role::detector, 0};
-
-Authenticator make_authenticator(NodeId node) {
-  const SecretKey master{1};
-  const SecretKey secret = node == controller ? master : derive_node_secret(master, node);
-  return {node, {1, {{1, secret, derive_public_key(derive_node_secret(master, controller))}}}};
-}
 
 template <typename Work>
 std::int64_t measure_median_us(Work work) {
@@ -37,35 +26,10 @@ std::int64_t measure_median_us(Work work) {
   return times[times.size() / 2].count();
 }
 
-/// The generator protects feeders in a regular pattern, which would flatter the compression.
-ArmingTable compute_irregular_table(std::uint32_t multiple) {
-  sim::GridSize size;
-  size.substation_count *= multiple;
-  size.zone_count *= multiple;
-  size.feeder_count *= multiple;
-  GridModel model = sim::generate_grid(size, 1);
-  std::mt19937 random(1);
-  for (Feeder& feeder : model.feeders) {
-    feeder.is_protected = random() % 100 < 8;
-  }
-  return compute_table(model, make_nominal_snapshot(model), make_default_settings(model),
-                       {.thread_count = 4})
-      .table;
-}
-
 void print_table_costs(const ArmingTable& table) {
-  TableImage image = make_table_image(table);
-  image.id.version = 1;
-  std::vector<TableFragment> fragments = split_into_fragments(image);
-  Authenticator sender = make_authenticator(controller);
-  sender.sign_fragments(fragments);
-  std::vector<Bytes> datagrams(fragments.size());
-  std::vector<std::size_t> section_sizes(1 + table.zones.size());
-  for (std::size_t index = 0; index < fragments.size(); ++index) {
-    sender.seal(Destination::to_detectors(), fragments[index], datagrams[index]);
-    section_sizes[fragments[index].section] += datagrams[index].size();
-  }
-  Authenticator receiver = make_authenticator(detector);
+  const TableImage image = make_table_image(table);
+  const auto [datagrams, section_sizes] = seal_table(image);
+  Authenticator receiver = make_authenticator({Role::detector, 0});
   const std::int64_t open_us = measure_median_us([&] {
     for (const Bytes& datagram : datagrams) {
       std::ignore = std::get<ReceivedMessage>(receiver.open(datagram));
@@ -100,7 +64,11 @@ void print_event_costs(const ArmingTable& table, ContingencyId contingency) {
 int main() {
   for (const std::uint32_t multiple : {1, 2, 4, 10}) {
     fmt::print("{} times rated\n", multiple);
-    const ras::ArmingTable table = ras::compute_irregular_table(multiple);
+    const ras::GridModel model = ras::generate_irregular_grid(multiple);
+    const ras::ArmingTable table =
+        ras::compute_table(model, ras::make_nominal_snapshot(model),
+                           ras::make_default_settings(model), {.thread_count = 4})
+            .table;
     ras::print_table_costs(table);
     // The largest loss of supply, and a line.
     for (const ras::ContingencyId contingency : {0, 60}) {

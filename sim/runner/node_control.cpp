@@ -115,11 +115,13 @@ void NodeControl::apply(const action::Resume& /*resume*/, NodeId node) {
   record_state(node);
 }
 
-void NodeControl::apply(const action::PowerLoss& /*power_loss*/, NodeId node) {
+void NodeControl::apply(const action::PowerLoss& power_loss, NodeId node) {
   apply(action::Kill{}, node);
   const std::uint64_t seed = deployment_.get_scenario().seed << 32 ^ ++power_loss_count_;
-  supervisor_.add_disk_operation(
-      get_index(node), [faults = faults_.at(node), seed] { faults.apply_power_loss(seed); });
+  const auto tear_seed = power_loss.has_torn_writes ? std::optional(seed) : std::nullopt;
+  supervisor_.add_disk_operation(get_index(node), [faults = faults_.at(node), tear_seed] {
+    faults.apply_power_loss(tear_seed);
+  });
 }
 
 void NodeControl::apply(const action::SlowDisk& slow_disk, NodeId node) {

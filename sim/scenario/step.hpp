@@ -41,7 +41,11 @@ struct StepLoad {
 struct Kill {};
 struct Pause {};
 struct Resume {};
-struct PowerLoss {};
+
+struct PowerLoss {
+  /// Whether a part of the unsynced writes survives. Otherwise all are lost.
+  bool has_torn_writes = false;
+};
 
 struct SlowDisk {
   Duration sync_time{};

@@ -109,6 +109,11 @@ Action parse_set_settings(const TomlValue& table) {
   return settings;
 }
 
+Action parse_power_loss(const TomlValue& table) {
+  const auto torn_writes = table.find("torn_writes");
+  return action::PowerLoss{torn_writes && torn_writes->as_bool()};
+}
+
 Action parse_restart(const TomlValue& table) {
   using enum action::Restart::Disk;
   const auto disk = table.find("disk");
@@ -206,7 +211,7 @@ ActionSyntax find_syntax(const TomlValue& name) {
              {"kill", {{"nodes"}, make_action<action::Kill>}},
              {"pause", {{"nodes"}, make_action<action::Pause>}},
              {"resume", {{"nodes"}, make_action<action::Resume>}},
-             {"power_loss", {{"nodes"}, make_action<action::PowerLoss>}},
+             {"power_loss", {{"nodes", "torn_writes"}, parse_power_loss}},
              {"slow_disk", {{"nodes", "sync_ms"}, parse_slow_disk}},
              {"fill_disk", {{"nodes", "sync_ms"}, make_action<action::FillDisk>}},
              {"snapshot_disk", {{"nodes"}, make_action<action::SnapshotDisk>}},

@@ -34,9 +34,11 @@ class FaultControl {
     state_->operations_until_crash = operation_count;
   }
 
-  /// Keeps a part of the changes that were not synced, which the seed selects, and undoes the
-  /// rest. Call it after the process has exited.
-  void apply_power_loss(std::uint64_t seed) const { undo_log_.roll_back(seed); }
+  /// Undoes every change that was not synced, or with a tear_seed the part that it selects. Call it
+  /// after the process has exited.
+  void apply_power_loss(std::optional<std::uint64_t> tear_seed) const {
+    undo_log_.roll_back(tear_seed);
+  }
   /// Call after replacing the data directory's content, before the process starts again.
   void forget_unsynced_writes() const { undo_log_.clear(); }
 

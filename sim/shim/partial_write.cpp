@@ -61,6 +61,17 @@ SurvivingWrites select_writes(std::size_t final_size, std::span<const UndoRecord
 
 }  // namespace
 
+std::string undo_writes(std::string content, std::span<const UndoRecord> records) {
+  for (; !records.empty(); records = records.first(records.size() - 1)) {
+    const UndoRecord& record = records.back();
+    content.resize(record.file_size);
+    if (!record.bytes.empty()) {
+      record.bytes.copy(&content[record.offset], std::string::npos);
+    }
+  }
+  return content;
+}
+
 std::string make_partial_content(std::string content, std::span<const UndoRecord> records,
                                  std::mt19937_64& random) {
   const SurvivingWrites surviving = select_writes(content.size(), records, random);
@@ -70,12 +81,8 @@ std::string make_partial_content(std::string content, std::span<const UndoRecord
   }
   std::string result(surviving.file_size, '\0');
   for (const auto& [write_count, offsets] : offsets_by_write_count) {
-    for (; records.size() > write_count; records = records.first(records.size() - 1)) {
-      content.resize(records.back().file_size);
-      if (!records.back().bytes.empty()) {
-        records.back().bytes.copy(&content[records.back().offset], std::string::npos);
-      }
-    }
+    content = undo_writes(std::move(content), records.subspan(write_count));
+    records = records.first(write_count);
     for (const std::size_t offset : offsets) {
       if (offset < content.size()) {
         content.copy(&result[offset], std::min(sector_size, result.size() - offset), offset);

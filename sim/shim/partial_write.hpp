@@ -18,6 +18,9 @@ struct UndoRecord {
   std::string bytes;
 };
 
+/// Returns a file's content before the writes of the records, which are oldest first.
+std::string undo_writes(std::string content, std::span<const UndoRecord> records);
+
 /// Returns what a power loss leaves of a file, given its latest content and the records of its
 /// unsynced writes, oldest first. With equal probability, it keeps:
 /// - none of the writes;

@@ -139,28 +139,29 @@ void UndoLog::restore_names(const fs::path& directory) const {
   }
 }
 
-void UndoLog::restore_content(const fs::path& path, std::mt19937_64& random) const {
+void UndoLog::restore_content(const fs::path& path, std::optional<std::mt19937_64>& random) const {
   const auto records = read_records(get_content_log_path(get_inode(path)));
   if (records.empty()) {
     return;
   }
   const FileDescriptor file(
       check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()));
-  const std::string content =
-      make_partial_content(read_range(file.get(), 0, fs::file_size(path)), records, random);
+  const std::string latest_content = read_range(file.get(), 0, fs::file_size(path));
+  const std::string content = random ? make_partial_content(latest_content, records, *random)
+                                     : undo_writes(latest_content, records);
   std::ofstream output;
   output.exceptions(std::ios::failbit | std::ios::badbit);
   output.open(path, std::ios::binary);
   output << content << std::flush;
 }
 
-void UndoLog::roll_back(std::uint64_t seed) const {
-  std::mt19937_64 random(seed);
+void UndoLog::roll_back(std::optional<std::uint64_t> tear_seed) const {
+  std::optional<std::mt19937_64> random(tear_seed);
   std::vector<fs::path> directories = {data_directory_};
   while (!directories.empty() && fs::exists(directories.back())) {
     const fs::path directory = directories.back();
     directories.pop_back();
-    if (random() % 2 == 0) {
+    if (!random || (*random)() % 2 == 0) {
       restore_names(directory);
     }
     // The order is sorted so that the result depends only on the seed.

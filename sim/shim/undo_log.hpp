@@ -2,17 +2,17 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <random>
 
 namespace ras::sim {
 
 /// What a data directory held before its unsynced changes. The shim records it before each
-/// change, and the runner restores a part of it to simulate a power loss.
+/// change, and the runner restores it to simulate a power loss.
 ///
 /// It assumes the least that POSIX promises: a file's content is durable once the file is synced,
-/// and a created, renamed or removed name once its directory is synced. Until then, a
-/// directory keeps all its changed names or none, and a file keeps what make_partial_content
-/// selects. Writes through mmap or stdio buffers are not seen.
+/// and a created, renamed or removed name once its directory is synced. Writes through
+/// mmap or stdio buffers are not seen.
 class UndoLog {
  public:
   /// Both paths are canonical.
@@ -29,14 +29,17 @@ class UndoLog {
   void commit_content(int descriptor) const;
   void commit_names(const std::filesystem::path& directory) const;
 
-  void roll_back(std::uint64_t seed) const;
+  /// Undoes every unsynced change. With a tear_seed, a directory instead keeps all its changed
+  /// names or none, and a file keeps what make_partial_content selects.
+  void roll_back(std::optional<std::uint64_t> tear_seed) const;
   void clear() const;
 
  private:
   std::filesystem::path get_content_log_path(std::uint64_t inode) const;
   std::filesystem::path get_name_log_directory(const std::filesystem::path& directory) const;
   void restore_names(const std::filesystem::path& directory) const;
-  void restore_content(const std::filesystem::path& path, std::mt19937_64& random) const;
+  void restore_content(const std::filesystem::path& path,
+                       std::optional<std::mt19937_64>& random) const;
 
   std::filesystem::path log_directory_;
   std::filesystem::path data_directory_;

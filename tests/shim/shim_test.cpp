@@ -59,7 +59,8 @@ class ShimTest : public testing::Test {
     return check_system_call(open((data_ / name).c_str(), flags, 0600), "open " + name);
   }
 
-  /// The distinct results of inspect, after node has run and lost power with each of 40 seeds.
+  /// The distinct results of inspect, after node has run and lost power with torn writes, for
+  /// each of 40 seeds.
   template <typename Inspect>
   std::set<std::string> collect_outcomes(const std::function<void()>& prepare,
                                          const std::function<bool()>& node, Inspect inspect) {
@@ -92,7 +93,35 @@ class ShimTest : public testing::Test {
   std::vector<std::string> variables_;
 };
 
-TEST_F(ShimTest, PowerLossKeepsSyncedContentAndSomeOfTheRest) {
+TEST_F(ShimTest, PowerLossLosesEveryUnsyncedWrite) {
+  run_node(
+      [&] {
+        for (const char* name : {"log", "truncated", "replaced", "removed"}) {
+          write_text(name, "old");
+        }
+      },
+      [&] {
+        const int log = open_file("log", O_WRONLY | O_APPEND);
+        const int temporary = open_file("temporary", O_WRONLY | O_CREAT);
+        const bool is_written = write(log, " synced", 7) == 7 && fsync(log) == 0 &&
+                                write(log, " lost", 5) == 5 &&
+                                write(open_file("truncated", O_WRONLY | O_TRUNC), "lost", 4) == 4 &&
+                                write(temporary, "lost", 4) == 4 && fsync(temporary) == 0;
+        fs::rename(data_ / "temporary", data_ / "replaced");
+        return is_written && fs::remove(data_ / "removed") &&
+               fs::create_directory(data_ / "created");
+      });
+  if (control_) {
+    control_->apply_power_loss(std::nullopt);
+    EXPECT_EQ(read_file(data_ / "log"), "old synced");
+    for (const char* name : {"truncated", "replaced", "removed"}) {
+      EXPECT_EQ(read_file(data_ / name), "old") << name;
+    }
+    EXPECT_FALSE(fs::exists(data_ / "created"));
+  }
+}
+
+TEST_F(ShimTest, TornPowerLossKeepsSyncedContentAndSomeOfTheRest) {
   const auto outcomes = collect_outcomes(
       [] {},
       [&] {
@@ -105,7 +134,7 @@ TEST_F(ShimTest, PowerLossKeepsSyncedContentAndSomeOfTheRest) {
   EXPECT_THAT(outcomes, ElementsAre("kept sXXced", "kept synced"));
 }
 
-TEST_F(ShimTest, PowerLossCanUndoATruncation) {
+TEST_F(ShimTest, TornPowerLossCanUndoATruncation) {
   const auto outcomes =
       collect_outcomes([&] { write_text("file", "original"); },
                        [&] { return write(open_file("file", O_WRONLY | O_TRUNC), "new", 3) == 3; },
@@ -113,7 +142,7 @@ TEST_F(ShimTest, PowerLossCanUndoATruncation) {
   EXPECT_THAT(outcomes, IsSupersetOf({"", "new", "original"}));
 }
 
-TEST_F(ShimTest, PowerLossKeepsAllOrNoneOfTheUnsyncedNames) {
+TEST_F(ShimTest, TornPowerLossKeepsAllOrNoneOfTheUnsyncedNames) {
   const auto outcomes = collect_outcomes(
       [&] {
         write_text("replaced", "old");
@@ -136,7 +165,7 @@ TEST_F(ShimTest, PowerLossKeepsAllOrNoneOfTheUnsyncedNames) {
   EXPECT_THAT(outcomes, ElementsAre("new created replaced", "old removed replaced"));
 }
 
-TEST_F(ShimTest, PowerLossCanUndoOnlyAnAsynchronousSqliteCommit) {
+TEST_F(ShimTest, TornPowerLossCanUndoOnlyAnAsynchronousSqliteCommit) {
   const auto read_rows = [&] {
     std::string rows;
     sqlite3* const database = open_database();

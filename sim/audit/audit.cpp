@@ -52,7 +52,6 @@ void check_expectations(const RunRecords& run, const Expectations& expected, Fin
     findings.check(Promise::expect, run.events.size() >= *limit,
                    "min_events is {}, but there were {}", *limit, run.events.size());
   }
-  const std::size_t earlier_violation_count = findings.count_violations();
   if (const auto limit = expected.min_largest_event_trips) {
     findings.check(Promise::expect, largest_count >= *limit,
                    "min_largest_event_trips is {}, but the largest event had {}", *limit,
@@ -61,9 +60,6 @@ void check_expectations(const RunRecords& run, const Expectations& expected, Fin
   if (const auto limit = expected.max_default_trips) {
     findings.check(Promise::expect, default_count <= *limit,
                    "max_default_trips is {}, but there were {}", *limit, default_count);
-  }
-  if (run.stalls.has_long_stall(run.span)) {
-    findings.stalled_count += findings.count_violations() - earlier_violation_count;
   }
 }
 

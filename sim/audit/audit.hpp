@@ -20,7 +20,7 @@ struct AuditResult {
   bool has_passed = false;
   /// Whether every violation is a missed deadline.
   bool has_only_timing_violations = false;
-  /// Whether stalls of the host explain every violation.
+  /// Whether every violation is a missed deadline that stalls of the host explain.
   bool is_explained_by_stalls = false;
   /// For a terminal: the figures, each promise, and each violation.
   std::string text;

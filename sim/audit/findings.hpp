@@ -44,8 +44,10 @@ struct Findings {
   std::array<PromiseResult, promise_count> promises;
   /// The violations that are a trip or a report which did come, but late.
   std::size_t late_count = 0;
-  /// The violations that a stall of the host explains.
+  /// The missed deadlines that a stall of the host explains.
   std::size_t stalled_count = 0;
+  /// The wrong sheds that a long stall may have caused. They still count against the scheme.
+  std::size_t stall_suspect_count = 0;
   std::vector<Duration> trip_latencies;
   std::vector<Duration> report_latencies;
   /// First reports of targets that were tripped on time, and how many of them were "unconfirmed".

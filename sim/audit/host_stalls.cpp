@@ -6,15 +6,13 @@ namespace ras::sim::audit {
 namespace {
 
 constexpr Duration min_long_stall = 250ms;
-/// A table that was computed from delayed telemetry can be active for this long afterwards.
-constexpr Duration long_stall_effect_time = 4s;
 
 }  // namespace
 
 void HostStalls::add_stall(Interval stall) {
   longest_duration_ = std::max(longest_duration_, stall.to - stall.from);
   if (stall.to - stall.from >= min_long_stall) {
-    long_stalls_.push_back({stall.from, stall.to + long_stall_effect_time});
+    long_stalls_.push_back({stall.from, stall.to + (stall.to - stall.from)});
   }
   auto next = merged_stalls_.upper_bound(stall.to);
   while (next != merged_stalls_.begin() && std::prev(next)->second >= stall.from) {

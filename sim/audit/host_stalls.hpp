@@ -8,14 +8,14 @@
 namespace ras::sim::audit {
 
 /// The times at which a core of the host kept a runnable thread waiting, from stalls.jsonl. A stall
-/// removes no violation: it decides only whether the run blames the test bed or the scheme.
+/// removes no violation: it decides only whether a missed deadline is blamed on the test bed.
 class HostStalls {
  public:
   void add_stall(Interval stall);
 
   Duration get_longest_duration() const { return longest_duration_; }
-  /// Whether one stall in or shortly before the interval was long enough for an event to expire
-  /// or for a table to miss its slot.
+  /// Whether one stall in the interval was long enough for an event to expire or for a table to
+  /// miss its slot. Its backlog counts as a second stall of the same length.
   bool has_long_stall(Interval interval) const;
   /// Whether stalls account for a result that missed its deadline, which counts from the start.
   /// A result that never came has no latency, and needs a long stall.

@@ -14,13 +14,16 @@ constexpr Duration max_event_age = 1s;
 /// The frequency is recorded ten times a second, and measured four times.
 constexpr Duration frequency_lag = 1s;
 constexpr Duration frequency_period = 150ms;
+/// A table that was computed from delayed telemetry can be active for this long afterwards.
+constexpr Duration stalled_table_time = 4s;
 
 /// A stalled test bed also shows open breakers as closed, which is evidence for a make-up.
 bool has_long_stall(const RunRecords& run, const std::vector<std::string>& event_ids) {
   return std::ranges::any_of(event_ids, [&](const std::string& id) {
     const auto event = run.events.find(id);
     return event != run.events.end() &&
-           run.stalls.has_long_stall({event->second.time, event->second.time + follow_up_time});
+           run.stalls.has_long_stall(
+               {event->second.time - stalled_table_time, event->second.time + follow_up_time});
   });
 }
 
@@ -96,7 +99,7 @@ void check_trips_are_selected(const Audit& audit, const Episode& episode) {
               Promise::p8, compute_unshed_mw(audit.run, episode, command->time) > 0,
               "episode {}: feeder {} got a make-up trip, but every target was open",
               episode.get_name(), feeder)) {
-        audit.findings.stalled_count +=
+        audit.findings.stall_suspect_count +=
             has_long_stall(audit.run, episode.record->event_ids) ? 1 : 0;
       }
       continue;
@@ -156,10 +159,9 @@ void check_shed_totals(const Audit& audit) {
                                      "tolerance is {:.1f} MW",
                                      episode.get_name(), totals.shed_mw, totals.expected_mw,
                                      tolerance_mw)) {
-      audit.findings.stalled_count += excess_mw - totals.makeup_mw <= tolerance_mw &&
-                                              has_long_stall(audit.run, episode.record->event_ids)
-                                          ? 1
-                                          : 0;
+      const bool is_suspect = excess_mw - totals.makeup_mw <= tolerance_mw &&
+                              has_long_stall(audit.run, episode.record->event_ids);
+      audit.findings.stall_suspect_count += is_suspect ? 1 : 0;
     }
   }
 }
@@ -194,7 +196,7 @@ void check_security(const Audit& audit) {
                          "{:.2f} Hz), and the table had not alarmed it",
                          fmt::join(record.event_ids, ", "), record.max_loading_percent,
                          record.min_frequency_hz, limit_hz);
-    audit.findings.stalled_count +=
+    audit.findings.stall_suspect_count +=
         !is_secure && has_long_stall(audit.run, record.event_ids) ? 1 : 0;
   }
 }

@@ -121,6 +121,7 @@ Json make_summary(const RunRecords& run, const Findings& findings) {
       {"passed", violation_count == 0},
       {"has_only_timing_violations", violation_count > 0 && violation_count == findings.late_count},
       {"stalled_violation_count", findings.stalled_count},
+      {"stall_suspect_violation_count", findings.stall_suspect_count},
       {"longest_stall_ms", to_milliseconds(run.stalls.get_longest_duration())}};
   for (const char* key : {"scenario", "seed", "process_count", "telemetry_received_per_s"}) {
     summary[key] = run.description.value(key, nlohmann::json());

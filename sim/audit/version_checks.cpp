@@ -106,6 +106,17 @@ bool may_be_unknown(const RunRecords& run, const Event& event) {
          !run.acknowledgements.contains(event.id);
 }
 
+/// A feeder that opens from this time on does so for a later episode, unless its command says not.
+TimePoint find_attribution_end(const Audit& audit, const Episode& episode) {
+  TimePoint next_start = TimePoint::max();
+  for (const Episode& other : audit.episodes) {
+    if (other.span.from > episode.span.to) {
+      next_start = std::min(next_start, other.span.from);
+    }
+  }
+  return next_start;
+}
+
 void check_recorded_trips(const Audit& audit, const Episode& episode) {
   const RunRecords& run = audit.run;
   const Interval follow_up{episode.span.from, episode.span.to + follow_up_time};
@@ -124,11 +135,19 @@ void check_recorded_trips(const Audit& audit, const Episode& episode) {
                            command->event_id);
     }
   }
+  FeederSet operated;
+  for (const auto& [feeder, command] : episode.trips) {
+    if (command->has_operated) {
+      operated.insert(feeder);
+    }
+  }
+  const TimePoint end_time = find_attribution_end(audit, episode);
   for (const FeederId feeder : episode.record->tripped_feeders) {
-    audit.findings.check(Promise::p7,
-                         run.find_open_time(feeder, episode.span.from) != TimePoint::max(),
-                         "the history of episode {} has feeder {} as tripped, but it never opened",
-                         episode.get_name(), feeder);
+    audit.findings.check(
+        Promise::p7,
+        operated.contains(feeder) || run.find_open_time(feeder, episode.span.from) < end_time,
+        "the history of episode {} has feeder {} as tripped, but it did not open then",
+        episode.get_name(), feeder);
   }
 }
 

@@ -40,12 +40,23 @@ TEST_F(HostStallTest, MissingTripNeedsALongStall) {
   EXPECT_TRUE(is_explained("P2"));
 }
 
-TEST_F(HostStallTest, NeedlessMakeupNeedsALongStall) {
+TEST_F(HostStallTest, StallThatHasEndedExplainsNoMissingTrip) {
+  fail_target(3, "unreachable");
+  add_stall(4300, 300);
+  EXPECT_FALSE(is_explained("P2"));
+}
+
+TEST_F(HostStallTest, NoStallExplainsANeedlessMakeup) {
   add_trip(5700, 5, "1-1", {{"cause", "makeup"}});
   records_["episodes"][0]["tripped_feeders"].push_back(5);
-  EXPECT_FALSE(is_explained("P8"));
   add_stall(5200, 400);
-  EXPECT_TRUE(is_explained("P8"));
+  EXPECT_FALSE(is_explained("P8"));
+}
+
+TEST_F(HostStallTest, NoStallExplainsAnInsecureGrid) {
+  records_["physics"][0]["max_loading_percent"] = 101;
+  add_stall(5000, 400);
+  EXPECT_FALSE(is_explained("P8"));
 }
 
 TEST_F(HostStallTest, NoStallExplainsAWrongTrip) {

@@ -152,6 +152,16 @@ TEST_F(PlantedViolationTest, AcknowledgedTripIsLost) {
   EXPECT_THAT(list_violated_promises(), ElementsAre("P7"));
 }
 
+TEST_F(PlantedViolationTest, HistoryHasATripOfALaterEpisode) {
+  add_record("detections", 8000, {{"event_id", "2-1"}, {"contingency", 2}});
+  add_trip(8040, 5, "2-1");
+  records_["episodes"].push_back(json::parse(R"({"event_ids": ["2-1"], "version": 7,
+      "entry_feeders": [], "entry_mw": 0, "prefix_feeders": [[]], "tripped_feeders": [5]})"));
+  EXPECT_THAT(list_violated_promises(), testing::Not(Contains("P7")));
+  records_["episodes"][0]["tripped_feeders"].push_back(5);
+  EXPECT_THAT(list_violated_promises(), Contains("P7"));
+}
+
 TEST_F(PlantedViolationTest, EventsHaveNoEpisode) {
   records_["episodes"].clear();
   records_["acknowledgements"].clear();

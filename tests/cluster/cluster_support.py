@@ -1,5 +1,6 @@
 """Runs ras-sim on small clusters and reads its records."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -105,16 +106,35 @@ class RunRecords:
 
 
 def check_promises(result, directory):
-    """Fails on any violation that ras-sim has not traced to the host, which is exit status 3.
-    After a long stall the scenario was not played as written, so the test is skipped."""
+    """Fails on any violation that a stall or an overload of the host cannot have caused.
+    check_timed_results judges the violations that are only suspect."""
     output = result.stdout + result.stderr
     assert (directory / "summary.json").exists(), output
     records = RunRecords(directory)
-    assert result.returncode in ((0, 3) if records.summary["passed"] else (3,)), output
+    summary = records.summary
+    if summary["stall_suspect_violation_count"] > 0:
+        stall_count = summary["stall_suspect_violation_count"] + summary["stalled_violation_count"]
+        assert sum(counts["violated"] for counts in summary["promises"].values()) == stall_count, (
+            output
+        )
+        assert result.returncode == 1, output
+    else:
+        assert result.returncode in ((0, 3) if summary["passed"] else (3,)), output
     assert not list_processes(directory)
-    if (stall_ms := records.summary["longest_stall_ms"]) >= LONG_STALL_MS:
-        pytest.skip(f"the host stalled for {stall_ms:.0f} ms")
     return records
+
+
+@contextlib.contextmanager
+def check_timed_results(records):
+    """For checks that need the scenario to have been played on time. They always run, and the test
+    is skipped only if one fails in a run with a long stall of the host."""
+    try:
+        assert records.summary["stall_suspect_violation_count"] == 0, "a wrong shed"
+        yield
+    except AssertionError as error:
+        if (stall_ms := records.summary["longest_stall_ms"]) < LONG_STALL_MS:
+            raise
+        pytest.skip(f"the host stalled for {stall_ms:.0f} ms, and a timed check failed: {error}")
 
 
 def run_small_scenario(tmp_path, scenario):

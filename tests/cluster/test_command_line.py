@@ -14,6 +14,7 @@ from cluster_support import (
     RUN_TIMEOUT_S,
     RunRecords,
     check_promises,
+    check_timed_results,
     list_processes,
     run_ras_sim,
     run_small_scenario,
@@ -94,7 +95,9 @@ def test_history_is_read_back_with_every_controller_down_at_the_end(tmp_path):
     records = run_small_scenario(tmp_path, {"duration_s": 3, "step": steps})
     automatic_steps = records.find_records("steps", automatic=True)
     assert [step["action"] for step in automatic_steps] == ["heal", "resume", "restart"]
-    assert records.find_records("episodes")[0]["tripped_feeders"]
+    (episode,) = records.find_records("episodes")
+    with check_timed_results(records):
+        assert episode["tripped_feeders"]
 
 
 def test_targets_are_those_of_the_next_trip(tmp_path):
@@ -106,13 +109,16 @@ def test_targets_are_those_of_the_next_trip(tmp_path):
     killed = set(records.find_records("steps", action="kill")[0]["nodes"])
     unreachable = records.find_records("paths", floor_us=None)
     assert killed and killed == {f"substation:{path['substation']}" for path in unreachable}
-    assert not records.find_trips(cause="table")
+    with check_timed_results(records):
+        assert not records.find_trips(cause="table")
 
 
 @pytest.mark.parametrize("controller_count", [1, 3])
 def test_other_controller_counts(tmp_path, controller_count):
     scenario = {"duration_s": 2, "system": {"controllers": controller_count}, "step": [TRIP]}
-    assert run_small_scenario(tmp_path, scenario).find_trips(cause="table")
+    records = run_small_scenario(tmp_path, scenario)
+    with check_timed_results(records):
+        assert records.find_trips(cause="table")
 
 
 @pytest.mark.parametrize(

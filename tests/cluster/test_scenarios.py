@@ -5,7 +5,12 @@ import os
 from pathlib import Path
 
 import pytest
-from cluster_support import SCENARIO_DIRECTORY, load_scenario, run_small_scenario
+from cluster_support import (
+    SCENARIO_DIRECTORY,
+    check_timed_results,
+    load_scenario,
+    run_small_scenario,
+)
 
 FIRST_STAGE_HZ = 48.8
 
@@ -32,6 +37,9 @@ def check_no_makeup(records):
 def check_local_default(records):
     assert records.find_alarms("degraded")
     assert records.find_trips(cause="default", version=0)
+
+
+def check_no_table_trips(records):
     assert not records.find_trips(cause="table")
 
 
@@ -43,8 +51,14 @@ def check_nothing_trips(records):
     assert not records.find_records("breakers")
 
 
+def get_two_episodes(records):
+    episodes = records.find_records("episodes")
+    assert len(episodes) == 2
+    return episodes
+
+
 def check_gain_change(records):
-    before, after = records.find_records("episodes")
+    before, after = get_two_episodes(records)
     assert after["entry_mw"] > 1.1 * before["entry_mw"]
 
 
@@ -60,12 +74,16 @@ def check_partitioned_zone(records):
     }
     assert get_entry(records, 0) & zone
     assert get_entry(records, 0) & zone <= reported
+
+
+def check_partitioned_zone_stays_closed(records):
     assert not records.find_trips(zone=1)
 
 
 def make_alarm_check(alarm):
     def check_alarm_precedes_last_event(records):
-        assert records.find_alarms(alarm)[0] < records.get_trip_steps()[-1]["time_us"]
+        event_time_us = records.get_trip_steps()[-1]["time_us"]
+        assert any(time_us < event_time_us for time_us in records.find_alarms(alarm))
 
     return check_alarm_precedes_last_event
 
@@ -76,12 +94,15 @@ def check_no_exporter_trips(records):
 
 def check_protected_feeders(records):
     protected = set(records.find_records("steps", action="set_settings")[0]["protected_feeders"])
-    assert records.find_trips(cause="table") and records.find_trips(cause="default")
     assert not protected & {trip["feeder"] for trip in records.find_trips()}
 
 
+def check_table_and_default_trips(records):
+    assert records.find_trips(cause="table") and records.find_trips(cause="default")
+
+
 def check_settings_survive(records):
-    before, after = records.find_records("episodes")
+    before, after = get_two_episodes(records)
     assert after["entry_mw"] == pytest.approx(before["entry_mw"], rel=0.05)
     assert len(get_entry(records, 0) & get_entry(records, 1)) > 0.8 * len(get_entry(records, 0))
 
@@ -100,7 +121,18 @@ def check_drift_is_measured(records):
     assert all(0.02 < drift < 0.04 for drift in table["details"]["zone_drifts"])
 
 
-CHECKS = {
+# No delay of the host can make these fail.
+INVARIANT_CHECKS = {
+    "degraded/no_controllers_light_load": check_no_table_trips,
+    "degraded/no_controllers_peak_load": check_no_table_trips,
+    "degraded/underfrequency": check_underfrequency,
+    "degraded/wrong_clocks_without_controllers": check_no_table_trips,
+    "faults/zone_partitioned": check_partitioned_zone_stays_closed,
+    "incidents/chile_2025_embedded_generation": check_no_exporter_trips,
+    "incidents/loose_card": check_nothing_trips,
+    "incidents/texas_2021": check_protected_feeders,
+}
+TIMED_CHECKS = {
     "changes/event_after_reclose": check_grid_is_secure,
     "changes/load_step_after_snapshot": check_grid_is_secure,
     "changes/second_trip_after_return": check_grid_is_secure,
@@ -109,7 +141,6 @@ CHECKS = {
     "degraded/no_controllers_peak_load": check_local_default,
     "degraded/old_table": check_grid_is_secure,
     "degraded/some_substations": make_alarm_check("degraded"),
-    "degraded/underfrequency": check_underfrequency,
     "degraded/wrong_clocks_without_controllers": check_local_default,
     "faults/controller_full_disk": make_alarm_check("disk_failure"),
     "faults/detector_side_lost": check_last_event_trips_in_full,
@@ -118,15 +149,14 @@ CHECKS = {
     "faults/leader_killed_before_event": check_last_event_trips_in_full,
     "faults/nodes_paused_across_restore": check_last_event_trips_in_full,
     "faults/plane_lost": check_last_event_trips_in_full,
+    "faults/power_loss_with_torn_writes": check_last_event_trips_in_full,
     "faults/zone_partitioned": check_partitioned_zone,
     "incidents/argentina_2019": make_alarm_check("topology_change"),
     "incidents/basslink_2025": make_alarm_check("substation_silent"),
-    "incidents/chile_2025_embedded_generation": check_no_exporter_trips,
     "incidents/chile_2025_side_down": make_alarm_check("detector_side_lost"),
     "incidents/hokkaido_2018": make_alarm_check("shortfall"),
     "incidents/hornsdale_2019": check_settings_survive,
-    "incidents/loose_card": check_nothing_trips,
-    "incidents/texas_2021": check_protected_feeders,
+    "incidents/texas_2021": check_table_and_default_trips,
     "makeup/jammed_breakers": check_makeup,
     "makeup/lost_confirmations": check_no_makeup,
     "makeup/unreachable_targets": check_makeup,
@@ -138,14 +168,17 @@ NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in SCENARIO_DIRECTORY.
 
 
 def test_every_check_has_a_scenario():
-    assert set(CHECKS) <= set(NAMES)
+    assert set(INVARIANT_CHECKS | TIMED_CHECKS) <= set(NAMES)
 
 
 @pytest.mark.parametrize("name", NAMES)
 def test_scenario(name, tmp_path):
     records = run_small_scenario(tmp_path, load_scenario(name))
-    if name in CHECKS:
-        CHECKS[name](records)
+    if name in INVARIANT_CHECKS:
+        INVARIANT_CHECKS[name](records)
+    with check_timed_results(records):
+        if name in TIMED_CHECKS:
+            TIMED_CHECKS[name](records)
 
 
 @pytest.mark.skipif("RAS_GRID_DIRECTORY" not in os.environ, reason="RAS_GRID_DIRECTORY is unset")
@@ -156,4 +189,6 @@ def test_imported_case_relative_to_the_scenario(tmp_path):
         "grid": {"case": os.path.relpath(case, tmp_path)},
         "step": [{"at_s": 0.5, "action": "trip", "select": "largest"}],
     }
-    check_last_event_trips_in_full(run_small_scenario(tmp_path, scenario))
+    records = run_small_scenario(tmp_path, scenario)
+    with check_timed_results(records):
+        check_last_event_trips_in_full(records)

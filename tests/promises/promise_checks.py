@@ -236,6 +236,21 @@ def check_degraded_operation(run):
                 yield Violation("P6", "default trip without the degraded flag", str(trip))
 
 
+def find_underfrequency_feeders(run, episode):
+    """Those that opened after the episode's first event and before the next episode's."""
+    start_us = episode.times_us[0]
+    end_us = min(
+        (e.times_us[0] for e in run.episodes if e.times_us[0] > start_us), default=math.inf
+    )
+    return {
+        trip["feeder"]
+        for trip in run.trips
+        if trip["cause"] == "underfrequency"
+        and trip["operated"]
+        and start_us <= trip["time_us"] < end_us
+    }
+
+
 def check_history(run):
     recorded = [event_id for record in run.files["episodes"] for event_id in record["event_ids"]]
     for event_id in set(recorded) - set(run.detections):
@@ -250,11 +265,7 @@ def check_history(run):
         acknowledged = {r["feeder"] for e in episode.event_ids for r in acknowledgements[e]}
         opened = {trip["feeder"] for trip in episode.operations}
         # A controller infers the trip of a target that under-frequency shedding has opened.
-        opened |= {t.feeder for t in episode.targets} & {
-            trip["feeder"]
-            for trip in run.trips
-            if trip["cause"] == "underfrequency" and trip["time_us"] >= episode.times_us[0]
-        }
+        opened |= {t.feeder for t in episode.targets} & find_underfrequency_feeders(run, episode)
         for rule, feeders in (
             ("acknowledged trip lost", acknowledged - {None} - tripped),
             ("history has a trip that did not happen", tripped - opened),

@@ -3,7 +3,7 @@
 import copy
 
 import pytest
-from cluster_support import run_small_scenario
+from cluster_support import check_timed_results, run_small_scenario
 from promise_checks import find_violations
 from run_records import read_files
 
@@ -24,7 +24,11 @@ PLANTED_VIOLATIONS = []
 
 @pytest.fixture(scope="module")
 def recorded_files(tmp_path_factory):
-    return read_files(run_small_scenario(tmp_path_factory.mktemp("run"), SCENARIO).directory)
+    records = run_small_scenario(tmp_path_factory.mktemp("run"), SCENARIO)
+    files = read_files(records.directory)
+    with check_timed_results(records):
+        assert [v for v in find_violations(files) if not v.is_late] == []
+    return files
 
 
 def expect_violation(promise, rule):
@@ -137,6 +141,16 @@ def clear_tripped_feeders(files):
     files["episodes"][0]["tripped_feeders"] = []
 
 
+@expect_violation("P7", "history has a trip that did not happen")
+def postpone_trip_to_a_later_underfrequency(files):
+    trip = get_first_trip(files)
+    remove_first_target(files, "breakers")
+    time_us = files["detections"][-1]["time_us"] + 500_000
+    files["breakers"].append(
+        trip | {"time_us": time_us, "cause": "underfrequency", "event_id": None, "version": 0}
+    )
+
+
 @expect_violation("P7", "event not in one episode")
 def remove_episode(files):
     del files["episodes"][0]
@@ -172,7 +186,6 @@ def change_summary_latency(files):
 # One test, so that parallel workers do not each run the cluster.
 def test_run_is_correct_and_planted_violations_are_found(recorded_files):
     assert len(recorded_files["detections"]) == 3
-    assert [v for v in find_violations(recorded_files) if not v.is_late] == []
     for expected, mutate in PLANTED_VIOLATIONS:
         files = copy.deepcopy(recorded_files)
         mutate(files)

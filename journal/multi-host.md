@@ -4,7 +4,8 @@
 
 One host cannot lose power or be partitioned for real, and cannot run 24,000 processes at speed. The
 same scenario and audit must work across machines. Current figures are in
-[docs/multi-host.md](../docs/multi-host.md).
+[docs/multi-host.md](../docs/multi-host.md). What a detector receives and sends on a large grid has
+[its own entry](field-node-cost.md).
 
 ## One grid, many hosts
 
@@ -120,32 +121,6 @@ where both scenarios passed with every push over 400 ms early.
 
 Not tried: a longer lead for larger grids, and followers that skip their own computation, which takes
 most of a core at this size.
-
-## What a detector needs
-
-The aim was that an event's size and a detector's cost do not grow with the grid. Both grow for the
-sake of one case: a substation that lacks the pinned table, and hears nothing but this detector. It
-has no time for a round trip, so the event must tell it exactly which feeders to open. Only the last
-option was built; the figures for the others come from the stress grid's entries.
-
-| option | finding |
-| --- | --- |
-| A depth for each zone | It needs a feeder order that both versions share. There is none: after a load change of 0.4%, an entry of 11 feeders differed in 7. |
-| The difference from the substation's older table | Small in steady state: 41 of 10,001 feeders for that change. But there are four possible bases to evaluate, and after a change of priorities the difference is the whole entry. |
-| A bitmap on each zone's group | Constant for a receiver. The detector signs and sends 76 to 278 datagrams a round, which would hold its 10 Mbit/s link for 10 to 40 ms. |
-| Controllers precompute each site's single entries | Constant for a line's site. But a cut-off substation is then late for every combined entry, and detectors can no longer relay tables. |
-| Detectors receive only the zones that have not acknowledged the version | The only design whose cost follows the faults and not the grid. It adds a round trip to a 1.4 s lead that is already the limit. It also fails a substation or controller that acknowledged and then restarted. |
-| **Compress the bitmap** | Chosen. Nothing that was on time becomes late. |
-
-No design is constant in the worst case. If the entry changes completely and every target missed the
-push, the whole entry must pass through the detector. So the event's size now follows the entry, at
-under a bit for each target of a large one, and no longer the span of its feeder IDs. A detector
-still receives every zone.
-
-**A misleading measurement.** On the generated grid, zlib took the bitmap of 10,001 targets to 68
-bytes, and that of 36,674 to 70. The generator protects feeders with a period of 25, and the
-compressor had found it. With the protected feeders drawn at random, the first takes 918 bytes
-against about 1,420 uncompressed. `node-cost-benchmark` uses the random grid.
 
 ## Faults found in the test bed
 

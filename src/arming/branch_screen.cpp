@@ -51,7 +51,7 @@ class BranchScreen {
 
   std::vector<SuspectFlow> screen_rows(std::span<const std::uint32_t> rows) {
     scope_.compute_sensitivities(rows, sensitivities_);
-    scope_.envelope.compute_ranges(sensitivities_, ranges_);
+    scope_.compute_ranges(sensitivities_, ranges_);
     ranges_.lower *= -1;
     std::vector<SuspectFlow> suspects;
     for (const float direction : {1.0F, -1.0F}) {
@@ -84,7 +84,8 @@ class BranchScreen {
 
   /// A member can own both of its pairs, but only one of them lacks the anchor.
   SuspectFlow screen_flow(std::uint32_t row, Eigen::Index index, float direction) {
-    SuspectFlow flow{.base = direction * outages_.get_level_flows(scope_.level)[row],
+    SuspectFlow flow{.row = row,
+                     .base = direction * outages_.get_level_flows(scope_.level)[row],
                      .distribution = direction * outages_.get_outage_columns().row(row),
                      .own_contingencies = outages_.list_own_contingencies(row)};
     const auto max_effects = get_max_effects(direction).row(index).transpose();
@@ -93,7 +94,8 @@ class BranchScreen {
     shares_ = flow.distribution * center + flow.distribution.abs() * radius +
               max_effects.head(center.size()) + 2 * owned_envelopes_ + exclusions_;
     shares_(flow.own_contingencies) = excluded_bound;
-    const auto anchors = list_leading_members(shares_, 3, 1 - bound_tolerance - flow.base);
+    const auto anchors = list_leading_members(
+        shares_, 3, 1 - bound_tolerance - flow.base - outages_.get_base_margin(row));
     if (!anchors.empty()) {
       flow.max_effects = max_effects;
       flow.prefix_sums = direction * scope_.prefix_index.compute_sums(sensitivities_, index);
@@ -109,8 +111,10 @@ class BranchScreen {
   void add_pairs(ContingencyId anchor, SuspectFlow& flow) {
     const EntryWeights& entry = transfers_.get_single_weights(anchor);
     const float factor = flow.distribution[anchor];
-    const float single_flow = flow.base + entry.compute_effect(flow.prefix_sums) +
-                              factor * transfers_.compute_power_mw(anchor, entry);
+    const float single_flow =
+        flow.base + entry.compute_effect(flow.prefix_sums) +
+        factor * transfers_.compute_power_mw(anchor, entry) +
+        Outage(outages_, {anchor}).compute_margin(flow.row, transfers_.get_single_loads(anchor));
     if (scope_.applies_gains && single_flow > 1) {
       return;
     }

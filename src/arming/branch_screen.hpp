@@ -2,9 +2,11 @@
 
 // The first two steps of triple_search.hpp, one branch and direction at a time.
 //
-// 1. A flow is at most its base value plus a share for each member, which holds in every triple.
+// 1. A flow is at most its base value and margin plus a share for each member, which holds in every
+// triple.
 //    The member with the largest share is the anchor.
-// 2. From the exact flow of the anchor's single, the two others add at most a share each. The one
+// 2. From the exact flow and margin of the anchor's single, the two others add at most a share
+// each. The one
 //    with the larger share must take over half of what is left, and forms a pair with the anchor.
 
 #include "arming/transfer_bounds.hpp"
@@ -20,6 +22,7 @@ struct Anchor {
 /// A flow that some triple may take above its limit. Every value is signed so that positive is
 /// towards that limit.
 struct SuspectFlow {
+  std::uint32_t row = 0;
   float base = 0;
   /// By contingency: the change for each MW of its transfer.
   Eigen::ArrayXf distribution;

@@ -16,7 +16,10 @@ constexpr float last_resort_target = 0.9995F;
 }  // namespace
 
 CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies)
-    : table_(table), remedies_(remedies), entry_(table.make_case_entry()) {}
+    : table_(table),
+      remedies_(remedies),
+      entry_(table.make_case_entry()),
+      search_(table.get_outages(), table.get_order()) {}
 
 bool CaseVerifier::verify_case(const ContingencySet& contingencies, VerificationResults& results) {
   const bool is_secure = secure_branches(contingencies, results);
@@ -35,12 +38,12 @@ bool CaseVerifier::secure_branches(const ContingencySet& contingencies,
   }
   table_.compute_entry(contingencies, entry_);
   if (!table_.can_have_terms(contingencies)) {
-    return !real_outage.find_overload(entry_.shed.effect, flows_);
+    return !search_.find_overload(real_outage, entry_.shed);
   }
   // The gains size the shed where that is feasible, but the real flows decide whether it is secure.
   if (!outages.has_unit_gains() &&
       amend_entry(Outage(outages, contingencies), contingencies, false, results)) {
-    return !real_outage.find_overload(entry_.shed.effect, flows_);
+    return !search_.find_overload(real_outage, entry_.shed);
   }
   // A pair that cannot be secured still gets a shed that lessens its overload.
   return amend_entry(real_outage, contingencies, contingencies.size() == 2, results);
@@ -76,7 +79,7 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
         entry_.shed.add_members(order, {list.ranks.data(), list.get_depth(level)}),
         entry_.shed.effect);
 
-    const auto next = outage.find_overload(entry_.shed.effect, flows_);
+    const auto next = search_.find_overload(outage, entry_.shed);
     if (!next) {
       return true;
     }
@@ -87,7 +90,7 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
 
 bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& contingencies,
                                bool keeps_partial_relief, VerificationResults& results) {
-  const auto overload = outage.find_overload(entry_.shed.effect, flows_);
+  const auto overload = search_.find_overload(outage, entry_.shed);
   if (!overload || !remedies_.can_amend) {
     return !overload;
   }
@@ -102,12 +105,12 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
   }
   ++results.optimization_count;
   // The target leaves room for further events, but the limit is enough for this set.
-  const FlowVector limits = FlowVector::Constant(flows_.size(), last_resort_target);
+  const FlowVector limits = last_resort_target * table_.get_outages().get_limits();
   const auto optimize_entry = [&](ShedGoal goal, float max_fraction) {
     goal.nesting_weight = nesting_weight;
     Shed shed = entry_.shed;
     ShedPlan plan = optimize_shed(table_.get_outages(), table_.get_order(), outage, goal, shed);
-    const auto remaining = outage.find_overload(shed.effect, flows_);
+    const auto remaining = search_.find_overload(outage, shed);
     if (remaining && remaining->fraction >= max_fraction) {
       return false;
     }

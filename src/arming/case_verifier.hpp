@@ -1,6 +1,7 @@
 #pragma once
 
 #include "arming/draft_table.hpp"
+#include "arming/overload_search.hpp"
 
 namespace ras {
 
@@ -37,7 +38,7 @@ class CaseVerifier {
   const DraftTable& table_;
   Remedies remedies_;
   CaseEntry entry_;
-  FlowVector flows_;
+  OverloadSearch search_;
 };
 
 }  // namespace ras

@@ -39,7 +39,7 @@ class TableCalculation {
 
   ComputedTable compute(std::vector<LoadLevel> levels) const {
     const BalanceConstraint balance(model_, point_, snapshot_, levels, settings_);
-    const OutageModel outages(model_, power_flow_, point_.feeder_mw, std::move(levels), settings_,
+    const OutageModel outages(model_, power_flow_, point_, std::move(levels), settings_,
                               options_.thread_count, snapshot_.zone_drifts);
     const ShedOrder order = make_shed_order(model_, outages, settings_, point_.feeder_mw, uses_,
                                             balance.compute_max_deficit_mw());

@@ -31,6 +31,11 @@ Eigen::Index Outage::get_element_row(std::size_t member) const {
   return std::ssize(model_->monitored_) + contingencies_[member];
 }
 
+const float* Outage::get_column(std::size_t member) const {
+  const ContingencyId contingency = contingencies_[member < contingencies_.size() ? member : 0];
+  return model_->outage_columns_.col(contingency).data();
+}
+
 Eigen::Vector3d Outage::get_interrupted_mw(std::uint32_t level) const {
   Eigen::Vector3d interrupted_mw = Eigen::Vector3d::Zero();
   for (std::size_t member = 0; member < contingencies_.size(); ++member) {
@@ -54,11 +59,7 @@ void Outage::compute_level_flows(std::uint32_t level, const FlowVector& shed_eff
   const auto scale = static_cast<float>(model_->levels_[level].feeder_scale);
   const Eigen::Vector3f transfers = compute_transfers(level, shed_effect).cast<float>();
   const Eigen::Index count = std::ssize(model_->monitored_);
-  // One fused pass. An absent member has a transfer of 0, and reads the first member's column.
-  const auto get_column = [&](std::size_t member) {
-    const ContingencyId contingency = contingencies_[member < contingencies_.size() ? member : 0];
-    return model_->outage_columns_.col(contingency).data();
-  };
+  // One fused pass. An absent member has a transfer of 0.
   run_vectorized([=, after = flows.data(), base = model_->level_flows_[level].data(),
                   effect = shed_effect.data(), first = get_column(0), second = get_column(1),
                   third = get_column(2)] {
@@ -75,38 +76,71 @@ void Outage::compute_level_flows(std::uint32_t level, const FlowVector& shed_eff
   }
 }
 
-std::optional<Loading> Outage::find_overload(const FlowVector& shed_effect,
-                                             FlowVector& flows) const {
-  compute_flows(shed_effect, flows);
-  // Few flows are overloaded, so whole blocks are tested first.
-  constexpr Eigen::Index block_size = 32;
-  std::optional<Loading> overload;
-  float maximum = 1;
-  for (Eigen::Index begin = 0; begin < flows.size(); begin += block_size) {
-    const Eigen::Index end = std::min(begin + block_size, flows.size());
-    if (end - begin == block_size &&
-        flows.segment<block_size>(begin).cwiseAbs().maxCoeff() <= maximum) {
-      continue;
-    }
-    for (Eigen::Index index = begin; index < end; ++index) {
-      if (std::abs(flows[index]) > maximum) {
-        overload = make_loading(flows, index);
-        maximum = overload->fraction;
-      }
-    }
+void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thresholds,
+                                  FlowVector& excesses) const {
+  const FlowVector& max_margins = model_->exposure_.get_max_margins();
+  Eigen::Vector3f drifts_mw = Eigen::Vector3f::Zero();
+  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+    drifts_mw += inverse_coupling_.col(Eigen::Index(member)).cast<float>().cwiseAbs() *
+                 max_margins[get_element_row(member)];
   }
-  return overload;
+  const Eigen::Index count = std::ssize(model_->monitored_);
+  excesses.resize(flows.size());
+  for (Eigen::Index begin = 0; begin < flows.size(); begin += count) {
+    run_vectorized([=, excess = &excesses[begin], flow = &flows[begin],
+                    threshold = &thresholds[begin], margin = max_margins.data(),
+                    min_margin = model_->min_margin_, first = get_column(0), second = get_column(1),
+                    third = get_column(2)] {
+#pragma omp simd
+      for (Eigen::Index row = 0; row < count; ++row) {
+        const float max_margin = margin[row] + drifts_mw[0] * std::abs(first[row]) +
+                                 drifts_mw[1] * std::abs(second[row]) +
+                                 drifts_mw[2] * std::abs(third[row]);
+        excess[row] = std::abs(flow[row]) + (max_margin > min_margin ? max_margin : min_margin) -
+                      threshold[row];
+      }
+    });
+  }
+}
+
+bool Outage::opens_row(std::uint32_t row) const {
+  return std::ranges::any_of(contingencies_,
+                             [&](ContingencyId id) { return model_->own_rows_[id] == row; });
+}
+
+Eigen::Vector3d Outage::compute_distribution(std::uint32_t row) const {
+  Eigen::Vector3d distribution = Eigen::Vector3d::Zero();
+  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+    distribution[Eigen::Index(member)] = get_column(member)[row];
+  }
+  return inverse_coupling_.transpose() * distribution;
+}
+
+float Outage::compute_margin(std::uint32_t row, std::span<const ShedLoad> shed) const {
+  const Eigen::Vector3d distribution = compute_distribution(row);
+  RowSum sum{{row, row, row, row}, {1}};
+  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+    sum.rows[1 + member] = get_element_row(member);
+    sum.weights[1 + member] = static_cast<float>(distribution[Eigen::Index(member)]);
+  }
+  return std::max(model_->min_margin_, model_->exposure_.compute_margin(sum, shed));
+}
+
+float Outage::compute_max_margin(std::uint32_t row) const {
+  const FlowVector& max_margins = model_->exposure_.get_max_margins();
+  const Eigen::Vector3d distribution = compute_distribution(row);
+  double margin = max_margins[row];
+  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+    margin += std::abs(distribution[Eigen::Index(member)]) * max_margins[get_element_row(member)];
+  }
+  return std::max(model_->min_margin_, static_cast<float>(margin));
 }
 
 Outage::Sensitivity Outage::make_sensitivity(const Loading& loading) const {
   const MonitoredBranch& monitored = model_->get_monitored(loading);
   const std::uint32_t row = model_->get_row(loading);
   const std::uint32_t level = model_->get_level(loading);
-  Eigen::Vector3d distribution = Eigen::Vector3d::Zero();
-  for (std::size_t member = 0; member < contingencies_.size(); ++member) {
-    distribution[Eigen::Index(member)] = model_->outage_columns_(row, contingencies_[member]);
-  }
-  distribution = inverse_coupling_.transpose() * distribution;
+  const Eigen::Vector3d distribution = compute_distribution(row);
 
   const double unit_mw = loading.direction * monitored.limit_mw;
   const double shed_unit_mw = unit_mw * model_->levels_[level].feeder_scale;
@@ -121,7 +155,8 @@ Outage::Sensitivity Outage::make_sensitivity(const Loading& loading) const {
                          [&](auto index) { return model_->sensitivities_.get_row(index).data(); });
   const double unshed =
       model_->level_flows_[level][row] + distribution.dot(get_interrupted_mw(level));
-  sensitivity.unshed_excess_mw_ = unit_mw * unshed - monitored.target * monitored.limit_mw;
+  sensitivity.unshed_excess_mw_ =
+      unit_mw * unshed + (loading.margin - monitored.target) * monitored.limit_mw;
   return sensitivity;
 }
 

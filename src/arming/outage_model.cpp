@@ -1,7 +1,6 @@
 #include "arming/outage_model.hpp"
 
 #include <cmath>
-#include <numeric>
 
 #include "arming/parallel_for.hpp"
 
@@ -10,9 +9,48 @@ namespace {
 
 /// An element that takes this much of its own transfer has no parallel path.
 constexpr double max_self_coupling = 1 - 1e-6;
-/// A target is at least this far above the present flow, and the limit as far again, so that an
-/// unrelated contingency does not shed for a branch that is within its margin already.
-constexpr double base_flow_clearance = 0.005;
+/// A target is at least this far above the present flow plus its margin, and the limit as far
+/// again, so that an unrelated contingency does not shed for the branch. All of these constants are
+/// fractions of the rating.
+constexpr float base_flow_clearance = 0.005F;
+/// Every entry sheds for a branch that drift alone can take to its rating, if the feeders that
+/// relieve it by min_base_relief of their load have base_relief_reserve times the relief that this
+/// takes. Otherwise the branch is a base overload.
+constexpr float min_base_relief = 0.1F;
+constexpr float base_relief_reserve = 2;
+/// The limit of a base overload leaves contingencies this share of the spare capacity.
+constexpr float base_overload_spare_share = 0.4F;
+/// The gap between target and limit absorbs the small flows that distant contingencies add, so that
+/// most pairs need no term. It grows with the number that change the flow by min_flow_change.
+constexpr float min_flow_change = 0.001F;
+constexpr float gap_per_contingency = 1e-4F;
+constexpr float min_gap = 0.004F;
+constexpr float max_gap = 0.01F;
+/// They change the margin as well, so the gap is at least this share of it.
+constexpr float min_gap_margin_share = 0.15F;
+
+Eigen::ArrayXf list_zone_drifts(const GridModel& model, const Settings& settings,
+                                std::span<const float> measured_drifts) {
+  Eigen::ArrayXf drifts = Eigen::ArrayXf::Constant(
+      std::ssize(model.zones), static_cast<float>(settings.branch_margin_percent / 100));
+  for (ZoneId zone = 0; zone < measured_drifts.size(); ++zone) {
+    drifts[zone] = std::max(drifts[zone], measured_drifts[zone]);
+  }
+  return drifts;
+}
+
+std::vector<BusInjection> list_sheddable_loads(const GridModel& model, const OperatingPoint& point,
+                                               const Settings& settings) {
+  std::vector<BusInjection> loads;
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    if (point.feeder_mw[feeder] > 0 &&
+        !std::ranges::binary_search(settings.protected_feeders, feeder) &&
+        !std::ranges::binary_search(settings.inhibited_feeders, feeder)) {
+      loads.push_back({model.feeders[feeder].bus, point.feeder_mw[feeder]});
+    }
+  }
+  return loads;
+}
 
 std::vector<MonitoredBranch> list_monitored_branches(const GridModel& model,
                                                      const Topology& topology) {
@@ -63,30 +101,26 @@ std::vector<BusInjection> list_transfer_injections(const GridModel& model,
 }  // namespace
 
 OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
-                         std::span<const double> feeder_mw, std::vector<LoadLevel> levels,
+                         const OperatingPoint& point, std::vector<LoadLevel> levels,
                          const Settings& settings, std::size_t thread_count,
                          std::span<const float> measured_drifts)
     : levels_(std::move(levels)),
       monitored_(list_monitored_branches(model, power_flow.get_topology())),
-      sensitivities_(make_sensitivities(model, power_flow, monitored_)) {
+      sensitivities_(make_sensitivities(model, power_flow, monitored_)),
+      exposure_(model, sensitivities_, point, levels_.back().feeder_scale,
+                list_zone_drifts(model, settings, measured_drifts), thread_count),
+      min_margin_(exposure_.get_min_drift()) {
   for (const double gain : settings.gains) {
     gains_.push_back(gain * settings.gain_scale);
     has_unit_gains_ = has_unit_gains_ && gains_.back() == 1;
   }
   find_own_rows(model);
   compute_columns(model, power_flow, thread_count);
-  Eigen::ArrayXf zone_drifts = Eigen::ArrayXf::Constant(
-      std::ssize(model.zones), static_cast<float>(settings.branch_margin_percent / 100));
-  for (ZoneId zone = 0; zone < measured_drifts.size(); ++zone) {
-    zone_drifts[zone] = std::max(zone_drifts[zone], measured_drifts[zone]);
-  }
-  apply_margins(compute_branch_margins(
-                    compute_exposure(model, feeder_mw, std::move(zone_drifts), thread_count),
-                    level_flows_.back(), outage_columns_, thread_count),
-                thread_count);
+  set_limits(list_sheddable_loads(model, point, settings));
 
   base_flows_.resize(std::ssize(levels_) * std::ssize(monitored_));
   targets_.resize(base_flows_.size());
+  limits_.setOnes(base_flows_.size());
   for (std::uint32_t index = 0; index < base_flows_.size(); ++index) {
     base_flows_[index] = level_flows_[get_level({index})][get_row({index})];
     targets_[index] = get_monitored({index}).target;
@@ -109,14 +143,6 @@ std::vector<ContingencyId> OutageModel::list_own_contingencies(std::uint32_t row
     }
   }
   return contingencies;
-}
-
-FlowVector OutageModel::compute_single_targets(ContingencyId contingency) const {
-  FlowVector targets = targets_;
-  for (const auto& [row, target] : single_targets_[contingency]) {
-    targets(Eigen::seq(row, Eigen::last, monitored_.size())).setConstant(target);
-  }
-  return targets;
 }
 
 void OutageModel::find_own_rows(const GridModel& model) {
@@ -150,75 +176,64 @@ void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power
   });
 }
 
-DriftExposure OutageModel::compute_exposure(const GridModel& model,
-                                            std::span<const double> feeder_mw,
-                                            Eigen::ArrayXf zone_drifts,
-                                            std::size_t thread_count) const {
-  struct BusDrift {
-    ZoneId zone = 0;
-    float change_mw = 0;
-    float squares = 0;
-  };
-  std::vector<BusDrift> buses(model.buses.size());
-  for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
-    const ZoneId zone = model.get_feeder_zone(feeder);
-    const float change_mw =
-        zone_drifts[zone] * float(levels_.back().feeder_scale * feeder_mw[feeder]);
-    BusDrift& bus = buses[model.feeders[feeder].bus];
-    bus = {zone, bus.change_mw + change_mw, bus.squares + change_mw * change_mw};
+Eigen::ArrayXf OutageModel::compute_gaps() const {
+  Eigen::ArrayXf counts = Eigen::ArrayXf::Zero(std::ssize(monitored_));
+  for (ContingencyId id = 0; id < outage_columns_.cols(); ++id) {
+    const auto changes = level_flows_.back()[get_element_row(id)] *
+                         outage_columns_.col(id).head(counts.size()).array();
+    counts += (changes.abs() > min_flow_change).cast<float>();
   }
-  std::vector<std::uint32_t> rows(outage_columns_.rows());
-  std::iota(rows.begin(), rows.end(), 0);
-  DriftExposure exposure{std::move(zone_drifts),
-                         Eigen::MatrixXf(std::ssize(model.zones), std::ssize(rows)),
-                         make_zero_vector()};
-  auto add_block = [&, block = RowBlock()](std::size_t begin, std::size_t size) mutable {
-    sensitivities_.compute_block({&rows[begin], size}, 1, block);
-    RowBlock changes = RowBlock::Zero(row_block_size, std::ssize(model.zones));
-    BlockColumn squares = BlockColumn::Zero();
-    for (BusIndex bus = 0; bus < buses.size(); ++bus) {
-      changes.col(buses[bus].zone) -= buses[bus].change_mw * block.col(bus);
-      squares += buses[bus].squares * block.col(bus).square();
-    }
-    const auto count = Eigen::Index(size);
-    exposure.zone_changes.middleCols(Eigen::Index(begin), count) =
-        changes.topRows(count).transpose();
-    exposure.feeder_squares.segment(Eigen::Index(begin), count) = squares.head(count);
-  };
-  run_parallel_chunks(rows.size(), row_block_size, thread_count, std::move(add_block));
-  return exposure;
+  return (gap_per_contingency * counts)
+      .max(min_gap)
+      .min(max_gap)
+      .max(min_gap_margin_share * exposure_.get_intact_margins().head(counts.size()).array());
 }
 
-/// Until here each monitored row is a fraction of the rating, and so is every quantity below.
-void OutageModel::apply_margins(const BranchMargins& margins, std::size_t thread_count) {
-  FlowVector scales = FlowVector::Ones(outage_columns_.rows());
-  std::vector<double> min_targets;
+/// The flow that the feeders with a sensitivity of at least min_base_relief can take off a row.
+float OutageModel::compute_max_relief(std::uint32_t row,
+                                      std::span<const BusInjection> sheddable_loads) const {
+  const Eigen::ArrayXf& effects = sensitivities_.get_row(row);
+  const float direction = std::copysign(1.0F, level_flows_.back()[row]);
+  double relief = 0;
+  for (const auto [bus, load_mw] : sheddable_loads) {
+    if (-direction * effects[bus] * monitored_[row].limit_mw >= min_base_relief) {
+      relief -= direction * effects[bus] * load_mw;
+    }
+  }
+  return static_cast<float>(levels_.front().feeder_scale * relief);
+}
+
+/// Until here each monitored row is a fraction of the rating.
+void OutageModel::set_limits(std::span<const BusInjection> sheddable_loads) {
+  const Eigen::ArrayXf gaps = compute_gaps();
   for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
-    double flow = 0;
+    float flow = 0;
     for (const FlowVector& flows : level_flows_) {
-      flow = std::max<double>(flow, std::abs(flows[row]));
+      flow = std::max(flow, std::abs(flows[row]));
     }
-    min_targets.push_back(flow + base_flow_clearance);
-    const double target = std::max<double>(1 - margins.target_margins[row], min_targets.back());
-    const double limit =
-        std::max<double>(1 - margins.limit_margins[row], min_targets.back() + base_flow_clearance);
-    MonitoredBranch& monitored = monitored_[row];
-    if (limit > 1) {
-      base_overloads_.push_back(monitored.branch);
+    const float worst = flow + get_base_margin(row);
+    float& target = monitored_[row].target;
+    target = 1 - gaps[row];
+    if (worst + 2 * base_flow_clearance <= 1) {
+      target = std::max(target, worst + base_flow_clearance);
+    } else if (flow + 2 * base_flow_clearance > 1 ||
+               compute_max_relief(row, sheddable_loads) < base_relief_reserve * (worst - target)) {
+      const float limit = std::max(worst + base_overload_spare_share * (1 - flow),
+                                   worst * (1 + 2 * base_flow_clearance + min_margin_));
+      raise_limit(row, limit);
+      target = std::max(target, flow / limit + get_base_margin(row) + base_flow_clearance);
     }
-    monitored = {monitored.branch, limit * monitored.limit_mw, static_cast<float>(target / limit)};
-    scales[row] = static_cast<float>(1 / limit);
-    sensitivities_.scale_row(row, 1 / limit);
   }
-  single_targets_.resize(own_rows_.size());
-  for (const auto& [contingency, row, margin] : margins.exceptions) {
-    single_targets_[contingency].emplace_back(
-        row, scales[row] * std::max(1 - margin, float(min_targets[row])));
-  }
-  run_parallel_for(outage_columns_.cols(), thread_count,
-                   [&](ContingencyId id) { outage_columns_.col(id).array() *= scales.array(); });
+}
+
+void OutageModel::raise_limit(std::uint32_t row, float limit) {
+  base_overloads_.push_back(monitored_[row].branch);
+  monitored_[row].limit_mw *= limit;
+  sensitivities_.scale_row(row, 1 / limit);
+  exposure_.scale_row(row, 1 / limit);
+  outage_columns_.row(row) /= limit;
   for (FlowVector& flows : level_flows_) {
-    flows.array() *= scales.array();
+    flows[row] /= limit;
   }
 }
 

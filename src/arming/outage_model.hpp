@@ -12,10 +12,8 @@
 //
 // That is exact for the DC power flow, for lines and generators alike.
 
-#include "arming/branch_margins.hpp"
-#include "arming/operating_point.hpp"
+#include "arming/drift_exposure.hpp"
 #include "arming/settings.hpp"
-#include "arming/shed_sensitivities.hpp"
 
 namespace ras {
 
@@ -27,7 +25,8 @@ struct LoadLevel {
 
 struct MonitoredBranch {
   std::uint32_t branch = 0;
-  /// A case is secure up to this flow.
+  /// A case is secure while its flow plus its margin is within this. It is the rating, unless the
+  /// branch is a base overload.
   double limit_mw = 0;
   /// What a shed aims for, as a fraction of the limit.
   float target = 1;
@@ -39,28 +38,23 @@ struct Loading {
   std::uint32_t flow_index = 0;
   /// +1 or -1.
   float direction = 1;
-  /// The flow in that direction, as a fraction of the limit.
+  /// The flow in that direction plus the margin, as a fraction of the limit.
   float fraction = 0;
+  float margin = 0;
 };
-
-inline Loading make_loading(const FlowVector& flows, Eigen::Index index) {
-  return {static_cast<std::uint32_t>(index), std::copysign(1.0F, flows[index]),
-          std::abs(flows[index])};
-}
 
 class OutageModel {
  public:
   /// measured_drifts is GridSnapshot::zone_drifts.
-  OutageModel(const GridModel& model, const PowerFlow& power_flow,
-              std::span<const double> feeder_mw, std::vector<LoadLevel> levels,
-              const Settings& settings, std::size_t thread_count,
+  OutageModel(const GridModel& model, const PowerFlow& power_flow, const OperatingPoint& point,
+              std::vector<LoadLevel> levels, const Settings& settings, std::size_t thread_count,
               std::span<const float> measured_drifts = {});
 
   /// A vector of monitored flows has the monitored rows of each load level in turn.
   const FlowVector& get_base_flows() const { return base_flows_; }
   const FlowVector& get_targets() const { return targets_; }
-  /// The targets for one contingency alone: lower where its outage exposes a branch to more drift.
-  FlowVector compute_single_targets(ContingencyId contingency) const;
+  /// All 1.
+  const FlowVector& get_limits() const { return limits_; }
   const MonitoredBranch& get_monitored(const Loading& loading) const {
     return monitored_[loading.flow_index % monitored_.size()];
   }
@@ -71,8 +65,9 @@ class OutageModel {
     return loading.flow_index / monitored_.size();
   }
   const std::vector<LoadLevel>& get_levels() const { return levels_; }
-  /// Branches that are too close to their rating, or above it, with no contingency. Their limit
-  /// is raised to their flow, so that an unrelated contingency does not shed for them.
+  /// Branches that are at their rating with no contingency, or that drift can take there with no
+  /// cheap shed to prevent it. Their limit is raised, so that other contingencies do not shed for
+  /// them.
   const std::vector<std::uint32_t>& get_base_overloads() const { return base_overloads_; }
   double get_gain(ContingencyId contingency) const { return gains_[contingency]; }
   bool has_unit_gains() const { return has_unit_gains_; }
@@ -88,6 +83,17 @@ class OutageModel {
   /// Column c is the effect of 1 MW of the transfer of contingency c.
   const Eigen::MatrixXf& get_outage_columns() const { return outage_columns_; }
   const ShedSensitivities& get_sensitivities() const { return sensitivities_; }
+  /// At the last load level, which is the highest.
+  const DriftExposure& get_exposure() const { return exposure_; }
+  /// The margin of a monitored row with no outage and no shed.
+  float get_base_margin(std::uint32_t row) const {
+    return std::max(min_margin_, exposure_.get_intact_margins()[row]);
+  }
+  /// How far drift can move the power of a contingency's element, with no outage.
+  float compute_power_drift_mw(ContingencyId contingency, std::span<const ShedLoad> shed) const {
+    const std::uint32_t row = get_element_row(contingency);
+    return exposure_.compute_margin({{row, row, row, row}, {1}}, shed);
+  }
 
   FlowVector make_zero_vector() const { return FlowVector::Zero(sensitivities_.get_row_count()); }
   /// The largest change of another monitored row for each MW of the contingency's transfer.
@@ -99,15 +105,17 @@ class OutageModel {
   void find_own_rows(const GridModel& model);
   void compute_columns(const GridModel& model, const PowerFlow& power_flow,
                        std::size_t thread_count);
-
-  /// At the last load level, which is the highest.
-  DriftExposure compute_exposure(const GridModel& model, std::span<const double> feeder_mw,
-                                 Eigen::ArrayXf zone_drifts, std::size_t thread_count) const;
-  void apply_margins(const BranchMargins& margins, std::size_t thread_count);
+  Eigen::ArrayXf compute_gaps() const;
+  float compute_max_relief(std::uint32_t row, std::span<const BusInjection> sheddable_loads) const;
+  void set_limits(std::span<const BusInjection> sheddable_loads);
+  void raise_limit(std::uint32_t row, float limit);
 
   std::vector<LoadLevel> levels_;
   std::vector<MonitoredBranch> monitored_;
   ShedSensitivities sensitivities_;
+  DriftExposure exposure_;
+  /// Allows for the errors of the measurements on a branch that drift hardly moves.
+  float min_margin_;
   std::vector<std::uint32_t> base_overloads_;
   /// By contingency: its own monitored row, if it has one.
   std::vector<std::optional<std::uint32_t>> own_rows_;
@@ -118,8 +126,7 @@ class OutageModel {
   std::vector<FlowVector> level_flows_;
   FlowVector base_flows_;
   FlowVector targets_;
-  /// By contingency: the rows and targets that differ from targets_.
-  std::vector<std::vector<std::pair<Eigen::Index, float>>> single_targets_;
+  FlowVector limits_;
   Eigen::MatrixXf outage_columns_;
 };
 
@@ -148,8 +155,15 @@ class Outage {
 
   /// Replaces flows with the monitored flows after the outages and the shed.
   void compute_flows(const FlowVector& shed_effect, FlowVector& flows) const;
-  /// Calls compute_flows, and returns the highest loading if it is above the limit.
-  std::optional<Loading> find_overload(const FlowVector& shed_effect, FlowVector& flows) const;
+  /// Replaces excesses with upper bounds on each flow's magnitude plus its margin, less its
+  /// threshold. They hold for any shed.
+  void compute_max_excesses(const FlowVector& flows, const FlowVector& thresholds,
+                            FlowVector& excesses) const;
+  bool opens_row(std::uint32_t row) const;
+  /// How far drift can move a monitored row after the outages and the shed.
+  float compute_margin(std::uint32_t row, std::span<const ShedLoad> shed) const;
+  /// An upper bound on compute_margin for any shed.
+  float compute_max_margin(std::uint32_t row) const;
 
   /// A linear function of the shed, for one Loading.
   class Sensitivity {
@@ -159,7 +173,7 @@ class Outage {
       return -(weights_[0] * bus_effects_[0][bus] + weights_[1] * bus_effects_[1][bus] +
                weights_[2] * bus_effects_[2][bus] + weights_[3] * bus_effects_[3][bus]);
     }
-    /// The MW by which the flow exceeds the branch's target.
+    /// The MW by which the flow plus the Loading's margin exceeds the branch's target.
     double get_excess_mw(const FlowVector& shed_effect) const;
 
    private:
@@ -177,6 +191,10 @@ class Outage {
   void compute_level_flows(std::uint32_t level, const FlowVector& shed_effect,
                            Eigen::Ref<FlowVector> flows) const;
   Eigen::Index get_element_row(std::size_t member) const;
+  /// An absent member reads the first member's column.
+  const float* get_column(std::size_t member) const;
+  /// By member, padded with 0: the change of the row for each MW of its interrupted power.
+  Eigen::Vector3d compute_distribution(std::uint32_t row) const;
   /// The element rows with no shed, gains included.
   Eigen::Vector3d get_interrupted_mw(std::uint32_t level) const;
 

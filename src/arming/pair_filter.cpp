@@ -35,11 +35,22 @@ PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
   for (std::uint32_t level = 0; level < outages.get_levels().size(); ++level) {
     single.transfers_mw.push_back(outage.compute_transfers(level, effect)[0]);
   }
+  std::vector<ShedLoad> loads;
+  table_.get_order().list_shed_loads(table_.get_singles()[contingency].shed.members, loads);
+  const DriftExposure& exposure = outages.get_exposure();
+  single.transfer_drift_mw = outages.compute_power_drift_mw(contingency, loads);
+  single.added_margins =
+      exposure.compute_max_margin_changes(loads) +
+      single.transfer_drift_mw * outages.get_outage_columns().col(contingency).cwiseAbs();
   // A superposed flow is the mean of 2 * flow - base over the two singles.
   const FlowVector& base = outages.get_base_flows();
-  for (std::uint32_t index = 0; index < base.size(); ++index) {
-    if (std::abs(2 * single.flows[index] - base[index]) > 1 - max_independent_interaction) {
-      single.exposed_flows.push_back(index);
+  for (std::uint32_t index = 0; index < base.size();) {
+    for (std::uint32_t row = 0; row < outages.get_monitored_count(); ++row, ++index) {
+      const float max_margin = outages.get_base_margin(row) + 2 * single.added_margins[row];
+      if (std::abs(2 * single.flows[index] - base[index]) + max_margin >
+          1 - max_independent_interaction) {
+        single.exposed_flows.push_back({index, outage.compute_margin(row, loads)});
+      }
     }
   }
   return single;
@@ -51,31 +62,49 @@ bool PairFilter::has_disjoint_union_entry(const ContingencySet& pair) const {
          compute_balance_level(table_.get_common(), {pair.begin(), pair.end()}) == 0;
 }
 
+double PairFilter::compute_max_interaction(const View& view, const Outage& outage,
+                                           const ContingencySet& pair) const {
+  const OutageModel& outages = table_.get_outages();
+  const Single& first = view.singles[pair[0]];
+  const Single& second = view.singles[pair[1]];
+  const auto effect =
+      table_.get_singles()[pair[0]].shed.effect + table_.get_singles()[pair[1]].shed.effect;
+  const Eigen::Vector2d max_effects(first.max_effect, second.max_effect);
+  double max_interaction = 0;
+  for (std::uint32_t level = 0; level < outages.get_levels().size(); ++level) {
+    const Eigen::Vector2d changes_mw =
+        outage.compute_transfers(level, effect).head<2>() -
+        Eigen::Vector2d(first.transfers_mw[level], second.transfers_mw[level]);
+    max_interaction = std::max(max_interaction, max_effects.dot(changes_mw.cwiseAbs()));
+  }
+  // The change of the transfers is the inverse coupling times each single's effect on the other
+  // element, and that effect drifts too.
+  const Eigen::Vector2d drifts_mw(second.added_margins[outages.get_element_row(pair[0])],
+                                  first.added_margins[outages.get_element_row(pair[1])]);
+  return max_interaction +
+         max_effects.dot(outage.get_inverse_coupling().topLeftCorner<2, 2>().cwiseAbs() *
+                         drifts_mw);
+}
+
 bool PairFilter::is_secure_by_superposition(const View& view, const ContingencySet& pair) const {
   const OutageModel& outages = table_.get_outages();
   const Outage outage(outages, pair, view.applies_gains);
   if (outage.splits_grid()) {
     return false;
   }
+  const double max_interaction = compute_max_interaction(view, outage, pair);
+  const auto is_within_limits = [&](const Single& single, const Single& other) {
+    return std::ranges::all_of(single.exposed_flows, [&](const ExposedFlow& exposed) {
+      const std::uint32_t index = exposed.index;
+      const float flow = single.flows[index] + other.flows[index] - outages.get_base_flows()[index];
+      const float margin = exposed.margin + other.added_margins[outages.get_row({index})];
+      return std::abs(flow) + margin + max_interaction <= 1;
+    });
+  };
   const Single& first = view.singles[pair[0]];
   const Single& second = view.singles[pair[1]];
-  const auto effect =
-      table_.get_singles()[pair[0]].shed.effect + table_.get_singles()[pair[1]].shed.effect;
-  double max_interaction = 0;
-  for (std::uint32_t level = 0; level < outages.get_levels().size(); ++level) {
-    const Eigen::Vector3d transfers_mw = outage.compute_transfers(level, effect);
-    max_interaction =
-        std::max(max_interaction,
-                 std::abs(transfers_mw[0] - first.transfers_mw[level]) * first.max_effect +
-                     std::abs(transfers_mw[1] - second.transfers_mw[level]) * second.max_effect);
-  }
-  const auto is_within_limit = [&](std::uint32_t index) {
-    const float flow = first.flows[index] + second.flows[index] - outages.get_base_flows()[index];
-    return std::abs(flow) + max_interaction <= 1;
-  };
-  return max_interaction <= max_independent_interaction &&
-         std::ranges::all_of(first.exposed_flows, is_within_limit) &&
-         std::ranges::all_of(second.exposed_flows, is_within_limit);
+  return max_interaction <= max_independent_interaction && is_within_limits(first, second) &&
+         is_within_limits(second, first);
 }
 
 bool PairFilter::is_independent(const ContingencySet& pair) const {

@@ -6,7 +6,9 @@
 //   flows(a) + flows(b) - base + sum over both of (change of its transfer) * its outage column
 //
 // When the last part is provably small, a branch can be overloaded only if one of the singles takes
-// about half of its headroom, and there are few such branches to check.
+// about half of its headroom, and there are few such branches to check. The same holds at each
+// state of the drift, so the pair's margin is at most that of one single plus what the other can
+// add.
 
 #include "arming/draft_table.hpp"
 
@@ -22,6 +24,11 @@ class PairFilter {
   bool is_independent(const ContingencySet& pair) const;
 
  private:
+  struct ExposedFlow {
+    std::uint32_t index = 0;
+    float margin = 0;
+  };
+
   /// One single, with or without its gain.
   struct Single {
     FlowVector flows;
@@ -29,8 +36,12 @@ class PairFilter {
     std::vector<double> transfers_mw;
     /// The largest effect of 1 MW of its transfer on another branch.
     float max_effect = 0;
+    /// By row of a flow vector: bounds what the outage and its shed add to the margin.
+    FlowVector added_margins;
+    /// How far drift can move its transfer.
+    float transfer_drift_mw = 0;
     /// The flows that take about half of their headroom or more.
-    std::vector<std::uint32_t> exposed_flows;
+    std::vector<ExposedFlow> exposed_flows;
   };
 
   struct View {
@@ -40,6 +51,8 @@ class PairFilter {
 
   Single describe_single(ContingencyId contingency, bool applies_gains) const;
   bool has_disjoint_union_entry(const ContingencySet& pair) const;
+  double compute_max_interaction(const View& view, const Outage& outage,
+                                 const ContingencySet& pair) const;
   bool is_secure_by_superposition(const View& view, const ContingencySet& pair) const;
 
   const DraftTable& table_;

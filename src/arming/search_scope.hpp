@@ -31,6 +31,17 @@ struct SearchScope {
     outages.get_sensitivities().compute_block(rows, outages.get_levels()[level].feeder_scale,
                                               block);
   }
+  /// The ranges of the envelope's parts. Drift can enlarge each load's effect, but not reverse it.
+  void compute_ranges(const RowBlock& sensitivities, EffectRanges& ranges) const {
+    envelope.compute_ranges(sensitivities, get_max_load_scale(), ranges);
+  }
+  /// Margins are those of the last level, whose loads are the highest.
+  float get_max_load_scale() const {
+    const OutageModel& outages = table.get_outages();
+    const auto& levels = outages.get_levels();
+    return 1 + outages.get_exposure().get_max_drift() *
+                   float(levels.back().feeder_scale / levels[level].feeder_scale);
+  }
 };
 
 /// A bound that is within this fraction of a limit proves nothing, because of rounding error.

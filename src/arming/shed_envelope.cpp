@@ -120,7 +120,8 @@ void ShedEnvelope::add_constraint(const ShedOrder& order, const DraftConstraint&
   add_list(order, constraint.ranks, std::move(marks));
 }
 
-void ShedEnvelope::compute_ranges(const RowBlock& sensitivities, EffectRanges& ranges) const {
+void ShedEnvelope::compute_ranges(const RowBlock& sensitivities, float load_scale,
+                                  EffectRanges& ranges) const {
   ranges.lower.setZero(Eigen::NoChange, part_count_);
   ranges.upper.setZero(Eigen::NoChange, part_count_);
   BlockColumn sum = BlockColumn::Zero();
@@ -135,8 +136,8 @@ void ShedEnvelope::compute_ranges(const RowBlock& sensitivities, EffectRanges& r
       sum += effect;
       upper += effect.max(0.0F);
     }
-    ranges.lower.col(mark.part) += mark.sign * (sum - upper);
-    ranges.upper.col(mark.part) += mark.sign * upper;
+    ranges.lower.col(mark.part) += load_scale * mark.sign * (sum - upper);
+    ranges.upper.col(mark.part) += load_scale * mark.sign * upper;
   }
 }
 

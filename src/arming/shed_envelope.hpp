@@ -47,8 +47,8 @@ class ShedEnvelope {
   /// The buses of all parts, with repeats.
   std::vector<BusIndex> list_buses() const;
 
-  /// sensitivities has a column for each bus.
-  void compute_ranges(const RowBlock& sensitivities, EffectRanges& ranges) const;
+  /// sensitivities has a column for each bus. Every load counts load_scale times.
+  void compute_ranges(const RowBlock& sensitivities, float load_scale, EffectRanges& ranges) const;
 
  private:
   /// Adds sign times the range of the list's first depth feeders to a part.

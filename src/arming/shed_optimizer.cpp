@@ -5,6 +5,7 @@
 #include "arming/shed_optimizer.hpp"
 
 #include "arming/covering_lp.hpp"
+#include "arming/overload_search.hpp"
 
 namespace ras {
 namespace {
@@ -30,7 +31,9 @@ class ShedProblem {
         program_(get_costs(), free_mw_, goal.max_cost),
         taken_(shed.members) {}
 
-  void solve(const Outage& outage, double deficit_mw) {
+  void solve(const Outage& outage, double deficit_mw, OverloadSearch& search) {
+    const FlowVector thresholds = targets_.array() + target_tolerance;
+    std::vector<Loading> loadings;
     if (deficit_mw > 0) {
       add_row({Eigen::VectorXd::Ones(free_mw_.size()), deficit_mw, std::nullopt});
     }
@@ -46,10 +49,11 @@ class ShedProblem {
       }
       outages_.get_sensitivities().add_effect(changes, effect);
       applied_mw = program_.get_values();
-      const auto loading = find_next_loading(outage, effect);
+      const auto loading = search.find_excess(outage, shed_.members, effect, thresholds, loadings);
       if (!loading) {
         return;
       }
+      loadings.push_back(*loading);
       const Outage::Sensitivity sensitivity = outage.make_sensitivity(*loading);
       const auto get_relief = [&](Eigen::Index group) {
         return sensitivity.get_relief(groups_[group]->bus);
@@ -158,24 +162,6 @@ class ShedProblem {
     rows_.push_back(std::move(row));
   }
 
-  /// The loading furthest above its target, among those that are not rows yet.
-  std::optional<Loading> find_next_loading(const Outage& outage, const FlowVector& effect) const {
-    FlowVector flows;
-    outage.compute_flows(effect, flows);
-    for (const Row& row : rows_) {
-      if (row.loading && flows[row.loading->flow_index] * row.loading->direction > 0) {
-        flows[row.loading->flow_index] = 0;
-      }
-    }
-    const auto excesses = flows.cwiseAbs() - targets_;
-    if (flows.size() == 0 || excesses.maxCoeff() < target_tolerance) {
-      return std::nullopt;
-    }
-    Eigen::Index index = 0;
-    excesses.maxCoeff(&index);
-    return make_loading(flows, index);
-  }
-
   /// Chooses the group's feeders, largest first, while they fit within its optimum. Appends one of
   /// the others, the smallest, to spares: it exceeds what is left.
   void split_group(Eigen::Index group, std::vector<Candidate>& spares) {
@@ -273,10 +259,10 @@ class ShedProblem {
 ShedPlan optimize_shed(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
                        ShedGoal goal, Shed& shed) {
   ShedPlan plan;
-  FlowVector flows;
+  OverloadSearch search(outages, order);
   for (int round = 0; round < max_round_count; ++round) {
     ShedProblem problem(outages, order, shed, goal);
-    problem.solve(outage, goal.deficit_mw);
+    problem.solve(outage, goal.deficit_mw, search);
     if (round == 0) {
       problem.describe_optimum(plan);
     }
@@ -287,7 +273,7 @@ ShedPlan optimize_shed(const OutageModel& outages, const ShedOrder& order, const
     shed.add_feeders(outages, order, ranks);
     goal.deficit_mw -= order.compute_load_mw(ranks);
     plan.ranks.insert(plan.ranks.end(), ranks.begin(), ranks.end());
-    if (plan.has_shortfall() || ranks.empty() || !outage.find_overload(shed.effect, flows)) {
+    if (plan.has_shortfall() || ranks.empty() || !search.find_overload(outage, shed)) {
       break;
     }
   }

@@ -69,6 +69,19 @@ double ShedOrder::compute_load_mw(std::span<const Rank> shed_ranks) const {
   return load_mw;
 }
 
+void ShedOrder::list_shed_loads(const RankSet& members, std::vector<ShedLoad>& loads) const {
+  loads.clear();
+  members.visit_words([&](std::size_t index, std::uint64_t word) {
+    for (; word != 0; word &= word - 1) {
+      const RankedFeeder& feeder = feeders[index * RankSet::word_size + std::countr_zero(word)];
+      if (loads.empty() || loads.back().bus != feeder.bus) {
+        loads.push_back({feeder.bus, feeder.zone});
+      }
+      loads.back().load_mw += feeder.load_mw;
+    }
+  });
+}
+
 std::size_t ShedOrder::get_depth(std::uint64_t level) const {
   return std::ranges::lower_bound(thresholds, level) - thresholds.begin();
 }

@@ -58,6 +58,8 @@ struct ShedOrder {
   std::vector<std::uint32_t> segment_sizes;
 
   double compute_load_mw(std::span<const Rank> shed_ranks) const;
+  /// Replaces loads with those of the members. Consecutive ranks at one bus are merged.
+  void list_shed_loads(const RankSet& members, std::vector<ShedLoad>& loads) const;
   /// How many ranks a balance level selects.
   std::size_t get_depth(std::uint64_t level) const;
 };

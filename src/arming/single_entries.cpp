@@ -3,6 +3,8 @@
 #include <cmath>
 #include <map>
 
+#include "arming/overload_search.hpp"
+
 namespace ras {
 namespace {
 
@@ -51,9 +53,8 @@ void nest_entry(const OutageModel& outages, const ShedOrder& order, const Outage
   const ShedPlan rest = optimize_shed(outages, order, outage, goal, shed);
   std::vector<Rank> ranks;
   std::ranges::merge(core, rest.ranks, std::back_inserter(ranks));
-  FlowVector flows;
   if (order.compute_load_mw(ranks) <= max_nesting_ratio * entry.plan.optimum_mw &&
-      !rest.has_shortfall() && !outage.find_overload(shed.effect, flows)) {
+      !rest.has_shortfall() && !OverloadSearch(outages, order).find_overload(outage, shed)) {
     entry.shed = std::move(shed);
     entry.plan.ranks = std::move(ranks);
   }
@@ -61,19 +62,16 @@ void nest_entry(const OutageModel& outages, const ShedOrder& order, const Outage
 
 /// Extends the entry's shed, and replaces its plan.
 void plan_shed(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
-               const FlowVector& single_targets, double deficit_mw, SingleEntry& entry) {
+               double deficit_mw, SingleEntry& entry) {
   const Shed initial = entry.shed;
-  // The lower targets of a single are no reason to give up on it.
-  for (const FlowVector* const targets : {&single_targets, &outages.get_targets()}) {
-    const ShedGoal goal{.deficit_mw = deficit_mw, .max_cost = max_cost, .targets = targets};
-    entry.plan = optimize_shed(outages, order, outage, goal, entry.shed);
-    if (!entry.plan.has_shortfall()) {
-      // The balance list is in the common order already.
-      if (deficit_mw <= 0 && !entry.plan.ranks.empty()) {
-        nest_entry(outages, order, outage, goal, initial, entry);
-      }
-      return;
+  const ShedGoal goal{.deficit_mw = deficit_mw, .max_cost = max_cost};
+  entry.plan = optimize_shed(outages, order, outage, goal, entry.shed);
+  if (!entry.plan.has_shortfall()) {
+    // The balance list is in the common order already.
+    if (deficit_mw <= 0 && !entry.plan.ranks.empty()) {
+      nest_entry(outages, order, outage, goal, initial, entry);
     }
+    return;
   }
   entry.plan = optimize_shed(
       outages, order, outage,
@@ -94,18 +92,17 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
   entry.shed.add_feeders(outages, order, credited_ranks);
   entry.credited_mw = order.compute_load_mw(credited_ranks);
   const Shed credited = entry.shed;
-  const FlowVector targets = outages.compute_single_targets(contingency);
-  plan_shed(outages, order, outage, targets, deficit_mw - entry.credited_mw, entry);
+  plan_shed(outages, order, outage, deficit_mw - entry.credited_mw, entry);
 
   // A gain above 1 is there for safety. If the larger shed would itself overload a branch under
   // the real flows, the gain applies to the balance alone.
   const Outage real_outage(outages, {contingency}, false);
-  if (real_outage.find_overload(entry.shed.effect, entry.flows) &&
-      outages.get_gain(contingency) > 1) {
+  if (outages.get_gain(contingency) > 1 &&
+      OverloadSearch(outages, order).find_overload(real_outage, entry.shed)) {
     entry.shed = credited;
-    plan_shed(outages, order, real_outage, targets, deficit_mw - entry.credited_mw, entry);
-    real_outage.compute_flows(entry.shed.effect, entry.flows);
+    plan_shed(outages, order, real_outage, deficit_mw - entry.credited_mw, entry);
   }
+  real_outage.compute_flows(entry.shed.effect, entry.flows);
   return entry;
 }
 

@@ -32,11 +32,14 @@ float sum_two_largest(const Eigen::ArrayXf& values) {
 }  // namespace
 
 TransferBounds::TransferBounds(const SearchScope& scope)
-    : scope_(scope), single_weights_(scope.get_contingency_count()) {
+    : scope_(scope),
+      single_weights_(scope.get_contingency_count()),
+      single_loads_(single_weights_.size()) {
   const OutageModel& outages = scope.table.get_outages();
   const Eigen::Index count = scope.get_contingency_count();
   couplings_.setZero(count, count);
-  loses_supply_ = unshed_powers_mw_ = single_powers_mw_ = Eigen::ArrayXf::Zero(count);
+  loses_supply_ = unshed_powers_mw_ = single_powers_mw_ = single_drifts_mw_ =
+      Eigen::ArrayXf::Zero(count);
   compute_element_ranges();
   CaseEntry entry = scope.table.make_case_entry();
   for (const ContingencyId id : scope.participants) {
@@ -48,6 +51,8 @@ TransferBounds::TransferBounds(const SearchScope& scope)
     scope.table.compute_members({id}, entry);
     scope.prefix_index.compute_weights(entry.shed.members, single_weights_[id]);
     single_powers_mw_[id] = compute_power_mw(id, single_weights_[id]);
+    scope.table.get_order().list_shed_loads(entry.shed.members, single_loads_[id]);
+    single_drifts_mw_[id] = outages.compute_power_drift_mw(id, single_loads_[id]);
   }
   transposed_couplings_ = couplings_.transpose();
   compute_power_shares();
@@ -70,7 +75,7 @@ void TransferBounds::compute_element_ranges() {
                       [&, block = RowBlock(), ranges = EffectRanges()](std::size_t begin,
                                                                        std::size_t size) mutable {
                         scope_.compute_sensitivities({&rows[begin], size}, block);
-                        scope_.envelope.compute_ranges(block, ranges);
+                        scope_.compute_ranges(block, ranges);
                         const auto first = Eigen::Index(begin);
                         const auto height = Eigen::Index(size);
                         part_effects_mw_.center.middleRows(first, height) =
@@ -112,8 +117,8 @@ void TransferBounds::compute_power_shares() {
 }
 
 IntervalVector TransferBounds::compute_power_bounds() const {
-  Eigen::ArrayXf lower = single_powers_mw_;
-  Eigen::ArrayXf upper = single_powers_mw_;
+  Eigen::ArrayXf lower = single_powers_mw_ - single_drifts_mw_;
+  Eigen::ArrayXf upper = single_powers_mw_ + single_drifts_mw_;
   const auto& [center, radius] = power_shares_mw_;
   for (const ContingencyId id : scope_.participants) {
     lower[id] -= sum_two_largest(radius.col(id) - center.col(id));
@@ -216,7 +221,8 @@ void TransferBounds::solve_thirds(const ContingencySet& pair, ThirdBounds& bound
     factors = couplings_.col(pair[0]) * bounds.inverse_coupling(0, member) +
               couplings_.col(pair[1]) * bounds.inverse_coupling(1, member);
     center += factors * (bounds.powers_mw[member] + bounds.power_changes_mw[member].center);
-    radius += factors.abs() * bounds.power_changes_mw[member].radius;
+    radius +=
+        factors.abs() * (bounds.power_drifts_mw[member] + bounds.power_changes_mw[member].radius);
     bounds.pivots -= factors * get_couplings_into(pair[member]);
   }
   factors = bounds.pivots / bounds.pivots.square().max(min_pivot * min_pivot);
@@ -242,6 +248,7 @@ void TransferBounds::compute_power_changes(ContingencyId member, ContingencyId o
 
 void TransferBounds::compute_third_bounds(const ContingencySet& pair, const EntryWeights& entry,
                                           ThirdBounds& bounds) const {
+  const OutageModel& outages = scope_.table.get_outages();
   bounds.extends_lists = loses_supply_;
   for (const ContingencyId member : pair) {
     for (const ShedEnvelope::Partner& partner : scope_.envelope.get_partners(member)) {
@@ -250,7 +257,7 @@ void TransferBounds::compute_third_bounds(const ContingencySet& pair, const Entr
   }
   auto& [center, radius] = bounds.transfers_mw;
   center = single_powers_mw_;
-  radius.setZero(center.size());
+  radius = single_drifts_mw_;
   if (const auto partner = scope_.envelope.find_partner(pair[0], pair[1])) {
     center += part_effects_mw_.center.col(partner->envelope_part);
     radius += part_effects_mw_.radius.col(partner->envelope_part);
@@ -260,6 +267,8 @@ void TransferBounds::compute_third_bounds(const ContingencySet& pair, const Entr
     IntervalVector& changes_mw = bounds.power_changes_mw[member];
     compute_power_changes(id, pair[1 - member], bounds.extends_lists, changes_mw);
     bounds.powers_mw[member] = compute_power_mw(id, entry);
+    bounds.power_drifts_mw[member] =
+        outages.get_exposure().get_max_margins()[outages.get_element_row(id)];
     center += partner_effects_mw_.center.col(id);
     radius += partner_effects_mw_.radius.col(id);
   }

@@ -4,8 +4,9 @@
 //
 //   t[c] = power of c after the shed + sum over the other members d of coupling(c, d) * t[d]
 //
-// The power is an interval, from the ShedEnvelope. The triples that contain a strongly coupled pair
-// are solved for those intervals. In all others the system is diagonally dominant, which bounds it.
+// The power is an interval, from the ShedEnvelope and the drift. The triples that contain a
+// strongly coupled pair are solved for those intervals. In all others the system is diagonally
+// dominant, which bounds it.
 
 #include "arming/search_scope.hpp"
 
@@ -34,6 +35,8 @@ struct ThirdBounds {
   Eigen::Matrix2f inverse_coupling = Eigen::Matrix2f::Identity();
   /// The exact power of each member after the pair's shed.
   Eigen::Vector2f powers_mw = Eigen::Vector2f::Zero();
+  /// How far drift can move those powers, where that is not in power_changes_mw.
+  Eigen::Vector2f power_drifts_mw = Eigen::Vector2f::Zero();
   /// The change of each member's power by the feeders that the third adds to the entry.
   std::array<IntervalVector, 2> power_changes_mw;
   /// The third's own transfer.
@@ -62,6 +65,9 @@ class TransferBounds {
   const IntervalMatrix& get_power_shares_mw() const { return power_shares_mw_; }
   const EntryWeights& get_single_weights(ContingencyId contingency) const {
     return single_weights_[contingency];
+  }
+  std::span<const ShedLoad> get_single_loads(ContingencyId contingency) const {
+    return single_loads_[contingency];
   }
 
   /// The effect of an entry on the power of a contingency's element.
@@ -103,7 +109,10 @@ class TransferBounds {
   /// Gains included, if the scope applies them.
   Eigen::ArrayXf unshed_powers_mw_;
   Eigen::ArrayXf single_powers_mw_;
+  /// How far drift can move single_powers_mw_.
+  Eigen::ArrayXf single_drifts_mw_;
   std::vector<EntryWeights> single_weights_;
+  std::vector<std::vector<ShedLoad>> single_loads_;
   /// One column for each element.
   Eigen::ArrayXXf prefix_sums_;
   /// Element (c, part): the effect of any subset of the part on the power of c.

@@ -86,13 +86,16 @@ class ThirdSearch {
     scope_.table.compute_members(pair, entry_);
     scope_.prefix_index.compute_weights(entry_.shed.members, weights_);
     transfers_.compute_third_bounds(pair, weights_, bounds_);
+    const Outage outage(scope_.table.get_outages(), pair);
+    scope_.table.get_order().list_shed_loads(entry_.shed.members, loads_);
     max_flows_.resize(std::max(max_flows_.size(), suspect.flows.size()));
     intact_flows_.clear();
     highest_flows_.setZero(scope_.get_contingency_count());
     for (std::size_t index = 0; index < suspect.flows.size(); ++index) {
       const SuspectFlow& flow = *suspect.flows[index].flow;
       intact_flows_.push_back(flow.base + weights_.compute_effect(flow.prefix_sums));
-      bound_flow(pair, flow, intact_flows_.back(), max_flows_[index]);
+      bound_flow(pair, flow, intact_flows_.back() + outage.compute_margin(flow.row, loads_),
+                 max_flows_[index]);
       exclude_thirds(suspect.flows[index], max_flows_[index]);
       highest_flows_ = highest_flows_.max(max_flows_[index]);
     }
@@ -115,7 +118,7 @@ class ThirdSearch {
   }
 
  private:
-  /// Fills max_flows by third member.
+  /// Fills max_flows by third member. intact_flow includes the pair's margin.
   void bound_flow(const ContingencySet& pair, const SuspectFlow& flow, float intact_flow,
                   Eigen::ArrayXf& max_flows) const {
     // The change of the flow, after both outages, for each MW of a member's power.
@@ -168,6 +171,7 @@ class ThirdSearch {
                                        : bounds_.powers_mw[id == suspect.pair[0] ? 0 : 1]);
     }
     const Eigen::Vector3d transfers_mw = outage.get_inverse_coupling() * powers_mw;
+    triple_loads_.clear();
     for (std::size_t index = 0; index < suspect.flows.size(); ++index) {
       if (max_flows_[index][third] > 1 - bound_tolerance) {
         const SuspectFlow& flow = *suspect.flows[index].flow;
@@ -175,7 +179,7 @@ class ThirdSearch {
         for (Eigen::Index member = 0; member < 3; ++member) {
           value += flow.distribution[triple[member]] * transfers_mw[member];
         }
-        if (value > 1) {
+        if (exceeds_limit(outage, flow.row, value)) {
           return true;
         }
       }
@@ -183,15 +187,30 @@ class ThirdSearch {
     return false;
   }
 
+  /// flow is that of the present triple, with no margin.
+  bool exceeds_limit(const Outage& outage, std::uint32_t row, float flow) {
+    if (flow > 1 || flow + outage.compute_max_margin(row) <= 1) {
+      return flow > 1;
+    }
+    if (triple_loads_.empty()) {
+      scope_.table.get_order().list_shed_loads(added_entry_.shed.members, triple_loads_);
+      append(triple_loads_, loads_);
+    }
+    return flow + outage.compute_margin(row, triple_loads_) > 1;
+  }
+
   const SearchScope& scope_;
   const TransferBounds& transfers_;
   /// Of the present pair.
   CaseEntry entry_;
   EntryWeights weights_;
+  std::vector<ShedLoad> loads_;
   ThirdBounds bounds_;
   /// What the present third adds to the pair's entry.
   CaseEntry added_entry_;
   EntryWeights added_weights_;
+  /// The present triple's whole entry, or empty until a margin needs it.
+  std::vector<ShedLoad> triple_loads_;
   /// By the index into SuspectPair::flows: the flow with the pair's shed, but with no outage.
   std::vector<float> intact_flows_;
   /// By the index into SuspectPair::flows, and then by third member.

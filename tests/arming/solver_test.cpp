@@ -68,7 +68,7 @@ TEST_F(Compensation, MatchesAFullPowerFlowForEveryCase) {
   const ComputedTable computed = compute();
   const OperatingPoint point = make_operating_point(model, computed.details);
   const PowerFlow power_flow(model, point.topology);
-  const OutageModel outages(model, power_flow, point.feeder_mw,
+  const OutageModel outages(model, power_flow, point,
                             {{1, power_flow.solve(point.feeder_mw, point.generator_mw)}}, settings,
                             1);
   FlowVector flows;

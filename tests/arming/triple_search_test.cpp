@@ -58,11 +58,24 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
     return singles;
   }
 
-  /// By triple of the scope: the highest flow as a fraction of its limit, from a full power flow.
+  float compute_loading(const Outage& outage, const Shed& shed) const {
+    FlowVector flows;
+    outage.compute_flows(shed.effect, flows);
+    std::vector<ShedLoad> loads;
+    order.list_shed_loads(shed.members, loads);
+    float loading = 0;
+    for (std::uint32_t index = 0; index < flows.size(); ++index) {
+      if (const std::uint32_t row = outages.get_row({index}); !outage.opens_row(row)) {
+        loading = std::max(loading, std::abs(flows[index]) + outage.compute_margin(row, loads));
+      }
+    }
+    return loading;
+  }
+
+  /// By triple of the scope: the highest flow plus its margin, from a full power flow.
   std::map<ContingencySet, float> compute_loadings() const {
     std::map<ContingencySet, float> loadings;
     CaseEntry entry = draft.make_case_entry();
-    FlowVector flows;
     for (const Contingencies& ids : list_all_cases()) {
       if (ids.size() < 3 || insecure_pairs.contains(ids[0], ids[1]) ||
           insecure_pairs.contains(ids[0], ids[2]) || insecure_pairs.contains(ids[1], ids[2])) {
@@ -71,8 +84,7 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
       const ContingencySet triple = {ids[0], ids[1], ids[2]};
       const Outage outage(outages, triple);
       draft.compute_entry(triple, entry);
-      outage.compute_flows(entry.shed.effect, flows);
-      loadings[triple] = outage.splits_grid() ? INFINITY : flows.lpNorm<Eigen::Infinity>();
+      loadings[triple] = outage.splits_grid() ? INFINITY : compute_loading(outage, entry.shed);
     }
     return loadings;
   }
@@ -85,8 +97,7 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
   std::mt19937 random{GetParam()};
   OperatingPoint point = make_operating_point(model, snapshot);
   PowerFlow power_flow{model, point.topology};
-  OutageModel outages{model,    power_flow, point.feeder_mw, {solve_level(0.8), solve_level(1.1)},
-                      settings, 1};
+  OutageModel outages{model, power_flow, point, {solve_level(0.8), solve_level(1.1)}, settings, 1};
   ShedOrder order = make_shed_order(model, outages, settings, point.feeder_mw,
                                     std::vector(model.feeders.size(), FeederUse::available), 0);
   DraftTable draft{outages, order, draw_common(), draw_singles()};

@@ -5,7 +5,7 @@ from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import splu
 
-SHED_DELAY_S = 0.1
+SHED_DELAY_S = 0.15
 NADIR_TIMES_S = np.linspace(0, 40, 801)
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints how often drift overloads a branch after a shed. Exits with 1 if a fresh table does."""
+"""Prints how often drift overloads a branch after a shed. Exits with 1 if it ever does."""
 
 import sys
 
@@ -33,8 +33,8 @@ def verify_drift(name, document, options):
             highest = loadings[~is_alarmed][:, max_age_s >= AGES_S].max(axis=1, initial=0)
             overload_count, worst = (highest > 1).sum(), highest.max(initial=0)
             row[f"overloads by {max_age_s} s, worst"] = f"{overload_count}, {worst:.1%}"
-            if overload_count and max_age_s == MAX_AGES_S[0] and percent_per_s <= 0.2:
-                errors.append(f"{name}: a fresh table leaves a loading of {worst:.1%}")
+        if overload_count:
+            errors.append(f"{name}: at {percent_per_s} %/s, a table leaves a loading of {worst:.1%}")
         rows.append(("Drift", row))
     return errors, rows
 

@@ -79,7 +79,8 @@ class MakeupSearch {
       if (next == candidates.end() && missing_mw_ > 0 && !has_deficit_) {
         next = find_best_relief(find_most_affected_branch(), candidates);
       }
-      if (next == candidates.end() && missing_mw_ > 0) {
+      // With no deficit, load that relieves no branch only keeps the total within its tolerance.
+      if (next == candidates.end() && missing_mw_ > (has_deficit_ ? 0 : max_excess_mw_)) {
         next = find_harmless(candidates);
       }
       if (next == candidates.end()) {

@@ -27,11 +27,11 @@ const ReferenceTable* find_table(const RunRecords& run, Version version,
 /// A standing contingency deepens the shed, so it must have occurred.
 void check_standing_contingencies(const RunRecords& run, const Prefix& prefix, Findings& findings) {
   for (const ContingencyId contingency : prefix.standing_contingencies) {
-    const bool has_occurred = std::ranges::any_of(run.events, [&](const auto& event) {
+    const std::size_t trip_count = std::ranges::count_if(run.events, [&](const auto& event) {
       return event.second.contingency == contingency && event.second.time < prefix.event->time;
     });
-    findings.check(Promise::p8, has_occurred,
-                   "event {} counts contingency {} as standing, which had not occurred",
+    findings.check(Promise::p8, trip_count >= prefix.standing_contingencies.count(contingency),
+                   "event {} counts contingency {} as standing, which had not occurred as often",
                    prefix.event->id, contingency);
   }
 }
@@ -125,11 +125,10 @@ ContingencySet Episode::list_contingencies(Version version, TimePoint time) cons
   ContingencySet contingencies;
   for (const Prefix& prefix : prefixes) {
     if (prefix.event->time <= time) {
-      contingencies.insert(prefix.event->contingency);
       if (version == 0) {
-        contingencies.insert(prefix.standing_contingencies.begin(),
-                             prefix.standing_contingencies.end());
+        contingencies = unite_trips(contingencies, prefix.standing_contingencies);
       }
+      contingencies.insert(prefix.event->contingency);
     }
   }
   return contingencies;

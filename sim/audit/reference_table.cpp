@@ -54,6 +54,12 @@ ReferenceTable::ReferenceTable(const json& table)
   }
 }
 
+ContingencySet unite_trips(const ContingencySet& first, const ContingencySet& second) {
+  ContingencySet united;
+  std::ranges::set_union(first, second, std::inserter(united, united.end()));
+  return united;
+}
+
 std::int64_t ReferenceTable::compute_balance_level(const ContingencySet& armed) const {
   std::int64_t remaining = -balance_headroom_;
   std::vector<std::int64_t> credits(segment_sizes_.size());
@@ -107,7 +113,7 @@ bool ReferenceTable::exceeds_cascade_limit(const ContingencySet& contingencies) 
   int loss_count = 0;
   std::int64_t total_kw = 0;
   std::int64_t total_permille = 0;
-  for (const ContingencyId id : contingencies) {
+  for (const ContingencyId id : std::set(contingencies.begin(), contingencies.end())) {
     if (id < cascade_losses_kw_.size()) {
       loss_count += cascade_losses_kw_[id] + response_permilles_.at(id) > 0 ? 1 : 0;
       total_kw += cascade_losses_kw_[id];

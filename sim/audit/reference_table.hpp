@@ -13,7 +13,11 @@
 namespace ras::sim {
 
 using FeederSet = std::set<FeederId>;
-using ContingencySet = std::set<ContingencyId>;
+/// A contingency is a member once for each of its trips.
+using ContingencySet = std::multiset<ContingencyId>;
+
+/// Each contingency as often as in the argument that has it more often.
+ContingencySet unite_trips(const ContingencySet& first, const ContingencySet& second);
 
 class ReferenceTable {
  public:

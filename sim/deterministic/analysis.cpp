@@ -51,27 +51,22 @@ bool Prefix::contains(const std::optional<EventId>& event) const {
   return std::ranges::any_of(*this, [&](const auto& member) { return member.record.id == event; });
 }
 
-std::set<ContingencyId> Prefix::list_contingencies() const {
-  std::set<ContingencyId> contingencies;
+ContingencySet Prefix::list_contingencies() const {
+  ContingencySet contingencies;
   for (const AnalyzedEvent& event : *this) {
     contingencies.insert(event.record.id.contingency);
   }
   return contingencies;
 }
 
-std::set<ContingencyId> Prefix::list_standing_contingencies() const {
-  std::set<ContingencyId> contingencies;
+ContingencySet Prefix::list_contingencies(const TableId& table) const {
+  ContingencySet contingencies;
   for (const AnalyzedEvent& event : *this) {
-    const auto& standing = event.record.standing_contingencies;
-    contingencies.insert(standing.begin(), standing.end());
-  }
-  return contingencies;
-}
-
-std::set<ContingencyId> Prefix::list_contingencies(const TableId& table) const {
-  std::set<ContingencyId> contingencies = list_contingencies();
-  if (table.version == default_version) {
-    contingencies.merge(list_standing_contingencies());
+    if (const auto& standing = event.record.standing_contingencies;
+        table.version == default_version) {
+      contingencies = unite_trips(contingencies, {standing.begin(), standing.end()});
+    }
+    contingencies.insert(event.record.id.contingency);
   }
   return contingencies;
 }
@@ -127,8 +122,7 @@ const ReferenceTable& Analysis::get_table(const TableId& table) const {
   return known->second;
 }
 
-FeederSet Analysis::compute_entry(const TableId& table,
-                                  const std::set<ContingencyId>& contingencies) const {
+FeederSet Analysis::compute_entry(const TableId& table, const ContingencySet& contingencies) const {
   FeederSet entry;
   for (const FeederId feeder : get_table(table).compute_entry(contingencies)) {
     entry.set(feeder);

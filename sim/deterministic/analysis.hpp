@@ -41,10 +41,9 @@ struct Prefix : std::span<const AnalyzedEvent> {
   TimePoint get_last_time() const { return back().detection->time; }
   const EventId& get_last_id() const { return back().record.id; }
   bool contains(const std::optional<EventId>& event) const;
-  std::set<ContingencyId> list_contingencies() const;
-  std::set<ContingencyId> list_standing_contingencies() const;
+  ContingencySet list_contingencies() const;
   /// The input of the table's entry rule: a local default also takes the standing contingencies.
-  std::set<ContingencyId> list_contingencies(const TableId& table) const;
+  ContingencySet list_contingencies(const TableId& table) const;
 };
 
 enum class Certainty : std::uint8_t { no, possible, yes };
@@ -65,7 +64,7 @@ class Analysis {
   std::vector<TableId> list_tables(Version version, TimePoint until = no_deadline) const;
 
   const ReferenceTable& get_table(const TableId& table) const;
-  FeederSet compute_entry(const TableId& table, const std::set<ContingencyId>& contingencies) const;
+  FeederSet compute_entry(const TableId& table, const ContingencySet& contingencies) const;
   /// The feeders that every local default up to the prefix's time selects.
   FeederSet compute_common_default_entry(const Prefix& prefix) const;
   bool uses_default(const Prefix& prefix) const;

@@ -18,8 +18,8 @@ TimePoint find_coverage_time(const Trace& trace, const NodeTrace& node, TimePoin
   return covered_until;
 }
 
-std::set<ContingencyId> list_contingencies(const Trace& trace, TimePoint from, TimePoint to) {
-  std::set<ContingencyId> contingencies;
+ContingencySet list_contingencies(const Trace& trace, TimePoint from, TimePoint to) {
+  ContingencySet contingencies;
   for (const DetectionTrace& detection : trace.detections) {
     if (detection.time >= from && detection.time <= to) {
       contingencies.insert(detection.id.contingency);
@@ -29,14 +29,14 @@ std::set<ContingencyId> list_contingencies(const Trace& trace, TimePoint from, T
 }
 
 /// Those that detectors had sent by the time, from tables no older than the restoration's.
-std::set<ContingencyId> list_standing_contingencies(const Trace& trace, TimePoint covered_until,
-                                                    TimePoint time) {
-  std::set<ContingencyId> contingencies;
+ContingencySet list_standing_contingencies(const Trace& trace, TimePoint covered_until,
+                                           TimePoint time) {
+  ContingencySet contingencies;
   for (const auto& [event, copies] : trace.sent_copies) {
     for (const RecordCopy& copy : copies) {
       if (copy.time <= time && copy.record.open_since >= covered_until) {
-        contingencies.insert(copy.record.standing_contingencies.begin(),
-                             copy.record.standing_contingencies.end());
+        const auto& standing = copy.record.standing_contingencies;
+        contingencies = unite_trips(contingencies, {standing.begin(), standing.end()});
       }
     }
   }

@@ -181,8 +181,8 @@ bool is_shed_as_planned(const Analysis& analysis, const Prefix& episode, const T
   for (std::size_t count = 1; count <= episode.size(); ++count) {
     const Prefix prefix(episode.data(), count);
     expected.open_feeders |= analysis.compute_entry(table, prefix.list_contingencies(table));
-    if (!expected.lost_elements.insert(prefix.get_last_id().contingency).second ||
-        (expected.open_feeders & ~prefix.back().detection->state_after.open_feeders).any()) {
+    expected.lost_elements.insert(prefix.get_last_id().contingency);
+    if ((expected.open_feeders & ~prefix.back().detection->state_after.open_feeders).any()) {
       return false;
     }
   }
@@ -194,8 +194,7 @@ bool is_shed_as_planned(const Analysis& analysis, const Prefix& episode, const T
   });
   const GridState& after = episode.back().detection->state_after;
   return trip_count == std::ssize(episode) && after.open_feeders == expected.open_feeders &&
-         after.lost_elements == expected.lost_elements &&
-         episode.list_contingencies().size() == episode.size();
+         after.lost_elements == expected.lost_elements;
 }
 
 bool matches_power(const TableDetails& details, const DetectionTrace& detection) {
@@ -214,12 +213,12 @@ bool is_state_foreseen(const Analysis& analysis, const Prefix& episode, const Ta
   const TableDetails& details = trace.tables.at(table).content.details;
   const DetectionTrace& last = *episode.back().detection;
   std::set<ContingencyId> lost = list_lost_elements(*trace.model, details);
-  lost.merge(episode.list_contingencies(table));
+  const ContingencySet contingencies = episode.list_contingencies(table);
+  lost.insert(contingencies.begin(), contingencies.end());
   const FeederSet open_feeders = episode.front().detection->state_before.open_feeders;
   if (table.version == default_version) {
-    const auto standing = episode.list_standing_contingencies();
-    return lost == last.state_after.lost_elements && open_feeders.any() != standing.empty() &&
-           episode.list_contingencies(table).size() == episode.size() + standing.size();
+    const bool has_standing = contingencies.size() > episode.size();
+    return lost == last.state_after.lost_elements && open_feeders.any() == has_standing;
   }
   // A fault can keep a change out of the telemetry, and so can the delay of a load step's samples.
   // A lost sample does too, which the alarm then says. After a return, the alarm is no excuse.
@@ -238,7 +237,7 @@ void check_grid_security(const Analysis& analysis, const Prefix& episode, Findin
   const TableId table = analysis.uses_default(episode)
                             ? analysis.list_tables(default_version, last.time).back()
                             : episode.get_pin();
-  const std::set<ContingencyId> contingencies = episode.list_contingencies(table);
+  const ContingencySet contingencies = episode.list_contingencies(table);
   // Arming verifies singles, pairs and triples.
   if (!findings.assume("P8 branch ratings",
                        contingencies.size() <= 3 && is_shed_as_planned(analysis, episode, table) &&

@@ -26,9 +26,9 @@ void check_commits(const Trace& trace, Findings& findings) {
 }
 
 /// The contingencies that any node can have counted in the episode of the command's event.
-std::set<ContingencyId> list_earlier_contingencies(const Trace& trace, const TableId& table,
-                                                   TimePoint time) {
-  std::set<ContingencyId> contingencies;
+ContingencySet list_earlier_contingencies(const Trace& trace, const TableId& table,
+                                          TimePoint time) {
+  ContingencySet contingencies;
   for (const DetectionTrace& detection : trace.detections) {
     if (detection.time <= time &&
         (table.version == default_version || detection.time >= table.snapshot_time)) {

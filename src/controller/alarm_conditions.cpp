@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "arming/explain.hpp"
-#include "arming/sort_unique.hpp"
 #include "controller/event_summary.hpp"
 #include "controller/field_monitor.hpp"
 #include "history/feeder_set.hpp"
@@ -123,10 +122,10 @@ std::vector<Alarm> review_entry(const GridModel& model, const TablePointer& tabl
     return alarms;
   }
   std::vector<ContingencyId> contingencies;
-  list_contingencies(summary.events, contingencies);
   if (summary.table.version == default_version) {
-    add_standing_contingencies(summary.events, contingencies);
-    sort_unique(contingencies);
+    list_default_contingencies(summary.events, contingencies);
+  } else {
+    list_contingencies(summary.events, contingencies);
   }
   const EntrySecurity security =
       assess_entry(model, decode_stored_details(*table), contingencies, entry.feeders);

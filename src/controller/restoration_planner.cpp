@@ -157,8 +157,10 @@ std::vector<ContingencyId> RestorationPlanner::list_standing_contingencies(
     const GridSnapshot& snapshot) const {
   std::vector<ContingencyId> standing;
   const auto add_contingency = [&](ContingencyId id) {
+    // Each trip of a unit has its own shed. A line's counts once.
+    const bool is_line = context_.model.contingencies[id].kind == ContingencyKind::line;
     if (standing.size() < EventRecord::max_standing_count &&
-        std::ranges::count(standing, id) == 0) {
+        !(is_line && std::ranges::count(standing, id) > 0)) {
       standing.push_back(id);
     }
   };

@@ -17,9 +17,7 @@ bool SubstationNode::is_unaffected_by(std::span<const EventRecord> unverified) {
   if (table == nullptr) {
     return false;
   }
-  contingencies_.clear();
-  const auto add_to_episode = [&](const EventRecord& event) {
-    contingencies_.push_back(event.id.contingency);
+  const auto is_in_episode = [&](const EventRecord& event) {
     const EventRecord* const known = events_.find(event.id);
     return (known == nullptr || *known == event) && correct_copy(event) == event &&
            !event.id.is_test && !event.is_pin_inferred && event.pin == reference.pin &&
@@ -31,9 +29,15 @@ bool SubstationNode::is_unaffected_by(std::span<const EventRecord> unverified) {
   const std::span episode(
       std::ranges::lower_bound(log, reference.open_since, {}, &EventRecord::detected_at),
       log.end());
-  if (!std::ranges::all_of(unverified, add_to_episode) ||
-      !std::ranges::all_of(episode, add_to_episode)) {
+  if (!std::ranges::all_of(unverified, is_in_episode) ||
+      !std::ranges::all_of(episode, is_in_episode)) {
     return false;
+  }
+  list_contingencies(episode, contingencies_);
+  for (const EventRecord& event : unverified) {
+    if (events_.find(event.id) == nullptr) {
+      contingencies_.push_back(event.id.contingency);
+    }
   }
   select_feeders(table->content.common, table->content.zones.front(), contingencies_, selection_);
   return std::ranges::all_of(selection_, [&](FeederId feeder) {

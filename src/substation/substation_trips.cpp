@@ -154,9 +154,10 @@ Version SubstationNode::select_targets(std::span<const EventRecord> prefix, Time
   if (event.id.is_test) {
     select_test_feeders(content.common, content.zones.front(), event.id.contingency, selection_);
   } else {
-    list_contingencies(prefix, contingencies_);
     if (table == &local_default_) {
-      add_standing_contingencies(prefix, contingencies_);
+      list_default_contingencies(prefix, contingencies_);
+    } else {
+      list_contingencies(prefix, contingencies_);
     }
     select_feeders(content.common, content.zones.front(), contingencies_, selection_);
   }

@@ -3,7 +3,7 @@
 namespace ras {
 namespace {
 
-/// The set S of docs/table-format.md, as a view of the caller's contingencies.
+/// The multiset S of docs/table-format.md, as a view of the caller's contingencies.
 class ActiveSet {
  public:
   ActiveSet(const CommonSection& common, std::span<const ContingencyId> contingencies, bool is_test)
@@ -25,11 +25,11 @@ class ActiveSet {
     std::array<std::uint32_t, CommonSection::max_segment_count> credits;
     std::fill_n(credits.begin(), sizes.size(), 0);
     std::int64_t remaining = -std::int64_t{common_.balance_headroom};
-    for (auto member = contingencies_.begin(); member != contingencies_.end(); ++member) {
-      if (!is_active(*member) || std::find(contingencies_.begin(), member, *member) != member) {
+    for (const ContingencyId member : contingencies_) {
+      if (!is_active(member)) {
         continue;
       }
-      const ContingencyRule& rule = common_.contingencies[*member];
+      const ContingencyRule& rule = common_.contingencies[member];
       remaining += rule.loss;
       for (const auto [segment, amount] : rule.credits) {
         if (amount > credits[segment]) {

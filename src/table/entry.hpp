@@ -1,8 +1,9 @@
 #pragma once
 
 // The entry rule. It is monotone: the entry of a set contains the entry of each subset. The
-// order of the contingencies and any repeats are irrelevant. Contingencies that are not armed,
-// or that the table does not know, are ignored.
+// order of the contingencies is irrelevant. A contingency is listed once for each of its trips: a
+// unit that returns and trips again needs the balance again, from feeders that are still closed.
+// Contingencies that are not armed, or that the table does not know, are ignored.
 
 #include "table/arming_table.hpp"
 

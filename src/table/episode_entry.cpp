@@ -22,11 +22,19 @@ void list_contingencies(std::span<const EventRecord> events,
   }
 }
 
-void add_standing_contingencies(std::span<const EventRecord> events,
+// An event's standing contingencies are trips from before it, which the earlier events and their
+// own standing contingencies may have listed already.
+void list_default_contingencies(std::span<const EventRecord> events,
                                 std::vector<ContingencyId>& contingencies) {
+  contingencies.clear();
   for (const EventRecord& event : events) {
-    contingencies.insert(contingencies.end(), event.standing_contingencies.begin(),
-                         event.standing_contingencies.end());
+    for (const ContingencyId id : event.standing_contingencies) {
+      if (std::ranges::count(contingencies, id) <
+          std::ranges::count(event.standing_contingencies, id)) {
+        contingencies.push_back(id);
+      }
+    }
+    contingencies.push_back(event.id.contingency);
   }
 }
 

@@ -15,8 +15,8 @@ bool uses_default_table(std::span<const EventRecord> prefix, const CommonSection
 /// Replaces contingencies with those of the events.
 void list_contingencies(std::span<const EventRecord> events,
                         std::vector<ContingencyId>& contingencies);
-/// Appends the events' standing contingencies, which count only in the local default's entry.
-void add_standing_contingencies(std::span<const EventRecord> events,
+/// list_contingencies for the local default, which also counts the events' standing contingencies.
+void list_default_contingencies(std::span<const EventRecord> events,
                                 std::vector<ContingencyId>& contingencies);
 
 }  // namespace ras

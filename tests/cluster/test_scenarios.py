@@ -135,11 +135,13 @@ INVARIANT_CHECKS = {
 TIMED_CHECKS = {
     "changes/event_after_reclose": check_grid_is_secure,
     "changes/load_step_after_snapshot": check_grid_is_secure,
+    "changes/second_trip_in_one_episode": check_grid_is_secure,
     "changes/second_trip_after_return": check_grid_is_secure,
     "degraded/default_after_unrestored_episode": check_grid_is_secure,
     "degraded/no_controllers_light_load": check_local_default,
     "degraded/no_controllers_peak_load": check_local_default,
     "degraded/old_table": check_grid_is_secure,
+    "degraded/second_trip_on_the_default": check_grid_is_secure,
     "degraded/some_substations": make_alarm_check("degraded"),
     "degraded/wrong_clocks_without_controllers": check_local_default,
     "faults/controller_full_disk": make_alarm_check("disk_failure"),

@@ -49,16 +49,10 @@ class Table:
     def compute_entry(self, contingencies):
         """Return the entry's feeders as a sorted array."""
         known = self.common["contingencies"]
-        armed = sorted(
-            {
-                index
-                for index in contingencies
-                if index < len(known) and known[index]["state"] == "armed"
-            }
-        )
+        armed = [i for i in contingencies if i < len(known) and known[i]["state"] == "armed"]
         levels = Counter()
         for size in (1, 2, 3):
-            for subset in combinations(armed, size):
+            for subset in combinations(sorted(set(armed)), size):
                 for constraint, weight in self.terms.get(subset, ()):
                     levels[constraint] += weight
         lists = [(self.balance_list, self._compute_balance_level(armed))]

@@ -39,6 +39,7 @@ def test_rule_agrees_with_the_product_and_is_monotone(document):
     sets = verification.list_singles(grid)
     for size in (2, 3, 10):
         sets += verification.draw_random_sets(grid, size, 500, seed=1)
+    sets += [(*case, case[0]) for case in sets[:500]]
     table = compute_table(document, sets=sets)
     assert verification.count_rule_disagreements(table, sets) == 0
     for case in sets:

@@ -2,6 +2,7 @@
 
 import math
 import sys
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -45,9 +46,13 @@ class Episode:
 
     def list_rule_inputs(self, count):
         """The contingencies of the first events, and on version 0 their standing ones."""
-        standing = self.record.get("standing_contingencies", [])[:count]
-        is_default = self.versions[count - 1] == 0
-        return self.contingencies[:count] + [c for ids in standing if is_default for c in ids]
+        standing = self.record.get("standing_contingencies") or [[]] * count
+        trips = Counter()
+        for contingency, earlier in zip(self.contingencies[:count], standing, strict=False):
+            if self.versions[count - 1] == 0:
+                trips |= Counter(earlier)
+            trips[contingency] += 1
+        return list(trips.elements())
 
     def find_targets(self, run):
         selected = set()

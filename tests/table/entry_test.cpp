@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "table/episode_entry.hpp"
 #include "tests/table/random_table.hpp"
 
 namespace ras {
@@ -36,6 +37,29 @@ TEST(Entry, MatchesTheDocumentedExample) {
   EXPECT_THAT(get_entry_of(table, {0, 1}), ElementsAre(0, 1, 3));
   EXPECT_THAT(get_entry_of(table, {1, 2}), ElementsAre(3, 5));
   EXPECT_EQ(compute_balance_level(table.common, std::vector<ContingencyId>{0, 1}), 25);
+}
+
+TEST(Entry, SecondTripAddsItsLossButNoCreditOrTerm) {
+  const ArmingTable table = make_documented_table();
+  EXPECT_EQ(compute_balance_level(table.common, std::vector<ContingencyId>{0, 0}), 40);
+  EXPECT_THAT(get_entry_of(table, {0, 0}), ElementsAre(0, 1, 3));
+  EXPECT_THAT(get_entry_of(table, {2, 2}), IsEmpty());
+}
+
+TEST(EpisodeEntry, StandingTripCountsOnceAndBesideALaterTripOfItsElement) {
+  const auto make_event = [](ContingencyId contingency, std::vector<ContingencyId> standing) {
+    EventRecord event;
+    event.id.contingency = contingency;
+    event.standing_contingencies = std::move(standing);
+    return event;
+  };
+  std::vector<ContingencyId> contingencies;
+  list_default_contingencies(std::array{make_event(0, {0, 2}), make_event(1, {0, 2})},
+                             contingencies);
+  EXPECT_THAT(contingencies, testing::UnorderedElementsAre(0, 0, 1, 2));
+  list_default_contingencies(std::array{make_event(0, {}), make_event(1, {0, 2, 2})},
+                             contingencies);
+  EXPECT_THAT(contingencies, testing::UnorderedElementsAre(0, 1, 2, 2));
 }
 
 TEST(Entry, IgnoresContingenciesThatAreNotArmedOrNotKnown) {
@@ -84,13 +108,13 @@ TEST(EntryProperty, IsMonotone) {
   }));
 }
 
-TEST(EntryProperty, DependsOnNeitherOrderNorRepeats) {
+TEST(EntryProperty, DoesNotDependOnTheOrder) {
   EXPECT_TRUE(rc::check([] {
     const ArmingTable table = draw_table();
     const std::vector<ContingencyId> contingencies = draw_contingencies();
-    const std::set distinct(contingencies.begin(), contingencies.end());
+    const std::multiset sorted(contingencies.begin(), contingencies.end());
     RC_ASSERT(get_entry(table, contingencies) ==
-              get_entry_of(table, {distinct.rbegin(), distinct.rend()}));
+              get_entry_of(table, {sorted.rbegin(), sorted.rend()}));
   }));
 }
 

@@ -227,6 +227,8 @@ struct Trace {
   std::set<HistoryItem> acknowledged_items;
   /// Each controller's history after the final power loss; nullopt if it did not recover.
   std::vector<std::optional<std::set<HistoryItem>>> final_histories;
+  /// The first controller's, once the field has had time to repeat its confirmations.
+  std::optional<std::set<HistoryItem>> settled_history;
 
   const NodeTrace& get_node(NodeId node) const { return nodes[numbering.get_index(node)]; }
   const NodeTrace& get_feeder_node(FeederId feeder) const {

@@ -12,6 +12,8 @@ constexpr Duration restoration_timeout = 6s;
 /// The final power loss must not interrupt the last burst's make-up.
 constexpr Duration final_makeup_time = 2s;
 constexpr Duration final_recovery_timeout = 20s;
+/// For the field nodes' repeats of their confirmations, which are 2 s apart and can be lost.
+constexpr Duration final_confirmation_time = 7s;
 
 class Workload {
  public:
@@ -129,6 +131,9 @@ class Workload {
       }
       world_.trace.final_histories.push_back(list_history_items(controller));
     }
+    run_for(final_confirmation_time);
+    world_.trace.settled_history =
+        list_history_items(*get_controller_process(world_, 0).get_controller());
     world_.trace.acknowledged_items = acknowledged_items;
   }
 

@@ -16,7 +16,8 @@ constexpr std::size_t max_events_per_message = 6;
 constexpr std::size_t max_messages_per_retry = 8;
 
 bool is_same_command(const TripRecord& first, const TripRecord& second) {
-  return first.feeder == second.feeder && first.commanded_at == second.commanded_at;
+  return first.feeder == second.feeder && first.commanded_at == second.commanded_at &&
+         first.event == second.event && first.cause == second.cause;
 }
 
 }  // namespace

@@ -10,7 +10,7 @@
 namespace ras {
 namespace {
 
-/// A failure, a late opening and a make-up are three records. More come from a faulty sender.
+/// Bounds what a faulty sender can store. A target's first opening is stored even beyond it.
 constexpr std::ptrdiff_t max_records_per_target = 4;
 
 auto get_trip_key(const TripRecord& trip) {
@@ -24,7 +24,12 @@ auto find_feeder_trips(const std::vector<StoredTrip>& trips, FeederId feeder) {
 
 bool is_redundant(const std::vector<StoredTrip>& trips, const StoredTrip& added) {
   const auto records = find_feeder_trips(trips, added.trip.feeder);
-  return std::ssize(records) >= max_records_per_target ||
+  const auto is_confirmed_opening = [](const StoredTrip& stored) {
+    return !stored.is_inferred && stored.trip.outcome == TripOutcome::tripped;
+  };
+  const bool is_first_opening = added.trip.outcome == TripOutcome::tripped &&
+                                std::ranges::none_of(records, is_confirmed_opening);
+  return (std::ssize(records) >= max_records_per_target && !is_first_opening) ||
          std::ranges::any_of(records, [&](const StoredTrip& stored) {
            return added.is_inferred ? stored.trip.outcome == TripOutcome::tripped
                                     : !stored.is_inferred &&

@@ -16,6 +16,8 @@ constexpr Duration closing_timeout = 1s;
 constexpr Duration confirmation_delay = 6ms;
 /// Held trips are all commanded at one instant, and their confirmations have no time to spare.
 constexpr Duration held_confirmation_delay = 1ms;
+/// Reached only while a breaker's position stays unknown through that many commands.
+constexpr std::size_t max_pending_trip_count = 8;
 
 }  // namespace
 
@@ -24,6 +26,9 @@ BreakerBank::BreakerBank(std::span<const FeederConfig> feeders) : breakers_(feed
     feeders_.push_back(feeder.feeder);
   }
   std::ranges::sort(feeders_);
+  for (Breaker& breaker : breakers_) {
+    breaker.pending_trips.reserve(1);
+  }
 }
 
 bool BreakerBank::has_feeder(FeederId feeder) const {
@@ -46,13 +51,32 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint now) {
   if (sample.is_valid && sample.is_closed && std::isfinite(sample.value)) {
     breaker.load_mw = sample.value;
   }
-  if (has_changed && breaker.is_opening) {
-    const auto& event = breaker.last_trip->event;
-    const bool is_held = event && event->hold > Duration{};
-    breaker.check_at =
-        std::min(breaker.check_at, now + (is_held ? held_confirmation_delay : confirmation_delay));
+  if (sample.is_valid && sample.is_closed) {
+    breaker.measured_closed_at = sample.measured_at;
   }
-  return has_changed;
+  discard_failed_trips(breaker);
+  if (!has_changed) {
+    return false;
+  }
+  for (PendingTrip& pending : breaker.pending_trips) {
+    const bool is_held = pending.trip.event && pending.trip.event->hold > Duration{};
+    pending.has_opened |= sample.is_valid && !sample.is_closed;
+    pending.check_at =
+        std::min(pending.check_at, now + (is_held ? held_confirmation_delay : confirmation_delay));
+  }
+  return true;
+}
+
+void BreakerBank::discard_failed_trips(Breaker& breaker) {
+  std::erase_if(breaker.pending_trips, [&](const PendingTrip& pending) {
+    // The breaker's last command stays pending, since a stuck mechanism can open at any time.
+    const TripRecord& record = pending.trip.record;
+    const bool is_last_command =
+        breaker.last_trip && breaker.last_trip->record.commanded_at == record.commanded_at;
+    return !is_last_command && record.outcome == TripOutcome::breaker_failed &&
+           !pending.has_opened &&
+           breaker.measured_closed_at >= pending.expires_at + opening_timeout;
+  });
 }
 
 void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventRecord>& event,
@@ -67,8 +91,11 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   breaker.last_trip = {{command.feeder, command.event, command.version, command.cause,
                         TripOutcome::tripped, now, breaker.load_mw},
                        event};
-  breaker.is_opening = true;
-  breaker.check_at = now + opening_timeout;
+  // The oldest commands are the most likely to have opened the breaker.
+  if (breaker.pending_trips.size() == max_pending_trip_count) {
+    breaker.pending_trips.pop_back();
+  }
+  breaker.pending_trips.push_back({*breaker.last_trip, command.expires_at, now + opening_timeout});
 }
 
 void BreakerBank::close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands) {
@@ -77,26 +104,38 @@ void BreakerBank::close(FeederId feeder, TimePoint now, std::vector<BreakerComma
       {.feeder = feeder, .action = BreakerAction::close, .expires_at = now + timing::event_life});
   breaker.commanded_at = now;
   breaker.last_trip.reset();
-  breaker.is_opening = false;
-  breaker.check_at = no_deadline;
+}
+
+std::optional<TripOutcome> BreakerBank::check_outcome(const Breaker& breaker, PendingTrip& pending,
+                                                      TimePoint now) {
+  if (now < pending.check_at) {
+    return std::nullopt;
+  }
+  pending.check_at = no_deadline;
+  if (pending.has_opened || (breaker.is_position_valid && !breaker.is_closed)) {
+    return TripOutcome::tripped;
+  }
+  if (const TimePoint timeout_at = pending.trip.record.commanded_at + opening_timeout;
+      now < timeout_at) {
+    pending.check_at = timeout_at;
+    return std::nullopt;
+  }
+  // Without a valid position there is no outcome: a false failure would cause a make-up.
+  return breaker.is_position_valid ? std::optional(TripOutcome::breaker_failed) : std::nullopt;
 }
 
 std::vector<CommandedTrip> BreakerBank::take_outcomes(TimePoint now) {
   std::vector<CommandedTrip> outcomes;
   for (Breaker& breaker : breakers_) {
-    if (now < breaker.check_at) {
-      continue;
+    for (auto pending = breaker.pending_trips.begin(); pending != breaker.pending_trips.end();) {
+      const std::optional<TripOutcome> outcome = check_outcome(breaker, *pending, now);
+      if (outcome) {
+        pending->trip.record.outcome = *outcome;
+        outcomes.push_back(pending->trip);
+      }
+      pending = outcome == TripOutcome::tripped ? breaker.pending_trips.erase(pending)
+                                                : std::next(pending);
     }
-    TripRecord& record = breaker.last_trip->record;
-    const TimePoint timeout_at = record.commanded_at + opening_timeout;
-    breaker.check_at = now < timeout_at && breaker.is_closed ? timeout_at : no_deadline;
-    // Without a valid position there is no outcome: a false failure would cause a make-up.
-    if (!breaker.is_position_valid || breaker.check_at != no_deadline) {
-      continue;
-    }
-    record.outcome = breaker.is_closed ? TripOutcome::breaker_failed : TripOutcome::tripped;
-    breaker.is_opening = breaker.is_closed;
-    outcomes.push_back(*breaker.last_trip);
   }
   return outcomes;
 }
@@ -104,7 +143,9 @@ std::vector<CommandedTrip> BreakerBank::take_outcomes(TimePoint now) {
 TimePoint BreakerBank::get_deadline() const {
   TimePoint deadline = no_deadline;
   for (const Breaker& breaker : breakers_) {
-    deadline = std::min(deadline, breaker.check_at);
+    for (const PendingTrip& pending : breaker.pending_trips) {
+      deadline = std::min(deadline, pending.check_at);
+    }
   }
   return deadline;
 }

@@ -10,7 +10,10 @@ struct CommandedTrip {
   std::optional<EventRecord> event;
 };
 
-/// A substation's feeder breakers: their positions, the last command to each, and its outcome.
+/// A substation's feeder breakers: their positions, their commands, and the outcome of each trip.
+///
+/// Commands to one breaker can overlap, and its position does not show which one moved it. So every
+/// trip command that can have opened it gets the outcome `tripped`, whatever was commanded since.
 class BreakerBank {
  public:
   explicit BreakerBank(std::span<const FeederConfig> feeders);
@@ -43,17 +46,31 @@ class BreakerBank {
   void restart_timers(TimePoint now);
 
  private:
+  /// A trip command that has not been reported as tripped.
+  struct PendingTrip {
+    CommandedTrip trip;
+    TimePoint expires_at{};
+    TimePoint check_at{};
+    /// The breaker has opened since the command. It may have closed again.
+    bool has_opened = false;
+  };
+
   struct Breaker {
     bool is_position_valid = false;
     bool is_closed = true;
     float load_mw = 0;
+    /// On the device's clock.
+    TimePoint measured_closed_at{};
     TimePoint commanded_at{};
     std::optional<CommandedTrip> last_trip;
-    /// Whether the last trip's outcome is still to be established as tripped.
-    bool is_opening = false;
-    TimePoint check_at = no_deadline;
+    /// Oldest first.
+    std::vector<PendingTrip> pending_trips;
   };
 
+  static void discard_failed_trips(Breaker& breaker);
+  /// Returns the outcome if it is known, and schedules the next check.
+  static std::optional<TripOutcome> check_outcome(const Breaker& breaker, PendingTrip& pending,
+                                                  TimePoint now);
   const Breaker& get_breaker(FeederId feeder) const { return breakers_.at(get_index(feeder)); }
   std::size_t get_index(FeederId feeder) const;
 

@@ -70,6 +70,24 @@ TEST(ReplicatedState, SecondMakeupForTheSameDeficitIsVoid) {
   EXPECT_THAT(state.get_history().events[0]->makeup_feeders, ElementsAre(2));
 }
 
+TEST(ReplicatedState, OpeningAfterManyFailuresIsStoredBeforeItCountsAsCommitted) {
+  ReplicatedState state = make_state();
+  const CommitTable table = make_table(1, 0s);
+  const EventRecord event = make_event(0, table, 2s);
+  state.apply_command(table);
+  TripRecord trip{.feeder = 3, .event = event.id, .outcome = TripOutcome::breaker_failed};
+  for (int failure_index = 0; failure_index < 10; ++failure_index) {
+    trip.commanded_at = event.detected_at + failure_index * 1s;
+    state.apply_command(RecordTrips{{event}, {{trip}}});
+  }
+  trip.outcome = TripOutcome::tripped;
+  EXPECT_FALSE(state.has_trip(trip));
+  state.apply_command(RecordTrips{{}, {{trip}}});
+  EXPECT_TRUE(state.has_trip(trip));
+  EXPECT_THAT(summarize_episode(state.get_history().events).tripped_feeders, ElementsAre(3));
+  EXPECT_THAT(state.get_history().events[0]->trips, SizeIs(5));
+}
+
 TEST(ReplicatedState, SnapshotSizeStopsGrowingAndRetainedEpisodesKeepTheirTables) {
   ReplicatedState state = make_state({.event_count = 5, .recent_table_count = 2});
   std::vector<std::size_t> sizes;

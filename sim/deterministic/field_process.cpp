@@ -1,6 +1,7 @@
 #include "sim/deterministic/field_process.hpp"
 
 #include "detector/detector.hpp"
+#include "protocol/target_bitmap.hpp"
 #include "sim/deterministic/world.hpp"
 
 namespace ras::sim::deterministic {
@@ -57,12 +58,17 @@ void FieldProcess::record_fragment(const TableFragment& fragment) {
 void FieldProcess::record_order(const BreakerOrder& order, NodeId sender) {
   // A substation that has missed the event takes its record from the order.
   trace_.received_copies[order.event->id].push_back({world_.get_time(), *order.event, sender});
-  if (!order.is_exclusion) {
-    return;
+  if (order.is_exclusion) {
+    record_exclusions(order.feeders, order.event->id);
   }
-  for (const FeederId feeder : order.feeders) {
-    world_.log("{} hears that feeder {} is excluded", to_string(id_), feeder);
-    trace_.exclusions.push_back({world_.get_time(), feeder, order.event->id});
+}
+
+void FieldProcess::record_exclusions(std::span<const FeederId> feeders, const EventId& event) {
+  for (const FeederId feeder : feeders) {
+    if (id_ == NodeId{Role::substation, world_.model.get_feeder_substation(feeder)}) {
+      world_.log("{} hears that feeder {} is excluded", to_string(id_), feeder);
+      trace_.exclusions.push_back({world_.get_time(), feeder, event});
+    }
   }
 }
 
@@ -76,6 +82,9 @@ void FieldProcess::handle_message(const ReceivedMessage& message, std::size_t /*
     record_order(*order, message.sender);
   }
   const auto* const notice = std::get_if<EventNotice>(&message.message);
+  if (notice != nullptr && notice->exclusions) {
+    record_exclusions(decode_target_bitmap(notice->exclusions->feeders), notice->exclusions->event);
+  }
   if (notice != nullptr &&
       (node_->is_redundant(*notice, read_monotonic()) ||
        deferred_notices_.try_add(*node_, *notice, read_monotonic(), message))) {

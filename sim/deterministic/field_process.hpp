@@ -31,6 +31,7 @@ class FieldProcess final : public Process {
   TimePoint get_program_time() const override { return node_->get_time(read_monotonic()); }
 
   void record_order(const BreakerOrder& order, NodeId sender);
+  void record_exclusions(std::span<const FeederId> feeders, const EventId& event);
   void record_fragment(const TableFragment& fragment);
   void handle_deferred_notices();
   void execute_actions();

@@ -6,6 +6,7 @@
 #include "controller/ticks.hpp"
 #include "history/feeder_set.hpp"
 #include "protocol/record_correction.hpp"
+#include "protocol/target_bitmap.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -49,7 +50,7 @@ void OrderDispatcher::advance(TimePoint now) {
     if (is_trip_round ||
         (exclusion_rounds_.is_due(now) && registry_.has_event_within(timing::event_life, now))) {
       exclusion_rounds_.restart(now);
-      queue_exclusions(now);
+      queue_exclusions(is_trip_round, now);
     }
     if (close_rounds_.is_due(now)) {
       queue_close_orders(now);
@@ -87,7 +88,7 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
   }
 }
 
-void OrderDispatcher::queue_exclusions(TimePoint now) {
+void OrderDispatcher::queue_exclusions(bool includes_detectors, TimePoint now) {
   // A substation that comes back must not open replaced feeders at the episode's next event.
   if (!registry_.has_event_within(timing::table_life, now) || !registry_.is_episode_open(now)) {
     return;
@@ -95,6 +96,7 @@ void OrderDispatcher::queue_exclusions(TimePoint now) {
   for (const auto& episode : context_.get_history().get_episodes(1)) {
     // A target for which no make-up has been ordered, then or since, is still needed.
     bool is_replaced = false;
+    std::vector<FeederId> replaced_feeders;
     for (const EventPointer& event : episode | std::views::reverse) {
       is_replaced |= !event->makeup_feeders.empty() || !event->withdrawn_feeders.empty();
       if (is_replaced) {
@@ -103,7 +105,16 @@ void OrderDispatcher::queue_exclusions(TimePoint now) {
                              .event = event->record,
                              .is_exclusion = true},
                             event->excluded_feeders);
+        replaced_feeders = unite_feeders(replaced_feeders, event->excluded_feeders);
       }
+    }
+    if (includes_detectors && !replaced_feeders.empty()) {
+      // A notice has room for one bitmap, which holds any set of 5,900 consecutive feeder IDs.
+      const auto bitmaps = encode_target_bitmaps(episode.front()->entry.table.version,
+                                                 replaced_feeders, max_bitmap_size);
+      context_.outbox.messages.push_back(
+          {Destination::to_detectors(),
+           Exclusions{episode.front()->record.id, now, bitmaps.front()}});
     }
   }
 }

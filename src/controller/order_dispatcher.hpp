@@ -23,7 +23,7 @@ class OrderDispatcher {
  private:
   bool has_started(TimePoint issued_at, Duration follower_delay, TimePoint now) const;
   void queue_trip_orders(TimePoint now);
-  void queue_exclusions(TimePoint now);
+  void queue_exclusions(bool includes_detectors, TimePoint now);
   void queue_close_orders(TimePoint now);
   void send_test_order(TimePoint now);
   /// Queues a copy of the order for each substation, with that substation's feeders.

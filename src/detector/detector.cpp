@@ -93,6 +93,14 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     stamper_.add_settlement(*settlement);
     return true;
   }
+  if (const auto* const exclusions = std::get_if<Exclusions>(&received.message)) {
+    if (std::chrono::abs(now - exclusions->issued_at) > timing::table_life) {
+      count_drop(DropCause::expired);
+    } else {
+      broadcaster_.add_exclusions(*exclusions);
+    }
+    return true;
+  }
   if (const auto* const request = std::get_if<TableRequest>(&received.message)) {
     if (request->time_request && clock_.is_confirmed() && !clock_.is_estimated()) {
       actions_.messages.push_back(

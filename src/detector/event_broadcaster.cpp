@@ -28,15 +28,23 @@ constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true},
                                           {40ms, BitmapPlanes::both, false},
                                           {160ms, BitmapPlanes::both, true}}};
 
-// A datagram holds max_record_count records, and a bitmap takes the room of some.
+// A datagram holds max_record_count records, and a bitmap or exclusions take the room of some.
 constexpr std::size_t max_record_count = 16;
 constexpr std::size_t max_record_size = 63;
 
-/// The prefix's last event, with the earliest and the latest of the others.
-EventNotice make_notice(std::span<const EventRecord> prefix, const TargetBitmap& bitmap = {}) {
-  const std::size_t record_count =
-      max_record_count - (bitmap.bits.size() + max_record_size - 1) / max_record_size;
+}  // namespace
+
+EventNotice EventBroadcaster::make_notice(std::span<const EventRecord> prefix,
+                                          const TargetBitmap& bitmap) const {
   EventNotice notice{prefix.back(), {}, bitmap};
+  std::size_t used_size = bitmap.bits.size();
+  if (exclusions_ && exclusions_->issued_at >= notice.event.open_since &&
+      used_size + exclusions_->feeders.bits.size() <= max_bitmap_size) {
+    notice.exclusions = exclusions_;
+    used_size += max_record_size + exclusions_->feeders.bits.size();
+  }
+  const std::size_t record_count =
+      max_record_count - (used_size + max_record_size - 1) / max_record_size;
   auto others = prefix.first(prefix.size() - 1);
   if (others.size() > record_count) {
     notice.episode.push_back(others.front());
@@ -45,8 +53,6 @@ EventNotice make_notice(std::span<const EventRecord> prefix, const TargetBitmap&
   notice.episode.insert(notice.episode.end(), others.begin(), others.end());
   return notice;
 }
-
-}  // namespace
 
 TimePoint EventBroadcaster::Broadcast::get_deadline() const {
   return start_at + rounds[round].offset;
@@ -70,6 +76,12 @@ void EventBroadcaster::update_targets(Broadcast& broadcast, std::span<const Even
 
 void EventBroadcaster::add_event(const EventRecord& event, TimePoint start_at) {
   broadcasts_.push_back({event, start_at});
+}
+
+void EventBroadcaster::add_exclusions(const Exclusions& exclusions) {
+  if (!exclusions_ || exclusions.issued_at >= exclusions_->issued_at) {
+    exclusions_ = exclusions;
+  }
 }
 
 void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& tables, TimePoint now,

@@ -16,6 +16,8 @@ class EventBroadcaster {
 
   /// The first round is due at start_at. A real event must be in the log by then.
   void add_event(const EventRecord& event, TimePoint start_at);
+  /// The newest ones travel with the later events of their episode.
+  void add_exclusions(const Exclusions& exclusions);
 
   /// Sends at most one round of each event, so that a first copy never waits for a bitmap.
   void handle_timer(const EventLog& events, const TableStore& tables, TimePoint now,
@@ -37,6 +39,9 @@ class EventBroadcaster {
     TimePoint get_deadline() const;
   };
 
+  /// The prefix's last event, with the earliest and the latest of the others.
+  EventNotice make_notice(std::span<const EventRecord> prefix,
+                          const TargetBitmap& bitmap = {}) const;
   void update_targets(Broadcast& broadcast, std::span<const EventRecord> prefix,
                       const TableStore& tables) const;
   void send_round(Broadcast& broadcast, const EventLog& events, const TableStore& tables,
@@ -45,6 +50,7 @@ class EventBroadcaster {
   NodeId self_;
   bool has_multicast_ = true;
   std::vector<Broadcast> broadcasts_;
+  std::optional<Exclusions> exclusions_;
 };
 
 }  // namespace ras

@@ -27,6 +27,7 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::signature, {true, true, true}, Scheme::mac},  // TableRequest
     {Scheme::mac, {true, false, false}},                   // PeerPacket
     {Scheme::signature, {false, true, false}},             // DetectorTimeReply
+    {Scheme::signature, {true, false, false}},             // Exclusions
 }};
 
 // A notice's times and pins travel as differences, which MessagePack stores in fewer bytes: each

@@ -60,14 +60,25 @@ struct TargetBitmap {
   RAS_FIELDS(version, first_feeder, bits)
 };
 
+/// Controller to the detectors, which pass it on in their notices: make-ups have replaced these
+/// feeders in the episode of the event. It reaches a substation that hears no controller.
+struct Exclusions {
+  EventId event;
+  TimePoint issued_at{};
+  TargetBitmap feeders;
+
+  RAS_FIELDS(event, issued_at, feeders)
+};
+
 /// Detector to everyone; also controller to an unconfirmed substation, as a second path.
 struct EventNotice {
   EventRecord event;
   /// The episode's other events as the sender knows them: the earliest, then the latest that fit.
   std::vector<EventRecord> episode;
   TargetBitmap targets;
+  std::optional<Exclusions> exclusions;
 
-  RAS_FIELDS(event, episode, targets)
+  RAS_FIELDS(event, episode, targets, exclusions)
 };
 
 /// Substation or detector to the controllers: the samples of one station LAN message.
@@ -275,6 +286,6 @@ struct DetectorTimeReply {
 /// The index of an alternative is its wire type: append only.
 using Message = std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder,
                              TestOrder, Heartbeat, TimeReply, Settlement, TableFragment,
-                             TableRequest, PeerPacket, DetectorTimeReply>;
+                             TableRequest, PeerPacket, DetectorTimeReply, Exclusions>;
 
 }  // namespace ras

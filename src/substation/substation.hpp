@@ -82,6 +82,9 @@ class SubstationNode final : public FieldNode {
   void test_targets(const EventRecord& event, TimePoint now);
 
   // substation_orders.cpp
+  void add_exclusion(FeederId feeder, const Exclusion& exclusion);
+  bool has_new_exclusions(const EventNotice& notice) const;
+  void add_relayed_exclusions(const Exclusions& exclusions);
   void execute_trip_order(const BreakerOrder& order, TimePoint now);
   void execute_close_order(const BreakerOrder& order, TimePoint now);
   void retry_close_order(TimePoint now);
@@ -95,6 +98,8 @@ class SubstationNode final : public FieldNode {
   std::vector<LiveEvent> live_events_;
   TimePoint release_at_ = no_deadline;
   std::map<FeederId, Exclusion> exclusions_;
+  /// The last ones that a notice has added to exclusions_.
+  Exclusions relayed_exclusions_;
 
   FileState journal_state_;
   FileState default_state_;

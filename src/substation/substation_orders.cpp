@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/target_bitmap.hpp"
 #include "protocol/timing.hpp"
 #include "substation/substation.hpp"
 
@@ -13,6 +14,27 @@ namespace {
 constexpr Duration min_reclose_uptime = 2s;
 
 }  // namespace
+
+void SubstationNode::add_exclusion(FeederId feeder, const Exclusion& exclusion) {
+  Exclusion& held = exclusions_.try_emplace(feeder, exclusion).first->second;
+  if (exclusion.issued_at > held.issued_at) {
+    held = exclusion;
+  }
+}
+
+bool SubstationNode::has_new_exclusions(const EventNotice& notice) const {
+  return notice.exclusions && (notice.exclusions->event != relayed_exclusions_.event ||
+                               notice.exclusions->feeders != relayed_exclusions_.feeders);
+}
+
+void SubstationNode::add_relayed_exclusions(const Exclusions& exclusions) {
+  relayed_exclusions_ = exclusions;
+  for (const FeederId feeder : decode_target_bitmap(exclusions.feeders)) {
+    if (breakers_.has_feeder(feeder)) {
+      add_exclusion(feeder, {exclusions.event, exclusions.issued_at});
+    }
+  }
+}
 
 void SubstationNode::execute_trip_order(const BreakerOrder& order, TimePoint now) {
   if (order.event && !order.is_exclusion && is_covered(reclosed_counts_, order.event->id)) {
@@ -29,8 +51,8 @@ void SubstationNode::execute_trip_order(const BreakerOrder& order, TimePoint now
     const bool is_replaced = event_id && exclusion != exclusions_.end() &&
                              exclusion->second.issued_at >= order.issued_at;
     if (order.is_exclusion) {
-      if (event_id && !is_replaced) {
-        exclusions_[feeder] = {*event_id, order.issued_at};
+      if (event_id) {
+        add_exclusion(feeder, {*event_id, order.issued_at});
       }
     } else if (!is_replaced && breakers_.get_last_command_time(feeder) < order.issued_at) {
       breakers_.trip({feeder, BreakerAction::trip, event_id, order.version, order.cause,

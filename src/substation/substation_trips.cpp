@@ -55,7 +55,8 @@ bool SubstationNode::is_redundant(const EventNotice& notice, Duration monotonic)
   if (notice.event.id.is_test) {
     return live->is_test_done;
   }
-  return FieldNode::is_redundant(notice, monotonic) && !needs_bitmap(*live, notice);
+  return FieldNode::is_redundant(notice, monotonic) && !needs_bitmap(*live, notice) &&
+         !has_new_exclusions(notice);
 }
 
 bool SubstationNode::needs_bitmap(const LiveEvent& live, const EventNotice& notice) const {
@@ -66,6 +67,9 @@ bool SubstationNode::needs_bitmap(const LiveEvent& live, const EventNotice& noti
 }
 
 void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {
+  if (has_new_exclusions(notice)) {
+    add_relayed_exclusions(*notice.exclusions);
+  }
   if (is_live(notice.event, now) && find_live_event(notice.event.id) == nullptr) {
     live_events_.push_back({notice.event, now});
   }

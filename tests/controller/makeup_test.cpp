@@ -1,5 +1,6 @@
 #include "controller/makeup_need.hpp"
 #include "history/feeder_set.hpp"
+#include "protocol/target_bitmap.hpp"
 #include "table/entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
@@ -80,6 +81,16 @@ TEST_F(Makeup, SilentZoneThatDidNotShedIsReplacedOutsideIt) {
   for (const FeederId feeder : get_summary().makeup_feeders) {
     EXPECT_FALSE(silent_substations.contains(get_substation(feeder).index));
   }
+}
+
+TEST_F(Makeup, DetectorsAreToldTheReplacedFeeders) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  run_for(1200ms);
+  const auto messages = nodes[get_follower()].record.get_messages<Exclusions>();
+  ASSERT_THAT(messages, Not(IsEmpty()));
+  EXPECT_EQ(messages.back().event, event.id);
+  EXPECT_THAT(decode_target_bitmap(messages.back().feeders), ElementsAreArray(silenced));
 }
 
 TEST_F(Makeup, SilentZoneThatDidShedCausesOnlyAnAlarm) {

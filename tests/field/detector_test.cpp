@@ -58,6 +58,20 @@ TEST_F(DetectorTest, SettledPinIsSentAtOnceAndRepeatedWithBitmap) {
             2);
 }
 
+TEST_F(DetectorTest, ExclusionsTravelWithTheEventsOfTheirEpisodeOnly) {
+  const TargetBitmap feeders = encode_target_bitmaps(5, std::vector<FeederId>{0}, 99).at(0);
+  deliver(controller, Exclusions{{2, 1}, TimePoint(now), feeders});
+  report_relay(false, 0, 1);
+  advance_to(now + 200ms);
+  for (const EventNotice& notice : take_messages<EventNotice>()) {
+    EXPECT_EQ(notice.exclusions.value().feeders, feeders);
+  }
+  push_table(7, {{0, 1}, {2, 1}});
+  advance_to(14'500ms);
+  report_relay(false, 0, 1, {}, 1);
+  EXPECT_FALSE(take_messages<EventNotice>().at(0).exclusions);
+}
+
 TEST_F(DetectorTest, WithoutMulticastEveryRoundListsItsTargets) {
   dynamic_cast<Detector&>(*node).disable_multicast();
   report_relay(false, 0, 1);

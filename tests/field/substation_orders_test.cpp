@@ -201,6 +201,29 @@ TEST_F(SubstationTest, ExclusionAppliesWhenTheLaterNoticeOmitsItsEvent) {
   EXPECT_THAT(take_commands(), AllOf(Not(IsEmpty()), Each(Not(StartsWith("0 ")))));
 }
 
+Exclusions make_relayed_exclusions(const EventRecord& event) {
+  return {event.id, event.detected_at + 500ms,
+          encode_target_bitmaps(5, std::vector<FeederId>{0}, max_bitmap_size).at(0)};
+}
+
+TEST_F(SubstationTest, ExclusionInARepeatedNoticeNeedsNoController) {
+  const EventRecord missed = make_event(0, 5, 600ms);
+  EventNotice notice{make_event(1, 5), {missed}};
+  deliver(detector_a, notice);
+  notice.exclusions = make_relayed_exclusions(missed);
+  deliver(detector_b, notice);
+  EXPECT_TRUE(node->is_redundant(notice, now));
+  advance_to(now + 400ms);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1", "2 table 5 1-1"));
+}
+
+TEST_F(SubstationTest, RelayedExclusionOfAnotherEpisodeHasNoEffect) {
+  const EventRecord earlier = make_event(1, 3, 4s);
+  deliver(detector_a, EventNotice{earlier});
+  deliver(detector_a, EventNotice{make_event(0, 5), {}, {}, make_relayed_exclusions(earlier)});
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
+}
+
 TEST_F(SubstationTest, TargetOfMissedEventWaitsForAnExclusion) {
   const EventRecord missed = make_event(0, 5, 600ms);
   deliver(detector_a, EventNotice{make_event(1, 5, 20ms), {missed}});

@@ -170,6 +170,10 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   auto fragments = split_into_fragments(image);
   for (const Message& message : std::vector<Message>{
            EventNotice{event, {4, event}, {table.version, UINT32_MAX, Bytes(750, 255)}},
+           EventNotice{event,
+                       {3, event},
+                       {table.version, UINT32_MAX, Bytes(375, 255)},
+                       Exclusions{event.id, time, {table.version, UINT32_MAX, Bytes(375, 255)}}},
            EventNotice{event, {16, event}}, Confirmation{{6, event}, {16, trip}},
            Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
            fragments[1000]}) {

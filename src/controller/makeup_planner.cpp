@@ -213,7 +213,8 @@ FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> e
     const TimePoint deadline =
         order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);
     // Every stored trip of a feeder that is not in tripped_feeders is a failure. It may only mean
-    // that the station LAN is slow, so it counts only once a measurement agrees.
+    // that the station LAN is slow, so it counts only once a measurement agrees. The substation
+    // has withdrawn the command on that same measurement.
     const auto failure = trips.find(feeder);
     if ((failure != trips.end() &&
          context_.is_shown_closed(feeder, failure->second.trip.commanded_at + opening_time)) ||

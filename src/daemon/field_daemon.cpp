@@ -211,8 +211,11 @@ void FieldDaemon::send_unicast_batches() {
 void FieldDaemon::execute_actions() {
   deadline_.reset();
   FieldActions& actions = node_.get_actions();
-  if (!actions.commands.empty()) {
-    station_lan_.publish(actions.commands, node_.get_time(read_monotonic_clock()));
+  // The withdrawals go first, since a command for the same feeder is the later of the two.
+  for (const auto* const commands : {&actions.withdrawals, &actions.commands}) {
+    if (!commands->empty()) {
+      station_lan_.publish(*commands, node_.get_time(read_monotonic_clock()));
+    }
   }
   for (const OutgoingMessage& outgoing : actions.messages) {
     send_message(outgoing);

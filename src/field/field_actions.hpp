@@ -22,6 +22,8 @@ struct FileWrite {
 /// What a detector or substation asks its shell to do, most urgent first.
 struct FieldActions {
   std::vector<BreakerCommand> commands;
+  /// Commands that have expired. Publish them, so that each withdraws its feeder's live command.
+  std::vector<BreakerCommand> withdrawals;
   std::vector<OutgoingMessage> messages;
   std::vector<FileWrite> writes;
   /// Call decode_table on each, then FieldNode::handle_decoded_table.
@@ -32,6 +34,7 @@ struct FieldActions {
 
   void clear() {
     commands.clear();
+    withdrawals.clear();
     messages.clear();
     writes.clear();
     decodings.clear();

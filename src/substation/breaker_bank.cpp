@@ -106,6 +106,23 @@ void BreakerBank::close(FeederId feeder, TimePoint now, std::vector<BreakerComma
   breaker.last_trip.reset();
 }
 
+void BreakerBank::withdraw_failed_commands(TimePoint now,
+                                           std::vector<BreakerCommand>& withdrawals) {
+  for (Breaker& breaker : breakers_) {
+    if (!breaker.last_trip || breaker.pending_trips.empty()) {
+      continue;
+    }
+    PendingTrip& pending = breaker.pending_trips.back();
+    const TripRecord& record = pending.trip.record;
+    const bool has_makeup = record.cause == TripCause::table || record.cause == TripCause::makeup;
+    if (has_makeup && now < pending.expires_at &&
+        std::min(now, breaker.measured_closed_at) >= record.commanded_at + opening_timeout) {
+      pending.expires_at = now;
+      withdrawals.push_back({.feeder = record.feeder});
+    }
+  }
+}
+
 std::optional<TripOutcome> BreakerBank::check_outcome(const Breaker& breaker, PendingTrip& pending,
                                                       TimePoint now) {
   if (now < pending.check_at) {

@@ -38,6 +38,9 @@ class BreakerBank {
   void trip(const BreakerCommand& command, const std::optional<EventRecord>& event, TimePoint now,
             std::vector<BreakerCommand>& commands);
   void close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands);
+  /// Appends an expired command for each live one that a make-up may now replace: the breaker has
+  /// been measured closed after its opening time. A repeat could open it beside its replacement.
+  void withdraw_failed_commands(TimePoint now, std::vector<BreakerCommand>& withdrawals);
 
   /// Returns the trips whose outcome has become known or has changed.
   std::vector<CommandedTrip> take_outcomes(TimePoint now);

@@ -122,6 +122,7 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
       }
     }
   }
+  breakers_.withdraw_failed_commands(now, actions_.withdrawals);
   send_telemetry(samples, has_changed);
 }
 

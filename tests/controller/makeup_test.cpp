@@ -83,6 +83,23 @@ TEST_F(Makeup, SilentZoneThatDidNotShedIsReplacedOutsideIt) {
   }
 }
 
+TEST_F(Makeup, ShedOfALargerAreaIsNotCreditedToASilentSubstationInIt) {
+  const SubstationId failed_substation = get_substation(targets.at(10)).index;
+  std::set<FeederId> closed_targets;
+  std::ranges::copy_if(
+      targets, std::inserter(closed_targets, closed_targets.end()),
+      [&](FeederId feeder) { return get_substation(feeder).index == failed_substation; });
+  silent_substations = {failed_substation};
+  open_targets(event, closed_targets);
+  run_for(300ms);
+  // The rest of the zone has reported its shed, but has no measurement from after the expiry.
+  ASSERT_THAT(silence_first_zone(), IsSupersetOf(closed_targets));
+  run_for(600ms);
+  silent_substations = {failed_substation};
+  run_for(800ms);
+  EXPECT_THAT(get_summary().excluded_feeders, ElementsAreArray(closed_targets));
+}
+
 TEST_F(Makeup, DetectorsAreToldTheReplacedFeeders) {
   const std::set<FeederId> silenced = silence_first_zone();
   open_targets(event, silenced);

@@ -1,4 +1,4 @@
-// Which trips a substation confirms when the commands to one breaker overlap.
+// What a substation does with trip commands that overlap or fail.
 
 #include "tests/field/substation_fixture.hpp"
 
@@ -74,6 +74,30 @@ TEST_F(TripOutcomesTest, OpeningAfterARestorationDoesNotConfirmAFailedTrip) {
   observe_position(true);
   observe_position(false);
   EXPECT_THAT(run_for(10ms), IsEmpty());
+}
+
+TEST_F(SubstationTest, CommandIsWithdrawnOnTheMeasurementThatPermitsAMakeup) {
+  const auto measure_closed = [&](FeederId feeder, Duration age) {
+    deliver_sample({.point = {PointKind::feeder, feeder}, .measured_at = TimePoint(now - age)});
+  };
+  deliver(detector_a, EventNotice{make_event(0, 5)});
+  advance_to(now + 150ms);
+  measure_closed(0, 60ms);
+  EXPECT_THAT(node->get_actions().withdrawals, IsEmpty()) << "measured 90 ms after the command";
+  measure_closed(0, 0ms);
+  measure_closed(0, 0ms);
+  ASSERT_THAT(node->get_actions().withdrawals,
+              ElementsAre(testing::Field(&BreakerCommand::feeder, 0)));
+  EXPECT_LT(node->get_actions().withdrawals[0].expires_at, TimePoint(now));
+}
+
+TEST_F(SubstationTest, CommandOfTheLocalDefaultIsRepeatedUntilItExpires) {
+  advance_to(20s);
+  deliver(detector_a, EventNotice{make_event(0, default_version)});
+  ASSERT_THAT(take_commands(), ElementsAre("6 default 0 0-1"));
+  advance_to(now + 150ms);
+  deliver_sample({.point = {PointKind::feeder, 6}, .measured_at = TimePoint(now)});
+  EXPECT_THAT(node->get_actions().withdrawals, IsEmpty());
 }
 
 TEST_F(SubstationTest, UnderfrequencyCommandKeepsTheRecordOfAnOpeningBreaker) {

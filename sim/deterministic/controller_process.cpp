@@ -132,6 +132,8 @@ void ControllerProcess::execute_output() {
     if (const auto* const pushed = std::get_if<VersionPushed>(&milestone)) {
       world_.log("{} pushes version {} for {:.3f}", to_string(id_), pushed->version,
                  to_run_seconds(pushed->activation_time));
+    } else if (const auto* const elected = std::get_if<BecameLeader>(&milestone)) {
+      world_.log("{} leads term {}", to_string(id_), elected->term);
     }
   }
   may_lack_commits_ &= controller_->get_consensus_status().role == raft::NodeRole::recovering;

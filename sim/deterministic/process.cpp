@@ -99,6 +99,10 @@ void Process::set_wall_clock_error(Duration error) {
   wall_clock_error_ = error;
 }
 
+void Process::stall_disk(Duration duration) {
+  disk_idle_at_ = std::max(disk_idle_at_, world_.get_time() + duration);
+}
+
 void Process::receive_message(const SharedMessage& message, std::size_t plane) {
   if (is_paused_ && deferred_messages_.size() < max_deferred_message_count) {
     deferred_messages_.emplace_back(message, plane);

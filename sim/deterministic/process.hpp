@@ -29,6 +29,8 @@ class Process {
   /// Steps the wall clock to true time plus the error.
   void set_wall_clock_error(Duration error);
   void set_sync_time(Duration time) { sync_time_ = time; }
+  /// No write that starts within the duration completes before its end.
+  void stall_disk(Duration duration);
   void set_disk_full(bool is_full) { is_disk_full_ = is_full; }
   /// Copies the disk, for DiskContent::old.
   virtual void back_up_disk() = 0;

@@ -32,6 +32,8 @@ class RestorationPlanner {
   std::vector<Reclose> list_armed_recloses(TimePoint now) const;
   /// For TableHeader::standing_contingencies: the latest first, and then the lines that are out.
   std::vector<ContingencyId> list_standing_contingencies(const GridSnapshot& snapshot) const;
+  /// Whether a restoration is still to close some feeder.
+  bool has_pending_feeders(TimePoint now) const { return !list_pending_feeders(now).empty(); }
 
  private:
   bool is_shed_standing(std::span<const EventPointer> episode, TimePoint ended_at,

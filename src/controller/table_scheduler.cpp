@@ -9,8 +9,8 @@
 namespace ras {
 namespace {
 
-/// A new leader still takes a slot this close to its activation: a table that is a little late
-/// only makes events wait for their hold, while none for another period ages the one in use.
+/// A slot is still taken this close to its activation: a table that is a little late only makes
+/// events wait for their hold, while none for another period ages the one in use.
 constexpr Duration min_snapshot_lead = 600ms;
 /// A table that is ready sooner waits until this long before its activation, and is computed again
 /// if the grid has changed. The rest is for the commit, the push, repairs and the settlement.
@@ -75,10 +75,15 @@ void TableScheduler::start_table(TimePoint now) {
       slot.activation_time == slot_.activation_time && (slot.term == slot_.term || slot.term == 0);
   const bool is_committed =
       slot.term != 0 && newest && newest->image.header.activation_time >= slot.activation_time;
-  if (lead > timing::snapshot_lead || lead < min_snapshot_lead || is_started || is_committed) {
+  if (lead > timing::snapshot_lead || is_started || is_committed) {
     return;
   }
-  start_computation(slot);
+  // After a failover the field has been waiting, so any lead will do. That does not hold for a
+  // table that recloses feeders: it is wrong from its activation until its close orders arrive.
+  const bool is_first_of_term = slot.term != 0 && slot.term != slot_.term;
+  if (lead >= min_snapshot_lead || (is_first_of_term && !restorations_.has_pending_feeders(now))) {
+    start_computation(slot);
+  }
 }
 
 void TableScheduler::start_computation(const Slot& slot) {

@@ -105,9 +105,11 @@ void Consensus::advance_candidate() {
     log_.append_entry(get_term(), {});
     return;
   }
-  // A candidate whose own disk fails must give way to one that can win.
+  // A candidate that lacks only its own disk must give way to one that can win. While the voters'
+  // disks are as slow, a new term would only add another write.
+  const bool lacks_only_own_disk = durable_vote_count + 1 >= get_majority();
   const bool awaits_disks = count_peers(has_voted) + 1 >= get_majority() &&
-                            (log_.is_hard_state_durable() || !has_healthy_majority());
+                            !(lacks_only_own_disk && has_healthy_majority());
   if (find_leader() ||
       now_ >= *election_deadline_ + (awaits_disks ? vote_durability_timeout : 0s)) {
     role_ = NodeRole::follower;
@@ -131,8 +133,10 @@ void Consensus::resign_leadership() {
 void Consensus::check_leadership() {
   const bool has_quorum =
       count_peers([&](const Peer& peer) { return is_voter(peer); }) + 1 >= get_majority();
-  // Followers commit without the leader's disk, so it resigns only if they can replace it.
-  if (!has_quorum || (log_.has_disk_fault(now_) && has_healthy_majority())) {
+  // Followers commit without the leader's disk, so it resigns only if they can replace it. They
+  // must have stored what it has not: in a stall of all disks its write is only the first overdue.
+  const bool is_behind_followers = log_.get_durable_index() < log_.get_commit_index();
+  if (!has_quorum || (log_.has_disk_fault(now_) && is_behind_followers && has_healthy_majority())) {
     role_ = NodeRole::follower;
   }
 }

@@ -66,6 +66,19 @@ TEST_F(Tables, NewLeaderPushesAgainAndActivatesAVersionWithinFiveSeconds) {
   EXPECT_EQ(fragments.at(0).manifest.table.version, version);
 }
 
+TEST_F(Tables, NewLeaderTakesASlotThatIsAboutToActivate) {
+  run_until_armed();
+  run_until([&] { return get_now().time_since_epoch() % timing::table_period / 20ms == 99; });
+  run_for(900ms);
+  const TimePoint activation_time = get_now() - get_now().time_since_epoch() % 2s + 2s;
+  ASSERT_LT(get_history().find_newest_table()->image.header.activation_time, activation_time);
+  nodes[get_leader()].controller.reset();
+  run_for(activation_time - get_now());
+  const TablePointer table = get_history().find_newest_table();
+  EXPECT_EQ(table->image.header.activation_time, activation_time);
+  EXPECT_GT(table->image.id.snapshot_time, activation_time - 600ms);
+}
+
 TEST_F(Tables, LeaderThatHearsNoTelemetryYields) {
   run_until_armed();
   const std::uint32_t deaf = get_leader();

@@ -93,6 +93,19 @@ TEST(Cluster, ElectsAndCommitsWhenEveryDiskIsSlow) {
   EXPECT_TRUE(cluster.commit(cluster.wait_for_leader()));
 }
 
+TEST(Cluster, StallOfEveryDiskCostsNoFurtherTerm) {
+  TestCluster cluster(five_nodes, {80ms, 80ms});
+  const PeerId old_leader = cluster.wait_for_leader();
+  const Term term = cluster.get_status(old_leader).term;
+  for (PeerId peer = 0; peer < 5; ++peer) {
+    cluster[peer].write_time = 1400ms;
+  }
+  ASSERT_TRUE(cluster.commit(old_leader));
+  EXPECT_EQ(cluster.find_leader(), old_leader);
+  cluster.kill(old_leader);
+  EXPECT_EQ(cluster.get_status(cluster.wait_for_leader()).term, term + 1);
+}
+
 TEST(Cluster, ResigningLeaderIsNotElectedAgain) {
   TestCluster cluster(five_nodes);
   const PeerId leader = cluster.wait_for_leader();

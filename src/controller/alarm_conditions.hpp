@@ -2,10 +2,21 @@
 
 // The conditions of the alarms in docs/alarms.md. Each function appends those that hold.
 
+#include <fmt/format.h>
+
 #include "controller/controller_view.hpp"
-#include "controller/event_registry.hpp"
+#include "grid/grid_model.hpp"
 
 namespace ras {
+
+/// For an alarm's detail.
+template <typename Items>
+std::string list_first_items(const Items& items) {
+  constexpr std::size_t max_named_count = 8;
+  const auto named = std::span(items).first(std::min(items.size(), max_named_count));
+  return fmt::format("{}{}", fmt::join(named, ", "),
+                     items.size() > named.size() ? fmt::format(" ({} in all)", items.size()) : "");
+}
 
 void add_alarm(std::vector<Alarm>& alarms, std::string_view name, std::string subject,
                std::string detail);
@@ -16,24 +27,5 @@ void add_field_alarms(const GridModel& model, const FieldHealth& health, TimePoi
 
 void add_consensus_alarms(const raft::Status& consensus, std::uint32_t controller_count,
                           bool is_leader_overdue, std::vector<Alarm>& alarms);
-
-/// What went wrong in the latest episodes. Each alarm stands until it is acknowledged.
-class EpisodeAlarms {
- public:
-  void add_alarms(const ControllerContext& context, const EventRegistry& registry, TimePoint now,
-                  std::vector<Alarm>& alarms);
-  /// Takes the result of the entry review that add_alarms started.
-  void handle_review(std::vector<Alarm> findings);
-
- private:
-  /// An episode's last event and its number of events, which together determine its entry.
-  using EntryKey = std::pair<EventId, std::size_t>;
-
-  /// The findings for each episode, kept until one of its records is replaced.
-  std::map<std::vector<EventPointer>, std::vector<Alarm>> findings_;
-  /// The findings of each episode's power flow, which a confirmation does not change.
-  std::map<EntryKey, std::vector<Alarm>> entry_findings_;
-  std::optional<EntryKey> reviewed_entry_;
-};
 
 }  // namespace ras

@@ -12,6 +12,7 @@
 #include "controller/alarm_board.hpp"
 #include "controller/alarm_conditions.hpp"
 #include "controller/confirmation_intake.hpp"
+#include "controller/episode_alarms.hpp"
 #include "controller/field_monitor.hpp"
 #include "controller/ledger_reconciler.hpp"
 #include "controller/makeup_planner.hpp"

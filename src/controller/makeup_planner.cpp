@@ -11,28 +11,10 @@ namespace ras {
 namespace {
 
 constexpr Duration order_life = 1500ms;
-/// A breaker that was commanded just before the command expired has opened after this time.
-constexpr Duration opening_time = 100ms;
-/// Every feeder is measured once a second, so one without a position after this time has failed.
-constexpr Duration position_timeout = 1500ms;
 /// Long enough to span a change of leader. After it the newer tables and the operators take over.
 constexpr Duration planning_window = 8s;
 /// Of the emergency rating, less a margin for the drift of the load since the snapshot.
 constexpr double max_loading_percent = 99.5;
-
-/// The time from which the order moves no breaker: its expiry, unless every feeder has opened.
-TimePoint get_completion_time(const TripOrder& order, const std::map<FeederId, StoredTrip>& trips) {
-  TimePoint completed_at = order.issued_at;
-  for (const FeederId feeder : order.feeders) {
-    const auto stored = trips.find(feeder);
-    if (stored == trips.end() || stored->second.is_inferred ||
-        stored->second.trip.outcome != TripOutcome::tripped) {
-      return order.expires_at;
-    }
-    completed_at = std::max(completed_at, stored->second.trip.commanded_at + opening_time);
-  }
-  return std::min(completed_at, order.expires_at);
-}
 
 /// Whether shedding the planned feeders loads no branch beyond its rating, or beyond what the entry
 /// itself would have.
@@ -52,7 +34,7 @@ bool has_same_relief(const GridModel& model, const TableDetails& details,
 }  // namespace
 
 void MakeupPlanner::advance(TimePoint now) {
-  infeed_meter_.advance(now);
+  failure_detector_.advance(now);
   if (!context_.consensus.is_ready_leader || is_computing_ ||
       !registry_.has_event_within(planning_window, now) || !checks_.try_acquire(now)) {
     return;
@@ -68,7 +50,7 @@ void MakeupPlanner::advance(TimePoint now) {
     return;
   }
   const EpisodeSummary summary = summarize_episode(episode);
-  FailedTargets failed = find_failed_targets(episode, summary, now);
+  FailedTargets failed = failure_detector_.find_failed_targets(episode, summary, now);
   const bool needs_replanning = !summary.excluded_feeders.empty() &&
                                 replanned_event_ != latest.id &&
                                 count_makeup_feeders({&episode.back(), 1}) == 0;
@@ -118,7 +100,7 @@ std::vector<FeederId> MakeupPlanner::list_missing_feeders(std::span<const EventP
   std::erase_if(missing, [&](FeederId feeder) {
     return context_.is_shown_open(feeder, summary.table.snapshot_time) ||
            (std::ranges::binary_search(presumed, feeder) &&
-            !context_.is_shown_closed(feeder, expired_at + opening_time));
+            !context_.is_shown_closed(feeder, expired_at + FailureDetector::opening_time));
   });
   return missing;
 }
@@ -186,59 +168,6 @@ bool MakeupPlanner::may_plan(std::span<const EventPointer> episode, TimePoint no
   return age >= timing::event_life && age < planning_window && !was_restored && !known.empty() &&
          known.back().id == latest.record.id && uses_real_version(episode) &&
          context_.get_history().find_table(latest.entry.table) != nullptr;
-}
-
-FailedTargets MakeupPlanner::find_failed_targets(std::span<const EventPointer> episode,
-                                                 const EpisodeSummary& summary, TimePoint now) {
-  const TimePoint expired_at = summary.events.back().detected_at + timing::event_life;
-  const std::vector<FeederId> unresolved = list_unresolved_targets(context_, summary);
-  if (unresolved.empty()) {
-    return {};
-  }
-  const auto trips = collect_episode_trips(episode);
-  // Flows are comparable only if all were measured after the last breaker has moved, whether
-  // the scheme moved it or not.
-  TimePoint settled_at = std::max(expired_at, context_.telemetry.get_last_switching_time());
-  std::map<FeederId, TimePoint> order_expiries;
-  for (const TripOrder& order : context_.state.get_orders().trips) {
-    settled_at = std::max(settled_at, get_completion_time(order, trips));
-    for (const FeederId feeder : order.feeders) {
-      order_expiries[feeder] = order.expires_at;
-    }
-  }
-  FailedTargets failed;
-  std::vector<FeederId> suspects;
-  for (const FeederId feeder : unresolved) {
-    const auto order = order_expiries.find(feeder);
-    const TimePoint deadline =
-        order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);
-    // Every stored trip of a feeder that is not in tripped_feeders is a failure. It may only mean
-    // that the station LAN is slow, so it counts only once a measurement agrees. The substation
-    // has withdrawn the command on that same measurement.
-    const auto failure = trips.find(feeder);
-    if ((failure != trips.end() &&
-         context_.is_shown_closed(feeder, failure->second.trip.commanded_at + opening_time)) ||
-        context_.is_shown_closed(feeder, deadline + opening_time)) {
-      failed.feeders.push_back(feeder);
-    } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now) ||
-               now >= deadline + position_timeout) {
-      suspects.push_back(feeder);
-    }
-  }
-  if (!suspects.empty() && now >= settled_at) {
-    failed.add(confirm_infeed_verdict(
-        infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now), now));
-  }
-  return failed;
-}
-
-// A flow that was measured after a switching can arrive before the breaker's position does. By the
-// next check the position has arrived too, and the flows from before it are no longer used.
-FailedTargets MakeupPlanner::confirm_infeed_verdict(FailedTargets verdict, TimePoint now) {
-  const bool is_consecutive = now < std::exchange(previous_verdict_at_, now) + 2 * check_interval;
-  const FailedTargets previous = std::exchange(previous_verdict_, verdict);
-  verdict.intersect(is_consecutive ? previous : FailedTargets{});
-  return verdict;
 }
 
 std::vector<FeederId> MakeupPlanner::list_unusable_feeders(const EpisodeSummary& summary,

@@ -83,6 +83,8 @@ class TargetTracker {
                     TimePoint now);
   Deadlines get_deadlines(const TrackedEvent& event, TimePoint now) const;
   void add_target(Event& event, FeederId feeder, const Deadlines& deadlines);
+
+  // target_tracker_reports.cpp
   /// The event, and those of its episode whose commands can have tripped its targets.
   std::vector<const Event*> list_siblings(const Event& event) const;
   /// Returns the targets that this controller itself has newly seen open.

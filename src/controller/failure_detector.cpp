@@ -1,0 +1,82 @@
+#include "controller/failure_detector.hpp"
+
+#include "controller/makeup_need.hpp"
+#include "protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Every feeder is measured once a second, so one without a position after this time has failed.
+constexpr Duration position_timeout = 1500ms;
+
+/// The time from which the order moves no breaker: its expiry, unless every feeder has opened.
+TimePoint get_completion_time(const TripOrder& order, const std::map<FeederId, StoredTrip>& trips) {
+  TimePoint completed_at = order.issued_at;
+  for (const FeederId feeder : order.feeders) {
+    const auto stored = trips.find(feeder);
+    if (stored == trips.end() || stored->second.is_inferred ||
+        stored->second.trip.outcome != TripOutcome::tripped) {
+      return order.expires_at;
+    }
+    completed_at =
+        std::max(completed_at, stored->second.trip.commanded_at + FailureDetector::opening_time);
+  }
+  return std::min(completed_at, order.expires_at);
+}
+
+}  // namespace
+
+FailedTargets FailureDetector::find_failed_targets(std::span<const EventPointer> episode,
+                                                   const EpisodeSummary& summary, TimePoint now) {
+  const TimePoint expired_at = summary.events.back().detected_at + timing::event_life;
+  const std::vector<FeederId> unresolved = list_unresolved_targets(context_, summary);
+  if (unresolved.empty()) {
+    return {};
+  }
+  const auto trips = collect_episode_trips(episode);
+  // Flows are comparable only if all were measured after the last breaker has moved, whether
+  // the scheme moved it or not.
+  TimePoint settled_at = std::max(expired_at, context_.telemetry.get_last_switching_time());
+  std::map<FeederId, TimePoint> order_expiries;
+  for (const TripOrder& order : context_.state.get_orders().trips) {
+    settled_at = std::max(settled_at, get_completion_time(order, trips));
+    for (const FeederId feeder : order.feeders) {
+      order_expiries[feeder] = order.expires_at;
+    }
+  }
+  FailedTargets failed;
+  std::vector<FeederId> suspects;
+  for (const FeederId feeder : unresolved) {
+    const auto order = order_expiries.find(feeder);
+    const TimePoint deadline =
+        order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);
+    // Every stored trip of a feeder that is not in tripped_feeders is a failure. It may only mean
+    // that the station LAN is slow, so it counts only once a measurement agrees. The substation
+    // has withdrawn the command on that same measurement.
+    const auto failure = trips.find(feeder);
+    if ((failure != trips.end() &&
+         context_.is_shown_closed(feeder, failure->second.trip.commanded_at + opening_time)) ||
+        context_.is_shown_closed(feeder, deadline + opening_time)) {
+      failed.feeders.push_back(feeder);
+    } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now) ||
+               now >= deadline + position_timeout) {
+      suspects.push_back(feeder);
+    }
+  }
+  if (!suspects.empty() && now >= settled_at) {
+    failed.add(confirm_infeed_verdict(
+        infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now), now));
+  }
+  return failed;
+}
+
+// A flow that was measured after a switching can arrive before the breaker's position does. By the
+// next check the position has arrived too, and the flows from before it are no longer used.
+FailedTargets FailureDetector::confirm_infeed_verdict(FailedTargets verdict, TimePoint now) {
+  const bool is_consecutive = now < std::exchange(previous_verdict_at_, now) + 2 * check_interval;
+  const FailedTargets previous = std::exchange(previous_verdict_, verdict);
+  verdict.intersect(is_consecutive ? previous : FailedTargets{});
+  return verdict;
+}
+
+}  // namespace ras

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "sim/emulator/placement.hpp"
 #include "transport/scheduling.hpp"
 
 namespace ras::sim {
@@ -35,8 +34,8 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
           2ms};
 }
 
-bool configure_thread(const ClassPolicy& policy, const AddressPlan& plan, std::string_view job,
-                      int priority) {
+ThreadClass configure_thread(const ClassPolicy& policy, const AddressPlan& plan,
+                             std::string_view job, int priority) {
   const std::string name = fmt::format("{}-{}", job, static_cast<int>(policy.traffic_class));
   pthread_setname_np(pthread_self(), name.c_str());
   minimize_timer_slack();

@@ -2,6 +2,7 @@
 
 #include "protocol/routing.hpp"
 #include "sim/emulator/address_plan.hpp"
+#include "sim/emulator/placement.hpp"
 
 namespace ras::sim {
 
@@ -29,9 +30,8 @@ struct ClassPolicy {
 
 ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count);
 
-/// Names the calling thread, and sets its timer slack. Returns whether it got the real-time
-/// priority.
-bool configure_thread(const ClassPolicy& policy, const AddressPlan& plan, std::string_view job,
-                      int priority);
+/// Names the calling thread, and sets its timer slack and priority.
+ThreadClass configure_thread(const ClassPolicy& policy, const AddressPlan& plan,
+                             std::string_view job, int priority);
 
 }  // namespace ras::sim

@@ -3,24 +3,32 @@
 #include <algorithm>
 
 #include "common/files.hpp"
+#include "protocol/envelope.hpp"
 #include "protocol/frame.hpp"
 
 namespace ras::sim {
 
-bool CopyTracker::note_delivery(const Delivery& delivery) {
+PayloadKeys::PayloadKeys(ByteView payload) {
   // The two detectors of a site send the same notice under different headers and signatures.
-  const ByteView bytes = delivery.packet->payload;
-  const auto frame = split_frame(bytes, Role::substation);
-  const bool is_notice = frame && frame->type == event_notice_type;
-  const std::size_t hash =
-      std::hash<std::string_view>()(as_text(is_notice ? frame->get_body() : bytes));
-  Node& node = nodes_[delivery.destination];
-  auto* payload = std::ranges::find(node.recent_payloads, hash, &Payload::hash);
-  if (payload == node.recent_payloads.end()) {
-    payload = &(node.recent_payloads[node.next_index++ % node.recent_payloads.size()] = {hash});
+  if (is_event_notice(payload)) {
+    if (const auto notice = peek_event_notice(payload)) {
+      const EventId& id = notice->event.id;
+      event = std::size_t{id.contingency} << 32 | id.operation_count;
+      has_bitmap = !notice->targets.bits.empty();
+    }
+    payload = split_frame(payload, Role::substation).value().get_body();
   }
-  const bool is_repeat = delivery.due >= payload->first_due;
-  payload->first_due = std::min(payload->first_due, delivery.due);
+  message = std::hash<std::string_view>()(as_text(payload));
+}
+
+bool CopyTracker::note_delivery(const Delivery& delivery, std::size_t key) {
+  Node& node = nodes_[delivery.destination];
+  auto* entry = std::ranges::find(node.recent_entries, key, &Entry::key);
+  if (entry == node.recent_entries.end()) {
+    entry = &(node.recent_entries[node.next_index++ % node.recent_entries.size()] = {key});
+  }
+  const bool is_repeat = delivery.due >= entry->first_due;
+  entry->first_due = std::min(entry->first_due, delivery.due);
   return is_repeat;
 }
 

@@ -22,8 +22,15 @@ struct Packet {
 /// Copies the packet and its payload.
 std::shared_ptr<const Packet> share_packet(Packet packet);
 
-/// A repeat is a protection datagram whose node is due the same message earlier.
-enum class CopyKind : std::uint8_t { first, repeat };
+/// The order in which a core that is behind sends protection datagrams.
+enum class CopyKind : std::uint8_t {
+  first,
+  /// A first copy that a trip rarely depends on: it is for a detector, or it adds a bitmap to an
+  /// event that its substation is due earlier.
+  secondary,
+  /// Its node is due the same message earlier.
+  repeat
+};
 
 /// One copy of a packet on its way to one node.
 struct Delivery {

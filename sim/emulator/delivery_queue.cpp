@@ -38,7 +38,29 @@ void DeliveryQueue::push(Delivery delivery) {
   calendar_.push(std::move(delivery));
 }
 
-void DeliveryQueue::add(const std::shared_ptr<const Packet>& packet, std::uint32_t destination) {
+void DeliveryQueue::add(const std::shared_ptr<const Packet>& packet,
+                        std::span<const std::uint32_t> destinations) {
+  const auto keys = has_lanes() ? std::optional(PayloadKeys(packet->payload)) : std::nullopt;
+  for (const std::uint32_t destination : destinations) {
+    if (destination != packet->source) {
+      add_copy(packet, keys, destination);
+    }
+  }
+}
+
+CopyKind DeliveryQueue::classify_delivery(const Delivery& delivery, const PayloadKeys& keys) {
+  const bool is_event_known = keys.event && events_.note_delivery(delivery, *keys.event);
+  if (messages_.note_delivery(delivery, keys.message)) {
+    return CopyKind::repeat;
+  }
+  const Role role = delivery.packet->model->get_plan().get_node(delivery.destination).role;
+  const bool is_secondary =
+      role == Role::detector || (role == Role::substation && keys.has_bitmap && is_event_known);
+  return is_secondary ? CopyKind::secondary : CopyKind::first;
+}
+
+void DeliveryQueue::add_copy(const std::shared_ptr<const Packet>& packet,
+                             const std::optional<PayloadKeys>& keys, std::uint32_t destination) {
   const NetworkModel& model = *packet->model;
   const Path path{packet->source, destination, packet->plane};
   if (model.is_partitioned(path)) {
@@ -54,8 +76,8 @@ void DeliveryQueue::add(const std::shared_ptr<const Packet>& packet, std::uint32
   for (int copy = 0; copy < copy_count; ++copy) {
     const LinkTime arrival = packet->departure + model.get_packet_delay(path, draw_fraction());
     Delivery delivery{.due = arrival + link_time, .destination = destination, .packet = packet};
-    if (has_lanes() && copies_.note_delivery(delivery)) {
-      delivery.kind = CopyKind::repeat;
+    if (keys) {
+      delivery.kind = classify_delivery(delivery, *keys);
     }
     push(std::move(delivery));
   }
@@ -101,7 +123,7 @@ void DeliveryQueue::take_due(LinkTime now, std::size_t max_count, std::vector<De
   }
 }
 
-// Both kinds cross the access links in one order, whichever is taken first.
+// All kinds cross the access links in one order, whichever is taken first.
 void DeliveryQueue::take_leading_nodes(LinkTime now, CopyKind kind, std::vector<Delivery>& batch) {
   while (auto delivery = pop_due(now)) {
     get_lane(delivery->kind).due.push_back(std::move(*delivery));

@@ -17,8 +17,9 @@ class DeliveryQueue {
   DeliveryQueue(TrafficClass traffic_class, AccessLinks& downlinks, Counters& counters,
                 std::uint64_t seed);
 
-  /// Draws the fate of the packet's copy for one node.
-  void add(const std::shared_ptr<const Packet>& packet, std::uint32_t destination);
+  /// Draws the fate of the packet's copy for each destination other than its source.
+  void add(const std::shared_ptr<const Packet>& packet,
+           std::span<const std::uint32_t> destinations);
 
   /// Moves to batch up to max_count deliveries that are due at now, earliest first. Not for the
   /// protection class.
@@ -41,6 +42,9 @@ class DeliveryQueue {
 
   Lane& get_lane(CopyKind kind) { return lanes_[static_cast<std::size_t>(kind)]; }
   bool has_lanes() const { return traffic_class_ == TrafficClass::protection; }
+  void add_copy(const std::shared_ptr<const Packet>& packet, const std::optional<PayloadKeys>& keys,
+                std::uint32_t destination);
+  CopyKind classify_delivery(const Delivery& delivery, const PayloadKeys& keys);
   std::optional<Delivery> pop_due(LinkTime now);
   double draw_fraction();
   void push(Delivery delivery);
@@ -52,8 +56,9 @@ class DeliveryQueue {
   Counters& counters_;
   std::uint64_t random_key_;
   DeliveryCalendar calendar_;
-  CopyTracker copies_;
-  std::array<Lane, 2> lanes_;
+  CopyTracker messages_;
+  CopyTracker events_;
+  std::array<Lane, 3> lanes_;
 };
 
 }  // namespace ras::sim

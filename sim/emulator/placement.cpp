@@ -1,16 +1,25 @@
 #include "sim/emulator/placement.hpp"
 
+#include <thread>
+
 namespace ras::sim {
 
-bool request_test_bed_priority(int priority, std::size_t substation_count) {
+ThreadClass request_test_bed_priority(int priority, std::size_t substation_count) {
   constexpr std::size_t min_large_substation_count = 500;
   if (request_realtime_priority(priority)) {
-    return true;
+    return ThreadClass::realtime;
   }
   if (priority < report_stream_priority && substation_count >= min_large_substation_count) {
     lower_thread_priority(priority == protection_repeat_priority ? 19 : 10);
+    return ThreadClass::background;
   }
-  return false;
+  return ThreadClass::ordinary;
+}
+
+void yield_if_background(ThreadClass thread_class) {
+  if (thread_class == ThreadClass::background) {
+    std::this_thread::yield();
+  }
 }
 
 int get_home_core(std::uint32_t node_number) {

@@ -21,10 +21,17 @@ inline constexpr int protection_repeat_priority = 4;
 /// The thread that times the steps and stamps the log lines.
 inline constexpr int runner_priority = 6;
 
-/// Requests the real-time priority for a thread of the test bed, and returns whether it got it. If
-/// not, a thread of a large cluster that ranks below the reports raises its nice value. A small
-/// cluster does not fill its cores, and other work on the host would starve such a thread.
-bool request_test_bed_priority(int priority, std::size_t substation_count);
+enum class ThreadClass : std::uint8_t { realtime, ordinary, background };
+
+/// Requests the real-time priority for a thread of the test bed. If that is refused, a thread of a
+/// large cluster that ranks below the reports becomes a background thread, with a higher nice
+/// value. A small cluster does not fill its cores, and other work on the host would starve such a
+/// thread.
+ThreadClass request_test_bed_priority(int priority, std::size_t substation_count);
+
+/// Call after each wake-up. The kernel runs a thread that has slept almost at once, whatever its
+/// nice value, so a background thread must yield to let the trip path run first.
+void yield_if_background(ThreadClass thread_class);
 
 /// How many of the cores have field nodes. The others stay free for the controllers' reports and
 /// the telemetry, even when an event keeps every field core busy.

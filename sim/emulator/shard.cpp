@@ -15,6 +15,8 @@ constexpr std::size_t max_due_count = 4096;
 /// its core from ordinary threads, and the kernel then stops every real-time thread for 50 ms.
 constexpr Duration max_unthrottled_lateness = 20ms;
 constexpr Duration throttle_period = 1ms;
+/// Longer than the first copies of three large events take, and half the slack of an 80 ms path.
+constexpr Duration max_secondary_lateness = 10ms;
 
 }  // namespace
 
@@ -83,8 +85,10 @@ void Shard::submit(std::span<const std::shared_ptr<const Packet>> packets) {
     }
     if (inbox_.size() < max_inbox_size) {
       inbox_.push_back(packet);
-      // Waking a core is costly, and pointless if its timer fires before the packet can be due.
-      should_wake |= packet->departure + packet->model->get_min_delay() < wake_time_;
+      // Waking a core is costly, and pointless if its timer fires soon. On a long path, though, an
+      // event's later rounds must not wait to be replicated until its first copies are due.
+      const int divisor = policy_.is_batched() ? 1 : 4;
+      should_wake |= packet->departure + packet->model->get_min_delay() / divisor < wake_time_;
     } else {
       ++inbox_drop_count_;
     }
@@ -108,11 +112,13 @@ bool Shard::wait_for_work(LinkTime deadline, Packets& packets) {
 }
 
 void Shard::run_batches() {
-  configure_thread(policy_, plan_, "shard", policy_.shard_priority);
+  const ThreadClass thread_class =
+      configure_thread(policy_, plan_, "shard", policy_.shard_priority);
   DeliverySender sender(plan_, policy_.traffic_class, counters_);
   Packets packets;
   std::vector<Delivery> batch;
   while (wait_for_work(queue_.get_deadline(), packets)) {
+    yield_if_background(thread_class);
     const auto start = std::chrono::steady_clock::now();
     std::ranges::for_each(packets, std::bind_front(&Shard::replicate_packet, this));
     queue_.take_due(read_link_clock(), max_due_count, batch);
@@ -124,25 +130,39 @@ void Shard::run_batches() {
   }
 }
 
+LinkTime Shard::get_repeat_deadline() const {
+  return std::min(queue_.get_deadline(CopyKind::secondary), queue_.get_deadline(CopyKind::repeat));
+}
+
+LinkTime Shard::get_promotion_time() const {
+  const LinkTime due = queue_.get_deadline(CopyKind::secondary);
+  return due == LinkTime::max() ? due : due + max_secondary_lateness;
+}
+
 void Shard::run_first_copies() {
-  const bool is_realtime = configure_thread(policy_, plan_, "shard", policy_.shard_priority);
+  const ThreadClass thread_class =
+      configure_thread(policy_, plan_, "shard", policy_.shard_priority);
   DeliverySender sender(plan_, policy_.traffic_class, first_copy_counters_);
   Packets packets;
   std::vector<Delivery> batch;
   for (LinkTime deadline = LinkTime::max(); wait_for_work(deadline, packets);) {
     {
       const std::lock_guard lock(queue_mutex_);
-      const LinkTime repeat_deadline = queue_.get_deadline(CopyKind::repeat);
+      const LinkTime repeat_deadline = get_repeat_deadline();
       std::ranges::for_each(packets, std::bind_front(&Shard::replicate_packet, this));
-      if (queue_.get_deadline(CopyKind::repeat) < repeat_deadline) {
+      if (get_repeat_deadline() < repeat_deadline) {
         repeat_deadline_changed_.notify_all();
       }
-      queue_.take_leading_nodes(read_link_clock(), CopyKind::first, batch);
-      deadline = queue_.get_deadline(CopyKind::first);
+      const LinkTime now = read_link_clock();
+      queue_.take_leading_nodes(now, CopyKind::first, batch);
+      if (batch.empty() && get_promotion_time() <= now) {
+        queue_.take_leading_nodes(now, CopyKind::secondary, batch);
+      }
+      deadline = std::min(queue_.get_deadline(CopyKind::first), get_promotion_time());
     }
     if (!batch.empty()) {
       sender.send_deliveries(batch);
-      if (is_realtime) {
+      if (thread_class == ThreadClass::realtime) {
         std::this_thread::yield();
       }
     }
@@ -150,12 +170,14 @@ void Shard::run_first_copies() {
 }
 
 void Shard::run_repeats() {
-  configure_thread(policy_, plan_, "repeats", protection_repeat_priority);
+  const ThreadClass thread_class =
+      configure_thread(policy_, plan_, "repeats", protection_repeat_priority);
   DeliverySender sender(plan_, policy_.traffic_class, repeat_counters_);
   std::vector<Delivery> batch;
   LinkTime woken_at = read_link_clock();
   for (std::uint32_t count = repeat_deadline_changed_.get_count(); !is_stopping_;
        count = repeat_deadline_changed_.get_count()) {
+    yield_if_background(thread_class);
     std::unique_lock lock(queue_mutex_);
     // Without real-time priority, this thread gets a turn even while first copies are overdue.
     if (queue_.get_deadline(CopyKind::first) < read_link_clock() - throttle_period) {
@@ -163,8 +185,11 @@ void Shard::run_repeats() {
       std::this_thread::sleep_for(throttle_period);
       continue;
     }
-    queue_.take_leading_nodes(read_link_clock(), CopyKind::repeat, batch);
-    const LinkTime deadline = queue_.get_deadline(CopyKind::repeat);
+    queue_.take_leading_nodes(read_link_clock(), CopyKind::secondary, batch);
+    if (batch.empty()) {
+      queue_.take_leading_nodes(read_link_clock(), CopyKind::repeat, batch);
+    }
+    const LinkTime deadline = get_repeat_deadline();
     lock.unlock();
     sender.send_deliveries(batch);
 
@@ -186,11 +211,7 @@ void Shard::replicate_packet(const std::shared_ptr<const Packet>& packet) {
   // not move between the cores of all the shards.
   const auto local_packet =
       members.size() > 1 && !policy_.is_batched() ? share_packet(*packet) : packet;
-  for (const std::uint32_t member : members) {
-    if (member != packet->source) {
-      queue_.add(local_packet, member);
-    }
-  }
+  queue_.add(local_packet, members);
 }
 
 }  // namespace ras::sim

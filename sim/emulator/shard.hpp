@@ -16,7 +16,8 @@ namespace ras::sim {
 ///
 /// Every protection datagram is sent when it is due, if the host has the time. If it has not, a
 /// datagram that tells its node nothing should be the one that is late, so repeats have a thread of
-/// their own at the lowest priority. Their lateness is reported separately.
+/// their own at the lowest priority. It also sends the secondary copies, unless it is too late with
+/// them. Its lateness is reported separately.
 class Shard {
  public:
   Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t index);
@@ -41,6 +42,10 @@ class Shard {
   // The two threads of the protection class.
   void run_first_copies();
   void run_repeats();
+  /// When the repeat thread next has work. Needs queue_mutex_.
+  LinkTime get_repeat_deadline() const;
+  /// When the first-copy thread takes over a secondary copy. Needs queue_mutex_.
+  LinkTime get_promotion_time() const;
   /// Swaps the inbox into packets once there is work. Returns false when the shard is stopping.
   bool wait_for_work(LinkTime deadline, Packets& packets);
   void replicate_packet(const std::shared_ptr<const Packet>& packet);

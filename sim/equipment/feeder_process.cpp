@@ -164,7 +164,8 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
   FeederBay bay(config, shared, substation,
                 load_equipment_side(config, {Role::substation, substation}));
   wait_for_first_step(shared);
-  request_test_bed_priority(feeder_priority, shared.get_header().substation_count);
+  const ThreadClass thread_class =
+      request_test_bed_priority(feeder_priority, shared.get_header().substation_count);
   Duration next_tick = bay.compute_next_tick(read_monotonic_clock());
   Duration last_tick = next_tick;
   while (!is_stop_requested()) {
@@ -181,7 +182,9 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
     }
     pollfd input{.fd = bay.get_descriptor(), .events = POLLIN};
     const timespec timeout = to_timespec(next_tick - now);
-    if (ppoll(&input, 1, &timeout, nullptr) > 0) {
+    const int ready_count = ppoll(&input, 1, &timeout, nullptr);
+    yield_if_background(thread_class);
+    if (ready_count > 0) {
       bay.handle_commands();
     }
   }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/frame.hpp"
 #include "sim/emulator/delivery_queue.hpp"
 
 namespace ras::sim {
@@ -134,7 +135,7 @@ struct QueueFixture {
                             departure,
                             Bytes(payload_size, content),
                             std::make_shared<NetworkModel>(model)}),
-              3);
+              std::array{3U});
   }
   std::size_t take_due(LinkTime now) {
     std::vector<Delivery> due;
@@ -192,6 +193,37 @@ TEST(DeliveryQueue, ARepeatThatIsNotYetTakenStillOccupiesTheLink) {
     EXPECT_EQ(due.size(), 1);
   }
   EXPECT_NEAR(to_milliseconds(fixture.queue.get_deadline(CopyKind::first) - start), 83, 0.001);
+}
+
+TEST(DeliveryQueue, ADetectorsCopyAndABitmapForAKnownEventAreSecondary) {
+  const auto model = std::make_shared<NetworkModel>(
+      make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = rate_mbit_s}));
+  QueueFixture fixture;
+  LinkTime departure = start;
+  const auto classify_notice = [&](std::uint32_t destination, ContingencyId contingency,
+                                   const Bytes& bitmap) -> std::optional<CopyKind> {
+    Bytes datagram;
+    encode_frame_content(EventNotice{{.id = {contingency, 1}}, {}, {.bits = bitmap}}, 0,
+                         {Role::detector, 0}, datagram);
+    datagram.resize(datagram.size() + sizeof(Signature));
+    departure += 1s;
+    fixture.queue.add(share_packet({1, 0, {}, departure, datagram, model}), {&destination, 1});
+    for (const CopyKind kind : {CopyKind::first, CopyKind::secondary, CopyKind::repeat}) {
+      std::vector<Delivery> due;
+      fixture.queue.take_leading_nodes(departure + 100ms, kind, due);
+      if (!due.empty()) {
+        return kind;
+      }
+    }
+    return std::nullopt;
+  };
+  constexpr std::uint32_t detector_number = 2;
+  constexpr std::uint32_t substation_number = 3;
+  EXPECT_EQ(classify_notice(detector_number, 7, {}), CopyKind::secondary);
+  EXPECT_EQ(classify_notice(substation_number, 7, {}), CopyKind::first);
+  EXPECT_EQ(classify_notice(substation_number, 7, {1}), CopyKind::secondary);
+  EXPECT_EQ(classify_notice(substation_number, 7, {1}), CopyKind::repeat);
+  EXPECT_EQ(classify_notice(substation_number, 8, {1}), CopyKind::first);
 }
 
 TEST(Counters, LatenessQuantilesAreCloseUpperBounds) {

@@ -81,6 +81,10 @@ class SubstationNode final : public FieldNode {
   void trip_targets(std::span<const EventRecord> prefix, TimePoint now);
   void test_targets(const EventRecord& event, TimePoint now);
 
+  // substation_deferral.cpp
+  /// episode is the part that is in the event log.
+  bool may_open_feeder(std::span<const EventRecord> prefix, std::span<const EventRecord> episode);
+
   // substation_orders.cpp
   void add_exclusion(FeederId feeder, const Exclusion& exclusion);
   bool has_new_exclusions(const EventNotice& notice) const;
@@ -116,6 +120,7 @@ class SubstationNode final : public FieldNode {
   TimePoint close_at_ = no_deadline;
 
   // Buffers that the trip path reuses.
+  std::vector<EventRecord> claimed_events_;
   std::vector<ContingencyId> contingencies_;
   std::vector<FeederId> selection_;
   std::vector<FeederId> overdue_feeders_;

@@ -10,12 +10,14 @@
 namespace ras {
 namespace {
 
-/// The default branch margin leaves this much between a verified flow and the rating.
+/// The default branch margins cover a change of a little over this.
 constexpr double min_load_tolerance = 0.01;
 /// Ordinary drift is up to 0.2% each second, and a sample can be a second old.
 constexpr double load_tolerance_per_s = 0.25 / 100;
 /// A unit follows the load and the other units, so it moves further than a zone does.
 constexpr double unit_tolerance_factor = 3;
+/// The noise of a meter can exceed any fraction of a very small unit.
+constexpr double min_unit_tolerance_mw = 0.1;
 
 std::optional<std::string> describe_switching(std::string_view name,
                                               const std::vector<bool>& expected_positions,
@@ -56,7 +58,8 @@ std::optional<std::string> describe_redispatch(const GridModel& model, const Ope
     const double change_mw = state.mw - point.generator_mw[index];
     const double size_mw =
         std::max(model.generators[index].capacity_mw, std::abs(point.generator_mw[index]));
-    if (state.is_trusted && size_mw > 0 && std::abs(change_mw) > tolerance * size_mw) {
+    if (state.is_trusted && size_mw > 0 &&
+        std::abs(change_mw) > std::max(min_unit_tolerance_mw, tolerance * size_mw)) {
       return fmt::format("the output of generator {} differs by {:+.1f} MW", index, change_mw);
     }
   }

@@ -2,6 +2,7 @@
 #include <functional>
 
 #include "arming/drift_meter.hpp"
+#include "arming/table_deviation.hpp"
 #include "arming_fixture.hpp"
 #include "common/time_units.hpp"
 
@@ -78,6 +79,16 @@ TEST_F(DriftTest, FrozenFeedersDoNotDiluteTheDrift) {
     meter.sample_telemetry(telemetry, now);
   }
   EXPECT_THAT(meter.compute_zone_drifts(), Each(FloatNear(0.02, 0.001)));
+}
+
+TEST_F(DriftTest, MeterNoiseOfAVerySmallUnitIsNoDeviation) {
+  model.generators.push_back({.capacity_mw = 0.01});
+  snapshot = make_nominal_snapshot(model);
+  const TableDetails details = compute().details;
+  snapshot.generators.back().mw += 0.001F;
+  EXPECT_EQ(describe_deviation(model, details, 1s, snapshot), std::nullopt);
+  snapshot.generators.back().mw += 1;
+  EXPECT_NE(describe_deviation(model, details, 1s, snapshot), std::nullopt);
 }
 
 TEST_F(DriftTest, SettingIsAFloorUnderTheMeasuredDrift) {

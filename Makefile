@@ -8,6 +8,8 @@ MIX ?= broad
 PYTEST = /usr/bin/python3 -m pytest -q
 # A cluster test mostly waits, but it needs cores at once when an event comes.
 PYTEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 4) / 3 )))
+# These need the host to themselves.
+LARGE_CASE_TESTS = tests/cluster/test_large_cases.py
 CONFIGURE = cmake -S . -B build -G Ninja --log-level=WARNING
 
 all:
@@ -32,7 +34,8 @@ test-unit: tests
 	ctest --test-dir build --parallel $$(nproc) --output-on-failure --progress --no-tests=error
 
 test-python: tests
-	$(PYTEST) -n $(PYTEST_WORKERS) --ignore=tests/console tests
+	$(PYTEST) -n $(PYTEST_WORKERS) --ignore=tests/console --ignore=$(LARGE_CASE_TESTS) tests
+	$(PYTEST) $(LARGE_CASE_TESTS)
 
 test-console: tests
 	@tools/install-packages console

@@ -27,12 +27,13 @@ constexpr std::size_t max_triple_count = 3000;
 class CombinationSearch {
  public:
   CombinationSearch(const GridModel& model, DraftTable& table,
-                    const std::vector<ContingencyId>& participants, std::size_t thread_count,
+                    const std::vector<ContingencyId>& participants, const ComputeOptions& options,
                     VerificationSummary& summary)
       : model_(model),
         table_(table),
         participants_(participants),
-        thread_count_(thread_count),
+        thread_count_(options.thread_count),
+        overdue_token_(options.overdue_token),
         summary_(summary),
         insecure_pairs_(table.get_singles().size()) {}
 
@@ -65,7 +66,8 @@ class CombinationSearch {
                                  {.applies_gains = applies_gains,
                                   .max_evaluation_count = get_budget(max_evaluation_count),
                                   .max_triple_count = get_budget(max_triple_count),
-                                  .thread_count = thread_count_});
+                                  .thread_count = thread_count_,
+                                  .overdue_token = overdue_token_});
   }
 
   /// The budgets are checked between batches, so the result does not depend on the threads.
@@ -78,7 +80,8 @@ class CombinationSearch {
           .can_optimize = optimization_count_ < get_budget(max_optimization_count)};
       std::vector<VerificationResults> tasks((batch.size() + cases_per_task - 1) / cases_per_task);
       run_parallel_for(tasks.size(), thread_count_, [&](std::size_t task) {
-        CaseVerifier verifier(table_, remedies);
+        CaseVerifier verifier(table_, {remedies.can_amend,
+                                       remedies.can_optimize && !overdue_token_.stop_requested()});
         const auto rest = batch.subspan(task * cases_per_task);
         for (const ContingencySet& contingencies :
              rest.first(std::min(rest.size(), cases_per_task))) {
@@ -139,6 +142,7 @@ class CombinationSearch {
   DraftTable& table_;
   const std::vector<ContingencyId>& participants_;
   std::size_t thread_count_;
+  std::stop_token overdue_token_;
   VerificationSummary& summary_;
   PairSet insecure_pairs_;
   std::size_t amendment_size_ = 0;
@@ -200,7 +204,8 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
     summary.max_verified_size = ContingencySet::max_size;
     if (const std::uint64_t count = participants.size(); count > 1) {
       summary.case_count += count * (count - 1) / 2 + count * (count - 1) * (count - 2) / 6;
-      CombinationSearch(model, table, participants, options.thread_count, summary).run();
+      CombinationSearch(model, table, participants, options, summary).run();
+      summary.is_overdue = options.overdue_token.stop_requested();
       append(summary.insecure_cases, list_unarmed_deficits(table.get_common(), participants));
     }
   }

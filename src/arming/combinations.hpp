@@ -12,6 +12,8 @@ struct VerificationSummary {
   std::uint64_t case_count = 0;
   /// Every set of up to this size is secure, or contains one of insecure_cases.
   std::uint32_t max_verified_size = 1;
+  /// Whether insecure_cases can include sets that there was no time to verify or amend.
+  bool is_overdue = false;
 };
 
 /// Verifies every single, pair and triple, and amends the table for them. A term changes only the

@@ -5,6 +5,7 @@
 #include "arming/balance_constraint.hpp"
 #include "arming/combinations.hpp"
 #include "arming/parallel_for.hpp"
+#include "arming/sort_unique.hpp"
 #include "arming/table_export.hpp"
 #include "arming/table_report.hpp"
 #include "table/entry.hpp"
@@ -128,12 +129,16 @@ class TableCalculation {
   std::vector<SingleEntry> compute_singles(const OutageModel& outages, const ShedOrder& order,
                                            CommonSection& common) const {
     std::vector<SingleEntry> singles(model_.contingencies.size());
+    const ShedPlan base_plan = plan_base_shed(outages, order);
     run_parallel_for(singles.size(), options_.thread_count, [&](ContingencyId id) {
       ContingencyRule& rule = common.contingencies[id];
       if (rule.state == ContingencyState::armed) {
         const double deficit_mw = order.unit_mw * (double(rule.loss) - common.balance_headroom);
-        singles[id] =
-            compute_single_entry(outages, order, id, deficit_mw, list_credited_ranks(order, id));
+        std::vector<Rank> initial_ranks = list_credited_ranks(order, id);
+        append(initial_ranks, base_plan.ranks);
+        singles[id] = compute_single_entry(outages, order, id, deficit_mw, initial_ranks);
+        append(singles[id].plan.binding_branches, base_plan.binding_branches);
+        sort_unique(singles[id].plan.binding_branches);
         rule.credits = compute_credits(order, singles[id], rule.loss);
       } else {
         singles[id].shed = Shed(outages, order);

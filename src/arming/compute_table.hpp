@@ -1,7 +1,10 @@
 #pragma once
 
 // The arming calculation; docs/arming.md describes it. The result depends only on the model,
-// the snapshot, the settings and the default table, never on time or on thread_count.
+// the snapshot, the settings and the default table, never on thread_count. It depends on time only
+// through ComputeOptions::overdue_token.
+
+#include <stop_token>
 
 #include "arming/grid_snapshot.hpp"
 #include "arming/settings.hpp"
@@ -17,6 +20,9 @@ struct ComputeOptions {
   /// False computes the single entries only, at a fraction of the cost: enough for a follower's
   /// compare_tables or for a preview, but not for a table that is committed.
   bool includes_combinations = true;
+  /// Once its stop is requested, the combinations that would take a linear program or a search for
+  /// triples are alarmed instead. The table stays sound, and is finished in a fraction of the time.
+  std::stop_token overdue_token;
 };
 
 /// The settings must be valid for the model.

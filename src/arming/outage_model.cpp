@@ -9,10 +9,6 @@ namespace {
 
 /// An element that takes this much of its own transfer has no parallel path.
 constexpr double max_self_coupling = 1 - 1e-6;
-/// A target is at least this far above the present flow plus its margin, and the limit as far
-/// again, so that an unrelated contingency does not shed for the branch. All of these constants are
-/// fractions of the rating.
-constexpr float base_flow_clearance = 0.005F;
 /// Every entry sheds for a branch that drift alone can take to its rating, if the feeders that
 /// relieve it by min_base_relief of their load have base_relief_reserve times the relief that this
 /// takes. Otherwise the branch is a base overload.
@@ -20,8 +16,9 @@ constexpr float min_base_relief = 0.1F;
 constexpr float base_relief_reserve = 2;
 /// The limit of a base overload leaves contingencies this share of the spare capacity.
 constexpr float base_overload_spare_share = 0.4F;
-/// The gap between target and limit absorbs the small flows that distant contingencies add, so that
-/// most pairs need no term. It grows with the number that change the flow by min_flow_change.
+/// The gap between target and limit, as a fraction of the rating, absorbs the small flows that
+/// distant contingencies add, so that most pairs need no term. It grows with the number that change
+/// the flow by min_flow_change.
 constexpr float min_flow_change = 0.001F;
 constexpr float gap_per_contingency = 1e-4F;
 constexpr float min_gap = 0.004F;

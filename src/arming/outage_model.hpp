@@ -17,6 +17,10 @@
 
 namespace ras {
 
+/// A target is at least this fraction of the limit above the present flow plus its margin, and the
+/// limit as far again, so that an unrelated contingency does not shed for the branch.
+inline constexpr float base_flow_clearance = 0.005F;
+
 /// One of the states that a table must secure: the operating point's feeders times feeder_scale.
 struct LoadLevel {
   double feeder_scale = 1;
@@ -85,6 +89,7 @@ class OutageModel {
   const ShedSensitivities& get_sensitivities() const { return sensitivities_; }
   /// At the last load level, which is the highest.
   const DriftExposure& get_exposure() const { return exposure_; }
+  float get_min_margin() const { return min_margin_; }
   /// The margin of a monitored row with no outage and no shed.
   float get_base_margin(std::uint32_t row) const {
     return std::max(min_margin_, exposure_.get_intact_margins()[row]);
@@ -130,7 +135,7 @@ class OutageModel {
   Eigen::MatrixXf outage_columns_;
 };
 
-/// The grid after one to three contingencies. The OutageModel must outlive it.
+/// The grid after up to three contingencies. The OutageModel must outlive it.
 class Outage {
  public:
   /// With applies_gains, each element interrupts its gain times its real power.

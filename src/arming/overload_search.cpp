@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "arming/visit_above.hpp"
+
 namespace ras {
 
 std::optional<Loading> OverloadSearch::find_excess(const Outage& outage, const RankSet& members,
@@ -18,30 +20,21 @@ std::optional<Loading> OverloadSearch::find_excess(const Outage& outage, const R
   std::optional<Loading> worst;
   float max_excess = 0;
   bool has_shed_loads = false;
-  // Few flows are near their threshold, so whole blocks are tested first.
-  constexpr Eigen::Index block_size = 32;
-  for (Eigen::Index begin = 0; begin < flows_.size(); begin += block_size) {
-    const Eigen::Index end = std::min(begin + block_size, flows_.size());
-    if (end - begin == block_size &&
-        max_excesses_.segment<block_size>(begin).maxCoeff() <= max_excess) {
-      continue;
+  visit_above(max_excesses_, 0, [&](Eigen::Index index) {
+    Loading loading{static_cast<std::uint32_t>(index), std::copysign(1.0F, flows_[index])};
+    if (max_excesses_[index] <= max_excess || outage.opens_row(outages_.get_row(loading))) {
+      return;
     }
-    for (Eigen::Index index = begin; index < end; ++index) {
-      Loading loading{static_cast<std::uint32_t>(index), std::copysign(1.0F, flows_[index])};
-      if (max_excesses_[index] <= max_excess || outage.opens_row(outages_.get_row(loading))) {
-        continue;
-      }
-      if (!std::exchange(has_shed_loads, true)) {
-        order_.list_shed_loads(members, shed_loads_);
-      }
-      loading.margin = outage.compute_margin(outages_.get_row(loading), shed_loads_);
-      loading.fraction = std::abs(flows_[index]) + loading.margin;
-      if (loading.fraction - thresholds[index] > max_excess) {
-        max_excess = loading.fraction - thresholds[index];
-        worst = loading;
-      }
+    if (!std::exchange(has_shed_loads, true)) {
+      order_.list_shed_loads(members, shed_loads_);
     }
-  }
+    loading.margin = outage.compute_margin(outages_.get_row(loading), shed_loads_);
+    loading.fraction = std::abs(flows_[index]) + loading.margin;
+    if (loading.fraction - thresholds[index] > max_excess) {
+      max_excess = loading.fraction - thresholds[index];
+      worst = loading;
+    }
+  });
   return worst;
 }
 

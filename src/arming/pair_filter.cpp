@@ -13,7 +13,8 @@ constexpr float max_independent_interaction = 0.01F;
 
 PairFilter::PairFilter(const DraftTable& table, const std::vector<ContingencyId>& participants,
                        std::size_t thread_count)
-    : table_(table), views_{{true}} {
+    : table_(table), common_shed_(table.get_outages(), table.get_order()), views_{{true}} {
+  find_common_shed(participants);
   if (!table.get_outages().has_unit_gains()) {
     views_.push_back({false});
   }
@@ -23,6 +24,20 @@ PairFilter::PairFilter(const DraftTable& table, const std::vector<ContingencyId>
       view.singles[participants[index]] = describe_single(participants[index], view.applies_gains);
     });
   }
+}
+
+void PairFilter::find_common_shed(const std::vector<ContingencyId>& participants) {
+  const OutageModel& outages = table_.get_outages();
+  std::vector<Rank> ranks = table_.get_singles()[participants.front()].shed.members.list_ranks();
+  for (const ContingencyId id : participants) {
+    std::erase_if(ranks,
+                  [&](Rank rank) { return !table_.get_singles()[id].shed.members.contains(rank); });
+  }
+  common_shed_.add_feeders(outages, table_.get_order(), ranks);
+  Outage(outages, {}).compute_flows(common_shed_.effect, base_flows_);
+  std::vector<ShedLoad> loads;
+  table_.get_order().list_shed_loads(common_shed_.members, loads);
+  base_added_margins_ = outages.get_exposure().compute_max_margin_changes(loads);
 }
 
 PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
@@ -36,18 +51,22 @@ PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
     single.transfers_mw.push_back(outage.compute_transfers(level, effect)[0]);
   }
   std::vector<ShedLoad> loads;
-  table_.get_order().list_shed_loads(table_.get_singles()[contingency].shed.members, loads);
+  std::vector<ShedLoad> own_loads;
+  single.own_members = table_.get_singles()[contingency].shed.members;
+  table_.get_order().list_shed_loads(single.own_members, loads);
+  single.own_members.erase_all(common_shed_.members);
+  table_.get_order().list_shed_loads(single.own_members, own_loads);
   const DriftExposure& exposure = outages.get_exposure();
   single.transfer_drift_mw = outages.compute_power_drift_mw(contingency, loads);
   single.added_margins =
-      exposure.compute_max_margin_changes(loads) +
+      exposure.compute_max_margin_changes(own_loads) +
       single.transfer_drift_mw * outages.get_outage_columns().col(contingency).cwiseAbs();
   // A superposed flow is the mean of 2 * flow - base over the two singles.
-  const FlowVector& base = outages.get_base_flows();
-  for (std::uint32_t index = 0; index < base.size();) {
+  for (std::uint32_t index = 0; index < base_flows_.size();) {
     for (std::uint32_t row = 0; row < outages.get_monitored_count(); ++row, ++index) {
-      const float max_margin = outages.get_base_margin(row) + 2 * single.added_margins[row];
-      if (std::abs(2 * single.flows[index] - base[index]) + max_margin >
+      const float max_margin =
+          outages.get_base_margin(row) + base_added_margins_[row] + 2 * single.added_margins[row];
+      if (std::abs(2 * single.flows[index] - base_flows_[index]) + max_margin >
           1 - max_independent_interaction) {
         single.exposed_flows.push_back({index, outage.compute_margin(row, loads)});
       }
@@ -57,8 +76,8 @@ PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
 }
 
 bool PairFilter::has_disjoint_union_entry(const ContingencySet& pair) const {
-  const auto& singles = table_.get_singles();
-  return !singles[pair[0]].shed.members.intersects(singles[pair[1]].shed.members) &&
+  const auto& singles = views_.front().singles;
+  return !singles[pair[0]].own_members.intersects(singles[pair[1]].own_members) &&
          compute_balance_level(table_.get_common(), {pair.begin(), pair.end()}) == 0;
 }
 
@@ -67,8 +86,8 @@ double PairFilter::compute_max_interaction(const View& view, const Outage& outag
   const OutageModel& outages = table_.get_outages();
   const Single& first = view.singles[pair[0]];
   const Single& second = view.singles[pair[1]];
-  const auto effect =
-      table_.get_singles()[pair[0]].shed.effect + table_.get_singles()[pair[1]].shed.effect;
+  const auto effect = table_.get_singles()[pair[0]].shed.effect +
+                      table_.get_singles()[pair[1]].shed.effect - common_shed_.effect;
   const Eigen::Vector2d max_effects(first.max_effect, second.max_effect);
   double max_interaction = 0;
   for (std::uint32_t level = 0; level < outages.get_levels().size(); ++level) {
@@ -96,7 +115,7 @@ bool PairFilter::is_secure_by_superposition(const View& view, const ContingencyS
   const auto is_within_limits = [&](const Single& single, const Single& other) {
     return std::ranges::all_of(single.exposed_flows, [&](const ExposedFlow& exposed) {
       const std::uint32_t index = exposed.index;
-      const float flow = single.flows[index] + other.flows[index] - outages.get_base_flows()[index];
+      const float flow = single.flows[index] + other.flows[index] - base_flows_[index];
       const float margin = exposed.margin + other.added_margins[outages.get_row({index})];
       return std::abs(flow) + margin + max_interaction <= 1;
     });

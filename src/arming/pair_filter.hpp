@@ -8,7 +8,7 @@
 // When the last part is provably small, a branch can be overloaded only if one of the singles takes
 // about half of its headroom, and there are few such branches to check. The same holds at each
 // state of the drift, so the pair's margin is at most that of one single plus what the other can
-// add.
+// add. The feeders that are in every single entry count as part of the base.
 
 #include "arming/draft_table.hpp"
 
@@ -32,6 +32,8 @@ class PairFilter {
   /// One single, with or without its gain.
   struct Single {
     FlowVector flows;
+    /// Those of its entry that are not in common_shed_.
+    RankSet own_members;
     /// By load level.
     std::vector<double> transfers_mw;
     /// The largest effect of 1 MW of its transfer on another branch.
@@ -49,6 +51,7 @@ class PairFilter {
     std::vector<Single> singles;
   };
 
+  void find_common_shed(const std::vector<ContingencyId>& participants);
   Single describe_single(ContingencyId contingency, bool applies_gains) const;
   bool has_disjoint_union_entry(const ContingencySet& pair) const;
   double compute_max_interaction(const View& view, const Outage& outage,
@@ -56,6 +59,10 @@ class PairFilter {
   bool is_secure_by_superposition(const View& view, const ContingencySet& pair) const;
 
   const DraftTable& table_;
+  Shed common_shed_;
+  /// The monitored flows after common_shed_, and by row a bound on what it adds to the margin.
+  FlowVector base_flows_;
+  FlowVector base_added_margins_;
   std::vector<View> views_;
 };
 

@@ -81,26 +81,39 @@ void plan_shed(const OutageModel& outages, const ShedOrder& order, const Outage&
 
 }  // namespace
 
+ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order) {
+  const Outage intact(outages, {});
+  Shed shed(outages, order);
+  if (!OverloadSearch(outages, order)
+           .find_excess(intact, shed.members, shed.effect, outages.get_targets(), {})) {
+    return {};
+  }
+  const FlowVector targets = outages.get_targets().array() - base_flow_clearance;
+  return optimize_shed(
+      outages, order, intact,
+      {.max_cost = max_best_effort_cost, .accepts_shortfall = true, .targets = &targets}, shed);
+}
+
 SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& order,
                                  ContingencyId contingency, double deficit_mw,
-                                 std::span<const Rank> credited_ranks) {
+                                 std::span<const Rank> initial_ranks) {
   SingleEntry entry{.shed = Shed(outages, order)};
   const Outage outage(outages, {contingency});
   if (outage.splits_grid()) {
     return entry;
   }
-  entry.shed.add_feeders(outages, order, credited_ranks);
-  entry.credited_mw = order.compute_load_mw(credited_ranks);
-  const Shed credited = entry.shed;
-  plan_shed(outages, order, outage, deficit_mw - entry.credited_mw, entry);
+  entry.shed.add_feeders(outages, order, initial_ranks);
+  entry.initial_mw = order.compute_load_mw(initial_ranks);
+  const Shed initial = entry.shed;
+  plan_shed(outages, order, outage, deficit_mw - entry.initial_mw, entry);
 
   // A gain above 1 is there for safety. If the larger shed would itself overload a branch under
   // the real flows, the gain applies to the balance alone.
   const Outage real_outage(outages, {contingency}, false);
   if (outages.get_gain(contingency) > 1 &&
       OverloadSearch(outages, order).find_overload(real_outage, entry.shed)) {
-    entry.shed = credited;
-    plan_shed(outages, order, real_outage, deficit_mw - entry.credited_mw, entry);
+    entry.shed = initial;
+    plan_shed(outages, order, real_outage, deficit_mw - entry.initial_mw, entry);
   }
   real_outage.compute_flows(entry.shed.effect, entry.flows);
   return entry;

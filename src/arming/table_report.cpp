@@ -18,7 +18,7 @@ ContingencyDetails describe_contingency(const DraftTable& draft, const SingleEnt
   const double armed_mw = draft.get_order().compute_load_mw(ranks);
   const double shortfall_mw = is_secure ? 0 : std::max(single.plan.shortfall_mw, min_shortfall_mw);
   const double required_mw =
-      is_secure ? single.credited_mw + single.plan.optimum_mw : armed_mw + shortfall_mw;
+      is_secure ? single.initial_mw + single.plan.optimum_mw : armed_mw + shortfall_mw;
   return {float(std::abs(flow_mw)), float(required_mw), float(armed_mw), float(shortfall_mw),
           static_cast<std::uint32_t>(ranks.size())};
 }
@@ -91,6 +91,11 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
       add_alarm_item(details.alarms, ArmingAlarmKind::insecure_combination,
                      [&] { return fmt::format("contingencies {}", fmt::join(insecure, "+")); });
     }
+  }
+  if (const auto alarm = std::ranges::find(details.alarms, ArmingAlarmKind::insecure_combination,
+                                           &ArmingAlarm::kind);
+      summary.is_overdue && alarm != details.alarms.end()) {
+    alarm->detail += "; the calculation was overdue, and alarmed the sets that it had not verified";
   }
   details.alarmed_cases = CaseList(alarmed_cases);
   details.verified_case_count = summary.case_count;

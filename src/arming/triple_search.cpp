@@ -5,6 +5,7 @@
 #include "arming/branch_screen.hpp"
 #include "arming/parallel_for.hpp"
 #include "arming/sort_unique.hpp"
+#include "arming/visit_above.hpp"
 #include "common/vectorized.hpp"
 
 namespace ras {
@@ -79,7 +80,8 @@ class ThirdSearch {
       : scope_(scope),
         transfers_(transfers),
         entry_(scope.table.make_case_entry()),
-        added_entry_(entry_) {}
+        added_entry_(entry_),
+        third_flows_(scope.get_contingency_count()) {}
 
   void search_pair(const SuspectPair& suspect, bool can_evaluate, PairResult& result) {
     const ContingencySet& pair = suspect.pair;
@@ -88,22 +90,19 @@ class ThirdSearch {
     transfers_.compute_third_bounds(pair, weights_, bounds_);
     const Outage outage(scope_.table.get_outages(), pair);
     scope_.table.get_order().list_shed_loads(entry_.shed.members, loads_);
-    max_flows_.resize(std::max(max_flows_.size(), suspect.flows.size()));
     intact_flows_.clear();
-    highest_flows_.setZero(scope_.get_contingency_count());
-    for (std::size_t index = 0; index < suspect.flows.size(); ++index) {
+    std::ranges::for_each(third_flows_, [](auto& indices) { indices.clear(); });
+    for (std::uint32_t index = 0; index < suspect.flows.size(); ++index) {
       const SuspectFlow& flow = *suspect.flows[index].flow;
       intact_flows_.push_back(flow.base + weights_.compute_effect(flow.prefix_sums));
       bound_flow(pair, flow, intact_flows_.back() + outage.compute_margin(flow.row, loads_),
-                 max_flows_[index]);
-      exclude_thirds(suspect.flows[index], max_flows_[index]);
-      highest_flows_ = highest_flows_.max(max_flows_[index]);
-    }
-    if (highest_flows_.maxCoeff() <= 1 - bound_tolerance) {
-      return;
+                 max_flows_);
+      exclude_thirds(suspect.flows[index], max_flows_);
+      visit_above(max_flows_, 1 - bound_tolerance,
+                  [&](Eigen::Index third) { third_flows_[third].push_back(index); });
     }
     for (const ContingencyId third : scope_.participants) {
-      if (highest_flows_[third] <= 1 - bound_tolerance || !scope_.is_third(pair, third)) {
+      if (third_flows_[third].empty() || !scope_.is_third(pair, third)) {
         continue;
       }
       if (!can_evaluate) {
@@ -171,32 +170,30 @@ class ThirdSearch {
                                        : bounds_.powers_mw[id == suspect.pair[0] ? 0 : 1]);
     }
     const Eigen::Vector3d transfers_mw = outage.get_inverse_coupling() * powers_mw;
-    triple_loads_.clear();
-    for (std::size_t index = 0; index < suspect.flows.size(); ++index) {
-      if (max_flows_[index][third] > 1 - bound_tolerance) {
-        const SuspectFlow& flow = *suspect.flows[index].flow;
-        double value = intact_flows_[index] + added_weights_.compute_effect(flow.prefix_sums);
-        for (Eigen::Index member = 0; member < 3; ++member) {
-          value += flow.distribution[triple[member]] * transfers_mw[member];
-        }
-        if (exceeds_limit(outage, flow.row, value)) {
-          return true;
-        }
+    // A margin is slow to compute, and most insecure triples exceed the limit with the least one.
+    near_flows_.clear();
+    for (const std::uint32_t index : third_flows_[third]) {
+      const SuspectFlow& flow = *suspect.flows[index].flow;
+      float value = intact_flows_[index] + added_weights_.compute_effect(flow.prefix_sums);
+      for (Eigen::Index member = 0; member < 3; ++member) {
+        value += flow.distribution[triple[member]] * static_cast<float>(transfers_mw[member]);
+      }
+      if (value + scope_.table.get_outages().get_min_margin() > 1) {
+        return true;
+      }
+      if (value + outage.compute_max_margin(flow.row) > 1) {
+        near_flows_.emplace_back(flow.row, value);
       }
     }
-    return false;
+    return !near_flows_.empty() && exceeds_limit_with_margin(outage);
   }
 
-  /// flow is that of the present triple, with no margin.
-  bool exceeds_limit(const Outage& outage, std::uint32_t row, float flow) {
-    if (flow > 1 || flow + outage.compute_max_margin(row) <= 1) {
-      return flow > 1;
-    }
-    if (triple_loads_.empty()) {
-      scope_.table.get_order().list_shed_loads(added_entry_.shed.members, triple_loads_);
-      append(triple_loads_, loads_);
-    }
-    return flow + outage.compute_margin(row, triple_loads_) > 1;
+  bool exceeds_limit_with_margin(const Outage& outage) {
+    scope_.table.get_order().list_shed_loads(added_entry_.shed.members, triple_loads_);
+    append(triple_loads_, loads_);
+    return std::ranges::any_of(near_flows_, [&](const auto& flow) {
+      return flow.second + outage.compute_margin(flow.first, triple_loads_) > 1;
+    });
   }
 
   const SearchScope& scope_;
@@ -209,13 +206,15 @@ class ThirdSearch {
   /// What the present third adds to the pair's entry.
   CaseEntry added_entry_;
   EntryWeights added_weights_;
-  /// The present triple's whole entry, or empty until a margin needs it.
+  /// The present triple's whole entry, and the rows and flows that a margin may take to the limit.
+  std::vector<std::pair<std::uint32_t, float>> near_flows_;
   std::vector<ShedLoad> triple_loads_;
   /// By the index into SuspectPair::flows: the flow with the pair's shed, but with no outage.
   std::vector<float> intact_flows_;
-  /// By the index into SuspectPair::flows, and then by third member.
-  std::vector<Eigen::ArrayXf> max_flows_;
-  Eigen::ArrayXf highest_flows_;
+  /// By third member: the bound of the present flow.
+  Eigen::ArrayXf max_flows_;
+  /// By third member: the indices into SuspectPair::flows that its bounds do not clear.
+  std::vector<std::vector<std::uint32_t>> third_flows_;
 };
 
 /// The budgets are checked between batches, so the result does not depend on the threads.
@@ -232,7 +231,12 @@ void search_level(const SearchScope& scope, const TripleSearchOptions& options, 
         std::min(pairs_per_batch, pairs.size() - offset), pairs_per_task, scope.thread_count,
         [&, search = ThirdSearch(scope, transfers)](std::size_t begin, std::size_t size) mutable {
           for (const SuspectPair& pair : std::span(pairs).subspan(offset + begin, size)) {
-            search.search_pair(pair, can_evaluate, results[begin / pairs_per_task]);
+            PairResult& result = results[begin / pairs_per_task];
+            if (options.overdue_token.stop_requested()) {
+              result.insecure_cases.push_back(pair.pair);
+            } else {
+              search.search_pair(pair, can_evaluate, result);
+            }
           }
         });
     for (const PairResult& result : results) {

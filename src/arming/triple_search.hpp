@@ -8,6 +8,8 @@
 //       is solved exactly, and only the feeders that it adds to the entry are an interval.
 // 4.    The triples that remain are evaluated exactly, on the branches that step 3 did not clear.
 
+#include <stop_token>
+
 #include "arming/draft_table.hpp"
 #include "arming/pair_set.hpp"
 
@@ -20,6 +22,8 @@ struct TripleSearchOptions {
   std::size_t max_evaluation_count = SIZE_MAX;
   std::size_t max_triple_count = SIZE_MAX;
   std::size_t thread_count = 1;
+  /// Once its stop is requested, every remaining pair of step 3 is listed.
+  std::stop_token overdue_token;
 };
 
 /// The triples of participants that split the grid or overload a branch, except for those that

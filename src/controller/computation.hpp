@@ -39,8 +39,8 @@ struct ComputationResult {
 
 struct Computation {
   ComputationKind kind = ComputationKind::table;
-  /// A pure function of immutable inputs, so any thread may call it. The result does not depend
-  /// on thread_count. The controller's grid model must still exist.
+  /// A function of immutable inputs and at most a stop token, so any thread may call it. The result
+  /// does not depend on thread_count. The controller's grid model must still exist.
   std::function<ComputationResult(std::size_t thread_count)> run;
 };
 

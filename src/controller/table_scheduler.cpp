@@ -56,6 +56,10 @@ void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
     newest_ = {newest->image.id.snapshot_time, details_cache_.get_details(*newest)};
     highest_version_ = std::max(highest_version_, newest->image.id.version);
   }
+  // An overdue table holds every event and ages the one in use, so it is finished with what it has.
+  if (is_computing_table_ && now - slot_.snapshot_time >= timing::snapshot_lead) {
+    overdue_source_.request_stop();
+  }
   compare_with_leader();
   review_candidate(now);
   if (has_good_inputs && !is_computing_table_ && !candidate_) {
@@ -89,6 +93,7 @@ void TableScheduler::start_table(TimePoint now) {
 void TableScheduler::start_computation(const Slot& slot) {
   slot_ = slot;
   is_computing_table_ = true;
+  overdue_source_ = {};
   GridSnapshot snapshot = restorations_.take_planned_snapshot(slot.snapshot_time);
   snapshot.zone_drifts = drift_meter_.compute_zone_drifts();
   latest_snapshot_ = std::make_shared<const GridSnapshot>(std::move(snapshot));
@@ -122,11 +127,13 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
   header.standing_contingencies = restorations_.list_standing_contingencies(*latest_snapshot_);
   return {ComputationKind::table,
           [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
-           local_default = history.default_table, id,
+           local_default = history.default_table, id, overdue_token = overdue_source_.get_token(),
            header = std::move(header)](std::size_t thread_count) {
             const ComputedTable credited = decode_stored_table(*local_default);
             ComputedTable computed = compute_table(model, *snapshot, settings->settings,
-                                                   {&credited.table, thread_count});
+                                                   {.default_table = &credited.table,
+                                                    .thread_count = thread_count,
+                                                    .overdue_token = overdue_token});
             StoredTable stored = make_stored_table(computed, id, header, settings->revision);
             return ComputationResult{.command = CommitTable{std::move(stored)},
                                      .details = std::move(computed.details)};

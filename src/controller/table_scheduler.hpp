@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "arming/drift_meter.hpp"
 #include "controller/restoration_planner.hpp"
 
@@ -72,6 +74,7 @@ class TableScheduler {
   /// The leader's table for slot_, from its computation until its proposal.
   std::optional<ComputationResult> candidate_;
   bool is_computing_table_ = false;
+  std::stop_source overdue_source_;
   bool is_computing_default_ = false;
   /// The last local default that was computed, to propose again if the proposal is lost.
   std::optional<CommitTable> computed_default_;

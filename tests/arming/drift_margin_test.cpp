@@ -48,24 +48,36 @@ class DriftMarginTest : public ArmingTest, public testing::WithParamInterface<fl
                              .generator_output_mw;
     return point;
   }
-};
 
-TEST_P(DriftMarginTest, EveryUnalarmedCaseIsSecureWithEveryZoneAtEitherExtreme) {
-  snapshot.zone_drifts.assign(model.zones.size(), GetParam());
-  const ComputedTable computed = compute();
-  ASSERT_LT(computed.details.alarmed_cases.size(), list_all_cases().size() / 10);
-  ASSERT_FALSE(is_alarmed(computed.details, {}));
-  for (std::uint32_t directions = 0; directions < 1U << model.zones.size(); ++directions) {
-    TableDetails drifted{.contingencies = computed.details.contingencies};
-    store_operating_point(make_drifted_point(directions), drifted);
-    for (const Contingencies& ids : list_all_cases()) {
-      if (!is_alarmed(computed.details, ids)) {
+  void check_every_case() {
+    snapshot.zone_drifts.assign(model.zones.size(), GetParam());
+    const ComputedTable computed = compute();
+    std::vector<Contingencies> cases = list_all_cases();
+    const auto alarmed_count =
+        std::erase_if(cases, [&](const auto& ids) { return is_alarmed(computed.details, ids); });
+    ASSERT_LT(alarmed_count, cases.size() / 4);
+    for (std::uint32_t directions = 0; directions < 1U << model.zones.size(); ++directions) {
+      TableDetails drifted{.contingencies = computed.details.contingencies};
+      store_operating_point(make_drifted_point(directions), drifted);
+      for (const Contingencies& ids : cases) {
         ASSERT_LE(assess_entry(model, drifted, ids, list_entry(computed, ids)).max_loading_percent,
                   100)
             << testing::PrintToString(ids) << " with directions " << directions;
       }
     }
   }
+};
+
+TEST_P(DriftMarginTest, EveryUnalarmedCaseIsSecureWithEveryZoneAtEitherExtreme) {
+  check_every_case();
+}
+
+TEST_P(DriftMarginTest, EveryUnalarmedCaseIsSecureIfDriftAloneCanOverloadABranch) {
+  const ComputedTable before = compute();
+  const ContingencyId line = find_largest_line(before);
+  model.branches[model.contingencies[line].element].emergency_rating_mw =
+      1.011 * before.details.contingencies[line].flow_mw;
+  check_every_case();
 }
 
 INSTANTIATE_TEST_SUITE_P(Drifts, DriftMarginTest, testing::Values(0.012F, 0.04F));

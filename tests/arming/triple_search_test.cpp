@@ -121,14 +121,18 @@ TEST_P(TripleSearchTest, FindsExactlyWhatAnEnumerationFinds) {
 }
 
 TEST_P(TripleSearchTest, CoversEveryTripleWithAPairBeyondTheBudget) {
-  const auto found =
-      find_insecure_triples(draft, participants, insecure_pairs, {.max_evaluation_count = 0});
-  ASSERT_EQ(found.at(0).size(), 2);
-  for (const auto& item : compute_loadings()) {
-    const auto is_subset = [&](const ContingencySet& set) {
-      return set.is_subset_of({item.first.begin(), item.first.end()});
-    };
-    EXPECT_TRUE(item.second <= 1 || std::ranges::any_of(found, is_subset));
+  const std::stop_source overdue;
+  overdue.request_stop();
+  for (const TripleSearchOptions& options :
+       {TripleSearchOptions{.max_evaluation_count = 0}, {.overdue_token = overdue.get_token()}}) {
+    const auto found = find_insecure_triples(draft, participants, insecure_pairs, options);
+    ASSERT_EQ(found.at(0).size(), 2);
+    for (const auto& item : compute_loadings()) {
+      const auto is_subset = [&](const ContingencySet& set) {
+        return set.is_subset_of({item.first.begin(), item.first.end()});
+      };
+      EXPECT_TRUE(item.second <= 1 || std::ranges::any_of(found, is_subset));
+    }
   }
 }
 
@@ -144,6 +148,24 @@ TEST_F(AssuranceTest, VouchesOnlyForTheSizesThatWereVerified) {
   const TableDetails singles = compute({.includes_combinations = false}).details;
   EXPECT_EQ(get_assurance(singles, Contingencies{4}), Assurance::verified);
   EXPECT_EQ(get_assurance(singles, Contingencies{4, 9}), Assurance::unverified);
+}
+
+TEST_F(AssuranceTest, OverdueTableKeepsItsSinglesAndAlarmsWhatItHasNotVerified) {
+  const std::stop_source overdue;
+  overdue.request_stop();
+  const ComputedTable complete = compute();
+  const ComputedTable computed = compute({.overdue_token = overdue.get_token()});
+  EXPECT_THAT(computed.details.alarms, testing::Contains(testing::Field(
+                                           &ArmingAlarm::detail, testing::HasSubstr("overdue"))));
+  for (const Contingencies& ids : list_all_cases()) {
+    const EntryExplanation explanation = explain_entry(model, computed, ids);
+    if (ids.size() == 1) {
+      EXPECT_EQ(explanation.assurance, Assurance::verified);
+      EXPECT_EQ(list_entry(computed, ids), list_entry(complete, ids));
+    }
+    EXPECT_TRUE(explanation.assurance == Assurance::alarmed || explanation.is_secure)
+        << testing::PrintToString(ids);
+  }
 }
 
 TEST_F(AssuranceTest, AlarmsEveryCascadeThatReachesTheFirstUnderfrequencyStage) {

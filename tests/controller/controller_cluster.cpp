@@ -127,6 +127,7 @@ void ControllerCluster::run_controller(std::uint32_t index) {
   }
   std::ranges::copy(output.milestones, std::back_inserter(node.record.milestones));
   if (node.is_starved) {
+    std::ranges::move(output.computations, std::back_inserter(node.starved_computations));
     output.computations.clear();
   }
   for (const Computation& computation : output.computations) {

@@ -55,6 +55,8 @@ class ControllerCluster : public testing::Test {
     bool is_disk_full = false;
     /// Its computations never finish.
     bool is_starved = false;
+    /// Those that it has not run because it was starved.
+    std::vector<Computation> starved_computations;
   };
 
   ControllerCluster();

@@ -91,6 +91,21 @@ TEST_F(Tables, LeaderThatHearsNoTelemetryYields) {
   EXPECT_LT(get_now() - get_newest_id().snapshot_time, timing::table_period + 100ms);
 }
 
+TEST_F(Tables, ComputationThatOutlastsItsLeadAlarmsWhatItHasNotVerified) {
+  run_until_armed();
+  auto& leader = nodes[get_leader()];
+  leader.is_starved = true;
+  run_until([&] { return !leader.starved_computations.empty(); });
+  const auto count_alarmed_cases = [&] {
+    return leader.starved_computations.front().run(1).details->alarmed_cases.size();
+  };
+  const std::size_t complete_count = count_alarmed_cases();
+  run_for(timing::snapshot_lead - 100ms);
+  EXPECT_EQ(count_alarmed_cases(), complete_count);
+  run_for(200ms);
+  EXPECT_GT(count_alarmed_cases(), complete_count);
+}
+
 TEST_F(Tables, LeaderWhoseComputationStallsYieldsBeforeItsTableExpires) {
   run_until_armed();
   const TableId last = get_newest_id();

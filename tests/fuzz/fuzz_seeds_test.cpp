@@ -3,7 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "tests/fuzz/targets/fuzz_target.hpp"
+#include "tests/fuzz/targets/sample_data.hpp"
 
 namespace ras::fuzz {
 namespace {
@@ -22,6 +25,15 @@ TEST(FuzzTargets, AcceptEachSeedAndSurviveItsTruncations) {
       }
     }
   }
+}
+
+TEST(FuzzTargets, HaveASeedOfEachMessageType) {
+  // The targets make their fragments from the sample table.
+  std::set<std::size_t> types = {Message(TableFragment{}).index()};
+  for (const Message& message : make_sample_messages()) {
+    types.insert(message.index());
+  }
+  EXPECT_EQ(types.size(), std::variant_size_v<Message>);
 }
 
 }  // namespace

@@ -67,6 +67,9 @@ std::vector<Bytes> make_api_seeds() {
       {"GET /events/0-1/sequence.csv", ""},
       {"GET /trips limit=1&feeder=0&cursor=99999999-1", ""},
       {"PATCH /settings", R"({"expected_revision": 0, "changes": {"gains": {"1": 1.2}}})"},
+      // Mutation seldom reaches the limits of a number.
+      {"PATCH /settings",
+       R"({"expected_revision": 0, "changes": {"gain_scale": 3, "branch_margin_percent": 20, "zone_priorities": [4294967295, 0]}})"},
       {"POST /settings/preview", R"({"changes": {"modes": {"0": "test"}}})"},
       {"POST /settings/rollback", R"({"expected_revision": 0, "target_revision": 0})"},
       {"POST /functional-tests", R"({"contingency": 1, "comment": "text"})"},

@@ -34,8 +34,9 @@ std::vector<Message> make_sample_messages() {
   const EventRecord test{{0, 1, true}, sample_time, table};
   const TripRecord trip{.event = first.id, .version = 5, .commanded_at = sample_time};
   const Exclusions exclusions{first.id, sample_time, {5, 0, compress_bytes(Bytes{0x01})}};
+  const Exclusions exclusions{first.id, sample_time, {5, 0, compress_bytes(Bytes{0x01})}};
   return {EventNotice{first, {}, {5, 0, compress_bytes(Bytes{0x03})}},
-          EventNotice{second, {first}, {5, 0, compress_bytes(Bytes{0x07})}},
+          EventNotice{second, {first}, {5, 0, compress_bytes(Bytes{0x07})}, exclusions},
           EventNotice{test},
           EventNotice{second, {first}, {}, exclusions},
           exclusions,
@@ -52,7 +53,8 @@ std::vector<Message> make_sample_messages() {
           Settlement{table, sample_time - 1s},
           TableRequest{sample_time, table, {{0, {0}}, {1, {}}}},
           PeerPacket{{1, 2, 3}},
-          DetectorTimeReply{{Role::substation, 0}, {sample_time.time_since_epoch(), sample_time}}};
+          DetectorTimeReply{{Role::substation, 0}, {sample_time.time_since_epoch(), sample_time}},
+          exclusions};
 }
 
 KeyRing make_sample_keys(NodeId node) {

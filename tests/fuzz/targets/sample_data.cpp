@@ -34,7 +34,6 @@ std::vector<Message> make_sample_messages() {
   const EventRecord test{{0, 1, true}, sample_time, table};
   const TripRecord trip{.event = first.id, .version = 5, .commanded_at = sample_time};
   const Exclusions exclusions{first.id, sample_time, {5, 0, compress_bytes(Bytes{0x01})}};
-  const Exclusions exclusions{first.id, sample_time, {5, 0, compress_bytes(Bytes{0x01})}};
   return {EventNotice{first, {}, {5, 0, compress_bytes(Bytes{0x03})}},
           EventNotice{second, {first}, {5, 0, compress_bytes(Bytes{0x07})}, exclusions},
           EventNotice{test},

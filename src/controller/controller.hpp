@@ -153,7 +153,7 @@ class Controller {
   TargetTracker tracker_{context_, registry_};
   ConfirmationIntake intake_{context_, registry_};
   MakeupPlanner makeup_planner_{context_, registry_};
-  LedgerReconciler reconciler_{context_};
+  LedgerReconciler reconciler_{context_, registry_};
   DetailsCache details_cache_;
   RestorationPlanner restorations_{context_, registry_, details_cache_};
   OrderDispatcher dispatcher_{context_, registry_, restorations_};

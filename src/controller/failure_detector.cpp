@@ -9,17 +9,29 @@ namespace {
 /// Every feeder is measured once a second, so one without a position after this time has failed.
 constexpr Duration position_timeout = 1500ms;
 
-/// The time from which the order moves no breaker: its expiry, unless every feeder has opened.
-TimePoint get_completion_time(const TripOrder& order, const std::map<FeederId, StoredTrip>& trips) {
+/// Whether the command has failed for good. A confirmed failure may only mean that the station LAN
+/// is slow, so it counts once a measurement agrees, on which the substation also withdraws the
+/// command.
+bool is_failure_measured(const ControllerContext& context, const TripRecord& trip) {
+  return trip.outcome == TripOutcome::breaker_failed &&
+         context.is_shown_closed(trip.feeder, trip.commanded_at + FailureDetector::opening_time);
+}
+
+/// The time from which the order moves no breaker: its expiry, unless every feeder has opened or
+/// failed.
+TimePoint get_completion_time(const ControllerContext& context, const TripOrder& order,
+                              const std::map<FeederId, StoredTrip>& trips) {
   TimePoint completed_at = order.issued_at;
   for (const FeederId feeder : order.feeders) {
     const auto stored = trips.find(feeder);
-    if (stored == trips.end() || stored->second.is_inferred ||
-        stored->second.trip.outcome != TripOutcome::tripped) {
+    if (stored == trips.end() || stored->second.is_inferred) {
       return order.expires_at;
     }
-    completed_at =
-        std::max(completed_at, stored->second.trip.commanded_at + FailureDetector::opening_time);
+    const TripRecord& trip = stored->second.trip;
+    if (trip.outcome != TripOutcome::tripped && !is_failure_measured(context, trip)) {
+      return order.expires_at;
+    }
+    completed_at = std::max(completed_at, trip.commanded_at + FailureDetector::opening_time);
   }
   return std::min(completed_at, order.expires_at);
 }
@@ -39,7 +51,7 @@ FailedTargets FailureDetector::find_failed_targets(std::span<const EventPointer>
   TimePoint settled_at = std::max(expired_at, context_.telemetry.get_last_switching_time());
   std::map<FeederId, TimePoint> order_expiries;
   for (const TripOrder& order : context_.state.get_orders().trips) {
-    settled_at = std::max(settled_at, get_completion_time(order, trips));
+    settled_at = std::max(settled_at, get_completion_time(context_, order, trips));
     for (const FeederId feeder : order.feeders) {
       order_expiries[feeder] = order.expires_at;
     }
@@ -50,12 +62,8 @@ FailedTargets FailureDetector::find_failed_targets(std::span<const EventPointer>
     const auto order = order_expiries.find(feeder);
     const TimePoint deadline =
         order == order_expiries.end() ? expired_at : std::max(expired_at, order->second);
-    // Every stored trip of a feeder that is not in tripped_feeders is a failure. It may only mean
-    // that the station LAN is slow, so it counts only once a measurement agrees. The substation
-    // has withdrawn the command on that same measurement.
-    const auto failure = trips.find(feeder);
-    if ((failure != trips.end() &&
-         context_.is_shown_closed(feeder, failure->second.trip.commanded_at + opening_time)) ||
+    const auto stored = trips.find(feeder);
+    if ((stored != trips.end() && is_failure_measured(context_, stored->second.trip)) ||
         context_.is_shown_closed(feeder, deadline + opening_time)) {
       failed.feeders.push_back(feeder);
     } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now) ||

@@ -68,7 +68,7 @@ void InfeedMeter::advance(TimePoint now) {
   baselines_.push_back(take_readings(context_.telemetry, now - max_baseline_age, now));
 }
 
-bool InfeedMeter::has_reclose_since(TimePoint time) const {
+bool InfeedMeter::has_reclose_since(TimePoint time, TimePoint episode_start) const {
   const auto& restorations = context_.state.get_orders().restorations;
   return std::ranges::any_of(restorations,
                              [&](const auto& entry) { return entry.second >= time; }) ||
@@ -78,7 +78,8 @@ bool InfeedMeter::has_reclose_since(TimePoint time) const {
            const bool is_ordered = entry.is_shed() && restoration != restorations.end() &&
                                    entry.opened_at < restoration->second &&
                                    time < restoration->second + restoration_life;
-           return is_ordered || entry.closed_at >= time;
+           // A target of this episode that is recorded closed has only failed to open.
+           return is_ordered || (entry.closed_at >= time && entry.opened_at < episode_start);
          });
 }
 
@@ -122,9 +123,10 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
                                                   std::span<const EventPointer> episode,
                                                   TimePoint settled_at, TimePoint now) {
   const GridModel& model = context_.model;
-  const GridReadings* const baseline = find_baseline(episode.front()->record.detected_at);
+  const TimePoint episode_start = episode.front()->record.detected_at;
+  const GridReadings* const baseline = find_baseline(episode_start);
   if (suspects.empty() || baseline == nullptr ||
-      has_reclose_since(baseline->taken_at - max_baseline_age)) {
+      has_reclose_since(baseline->taken_at - max_baseline_age, episode_start)) {
     return {};
   }
   ReadingComparison comparison{*baseline, take_readings(context_.telemetry, settled_at, now),

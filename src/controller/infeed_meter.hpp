@@ -32,7 +32,7 @@ class InfeedMeter {
                                                      std::span<const EventPointer> episode,
                                                      TimePoint settled_at) const;
   /// Whether a feeder may have been closed since the time. Its load would hide a shed.
-  bool has_reclose_since(TimePoint time) const;
+  bool has_reclose_since(TimePoint time, TimePoint episode_start) const;
 
   const ControllerContext& context_;
   const AreaBalancer balancer_;

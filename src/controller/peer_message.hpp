@@ -22,7 +22,7 @@ struct CoverageReport {
   RAS_FIELDS(heard_substation_count)
 };
 
-/// To every peer, shortly before the report deadline: the sender has seen these targets open.
+/// To every peer, shortly before the report deadline: the sender knows these targets to be open.
 struct TripRelay {
   EventId event;
   std::vector<FeederId> feeders;

@@ -87,7 +87,7 @@ class TargetTracker {
   // target_tracker_reports.cpp
   /// The event, and those of its episode whose commands can have tripped its targets.
   std::vector<const Event*> list_siblings(const Event& event) const;
-  /// Returns the targets that this controller itself has newly seen open.
+  /// Returns the targets that are newly known to be open, and are to be relayed.
   std::vector<FeederId> update_targets(Event& event, TimePoint now);
   void report_status(Event& event, FeederId feeder, TargetStatus status, TimePoint now);
   void repeat_event(Event& event, TimePoint now);

@@ -117,7 +117,8 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
       report_status(event, feeder, *status, now);
     }
     event.lowest_status = std::min(event.lowest_status, status);
-    if (status == TargetStatus::tripped && !target.is_relayed) {
+    // A held trip leaves so little time that a path through two peers is often the fastest.
+    if (status == TargetStatus::tripped && (!target.is_relayed || record.hold > Duration{})) {
       opened.push_back(feeder);
     }
     item = status == TargetStatus::tripped ? event.pending.erase(item) : std::next(item);

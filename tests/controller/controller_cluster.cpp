@@ -154,7 +154,8 @@ void ControllerCluster::route_message(std::uint32_t sender, OutgoingMessage outg
   }
   for (std::uint32_t index = 0; index < controller_count; ++index) {
     if ((is_to_group ? index != sender : index == destination.node.index) &&
-        !nodes.at(index).is_cut_from_peers && !nodes.at(sender).is_cut_from_peers) {
+        !nodes.at(index).is_cut_from_peers && !nodes.at(sender).is_cut_from_peers &&
+        !cut_links.contains({sender, index})) {
       in_flight_.emplace(monotonic_ + peer_delay,
                          PeerDatagram{index, {{Role::controller, sender}, outgoing.message}});
     }
@@ -216,14 +217,15 @@ ContingencyId ControllerCluster::find_large_contingency(std::size_t rank) const 
   return sizes.at(rank).second;
 }
 
-EventRecord ControllerCluster::trip_contingency(ContingencyId contingency) {
+EventRecord ControllerCluster::trip_contingency(ContingencyId contingency, Duration hold) {
   const TablePointer active = get_history().find_active_table(get_now());
   grid.trip_element(contingency);
   const EventRecord event{
       {contingency, grid.measure_point({PointKind::contingency, contingency}).operation_count},
       get_now(),
       active->image.id,
-      active->image.header.covered_until};
+      active->image.header.covered_until,
+      hold};
   if (!episode_.empty() && episode_.back().detected_at < event.open_since) {
     episode_.clear();
   }

@@ -83,7 +83,7 @@ class ControllerCluster : public testing::Test {
   /// The contingency whose entry in the active version has the most feeders, or the next ones.
   ContingencyId find_large_contingency(std::size_t rank = 0) const;
   /// Trips the element, and sends its detector's notice. Sets targets to the episode's entry.
-  EventRecord trip_contingency(ContingencyId contingency);
+  EventRecord trip_contingency(ContingencyId contingency, Duration hold = {});
   NodeId get_detector(const EventId& event) const;
   NodeId get_substation(FeederId feeder) const;
   void confirm_trip(const EventRecord& event, FeederId feeder,
@@ -95,6 +95,8 @@ class ControllerCluster : public testing::Test {
 
   const GridModel& model = *get_test_model();
   std::array<Node, controller_count> nodes;
+  /// Each is a sender and a recipient among the controllers.
+  std::set<std::pair<std::uint32_t, std::uint32_t>> cut_links;
   std::set<SubstationId> silent_substations;
   std::vector<FeederId> targets;
   std::size_t snapshot_threshold_entries = 10'000;

@@ -100,6 +100,56 @@ TEST_F(Makeup, ShedOfALargerAreaIsNotCreditedToASilentSubstationInIt) {
   EXPECT_THAT(get_summary().excluded_feeders, ElementsAreArray(closed_targets));
 }
 
+/// The first zone is silent and has not shed, and the last target's breaker is jammed.
+class JammedAndSilentTargets : public Makeup {
+ protected:
+  void SetUp() override {
+    Makeup::SetUp();
+    closed_targets = silence_first_zone();
+    closed_targets.insert(targets.back());
+    open_targets(event, closed_targets);
+    confirm_trip(event, targets.back(), TripOutcome::breaker_failed);
+  }
+
+  std::set<FeederId> closed_targets;
+};
+
+TEST_F(JammedAndSilentTargets, JammedReplacementDoesNotPostponeTheInfeedUntilItsExpiry) {
+  run_until([&] { return !get_ordered_feeders(BreakerAction::trip).empty(); });
+  std::set<FeederId> answered;
+  for (int poll_index = 0; poll_index < 100; ++poll_index, run_for(10ms)) {
+    for (const FeederId feeder : get_ordered_feeders(BreakerAction::trip)) {
+      if (answered.insert(feeder).second) {
+        const bool is_jammed = answered.size() == 1;
+        grid.set_feeder_closed(feeder, is_jammed);
+        const TripRecord trip{feeder,
+                              event.id,
+                              event.pin.version,
+                              TripCause::makeup,
+                              is_jammed ? TripOutcome::breaker_failed : TripOutcome::tripped,
+                              get_now()};
+        send_to_controllers(get_substation(feeder), Confirmation{{event}, {trip}});
+      }
+    }
+  }
+  run_for(300ms);
+  EXPECT_THAT(get_summary().excluded_feeders, IsSupersetOf(closed_targets));
+}
+
+TEST_F(JammedAndSilentTargets, BreakerThatNeverOpenedDoesNotCountAsReclosed) {
+  // No flow is measured until the ledger has recorded the jammed breaker as closed.
+  run_until([&] { return !get_ordered_feeders(BreakerAction::trip).empty(); });
+  const std::set<SubstationId> silent_zone = silent_substations;
+  for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+    silent_substations.insert(substation);
+  }
+  silent_substations.erase(get_substation(targets.back()).index);
+  run_for(2500ms);
+  silent_substations = silent_zone;
+  run_for(4s);
+  EXPECT_THAT(get_summary().excluded_feeders, IsSupersetOf(closed_targets));
+}
+
 TEST_F(Makeup, DetectorsAreToldTheReplacedFeeders) {
   const std::set<FeederId> silenced = silence_first_zone();
   open_targets(event, silenced);

@@ -1,4 +1,5 @@
 #include "protocol/target_bitmap.hpp"
+#include "protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -143,6 +144,32 @@ TEST_F(Reports, TripOfASubstationThatDiedIsInferredAndThenCorrected) {
   run_for(200ms);
   EXPECT_FALSE(get_trip()->is_inferred);
   EXPECT_THAT(get_history().find_event(event.id)->trips, SizeIs(targets.size()));
+}
+
+TEST_F(Reports, NoTripIsInferredForATargetThatWasClosedWhileThereWasNoLeader) {
+  const EventRecord event = trip_contingency(find_large_contingency());
+  const FeederId feeder = targets.front();
+  open_targets(event, {feeder});
+  run_for(300ms);
+  cut_links = {{0, 1}, {0, 2}, {1, 2}};
+  run_for(5s);
+  grid.set_feeder_closed(feeder, false);
+  run_for(1s);
+  cut_links.clear();
+  run_for(5s);
+  EXPECT_THAT(summarize_episode(get_history().find_episode(event.id)).tripped_feeders,
+              AllOf(SizeIs(targets.size() - 1), Not(Contains(feeder))));
+}
+
+TEST_F(Reports, RelayOfAHeldEventIsPassedOn) {
+  const ContingencyId contingency = find_large_contingency();
+  const EventRecord event = trip_contingency(contingency, timing::arrival_bound);
+  run_for(120ms);
+  nodes[1].is_cut_from_field = nodes[2].is_cut_from_field = true;
+  cut_links = {{0, 2}};
+  open_targets(event);
+  run_for(2 * peer_delay + 8ms);
+  EXPECT_THAT(nodes[2].record.get_statuses(event.id), Each(Pair(_, TargetStatus::tripped)));
 }
 
 TEST_F(Reports, OneSubstationCannotForgeAnEvent) {

@@ -89,8 +89,7 @@ void print_table(const Arguments& arguments) {
           : compute_table(model, snapshot, settings, {.thread_count = arguments.thread_count});
   const std::chrono::duration<double, std::milli> elapsed = read_monotonic_clock() - start;
 
-  Json document = convert_table_to_json(computed);
-  document["settings"] = convert_settings_to_json(settings);
+  Json document = {{"settings", convert_settings_to_json(settings)}};
   document["compute_time_ms"] = elapsed.count();
   document["encoded_bytes"] = measure_sizes(computed);
   if (!arguments.sets_file.empty()) {
@@ -108,7 +107,7 @@ void print_table(const Arguments& arguments) {
       }
     }
   }
-  std::cout << document << '\n';
+  std::cout << serialize_table(computed, std::move(document)) << '\n';
 }
 
 }  // namespace

@@ -116,8 +116,9 @@ std::vector<TableId> Analysis::list_tables(Version version, TimePoint until) con
 const ReferenceTable& Analysis::get_table(const TableId& table) const {
   auto known = reference_tables_.find(table);
   if (known == reference_tables_.end()) {
-    known = reference_tables_.emplace(table, convert_table_to_json(trace.tables.at(table).content))
-                .first;
+    const std::string text =
+        serialize_table(trace.tables.at(table).content, nlohmann::json::object());
+    known = reference_tables_.emplace(table, nlohmann::json::parse(text)).first;
   }
   return known->second;
 }

@@ -53,6 +53,8 @@ void add_controller_metrics(const ControllerStatus& status, MetricList& metrics)
                      to_seconds(status.table_computation_time));
   metrics.add_metric("telemetry_datagrams_total", "Telemetry datagrams received.",
                      status.telemetry_datagram_count);
+  metrics.add_metric("wan_send_failures_total", "Datagrams that this controller could not send.",
+                     status.send_failure_count);
   metrics.add_family("dropped_datagrams_total", "Datagrams that this controller has dropped.");
   for (std::size_t cause = 0; cause < drop_cause_names.size(); ++cause) {
     metrics.add_sample(status.drop_counts[cause],

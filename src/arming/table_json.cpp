@@ -165,10 +165,6 @@ std::string serialize_table(const ComputedTable& computed, Json members) {
   return std::move(text) + '}';
 }
 
-Json convert_table_to_json(const ComputedTable& computed) {
-  return Json::parse(serialize_table(computed, Json::object()));
-}
-
 ArmingTable convert_table_from_json(const Json& document) {
   if (document.at("format_version") != json_format_version) {
     throw InputError("table: format_version is not {}", json_format_version);

@@ -6,10 +6,8 @@
 
 namespace ras {
 
-/// The whole table, as docs/table-format.md specifies it. The caller adds the members that name
-/// the version.
-nlohmann::json convert_table_to_json(const ComputedTable& computed);
-/// The same as text, with the further members of an object.
+/// The whole table as JSON text, as docs/table-format.md specifies it. members is an object with
+/// the further members, such as those that name the version.
 std::string serialize_table(const ComputedTable& computed, nlohmann::json members);
 
 /// The rule of a table in that form. Throws nlohmann::json::exception if a member is missing, and

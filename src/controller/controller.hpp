@@ -79,6 +79,7 @@ class Controller {
   /// The same for the samples of one Telemetry datagram.
   void handle_samples(NodeId sender, std::span<const PointSample> samples, Duration monotonic);
   void count_drops(DropCause cause, std::uint32_t count = 1);
+  void set_send_failure_count(std::uint64_t count) { view_.status.send_failure_count = count; }
   void handle_write_result(bool is_durable, Duration monotonic);
   void handle_computation_result(ComputationResult result, Duration monotonic);
   void submit_request(OperatorRequest request, Duration monotonic);

@@ -23,6 +23,8 @@ struct ControllerStatus {
   /// The duration of this controller's latest table computation.
   Duration table_computation_time{};
   DropCounts drop_counts{};
+  /// The datagrams that the host could not send.
+  std::uint64_t send_failure_count = 0;
   /// From list_key_epochs.
   Bytes key_epochs;
 };

@@ -162,6 +162,7 @@ void ControllerDaemon::execute_output(ControllerOutput output, Duration monotoni
     wan_.send(get_traffic_class(outgoing.message), outgoing.destination, outgoing.planes,
               datagram_);
   }
+  controller_.set_send_failure_count(wan_.get_send_failure_count());
   for (Computation& computation : output.computations) {
     start_computation(std::move(computation));
   }
@@ -188,7 +189,9 @@ void ControllerDaemon::log_statistics() {
                            {"longest_cycle_us", std::exchange(longest_cycle_, {}).count()}});
   std::uint64_t total =
       ingest_.get_overflow_count() + wan_.get_overflow_count(TrafficClass::telemetry);
-  nlohmann::json counters = {{"telemetry_overflow", total}};
+  nlohmann::json counters = {{"telemetry_overflow", total},
+                             {"wan_send_failed", status.send_failure_count}};
+  total += status.send_failure_count;
   for (std::size_t cause = 0; cause < drop_cause_names.size(); ++cause) {
     counters[std::string(drop_cause_names[cause])] = status.drop_counts[cause];
     total += status.drop_counts[cause];

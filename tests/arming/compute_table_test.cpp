@@ -175,7 +175,8 @@ TEST_F(ComputeTable, SurvivesEncodingAndJson) {
   const ComputedTable computed = compute();
   EXPECT_TRUE(decode_arming_table(make_table_image(computed.table)) == computed.table);
   EXPECT_TRUE(decode_table_details(encode_table_details(computed.details)) == computed.details);
-  EXPECT_TRUE(convert_table_from_json(convert_table_to_json(computed)) == computed.table);
+  const std::string text = serialize_table(computed, nlohmann::json::object());
+  EXPECT_TRUE(convert_table_from_json(nlohmann::json::parse(text)) == computed.table);
   EXPECT_FALSE(decode_table_details(Bytes{1, 2, 3}));
 }
 

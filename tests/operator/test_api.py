@@ -174,3 +174,4 @@ def test_the_alert_rules_use_metrics_that_exist(cluster):
     assert (
         "\nras_armed 1\n" in metrics and 'ras_nodes{role="substation",state="current"}' in metrics
     )
+    assert "\nras_wan_send_failures_total 0\n" in metrics

@@ -102,8 +102,8 @@ Texts make_record_texts() {
     text.append(text.empty() ? "" : "\n").append(file.second);
   }
   const GridModel& grid = get_sample_grid();
-  return {text +
-          convert_table_to_json(compute_default_table(grid, make_default_settings(grid))).dump()};
+  return {text + serialize_table(compute_default_table(grid, make_default_settings(grid)),
+                                 nlohmann::json::object())};
 }
 
 }  // namespace

@@ -150,7 +150,7 @@ Action FaultInjector::start_fault(FaultKind kind, const std::vector<Process*>& p
       return block_paths(processes, PathFilter::table_fragments);
     case FaultKind::clock_step:
     case FaultKind::wrong_clock_start:
-      return skew_clock(processes.front()->get_id(), kind == FaultKind::wrong_clock_start);
+      return skew_clocks(processes, kind == FaultKind::wrong_clock_start);
     case FaultKind::replay:
       world_.network.replay_messages(world_.get_time() - random_.draw_log_duration(200ms, 12s),
                                      world_.get_time(), std::nullopt);
@@ -223,17 +223,27 @@ Action FaultInjector::block_paths(const std::vector<Process*>& processes, PathFi
   return [change_blocks] { change_blocks(-1); };
 }
 
-Action FaultInjector::skew_clock(NodeId node, bool restarts_process) {
-  if (node.role == Role::controller) {
-    node.index %= world_.layout.controller_count / 2;
+Action FaultInjector::skew_clocks(const std::vector<Process*>& processes, bool restarts_processes) {
+  // Controllers can share a time source, so any number of them can have the same error.
+  std::vector<Process*> skewed = {processes.front()};
+  if (processes.front()->get_id().role == Role::controller) {
+    skewed = random_.draw_chance(0.25) ? list_processes(world_, Role::controller) : processes;
+    std::erase_if(skewed,
+                  [](const Process* other) { return other->get_id().role != Role::controller; });
   }
-  Process& process = world_.get_process(node);
-  process.set_wall_clock_error(random_.draw_one_of<Duration>({-37s, -1s, 1s, 37s}));
-  if (restarts_process) {
-    process.kill();
-    process.start();
+  const auto error = random_.draw_one_of<Duration>({-37s, -1s, 1s, 37s});
+  for (Process* const process : skewed) {
+    process->set_wall_clock_error(error);
+    if (restarts_processes) {
+      process->kill();
+      process->start();
+    }
   }
-  return [&process] { process.set_wall_clock_error(0s); };
+  return [skewed] {
+    for (Process* const process : skewed) {
+      process->set_wall_clock_error(0s);
+    }
+  };
 }
 
 Action FaultInjector::replay_at_past_time() {

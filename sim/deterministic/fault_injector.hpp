@@ -39,7 +39,7 @@ class FaultInjector {
 
   Action stop_processes(const std::vector<Process*>& processes, DiskContent disk);
   Action block_paths(const std::vector<Process*>& processes, PathFilter filter);
-  Action skew_clock(NodeId node, bool restarts_process);
+  Action skew_clocks(const std::vector<Process*>& processes, bool restarts_processes);
   Action replay_at_past_time();
   Action jam_breakers();
   void restart_process(Process& process, DiskContent disk);

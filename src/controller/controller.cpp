@@ -22,6 +22,7 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       controller_count_(setup.consensus.peer_count),
       started_at_(monotonic),
       clock_(controller_count_, monotonic, wall),
+      time_check_(2 * model_->detector_sites.size(), model_->substations.size()),
       raft_(setup.consensus, std::move(stored), TimePoint(monotonic)),
       state_(*model_, std::move(setup.initial_settings), std::move(setup.provisioned_default),
              setup.retention),
@@ -127,8 +128,9 @@ void Controller::run_fast_tick(TimePoint now, ControllerOutput& output) {
 }
 
 void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
+  advance_time_check(monotonic);
   const TimePoint now = get_time(monotonic);
-  if (time_requests_.try_acquire(now)) {
+  if (time_requests_.try_acquire(now) || !clock_.is_confirmed()) {
     request_time(monotonic);
   }
   registry_.advance(now);
@@ -158,10 +160,18 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   }
 }
 
+void Controller::advance_time_check(Duration monotonic) {
+  const TimePoint before = get_time(monotonic);
+  time_check_.advance(monotonic, clock_, outbox_.messages);
+  handle_time_step(get_time(monotonic) - before);
+}
+
 void Controller::request_time(Duration monotonic) {
   const TimePoint now = get_time(monotonic);
   // A controller's own clock is one of those whose majority decides.
-  handle_time_reply(context_.index, {monotonic, now}, monotonic);
+  if (time_check_.has_ended()) {
+    handle_time_reply(context_.index, clock_.make_reply(monotonic, monotonic), monotonic);
+  }
   if (controller_count_ > 1) {
     outbox_.messages.push_back({Destination::to_controllers(), Heartbeat{now, monotonic}});
   }
@@ -191,7 +201,7 @@ void Controller::update_alarms(Duration monotonic) {
     add_alarm(alarms, alarm_names::disk_failure, "", "a write of the log failed or is overdue");
   }
   if (clock_.is_suspect()) {
-    add_alarm(alarms, alarm_names::clock_suspect, "", "the wall clock differs from the peers'");
+    add_alarm(alarms, alarm_names::clock_suspect, "", "the wall clock differs from the scheme's time");
   }
   if (auto difference = scheduler_.get_disagreement()) {
     add_alarm(alarms, alarm_names::table_disagreement, "", std::move(*difference));

@@ -24,6 +24,7 @@
 #include "controller/target_tracker.hpp"
 #include "controller/telemetry_coverage.hpp"
 #include "protocol/envelope.hpp"
+#include "controller/time_check.hpp"
 #include "protocol/node_clock.hpp"
 
 namespace ras {
@@ -130,7 +131,9 @@ class Controller {
   void run_report_tick(Duration monotonic);
   void run_fast_tick(TimePoint now, ControllerOutput& output);
   void run_slow_tick(Duration monotonic, ControllerOutput& output);
+  void advance_time_check(Duration monotonic);
   void request_time(Duration monotonic);
+  void handle_time_step(Duration step);
   void update_alarms(Duration monotonic);
   bool is_armed(TimePoint now) const;
 
@@ -138,6 +141,7 @@ class Controller {
   const std::uint32_t controller_count_;
   const Duration started_at_;
   NodeClock clock_;
+  TimeCheck time_check_;
   raft::Node raft_;
   raft::Status consensus_;
   /// The newest snapshot to install, until it has been decoded.

@@ -28,6 +28,8 @@ void Controller::handle_message(const ReceivedMessage& received, std::size_t pla
     distributor_.answer_request(sender, *request);
   } else if (const auto* const reply = std::get_if<TimeReply>(&message); reply && is_peer) {
     handle_time_reply(sender.index, *reply, monotonic);
+  } else if (reply != nullptr) {
+    time_check_.handle_reply(sender, *reply, monotonic);
   } else if (const auto* const packet = std::get_if<PeerPacket>(&message); packet && is_peer) {
     if (!raft_.handle_packet(sender.index, packet->payload, TimePoint(monotonic))) {
       verdict = DropCause::malformed;
@@ -112,9 +114,9 @@ Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirm
 Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat,
                                                  std::size_t plane, TimePoint now) {
   // Also for a heartbeat that looks old: its sender's clock may be what is wrong.
-  if (heartbeat.time_request) {
+  if (heartbeat.time_request && time_check_.has_ended()) {
     outbox_.messages.push_back({Destination::to_node(sender),
-                                TimeReply{*heartbeat.time_request, now},
+                                clock_.make_reply(*heartbeat.time_request, clock_.get_monotonic(now)),
                                 plane == 0 ? Planes::a : Planes::b});
   }
   if (sender.role == Role::controller ||
@@ -136,7 +138,11 @@ void Controller::handle_time_reply(std::uint32_t controller, const TimeReply& re
                                    Duration monotonic) {
   const TimePoint before = get_time(monotonic);
   clock_.handle_reply(controller, reply, monotonic);
-  if (const Duration step = get_time(monotonic) - before; step != Duration{}) {
+  handle_time_step(get_time(monotonic) - before);
+}
+
+void Controller::handle_time_step(Duration step) {
+  if (step != Duration{}) {
     field_monitor_.shift_times(step);
   }
 }

@@ -48,6 +48,10 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
   } else if (const auto* const relayed = std::get_if<DetectorTimeReply>(&message);
              relayed != nullptr && relayed->recipient == self_) {
     handle_time_reply(received.sender, relayed->reply, monotonic);
+  } else if (const auto* const heartbeat = std::get_if<Heartbeat>(&message);
+             heartbeat != nullptr && heartbeat->time_request) {
+    actions_.messages.push_back({Destination::to_node(received.sender),
+                                 clock_.make_reply(*heartbeat->time_request, monotonic)});
   } else if (const auto* const acknowledgement = std::get_if<Acknowledgement>(&message)) {
     confirmations_.handle_acknowledgement(*acknowledgement);
   } else if (!process_message(received, now)) {

@@ -200,12 +200,16 @@ struct Heartbeat {
              alarm_mask, drop_counts, key_epochs, disputes_newest_table)
 };
 
-/// Controller to the sender of a Heartbeat that has a time_request.
+/// To the sender of a Heartbeat that has a time_request.
 struct TimeReply {
   Duration time_request{};
-  TimePoint controller_time{};
+  TimePoint sender_time{};
+  /// How far sender_time can be off, if it is only an estimate.
+  Duration max_error{};
+  /// Whether a majority of controllers has confirmed the sender's time.
+  bool is_confirmed = false;
 
-  RAS_FIELDS(time_request, controller_time)
+  RAS_FIELDS(time_request, sender_time, max_error, is_confirmed)
 };
 
 /// Leader to the detectors: since settled_at, every detector that could pin an older table has

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/timing.hpp"
+
 namespace ras {
 namespace {
 
@@ -14,6 +16,17 @@ constexpr Duration max_round_trip = 500ms;
 constexpr Duration max_slew = 500us;
 
 }  // namespace
+
+std::optional<OffsetBounds> compute_offset_bounds(const TimeReply& reply, Duration monotonic) {
+  if (reply.time_request > monotonic || reply.time_request < monotonic - max_round_trip ||
+      reply.max_error < 0us || reply.max_error > max_round_trip) {
+    return std::nullopt;
+  }
+  const Duration error = tolerance + reply.max_error;
+  const Duration time = reply.sender_time.time_since_epoch();
+  return OffsetBounds{time - monotonic - error, time - reply.time_request + error,
+                      reply.time_request};
+}
 
 NodeClock::NodeClock(std::uint32_t controller_count, Duration monotonic, TimePoint wall)
     : bounds_(controller_count),
@@ -28,18 +41,8 @@ void NodeClock::observe_wall_clock(Duration monotonic, TimePoint wall) {
   }
 }
 
-std::optional<NodeClock::OffsetBounds> NodeClock::compute_bounds(const TimeReply& reply,
-                                                                 Duration monotonic) {
-  const Duration round_trip = monotonic - reply.time_request;
-  if (round_trip < 0us || round_trip > max_round_trip) {
-    return std::nullopt;
-  }
-  const Duration lower = reply.controller_time.time_since_epoch() - monotonic - tolerance;
-  return OffsetBounds{lower, lower + round_trip + 2 * tolerance, reply.time_request};
-}
-
 void NodeClock::handle_reply(std::uint32_t controller, const TimeReply& reply, Duration monotonic) {
-  const auto received = compute_bounds(reply, monotonic);
+  const auto received = compute_offset_bounds(reply, monotonic);
   if (controller >= bounds_.size() || !received) {
     return;
   }
@@ -55,12 +58,21 @@ void NodeClock::handle_reply(std::uint32_t controller, const TimeReply& reply, D
 }
 
 void NodeClock::handle_detector_reply(const TimeReply& reply, Duration monotonic) {
-  const auto bounds = compute_bounds(reply, monotonic);
-  if (is_confirmed_ || !bounds || (bounds->lower <= offset_ && offset_ <= bounds->upper)) {
-    return;
+  if (const auto bounds = compute_offset_bounds(reply, monotonic)) {
+    correct_unconfirmed_time(*bounds);
   }
-  is_estimated_ = wall_offset_ < bounds->lower || wall_offset_ > bounds->upper;
-  offset_ = is_estimated_ ? bounds->lower + (bounds->upper - bounds->lower) / 2 : wall_offset_;
+}
+
+void NodeClock::correct_unconfirmed_time(const OffsetBounds& bounds) {
+  if (!is_confirmed_ && !bounds.contains(offset_)) {
+    is_estimated_ = !bounds.contains(wall_offset_);
+    offset_ = is_estimated_ ? bounds.get_middle() : wall_offset_;
+  }
+}
+
+TimeReply NodeClock::make_reply(Duration time_request, Duration monotonic) const {
+  return {time_request, get_time(monotonic), is_estimated_ ? timing::arrival_bound : 0us,
+          is_confirmed_};
 }
 
 void NodeClock::apply_bounds(Duration monotonic) {
@@ -68,7 +80,7 @@ void NodeClock::apply_bounds(Duration monotonic) {
     return bounds.requested_at > monotonic - bounds_life;
   };
   const auto contains = [&](const OffsetBounds& bounds, Duration offset) {
-    return is_current(bounds) && bounds.lower <= offset && offset <= bounds.upper;
+    return is_current(bounds) && bounds.contains(offset);
   };
   const auto count_support = [&](Duration offset) {
     return std::ranges::count_if(bounds_,

@@ -10,6 +10,19 @@ struct ClockReading {
   TimePoint wall{};
 };
 
+/// The offsets from the monotonic clock that one round trip allows.
+struct OffsetBounds {
+  Duration lower{};
+  Duration upper{};
+  Duration requested_at = Duration::min();
+
+  bool contains(Duration offset) const { return lower <= offset && offset <= upper; }
+  Duration get_middle() const { return lower + (upper - lower) / 2; }
+};
+
+/// Returns nullopt if the round trip is negative or too long, or the reply is out of range.
+std::optional<OffsetBounds> compute_offset_bounds(const TimeReply& reply, Duration monotonic);
+
 /// A node's time: its monotonic clock plus an offset.
 ///
 /// The offset follows the wall clock's slewing, but not a step. Each round trip to a controller
@@ -27,6 +40,9 @@ class NodeClock {
   void handle_reply(std::uint32_t controller, const TimeReply& reply, Duration monotonic);
   /// One detector's reply corrects the offset only until the controllers have confirmed it.
   void handle_detector_reply(const TimeReply& reply, Duration monotonic);
+  /// Moves the offset within bounds, unless the controllers have confirmed it.
+  void correct_unconfirmed_time(const OffsetBounds& bounds);
+  TimeReply make_reply(Duration time_request, Duration monotonic) const;
 
   /// Whether a majority of controllers has bounded the offset since the start.
   bool is_confirmed() const { return is_confirmed_; }
@@ -36,14 +52,6 @@ class NodeClock {
   bool is_suspect() const;
 
  private:
-  struct OffsetBounds {
-    Duration lower{};
-    Duration upper{};
-    Duration requested_at = Duration::min();
-  };
-
-  /// Returns nullopt if the round trip is negative or too long.
-  static std::optional<OffsetBounds> compute_bounds(const TimeReply& reply, Duration monotonic);
   void apply_bounds(Duration monotonic);
 
   std::vector<OffsetBounds> bounds_;

@@ -145,6 +145,7 @@ TIMED_CHECKS = {
     "degraded/some_substations": make_alarm_check("degraded"),
     "degraded/wrong_clocks_without_controllers": check_local_default,
     "faults/controller_full_disk": make_alarm_check("disk_failure"),
+    "faults/controllers_restart_on_wrong_clock": make_alarm_check("clock_suspect"),
     "faults/detector_side_lost": check_last_event_trips_in_full,
     "faults/field_clocks_wrong": make_alarm_check("clock_suspect"),
     "faults/field_old_and_empty_disks": check_last_event_trips_in_full,

@@ -147,6 +147,14 @@ void ControllerCluster::run_controller(std::uint32_t index) {
 void ControllerCluster::route_message(std::uint32_t sender, OutgoingMessage outgoing) {
   const Destination& destination = outgoing.destination;
   const bool is_to_group = destination.kind == Destination::Kind::controllers;
+  if (const auto* const request = std::get_if<Heartbeat>(&outgoing.message);
+      request != nullptr && !is_to_group) {
+    if (!nodes.at(sender).is_cut_from_field) {
+      const TimeReply reply{*request->time_request, get_now(), 0us, true};
+      in_flight_.emplace(monotonic_ + peer_delay, PeerDatagram{sender, {destination.node, reply}});
+    }
+    return;
+  }
   if (!is_to_group &&
       (destination.kind != Destination::Kind::node || destination.node.role != Role::controller)) {
     nodes.at(sender).record.messages.push_back(std::move(outgoing));

@@ -209,7 +209,15 @@ TEST_F(DetectorTest, AnswersTheTimeRequestOfANodeWhoseClockIsMinutesSlow) {
   const DetectorTimeReply answer = take_messages<DetectorTimeReply>().at(0);
   EXPECT_EQ(answer.recipient, substation);
   EXPECT_EQ(answer.reply.time_request, 7s);
-  EXPECT_EQ(answer.reply.controller_time, TimePoint(now));
+  EXPECT_EQ(answer.reply.sender_time, TimePoint(now));
+}
+
+TEST_F(DetectorTest, AnswersTheTimeRequestOfAController) {
+  deliver({Role::controller, 1}, Heartbeat{TimePoint(now + 37s), 7s});
+  const TimeReply reply = take_messages<TimeReply>().at(0);
+  EXPECT_EQ(reply.time_request, 7s);
+  EXPECT_EQ(reply.sender_time, TimePoint(now));
+  EXPECT_TRUE(reply.is_confirmed);
 }
 
 TEST_F(DetectorTest, ServesTablesToSubstations) {

@@ -201,7 +201,8 @@ void Controller::update_alarms(Duration monotonic) {
     add_alarm(alarms, alarm_names::disk_failure, "", "a write of the log failed or is overdue");
   }
   if (clock_.is_suspect()) {
-    add_alarm(alarms, alarm_names::clock_suspect, "", "the wall clock differs from the scheme's time");
+    add_alarm(alarms, alarm_names::clock_suspect, "",
+              "the wall clock differs from the scheme's time");
   }
   if (auto difference = scheduler_.get_disagreement()) {
     add_alarm(alarms, alarm_names::table_disagreement, "", std::move(*difference));

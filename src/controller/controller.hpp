@@ -23,8 +23,8 @@
 #include "controller/table_scheduler.hpp"
 #include "controller/target_tracker.hpp"
 #include "controller/telemetry_coverage.hpp"
-#include "protocol/envelope.hpp"
 #include "controller/time_check.hpp"
+#include "protocol/envelope.hpp"
 #include "protocol/node_clock.hpp"
 
 namespace ras {

@@ -115,9 +115,10 @@ Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat&
                                                  std::size_t plane, TimePoint now) {
   // Also for a heartbeat that looks old: its sender's clock may be what is wrong.
   if (heartbeat.time_request && time_check_.has_ended()) {
-    outbox_.messages.push_back({Destination::to_node(sender),
-                                clock_.make_reply(*heartbeat.time_request, clock_.get_monotonic(now)),
-                                plane == 0 ? Planes::a : Planes::b});
+    outbox_.messages.push_back(
+        {Destination::to_node(sender),
+         clock_.make_reply(*heartbeat.time_request, clock_.get_monotonic(now)),
+         plane == 0 ? Planes::a : Planes::b});
   }
   if (sender.role == Role::controller ||
       !field_monitor_.add_heartbeat(sender, heartbeat, plane, now)) {

@@ -9,8 +9,8 @@ namespace ras {
 ///
 /// Field nodes follow the majority of the controllers, each when it next asks. A majority that
 /// restarted on one wrong clock would therefore leave detectors and substations on different times,
-/// and events would seem expired. So a controller tells nobody its time until its running peers have
-/// confirmed it or this check has ended.
+/// and events would seem expired. So a controller tells nobody its time until its running peers
+/// have confirmed it or this check has ended.
 class TimeCheck {
  public:
   TimeCheck(std::uint32_t detector_count, std::uint32_t substation_count)

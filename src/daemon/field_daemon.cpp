@@ -89,23 +89,16 @@ bool FieldDaemon::screen_notice(ByteView datagram) {
     return true;
   }
   deadline_.reset();
-  if (deferred_notices_.try_add(node_, *notice, monotonic, datagram.begin(), datagram.end())) {
-    return true;
-  }
-  const EventRecord& event = notice->event;
-  if (event.hold > 0us && node_.get_time(monotonic) >= event.detected_at + event.hold) {
-    overdue_notices_.emplace(event.detected_at, Bytes(datagram.begin(), datagram.end()));
-    return true;
-  }
-  return false;
+  return deferred_notices_.try_add(node_, *notice, monotonic, datagram.begin(), datagram.end()) ||
+         overdue_notices_.try_add(node_, *notice, monotonic, datagram.begin(), datagram.end());
 }
 
 void FieldDaemon::handle_overdue_notices() {
-  if (overdue_notices_.empty()) {
+  if (overdue_notices_.is_empty()) {
     return;
   }
   handle_deferred_notices();
-  for (const auto& [detected_at, datagram] : std::exchange(overdue_notices_, {})) {
+  for (const auto& [detected_at, datagram] : overdue_notices_.take_inputs()) {
     open_unless_redundant(datagram);
   }
 }

@@ -6,6 +6,7 @@
 #include "daemon/recent_datagrams.hpp"
 #include "daemon/unicast_scheduler.hpp"
 #include "field/deferred_notices.hpp"
+#include "field/overdue_notices.hpp"
 #include "goose/station_lan.hpp"
 #include "transport/background_worker.hpp"
 #include "transport/event_loop.hpp"
@@ -61,9 +62,7 @@ class FieldDaemon {
   StationLan station_lan_;
   RecentDatagrams recent_notices_;
   DeferredNotices<Bytes> deferred_notices_;
-  /// Notices that were read after their hold had ended, by detection time. The earlier event that a
-  /// hold waits for may be in the same batch or in the other plane's, so they are handled last.
-  std::multimap<TimePoint, Bytes> overdue_notices_;
+  OverdueNotices<Bytes> overdue_notices_;
   Bytes datagram_;
   /// The last result of get_deadline, or nullopt if it may have changed.
   std::optional<Duration> deadline_;

@@ -105,7 +105,8 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     if (request->time_request && clock_.is_confirmed() && !clock_.is_estimated()) {
       actions_.messages.push_back(
           {Destination::to_node(received.sender),
-           DetectorTimeReply{received.sender, clock_.make_reply(*request->time_request, clock_.get_monotonic(now))}});
+           DetectorTimeReply{received.sender, clock_.make_reply(*request->time_request,
+                                                                clock_.get_monotonic(now))}});
     }
     if (request->sent_at < now - request_life) {
       count_drop(DropCause::expired);

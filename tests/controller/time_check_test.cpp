@@ -75,8 +75,7 @@ TEST_F(TimeCheckTest, FieldWithNoCommonTimeLeavesTheClock) {
   EXPECT_TRUE(check.has_ended());
 }
 
-class RestartOnWrongClock : public ControllerCluster,
-                            public testing::WithParamInterface<Duration> {
+class RestartOnWrongClock : public ControllerCluster, public testing::WithParamInterface<Duration> {
  protected:
   void restart_all_controllers() {
     for (std::uint32_t index = 0; index < controller_count; ++index) {

@@ -222,6 +222,16 @@ bool Analysis::has_fault(std::initializer_list<FaultKind> kinds, TimePoint from,
   });
 }
 
+bool Analysis::can_controllers_act(TimePoint from, TimePoint to) const {
+  const TimePoint since = from - 5s;
+  return !has_fault({FaultKind::slow_disk, FaultKind::full_disk, FaultKind::partition,
+                     FaultKind::loss_storm},
+                    since, to) &&
+         std::ranges::all_of(trace.nodes, [&](const NodeTrace& node) {
+           return node.role != Role::controller || is_working(node, since, to, ClockQuality::exact);
+         });
+}
+
 bool is_working(const NodeTrace& node, TimePoint from, TimePoint to, ClockQuality quality) {
   return !node.is_active.is_ever(from, to, std::logical_not()) &&
          node.started_at.get_value(to) < from &&
@@ -261,6 +271,29 @@ std::vector<FeederId> list_feeders(const FeederSet& feeders) {
     }
   }
   return list;
+}
+
+double sum_table_mw(const ReferenceTable& table, const FeederSet& feeders) {
+  double total_mw = 0;
+  for (const FeederId feeder : list_feeders(feeders)) {
+    total_mw += table.get_feeder_mw(feeder);
+  }
+  return total_mw;
+}
+
+double compute_shed_tolerance_mw(const ReferenceTable& table, const FeederSet& entry,
+                                 const FeederSet& shed) {
+  return std::max(limits::shed_tolerance * sum_table_mw(table, entry),
+                  find_largest_feeder_mw(table, entry | shed)) +
+         1e-6;
+}
+
+double find_largest_feeder_mw(const ReferenceTable& table, const FeederSet& feeders) {
+  double largest_mw = 0;
+  for (const FeederId feeder : list_feeders(feeders)) {
+    largest_mw = std::max(largest_mw, table.get_feeder_mw(feeder));
+  }
+  return largest_mw;
 }
 
 }  // namespace ras::sim::deterministic

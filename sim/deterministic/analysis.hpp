@@ -23,6 +23,7 @@ inline constexpr Duration first_table_timeout = 2s;
 inline constexpr Duration max_delay = 81ms;
 /// Between two healthy clocks.
 inline constexpr Duration clock_tolerance = 1ms;
+inline constexpr double shed_tolerance = 0.05;
 }  // namespace limits
 
 /// An event that some detector has reported.
@@ -84,6 +85,9 @@ class Analysis {
   /// Whether every substation that heard of the prefix's events at all had their combined records.
   bool is_unanimous(const Prefix& prefix) const;
   bool has_fault(std::initializer_list<FaultKind> kinds, TimePoint from, TimePoint to) const;
+  /// Whether every controller, its disk and the network worked, from long enough before the period
+  /// for a leader to have been elected.
+  bool can_controllers_act(TimePoint from, TimePoint to) const;
 
  private:
   std::vector<AnalyzedEvent> events_;
@@ -104,5 +108,10 @@ bool can_reject_replay(const Trace& trace, const NodeTrace& node, const EventId&
 std::span<const RecordCopy> get_copies(const std::map<EventId, std::vector<RecordCopy>>& copies,
                                        const EventId& event);
 std::vector<FeederId> list_feeders(const FeederSet& feeders);
+double sum_table_mw(const ReferenceTable& table, const FeederSet& feeders);
+double find_largest_feeder_mw(const ReferenceTable& table, const FeederSet& feeders);
+/// 5% of the entry or one feeder, whichever is more.
+double compute_shed_tolerance_mw(const ReferenceTable& table, const FeederSet& entry,
+                                 const FeederSet& shed);
 
 }  // namespace ras::sim::deterministic

@@ -20,9 +20,10 @@ std::string describe_event(const DetectionTrace& detection) {
 
 Findings check_promises(const Analysis& analysis) {
   Findings findings;
-  for (const auto check : {check_versions, check_trip_deadlines, check_reports,
-                           check_single_operation, check_total_shed, check_restored_feeders,
-                           check_degraded_operation, check_durability, check_security}) {
+  for (const auto check :
+       {check_versions, check_trip_deadlines, check_reports, check_single_operation,
+        check_total_shed, check_makeup, check_restored_feeders, check_degraded_operation,
+        check_durability, check_security, check_alarms}) {
     check(analysis, findings);
   }
   return findings;

@@ -46,10 +46,12 @@ void check_trip_deadlines(const Analysis& analysis, Findings& findings);      //
 void check_reports(const Analysis& analysis, Findings& findings);             // P3
 void check_single_operation(const Analysis& analysis, Findings& findings);    // P4
 void check_total_shed(const Analysis& analysis, Findings& findings);          // P5
+void check_makeup(const Analysis& analysis, Findings& findings);              // P5
 void check_restored_feeders(const Analysis& analysis, Findings& findings);    // P5
 void check_degraded_operation(const Analysis& analysis, Findings& findings);  // P6
 void check_durability(const Analysis& analysis, Findings& findings);          // P7
 void check_security(const Analysis& analysis, Findings& findings);            // P8
+void check_alarms(const Analysis& analysis, Findings& findings);              // P1, P5, P8
 
 Findings check_promises(const Analysis& analysis);
 

@@ -73,6 +73,24 @@ void ControllerProcess::write_to_disk(const raft::WriteRequest& request) {
   }
 }
 
+void ControllerProcess::record_alarm(const Alarm& alarm) {
+  constexpr std::array checked_names = {alarm_names::table_outdated, alarm_names::mixed_versions,
+                                        alarm_names::shed_incomplete,
+                                        alarm_names::detector_site_lost};
+  if (std::ranges::count(checked_names, alarm.name) == 0) {
+    return;
+  }
+  world_.log("{} {} {}: {}", to_string(id_), alarm.is_active ? "raises" : "clears", alarm.get_key(),
+             alarm.detail);
+  std::set<AlarmKey> alarms = trace_.alarms.get_value(world_.get_time());
+  if (alarm.is_active) {
+    alarms.emplace(alarm.name, alarm.subject);
+  } else {
+    alarms.erase({alarm.name, alarm.subject});
+  }
+  trace_.alarms.set_value(world_.get_time(), std::move(alarms));
+}
+
 void ControllerProcess::record_feed(const FeedContent& content) {
   const TimePoint now = world_.get_time();
   if (const auto* const reports = std::get_if<ReportBatch>(&content)) {
@@ -92,11 +110,7 @@ void ControllerProcess::record_feed(const FeedContent& content) {
     trace_.tables.push_back({now, committed->table});
   } else if (const auto* const batch = std::get_if<AlarmBatch>(&content)) {
     for (const Alarm& alarm : batch->alarms) {
-      if (alarm.name == alarm_names::table_outdated) {
-        world_.log("{} {} {}: {}", to_string(id_), alarm.is_active ? "raises" : "clears",
-                   alarm.name, alarm.detail);
-        trace_.has_outdated_alarm.set_value(now, alarm.is_active);
-      }
+      record_alarm(alarm);
     }
   }
 }

@@ -28,6 +28,7 @@ class ControllerProcess final : public Process {
   TimePoint get_program_time() const override { return controller_->get_time(read_monotonic()); }
 
   void execute_output();
+  void record_alarm(const Alarm& alarm);
   void record_feed(const FeedContent& content);
   void write_to_disk(const raft::WriteRequest& request);
 

@@ -21,6 +21,7 @@ class FaultInjector {
 
   /// Injects faults at random times, until stop.
   void start();
+  Duration get_idle_time() const { return profile_.idle_time; }
   /// Schedules the faults that are timed by the burst's events.
   void inject_around(std::span<const PlannedEvent> burst);
   /// Ends every fault now.

@@ -26,6 +26,14 @@ FaultPattern draw_pattern(Random& random) {
 FaultProfile draw_fault_profile(Random& random, FaultMix mix) {
   const bool is_focused = mix == FaultMix::focused;
   FaultProfile profile{.mean_interval = random.draw_one_of<Duration>({1500ms, 4s, 4s, 12s})};
+  // Compound faults seldom leave an armed substation down while the evidence for a make-up is
+  // intact.
+  if (random.draw_chance(0.1)) {
+    profile.patterns = {
+        {FaultKind::kill, FaultScope::substations, FaultTiming::starts_before, 1s, 8s, 0.8}};
+    profile.idle_time = 2s;
+    return profile;
+  }
   const double share =
       is_focused ? random.draw_one_of({0.0, 0.1}) : random.draw_one_of({0.1, 0.3, 0.3, 1.0});
   for (std::size_t kind = 0; kind < fault_kind_names.size(); ++kind) {

@@ -54,6 +54,8 @@ struct FaultProfile {
   std::vector<FaultKind> kinds;
   Duration mean_interval{};
   std::vector<FaultPattern> patterns;
+  /// Before each burst of events.
+  Duration idle_time{};
 };
 
 FaultProfile draw_fault_profile(Random& random, FaultMix mix);

@@ -28,7 +28,9 @@ Plant::Plant(World& world)
       breaker_time_(world.random.draw_one_of({max_lan_delay, max_breaker_time})),
       all_points_(list_substation_points(world.model)),
       station_points_(all_points_) {
+  const Duration max_phase = world.random.draw_one_of<Duration>({0ms, publication_period});
   for (std::vector<PointId>& points : station_points_) {
+    publication_phases_.push_back(world.random.draw_duration(0ms, max_phase));
     std::erase_if(points, [](const PointId& point) { return point.kind == PointKind::feeder; });
   }
   world.scheduler.schedule_after(world.random.draw_duration(0ms, publication_period),
@@ -60,7 +62,10 @@ void Plant::publish_measurements() {
   ++publication_count_;
   const auto& points = publication_count_ % 2 == 0 ? all_points_ : station_points_;
   for (SubstationId substation = 0; substation < points.size(); ++substation) {
-    publish_points({Role::substation, substation}, points[substation]);
+    world_.scheduler.schedule_after(publication_phases_[substation], [this, substation, &points] {
+      grid_.advance_to(world_.get_time());
+      publish_points({Role::substation, substation}, points[substation]);
+    });
   }
   for (ContingencyId contingency = publication_count_ % 4;
        contingency < world_.model.contingencies.size(); contingency += 4) {

@@ -40,6 +40,8 @@ class Plant {
   /// By substation: every point, and those that are not feeders.
   std::vector<std::vector<PointId>> all_points_;
   std::vector<std::vector<PointId>> station_points_;
+  /// By substation. In half of the runs the substations measure at different instants.
+  std::vector<Duration> publication_phases_;
   std::uint64_t publication_count_ = 0;
   bool is_load_light_ = false;
   GridState state_;

@@ -46,7 +46,7 @@ void Process::start(DiskContent disk) {
   trace_.is_active.set_value(now, true);
   trace_.started_at.set_value(now, now);
   trace_.has_degraded_alarm.set_value(now, false);
-  trace_.has_outdated_alarm.set_value(now, false);
+  trace_.alarms.set_value(now, {});
   if (disk != DiskContent::intact) {
     trace_.disk_lost_at.set_value(now, now);
   }

@@ -55,14 +55,7 @@ bool has_any_fault(const Trace& trace, TimePoint from, TimePoint to) {
 
 bool has_outdated_alarm(const Trace& trace, TimePoint time) {
   return std::ranges::any_of(trace.nodes, [&](const NodeTrace& node) {
-    return node.is_active.get_value(time) && node.has_outdated_alarm.get_value(time);
-  });
-}
-
-bool has_close_between(const Trace& trace, TimePoint from, TimePoint to) {
-  return std::ranges::any_of(trace.commands, [&](const CommandTrace& entry) {
-    return entry.command.action == BreakerAction::close && entry.has_operated &&
-           entry.time >= from && entry.time <= to;
+    return node.is_active.get_value(time) && node.has_outdated_alarm(time);
   });
 }
 
@@ -87,57 +80,28 @@ std::set<ContingencyId> list_lost_elements(const GridModel& model, const TableDe
   return lost;
 }
 
-/// The targets of earlier episodes at substations that have been down from then until the snapshot.
-/// Nothing has reclosed them, and a table cannot know whether they opened.
-FeederSet list_unreachable_targets(const Analysis& analysis, TimePoint snapshot_time) {
-  FeederSet feeders;
-  for (const Prefix& earlier : analysis.get_episodes()) {
-    const TimePoint ended_at = earlier.get_last_time() + limits::event_life;
-    const auto is_down = [&](const NodeTrace& node) {
-      return node.role == Role::substation &&
-             !node.is_active.is_ever(ended_at, snapshot_time, std::identity());
-    };
-    if (ended_at > snapshot_time || std::ranges::none_of(analysis.trace.nodes, is_down)) {
-      continue;
-    }
-    for (const FeederId feeder : list_feeders(analysis.compute_targets(earlier))) {
-      feeders[feeder] = feeders[feeder] || is_down(analysis.trace.get_feeder_node(feeder));
-    }
-  }
-  return feeders;
-}
-
-/// A reclose is the scheme's own doing, so no event may meet a table that does not have it.
+/// A reclose is the scheme's own doing, so no event may meet a table that does not have it, unless
+/// an alarm says so.
 void check_armed_reclose(const Analysis& analysis, const Prefix& episode, Findings& findings) {
   const Trace& trace = analysis.trace;
   const TimePoint time = episode.get_first_time();
   const FeederSet open_feeders = episode.front().detection->state_before.open_feeders;
   const auto has_closed = [&](const FeederSet& earlier) { return (earlier & ~open_feeders).any(); };
   const TableId& pin = episode.get_pin();
-  if (pin.version == default_version) {
+  if (pin.version == default_version ||
+      !findings.assume("P8 armed reclose",
+                       !trace.open_feeders.is_ever(time - reclose_window, time, has_closed))) {
     return;
   }
-  const TableTrace& table = trace.tables.at(pin);
-  // The telemetry that shows a close can be lost. Under other faults, a close order of an earlier
-  // table can be late, or a new leader can have missed its effect.
-  const bool is_position_unknown =
-      analysis.has_fault({FaultKind::loss_storm, FaultKind::partition},
-                         pin.snapshot_time - max_value_age, time) ||
-      (has_any_fault(trace, time - limits::table_life, time) &&
-       (has_outdated_alarm(trace, time) ||
-        has_close_between(trace, pin.snapshot_time - 2 * telemetry_delay,
-                          table.header.activation_time - reclose_window)));
-  if (findings.assume("P8 armed reclose",
-                      !is_position_unknown &&
-                          !trace.open_feeders.is_ever(time - reclose_window, time, has_closed))) {
-    const FeederSet assumed_open = list_open_feeders(table.content.details);
-    const bool is_armed =
-        !has_closed(assumed_open) ||
-        !has_closed(assumed_open & ~list_unreachable_targets(analysis, pin.snapshot_time));
-    findings.check("P8 armed reclose", is_armed, [&] {
-      return describe_event(*episode.front().detection) + " follows a reclose";
-    });
-  }
+  const FeederSet unarmed = list_open_feeders(trace.tables.at(pin).content.details) & ~open_feeders;
+  const bool has_unarmed_close =
+      std::ranges::any_of(trace.commands, [&](const CommandTrace& entry) {
+        return entry.command.action == BreakerAction::close && entry.has_operated &&
+               entry.time > pin.snapshot_time - max_value_age && entry.time < time &&
+               unarmed[entry.command.feeder];
+      });
+  findings.check("P8 armed reclose", !has_unarmed_close || has_outdated_alarm(trace, time),
+                 [&] { return describe_event(*episode.front().detection) + " follows a reclose"; });
 }
 
 /// Nothing announces a load step or an element's return, so the most is an alarm soon after.
@@ -165,9 +129,10 @@ void check_outdated_alarm(const Analysis& analysis, const Prefix& episode, Findi
     const NodeTrace& node = trace.get_node({Role::controller, index});
     // One that is still recovering has no table to compare.
     if (findings.assume("P8 outdated table",
-                        holds_table(node, pin, time - 400ms) == Certainty::yes)) {
-      findings.check("P8 outdated table",
-                     node.has_outdated_alarm.get_value(time - limits::clock_tolerance), [&] {
+                        node.started_at.get_value(time) <= time - 10s ||
+                            holds_table(node, pin, time - 400ms) == Certainty::yes)) {
+      findings.check("P8 outdated table", node.has_outdated_alarm(time - limits::clock_tolerance),
+                     [&] {
                        return fmt::format("controller {} had no alarm at {}", index,
                                           describe_event(*episode.front().detection));
                      });

@@ -5,20 +5,11 @@
 namespace ras::sim::deterministic {
 namespace {
 
-constexpr double shed_tolerance = 0.05;
 constexpr Duration infeed_baseline_age = 2s;
 /// A shed has settled by this long after its event.
 constexpr Duration settling_time = 500ms;
 /// Long enough for a failed replacement to be replaced.
 constexpr Duration makeup_time = 1500ms;
-
-double sum_table_mw(const ReferenceTable& table, const FeederSet& feeders) {
-  double total_mw = 0;
-  for (const FeederId feeder : list_feeders(feeders)) {
-    total_mw += table.get_feeder_mw(feeder);
-  }
-  return total_mw;
-}
 
 struct Shed {
   /// The actual load of each feeder that operated, once even if a restoration came in between.
@@ -131,16 +122,13 @@ void check_episode_total(const Analysis& analysis, const Prefix& episode, Findin
   const FeederSet entry = analysis.compute_targets(episode);
   const Shed shed = measure_shed(analysis, episode);
   const double entry_mw = sum_table_mw(table, entry);
-  double largest_feeder_mw = 0;
-  for (const FeederId feeder : list_feeders(entry | shed.feeders)) {
-    largest_feeder_mw = std::max(largest_feeder_mw, table.get_feeder_mw(feeder));
-  }
+  const double largest_feeder_mw = find_largest_feeder_mw(table, entry | shed.feeders);
   // Within 5% in actual load, or within one feeder in the table's loads. sign is 1 for an excess.
   const auto check_bound = [&](std::string_view rule, double sign, const FeederSet& allowance) {
     const double limit_mw = entry_mw + sign * sum_table_mw(table, allowance);
     findings.check(
         rule,
-        sign * (shed.total_mw - limit_mw) <= shed_tolerance * entry_mw ||
+        sign * (shed.total_mw - limit_mw) <= limits::shed_tolerance * entry_mw ||
             sign * (sum_table_mw(table, shed.feeders) - limit_mw) <= largest_feeder_mw + 1e-6,
         [&] {
           return fmt::format("{:.1f} MW for an entry of {:.1f} MW, from {}", shed.total_mw,

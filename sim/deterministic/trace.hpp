@@ -95,6 +95,9 @@ struct Exclusion {
   EventId event;
 };
 
+/// The name and the subject.
+using AlarmKey = std::pair<std::string, std::string>;
+
 struct NodeTrace {
   Role role = Role::controller;
   /// Running and not paused.
@@ -104,7 +107,8 @@ struct NodeTrace {
   /// When the node last started on an old or empty disk.
   Timeline<TimePoint> disk_lost_at;
   Timeline<bool> has_degraded_alarm;
-  Timeline<bool> has_outdated_alarm;
+  /// A controller's active alarms, of the kinds that a rule checks.
+  Timeline<std::set<AlarmKey>> alarms;
   std::vector<TableReceipt> tables;
   /// The tables in the substations' heartbeats that a controller has received.
   std::vector<DeliveryReport> deliveries;
@@ -113,6 +117,10 @@ struct NodeTrace {
   std::map<EventId, std::vector<RecordCopy>> lost_copies;
   std::map<EventId, std::vector<ReportRecord>> reports;
   std::vector<Exclusion> exclusions;
+
+  bool has_outdated_alarm(TimePoint time) const {
+    return alarms.get_value(time).contains({std::string(alarm_names::table_outdated), ""});
+  }
 };
 
 /// A table that some leader has computed. It may never have committed.

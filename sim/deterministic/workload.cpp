@@ -85,6 +85,7 @@ class Workload {
   }
 
   void run_burst() {
+    run_for(faults_.get_idle_time());
     if (random_.draw_chance(0.2)) {
       reverse_priorities();
       run_for(random_.draw_one_of({0s, 2s}));

@@ -1,0 +1,134 @@
+// P5: the make-up for targets at a substation that is down.
+
+#include <numeric>
+
+#include "sim/deterministic/checkers.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+/// After the last event. A substation counts as silent after 1.5 s.
+constexpr Duration makeup_deadline = 2s;
+/// The infeed's baseline, and the samples that it is made of.
+constexpr Duration baseline_span = 2500ms;
+/// Of the unmeasured load. A smaller miss can be within the uncertainty of the infeed.
+constexpr double min_visible_share = 0.2;
+
+/// The feeders of the substations that were down throughout, or nullopt unless all others worked.
+std::optional<FeederSet> list_unreachable_feeders(const Analysis& analysis, const Prefix& episode) {
+  const TimePoint from = episode.get_first_time();
+  const TimePoint to = episode.get_last_time() + makeup_deadline;
+  FeederSet feeders;
+  for (FeederId feeder = 0; feeder < analysis.trace.model->feeders.size(); ++feeder) {
+    const NodeTrace& node = analysis.trace.get_feeder_node(feeder);
+    if (!node.is_active.is_ever(from, to, std::identity())) {
+      feeders.set(feeder);
+    } else if (!is_working(node, from - baseline_span, to, ClockQuality::exact)) {
+      return std::nullopt;
+    }
+  }
+  return feeders;
+}
+
+/// Whether only the episode's own events and trips changed the flows that the leader compares.
+bool is_infeed_comparable(const Analysis& analysis, const Prefix& episode) {
+  const Trace& trace = analysis.trace;
+  const TimePoint from = episode.get_first_time() - baseline_span;
+  const TimePoint to = episode.get_last_time() + makeup_deadline;
+  const auto is_other_event = [&](const DetectionTrace& detection) {
+    return detection.time >= from && detection.time <= to && !episode.contains(detection.id);
+  };
+  const auto is_other_command = [&](const CommandTrace& command) {
+    return command.time >= from && command.time <= to &&
+           (!episode.contains(command.command.event) ||
+            command.command.version != episode.get_pin().version);
+  };
+  return trace.load_stepped_at.get_value(to) < from &&
+         std::ranges::none_of(trace.detections, is_other_event) &&
+         std::ranges::none_of(trace.commands, is_other_command) &&
+         !analysis.has_fault({FaultKind::jammed_breakers}, from, to);
+}
+
+/// An unmeasured unit that is lost may have returned, which leaves the balance of its area open.
+bool has_unmeasured_loss(const GridModel& model, const DetectionTrace& last,
+                         const FeederSet& unreachable) {
+  std::set<ContingencyId> lost = last.state_before.lost_elements;
+  lost.insert(last.id.contingency);
+  return std::ranges::any_of(lost, [&](ContingencyId id) {
+    const Contingency& contingency = model.contingencies[id];
+    const auto is_at_its_substation = [&](FeederId feeder) {
+      return model.get_feeder_substation(feeder) ==
+             model.buses[model.generators[contingency.element].bus].substation;
+    };
+    return contingency.kind != ContingencyKind::line &&
+           std::ranges::any_of(list_feeders(unreachable), is_at_its_substation);
+  });
+}
+
+/// The part of the missed load that its own zones can replace twice over.
+double compute_replaceable_mw(const Analysis& analysis, const TableId& pin, const FeederSet& missed,
+                              const FeederSet& unusable) {
+  const GridModel& model = *analysis.trace.model;
+  const auto& unavailable = analysis.trace.tables.at(pin).content.details.unavailable_feeders;
+  std::vector<double> missed_mw(model.zones.size());
+  std::vector<double> spare_mw(model.zones.size());
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    const double load_mw = analysis.get_table(pin).get_feeder_mw(feeder);
+    if (missed[feeder]) {
+      missed_mw[model.get_feeder_zone(feeder)] += load_mw;
+    } else if (!unusable[feeder] && !std::ranges::binary_search(unavailable, feeder)) {
+      spare_mw[model.get_feeder_zone(feeder)] += load_mw;
+    }
+  }
+  return std::transform_reduce(
+      missed_mw.begin(), missed_mw.end(), spare_mw.begin(), 0.0, std::plus(),
+      [](double needed_mw, double available_mw) { return std::min(needed_mw, available_mw / 2); });
+}
+
+void check_unreachable_targets(const Analysis& analysis, const Prefix& episode,
+                               Findings& findings) {
+  const auto unreachable = list_unreachable_feeders(analysis, episode);
+  if (!unreachable || unreachable->none() || analysis.uses_default(episode)) {
+    return;
+  }
+  const ReferenceTable& table = analysis.get_table(episode.get_pin());
+  const FeederSet entry = analysis.compute_targets(episode);
+  const FeederSet missed = entry & *unreachable;
+  const double missed_mw = sum_table_mw(table, missed);
+  const TimePoint deadline = episode.get_last_time() + makeup_deadline;
+  if (missed.none() ||
+      !findings.assume("P5 unreachable target",
+                       analysis.can_controllers_act(episode.get_first_time(), deadline) &&
+                           analysis.is_unanimous(episode) &&
+                           is_infeed_comparable(analysis, episode) &&
+                           missed_mw >= min_visible_share * sum_table_mw(table, *unreachable) &&
+                           !has_unmeasured_loss(*analysis.trace.model, *episode.back().detection,
+                                                *unreachable))) {
+    return;
+  }
+  FeederSet shed;
+  for (const CommandTrace& trace : analysis.trace.commands) {
+    if (trace.has_operated && trace.time <= deadline && episode.contains(trace.command.event)) {
+      shed.set(trace.command.feeder);
+    }
+  }
+  const double expected_mw =
+      sum_table_mw(table, entry) - missed_mw +
+      compute_replaceable_mw(analysis, episode.get_pin(), missed, entry | *unreachable);
+  const double shed_mw = sum_table_mw(table, shed);
+  findings.check("P5 unreachable target",
+                 expected_mw - shed_mw <= compute_shed_tolerance_mw(table, entry, shed), [&] {
+                   return fmt::format("{:.1f} MW instead of {:.1f} MW, from {}", shed_mw,
+                                      expected_mw, describe_event(*episode.front().detection));
+                 });
+}
+
+}  // namespace
+
+void check_makeup(const Analysis& analysis, Findings& findings) {
+  for (const Prefix& episode : analysis.get_episodes()) {
+    check_unreachable_targets(analysis, episode, findings);
+  }
+}
+
+}  // namespace ras::sim::deterministic

@@ -7,10 +7,18 @@ namespace {
 
 /// One on each tick. A detector that misses them all only holds its events.
 constexpr std::size_t settlement_copy_count = 3;
+constexpr Duration max_heartbeat_delay = 1s;
 constexpr std::size_t max_delivered_table_count = timing::table_retention / timing::table_period;
 
 TimePoint get_last_heard(const NodeHealth& node) {
   return std::ranges::max(node.heard_at);
+}
+
+/// A heartbeat that arrives long after it was sent may be a replay, and is no sign of life.
+bool is_silent(const NodeHealth& node, TimePoint now) {
+  const TimePoint alive_at =
+      std::min(get_last_heard(node), node.heartbeat.sent_at + max_heartbeat_delay);
+  return now - alive_at > FieldMonitor::silence_time;
 }
 
 }  // namespace
@@ -35,7 +43,7 @@ bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std:
   }
   node.heartbeat = heartbeat;
   node.heard_at.at(plane) = now;
-  node.is_silent = false;
+  node.is_silent = is_silent(node, now);
   if (sender.role == Role::substation && heartbeat.newest_table.version != default_version &&
       heartbeat.newest_table.snapshot_time <= now) {
     record_delivery(heartbeat.newest_table, heartbeat.newest_table_received_at);
@@ -66,7 +74,7 @@ void FieldMonitor::advance(TimePoint now) {
   if (silence_checks_.try_acquire(now)) {
     for (auto* const nodes : {&health_.substations, &health_.detectors}) {
       for (NodeHealth& node : *nodes) {
-        node.is_silent = now - get_last_heard(node) > silence_time;
+        node.is_silent = is_silent(node, now);
       }
     }
   }

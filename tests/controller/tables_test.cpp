@@ -158,6 +158,17 @@ TEST_F(Tables, SilentDetectorStopsBlockingSettlementOnceItsTablesHaveExpired) {
   EXPECT_FALSE(has_alarm(0, alarm_names::detector_site_lost));
 }
 
+TEST_F(Tables, ReplayedHeartbeatDoesNotHideALostSite) {
+  run_for(5s);
+  const Heartbeat last{get_now()};
+  send_to_controllers({Role::detector, 0}, last);
+  run_for(6s);
+  send_detector_heartbeats({}, 2);
+  send_to_controllers({Role::detector, 0}, last);
+  run_for(600ms);
+  EXPECT_TRUE(has_alarm(0, alarm_names::detector_site_lost));
+}
+
 TEST_F(Tables, SilentSiteBlocksSettlement) {
   run_for(timing::table_life + 1s);
   send_detector_heartbeats(get_newest_id(), 2);

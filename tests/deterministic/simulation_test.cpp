@@ -6,6 +6,9 @@ namespace ras::sim::deterministic {
 namespace {
 
 constexpr std::uint64_t seeds_per_test = 25;
+/// These have too few cases in seeds_per_test runs for a ratio. Planted bugs show that they apply.
+constexpr std::array<std::string_view, 4> rare_rules = {"P1 mixed alarm", "P5 shortfall alarm",
+                                                        "P5 unreachable target", "P8 lost site"};
 
 class QuickSeedsTest : public testing::TestWithParam<std::uint64_t> {};
 
@@ -21,7 +24,9 @@ TEST_P(QuickSeedsTest, KeepEveryPromise) {
   }
   // A scheme that does nothing would put every case outside the assumptions.
   for (const auto& [rule, counts] : totals) {
-    EXPECT_GT(4 * counts.checked, counts.skipped) << rule;
+    if (std::ranges::count(rare_rules, rule) == 0) {
+      EXPECT_GT(4 * counts.checked, counts.skipped) << rule;
+    }
   }
   EXPECT_GT(totals["P1 one version"].checked, 20 * seeds_per_test);
   EXPECT_GT(totals["P2 own version"].checked, 0);

@@ -60,6 +60,8 @@ void SubstationNode::execute_trip_order(const BreakerOrder& order, TimePoint now
                      order.event, now, actions_.commands);
     }
   }
+  // With that event, a live one may select more feeders.
+  evaluate_events(now);
 }
 
 void SubstationNode::retry_close_order(TimePoint now) {

@@ -201,6 +201,20 @@ TEST_F(SubstationTest, ExclusionAppliesWhenTheLaterNoticeOmitsItsEvent) {
   EXPECT_THAT(take_commands(), AllOf(Not(IsEmpty()), Each(Not(StartsWith("0 ")))));
 }
 
+TEST_F(SubstationTest, EventThatOnlyAnExclusionNamesExtendsALiveEntry) {
+  ArmingTable table = make_table(7);
+  table.zones.front().constraints = {{0, {{{0}, 1}}, {{0, 0}}}, {1, {{{0, 1}, 1}}, {{1, 0}}}};
+  advance_to(13s);
+  deliver_image(make_image(7, table));
+  advance_to(15s);
+  const EventRecord missed = make_event(0, 7, 600ms);
+  deliver(detector_a, EventNotice{make_event(1, 7)});
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_commands(), IsEmpty());
+  deliver(controller, make_exclusion(missed));
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
+}
+
 Exclusions make_relayed_exclusions(const EventRecord& event) {
   return {event.id, event.detected_at + 500ms,
           encode_target_bitmaps(5, std::vector<FeederId>{0}, max_bitmap_size).at(0)};

@@ -33,8 +33,19 @@ struct ShedTotals {
   double shed_mw = 0;
   double default_mw = 0;
   double makeup_mw = 0;
+  /// Opened by the stages during the episode, without the targets that expected_mw leaves out.
+  double underfrequency_mw = 0;
   double max_feeder_mw = 0;
 };
+
+double compute_underfrequency_mw(const RunRecords& run, const Episode& episode, FeederId feeder) {
+  const auto& commands = run.commands[feeder];
+  const auto trip = std::ranges::find_if(commands, [&](const Command& command) {
+    return command.has_operated && command.cause == "underfrequency" &&
+           command.time >= episode.span.from && command.time <= episode.span.to + follow_up_time;
+  });
+  return trip == commands.end() ? 0 : trip->load_mw;
+}
 
 ShedTotals compute_totals(const RunRecords& run, const Episode& episode) {
   ShedTotals totals;
@@ -49,10 +60,16 @@ ShedTotals compute_totals(const RunRecords& run, const Episode& episode) {
           std::max(totals.max_feeder_mw, command->cause == "makeup" ? command->load_mw : 0);
     }
   }
+  for (FeederId feeder = 0; feeder < run.commands.size(); ++feeder) {
+    if (!episode.entry_mw.contains(feeder)) {
+      totals.underfrequency_mw += compute_underfrequency_mw(run, episode, feeder);
+    }
+  }
   for (const Prefix& prefix : episode.prefixes) {
     for (const FeederId feeder : prefix.targets) {
       if (operated.contains(feeder) || !run.is_open(feeder, prefix.event->time + trip_deadline)) {
         totals.expected_mw += episode.entry_mw.at(feeder);
+        totals.underfrequency_mw += compute_underfrequency_mw(run, episode, feeder);
         totals.max_feeder_mw = std::max(totals.max_feeder_mw, episode.entry_mw.at(feeder));
       }
     }
@@ -133,11 +150,15 @@ const char* find_total_exception(const RunRecords& run, const Episode& episode,
   if (episode.has_mixed_versions()) {
     return "episode with mixed versions, judged under P1";
   }
+  const double shortfall_mw = -excess_mw - totals.underfrequency_mw;
+  if (excess_mw < 0 && shortfall_mw <= tolerance_mw) {
+    return "under-frequency stages opened the missing load";
+  }
   const double unshed_mw = compute_unshed_mw(run, episode, episode.span.to + follow_up_time);
   if (excess_mw < 0 && episode.uses_default() && unshed_mw <= tolerance_mw) {
     return "the default's entry opened, at less than its nominal load";
   }
-  return excess_mw < 0 && (episode.uses_default() || -excess_mw - unshed_mw <= tolerance_mw)
+  return excess_mw < 0 && (episode.uses_default() || shortfall_mw - unshed_mw <= tolerance_mw)
              ? find_makeup_exception(run, episode)
              : nullptr;
 }

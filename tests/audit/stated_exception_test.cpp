@@ -41,6 +41,16 @@ TEST_F(StatedExceptionTest, ShortfallNeedsMakeupOrAnAlarm) {
   EXPECT_THAT(list_violated_promises(), ElementsAre());
 }
 
+TEST_F(StatedExceptionTest, UnderfrequencyTripsCoverAShortfallOnlyDuringTheEpisode) {
+  cut_off_substation(0);
+  cut_off_substation(3);
+  add_trip(5600, 0, "", {{"event_id", nullptr}, {"cause", "underfrequency"}, {"version", 0}});
+  change_records("frequency", json::object(), {{"frequency_hz", 48.5}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  change_records("breakers", {{"feeder", 0}}, {{"time_us", 8'000'000}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
+}
+
 TEST_F(StatedExceptionTest, AlarmMustNameTheEpisode) {
   cut_off_substation(0);
   cut_off_substation(3);

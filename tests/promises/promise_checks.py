@@ -194,6 +194,21 @@ def check_at_most_once(run):
                     operated.add(event_id)
 
 
+def find_underfrequency_trips(run, episode):
+    """Those that opened a feeder after the episode's first event and before the next episode's."""
+    start_us = episode.times_us[0]
+    end_us = min(
+        (e.times_us[0] for e in run.episodes if e.times_us[0] > start_us), default=math.inf
+    )
+    return [
+        trip
+        for trip in run.trips
+        if trip["cause"] == "underfrequency"
+        and trip["operated"]
+        and start_us <= trip["time_us"] < end_us
+    ]
+
+
 def check_total_shed(run):
     for episode in run.episodes:
         if episode.table is None:
@@ -209,7 +224,11 @@ def check_total_shed(run):
         detail = f"{episode.name}: {shed_mw:.1f} MW of {entry_mw:.1f} MW"
         # The local default lists nominal loads, so its lower bound is judged by those.
         opened_mw = sum(loads_mw.get(trip["feeder"], 0) for trip in episode.operations)
-        if max(shed_mw, opened_mw if episode.uses_default else 0) < entry_mw - tolerance_mw:
+        staged_mw = sum(trip["load_mw"] for trip in find_underfrequency_trips(run, episode))
+        if (
+            staged_mw + max(shed_mw, opened_mw if episode.uses_default else 0)
+            < entry_mw - tolerance_mw
+        ):
             yield Violation("P5", "shed below the entry", detail)
         elif shed_mw > entry_mw + tolerance_mw and not has_default_trips:
             yield Violation("P5", "shed above the entry", detail)
@@ -236,21 +255,6 @@ def check_degraded_operation(run):
                 yield Violation("P6", "default trip without the degraded flag", str(trip))
 
 
-def find_underfrequency_feeders(run, episode):
-    """Those that opened after the episode's first event and before the next episode's."""
-    start_us = episode.times_us[0]
-    end_us = min(
-        (e.times_us[0] for e in run.episodes if e.times_us[0] > start_us), default=math.inf
-    )
-    return {
-        trip["feeder"]
-        for trip in run.trips
-        if trip["cause"] == "underfrequency"
-        and trip["operated"]
-        and start_us <= trip["time_us"] < end_us
-    }
-
-
 def check_history(run):
     recorded = [event_id for record in run.files["episodes"] for event_id in record["event_ids"]]
     for event_id in set(recorded) - set(run.detections):
@@ -265,7 +269,9 @@ def check_history(run):
         acknowledged = {r["feeder"] for e in episode.event_ids for r in acknowledgements[e]}
         opened = {trip["feeder"] for trip in episode.operations}
         # A controller infers the trip of a target that under-frequency shedding has opened.
-        opened |= {t.feeder for t in episode.targets} & find_underfrequency_feeders(run, episode)
+        opened |= {t.feeder for t in episode.targets} & {
+            trip["feeder"] for trip in find_underfrequency_trips(run, episode)
+        }
         for rule, feeders in (
             ("acknowledged trip lost", acknowledged - {None} - tripped),
             ("history has a trip that did not happen", tripped - opened),

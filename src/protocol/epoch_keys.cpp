@@ -88,12 +88,15 @@ const SecretKey& EpochKeys::get_mac_key(NodeId peer) {
   if (self_.role != Role::controller || peer.role == Role::controller) {
     return own_mac_key_;
   }
-  const auto [key, is_new] =
-      field_mac_keys_.try_emplace(peer.index << 1 | (peer.role == Role::detector ? 1 : 0));
-  if (is_new) {
-    key->second = derive_mac_key(derive_node_secret(keys_.secret, peer));
+  auto& mac_keys = peer.role == Role::detector ? detector_mac_keys_ : substation_mac_keys_;
+  if (peer.index >= mac_keys.size()) {
+    mac_keys.resize(peer.index + 1);
   }
-  return key->second;
+  std::optional<SecretKey>& key = mac_keys[peer.index];
+  if (!key) {
+    key = derive_mac_key(derive_node_secret(keys_.secret, peer));
+  }
+  return *key;
 }
 
 const PublicKey* EpochKeys::find_public_key(NodeId node) const {

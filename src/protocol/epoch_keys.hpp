@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "protocol/frame.hpp"
 #include "protocol/node_keys.hpp"
 
@@ -39,7 +37,10 @@ class EpochKeys {
   KeyEpoch keys_;
   SigningKeyPair signing_keys_;
   SecretKey own_mac_key_{};
-  std::unordered_map<std::uint32_t, SecretKey> field_mac_keys_;
+  /// By node index, and derived on first use. A hash table costs each datagram two more cache
+  /// misses.
+  std::vector<std::optional<SecretKey>> detector_mac_keys_;
+  std::vector<std::optional<SecretKey>> substation_mac_keys_;
   SignatureCache signed_;
   SignatureCache verified_;
 };

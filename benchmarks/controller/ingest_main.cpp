@@ -70,6 +70,7 @@ std::size_t store_telemetry(const GridModel& model, TelemetryIngest& ingest, Dur
     ingest.take_batch(batch);
     const TimePoint now = read_wall_clock();
     for (std::size_t index = 0; index < batch.samples.size(); ++index) {
+      store.prefetch_record(std::span(batch.samples).subspan(index));
       if (may_send(model, store, batch.origins[index].sender, batch.samples[index])) {
         store.add_sample(batch.samples[index], now);
         ++stored_count;

@@ -148,6 +148,18 @@ const PointRecord* TelemetryStore::find_point(PointId point) const {
                                                                      : nullptr;
 }
 
+void TelemetryStore::prefetch_record(std::span<const PointSample> upcoming_samples) const {
+  constexpr std::size_t distance = 16;
+  const PointRecord* const record =
+      upcoming_samples.size() > distance ? find_point(upcoming_samples[distance].point) : nullptr;
+  if (record != nullptr) {
+    // A record spans up to three cache lines.
+    __builtin_prefetch(&record->value);
+    __builtin_prefetch(&record->changed_at);
+    __builtin_prefetch(&record->substation);
+  }
+}
+
 void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   if (find_point(sample.point) == nullptr) {
     return;

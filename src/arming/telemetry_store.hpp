@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "arming/grid_snapshot.hpp"
 #include "common/points.hpp"
 
@@ -46,6 +48,9 @@ class TelemetryStore {
 
   /// Ignores an unknown point, and a sample older than the point's latest.
   void add_sample(const PointSample& sample, TimePoint now);
+  /// Starts to load the record of a sample that is a few positions into upcoming_samples. The
+  /// records of a large grid exceed the cache, and a miss costs more than add_sample itself.
+  void prefetch_record(std::span<const PointSample> upcoming_samples) const;
   /// From the substation's heartbeat.
   void set_degraded(SubstationId substation, bool is_degraded);
 

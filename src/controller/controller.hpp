@@ -95,6 +95,7 @@ class Controller {
   TimePoint get_time(Duration monotonic) const { return clock_.get_time(monotonic); }
   const raft::Status& get_consensus_status() const { return consensus_; }
   const ReplicatedState& get_state() const { return state_; }
+  const TelemetryStore& get_telemetry() const { return telemetry_; }
   /// Copies only what has changed since the last view.
   std::shared_ptr<const ControllerView> take_view(Duration monotonic);
   /// The grid as this controller last saw it for a table; null before the first.

@@ -143,6 +143,7 @@ void ControllerDaemon::store_telemetry(Duration monotonic) {
   ingest_.take_batch(telemetry_);
   std::span<const PointSample> samples = telemetry_.samples;
   for (const auto& [sender, sample_count] : telemetry_.origins) {
+    controller_.get_telemetry().prefetch_record(samples);
     controller_.handle_samples(sender, samples.first(sample_count), monotonic);
     samples = samples.subspan(sample_count);
   }

@@ -71,10 +71,18 @@ FailedTargets FailureDetector::find_failed_targets(std::span<const EventPointer>
       suspects.push_back(feeder);
     }
   }
-  if (!suspects.empty() && now >= settled_at) {
-    failed.add(confirm_infeed_verdict(
-        infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now), now));
+  if (suspects.empty() || now < settled_at) {
+    return failed;
   }
+  const FailedTargets verdict =
+      infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now);
+  const FailedTargets confirmed = confirm_infeed_verdict(verdict, now);
+  // An order now would void the flows before the verdict's second check, and measuring them all
+  // again takes a second. So the other failures wait for that one check.
+  if (!verdict.feeders.empty() && confirmed.feeders.empty() && deferrals_.try_acquire(now)) {
+    return {};
+  }
+  failed.add(confirmed);
   return failed;
 }
 

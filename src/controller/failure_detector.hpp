@@ -33,6 +33,8 @@ class FailureDetector {
   InfeedMeter infeed_meter_;
   FailedTargets previous_verdict_;
   TimePoint previous_verdict_at_{};
+  /// So that verdicts that keep changing do not hold up the other failures.
+  RateLimit deferrals_{3 * check_interval};
 };
 
 }  // namespace ras

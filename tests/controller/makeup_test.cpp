@@ -136,6 +136,14 @@ TEST_F(JammedAndSilentTargets, JammedReplacementDoesNotPostponeTheInfeedUntilIts
   EXPECT_THAT(get_summary().excluded_feeders, IsSupersetOf(closed_targets));
 }
 
+TEST_F(JammedAndSilentTargets, NewLeadersFirstMakeupReplacesBoth) {
+  cut_links = {{0, 1}, {0, 2}, {1, 2}};
+  run_for(1500ms);
+  cut_links.clear();
+  run_until([&] { return !get_ordered_feeders(BreakerAction::trip).empty(); }, 5s);
+  EXPECT_THAT(get_summary().excluded_feeders, ElementsAreArray(closed_targets));
+}
+
 TEST_F(JammedAndSilentTargets, BreakerThatNeverOpenedDoesNotCountAsReclosed) {
   // No flow is measured until the ledger has recorded the jammed breaker as closed.
   run_until([&] { return !get_ordered_feeders(BreakerAction::trip).empty(); });

@@ -27,6 +27,24 @@ protocol, so each finding would be that assumption.
 Our own BER, IEC 104, MATPOWER and CSV code gave nothing in two to four minutes each. The one memory
 error was in the layer that a library was chosen to make safe.
 
+## The second pass
+
+A list of every `decode`, `parse` and `load` function against the targets showed that these had none: the API's
+routes, the controller's snapshot and log, the stored local default, the public key files, the emulators' batches,
+the two files of a run on several hosts, and the audit's records. Two message types had no seed, so a test now
+requires one for each.
+
+The fuzzers found nothing in them, nor in wire version 2. One fault came from reading a decoder in order to write its
+target: the emulator checked a forwarded packet's source, but aborted on an unknown destination.
+
+The API's target starts a controller for each input, so that a request which is accepted goes on into a table. That
+limits it to about 175 inputs a second, and mutation seldom turns `1.2` into a limit of its range. So 1,518 generated
+requests with such limits were replayed through it once: settings, sheds of 5e-324 to 1e308 MW, and the largest IDs.
+None failed.
+
+One reported timeout, of 34 s in `table_file`, was false: the input replays in 1 ms. The shared host suspends batch
+jobs, and libFuzzer counts wall time.
+
 ## Sanitizers on the whole test bed
 
 g++ 12 with AddressSanitizer and UndefinedBehaviorSanitizer compiled 71 of 365 files in 9 minutes on the loaded host,

@@ -122,6 +122,47 @@ where both scenarios passed with every push over 400 ms early.
 Not tried: a longer lead for larger grids, and followers that skip their own computation, which takes
 most of a core at this size.
 
+## Stress size, third round
+
+### Where the leader's 8 cores go
+
+One `stress` run, after the margins for each set had been added, with `perf` on the controllers' hosts
+for 16 s of it. It passed, with the latest trip at 88.2 ms and the latest report at 120.7 ms. But the
+leader's table took 1.43 s at the median, and 14 of 21 pushes came after their activation time, by up
+to 206 ms. The hypervisor stole 2.2% of the leader's host, and up to 8% of the others.
+
+| part | cores |
+| --- | --- |
+| Table computation | 2.1 |
+| Telemetry ingest, two threads | 0.8 |
+| The controller's main thread | 0.4 |
+| Test bed: emulator and grid replica | 1.4 |
+| Test bed: the tunnel, and the kernel's workers | 0.7 |
+| Idle | 2.6 |
+
+So the product takes 3.3 cores, two thirds of it for the table, and the host is not saturated on
+average. The limit is the table's elapsed time on its four threads.
+
+### What was tried
+
+**`ingest-benchmark` had hidden the cache misses.** It sent the rated grid's points in order of their
+IDs. With `--scale 10 --rate-per-s 600000` and a random order, three alternated runs at a load average
+of 60 to 80 gave:
+
+| change | before | after |
+| --- | --- | --- |
+| MAC keys in arrays, not a hash table: the lookup's share of the ingest threads | 17.3, 18.3, 16.6% | 7.2, 7.0, 5.9% |
+| Prefetch the record 16 samples ahead: cores of the thread that stores | 0.119, 0.113, 0.114 | 0.048, 0.057, 0.059 |
+
+Both were kept, and the run above has them. The first change's gain, about 0.15 core, was within the
+noise of the benchmark's total, so only the profile shows it. Of what remains in the ingest threads, 48%
+is the kernel, 28% BLAKE2b and 8% decoding.
+
+**Wrong guess: the sparse solve is slow.** `solve_angles` was 20% of a table. Its backward pass visits
+74,500 entries in 54 to 71 us, under 1 ns each. Reversing each column's order gave 55 and 70 us, and two
+accumulators 63 and 78, so neither was kept. The cost was the number of solves, and the largest caller
+was the exact margin of each set.
+
 ## Faults found in the test bed
 
 - **A node's port was taken.** The port blocks assumed that ephemeral ports start at 32768. On these

@@ -99,3 +99,92 @@ any set (10 and 14).
 
 On fresh seeds the pooled p95 against the drift program was 1.22 to 1.26, where 400 close sets had
 suggested 1.19 to 1.21. The smaller sample gave the singles too much weight.
+
+## A margin for each set
+
+The margins above left 27 of 37,265 public cases overloaded with no alarm, at the default drift and a
+table age of 3.4 to 10 s. Sixteen tables give too few overloads to tell causes apart. So a scratch
+program computed each set's exact response to each zone and feeder, and drew 20,000 sets of phases.
+
+I expected the caps to be the cause. They mattered on one branch, which gave a third of one grid's
+overloads. The rest had two other causes:
+
+- **The margin belonged to the branch.** It was the worst over single outages, and two outages can
+  expose a branch to far more load. One triple had 0.93 standard deviations of room, and overloaded in
+  19% of the draws. Bivarra had such a pair too (4.4%), which the 16 tables had missed.
+- **The multiples were small by design:** 1.7 standard deviations at the limit, and 2.5 at the target.
+
+| option | outcome |
+| --- | --- |
+| Larger multiples, and no cap | Not built. It leaves the first cause, unless every single pays for the worst triple. |
+| Alarm the sets that the margin does not cover for 10 s | Not built. It needs the same exact margins, and would alarm singles that a shed can secure. |
+| The sum over all zones and feeders | Not built. The feeders' part alone exceeds the rating of many branches. |
+| **The worst change within a box and a ball, for each set** | Chosen. |
+
+The box is each zone's drift, and the ball a root sum of squares of 2.5. A flow that one zone dominates,
+as on Bivarra, then gets that zone's full drift and little more. One that many zones move gets 3.5
+standard deviations. The set is convex, so a margin is subadditive. That is what let the proofs stay:
+each level of the triple search takes the exact margin of the members that it has fixed, and the others'
+drift widens intervals that it had already. The exact margin also counts that shed load no longer
+drifts, which can raise it, and that units follow the total load, which the old one left out.
+
+Each cell is the chance of an overload at 10 s, for singles, pairs and triples, and then the pooled
+median against the bare program.
+
+| grid | margin for each branch | for each set |
+| --- | --- | --- |
+| Bivarra, seed 1 | 0, 2e-4, 6e-7; 1.15 | 0, 0, 0; 1.16 |
+| ACTIVSg2000 | 1e-5, 1e-3, 2e-3; 2.09 | 0, 0, 0; 2.47 |
+| stressed | 5e-4, 3e-3, 3e-3; 1.62 | 0, 3e-7, 3e-7; 1.84 |
+| case1354pegase | 3e-6, 4e-4, 1e-4; 1.47 | 0, 0, 0; 1.52 |
+| stressed | 2e-4, 1e-3, 1e-3; 1.46 | 0, 0, 1e-7; 1.59 |
+
+It cost 20 to 60% more CPU time. A gap of at least 15% of the margin took most of that back on stressed
+ACTIVSg2000 (8.3 to 5.8 s, and 314,000 to 193,000 listed sets), for 1% more shed.
+
+### A branch that drift alone can overload
+
+With no cap, this case needs an answer. My first was `base_overload`, which alarms every set. The
+nominal snapshots never showed it, but on stressed ACTIVSg2000 one branch drifts between 57 and 87% of
+its rating with a margin of about 22%, and half of the drifting tables alarmed everything. A shed of
+about 50 MW relieves it, so now every entry takes that shed, and only a branch with no cheap relief is
+a base overload.
+
+That state also follows most line outages on Bivarra, whose shed leaves a branch at its target. Every
+entry then shared a feeder, no pair was disjoint, and a table for 1,000 contingencies took 9.0 s of CPU
+and not 2.8. One shed for all entries, which the pair filter counts as part of the base, takes 3.3 s.
+
+The published ACTIVSg2000 has a generator transformer at 98.9% at peak load, which no shed relieves. Its
+local default was accepted by 0.06% before, and now alarms every set.
+
+## What the excess consists of
+
+Each row removes causes from the product, with temporary switches, on 300 singles and 600 to 1,000 close
+sets. A cell is the singles' median, and then the pooled median / p95, against the bare program. The
+public cases' p95 is infinite or above 100 in every row, because of monotonicity.
+
+| variant | Bivarra, seed 1 | stressed case1354pegase | stressed ACTIVSg2000 |
+| --- | --- | --- | --- |
+| the product | 1.224; 1.157 / 1.340 | 1.48; 1.59 | 1.85; 1.86 |
+| a ball of 2.2 | 1.222; 1.153 / 1.335 | 1.44; 1.56 | |
+| a ball of 1: about one zone | 1.200; 1.144 / 1.313 | 1.32; 1.40 | 1.52; 1.57 |
+| no gap between target and limit | 1.196; 1.145 / 1.317 | 1.38; 1.50 | 1.62; 1.74 |
+| both | 1.172; 1.136 / 1.300 | 1.23; 1.31 | 1.37; 1.47 |
+| no common feeder order | 1.176; 1.173 / 1.650 | 1.46; 1.58 | 1.79; 1.83 |
+| a drift of 0.1% | 1.087; 1.084 / 1.210 | 1.15; 1.21 | 1.27; 1.35 |
+| that, and no gap | 1.050; 1.073 / 1.206 | 1.05; 1.13 | 1.15; 1.25 |
+| that, and no common order | 1.018; 1.067 / 1.462 | 1.04; 1.10 | |
+
+So a Bivarra single's 22 points are: 12 for one zone's drift, 2 for the other zones and the feeders, 3
+for the gap, under 1 for rounding, and 5 for the common order. In the pooled median, drift is about 7 of 16
+points, the gap 1, and the unions with their common order 7.
+
+Nothing here was worth removing:
+
+- Even the row that is unsafe and has no gap misses 1.10 / 1.25. The goal is met only on a steady grid.
+- With no gap, Bivarra gains 1%. The public cases list two to three times as many insecure triples and
+  take 1.5 to 2 times as long, and stressed ACTIVSg2000 alarms two singles.
+- Exchanging feeders in entries of up to 200, and not 12, took singles to 1.197. I took that for better
+  rounding, but it undoes the common order: the pooled p95 rose to 1.56.
+- A core of 45 or 65%, a weight of 1 for it, finer list thresholds and a list weight of 0.3 each moved
+  the pooled median by under 0.01, and none improved the p95.

@@ -87,8 +87,8 @@ Not built: topping the shed up to the entry's MW, like a make-up. That would rep
 | Each substation adds what its own last table says | Their last tables differ, so they would not agree. |
 | **The detector writes the standing contingencies into the event** | Chosen. The rule and its monotonicity are unchanged; the set is larger. |
 
-A set cannot count an element twice. One that returns and trips again on version 0, with its feeders
-open, still sheds too little (48.63 Hz). That needs an amount as a further input of the rule.
+A set could not count an element twice. One that returned and tripped again on version 0, with its feeders
+open, still shed too little; [that came later](#one-element-twice).
 
 ## What the stricter checker found
 
@@ -127,3 +127,28 @@ A frozen value was trusted for 5 s, whatever its neighbours did; now one that mi
 not. An untrusted unit took the higher of two estimates, which is safe for its loss and wrong for the
 flows; now the flows use the balanced estimate. With every point bad there is nothing to estimate
 from, and the controllers can only say so.
+
+## One element, twice
+
+A unit that returned and tripped again with its feeders open gave 48.63 Hz, within one episode or on
+version 0. Is that deficit real? The simulator resets the frequency at a return, and a real unit that
+came back within seconds would only take back what the shed had covered. But a unit needs minutes to
+return, the others back down meanwhile, and on version 0 an episode lasts as long as the controllers
+are away. Only lines return within seconds, and they lose no supply. So it is real, and a live table
+already treated it so.
+
+| option | outcome |
+| --- | --- |
+| A standing amount in MW, in the event | Not built. A new wire field, and a detector on version 0 has no table to take it from. |
+| End the episode at the second trip | Not built. The default's entry is the same open feeders. |
+| **The balance counts a loss once for each trip** | Chosen. No format changes, and the rule stays monotone. |
+
+The headroom still counts once, so the second trip sheds its whole loss. Standing contingencies needed
+care: a later event's list can name an earlier event of the same episode, so lists are united as
+multisets, and only an event's own trip is added. The substation's check of unverified copies had relied
+on repeats being dropped. The simulator's P8 checker used to skip these episodes, and now judges them.
+
+## A false alarm on a public case
+
+The first rated run on ACTIVSg2000 had `table_outdated` on from the start. The tolerance for a unit was a
+fraction of its capacity, and 1 kW of meter noise exceeded that of one tiny unit. It is now at least 0.1 MW.

@@ -76,3 +76,25 @@ On the generated grids, no phase is above 30% of the time. At the stress size, t
 million sensitivities, at under 2 ns each, and the singles run about ten solves each. At the growth
 size, half of the time goes to finding and amending 17,000 triples that exceed a limit. A wider gap
 between target and limit would remove most of those, at the price of a larger shed for every single.
+
+## Overdue tables
+
+I had timed only intact grids. In a rated cluster on stressed ACTIVSg2000, at a load average of about
+140, tables took 1.1 to 2.1 s, and 4.2 and 6.3 s after outages. An episode outlived its table, and the
+local default opened 1,548 feeders.
+
+The budgets count work, so no value suits every host. The options, of which only the last was built:
+
+| option | outcome |
+| --- | --- |
+| Smaller budgets | Alarms more sets on a host that has the time. |
+| Publish with `max_verified_size` 2 | Leaves insecure triples with no alarm. |
+| **At the deadline, alarm the pairs whose triples have not been searched** | Sound, and only a late table pays. |
+
+The scheduler requests the stop of a token, so the calculation still reads no clock. In the next run, on
+another seed and an overloaded host again, no table took over 1.7 s, and no default trip occurred. One
+of the four tables in use had been cut short, and alarmed 16,673 pairs and not 38.
+
+The search for triples also kept one array of bounds for each flow of a pair, and read them across. A
+list of flows for each third member, and a test against the least margin before the exact one, took the
+two functions from 2,370 to 1,150 ms of CPU, in one profile each.

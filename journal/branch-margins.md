@@ -118,7 +118,7 @@ overloads. The rest had two other causes:
 | --- | --- |
 | Larger multiples, and no cap | Not built. It leaves the first cause, unless every single pays for the worst triple. |
 | Alarm the sets that the margin does not cover for 10 s | Not built. It needs the same exact margins, and would alarm singles that a shed can secure. |
-| The sum over all zones and feeders | Not built. The feeders' part alone exceeds the rating of many branches. |
+| The sum over all zones and feeders | Not built. Thousands of feeders never peak together, and their part alone would be about 18% of the rating on one branch. |
 | **The worst change within a box and a ball, for each set** | Chosen. |
 
 The box is each zone's drift, and the ball a root sum of squares of 2.5. A flow that one zone dominates,

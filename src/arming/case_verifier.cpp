@@ -17,7 +17,7 @@ constexpr float last_resort_target = 0.9995F;
 
 CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies)
     : table_(table),
-      remedies_(remedies),
+      remedies_(std::move(remedies)),
       entry_(table.make_case_entry()),
       search_(table.get_outages(), table.get_order()) {}
 
@@ -100,7 +100,7 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
     return true;
   }
   table_.compute_entry(contingencies, entry_);
-  if (!remedies_.can_optimize) {
+  if (!remedies_.can_optimize || remedies_.overdue_token.stop_requested()) {
     return false;
   }
   ++results.optimization_count;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "arming/draft_table.hpp"
 #include "arming/overload_search.hpp"
 
@@ -16,6 +18,8 @@ struct Remedies {
   bool can_amend = false;
   /// Whether an amendment may be an explicit entry, from the linear program.
   bool can_optimize = false;
+  /// Once its stop is requested, can_optimize no longer applies.
+  std::stop_token overdue_token;
 };
 
 /// Runs the power flow of one set's entry, and amends the entry if it falls short. Holds scratch

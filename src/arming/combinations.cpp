@@ -9,8 +9,10 @@
 namespace ras {
 namespace {
 
-constexpr std::size_t cases_per_task = 16;
-constexpr std::size_t tasks_per_batch = 256;
+/// Adjacent cases share a member, and those of a few members need linear programs.
+constexpr std::size_t cases_per_task = 4;
+constexpr std::size_t tasks_per_batch = 1024;
+constexpr std::size_t filtered_members_per_task = 16;
 
 // Budgets, for each participant. They bound the time and the size of the table on any grid; a
 // case that they leave insecure is alarmed.
@@ -77,17 +79,16 @@ class CombinationSearch {
       cases = cases.subspan(batch.size());
       const Remedies remedies = {
           .can_amend = amendment_size_ < get_budget(max_amendment_size),
-          .can_optimize = optimization_count_ < get_budget(max_optimization_count)};
+          .can_optimize = optimization_count_ < get_budget(max_optimization_count),
+          .overdue_token = overdue_token_};
       std::vector<VerificationResults> tasks((batch.size() + cases_per_task - 1) / cases_per_task);
-      run_parallel_for(tasks.size(), thread_count_, [&](std::size_t task) {
-        CaseVerifier verifier(table_, {remedies.can_amend,
-                                       remedies.can_optimize && !overdue_token_.stop_requested()});
-        const auto rest = batch.subspan(task * cases_per_task);
-        for (const ContingencySet& contingencies :
-             rest.first(std::min(rest.size(), cases_per_task))) {
-          verifier.verify_case(contingencies, tasks[task]);
-        }
-      });
+      run_parallel_chunks(batch.size(), cases_per_task, thread_count_,
+                          [&, verifier = CaseVerifier(table_, remedies)](std::size_t begin,
+                                                                         std::size_t size) mutable {
+                            for (const ContingencySet& contingencies : batch.subspan(begin, size)) {
+                              verifier.verify_case(contingencies, tasks[begin / cases_per_task]);
+                            }
+                          });
       for (const VerificationResults& results : tasks) {
         apply_results(results);
       }
@@ -112,16 +113,17 @@ class CombinationSearch {
     const PairFilter filter(table_, participants_, thread_count_);
     std::vector<std::vector<ContingencySet>> pairs(participants_.size());
     // Consecutive first members read the same cache lines of each second member's vectors.
-    run_parallel_chunks(pairs.size(), cases_per_task, thread_count_, [&](auto begin, auto size) {
-      for (std::size_t second = begin + 1; second < participants_.size(); ++second) {
-        for (std::size_t first = begin; first < std::min(begin + size, second); ++first) {
-          if (const ContingencySet pair = {participants_[first], participants_[second]};
-              !filter.is_independent(pair)) {
-            pairs[first].push_back(pair);
+    run_parallel_chunks(
+        pairs.size(), filtered_members_per_task, thread_count_, [&](auto begin, auto size) {
+          for (std::size_t second = begin + 1; second < participants_.size(); ++second) {
+            for (std::size_t first = begin; first < std::min(begin + size, second); ++first) {
+              if (const ContingencySet pair = {participants_[first], participants_[second]};
+                  !filter.is_independent(pair)) {
+                pairs[first].push_back(pair);
+              }
+            }
           }
-        }
-      }
-    });
+        });
     return merge_unique(pairs);
   }
 

@@ -27,6 +27,7 @@ Eigen::ArrayXf compute_dispatch_effects(const GridModel& model,
     return follows_load && load_mw > 0 ? point.generator_mw[unit] / load_mw : 0;
   };
   std::vector<BusInjection> injections;
+  injections.reserve(model.generators.size());
   for (std::size_t unit = 0; unit < model.generators.size(); ++unit) {
     injections.push_back({model.generators[unit].bus, get_share(unit)});
   }
@@ -45,20 +46,22 @@ Eigen::ArrayXf compute_dispatch_effects(const GridModel& model,
 // The worst changes are proportional to their effects, up to 1. Each round fixes the zones that
 // would exceed 1, and shares what is left of the norm among the others.
 float compute_max_change(const Eigen::ArrayXf& zone_changes, float feeder_norm) {
+  const Eigen::Index zone_count = zone_changes.size();
   float threshold = std::numeric_limits<float>::infinity();
-  for (int previous_count = -1;;) {
-    int count = 0;
+  for (float previous_count = -1;;) {
+    float count = 0;
     float sum = 0;
     float squares = feeder_norm * feeder_norm;
 #pragma omp simd reduction(+ : count, sum, squares)
-    for (Eigen::Index zone = 0; zone < zone_changes.size(); ++zone) {
+    for (Eigen::Index zone = 0; zone < zone_count; ++zone) {
       const float change = std::abs(zone_changes[zone]);
-      const bool is_extreme = change > threshold;
-      count += is_extreme ? 1 : 0;
-      sum += is_extreme ? change : 0;
-      squares += is_extreme ? 0 : change * change;
+      // A factor and not a condition, so that the loop is vectorized.
+      const float extreme_factor = change > threshold ? 1.0F : 0.0F;
+      count += extreme_factor;
+      sum += extreme_factor * change;
+      squares += (1 - extreme_factor) * change * change;
     }
-    const float rest = max_change_norm * max_change_norm - float(count);
+    const float rest = max_change_norm * max_change_norm - count;
     if (count <= previous_count || rest <= 0) {
       return sum + std::sqrt(std::max(rest, 0.0F) * squares);
     }

@@ -11,7 +11,8 @@
 namespace ras {
 namespace {
 
-constexpr std::size_t pairs_per_task = 16;
+/// Adjacent pairs share a member, and a few members take most of the time.
+constexpr std::size_t pairs_per_task = 2;
 constexpr std::size_t pairs_per_batch = 4096;
 
 /// One of the pairs of a flow.
@@ -62,14 +63,14 @@ std::vector<SuspectPair> group_by_pair(const std::vector<SuspectFlow>& flows,
 void exclude_thirds(const PairFlow& item, Eigen::ArrayXf& max_flows) {
   const auto& anchors = item.flow->anchors;
   for (const ContingencyId own : item.flow->own_contingencies) {
-    max_flows[own] = 0;
+    max_flows[own] = excluded_bound;
   }
   for (const Anchor& anchor : std::span(anchors).first(item.anchor_index)) {
-    max_flows[anchor.contingency] = 0;
+    max_flows[anchor.contingency] = excluded_bound;
   }
   for (const ContingencyId second :
        std::span(anchors[item.anchor_index].seconds).first(item.second_index)) {
-    max_flows[second] = 0;
+    max_flows[second] = excluded_bound;
   }
 }
 
@@ -93,13 +94,7 @@ class ThirdSearch {
     intact_flows_.clear();
     std::ranges::for_each(third_flows_, [](auto& indices) { indices.clear(); });
     for (std::uint32_t index = 0; index < suspect.flows.size(); ++index) {
-      const SuspectFlow& flow = *suspect.flows[index].flow;
-      intact_flows_.push_back(flow.base + weights_.compute_effect(flow.prefix_sums));
-      bound_flow(pair, flow, intact_flows_.back() + outage.compute_margin(flow.row, loads_),
-                 max_flows_);
-      exclude_thirds(suspect.flows[index], max_flows_);
-      visit_above(max_flows_, 1 - bound_tolerance,
-                  [&](Eigen::Index third) { third_flows_[third].push_back(index); });
+      list_thirds(suspect, outage, index);
     }
     for (const ContingencyId third : scope_.participants) {
       if (third_flows_[third].empty() || !scope_.is_third(pair, third)) {
@@ -117,18 +112,30 @@ class ThirdSearch {
   }
 
  private:
-  /// Fills max_flows by third member. intact_flow includes the pair's margin.
-  void bound_flow(const ContingencySet& pair, const SuspectFlow& flow, float intact_flow,
-                  Eigen::ArrayXf& max_flows) const {
+  /// Appends to intact_flows_, and to third_flows_ for each third that the bounds do not clear.
+  void list_thirds(const SuspectPair& suspect, const Outage& outage, std::uint32_t index) {
+    const SuspectFlow& flow = *suspect.flows[index].flow;
+    intact_flows_.push_back(flow.base + weights_.compute_effect(flow.prefix_sums));
+    const float pair_flow = bound_flow(suspect.pair, flow, intact_flows_.back(), max_flows_);
+    exclude_thirds(suspect.flows[index], max_flows_);
+    if (max_flows_.maxCoeff() + outage.compute_max_margin(flow.row) <= 1 - bound_tolerance) {
+      return;
+    }
+    const float limit = 1 - outage.compute_margin(flow.row, loads_);
+    if (!scope_.applies_gains || pair_flow <= limit) {
+      visit_above(max_flows_, limit - bound_tolerance,
+                  [&](Eigen::Index third) { third_flows_[third].push_back(index); });
+    }
+  }
+
+  /// Fills max_flows by third member, and returns the pair's own flow. Both lack the pair's margin.
+  float bound_flow(const ContingencySet& pair, const SuspectFlow& flow, float intact_flow,
+                   Eigen::ArrayXf& max_flows) const {
     // The change of the flow, after both outages, for each MW of a member's power.
     const Eigen::Vector2f factors =
         bounds_.inverse_coupling.transpose() *
         Eigen::Vector2f(flow.distribution[pair[0]], flow.distribution[pair[1]]);
     const float pair_flow = intact_flow + factors.dot(bounds_.powers_mw);
-    if (scope_.applies_gains && pair_flow > 1) {
-      max_flows.setZero(flow.distribution.size());
-      return;
-    }
     const auto partner = scope_.envelope.find_partner(pair[0], pair[1]);
     const float max_extension = partner ? flow.max_effects[partner->get_extension_part()] : 0;
     max_flows.resize(flow.distribution.size());
@@ -152,6 +159,7 @@ class ThirdSearch {
         max_flows[third] += flow.max_effects[part];
       }
     }
+    return pair_flow;
   }
 
   bool is_insecure(const SuspectPair& suspect, ContingencyId third) {

@@ -49,13 +49,15 @@ class DriftMarginTest : public ArmingTest, public testing::WithParamInterface<fl
     return point;
   }
 
-  void check_every_case() {
+  void check_every_case(double max_alarmed_share) {
     snapshot.zone_drifts.assign(model.zones.size(), GetParam());
     const ComputedTable computed = compute();
     std::vector<Contingencies> cases = list_all_cases();
+    const double max_alarmed_count = max_alarmed_share * double(cases.size());
+    ASSERT_FALSE(is_alarmed(computed.details, {}));
     const auto alarmed_count =
         std::erase_if(cases, [&](const auto& ids) { return is_alarmed(computed.details, ids); });
-    ASSERT_LT(alarmed_count, cases.size() / 4);
+    ASSERT_LT(alarmed_count, max_alarmed_count);
     for (std::uint32_t directions = 0; directions < 1U << model.zones.size(); ++directions) {
       TableDetails drifted{.contingencies = computed.details.contingencies};
       store_operating_point(make_drifted_point(directions), drifted);
@@ -69,7 +71,7 @@ class DriftMarginTest : public ArmingTest, public testing::WithParamInterface<fl
 };
 
 TEST_P(DriftMarginTest, EveryUnalarmedCaseIsSecureWithEveryZoneAtEitherExtreme) {
-  check_every_case();
+  check_every_case(0.1);
 }
 
 TEST_P(DriftMarginTest, EveryUnalarmedCaseIsSecureIfDriftAloneCanOverloadABranch) {
@@ -77,7 +79,7 @@ TEST_P(DriftMarginTest, EveryUnalarmedCaseIsSecureIfDriftAloneCanOverloadABranch
   const ContingencyId line = find_largest_line(before);
   model.branches[model.contingencies[line].element].emergency_rating_mw =
       1.011 * before.details.contingencies[line].flow_mw;
-  check_every_case();
+  check_every_case(0.1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Drifts, DriftMarginTest, testing::Values(0.012F, 0.04F));

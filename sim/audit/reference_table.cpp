@@ -63,14 +63,18 @@ ContingencySet unite_trips(const ContingencySet& first, const ContingencySet& se
 std::int64_t ReferenceTable::compute_balance_level(const ContingencySet& armed) const {
   std::int64_t remaining = -balance_headroom_;
   std::vector<std::int64_t> credits(segment_sizes_.size());
+  std::vector<std::int64_t> reserves(segment_sizes_.size());
   for (const ContingencyId id : armed) {
     remaining += contingencies_[id].loss;
     for (const auto& [segment, amount] : contingencies_[id].credits) {
       credits.at(segment) = std::max(credits.at(segment), amount);
+      if (contingencies_[id].loss == 0) {
+        reserves[segment] = std::max(reserves[segment], amount);
+      }
     }
   }
-  for (const std::int64_t credit : credits) {
-    remaining -= credit;
+  for (std::size_t segment = 0; segment < credits.size(); ++segment) {
+    remaining -= credits[segment] - reserves[segment];
   }
   std::int64_t level = 0;
   for (std::size_t segment = 0; segment < credits.size() && remaining > 0; ++segment) {

@@ -1,6 +1,7 @@
 #include "arming/compute_table.hpp"
 
 #include <cmath>
+#include <numeric>
 
 #include "arming/balance_constraint.hpp"
 #include "arming/combinations.hpp"
@@ -15,6 +16,8 @@ namespace {
 
 /// Below this load a feeder is not worth a trip, and may be about to export.
 constexpr double min_feeder_mw = 0.001;
+/// A triple can have two lines, and the delay of its shed needs some of the gap too.
+constexpr double max_unreserved_gap_share = 0.3;
 
 /// One run of the calculation.
 class TableCalculation {
@@ -125,10 +128,22 @@ class TableCalculation {
     return ranks;
   }
 
+  /// The generators take up a line's shed within seconds, so it cannot count towards a later loss
+  /// of supply. A small one may, since the gap from the security limit to the first under-frequency
+  /// stage absorbs it.
+  double compute_max_unreserved_mw() const {
+    const double load_mw = std::reduce(point_.feeder_mw.begin(), point_.feeder_mw.end());
+    return max_unreserved_gap_share *
+           compute_max_loss_mw(
+               compute_frequency_response(model_, point_.topology, load_mw),
+               model_.frequency.security_limit_hz - model_.frequency.get_first_stage_hz());
+  }
+
   /// Also fills in the credits of common.
   std::vector<SingleEntry> compute_singles(const OutageModel& outages, const ShedOrder& order,
                                            CommonSection& common) const {
     std::vector<SingleEntry> singles(model_.contingencies.size());
+    const double max_unreserved_mw = compute_max_unreserved_mw();
     const ShedPlan base_plan = plan_base_shed(outages, order);
     run_parallel_for(singles.size(), options_.thread_count, [&](ContingencyId id) {
       ContingencyRule& rule = common.contingencies[id];
@@ -139,7 +154,10 @@ class TableCalculation {
         singles[id] = compute_single_entry(outages, order, id, deficit_mw, initial_ranks);
         append(singles[id].plan.binding_branches, base_plan.binding_branches);
         sort_unique(singles[id].plan.binding_branches);
-        rule.credits = compute_credits(order, singles[id], rule.loss);
+        const bool needs_reserves =
+            rule.loss == 0 &&
+            order.compute_load_mw(singles[id].shed.members.list_ranks()) > max_unreserved_mw;
+        rule.credits = compute_credits(order, singles[id], needs_reserves ? UINT32_MAX : rule.loss);
       } else {
         singles[id].shed = Shed(outages, order);
       }

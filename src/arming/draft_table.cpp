@@ -134,7 +134,8 @@ void DraftTable::compute_added_members(const ContingencySet& triple, Contingency
                                        const CaseEntry& pair_entry, CaseEntry& entry) const {
   RankSet& members = entry.shed.members;
   members.clear();
-  if (common_.contingencies[third].loss > 0) {
+  if (const ContingencyRule& rule = common_.contingencies[third];
+      rule.loss > 0 || !rule.credits.empty()) {
     insert_balance_members(triple, members);
   }
   members.insert_all(singles_[third].shed.members);

@@ -76,7 +76,7 @@ void ShedEnvelope::mark_pair(const ContingencySet& pair, std::size_t own_depth,
   }
 }
 
-/// Only a loss of supply changes the balance level, and credits only lower it.
+/// Losses of supply raise the balance level, and credits only lower it.
 void ShedEnvelope::add_balance_list(const DraftTable& table,
                                     const std::vector<ContingencyId>& participants) {
   const CommonSection& common = table.get_common();
@@ -100,9 +100,45 @@ void ShedEnvelope::add_balance_list(const DraftTable& table,
       }
     }
   }
+  mark_reserves(table, participants, losses, marks);
   std::vector<Rank> ranks(order.available_count);
   std::iota(ranks.begin(), ranks.end(), 0);
   add_list(order, ranks, std::move(marks));
+}
+
+/// Reserves raise the level by at most their total, and only if the losses exceed the headroom. A
+/// triple with both belongs to the pair of its largest loss and its largest reserve.
+void ShedEnvelope::mark_reserves(const DraftTable& table, std::vector<ContingencyId> participants,
+                                 std::span<const ContingencyId> losses, std::vector<Mark>& marks) {
+  const CommonSection& common = table.get_common();
+  const auto get_reserve = [&](ContingencyId id) {
+    const ContingencyRule& rule = common.contingencies[id];
+    std::uint64_t total = 0;
+    for (const BalanceCredit& credit : rule.credits) {
+      total += rule.loss == 0 ? credit.amount : 0;
+    }
+    return total;
+  };
+  std::erase_if(participants, [&](ContingencyId id) { return get_reserve(id) == 0; });
+  std::ranges::stable_sort(participants, std::greater{}, get_reserve);
+  for (auto first = losses.begin(); first != losses.end(); ++first) {
+    const std::int64_t deficit =
+        std::int64_t{common.contingencies[*first].loss} - common.balance_headroom;
+    const std::int64_t third_loss =
+        first + 1 == losses.end() ? 0 : common.contingencies[first[1]].loss;
+    if (deficit + third_loss <= 0) {
+      return;
+    }
+    for (auto second = participants.begin(); second != participants.end(); ++second) {
+      const bool has_third_reserve = deficit > 0 && second + 1 != participants.end();
+      const auto third = std::max<std::int64_t>(
+          third_loss, has_third_reserve ? std::int64_t(get_reserve(second[1])) : 0);
+      mark_pair(
+          {*first, *second},
+          table.get_order().get_depth(compute_balance_level(common, std::array{*first, *second})),
+          table.get_order().get_depth(deficit + third + get_reserve(*second)), marks);
+    }
+  }
 }
 
 void ShedEnvelope::add_constraint(const ShedOrder& order, const DraftConstraint& constraint) {

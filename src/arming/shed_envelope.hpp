@@ -75,6 +75,9 @@ class ShedEnvelope {
   void mark_pair(const ContingencySet& pair, std::size_t own_depth, std::size_t envelope_depth,
                  std::vector<Mark>& marks);
   void add_balance_list(const DraftTable& table, const std::vector<ContingencyId>& participants);
+  /// losses are in descending order.
+  void mark_reserves(const DraftTable& table, std::vector<ContingencyId> participants,
+                     std::span<const ContingencyId> losses, std::vector<Mark>& marks);
   void add_constraint(const ShedOrder& order, const DraftConstraint& constraint);
 
   std::uint32_t part_count_;

@@ -120,7 +120,7 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
 }
 
 std::vector<BalanceCredit> compute_credits(const ShedOrder& order, const SingleEntry& entry,
-                                           std::uint32_t loss) {
+                                           std::uint32_t max_total) {
   std::map<std::uint32_t, double> segment_loads_mw;
   for (const Rank rank : entry.shed.members.list_ranks()) {
     segment_loads_mw[order.feeders[rank].segment] += order.feeders[rank].load_mw;
@@ -132,7 +132,7 @@ std::vector<BalanceCredit> compute_credits(const ShedOrder& order, const SingleE
   std::uint32_t total = 0;
   for (const auto& [segment, load_mw] : segment_loads_mw) {
     total_mw += load_mw;
-    const auto rounded = std::min<std::uint32_t>(loss, std::lround(total_mw / order.unit_mw));
+    const auto rounded = std::min<std::uint32_t>(max_total, std::lround(total_mw / order.unit_mw));
     if (rounded > total) {
       credits.push_back({segment, rounded - total});
       total = rounded;

@@ -24,8 +24,8 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
                                  ContingencyId contingency, double deficit_mw,
                                  std::span<const Rank> initial_ranks);
 
-/// The load of the entry in each segment of the balance list, up to loss in total.
+/// The load of the entry in each segment of the balance list, up to max_total in all.
 std::vector<BalanceCredit> compute_credits(const ShedOrder& order, const SingleEntry& entry,
-                                           std::uint32_t loss);
+                                           std::uint32_t max_total);
 
 }  // namespace ras

@@ -67,7 +67,8 @@ struct ContingencyRule {
   ContingencyState state = ContingencyState::armed;
   /// Supply that the contingency removes, times its gain, in balance units.
   std::uint32_t loss = 0;
-  /// In ascending order of segment. The amounts add up to at most loss.
+  /// In ascending order of segment. The amounts add up to at most loss. With a loss of 0 they have
+  /// no bound, and are reserves: load that the balance passes over, and does not count as shed.
   std::vector<BalanceCredit> credits;
 
   bool operator==(const ContingencyRule&) const = default;

@@ -23,7 +23,9 @@ class ActiveSet {
   std::uint64_t compute_balance_level() const {
     const auto& sizes = common_.segment_sizes;
     std::array<std::uint32_t, CommonSection::max_segment_count> credits;
+    std::array<std::uint32_t, CommonSection::max_segment_count> reserves;
     std::fill_n(credits.begin(), sizes.size(), 0);
+    std::fill_n(reserves.begin(), sizes.size(), 0);
     std::int64_t remaining = -std::int64_t{common_.balance_headroom};
     for (const ContingencyId member : contingencies_) {
       if (!is_active(member)) {
@@ -35,6 +37,10 @@ class ActiveSet {
         if (amount > credits[segment]) {
           remaining -= amount - credits[segment];
           credits[segment] = amount;
+        }
+        if (rule.loss == 0 && amount > reserves[segment]) {
+          remaining += amount - reserves[segment];
+          reserves[segment] = amount;
         }
       }
     }

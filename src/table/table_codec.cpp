@@ -100,7 +100,7 @@ ContingencyRule read_contingency_rule(ColumnReader& reader, std::int64_t segment
     credit.amount = reader.read(credit_amounts);
     total += credit.amount;
   }
-  reader.require(total <= rule.loss);
+  reader.require(total <= rule.loss || rule.loss == 0);
   return rule;
 }
 

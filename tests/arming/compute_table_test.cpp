@@ -162,6 +162,17 @@ TEST_F(ComputeTable, BaseOverloadAlarmsEveryCaseButUnrelatedOnesDoNotShedForIt) 
   EXPECT_GT(unrelated_count, 0);
 }
 
+TEST_F(ComputeTable, LargeShedForALineDoesNotCountTowardsALossOfSupply) {
+  const ComputedTable before = compute();
+  const ContingencyId line = find_largest_line(before);
+  settings.zone_priorities.assign(model.zones.size(), 1);
+  settings.zone_priorities[model.get_feeder_zone(list_entry(before, {line}).front())] = 0;
+  const ComputedTable computed = compute();
+  ASSERT_GT(get_entry_mw(computed, {line}), 0.5 * computed.details.balance_headroom_mw);
+  EXPECT_GE(get_entry_mw(computed, {line, 0}) - get_entry_mw(computed, {line}),
+            0.98 * get_entry_mw(computed, {0}));
+}
+
 TEST_F(ComputeTable, GridWithNothingToShedGivesAnEmptyAlarmedTable) {
   std::ranges::fill(snapshot.substations, SubstationHealth::silent);
   const ComputedTable computed = compute();

@@ -45,6 +45,10 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
     for (const Contingency& contingency : model.contingencies) {
       const bool is_line = contingency.kind == ContingencyKind::line;
       common.contingencies.push_back({.loss = is_line ? 0 : std::uint32_t(random() % 700)});
+      if (const auto index = std::uint32_t(common.contingencies.size());
+          is_line && index % 2 == 0) {
+        common.contingencies.back().credits = {{index / 2 % 2, 30 * index}};
+      }
     }
     return common;
   }

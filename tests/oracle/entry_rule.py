@@ -31,12 +31,15 @@ class Table:
         self.max_alarmed_size = max(map(len, self.alarmed_cases), default=0)
 
     def _compute_balance_level(self, armed):
-        credits = Counter()
+        credits, reserves = Counter(), Counter()
         remaining = -self.common["balance_headroom"]
         for contingency in (self.common["contingencies"][index] for index in armed):
             remaining += contingency["loss"]
-            credits |= Counter({item["segment"]: item["amount"] for item in contingency["credits"]})
-        remaining -= credits.total()
+            amounts = Counter({item["segment"]: item["amount"] for item in contingency["credits"]})
+            credits |= amounts
+            if contingency["loss"] == 0:
+                reserves |= amounts
+        remaining -= credits.total() - reserves.total()
         level = 0
         for segment, size in enumerate(self.common["segment_sizes"]):
             if remaining <= 0:

@@ -34,7 +34,9 @@ def verify_drift(name, document, options):
             overload_count, worst = (highest > 1).sum(), highest.max(initial=0)
             row[f"overloads by {max_age_s} s, worst"] = f"{overload_count}, {worst:.1%}"
         if overload_count:
-            errors.append(f"{name}: at {percent_per_s} %/s, a table leaves a loading of {worst:.1%}")
+            errors.append(
+                f"{name}: at {percent_per_s} %/s, a table leaves a loading of {worst:.1%}"
+            )
         rows.append(("Drift", row))
     return errors, rows
 

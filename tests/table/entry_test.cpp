@@ -39,6 +39,14 @@ TEST(Entry, MatchesTheDocumentedExample) {
   EXPECT_EQ(compute_balance_level(table.common, std::vector<ContingencyId>{0, 1}), 25);
 }
 
+TEST(Entry, BalancePassesOverAReserveAndDoesNotCountIt) {
+  ArmingTable table = make_documented_table();
+  table.common.contingencies[2].credits = {{0, 20}};
+  EXPECT_THAT(get_entry_of(table, {2, 2}), IsEmpty());
+  EXPECT_EQ(compute_balance_level(table.common, std::vector<ContingencyId>{0}), 0);
+  EXPECT_EQ(compute_balance_level(table.common, std::vector<ContingencyId>{0, 2}), 35);
+}
+
 TEST(Entry, SecondTripAddsItsLossButNoCreditOrTerm) {
   const ArmingTable table = make_documented_table();
   EXPECT_EQ(compute_balance_level(table.common, std::vector<ContingencyId>{0, 0}), 40);

@@ -34,6 +34,9 @@ inline ContingencyRule draw_contingency_rule(std::uint32_t segment_count) {
       uncredited -= rule.credits.back().amount;
     }
   }
+  if (draw_number(0, 3) == 0) {
+    rule.loss = 0;
+  }
   return rule;
 }
 

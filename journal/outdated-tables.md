@@ -152,3 +152,25 @@ on repeats being dropped. The simulator's P8 checker used to skip these episodes
 
 The first rated run on ACTIVSg2000 had `table_outdated` on from the start. The tolerance for a unit was a
 fraction of its capacity, and 1 kW of meter noise exceeded that of one tiny unit. It is now at least 0.1 MW.
+
+## A line's shed, seconds before a loss
+
+With repeated trips no longer skipped, 11 of a million simulated episodes fell to 47.6 to 48.7 Hz. The
+repeat was incidental. A line had shed the feeders at the head of the balance list, the controllers were
+down, and 7 s later a unit tripped. The rule counted the open feeders as its shed. That is right for
+simultaneous events, but the surplus had gone. On the simulator's grids of two zones a line's shed exceeds
+the headroom; at rated size it is 76 MW at most, against a gap of about 300 MW to the first stage.
+
+My first thought was that the simulator's reset of the frequency at a return caused it. But governors
+take up a surplus within seconds, and on version 0 minutes can pass. The rejected options were not built:
+
+| option | outcome |
+| --- | --- |
+| Give the line a loss equal to its credits | No change of the rule. But two lines that share feeders, or one that recloses and trips, then shed for a deficit that does not exist: gigawatts on ACTIVSg2000. |
+| Count an event as stale after some seconds | The entry would depend on times, and the proof would not cover it. |
+| Alarm such sets | A shed secures them. |
+| **Reserves: the balance passes over a line's entry** | Chosen. A simultaneous set sheds that much more. |
+
+Only entries above 30% of the gap are reserves, so Bivarra's live table on seed 1 did not change, and the
+public cases list under 0.4% more sets. The proof needed an envelope for each pair of a large loss and a
+reserve. The extra shed of a pair of lines is not reserved.

@@ -8,6 +8,8 @@ namespace {
 constexpr std::uint32_t max_batch_size = 32;
 /// Prime, so that a batch spans the zones and the batches reach every node.
 constexpr std::uint64_t node_stride = 104'729;
+/// One node that has just started may share the controllers' error, and a trip takes two nodes.
+constexpr std::size_t min_unconfirmed_vote_count = 2;
 /// After the first reply: the longest round trip, and a repeat of lost requests.
 constexpr Duration collection_time = 300ms;
 
@@ -55,6 +57,9 @@ bool TimeCheck::try_decide(Duration monotonic, NodeClock& clock) const {
     if (sample.is_confirmed == has_confirmed_sample) {
       votes.push_back(sample.bounds);
     }
+  }
+  if (!has_confirmed_sample && votes.size() < min_unconfirmed_vote_count) {
+    return false;
   }
   const Duration offset = clock.get_time(monotonic).time_since_epoch() - monotonic;
   const auto support_count = std::ranges::count_if(

@@ -67,6 +67,12 @@ TEST_F(TimeCheckTest, UnconfirmedNodesMoveTheTimeOnlyAsAMajorityOfTheField) {
   EXPECT_EQ(run_check(-1s), 0s);
 }
 
+TEST_F(TimeCheckTest, OneUnconfirmedNodeCannotVouchForTheTime) {
+  add_reply(0, 37s, false);
+  run_check(37s);
+  EXPECT_FALSE(check.has_ended());
+}
+
 TEST_F(TimeCheckTest, FieldWithNoCommonTimeLeavesTheClock) {
   for (SubstationId substation = 0; substation < 6; ++substation) {
     add_reply(substation, 1s + 1s * substation, false);

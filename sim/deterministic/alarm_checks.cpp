@@ -13,6 +13,7 @@ constexpr Duration episode_alarm_delay = 1500ms;
 /// The 4 s of silence, 1 s for a late heartbeat, and the update of the alarms.
 constexpr Duration site_alarm_delay = 6s;
 constexpr Duration max_replay_age = 20s;
+constexpr Duration max_commit_delay = 5s;
 constexpr Duration start_alarm_delay = 11s;
 
 /// An alarm names the first event of the episode as the controller has it. If a detector had missed
@@ -60,28 +61,31 @@ bool is_grouping_undisputed(const Trace& trace, const Prefix& episode) {
   return std::ranges::adjacent_find(episode, is_disputed) == episode.end();
 }
 
-bool is_acknowledged(const Trace& trace, const Prefix& episode) {
+/// The alarms are derived from the committed history.
+bool is_committed_soon(const Trace& trace, const Prefix& episode) {
   return std::ranges::all_of(episode, [&](const AnalyzedEvent& event) {
-    return trace.acknowledged_items.contains({event.record.id, std::nullopt});
+    const auto commit = trace.event_commit_times.find(event.record.id);
+    return commit != trace.event_commit_times.end() &&
+           commit->second <= event.detection->time + max_commit_delay;
   });
 }
 
 void check_mixed_alarm(const Analysis& analysis, const Prefix& episode, Findings& findings) {
   std::set<Version> versions;
-  std::set<Version> acknowledged_versions;
+  std::set<Version> kept_versions;
   for (const CommandTrace& trace : analysis.trace.commands) {
     const BreakerCommand& command = trace.command;
     if (trace.has_operated && command.cause == TripCause::table &&
         episode.contains(command.event)) {
       versions.insert(command.version);
-      if (analysis.trace.acknowledged_items.contains({*command.event, command.feeder})) {
-        acknowledged_versions.insert(command.version);
+      if (has_kept_trip(analysis, trace)) {
+        kept_versions.insert(command.version);
       }
     }
   }
   // A substation that is killed before it journals a trip cannot name the version.
   if (versions.size() > 1 &&
-      findings.assume("P1 mixed alarm", acknowledged_versions.size() > 1 &&
+      findings.assume("P1 mixed alarm", kept_versions.size() > 1 &&
                                             is_grouping_undisputed(analysis.trace, episode))) {
     check_episode_alarm(analysis, episode, "P1 mixed alarm", alarm_names::mixed_versions,
                         no_deadline, findings);
@@ -110,7 +114,7 @@ bool is_shed_short(const Analysis& analysis, const Prefix& episode) {
 void check_incomplete_alarm(const Analysis& analysis, const Prefix& episode, Findings& findings) {
   if (analysis.uses_default(episode) || !is_shed_short(analysis, episode) ||
       !findings.assume("P5 shortfall alarm", analysis.is_unanimous(episode) &&
-                                                 is_acknowledged(analysis.trace, episode))) {
+                                                 is_committed_soon(analysis.trace, episode))) {
     return;
   }
   // A paused detector reports its event late.

@@ -232,6 +232,17 @@ bool Analysis::can_controllers_act(TimePoint from, TimePoint to) const {
          });
 }
 
+bool has_kept_trip(const Analysis& analysis, const CommandTrace& trip) {
+  constexpr Duration journal_time = 500ms;
+  const NodeTrace& node = analysis.trace.get_feeder_node(trip.command.feeder);
+  const TimePoint journalled_at = trip.time + journal_time;
+  return node.started_at.get_value(no_deadline) <= trip.time ||
+         (is_working(node, trip.time, journalled_at, ClockQuality::wrong) &&
+          node.disk_lost_at.get_value(no_deadline) <= trip.time &&
+          !analysis.has_fault({FaultKind::slow_disk, FaultKind::full_disk}, trip.time - 4s,
+                              journalled_at));
+}
+
 bool is_working(const NodeTrace& node, TimePoint from, TimePoint to, ClockQuality quality) {
   return !node.is_active.is_ever(from, to, std::logical_not()) &&
          node.started_at.get_value(to) < from &&

@@ -96,6 +96,9 @@ class Analysis {
   mutable std::map<TableId, ReferenceTable> reference_tables_;
 };
 
+/// Whether the substation has kept the trip in its memory, or had time to journal it on a disk that
+/// it has kept.
+bool has_kept_trip(const Analysis& analysis, const CommandTrace& trip);
 /// Whether one start of the node ran throughout, with no pause and at least this clock quality.
 bool is_working(const NodeTrace& node, TimePoint from, TimePoint to, ClockQuality quality);
 Certainty holds_table(const NodeTrace& node, const TableId& table, TimePoint time);

@@ -82,19 +82,6 @@ void check_report_truth(const Analysis& analysis, std::uint32_t index, Findings&
   }
 }
 
-/// Whether the substation has kept the trip in its memory, or had time to journal it on a disk that
-/// it has kept.
-bool has_kept_trip(const Analysis& analysis, const CommandTrace& trip) {
-  constexpr Duration journal_time = 500ms;
-  const NodeTrace& node = analysis.trace.get_feeder_node(trip.command.feeder);
-  const TimePoint journalled_at = trip.time + journal_time;
-  return node.started_at.get_value(no_deadline) <= trip.time ||
-         (is_working(node, trip.time, journalled_at, ClockQuality::wrong) &&
-          node.disk_lost_at.get_value(no_deadline) <= trip.time &&
-          !analysis.has_fault({FaultKind::slow_disk, FaultKind::full_disk}, trip.time - 4s,
-                              journalled_at));
-}
-
 void check_history_completeness(const Analysis& analysis, Findings& findings) {
   const auto& history = analysis.trace.settled_history;
   for (const CommandTrace& trip : analysis.trace.commands) {

@@ -105,6 +105,7 @@ void ControllerProcess::record_feed(const FeedContent& content) {
   } else if (const auto* const acknowledgements = std::get_if<AcknowledgementBatch>(&content)) {
     for (const AcknowledgedItem& item : acknowledgements->items) {
       world_.trace.acknowledged_items.emplace(item.event, item.feeder);
+      world_.trace.event_commit_times.try_emplace(item.event, now);
     }
   } else if (const auto* const committed = std::get_if<VersionCommitted>(&content)) {
     trace_.tables.push_back({now, committed->table});

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration makeup_deadline = 2s;
 /// The infeed's baseline, and the samples that it is made of.
 constexpr Duration baseline_span = 2500ms;
-/// Of the unmeasured load. A smaller miss can be within the uncertainty of the infeed.
+/// Of the unmeasured power. A smaller miss can be within the uncertainty of the infeed.
 constexpr double min_visible_share = 0.2;
 
 /// The feeders of the substations that were down throughout, or nullopt unless all others worked.
@@ -21,7 +21,8 @@ std::optional<FeederSet> list_unreachable_feeders(const Analysis& analysis, cons
   FeederSet feeders;
   for (FeederId feeder = 0; feeder < analysis.trace.model->feeders.size(); ++feeder) {
     const NodeTrace& node = analysis.trace.get_feeder_node(feeder);
-    if (!node.is_active.is_ever(from, to, std::identity())) {
+    if (!node.is_active.is_ever(from, to, std::identity()) &&
+        node.started_at.get_value(to) < from - baseline_span) {
       feeders.set(feeder);
     } else if (!is_working(node, from - baseline_span, to, ClockQuality::exact)) {
       return std::nullopt;
@@ -43,26 +44,48 @@ bool is_infeed_comparable(const Analysis& analysis, const Prefix& episode) {
            (!episode.contains(command.command.event) ||
             command.command.version != episode.get_pin().version);
   };
-  return trace.load_stepped_at.get_value(to) < from &&
+  // A feeder that is still open may be about to reclose unseen.
+  return episode.front().detection->state_before.open_feeders.none() &&
+         trace.load_stepped_at.get_value(to) < from &&
          std::ranges::none_of(trace.detections, is_other_event) &&
          std::ranges::none_of(trace.commands, is_other_command) &&
          !analysis.has_fault({FaultKind::jammed_breakers}, from, to);
 }
 
-/// An unmeasured unit that is lost may have returned, which leaves the balance of its area open.
-bool has_unmeasured_loss(const GridModel& model, const DetectionTrace& last,
-                         const FeederSet& unreachable) {
+bool is_unmeasured(const GridModel& model, const Generator& generator,
+                   const FeederSet& unreachable) {
+  return std::ranges::any_of(list_feeders(unreachable), [&](FeederId feeder) {
+    return model.get_feeder_substation(feeder) == model.buses[generator.bus].substation;
+  });
+}
+
+/// Whether the missed load stands out from what else can change at the unreachable substations.
+bool is_miss_visible(const Analysis& analysis, const Prefix& episode, const FeederSet& unreachable,
+                     double missed_mw) {
+  const GridModel& model = *analysis.trace.model;
+  const ReferenceTable& table = analysis.get_table(episode.get_pin());
+  const DetectionTrace& last = *episode.back().detection;
+  std::vector<Generator> generators = model.generators;
   std::set<ContingencyId> lost = last.state_before.lost_elements;
   lost.insert(last.id.contingency);
-  return std::ranges::any_of(lost, [&](ContingencyId id) {
-    const Contingency& contingency = model.contingencies[id];
-    const auto is_at_its_substation = [&](FeederId feeder) {
-      return model.get_feeder_substation(feeder) ==
-             model.buses[model.generators[contingency.element].bus].substation;
-    };
-    return contingency.kind != ContingencyKind::line &&
-           std::ranges::any_of(list_feeders(unreachable), is_at_its_substation);
-  });
+  for (const ContingencyId id : lost) {
+    if (const Contingency& contingency = model.contingencies[id];
+        contingency.kind != ContingencyKind::line) {
+      // An unmeasured unit that is lost may have returned.
+      if (is_unmeasured(model, generators[contingency.element], unreachable)) {
+        return false;
+      }
+      generators[contingency.element].participation = 0;
+    }
+  }
+  std::erase_if(generators, [](const Generator& unit) { return unit.participation == 0; });
+  const auto unmeasured_count = std::ranges::count_if(
+      generators, [&](const Generator& unit) { return is_unmeasured(model, unit, unreachable); });
+  // Their pick-up is estimated from that of the others, and can be as large as the entry.
+  const double pickup_mw =
+      unmeasured_count > 0 ? sum_table_mw(table, analysis.compute_targets(episode)) : 0;
+  return unmeasured_count < std::ssize(generators) &&
+         missed_mw >= min_visible_share * (sum_table_mw(table, unreachable) + pickup_mw);
 }
 
 /// The part of the missed load that its own zones can replace twice over.
@@ -101,9 +124,7 @@ void check_unreachable_targets(const Analysis& analysis, const Prefix& episode,
                        analysis.can_controllers_act(episode.get_first_time(), deadline) &&
                            analysis.is_unanimous(episode) &&
                            is_infeed_comparable(analysis, episode) &&
-                           missed_mw >= min_visible_share * sum_table_mw(table, *unreachable) &&
-                           !has_unmeasured_loss(*analysis.trace.model, *episode.back().detection,
-                                                *unreachable))) {
+                           is_miss_visible(analysis, episode, *unreachable, missed_mw))) {
     return;
   }
   FeederSet shed;

@@ -233,6 +233,8 @@ struct Trace {
   Timeline<TimePoint> element_returned_at;
   std::vector<FaultTrace> faults;
   std::set<HistoryItem> acknowledged_items;
+  /// When each event was first acknowledged.
+  std::map<EventId, TimePoint> event_commit_times;
   /// Each controller's history after the final power loss; nullopt if it did not recover.
   std::vector<std::optional<std::set<HistoryItem>>> final_histories;
   /// The first controller's, once the field has had time to repeat its confirmations.

@@ -160,6 +160,7 @@ void FieldNode::handle_time_reply(NodeId sender, const TimeReply& reply, Duratio
   const TimePoint now = get_time(monotonic);
   if (now != previous_time) {
     heartbeat_at_ = now + first_heartbeat_interval;
+    tables_.limit_receipt_times(now);
     table_receiver_.restart_timers(now);
     confirmations_.restart_timer(now);
     restart_role_timers(now);

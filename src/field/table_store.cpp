@@ -40,6 +40,12 @@ void TableStore::add(HeldTable table) {
   tables_.erase(tables_.begin(), tables_.lower_bound(oldest));
 }
 
+void TableStore::limit_receipt_times(TimePoint now) {
+  for (auto& [id, table] : tables_) {
+    table.received_at = std::min(table.received_at, now);
+  }
+}
+
 const HeldTable* TableStore::find(const TableId& table) const {
   const auto held = tables_.find(table);
   return held == tables_.end() ? nullptr : &held->second;

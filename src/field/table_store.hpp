@@ -26,6 +26,8 @@ std::optional<HeldTable> decode_held_table(const TableImage& image, std::optiona
 class TableStore {
  public:
   void add(HeldTable table);
+  /// Call after the node's time has moved back: no table was received later than now.
+  void limit_receipt_times(TimePoint now);
 
   /// Oldest first.
   const std::map<TableId, HeldTable>& get_tables() const { return tables_; }

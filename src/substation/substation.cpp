@@ -169,6 +169,9 @@ TimePoint SubstationNode::get_role_deadline() const {
 }
 
 void SubstationNode::restart_role_timers(TimePoint now) {
+  for (auto& [restoration, known_since] : known_restorations_) {
+    known_since = std::min(known_since, now);
+  }
   breakers_.restart_timers(now);
   journal_state_.restart_timer(now);
   default_state_.restart_timer(now);

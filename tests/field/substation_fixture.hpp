@@ -16,7 +16,7 @@ class SubstationTest : public FieldFixture {
     advance_to(10'500ms);
   }
 
-  void restart(const StoredFiles& stored = {}) {
+  void restart(const StoredFiles& stored = {}, Duration clock_error = {}) {
     std::vector<FeederConfig> feeders;
     feeders.reserve(layout.feeder_count);
     for (FeederId feeder = 0; feeder < 9; ++feeder) {
@@ -25,7 +25,7 @@ class SubstationTest : public FieldFixture {
     feeders.push_back({9, UnderfrequencyStage{49, 100ms}});
     node = std::make_unique<SubstationNode>(NodeId{Role::substation, 0}, layout, 0, feeders,
                                             make_image(0, make_table(0)), stored,
-                                            ClockReading{now, TimePoint(now)});
+                                            ClockReading{now, TimePoint(now + clock_error)});
   }
 
   EventRecord make_event(ContingencyId contingency, Version version, Duration age = 20ms,

@@ -90,6 +90,17 @@ TEST_F(RestoredSubstationTest, StalePinStartsAnEpisodeOnTheRestorationsTable) {
   EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
 }
 
+TEST_F(RestoredSubstationTest, TableThatArrivedOnAFastClockStillCorrectsAStalePin) {
+  restart({}, 37s);
+  TableImage image = make_image(7, make_table(7), {{0, 1}});
+  image.header.recloses_feeders = true;
+  deliver_image(image);
+  deliver(controller, TimeReply{now, TimePoint(now)});
+  advance_to(now + 200ms);
+  deliver_stale_event(5);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
+}
+
 TEST_F(RestoredSubstationTest, DefaultPinDoesNotJoinTheRestoredEpisode) {
   advance_to(16'500ms);
   deliver_stale_event(default_version);

@@ -70,6 +70,13 @@ bool is_committed_soon(const Trace& trace, const Prefix& episode) {
   });
 }
 
+/// The controllers may then judge the episode by the local default's entry.
+bool has_default_pin(const Trace& trace, const Prefix& episode) {
+  return std::ranges::any_of(
+      get_copies(trace.sent_copies, episode.front().record.id),
+      [](const RecordCopy& copy) { return copy.record.pin.version == default_version; });
+}
+
 void check_mixed_alarm(const Analysis& analysis, const Prefix& episode, Findings& findings) {
   std::set<Version> versions;
   std::set<Version> kept_versions;
@@ -114,6 +121,7 @@ bool is_shed_short(const Analysis& analysis, const Prefix& episode) {
 void check_incomplete_alarm(const Analysis& analysis, const Prefix& episode, Findings& findings) {
   if (analysis.uses_default(episode) || !is_shed_short(analysis, episode) ||
       !findings.assume("P5 shortfall alarm", analysis.is_unanimous(episode) &&
+                                                 !has_default_pin(analysis.trace, episode) &&
                                                  is_committed_soon(analysis.trace, episode))) {
     return;
   }

@@ -7,17 +7,22 @@
 namespace ras::sim::deterministic {
 namespace {
 
-/// After the last event. A substation counts as silent after 1.5 s.
-constexpr Duration makeup_deadline = 2s;
+constexpr Duration makeup_delay = 2s;
 /// The infeed's baseline, and the samples that it is made of.
 constexpr Duration baseline_span = 2500ms;
 /// Of the unmeasured power. A smaller miss can be within the uncertainty of the infeed.
 constexpr double min_visible_share = 0.2;
 
+/// An element's return starts the measurement of the infeed again.
+TimePoint compute_deadline(const Trace& trace, const Prefix& episode) {
+  const TimePoint time = episode.get_last_time();
+  return std::max(time, trace.element_returned_at.get_value(time + makeup_delay)) + makeup_delay;
+}
+
 /// The feeders of the substations that were down throughout, or nullopt unless all others worked.
 std::optional<FeederSet> list_unreachable_feeders(const Analysis& analysis, const Prefix& episode) {
   const TimePoint from = episode.get_first_time();
-  const TimePoint to = episode.get_last_time() + makeup_deadline;
+  const TimePoint to = compute_deadline(analysis.trace, episode);
   FeederSet feeders;
   for (FeederId feeder = 0; feeder < analysis.trace.model->feeders.size(); ++feeder) {
     const NodeTrace& node = analysis.trace.get_feeder_node(feeder);
@@ -35,7 +40,7 @@ std::optional<FeederSet> list_unreachable_feeders(const Analysis& analysis, cons
 bool is_infeed_comparable(const Analysis& analysis, const Prefix& episode) {
   const Trace& trace = analysis.trace;
   const TimePoint from = episode.get_first_time() - baseline_span;
-  const TimePoint to = episode.get_last_time() + makeup_deadline;
+  const TimePoint to = compute_deadline(analysis.trace, episode);
   const auto is_other_event = [&](const DetectionTrace& detection) {
     return detection.time >= from && detection.time <= to && !episode.contains(detection.id);
   };
@@ -118,13 +123,15 @@ void check_unreachable_targets(const Analysis& analysis, const Prefix& episode,
   const FeederSet entry = analysis.compute_targets(episode);
   const FeederSet missed = entry & *unreachable;
   const double missed_mw = sum_table_mw(table, missed);
-  const TimePoint deadline = episode.get_last_time() + makeup_deadline;
+  const TimePoint deadline = compute_deadline(analysis.trace, episode);
   if (missed.none() ||
-      !findings.assume("P5 unreachable target",
-                       analysis.can_controllers_act(episode.get_first_time(), deadline) &&
-                           analysis.is_unanimous(episode) &&
-                           is_infeed_comparable(analysis, episode) &&
-                           is_miss_visible(analysis, episode, *unreachable, missed_mw))) {
+      !findings.assume(
+          "P5 unreachable target",
+          analysis.can_controllers_act(episode.get_first_time(), deadline) &&
+              analysis.is_unanimous(episode) &&
+              analysis.has_heard_in_time(analysis.trace.get_node({Role::controller, 0}), episode) &&
+              is_infeed_comparable(analysis, episode) &&
+              is_miss_visible(analysis, episode, *unreachable, missed_mw))) {
     return;
   }
   FeederSet shed;

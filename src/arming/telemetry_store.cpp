@@ -108,7 +108,10 @@ std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint l
 }  // namespace
 
 TelemetryStore::TelemetryStore(const GridModel& model)
-    : model_(&model), heard_at_(model.substations.size()), is_degraded_(model.substations.size()) {
+    : model_(&model),
+      heard_at_(model.substations.size()),
+      updated_at_(heard_at_),
+      is_degraded_(model.substations.size()) {
   const auto add_point = [&](PointKind kind, double value, double scale, bool is_closed) {
     auto& records = points_[get_kind_index(kind)];
     const PointId point{kind, static_cast<std::uint32_t>(records.size())};
@@ -168,6 +171,9 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   record.received_at = now;
   if (sample.point.kind != PointKind::contingency) {
     heard_at_[record.substation] = now;
+    if (sample.measured_at > record.measured_at) {
+      updated_at_[record.substation] = now;
+    }
   }
   if (sample.measured_at > now + max_clock_lead) {
     record.fault = ArmingAlarmKind::telemetry_late;

@@ -59,6 +59,8 @@ class TelemetryStore {
   const PointRecord* find_point(PointId point) const;
   /// When a sample of the substation was last received; the epoch if none was.
   TimePoint get_last_heard(SubstationId substation) const { return heard_at_[substation]; }
+  /// The same for a sample that was newer than its point's last one, which a replay is not.
+  TimePoint get_last_updated(SubstationId substation) const { return updated_at_[substation]; }
   /// When the latest change of any point's position was first measured; the epoch if none was.
   TimePoint get_last_switching_time() const { return switched_at_; }
 
@@ -77,6 +79,7 @@ class TelemetryStore {
   /// Indexed by PointKind, then by PointId::index.
   std::array<std::vector<PointRecord>, 6> points_;
   std::vector<TimePoint> heard_at_;
+  std::vector<TimePoint> updated_at_;
   std::vector<bool> is_degraded_;
   TimePoint switched_at_{};
 };

@@ -54,8 +54,13 @@ struct ControllerContext {
     return is_breaker_shown(feeder, true, since);
   }
   /// Every substation sends telemetry at least four times a second.
+  static constexpr Duration silence_time = 600ms;
   bool is_silent(SubstationId substation, TimePoint now) const {
-    return telemetry.get_last_heard(substation) < now - 600ms;
+    return telemetry.get_last_heard(substation) < now - silence_time;
+  }
+  /// Silent but for repeats of its old samples, which do not show that it runs.
+  bool is_unmeasured(SubstationId substation, TimePoint now) const {
+    return telemetry.get_last_updated(substation) < now - silence_time;
   }
 };
 

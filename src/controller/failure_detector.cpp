@@ -66,7 +66,7 @@ FailedTargets FailureDetector::find_failed_targets(std::span<const EventPointer>
     if ((stored != trips.end() && is_failure_measured(context_, stored->second.trip)) ||
         context_.is_shown_closed(feeder, deadline + opening_time)) {
       failed.feeders.push_back(feeder);
-    } else if (context_.is_silent(context_.model.get_feeder_substation(feeder), now) ||
+    } else if (context_.is_unmeasured(context_.model.get_feeder_substation(feeder), now) ||
                now >= deadline + position_timeout) {
       suspects.push_back(feeder);
     }

@@ -178,8 +178,8 @@ std::vector<FeederId> MakeupPlanner::list_unusable_feeders(const EpisodeSummary&
   std::vector<FeederId> unusable;
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
     const SubstationId substation = model.get_feeder_substation(feeder);
-    if (!context_.get_feeder_point(feeder).is_closed || context_.is_silent(substation, now) ||
-        context_.telemetry.get_last_heard(substation) <
+    if (!context_.get_feeder_point(feeder).is_closed || context_.is_unmeasured(substation, now) ||
+        context_.telemetry.get_last_updated(substation) <
             summary.events.back().detected_at + timing::arrival_bound) {
       unusable.push_back(feeder);
     }

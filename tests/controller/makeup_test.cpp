@@ -83,6 +83,20 @@ TEST_F(Makeup, SilentZoneThatDidNotShedIsReplacedOutsideIt) {
   }
 }
 
+TEST_F(Makeup, ReplayedTelemetryDoesNotHideASilentSubstation) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  for (int replay = 0; replay < 4; ++replay) {
+    for (const FeederId feeder : silenced) {
+      const PointSample old{.point = {PointKind::feeder, feeder},
+                            .measured_at = event.detected_at - 3s};
+      send_to_controllers(get_substation(feeder), Telemetry{{old}});
+    }
+    run_for(300ms);
+  }
+  EXPECT_THAT(get_summary().excluded_feeders, ElementsAreArray(silenced));
+}
+
 TEST_F(Makeup, ShedOfALargerAreaIsNotCreditedToASilentSubstationInIt) {
   const SubstationId failed_substation = get_substation(targets.at(10)).index;
   std::set<FeederId> closed_targets;

@@ -7,7 +7,8 @@
 namespace ras::sim::deterministic {
 namespace {
 
-constexpr Duration makeup_delay = 2s;
+/// With time for lost samples and a lost order.
+constexpr Duration makeup_delay = 2500ms;
 /// The infeed's baseline, and the samples that it is made of.
 constexpr Duration baseline_span = 2500ms;
 /// Of the unmeasured power. A smaller miss can be within the uncertainty of the infeed.

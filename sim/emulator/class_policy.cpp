@@ -9,21 +9,36 @@
 
 namespace ras::sim {
 
+std::size_t ClassPolicy::get_shard_index(const AddressPlan& plan, std::uint32_t node_number,
+                                         std::size_t plane) const {
+  const std::size_t unpinned_count = shard_count - pinned_shard_count;
+  if (unpinned_count == 0 || (pinned_shard_count > 0 && node_number >= plan.controller_count)) {
+    return node_number % pinned_shard_count;
+  }
+  // The planes are split, since all the telemetry goes to a few nodes.
+  return pinned_shard_count + (node_number * plane_count + plane) % unpinned_count;
+}
+
 ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
   const auto scale_threads = [&](std::size_t cores_per_thread, std::size_t max_count) {
     return std::clamp<std::size_t>(core_count / cores_per_thread, 1, max_count);
   };
+  const std::size_t field_core_count = count_field_cores(core_count);
   if (traffic_class == TrafficClass::protection) {
-    return {traffic_class,
-            1,
-            count_field_cores(core_count),
-            0us,
-            protection_ingress_priority,
-            protection_shard_priority};
+    return {.traffic_class = traffic_class,
+            .shard_count = field_core_count,
+            .ingress_priority = protection_ingress_priority,
+            .shard_priority = protection_shard_priority,
+            .pinned_shard_count = field_core_count};
   }
+  // Every detector receives every fragment of a table, and waking it from another core is costly.
   if (traffic_class == TrafficClass::control) {
-    return {traffic_class,           1, scale_threads(4, 16), 1ms, control_network_priority,
-            control_network_priority};
+    return {.traffic_class = traffic_class,
+            .shard_count = field_core_count + 1,
+            .batch_period = 1ms,
+            .ingress_priority = control_network_priority,
+            .shard_priority = control_network_priority,
+            .pinned_shard_count = field_core_count};
   }
   return {traffic_class,
           scale_threads(16, 4),

@@ -19,13 +19,13 @@ struct ClassPolicy {
   /// In a run on several hosts, a batched ingress waits this much longer between reads, so that
   /// fewer datagrams cross the real network. It counts toward the modelled delay.
   Duration trunk_delay{};
+  /// The shards below this index run on the core of the field nodes that they serve. The others,
+  /// if any, serve the controllers from any core.
+  std::size_t pinned_shard_count = 0;
 
   bool is_batched() const { return batch_period > 0us; }
-  /// A node's protection traffic stays on one core. Otherwise the planes are split, since all the
-  /// telemetry goes to a few nodes.
-  std::size_t get_shard_index(std::uint32_t node_number, std::size_t plane) const {
-    return (is_batched() ? node_number * plane_count + plane : node_number) % shard_count;
-  }
+  std::size_t get_shard_index(const AddressPlan& plan, std::uint32_t node_number,
+                              std::size_t plane) const;
 };
 
 ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count);

@@ -29,7 +29,7 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
                  static_cast<std::uint64_t>(policy.traffic_class)) {
   for (std::uint32_t number = 0; number < plan_.get_node_count(); ++number) {
     for (std::size_t plane = 0; plane < plane_count; ++plane) {
-      if (policy.get_shard_index(number, plane) != index ||
+      if (policy.get_shard_index(plan_, number, plane) != index ||
           !network.config.hosts.is_local(number)) {
         continue;
       }
@@ -40,15 +40,19 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
       }
     }
   }
-  if (policy.is_batched()) {
-    threads_.emplace_back([this] { run_batches(); });
-    return;
-  }
-  for (const auto run : {&Shard::run_first_copies, &Shard::run_repeats}) {
-    threads_.emplace_back([this, run, core = get_home_core(index)] {
-      pin_to_core(core);
+  const auto start_thread = [this, core = get_home_core(index)](auto run) {
+    threads_.emplace_back([this, run, core] {
+      if (index_ < policy_.pinned_shard_count) {
+        pin_to_core(core);
+      }
       (this->*run)();
     });
+  };
+  if (policy.is_batched()) {
+    start_thread(&Shard::run_batches);
+  } else {
+    start_thread(&Shard::run_first_copies);
+    start_thread(&Shard::run_repeats);
   }
 }
 
@@ -65,7 +69,7 @@ Shard::~Shard() {
 std::span<const std::uint32_t> Shard::find_members(const Packet& packet) const {
   // Without multicast, nearly every packet is for one node of another shard.
   if (packet.destination.kind == Destination::Kind::node &&
-      policy_.get_shard_index(plan_.get_node_number(packet.destination.node), packet.plane) !=
+      policy_.get_shard_index(plan_, plan_.get_node_number(packet.destination.node), packet.plane) !=
           index_) {
     return {};
   }

@@ -52,6 +52,8 @@ WORST_NETWORK: Table = {"delay_ms": [80, 80], "loss_percent": 5}
 TRIPLE = [make_trip("largest", [0, 10, 20], AFTER_GUARD)]
 SIMULTANEOUS = [make_trip("largest", [0, 0, 0], AFTER_GUARD)]
 CASCADE = [make_trip("random", list(range(0, 500, 50)), AFTER_GUARD)]
+# Twelve events an episode, so that nine episodes have a p99.
+SERIES = [make_trip("random", list(range(0, 1920, 160)), AFTER_GUARD)]
 GROWTH = Case(
     grid={"substations": 2400, "zones": 80, "feeders": 18_000, "contingencies": 1000},
     system={"telemetry_per_s": 120_000},
@@ -60,8 +62,7 @@ GROWTH = Case(
 CASES = {
     "rated": Case(),
     "rated_unprivileged": Case(is_realtime=False),
-    # Twelve events an episode, so that nine episodes have a p99.
-    "rated_series": Case(steps=[make_trip("random", list(range(0, 1920, 160)), AFTER_GUARD)]),
+    "rated_series": Case(steps=SERIES),
     "large_triple": Case(steps=[make_trip("largest", [0, 50, 100], AFTER_GUARD)]),
     "cascade": Case(steps=CASCADE),
     "80ms": Case(network={"delay_ms": [80, 80]}),
@@ -82,7 +83,8 @@ CASES = {
     ),
     "no_wan": Case(
         network={"delay_ms": [0, 0], "jitter_ms": 0, "loss_percent": 0}
-        | {"substation_link_mbit_s": 10_000}
+        | {"substation_link_mbit_s": 10_000},
+        steps=SERIES,
     ),
     "leader_killed": Case(
         steps=[

@@ -11,7 +11,8 @@ namespace ras::sim {
 PayloadKeys::PayloadKeys(ByteView payload) {
   // The two detectors of a site send the same notice under different headers and signatures.
   if (is_event_notice(payload)) {
-    if (const auto notice = peek_event_notice(payload)) {
+    Message buffer;
+    if (const EventNotice* const notice = peek_event_notice(payload, buffer)) {
       const EventId& id = notice->event.id;
       event = std::size_t{id.contingency} << 32 | id.operation_count;
       has_bitmap = !notice->targets.bits.empty();

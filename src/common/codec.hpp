@@ -14,6 +14,8 @@
 
 namespace ras::codec {
 
+inline constexpr std::size_t max_depth = 16;
+
 template <typename T>
 concept HasFields = requires(T value) {
   value.tie_fields();
@@ -175,7 +177,6 @@ Bytes encode(const T& value) {
 /// Returns nullopt unless bytes is exactly one encoded T.
 template <typename T>
 std::optional<T> decode(ByteView bytes) {
-  constexpr std::size_t max_depth = 16;
   const std::size_t size = bytes.size();
   thread_local msgpack::zone zone;
   zone.clear();
@@ -186,7 +187,7 @@ std::optional<T> decode(ByteView bytes) {
     };
     const msgpack::object object = msgpack::unpack(
         zone, reinterpret_cast<const char*>(bytes.data()), size, offset, reference_input, nullptr,
-        msgpack::unpack_limit(size, size, size, size, size, max_depth));
+        msgpack::unpack_limit(size, size, size, size, size, codec::max_depth));
     std::optional<T> value(std::in_place);
     object.convert(*value);
     return offset == size ? std::move(value) : std::nullopt;

@@ -77,8 +77,8 @@ bool FieldDaemon::screen_notice(ByteView datagram) {
     return true;
   }
   recent_notices_.add(fingerprint, monotonic);
-  const auto notice = peek_event_notice(datagram);
-  if (!notice) {
+  const EventNotice* const notice = peek_event_notice(datagram, last_notice_.message);
+  if (notice == nullptr) {
     return false;
   }
   if (node_.is_expired_copy(*notice, monotonic)) {
@@ -110,18 +110,19 @@ void FieldDaemon::handle_deferred_notices() {
 }
 
 void FieldDaemon::open_unless_redundant(ByteView notice) {
-  if (!node_.is_redundant(peek_event_notice(notice).value(), read_monotonic_clock())) {
+  if (!node_.is_redundant(*peek_event_notice(notice, last_notice_.message), read_monotonic_clock())) {
     open_datagram(notice);
   }
 }
 
 void FieldDaemon::open_datagram(ByteView datagram) {
-  const auto result = authenticator_.open(datagram);
-  if (const auto* const cause = std::get_if<DropCause>(&result)) {
+  ReceivedMessage other;
+  ReceivedMessage& received = is_event_notice(datagram) ? last_notice_ : other;
+  if (const auto cause = authenticator_.open(datagram, received)) {
     node_.count_drop(*cause);
     return;
   }
-  node_.handle_message(std::get<ReceivedMessage>(result), read_monotonic_clock());
+  node_.handle_message(received, read_monotonic_clock());
   execute_actions();
 }
 

@@ -60,6 +60,8 @@ class FieldDaemon {
   Wan wan_;
   UnicastScheduler unicast_;
   StationLan station_lan_;
+  /// Every notice is decoded into this one, so that the trip path allocates nothing.
+  ReceivedMessage last_notice_{.message = make_notice_buffer()};
   RecentDatagrams recent_notices_;
   DeferredNotices<Bytes> deferred_notices_;
   OverdueNotices<Bytes> overdue_notices_;

@@ -28,9 +28,18 @@ constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true},
                                           {40ms, BitmapPlanes::both, false},
                                           {160ms, BitmapPlanes::both, true}}};
 
-// A datagram holds max_record_count records, and a bitmap or exclusions take the room of some.
-constexpr std::size_t max_record_count = 16;
+/// A bitmap or exclusions take the room of one episode record for each max_record_size bytes.
 constexpr std::size_t max_record_size = 63;
+
+/// A second copy straight after the first makes a lost or delayed packet cost only its own time on
+/// the link. A held event would gain nothing.
+void duplicate_unheld_notices(std::vector<OutgoingMessage>& messages, std::size_t first_index) {
+  for (std::size_t index = first_index, end = messages.size(); index < end; ++index) {
+    if (std::get<EventNotice>(messages[index].message).event.hold == Duration{}) {
+      messages.push_back(messages[index]);
+    }
+  }
+}
 
 }  // namespace
 
@@ -44,7 +53,7 @@ EventNotice EventBroadcaster::make_notice(std::span<const EventRecord> prefix,
     used_size += max_record_size + exclusions_->feeders.bits.size();
   }
   const std::size_t record_count =
-      max_record_count - (used_size + max_record_size - 1) / max_record_size;
+      EventNotice::max_episode_size - (used_size + max_record_size - 1) / max_record_size;
   auto others = prefix.first(prefix.size() - 1);
   if (others.size() > record_count) {
     notice.episode.push_back(others.front());
@@ -90,6 +99,7 @@ void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& ta
   const bool has_first_round = std::ranges::any_of(broadcasts_, [&](const Broadcast& broadcast) {
     return broadcast.round == 0 && is_due(broadcast);
   });
+  const std::size_t initial_count = messages.size();
   for (Broadcast& broadcast : broadcasts_) {
     if (is_due(broadcast) && (broadcast.round == 0 || !has_first_round)) {
       const std::size_t first_index = messages.size();
@@ -101,6 +111,9 @@ void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& ta
       }
       ++broadcast.round;
     }
+  }
+  if (has_first_round && has_multicast_) {
+    duplicate_unheld_notices(messages, initial_count);
   }
   std::erase_if(broadcasts_,
                 [](const Broadcast& broadcast) { return broadcast.round == rounds.size(); });

@@ -18,6 +18,10 @@ constexpr std::size_t max_record_count = 32;
 
 }  // namespace
 
+DeferralState::DeferralState() {
+  records_.reserve(max_record_count + 1);
+}
+
 bool DeferralState::try_add(FieldNode& node, const EventNotice& notice, Duration monotonic) {
   if (notice_count_ == max_notice_count || notice.episode.size() >= max_record_count) {
     return false;

@@ -17,6 +17,8 @@ namespace ras {
 /// The records that unverified notices claim, and when those notices must be handled.
 class DeferralState {
  public:
+  DeferralState();
+
   /// Returns whether the notice may wait. If so, it is remembered until clear is called.
   bool try_add(FieldNode& node, const EventNotice& notice, Duration monotonic);
   /// Duration::max() if nothing is deferred.

@@ -67,10 +67,18 @@ bool is_event_notice(ByteView datagram) {
   return frame && frame->type == event_notice_type;
 }
 
-std::optional<EventNotice> peek_event_notice(ByteView datagram) {
+const EventNotice* peek_event_notice(ByteView datagram, Message& buffer) {
   const auto frame = split_frame(datagram, Role::substation);
-  auto message = frame && frame->type == event_notice_type ? decode_body(*frame) : std::nullopt;
-  return message ? std::optional(std::get<EventNotice>(std::move(*message))) : std::nullopt;
+  return frame && frame->type == event_notice_type && decode_body(*frame, buffer)
+             ? &std::get<EventNotice>(buffer)
+             : nullptr;
+}
+
+Message make_notice_buffer() {
+  EventNotice notice;
+  notice.episode.reserve(EventNotice::max_episode_size);
+  notice.targets.bits.reserve(max_datagram_size);
+  return notice;
 }
 
 Authenticator::Authenticator(NodeId self, const KeyRing& keys)
@@ -104,23 +112,27 @@ void Authenticator::seal(const Destination& destination, const Message& message,
 }
 
 std::variant<ReceivedMessage, DropCause> Authenticator::open(ByteView datagram) {
+  ReceivedMessage received;
+  if (const auto cause = open(datagram, received)) {
+    return *cause;
+  }
+  return received;
+}
+
+std::optional<DropCause> Authenticator::open(ByteView datagram, ReceivedMessage& received) {
   const auto frame = split_frame(datagram, state_->self.role);
   if (!frame) {
     return DropCause::malformed;
   }
   if (const auto cause = state_->verify_frame(*frame)) {
-    return *cause;
+    return cause;
   }
-  auto message = decode_body(*frame);
-  if (!message) {
+  if (!decode_body(*frame, received.message)) {
     return DropCause::malformed;
   }
-  if (const auto* const fragment = std::get_if<TableFragment>(&*message)) {
-    if (const auto cause = state_->verify_fragment(*fragment)) {
-      return *cause;
-    }
-  }
-  return ReceivedMessage{frame->sender, std::move(*message)};
+  received.sender = frame->sender;
+  const auto* const fragment = std::get_if<TableFragment>(&received.message);
+  return fragment != nullptr ? state_->verify_fragment(*fragment) : std::nullopt;
 }
 
 void Authenticator::sign_fragments(std::span<TableFragment> fragments) {

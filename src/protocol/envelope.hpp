@@ -18,8 +18,12 @@ struct ReceivedMessage {
 bool is_event_notice(ByteView datagram);
 
 /// Decodes an event notice WITHOUT checking its origin, so that a node can drop a copy that would
-/// change nothing before it pays for a signature check. Returns nullopt for any other datagram.
-std::optional<EventNotice> peek_event_notice(ByteView datagram);
+/// change nothing before it pays for a signature check. The result points into buffer, and is null
+/// for any other datagram.
+const EventNotice* peek_event_notice(ByteView datagram, Message& buffer);
+
+/// A message into which a notice with a real pin is decoded without allocating.
+Message make_notice_buffer();
 
 /// Seals and opens one node's datagrams. Not thread-safe: give each thread its own.
 class Authenticator {
@@ -35,6 +39,8 @@ class Authenticator {
   /// Checks the origin of a datagram, and that the sender's role may send its type. The caller
   /// checks that the sender owns the feeders, points or contingencies that the message names.
   std::variant<ReceivedMessage, DropCause> open(ByteView datagram);
+  /// The same into received, whose storage a notice reuses.
+  std::optional<DropCause> open(ByteView datagram, ReceivedMessage& received);
 
   /// Signs the manifest of a table's fragments; controllers only.
   void sign_fragments(std::span<TableFragment> fragments);

@@ -38,6 +38,8 @@ class EventLog {
   /// start of the last episode before that time if the table's leader missed one of its events.
   TimePoint find_open_since(TimePoint covered_until, const OperationCounts& covered_counts) const;
 
+  /// Lets count more events be added without allocating.
+  void reserve_events(std::size_t count) { events_.reserve(events_.size() + count); }
   /// Removes the episodes whose last event was detected before the time.
   void erase_episodes_before(TimePoint time);
 

@@ -23,6 +23,12 @@ Digest compute_tag(const SecretKey& key, ByteView content, NodeId recipient) {
 
 }  // namespace
 
+SignatureCache::SignatureCache() {
+  for (auto& entry : entries_) {
+    entry.first.reserve(max_datagram_size);
+  }
+}
+
 const Signature* SignatureCache::find(ByteView content) const {
   const auto* const entry = std::ranges::find_if(
       entries_, [&](const auto& cached) { return std::ranges::equal(cached.first, content); });

@@ -9,6 +9,8 @@ namespace ras {
 /// verifying one costs about a thousand times more than comparing it.
 class SignatureCache {
  public:
+  SignatureCache();
+
   const Signature* find(ByteView content) const;
   void add(ByteView content, ByteView signature);
 

@@ -53,6 +53,69 @@ void shift_own_record(EventRecord& event, int sign) {
   }
 }
 
+using Packer = msgpack::packer<codec::ByteWriter>;
+
+/// Packs a struct without its trailing fields that have their default value, which a decoder
+/// restores. That is a third of an episode record.
+template <typename T>
+void pack_trimmed(Packer& packer, const T& value) {
+  if constexpr (codec::HasFields<T>) {
+    const T defaults{};
+    const auto pack_fields = [&]<std::size_t... Index>(std::index_sequence<Index...>) {
+      const auto fields = value.tie_fields();
+      const std::size_t count = std::max(
+          {(std::get<Index>(fields) == std::get<Index>(defaults.tie_fields()) ? 0 : Index + 1)...});
+      packer.pack_array(count);
+      ((Index < count ? pack_trimmed(packer, std::get<Index>(fields)) : void()), ...);
+    };
+    pack_fields(std::make_index_sequence<std::tuple_size_v<decltype(value.tie_fields())>>());
+  } else if constexpr (std::is_same_v<T, std::vector<EventRecord>>) {
+    packer.pack_array(value.size());
+    for (const EventRecord& record : value) {
+      pack_trimmed(packer, record);
+    }
+  } else {
+    packer.pack(value);
+  }
+}
+
+/// Gives message the default notice, with the storage of the notice that it holds.
+EventNotice& reset_notice(Message& message) {
+  auto* const notice = std::get_if<EventNotice>(&message);
+  if (notice == nullptr) {
+    return message.emplace<EventNotice>();
+  }
+  notice->episode.clear();
+  notice->targets.bits.clear();
+  return *notice = {.episode = std::move(notice->episode),
+                    .targets = {.bits = std::move(notice->targets.bits)}};
+}
+
+/// Keeps its memory between datagrams, whereas msgpack::unpack allocates its stacks in each call.
+class BodyParser {
+ public:
+  /// The result is valid until the next call. Throws msgpack::unpack_error.
+  msgpack::object parse_body(ByteView body) {
+    unpacker_.remove_nonparsed_buffer();
+    unpacker_.reset();
+    unpacker_.reset_zone();
+    unpacker_.reserve_buffer(max_datagram_size);
+    std::ranges::copy(body, unpacker_.buffer());
+    unpacker_.buffer_consumed(body.size());
+    if (!unpacker_.parser::next() || unpacker_.nonparsed_size() > 0) {
+      throw msgpack::unpack_error("the body is not exactly one object");
+    }
+    return unpacker_.data();
+  }
+
+ private:
+  static constexpr std::size_t limit = max_datagram_size;
+
+  msgpack::unpacker unpacker_{[](msgpack::type::object_type, std::size_t, void*) { return false; },
+                              nullptr, 2 * max_datagram_size,
+                              msgpack::unpack_limit(limit, limit, limit, limit, limit, codec::max_depth)};
+};
+
 }  // namespace
 
 ByteView Frame::get_body() const {
@@ -75,11 +138,12 @@ void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sen
     append_encoded(datagram, message);
     return;
   }
-  Message relative = message;
-  auto& notice = std::get<EventNotice>(relative);
+  EventNotice notice = std::get<EventNotice>(message);
   shift_episode_records(notice, -1);
   shift_own_record(notice.event, -1);
-  append_encoded(datagram, relative);
+  codec::ByteWriter writer{datagram};
+  Packer packer(writer);
+  pack_trimmed(packer.pack_array(2).pack(event_notice_type), notice);
 }
 
 std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
@@ -100,16 +164,28 @@ std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
                datagram.last(tag_size)};
 }
 
-std::optional<Message> decode_body(const Frame& frame) {
-  auto message = decode<Message>(frame.get_body());
-  if (!message || message->index() != frame.type) {
-    return std::nullopt;
+bool decode_body(const Frame& frame, Message& message) {
+  thread_local BodyParser parser;
+  try {
+    const msgpack::object object = parser.parse_body(frame.get_body());
+    const auto& body = codec::get_array(object);
+    if (body.size != 2 || body.ptr[0].as<std::size_t>() != frame.type) {
+      return false;
+    }
+    if (frame.type != event_notice_type) {
+      object.convert(message);
+      return true;
+    }
+    EventNotice& notice = reset_notice(message);
+    body.ptr[1].convert(notice);
+    shift_own_record(notice.event, 1);
+    shift_episode_records(notice, 1);
+    return true;
+  } catch (const msgpack::unpack_error&) {
+    return false;
+  } catch (const msgpack::type_error&) {
+    return false;
   }
-  if (auto* const notice = std::get_if<EventNotice>(&*message)) {
-    shift_own_record(notice->event, 1);
-    shift_episode_records(*notice, 1);
-  }
-  return message;
 }
 
 }  // namespace ras

@@ -48,6 +48,8 @@ void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sen
                           Bytes& datagram);
 
 std::optional<Frame> split_frame(ByteView datagram, Role recipient);
-std::optional<Message> decode_body(const Frame& frame);
+/// Replaces message, and returns whether the body is valid. A notice reuses the storage of the one
+/// that it replaces.
+bool decode_body(const Frame& frame, Message& message);
 
 }  // namespace ras

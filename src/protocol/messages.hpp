@@ -67,11 +67,15 @@ struct Exclusions {
   TimePoint issued_at{};
   TargetBitmap feeders;
 
+  bool operator==(const Exclusions&) const = default;
   RAS_FIELDS(event, issued_at, feeders)
 };
 
 /// Detector to everyone; also controller to an unconfirmed substation, as a second path.
 struct EventNotice {
+  /// So many records fit in a datagram without a bitmap.
+  static constexpr std::size_t max_episode_size = 16;
+
   EventRecord event;
   /// The episode's other events as the sender knows them: the earliest, then the latest that fit.
   std::vector<EventRecord> episode;

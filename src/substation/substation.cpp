@@ -16,6 +16,8 @@ constexpr Duration journal_delay = timing::trip_deadline;
 /// A sample that has waited longer, as during a pause, may show an excursion that has ended.
 constexpr Duration max_frequency_age = 250ms;
 constexpr std::size_t max_restoration_count = 8;
+/// The trip path allocates nothing for an episode of up to so many events.
+constexpr std::size_t reserved_event_count = 32;
 
 }  // namespace
 
@@ -51,9 +53,16 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
     journal_state_.mark_changed(clocks.wall + 1s);
   }
   actions_.commands.reserve(feeders.size());
-  contingencies_.reserve(32);
   overdue_feeders_.reserve(feeders.size());
-  live_events_.reserve(16);
+  contingencies_.reserve(reserved_event_count);
+  claimed_events_.reserve(2 * reserved_event_count);
+  live_events_.reserve(reserved_event_count);
+  reserve_for_table(local_default_);
+}
+
+void SubstationNode::reserve_for_table(const HeldTable& table) {
+  selection_.reserve(table.content.zones.front().feeders.size());
+  events_.reserve_events(reserved_event_count);
 }
 
 bool SubstationNode::adopt_default_table(const TableImage& image) {
@@ -70,6 +79,9 @@ void SubstationNode::process_table(const TableImage& image,
   if (image.id.version == default_version && adopt_default_table(image)) {
     local_default_file_ = encode_table_image(image);
     default_state_.mark_changed(now);
+  }
+  if (const HeldTable* const table = tables_.find(image.id)) {
+    reserve_for_table(*table);
   }
   if (const Restoration latest = get_restoration(image.id, image.header); latest != Restoration{}) {
     known_restorations_.try_emplace(latest, now);

@@ -62,6 +62,7 @@ class SubstationNode final : public FieldNode {
   void restart_role_timers(TimePoint now) override;
 
   bool adopt_default_table(const TableImage& image);
+  void reserve_for_table(const HeldTable& table);
   std::vector<Restoration> list_restorations() const;
   void write_files(TimePoint now);
 

@@ -42,6 +42,21 @@ class DetectorTest : public FieldFixture {
   }
 };
 
+TEST_F(DetectorTest, TheFirstRoundIsSentTwiceUnlessTheEventIsHeld) {
+  report_relay(false, 0, 1);
+  const auto notices = take_messages<EventNotice>();
+  ASSERT_EQ(notices.size(), 2);
+  EXPECT_EQ(notices[0].event, notices[1].event);
+
+  advance_to(11s);
+  push_table(6);
+  settle_table(6);
+  advance_to(12'010ms);
+  take_messages<EventNotice>();
+  report_relay(false, 0, 1, {}, 1);
+  EXPECT_EQ(take_messages<EventNotice>().size(), 1);
+}
+
 TEST_F(DetectorTest, SettledPinIsSentAtOnceAndRepeatedWithBitmap) {
   const EventRecord event = trip();
   EXPECT_EQ(event.pin, get_table_id(5));

@@ -8,20 +8,7 @@
 #include "goose/port.hpp"
 #include "sim/emulator/address_plan.hpp"
 #include "tests/goose/goose_fixtures.hpp"
-
-namespace {
-
-thread_local std::size_t allocation_count = 0;
-
-}  // namespace
-
-// The linker redirects operator new to this function: see CMakeLists.txt.
-extern "C" void* allocate_unwrapped(std::size_t size) asm("__real__Znwm");
-extern "C" void* allocate_and_count(std::size_t size) asm("__wrap__Znwm");
-extern "C" void* allocate_and_count(std::size_t size) {
-  ++allocation_count;
-  return allocate_unwrapped(size);
-}
+#include "tests/support/allocation_counter.hpp"
 
 namespace ras::goose {
 namespace {

@@ -24,7 +24,8 @@ constexpr NodeId substation{Role::substation, 0};
 bool run_envelope(ByteView input) {
   static Authenticator controller_side({}, make_sample_keys({}));
   static Authenticator substation_side(substation, make_sample_keys(substation));
-  peek_event_notice(input);
+  Message buffer;
+  peek_event_notice(input, buffer);
   const bool is_accepted = std::holds_alternative<ReceivedMessage>(controller_side.open(input));
   return std::holds_alternative<ReceivedMessage>(substation_side.open(input)) || is_accepted;
 }

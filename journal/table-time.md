@@ -97,4 +97,18 @@ of the four tables in use had been cut short, and alarmed 16,673 pairs and not 3
 
 The search for triples also kept one array of bounds for each flow of a pair, and read them across. A
 list of flows for each third member, and a test against the least margin before the exact one, took the
-two functions from 2,370 to 1,150 ms of CPU, in one profile each.
+two functions from 2,370 to 1,150 ms of CPU, in one profile each. Computing an exact margin only where its bound
+fails, together with smaller tasks, took 8 threads from 860 to 987 ms to 757 to 813 ms at the stress size, and
+from 1,076 to 1,189 ms to 976 to 1,079 ms on stressed ACTIVSg2000, on a busy host.
+
+The margins for each set still cost time. These are three alternated runs on 8 threads of an idle host:
+
+| grid | margin for each branch, ms | for each set |
+| --- | --- | --- |
+| rated | 90 to 113 | 102 to 110 |
+| growth | 525 to 561 | 546 to 642 |
+| stress | 381 to 412 | 580 to 643 |
+| stressed ACTIVSg2000 | 581 to 598 | 752 to 787 |
+
+An earlier series on the same host, which also looked idle, gave 917 to 1,427 ms for that last row's old
+code. So half of the 1.1 to 1.5 s above was the host, whose speed varies even then.

@@ -27,6 +27,24 @@ std::vector<FeederId> list_unresolved_targets(const ControllerContext& context,
   return unresolved;
 }
 
+std::vector<FeederId> list_underfrequency_feeders(const ControllerContext& context,
+                                                  const EpisodeSummary& summary,
+                                                  const TableDetails& details) {
+  const TimePoint episode_start = summary.events.front().detected_at;
+  std::vector<FeederId> opened;
+  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
+    if (context.model.feeders[feeder].underfrequency_stage &&
+        context.is_shown_open(feeder, episode_start) &&
+        context.get_feeder_point(feeder).closed_at >= episode_start) {
+      opened.push_back(feeder);
+    }
+  }
+  const std::vector<FeederId> commanded =
+      unite_feeders(summary.prefix_entries.back().feeders,
+                    unite_feeders(summary.makeup_feeders, summary.tripped_feeders));
+  return subtract_feeders(opened, unite_feeders(commanded, details.unavailable_feeders));
+}
+
 std::vector<FeederId> find_surplus_feeders(const ControllerContext& context,
                                            const TripOrder& order) {
   if (order.replaced_feeders.empty()) {

@@ -15,6 +15,13 @@ bool uses_real_version(std::span<const EventPointer> episode);
 std::vector<FeederId> list_unresolved_targets(const ControllerContext& context,
                                               const EpisodeSummary& summary);
 
+/// The feeders that under-frequency stages have opened during the episode, and whose load its table
+/// did not count on shedding; in ascending order. Telemetry shows them before a repeated
+/// confirmation does.
+std::vector<FeederId> list_underfrequency_feeders(const ControllerContext& context,
+                                                  const EpisodeSummary& summary,
+                                                  const TableDetails& details);
+
 /// The feeders of a committed make-up that are no longer needed, because targets that the order
 /// replaces have opened after all. Their load does not exceed that of those targets, unless every
 /// one has opened. In ascending order; empty for a manual shed.

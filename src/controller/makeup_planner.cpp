@@ -31,6 +31,20 @@ bool has_same_relief(const GridModel& model, const TableDetails& details,
              std::min(physics.get_deficit_mw(), get_total_mw(details, entry));
 }
 
+/// Sets the command's feeders and is_sufficient. other_shed counts as open beside the entry, unless
+/// it is in avoided.
+void select_replacements(const GridModel& model, const ComputedTable& table,
+                         const EpisodeSummary& summary, std::span<const FeederId> avoided,
+                         std::span<const FeederId> other_shed, CommitMakeup& command) {
+  std::vector<ContingencyId> contingencies;
+  list_contingencies(summary.events, contingencies);
+  command.order.feeders = get_makeup_feeders(model, table, contingencies, avoided, other_shed);
+  const std::vector<FeederId>& entry = summary.prefix_entries.back().feeders;
+  const std::vector<FeederId> planned = subtract_feeders(
+      unite_feeders(entry, unite_feeders(other_shed, command.order.feeders)), avoided);
+  command.is_sufficient = has_same_relief(model, table.details, contingencies, entry, planned);
+}
+
 }  // namespace
 
 void MakeupPlanner::advance(TimePoint now) {
@@ -117,24 +131,22 @@ void MakeupPlanner::start_computation(std::span<const FeederId> missing, Episode
             ? closed
             : subtract_feeders(command.excluded_feeders, command.withdrawn_feeders);
   }
-  std::vector<FeederId> avoided = unite_feeders(closed, list_unusable_feeders(summary, now));
   auto table = context_.state.get_decoded_tables().get_table(
       *context_.get_history().find_table(summary.table));
+  std::vector<FeederId> avoided = unite_feeders(closed, list_unusable_feeders(summary, now));
+  std::vector<FeederId> credited = list_underfrequency_feeders(context_, summary, table->details);
   context_.outbox.computations.push_back(
       {ComputationKind::makeup,
        [&model = context_.model, table = std::move(table), summary = std::move(summary),
-        avoided = std::move(avoided), command = std::move(command)](std::size_t /*thread_count*/) {
-         std::vector<ContingencyId> contingencies;
-         list_contingencies(summary.events, contingencies);
+        avoided = std::move(avoided), credited = std::move(credited),
+        command = std::move(command)](std::size_t /*thread_count*/) {
          CommitMakeup result = command;
-         result.order.feeders =
-             get_makeup_feeders(model, *table, contingencies, avoided, summary.makeup_feeders);
-         const std::vector<FeederId>& entry = summary.prefix_entries.back().feeders;
-         const std::vector<FeederId> planned = subtract_feeders(
-             unite_feeders(entry, unite_feeders(summary.makeup_feeders, result.order.feeders)),
-             avoided);
-         result.is_sufficient =
-             has_same_relief(model, table->details, contingencies, entry, planned);
+         select_replacements(model, *table, summary, subtract_feeders(avoided, credited),
+                             unite_feeders(summary.makeup_feeders, credited), result);
+         // Under-frequency trips are spread over the grid, and need not relieve a branch.
+         if (!result.is_sufficient && !credited.empty()) {
+           select_replacements(model, *table, summary, avoided, summary.makeup_feeders, result);
+         }
          return ComputationResult{ComputationKind::makeup, std::move(result)};
        }});
 }

@@ -172,6 +172,21 @@ TEST_F(JammedAndSilentTargets, BreakerThatNeverOpenedDoesNotCountAsReclosed) {
   EXPECT_THAT(get_summary().excluded_feeders, IsSupersetOf(closed_targets));
 }
 
+TEST_F(Makeup, LoadThatUnderfrequencyStagesHaveShedIsNotReplacedAgain) {
+  const TableDetails details = decode_stored_details(*get_history().find_table(event.pin));
+  const std::vector<FeederId> jammed(targets.begin(), targets.begin() + 20);
+  open_targets(event, {jammed.begin(), jammed.end()});
+  std::vector<FeederId> opened;
+  for (FeederId feeder = targets.back() + 1; opened.size() < 10; ++feeder) {
+    if (model.feeders.at(feeder).underfrequency_stage && grid.set_feeder_closed(feeder, false)) {
+      opened.push_back(feeder);
+    }
+  }
+  run_for(1200ms);
+  EXPECT_NEAR(get_total_mw(details, unite_feeders(opened, get_summary().makeup_feeders)),
+              get_total_mw(details, jammed), 0.05 * get_total_mw(details, targets));
+}
+
 TEST_F(Makeup, DetectorsAreToldTheReplacedFeeders) {
   const std::set<FeederId> silenced = silence_first_zone();
   open_targets(event, silenced);

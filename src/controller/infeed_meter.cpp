@@ -31,17 +31,18 @@ double estimate_error_mw(const AreaBalance& area, double relative_load_error) {
 }
 
 FailedTargets select_connected(const AreaBalance& area, std::vector<FeederId> suspects,
-                               const auto& get_load_mw, double relative_load_error,
+                               const auto& get_load_mw, const LoadError& relative_error,
                                bool accepts_partial_shed) {
   double expected_mw = 0;
   for (const FeederId feeder : suspects) {
     expected_mw += get_load_mw(feeder);
   }
-  const double error_mw = estimate_error_mw(area, relative_load_error);
+  const double error_mw = estimate_error_mw(area, relative_error.get_total());
   // A load that seems to have risen by much means that the balance is not to be trusted.
   const bool is_conclusive = area.has_measured_tie && expected_mw >= 3 * error_mw &&
                              area.unexplained_shed_mw >= -expected_mw / 2;
-  if (is_conclusive && area.unexplained_shed_mw <= error_mw) {
+  // A step's uncertainty can be as large as several targets, which must not be taken for no shed.
+  if (is_conclusive && area.unexplained_shed_mw <= estimate_error_mw(area, relative_error.drift)) {
     return {suspects};
   }
   if (!is_conclusive || !accepts_partial_shed) {
@@ -90,13 +91,13 @@ const GridReadings* InfeedMeter::find_baseline(TimePoint before) const {
   return baseline == newest_first.end() ? nullptr : &*baseline;
 }
 
-double InfeedMeter::estimate_load_error(const ReadingComparison& comparison) const {
+LoadError InfeedMeter::estimate_load_error(const ReadingComparison& comparison) const {
   const TimePoint baseline_time = comparison.before.taken_at;
   // A baseline's points are up to max_baseline_age old, so each may be from either side of a step
   // of the load in that time. The whole step is then uncertain.
   const GridReadings* const earlier = find_baseline(baseline_time - max_baseline_age + 1us);
-  return load_error + load_error_per_s * to_seconds(comparison.after.taken_at - baseline_time) +
-         estimate_load_step(earlier != nullptr ? *earlier : baselines_.front(), comparison.after);
+  return {load_error + load_error_per_s * to_seconds(comparison.after.taken_at - baseline_time),
+          estimate_load_step(earlier != nullptr ? *earlier : baselines_.front(), comparison.after)};
 }
 
 std::map<std::uint32_t, bool> InfeedMeter::list_lost_generators(
@@ -136,7 +137,7 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
     return comparison.get_baseline_mw({PointKind::feeder, feeder}, model.feeders[feeder].load_mw) *
            (1 + comparison.load_drift);
   };
-  const double relative_load_error = estimate_load_error(comparison);
+  const LoadError relative_error = estimate_load_error(comparison);
   if (std::exchange(proven_since_, settled_at) != settled_at) {
     proven_shed_mw_.clear();
   }
@@ -149,11 +150,11 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
     // The flows show a step of the load before the feeders' slower samples do.
     if (area.has_measured_tie && !std::isnan(area.unexplained_shed_mw)) {
       double& proven_mw = proven_shed_mw_.try_emplace(area.feeders, -HUGE_VAL).first->second;
-      proven_mw = std::max(proven_mw,
-                           area.unexplained_shed_mw - estimate_error_mw(area, relative_load_error));
+      proven_mw = std::max(proven_mw, area.unexplained_shed_mw -
+                                          estimate_error_mw(area, relative_error.get_total()));
       area.unexplained_shed_mw = std::max(area.unexplained_shed_mw, proven_mw);
     }
-    connected.add(select_connected(area, members, get_load_mw, relative_load_error,
+    connected.add(select_connected(area, members, get_load_mw, relative_error,
                                    now >= settled_at + measurement_delay));
   }
   return connected;

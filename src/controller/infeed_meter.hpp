@@ -7,6 +7,15 @@
 
 namespace ras {
 
+/// The uncertainty of an unmeasured load, in fractions of it.
+struct LoadError {
+  double drift = 0;
+  /// From a step of the load near the baseline.
+  double step = 0;
+
+  double get_total() const { return drift + step; }
+};
+
 /// Decides from the balance of each silent area whether its targets have shed.
 class InfeedMeter {
  public:
@@ -25,8 +34,7 @@ class InfeedMeter {
  private:
   /// The newest baseline from before the time; null if there is none.
   const GridReadings* find_baseline(TimePoint before) const;
-  /// As a fraction of the load.
-  double estimate_load_error(const ReadingComparison& comparison) const;
+  LoadError estimate_load_error(const ReadingComparison& comparison) const;
   /// See ReadingComparison::lost_generators.
   std::map<std::uint32_t, bool> list_lost_generators(const GridReadings& baseline,
                                                      std::span<const EventPointer> episode,

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "arming/operating_point.hpp"
+#include "history/feeder_set.hpp"
 #include "protocol/timing.hpp"
 
 namespace ras {
@@ -70,6 +71,17 @@ std::vector<FeederId> RestorationPlanner::list_unseen_recloses(TimePoint now) co
     return feeders;
   }
   const auto details = details_cache_.get_details(*table);
+  // A position from before the activation says nothing about the close, unless an event had voided
+  // it.
+  const TableHeader& header = table->image.header;
+  const bool was_close_voided =
+      std::ranges::any_of(registry_.get_log().get_events(), [&](const EventRecord& event) {
+        return event.detected_at >= header.covered_until &&
+               event.detected_at < header.activation_time;
+      });
+  const TimePoint min_position_time = header.recloses_feeders && !was_close_voided
+                                          ? std::max(now - max_sample_delay, header.activation_time)
+                                          : now - max_sample_delay;
   for (FeederId feeder = 0; feeder < details->feeder_kw.size(); ++feeder) {
     const PointRecord& point = context_.get_feeder_point(feeder);
     // A load in spite of an earlier open position means that this table had presumed it too.
@@ -78,11 +90,25 @@ std::vector<FeederId> RestorationPlanner::list_unseen_recloses(TimePoint now) co
         (point.received_at < table->image.id.snapshot_time ||
          std::ranges::binary_search(details->reclosing_feeders, feeder));
     if (is_presumed_closed &&
-        (context_.is_silent(point.substation, now) || point.position_at < now - max_sample_delay)) {
+        (context_.is_silent(point.substation, now) || point.position_at < min_position_time)) {
       feeders.push_back(feeder);
     }
   }
   return feeders;
+}
+
+std::vector<FeederId> RestorationPlanner::list_due_recloses(TimePoint now) const {
+  const TablePointer active = context_.get_history().find_active_table(now);
+  const bool is_commit_late =
+      proposed_activation_time_ <= now &&
+      (!active || active->image.header.activation_time < proposed_activation_time_);
+  return unite_feeders(list_reclosing_feeders(active),
+                       is_commit_late ? proposed_recloses_ : std::vector<FeederId>{});
+}
+
+void RestorationPlanner::record_proposal(TimePoint activation_time, const TableDetails& details) {
+  proposed_activation_time_ = activation_time;
+  proposed_recloses_ = details.reclosing_feeders;
 }
 
 GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
@@ -90,8 +116,7 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
   estimator_.record_loads(snapshot);
   // A feeder that was due to close and does not show closed may have closed unseen, and may close
   // at any time or never. So its load is counted, and it is the last to be armed.
-  const std::vector<FeederId> overdue =
-      list_reclosing_feeders(context_.get_history().find_active_table(now));
+  const std::vector<FeederId> overdue = list_due_recloses(now);
   std::vector<FeederId> feeders;
   for (const auto& [feeder, issued_at] : list_pending_feeders(now)) {
     const SubstationId substation = context_.model.get_feeder_substation(feeder);

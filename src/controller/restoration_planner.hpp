@@ -28,6 +28,8 @@ class RestorationPlanner {
 
   /// The grid that the next table must secure: the measured one, after the pending restorations.
   GridSnapshot take_planned_snapshot(TimePoint now);
+  /// Call for each table that this controller proposes.
+  void record_proposal(TimePoint activation_time, const TableDetails& details);
   /// The pending feeders that the active or the next table is computed for.
   std::vector<Reclose> list_armed_recloses(TimePoint now) const;
   /// For TableHeader::standing_contingencies: the latest first, and then the lines that are out.
@@ -43,6 +45,8 @@ class RestorationPlanner {
   /// The feeders that were due to close and have not been heard since. They stay in every table as
   /// load until they are, even if an event has ended their restoration.
   std::vector<FeederId> list_unseen_recloses(TimePoint now) const;
+  /// Those of the active table, and of a proposed one that is due and may commit at any time.
+  std::vector<FeederId> list_due_recloses(TimePoint now) const;
   /// Empty for a null table, or one that a later event has overtaken.
   std::vector<FeederId> list_reclosing_feeders(const TablePointer& table) const;
 
@@ -50,6 +54,8 @@ class RestorationPlanner {
   const EventRegistry& registry_;
   DetailsCache& details_cache_;
   RecloseEstimator estimator_;
+  TimePoint proposed_activation_time_{};
+  std::vector<FeederId> proposed_recloses_;
 };
 
 }  // namespace ras

@@ -224,6 +224,7 @@ void TableScheduler::review_candidate(TimePoint now) {
       return;
     }
   }
+  restorations_.record_proposal(slot_.activation_time, *candidate_->details);
   LogCommand command = std::move(*std::exchange(candidate_, std::nullopt)->command);
   reserve_version(std::get<CommitTable>(command).table.image.id.version);
   context_.outbox.proposals.push_back(std::move(command));

@@ -109,6 +109,44 @@ TEST_F(TableValidity, FeederThatMayHaveClosedUnseenStaysInTheTable) {
   EXPECT_GT(get_active_table().details.feeder_kw[unseen], 0) << "after the restoration has ended";
 }
 
+TEST_F(TableValidity, RecloseOfATableThatCommitsLateIsInTheNextOne) {
+  shed_largest();
+  run_until_lead(1900ms);
+  execute(0, RestoreFeeders{});
+  run_until_lead(1200ms);
+  for (Node& node : nodes) {
+    node.is_disk_full = true;
+  }
+  run_for(500ms);
+  silent_substations = {get_substation(targets.front()).index};
+  run_until_lead(1000ms);
+  for (Node& node : nodes) {
+    node.is_disk_full = false;
+  }
+  run_until_lead(0ms);
+  ASSERT_THAT(get_ordered_feeders(BreakerAction::close), Contains(targets.front()));
+  EXPECT_GT(get_active_table().details.feeder_kw[targets.front()], 0);
+}
+
+TEST_F(TableValidity, PositionFromBeforeARecloseIsNotBelievedAfterAnEvent) {
+  shed_largest();
+  const FeederId unseen = targets.front();
+  const SubstationId substation = get_substation(unseen).index;
+  execute(0, RestoreFeeders{});
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  run_until_lead(10ms);
+  silent_substations = {substation};
+  run_for(30ms);
+  close_feeders(targets);
+  trip_contingency(find_large_contingency());
+  // The substation is heard, and the feeder's samples are lost.
+  for (int sample_index = 0; sample_index < 10; ++sample_index, run_for(200ms)) {
+    send_to_controllers(get_substation(unseen),
+                        Telemetry{{grid.measure_point({PointKind::frequency, substation})}});
+  }
+  EXPECT_GT(get_active_table().details.feeder_kw[unseen], 0);
+}
+
 TEST_F(TableValidity, SilentSubstationIsRestoredOnceItIsHeard) {
   shed_largest();
   silent_substations = {get_substation(targets.front()).index};

@@ -44,6 +44,7 @@ ClassStatistics sum_counters(std::span<const Counters* const> threads) {
     total.link_queue_drop_count += counters->link_queue_drops.get();
     total.unroutable_count += counters->unroutable.get();
     total.overload_drop_count += counters->overload_drops.get();
+    total.in_flight_count += counters->in_flight.get();
     for (std::size_t bucket = 0; bucket < histogram.size(); ++bucket) {
       histogram[bucket] += counters->lateness[bucket].get();
     }

@@ -7,10 +7,11 @@
 
 namespace ras::sim {
 
-/// A count that one thread adds to and any thread reads.
+/// A count that one thread writes and any thread reads.
 class Counter {
  public:
-  void add(std::uint64_t amount = 1) { value_.store(get() + amount, std::memory_order_relaxed); }
+  void add(std::uint64_t amount = 1) { set(get() + amount); }
+  void set(std::uint64_t value) { value_.store(value, std::memory_order_relaxed); }
   std::uint64_t get() const { return value_.load(std::memory_order_relaxed); }
 
  private:
@@ -28,6 +29,7 @@ struct Counters {
   Counter link_queue_drops;
   Counter unroutable;
   Counter overload_drops;
+  Counter in_flight;
   /// Eight buckets for each power of two of microseconds.
   std::array<Counter, lateness_bucket_count> lateness;
 

@@ -121,6 +121,7 @@ void DeliveryQueue::take_due(LinkTime now, std::size_t max_count, std::vector<De
   for (std::optional<Delivery> delivery; batch.size() < max_count && (delivery = pop_due(now));) {
     batch.push_back(std::move(*delivery));
   }
+  counters_.in_flight.set(calendar_.get_earliest_time() > now ? calendar_.get_size() : 0);
 }
 
 // All kinds cross the access links in one order, whichever is taken first.

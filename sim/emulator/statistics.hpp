@@ -31,9 +31,12 @@ struct ClassStatistics {
   Duration repeat_lateness_p99{};
   Duration repeat_lateness_max{};
 
+  /// Deliveries of a batched class that are not due yet. A shard that is behind reports none.
+  std::uint64_t in_flight_count = 0;
+
   RAS_FIELDS(received_count, delivered_count, lost_count, partitioned_count, link_queue_drop_count,
              unroutable_count, overload_drop_count, lateness_p50, lateness_p99, lateness_max,
-             repeat_lateness_p99, repeat_lateness_max)
+             repeat_lateness_p99, repeat_lateness_max, in_flight_count)
 };
 
 /// Indexed by TrafficClass.

@@ -15,10 +15,11 @@ const ClassStatistics& get_class(const EmulatorStatistics& statistics, TrafficCl
   return statistics.at(static_cast<std::size_t>(traffic_class));
 }
 
-/// The datagrams whose outcome the network model decided, counted for each controller.
+/// The datagrams that the network model has decided on, counted for each controller. Those that
+/// wait in a saturated link's queue are among them.
 double count_modelled(const ClassStatistics& statistics) {
   return static_cast<double>(statistics.delivered_count + statistics.lost_count +
-                             statistics.partitioned_count + statistics.link_queue_drop_count);
+                             statistics.partitioned_count + statistics.link_queue_drop_count + statistics.in_flight_count);
 }
 
 }  // namespace

@@ -226,6 +226,22 @@ TEST(DeliveryQueue, ADetectorsCopyAndABitmapForAKnownEventAreSecondary) {
   EXPECT_EQ(classify_notice(substation_number, 8, {1}), CopyKind::first);
 }
 
+TEST(DeliveryQueue, CountsDeliveriesAsInFlightOnlyWhileNoneIsOverdue) {
+  const auto model = std::make_shared<NetworkModel>(
+      make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = rate_mbit_s}));
+  AccessLinks downlinks{503};
+  Counters counters;
+  DeliveryQueue queue{TrafficClass::telemetry, downlinks, counters, 1};
+  for (const LinkTime departure : {start, start + 10ms, start + 1s}) {
+    queue.add(share_packet({1, 0, {}, departure, Bytes(payload_size), model}), std::array{3U});
+  }
+  for (const std::uint64_t expected_count : {0, 1}) {
+    std::vector<Delivery> batch;
+    queue.take_due(start + 500ms, 1, batch);
+    EXPECT_EQ(counters.in_flight.get(), expected_count);
+  }
+}
+
 TEST(Counters, LatenessQuantilesAreCloseUpperBounds) {
   Counters counters;
   for (int microseconds = 1; microseconds <= 1000; ++microseconds) {

@@ -19,7 +19,8 @@ const ClassStatistics& get_class(const EmulatorStatistics& statistics, TrafficCl
 /// wait in a saturated link's queue are among them.
 double count_modelled(const ClassStatistics& statistics) {
   return static_cast<double>(statistics.delivered_count + statistics.lost_count +
-                             statistics.partitioned_count + statistics.link_queue_drop_count + statistics.in_flight_count);
+                             statistics.partitioned_count + statistics.link_queue_drop_count +
+                             statistics.in_flight_count);
 }
 
 }  // namespace

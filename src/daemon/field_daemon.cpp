@@ -110,7 +110,8 @@ void FieldDaemon::handle_deferred_notices() {
 }
 
 void FieldDaemon::open_unless_redundant(ByteView notice) {
-  if (!node_.is_redundant(*peek_event_notice(notice, last_notice_.message), read_monotonic_clock())) {
+  if (!node_.is_redundant(*peek_event_notice(notice, last_notice_.message),
+                          read_monotonic_clock())) {
     open_datagram(notice);
   }
 }

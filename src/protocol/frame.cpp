@@ -111,9 +111,10 @@ class BodyParser {
  private:
   static constexpr std::size_t limit = max_datagram_size;
 
-  msgpack::unpacker unpacker_{[](msgpack::type::object_type, std::size_t, void*) { return false; },
-                              nullptr, 2 * max_datagram_size,
-                              msgpack::unpack_limit(limit, limit, limit, limit, limit, codec::max_depth)};
+  msgpack::unpacker unpacker_{
+      [](msgpack::type::object_type, std::size_t, void*) { return false; }, nullptr,
+      2 * max_datagram_size,
+      msgpack::unpack_limit(limit, limit, limit, limit, limit, codec::max_depth)};
 };
 
 }  // namespace

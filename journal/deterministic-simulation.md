@@ -93,7 +93,7 @@ Two findings changed the simulator and not the product:
   that it no longer flags (that detector dies within 1 ms, and its partner and the substation have both
   just restarted) tripped at 165 ms, and is a stated limit.
 
-## The last two millions
+## Two more millions
 
 Each used new seeds, half of each mix, on code that had just gained load steps, armed restorations and
 stricter checkers.
@@ -110,13 +110,54 @@ stricter checkers.
 | Two trips that no detector reported passed for the planned state. | A checker error. |
 | A dead substation's targets passed for reclosed feeders. | A checker error. |
 | A substation that was killed before its journal obeyed a replayed close order. | No reclose in the first 2 s. The earlier fix, a confirmed time, had covered only a slow clock. |
-| 48.77 and 48.79 Hz after held triples. | Open. Arming's 120 ms from event to shed is the suspect; 150 ms would cover the deadline and the breaker. |
+| 48.77 and 48.79 Hz after held triples. | Arming assumed 120 ms from event to shed. See below. |
 
 A clean million was not reached. Each run found faults that the one before had not, so the rate of about
 three in a million is an estimate of what remains, and not a list of it.
 
 The planted bug that settles a disputed table was dropped, because 800 focused seeds, and a longer run that timed out, did not
 find it. Before restorations were armed, the real fault had shown at seed 221.
+
+## Three frequency seeds with three causes
+
+| seed | guess | cause |
+| --- | --- | --- |
+| broad 4150107, 48.77 Hz | The 120 ms. | Right. It passes with 150 ms: the deadline and a three-cycle breaker. Focused 4031094 no longer replayed. |
+| focused 2032273, 48.80 Hz | The same. | Wrong: it still failed at 150 ms. Printing the table's own prediction showed the right loss, shed and drop, from the wrong start. The snapshot came 2.6 s after an earlier loss, with the frequency still falling, and the triple came at 49.23 Hz. For 5 s after a loss the proof now starts 0.1 Hz below the security limit. |
+| broad 7005307, 45.52 Hz | A serious arming fault, from its size. | A checker error. Every substation and both detectors of a site were dead, and that site's unit tripped 37 ms after the episode's last event. The rule skipped unreported trips only up to the last event, but measured 160 ms later. A new rule requires `detector_site_lost` instead. |
+
+## Rules for the alarms and the make-up
+
+The rule for unreachable targets first applied to 1 case in 154, and did not catch the regression that
+it was written for. Two changes to the simulator were needed, and none to the rule's bound:
+
+| change | cases checked | regression caught |
+| --- | --- | --- |
+| A tenth of the runs only kill substations just before events. | 46 in 2,000 broad runs | 0 |
+| Substations publish at different phases. | 47 in 300 such runs | 3 |
+
+All substations had published at one instant, so the leader never saw a half-measured grid, which is
+where the fault lay. A rule that passes says little until a planted bug has failed it.
+
+An exploratory run of 1,043,362 episodes then failed 125 of 72,600 runs. Smaller runs before it gave the
+first three rows.
+
+| finding | outcome |
+| --- | --- |
+| A replayed heartbeat cleared `detector_site_lost`. | A heartbeat counts for at most 1 s after it was sent. |
+| A substation learned of an earlier event from an exclusion, and did not extend a live entry. | It evaluates after every order. |
+| A missed target that a later event opened was recorded as tripped for the first, and its alarm cleared. | No trip is inferred for a target that was seen closed. |
+| A line's shed was credited to a loss of supply 8 s later, after the line had returned: 11 runs, to 47.6 Hz. | The entry rule changed (`entry-rule.md`). |
+| A table that arrived on a fast clock seemed to be from the future, and corrected no stale pin. | Receipt times are limited when the time moves back. |
+| Replayed telemetry made a dead substation look alive, so it got no make-up, or was chosen for one. | Only a newer sample counts. |
+| One field node vouched for the controllers' wrong clock. | `time-source.md` |
+| An infeed make-up for targets that had opened, and two tables that missed a late reclose. | OUTCOME |
+| About 85 runs had no make-up, or a late one. | The rule assumed too little. Mostly every generator that picks up a loss was at the dead substation, so the balance had two unknowns. |
+| 19 runs had no alarm. | The rule assumed too little. The trip's record had died with its substation, or the event was committed many seconds late. |
+
+The last two rows narrowed new rules until they passed, so they prove only what
+`docs/simulation.md` lists as their assumptions. Outside them, `shed_incomplete` needs a leader, and is
+not raised for an episode on the local default that is committed over 10 s late.
 
 ## Limits that it showed, which remain
 

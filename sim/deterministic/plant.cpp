@@ -57,13 +57,13 @@ void Plant::publish_relay_sample(const PointSample& sample) {
 
 void Plant::publish_measurements() {
   grid_.advance_to(world_.get_time());
-  world_.trace.frequency_drop_hz.set_value(
-      world_.get_time(), world_.model.frequency.nominal_hz - grid_.get_frequency_hz());
   ++publication_count_;
   const auto& points = publication_count_ % 2 == 0 ? all_points_ : station_points_;
   for (SubstationId substation = 0; substation < points.size(); ++substation) {
     world_.scheduler.schedule_after(publication_phases_[substation], [this, substation, &points] {
       grid_.advance_to(world_.get_time());
+      world_.trace.frequency_drop_hz.set_value(
+          world_.get_time(), world_.model.frequency.nominal_hz - grid_.get_frequency_hz());
       publish_points({Role::substation, substation}, points[substation]);
     });
   }

@@ -127,10 +127,13 @@ void check_outdated_alarm(const Analysis& analysis, const Prefix& episode, Findi
   }
   for (std::uint32_t index = 0; index < trace.numbering.controller_count; ++index) {
     const NodeTrace& node = trace.get_node({Role::controller, index});
-    // One that is still recovering has no table to compare.
-    if (findings.assume("P8 outdated table",
-                        node.started_at.get_value(time) <= time - 10s ||
-                            holds_table(node, pin, time - 400ms) == Certainty::yes)) {
+    // One that is still recovering, or whose disk has delayed the commit, has no table to compare.
+    const bool may_lack_table =
+        node.started_at.get_value(time) > time - limits::table_life ||
+        analysis.has_fault({FaultKind::slow_disk, FaultKind::full_disk}, pin.snapshot_time, time);
+    if (findings.assume(
+            "P8 outdated table",
+            !may_lack_table || holds_table(node, pin, time - 400ms) == Certainty::yes)) {
       findings.check("P8 outdated table", node.has_outdated_alarm(time - limits::clock_tolerance),
                      [&] {
                        return fmt::format("controller {} had no alarm at {}", index,

@@ -132,8 +132,14 @@ void check_incomplete_alarm(const Analysis& analysis, const Prefix& episode, Fin
     deadline = std::max(deadline, reported_at + episode_alarm_delay);
   }
   const bool is_timed = analysis.can_controllers_act(episode.get_first_time(), deadline);
-  check_episode_alarm(analysis, episode, "P5 shortfall alarm", alarm_names::shed_incomplete,
-                      is_timed ? deadline : no_deadline, findings);
+  // A controller that has just started cannot correct the stale pin of a late report, and then
+  // counts the trips of the episode before.
+  const bool is_reported_live =
+      deadline - episode_alarm_delay < episode.get_last_time() + limits::event_life;
+  if (findings.assume("P5 shortfall alarm", is_timed || is_reported_live)) {
+    check_episode_alarm(analysis, episode, "P5 shortfall alarm", alarm_names::shed_incomplete,
+                        is_timed ? deadline : no_deadline, findings);
+  }
 }
 
 /// Nothing can shed for an event that no detector reports, so the most is an alarm beforehand.

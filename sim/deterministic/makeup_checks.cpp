@@ -73,7 +73,9 @@ bool is_miss_visible(const Analysis& analysis, const Prefix& episode, const Feed
   const DetectionTrace& last = *episode.back().detection;
   std::vector<Generator> generators = model.generators;
   std::set<ContingencyId> lost = last.state_before.lost_elements;
-  lost.insert(last.id.contingency);
+  for (const AnalyzedEvent& event : episode) {
+    lost.insert(event.record.id.contingency);
+  }
   for (const ContingencyId id : lost) {
     if (const Contingency& contingency = model.contingencies[id];
         contingency.kind != ContingencyKind::line) {

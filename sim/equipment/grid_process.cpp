@@ -23,6 +23,8 @@ constexpr Duration step_interval = 10ms;
 /// Without a change of topology, flows are published, and a time series line written, this often.
 constexpr Duration flow_interval = 100ms;
 constexpr std::size_t max_queued_line_count = 10'000;
+/// Every breaker that was commanded on time has moved by this long after the trip.
+constexpr Duration shed_time = 200ms;
 
 /// When the first table that can cover an event takes effect: the end of its episode in a healthy
 /// scheme. The record must not depend on the system under test, so it uses this nominal time.
@@ -48,7 +50,7 @@ class GridProcess {
       apply_change(change);
     }
     simulation_.advance_to(now);
-    const bool has_load_stepped = apply_load_step();
+    const bool has_load_stepped = apply_load_step(now);
     if (episode_ && now >= episode_->ends_at) {
       close_episode();
     }
@@ -92,8 +94,19 @@ class GridProcess {
   struct Episode {
     std::vector<std::string> event_ids;
     double shed_mw = 0;
+    TimePoint last_trip_at{};
     TimePoint ends_at{};
   };
+
+  /// Ends the episode before a change of the grid that is not its own. During the shed it ends
+  /// after the change instead: the nadir of a partial shed would be one that never occurs.
+  void interrupt_episode(TimePoint time) {
+    if (episode_ && time < episode_->last_trip_at + shed_time) {
+      episode_->ends_at = episode_->last_trip_at + shed_time;
+    } else {
+      close_episode();
+    }
+  }
 
   /// In time order, so that the frequency sees each breaker at its own instant.
   std::vector<Change> collect_changes(TimePoint now) const {
@@ -124,7 +137,7 @@ class GridProcess {
       }
       simulation_.set_feeder_closed(index, change.is_closed);
     } else if (change.is_closed) {
-      close_episode();
+      interrupt_episode(change.time);
       simulation_.restore_element(index);
     } else {
       if (!episode_) {
@@ -133,17 +146,18 @@ class GridProcess {
       }
       episode_->event_ids.push_back(
           to_string(EventId{index, shared_.get_elements()[index].operation_count}));
+      episode_->last_trip_at = change.time;
       episode_->ends_at = compute_episode_end(change.time);
       simulation_.trip_element(index);
     }
   }
 
-  bool apply_load_step() {
+  bool apply_load_step(TimePoint now) {
     const double load_scale = shared_.get_header().load_scale;
     if (load_scale == load_scale_) {
       return false;
     }
-    close_episode();
+    interrupt_episode(now);
     simulation_.step_load(100 * (load_scale / load_scale_ - 1));
     load_scale_ = load_scale;
     return true;

@@ -100,6 +100,18 @@ def test_history_is_read_back_with_every_controller_down_at_the_end(tmp_path):
         assert episode["tripped_feeders"]
 
 
+def test_restore_during_the_shed_leaves_the_whole_shed_in_the_physics_record(tmp_path):
+    steps = [TRIP, {"at_s": TRIP["at_s"] + 0.03, "action": "restore"}]
+    scenario = {"duration_s": 2, "network": {"delay_ms": [60, 60]}, "step": steps}
+    records = run_small_scenario(tmp_path, scenario)
+    (physics,) = records.find_records("physics")
+    with check_timed_results(records):
+        shed_mw = sum(trip["load_mw"] for trip in records.find_trips())
+        assert shed_mw > 0
+        if records.summary["passed"]:  # A late trip can come after the record has ended.
+            assert physics["shed_mw"] == pytest.approx(shed_mw, rel=0.01)
+
+
 def test_targets_are_those_of_the_next_trip(tmp_path):
     steps = [
         {"at_s": 0.4, "action": "kill", "nodes": "targets:100%"},

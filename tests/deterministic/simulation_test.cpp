@@ -7,8 +7,9 @@ namespace {
 
 constexpr std::uint64_t seeds_per_test = 25;
 /// These have too few cases in seeds_per_test runs for a ratio. Planted bugs show that they apply.
-constexpr std::array<std::string_view, 4> rare_rules = {"P1 mixed alarm", "P5 shortfall alarm",
-                                                        "P5 unreachable target", "P8 lost site"};
+constexpr std::array<std::string_view, 5> rare_rules = {"P1 mixed alarm", "P5 shortfall alarm",
+                                                        "P5 unreachable target", "P8 lost site",
+                                                        "P8 outdated table"};
 
 class QuickSeedsTest : public testing::TestWithParam<std::uint64_t> {};
 

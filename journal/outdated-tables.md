@@ -174,3 +174,11 @@ take up a surplus within seconds, and on version 0 minutes can pass. The rejecte
 Only entries above 30% of the gap are reserves, so Bivarra's live table on seed 1 did not change, and the
 public cases list under 0.4% more sets. The proof needed an envelope for each pair of a large loss and a
 reserve. The extra shed of a pair of lines is not reserved.
+
+## A snapshot during a reclose
+
+Feeders normally close 0.6 s before the next snapshot. In a rated run on ACTIVSg2000 a table was overdue,
+so they closed during it. 636 feeders showed a closed breaker and the load from before, which was none.
+That passed as the first value after a reclose, and the true one then counted as a spike. The table lacked
+2.5 GW, and a single shed 5 MW and left 105%. It was alarmed, but only because the wrong state happened to
+overload two other branches. Such a reading is now estimated for up to 1.2 s.

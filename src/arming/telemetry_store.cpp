@@ -38,6 +38,7 @@ constexpr double min_step_agreement = 0.75;
 constexpr double min_live_share = 0.05;
 /// In multiples of PointRecord::scale.
 constexpr float max_jump = 0.3F;
+constexpr float max_idle_load = 0.1F;
 constexpr float max_injection_magnitude = 2.5F;
 constexpr float max_magnitude = 5;
 constexpr float max_open_flow_mw = 0.5F;
@@ -80,6 +81,13 @@ bool confirm_value(PointRecord& record, const PointSample& sample,
   }
   record.suspect_value = sample.value;
   return false;
+}
+
+/// A meter can lag its breaker, and still read no load in the first samples after a reclose.
+bool is_lagging_reclose(const PointRecord& record, const PointSample& sample) {
+  return sample.point.kind == PointKind::feeder && sample.is_closed && record.value == 0 &&
+         std::abs(sample.value) < max_idle_load * record.scale &&
+         sample.measured_at - record.suspect_since < max_report_gap;
 }
 
 std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint load_stepped_at,
@@ -194,6 +202,7 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   const bool has_moved = sample.is_closed != record.is_closed || record.value == 0;
   if (sample.is_closed != record.is_closed) {
     switched_at_ = std::min(now, std::max(switched_at_, sample.measured_at));
+    record.suspect_since = sample.measured_at;
   }
   if (sample.is_closed || record.is_closed) {
     record.closed_at = sample.measured_at;
@@ -204,6 +213,8 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   const float value = sample.is_closed ? sample.value : 0;
   if (!std::isfinite(value)) {
     record.fault = ArmingAlarmKind::telemetry_invalid;
+  } else if (is_lagging_reclose(record, sample)) {
+    record.fault = ArmingAlarmKind::telemetry_late;
   } else if (sample.is_closed && (!is_plausible(*model_, sample, record.scale) ||
                                   !confirm_value(record, sample, earlier_jump, has_moved))) {
     record.fault = ArmingAlarmKind::telemetry_spike;

@@ -29,6 +29,7 @@ struct PointRecord {
   /// When the value last stepped by more than drift and noise do, and in which direction.
   TimePoint stepped_at{};
   bool has_stepped_up = false;
+  /// When the present jump began, or the breaker last moved.
   TimePoint suspect_since{};
   /// Present while the latest sample is a plausible jump that is not yet believed.
   std::optional<float> suspect_value;

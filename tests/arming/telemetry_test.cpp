@@ -262,6 +262,22 @@ TEST_F(Telemetry, SilentAndDegradedSubstationsAndOpenFeedersAreNotArmed) {
   }
 }
 
+TEST_F(Telemetry, MeterThatLagsARecloseIsSubstituted) {
+  const auto reclose_with_no_load = [&](Duration duration) {
+    simulation.set_feeder_closed(0, false);
+    run_for(1s);
+    simulation.set_feeder_closed(0, true);
+    run_for(duration, on_first_feeder([](PointSample& sample) { sample.value = 0.001F; }));
+  };
+  reclose_with_no_load(500ms);
+  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_late);
+  run_for(250ms);
+  EXPECT_TRUE(snapshot.feeders[0].is_trusted);
+  reclose_with_no_load(2s);
+  EXPECT_TRUE(snapshot.feeders[0].is_trusted);
+  EXPECT_FLOAT_EQ(snapshot.feeders[0].mw, 0.001F);
+}
+
 TEST_F(Telemetry, RelayReportsALossAtASilentSubstationButAFalseContactDoesNot) {
   const Fault silent =
       silence(model.buses[model.generators[model.contingencies[0].element].bus].substation);

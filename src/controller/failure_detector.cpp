@@ -8,6 +8,10 @@ namespace {
 
 /// Every feeder is measured once a second, so one without a position after this time has failed.
 constexpr Duration position_timeout = 1500ms;
+/// That second, the delay of the WAN, and a verdict's second check.
+constexpr Duration full_measurement_time = 1200ms;
+/// With more suspects than this for each known failure, the infeed matters more than the failures.
+constexpr std::size_t min_suspects_per_failure = 3;
 
 /// Whether the command has failed for good. A confirmed failure may only mean that the station LAN
 /// is slow, so it counts once a measurement agrees, on which the substation also withdraws the
@@ -71,19 +75,28 @@ FailedTargets FailureDetector::find_failed_targets(std::span<const EventPointer>
       suspects.push_back(feeder);
     }
   }
-  if (suspects.empty() || now < settled_at) {
+  if (suspects.empty()) {
     return failed;
   }
-  const FailedTargets verdict =
-      infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now);
-  const FailedTargets confirmed = confirm_infeed_verdict(verdict, now);
-  // An order now would void the flows before the verdict's second check, and measuring them all
-  // again takes a second. So the other failures wait for that one check.
-  if (!verdict.feeders.empty() && confirmed.feeders.empty() && deferrals_.try_acquire(now)) {
-    return {};
+  if (now >= settled_at) {
+    const FailedTargets verdict =
+        infeed_meter_.find_connected_feeders(suspects, episode, settled_at, now);
+    const FailedTargets confirmed = confirm_infeed_verdict(verdict, now);
+    // An order now would void the flows before the verdict's second check, and measuring them all
+    // again takes a second. So the other failures wait for that one check.
+    if (!verdict.feeders.empty() && confirmed.feeders.empty() && deferrals_.try_acquire(now)) {
+      return {};
+    }
+    failed.add(confirmed);
   }
-  failed.add(confirmed);
-  return failed;
+  // For the same reason, a few failures beside many suspects wait until every point has been
+  // measured, once for each event.
+  const EventId& latest_event = summary.events.back().id;
+  if (now >= settled_at + full_measurement_time) {
+    fully_measured_event_ = latest_event;
+  }
+  const bool is_minor = min_suspects_per_failure * failed.feeders.size() < suspects.size();
+  return is_minor && fully_measured_event_ != latest_event ? FailedTargets{} : failed;
 }
 
 // A flow that was measured after a switching can arrive before the breaker's position does. By the

@@ -35,6 +35,7 @@ class FailureDetector {
   TimePoint previous_verdict_at_{};
   /// So that verdicts that keep changing do not hold up the other failures.
   RateLimit deferrals_{3 * check_interval};
+  std::optional<EventId> fully_measured_event_;
 };
 
 }  // namespace ras

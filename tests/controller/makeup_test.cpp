@@ -158,6 +158,18 @@ TEST_F(JammedAndSilentTargets, NewLeadersFirstMakeupReplacesBoth) {
   EXPECT_THAT(get_summary().excluded_feeders, ElementsAreArray(closed_targets));
 }
 
+TEST_F(JammedAndSilentTargets, OneFailureWaitsForTheFlowsAroundManySuspectsOnlyOnce) {
+  for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+    silent_substations.insert(substation);
+  }
+  run_for(700ms);
+  silent_substations.erase(get_substation(targets.back()).index);
+  run_for(800ms);
+  EXPECT_THAT(get_summary().excluded_feeders, IsEmpty());
+  run_for(700ms);
+  EXPECT_THAT(get_summary().excluded_feeders, ElementsAre(targets.back()));
+}
+
 TEST_F(JammedAndSilentTargets, BreakerThatNeverOpenedDoesNotCountAsReclosed) {
   // No flow is measured until the ledger has recorded the jammed breaker as closed.
   run_until([&] { return !get_ordered_feeders(BreakerAction::trip).empty(); });

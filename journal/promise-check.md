@@ -118,3 +118,65 @@ Wrong guesses:
   `disk_failure`: the host's disk had stalled, which the probe does not see.
 - I suspected the deferred signature check for the mixed versions. It refuses to defer a notice whose
   pin differs from a known event's.
+
+## Review of relaxed checks
+
+Several checks had been relaxed by the author of the code that they judge. Each was read again. For the
+simulator's, a scratch build ran the stricter form beside the relaxed one on 1,200 new seeds, which
+shows what a relaxation hides instead of arguing about it.
+
+| relaxation | verdict |
+| --- | --- |
+| `power_loss` could keep unsynced writes. | Reverted: a run that keeps them hides a missing sync. Tearing is the key `torn_writes`. |
+| A stall of 250 ms turned violations of P5, P8 and `[expect]` into exit status 3. | Reverted. One stalled core anywhere in a run excused an impossible `min_largest_event_trips`. A stall 4 s before an event also excused a missing trip; it now counts for twice its length. |
+| One such stall skipped all of a cluster test's own checks: 25 tests in one run. | Every check now runs. Only a check that depends on timing, and has failed, is reported as skipped. |
+| P7 accepted a trip in the history if the feeder opened in any later episode. | Narrowed in both checkers. The audit had the same gap as the second checker. |
+| The simulator's reclose rule skipped loss storms, partitions and late closes with no alarm. | Reverted. The strict form passed 16,975 of 16,975 cases, so the skips bought nothing and cost 60 to 70% of the coverage. |
+| Its rule for `table_outdated` skipped any controller that got its table late. | Narrowed to a recent start or a disk fault. |
+| A reclose may be 1 ms early, or 81 ms on an inexact clock. | Kept: a round trip cannot show less, and a second operation is still a violation. |
+| An episode with an unreported trip is not judged for security. | Kept, with a new rule that `detector_site_lost` was raised. |
+| Other random draws in the triple search's test. | Kept: it still demands equality with an enumeration that has over 20 cases of each kind. |
+| A drift test allowed 20% of cases to be alarmed instead of 10%. | Reverted. |
+
+The same build judged the episodes that the security rule skips as "not foreseen by the table". Of 504
+with no alarm and no change in the last 0.8 s, 28 were insecure. In the three that I read, the
+controllers had been down across an element's return or a load step.
+
+One check was widened: under-frequency trips now count towards the lower bound of P5. Without that,
+the audit demanded a make-up for load that was already cut.
+
+## Third pass: combinations of the interface's keys
+
+145 new scenarios ran, many again after the fixes: 48 directed ones, mostly on 60 substations; 79 seeded
+mixes of four to six faults around two episodes, half of them as an unprivileged user; 10 at rated size,
+with both large public cases; and 8 that isolated a finding. Both checkers read each run. 24 invalid files
+and arguments all gave exit status 2. The host's load average was up to 190.
+
+| finding | cause | outcome |
+| --- | --- | --- |
+| With jammed breakers, partitioned targets and a lost leader, the partitioned targets got no make-up: 1,657 of 1,788 MW. Each pair of the faults that I tried was within 1%. | A jammed replacement blocked the infeed's measurement, and a jammed target's closed position counted as a reclose. | Fixed. |
+| After a partition healed, make-up shed 418 MW on top of 1,139 MW of under-frequency trips, for an entry of 1,100 MW. | Make-up did not count them. | Fixed: 1,225 MW in all. |
+| With skewed telemetry at rated size, make-up came in eight instalments over 4 s. With four more faults it reached 2,347 of 2,673 MW, and 48.78 Hz. | With one sample a second, each small order voided the flows before the other areas had been measured. | Fixed: 2,649 of 2,679 MW, and 49.13 Hz. |
+| A `restore` 10 ms after a trip failed P8 with 48.78 Hz. The frequency never fell below 50 Hz. | The test bed closed its record in mid-shed, and predicted the nadir of that state. | Fixed. |
+| Half of the substations and one side of the detectors were cut off across a restoration. They shed the default for the old episode's three events, 266 MW more than the entry. | Nothing on their side could know of the restoration. | A stated limit. The audit fails such a run. |
+| A detector exited with status 0 in mid-run, once. | Not found. That status means a termination signal, and other jobs shared the host. | Not seen again. |
+
+The audit passed the first and third of these, because `shed_incomplete` was raised. Only the second
+checker, which has no such exception, showed them. An alarm is a weak excuse where the evidence for a
+make-up exists.
+
+Wrong guesses:
+
+- I blamed the missing make-up on the infeed's uncertainty, which grows with the time since its baseline.
+- The same two scenarios twice met stalls of 0.95 s on every core, which suggested a busy loop at
+  real-time priority. A third run of one had none.
+
+## Earlier campaigns
+
+| commit | campaign | result |
+| --- | --- | --- |
+| 9cfdd76 | `rated` | 5 of 5 passed. |
+| 9aafa76 | `faults` | No violation in 1,040 events. One run exited with 1, because the runner took a detector that it had killed for a crash. |
+| 7390904 | `triples` | 4 of 7 passed. One had reports at 158 ms; two had a needless make-up after the host starved the feeder processes. |
+| 2953dc2 to 244af86 | `shipped` | 46 of 50 passed, at a load average of 50 to 260. Two had reports at 153 and 155 ms, one had late unicast trips, and one a needless make-up after a stall of 0.9 s. |
+| bf601f0 | `faults`, `triples` | 13 of 13 and 7 of 7 passed, from seed 15001, beside builds and other clusters. |

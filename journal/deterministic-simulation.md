@@ -151,9 +151,12 @@ first three rows.
 | A table that arrived on a fast clock seemed to be from the future, and corrected no stale pin. | Receipt times are limited when the time moves back. |
 | Replayed telemetry made a dead substation look alive, so it got no make-up, or was chosen for one. | Only a newer sample counts. |
 | One field node vouched for the controllers' wrong clock. | `time-source.md` |
-| An infeed make-up for targets that had opened, and two tables that missed a late reclose. | OUTCOME |
+| An infeed make-up for targets that had opened, and two tables that missed a late reclose. | A balance is doubted after a load step, and the next table keeps its predecessor's recloses. |
 | About 85 runs had no make-up, or a late one. | The rule assumed too little. Mostly every generator that picks up a loss was at the dead substation, so the balance had two unknowns. |
 | 19 runs had no alarm. | The rule assumed too little. The trip's record had died with its substation, or the event was committed many seconds late. |
+
+A further 366,161 episodes failed four runs, all in the checkers. One came from the new phases: the true
+frequency was recorded at other instants than those at which substations measured it.
 
 The last two rows narrowed new rules until they passed, so they prove only what
 `docs/simulation.md` lists as their assumptions. Outside them, `shed_incomplete` needs a leader, and is

@@ -31,6 +31,7 @@ TEST_P(QuickSeedsTest, KeepEveryPromise) {
   }
   EXPECT_GT(totals["P1 one version"].checked, 20 * seeds_per_test);
   EXPECT_GT(totals["P2 own version"].checked, 0);
+  EXPECT_GT(totals["P8 outdated table"].checked, 0);
   EXPECT_GT(totals["P7 acknowledged item"].checked, 100 * seeds_per_test);
 }
 

@@ -151,7 +151,7 @@ ClassStatistics ClassPipeline::get_statistics() const {
   }
   for (const Shard& shard : shards_) {
     std::ranges::copy(shard.get_counters(), std::back_inserter(counters));
-    repeat_counters.push_back(&shard.get_repeat_counters());
+    std::ranges::copy(shard.get_repeat_counters(), std::back_inserter(repeat_counters));
     overflow_count += shard.get_inbox_drop_count();
   }
   ClassStatistics statistics = sum_counters(counters);

@@ -90,8 +90,11 @@ void Shard::submit(std::span<const std::shared_ptr<const Packet>> packets) {
     if (inbox_.size() < max_inbox_size) {
       inbox_.push_back(packet);
       // Waking a core is costly, and pointless if its timer fires soon. On a long path, though, an
-      // event's later rounds must not wait to be replicated until its first copies are due.
-      const int divisor = policy_.is_batched() ? 1 : 4;
+      // event's later rounds must not wait to be replicated until its first copies are due. Without
+      // multicast there is nothing to replicate, and the wake-ups would saturate the ingress.
+      const bool is_replicated =
+          !policy_.is_batched() && packet->destination.kind == Destination::Kind::everyone;
+      const int divisor = is_replicated ? 4 : 1;
       should_wake |= packet->departure + packet->model->get_min_delay() / divisor < wake_time_;
     } else {
       ++inbox_drop_count_;
@@ -147,6 +150,7 @@ void Shard::run_first_copies() {
   const ThreadClass thread_class =
       configure_thread(policy_, plan_, "shard", policy_.shard_priority);
   DeliverySender sender(plan_, policy_.traffic_class, first_copy_counters_);
+  DeliverySender secondary_sender(plan_, policy_.traffic_class, secondary_counters_);
   Packets packets;
   std::vector<Delivery> batch;
   for (LinkTime deadline = LinkTime::max(); wait_for_work(deadline, packets);) {
@@ -165,7 +169,7 @@ void Shard::run_first_copies() {
       deadline = std::min(queue_.get_deadline(CopyKind::first), get_promotion_time());
     }
     if (!batch.empty()) {
-      sender.send_deliveries(batch);
+      (batch.front().kind == CopyKind::first ? sender : secondary_sender).send_deliveries(batch);
       if (thread_class == ThreadClass::realtime) {
         std::this_thread::yield();
       }

@@ -29,7 +29,9 @@ class Shard {
   std::array<const Counters*, 2> get_counters() const {
     return {&counters_, &first_copy_counters_};
   }
-  const Counters& get_repeat_counters() const { return repeat_counters_; }
+  std::array<const Counters*, 2> get_repeat_counters() const {
+    return {&secondary_counters_, &repeat_counters_};
+  }
   std::uint64_t get_inbox_drop_count() const { return inbox_drop_count_; }
 
  private:
@@ -56,6 +58,8 @@ class Shard {
   std::array<std::map<Destination, std::vector<std::uint32_t>>, plane_count> members_;
   Counters counters_;
   Counters first_copy_counters_;
+  /// The secondary copies that the first-copy thread has taken over.
+  Counters secondary_counters_;
   Counters repeat_counters_;
   /// In the protection class, guards queue_ and counters_.
   InheritingMutex queue_mutex_;

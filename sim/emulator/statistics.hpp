@@ -26,8 +26,8 @@ struct ClassStatistics {
   Duration lateness_p50{};
   Duration lateness_p99{};
   Duration lateness_max{};
-  /// The same for the protection class's repeats, which the figures above leave out. A late repeat
-  /// delays no trip, so it must not excuse a late one.
+  /// The same for the protection class's repeats and secondary copies, which the figures above
+  /// leave out, so that their lateness excuses no late trip.
   Duration repeat_lateness_p99{};
   Duration repeat_lateness_max{};
 

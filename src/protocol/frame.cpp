@@ -92,6 +92,7 @@ EventNotice& reset_notice(Message& message) {
 }
 
 /// Keeps its memory between datagrams, whereas msgpack::unpack allocates its stacks in each call.
+// NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDelete): it counts zone::operator delete twice.
 class BodyParser {
  public:
   /// The result is valid until the next call. Throws msgpack::unpack_error.

@@ -28,3 +28,23 @@ all four controllers finished the write of the new table 1.4 s late, within 20 m
 which only their shared disk explains, and the leadership changed once more. The long-run benchmark
 and builds were using that disk. A second 144 faults had one of 7.4 s, with `disk_failure` raised on
 every controller, again beside the long-run benchmark. The limit of 5 s has no room for a second fault of that size.
+
+### On virtual time
+
+Split votes under loss were the suspect. `failover-benchmark` shows none that matters: without a disk
+stall, 2,000 failovers took at most 4.21 s. A stall of every disk reproduced the misses, and showed two
+faults. Seeds 1 to 2,000, as the slowest time and the number over 5 s:
+
+| design | no stall | 1.4 s | 2 s |
+| --- | --- | --- | --- |
+| before | 4.21 s | 5.33 s, 6 | 5.71 s, 64 |
+| give way only to disks that have stored what this one has not | 4.21 s | 5.07 s, 2 | 5.66 s, 62 |
+| and take the next slot however close | 3.38 s | 4.68 s, 0 | 5.07 s, 2 |
+
+The leader's write starts first, so it was the first to be overdue, and its followers looked healthy: 29
+of 400 stalls cost a second leader, and now none. A slot whose activation has passed would gain 0.6 s
+more, but a detector could then pin a table whose snapshot follows its event. The 7.4 s need a stall of
+over 3 s, during which nothing can commit.
+
+Before these changes, real processes had medians of 2.25 s on the default network, and 2.5 to 2.8 s with
+80 ms and 20% loss.

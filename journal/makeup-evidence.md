@@ -131,3 +131,61 @@ The proof is now kept under the area's unmeasured feeders. On 60 substations:
 | --- | --- | --- |
 | `faults/zone_partitioned` | 3.3 to 3.6 s, once the partition had healed | 0.9 s |
 | `makeup/unreachable_targets` | none in two runs | 0.7 s |
+
+## A target and its replacement, again
+
+**A failed breaker's command was still being repeated** for up to 300 ms after the measurement that
+allowed its replacement. The obvious cure was built first: believe only a measurement from after the
+expiry. On 200 substations, three seeds each:
+
+| jammed | evidence | median make-up | nadir |
+| --- | --- | --- | --- |
+| 10% | 100 ms after the command | 510 to 556 ms | 49.19 to 49.23 Hz |
+| 10% | after the expiry | 706 to 829 ms | 49.19 to 49.24 Hz |
+| 30% | 100 ms after the command | 512 to 524 ms | 49.20 to 49.22 Hz |
+| 30% | after the expiry | 716 to 988 ms | 49.13 to 49.17 Hz |
+
+I had expected 100 ms. It was dropped. Instead the substation withdraws the command on the measurement
+that the controller will use, which passes through it first. That costs no time. Its price is a station
+LAN that carries measurements and loses commands for 100 to 400 ms while there is no leader. Commands of
+the local default have no make-up, so they are not withdrawn.
+
+**A substation that hears a detector and no controller** can be told by the detector.
+
+| option | problem |
+| --- | --- |
+| One bit, "there was a make-up" | Overdue targets that were not replaced would stay closed too. |
+| The detector repeats each order | 80 substations are 13 ms of its link, ahead of the event's repeats. |
+| A separate multicast | One more signature check at every substation, inside the deadline. |
+| **A bitmap in the notice** | Chosen. One byte when there is none. |
+
+It names its own event, since a detector that has missed a restoration joins two episodes. Both cures
+have unit tests. Their effect on the simulator's rate, 2 in 78,498 episodes, was not measured.
+
+## Jammed breakers starved the infeed
+
+With a partition, jammed breakers and a lost leader, the partitioned targets got no make-up: 1,656 of
+1,788 MW. The first diagnosis was an uncertainty that grows with time. A trace showed a clear verdict at
+the first check, and then no evaluation at all.
+
+| cause | change | effect |
+| --- | --- | --- |
+| An order with one jammed feeder counted as moving until its expiry. The ledger then recorded the jammed targets as closed, which counted as a reclose. | A measured failure completes an order. A target of the episode is no reclose. | 1,786 of 1,788 MW. With skewed telemetry at rated size, still 2,346 of 2,673 MW and 48.78 Hz. |
+| The order for the jammed breakers voided the flows between a verdict's two checks. | It waits for that check. | 2,669 of 2,674 MW, 49.15 Hz. |
+| With one sample a second, each small order voided the flows of the other areas. | Only a small *verdict* waits. | No gain in four pairs of runs; dropped. |
+| | Any failures wait 1.2 s, once, if they are under half the suspects. | Complete after 1.7 s, not 4.0 s. But it delayed a zone that had shed half. |
+| | **The same under a third.** | 1.7 s, in one run. |
+
+Still slow: jammed breakers, a partition, skew and 80 ms paths with a *living* leader, whose first order
+leaves before the silence is known. With the limit at a half, one of three seeds on 200 substations had
+1,696 of 1,806 MW, with `shed_incomplete`. Keeping the readings of areas that an order hardly affects
+would cure it, and needs a bound on the loop flows.
+
+## Two more excesses
+
+- After a partition in which under-frequency stages had shed 1,139 MW for an entry of 1,100 MW, the make-up
+  added 418 MW. Those feeders now count, from telemetry, because their confirmations come up to 2 s
+  later: 1,225 MW in all. Crediting them always would use up the budget of a line outage, so a power flow
+  decides.
+- "No shed" was any result within the uncertainty, which a load step widens to a third of the suspects.
+  One seed replaced ten targets, some of which had opened. The step's share now only lowers the amount.

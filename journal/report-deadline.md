@@ -97,3 +97,26 @@ merged into the history where they had been inserted one by one. The benchmark f
 A cascade of ten events on the growth grid, with 11,000 targets on one host, still has late reports:
 196 ms at worst after these changes, against 245 and 299 ms before the last two. The emulator was
 0.1 to 2.6 s late in those runs, so they do not show what the controller alone would do.
+
+## A second relay
+
+The mean had decided against a second relay, but the goal is missed at single controllers. The same model
+for 4,000 networks of 200 substations, with 2 ms at the substation, as the share of controllers above 2%:
+
+| time at each relay | one relay | any number |
+| --- | --- | --- |
+| 2 ms | 3.3% | 2.2% |
+| 1 ms | 2.7% | 1.7% |
+| none | 2.3% | 1.4% |
+
+Each controller still sends each feeder once, so passing relays on is one condition. It is limited to held
+events. At rated size, seed 1, four controllers then had 0.0%, and the fifth 1.3 to 3.2%: no better than
+before for that one. On seed 2 the worst was 1.2%. Relaying without waiting for the tick was not built: it
+would multiply the visits of the pending targets, and leave most of the tail.
+
+## The table monitor's snapshot
+
+It was suspected of loading the leader at ten times the rated size. A profile of `report-benchmark --scale
+10` gives it a fifth of the main thread's time, about 3% of a core; storing the samples takes three times
+that. It does not run for 600 ms after an event, so it delays no report. Moving it to another thread means
+copying the points, which is the same pass over memory as screening them. Left as it is.

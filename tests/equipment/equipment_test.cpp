@@ -9,6 +9,7 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "config/file_names.hpp"
 #include "goose/standard_mapping.hpp"
@@ -181,6 +182,8 @@ TEST_F(EquipmentTest, BothDetectorsHearEachTripWithTheRecordedTimeAndCount) {
     expected_detections.push_back({{"time_us", sample.measured_at.time_since_epoch().count()},
                                    {"event_id", to_string(EventId{0, count})},
                                    {"contingency", 0}});
+    // A restoration ends the physics record only once the shed has had 200 ms.
+    std::this_thread::sleep_until(sample.measured_at + 250ms);
     control.restore_elements();
     EXPECT_EQ(wait_for_sample(*detectors[0], contingency_point, is_closed).operation_count, count);
   }

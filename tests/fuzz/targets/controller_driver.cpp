@@ -107,6 +107,13 @@ void ControllerDriver::execute_output() {
   // Sealing checks that each message fits in a datagram.
   for (const OutgoingMessage& outgoing : output.messages) {
     get_authenticator({}).seal(outgoing.destination, outgoing.message, datagram_);
+    // A controller computes no table until the field has confirmed its time.
+    if (const auto* const request = std::get_if<Heartbeat>(&outgoing.message);
+        request != nullptr && request->time_request &&
+        outgoing.destination.kind == Destination::Kind::node) {
+      const TimeReply reply{*request->time_request, TimePoint(now_), 0us, true};
+      controller_.handle_message({outgoing.destination.node, reply}, 0, now_);
+    }
   }
   for (const Computation& computation : output.computations) {
     controller_.handle_computation_result(computation.run(1), now_);

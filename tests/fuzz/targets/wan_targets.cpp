@@ -4,9 +4,11 @@
 #include "api_client/event_stream_parser.hpp"
 #include "arming/table_details.hpp"
 #include "common/codec.hpp"
+#include "common/errors.hpp"
 #include "controller/peer_message.hpp"
 #include "field/table_store.hpp"
 #include "protocol/digest.hpp"
+#include "protocol/frame.hpp"
 #include "protocol/table_fragments.hpp"
 #include "raft/link.hpp"
 #include "table/compression.hpp"
@@ -21,7 +23,24 @@ namespace {
 constexpr NodeId detector{Role::detector, 0};
 constexpr NodeId substation{Role::substation, 0};
 
+/// decode_body reuses its parser and its output, so one datagram must not affect the next. It is
+/// called directly, since mutation cannot pass an authenticator.
+void check_body_decoder(ByteView datagram) {
+  static Message reused;
+  const auto frame = split_frame(datagram, Role::substation);
+  if (!frame) {
+    return;
+  }
+  const auto expected = decode<Message>(frame->get_body());
+  const bool is_valid = expected && expected->index() == frame->type;
+  RAS_CHECK(decode_body(*frame, reused) == is_valid, "is_valid is {}", is_valid);
+  Message fresh;
+  RAS_CHECK(!is_valid || (decode_body(*frame, fresh) && encode(fresh) == encode(reused)),
+            "a message of type {} depends on the previous one", frame->type);
+}
+
 bool run_envelope(ByteView input) {
+  check_body_decoder(input);
   static Authenticator controller_side({}, make_sample_keys({}));
   static Authenticator substation_side(substation, make_sample_keys(substation));
   Message buffer;

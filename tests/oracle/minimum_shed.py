@@ -10,6 +10,15 @@ ROWS_PER_ROUND = 20
 TOLERANCE_MW = 1e-3
 #: Drift is ignored on less loaded branches. That can only lower the minimum.
 MIN_DRIFT_LOADING = 0.85
+INFEASIBLE_STATUS = 2
+
+
+def _solve_program(*arguments, **options):
+    """The simplex method can end with no verdict on a nearly infeasible program."""
+    result = linprog(*arguments, **options, method="highs")
+    if result.success or result.status == INFEASIBLE_STATUS:
+        return result
+    return linprog(*arguments, **options, method="highs-ipm")
 
 
 def _list_violated_rows(outage, get_sensitivities, shed_mw, zone_drift):
@@ -59,8 +68,8 @@ def compute_minimum_shed_mw(outage, zone_costs, limit_hz, zone_drift=0.0, forced
             return shed_mw.sum()
         rows += violated
         matrix, bounds_mw = map(np.array, zip(*rows, strict=True))
-        result = linprog(costs, matrix[:, buses], bounds_mw, bounds=ranges_mw, method="highs")
-        if result.status == 2:
+        result = _solve_program(costs, matrix[:, buses], bounds_mw, bounds=ranges_mw)
+        if result.status == INFEASIBLE_STATUS:
             return None
         assert result.success, result.message
         shed_mw[buses] = result.x

@@ -157,6 +157,10 @@ and not 2.8. One shed for all entries, which the pair filter counts as part of t
 The published ACTIVSg2000 has a generator transformer at 98.9% at peak load, which no shed relieves. Its
 local default was accepted by 0.06% before, and now alarms every set.
 
+On new seeds, `verify_drift.py` then found no overload in 198,546 cases at three rates of drift, where
+there had been 172. The highest loading was 99.8%. One set of ten is insecure on each of the three Bivarra
+seeds, at 106% on the first. It is `unverified`, and was at 109% with the old margins.
+
 ## What the excess consists of
 
 Each row removes causes from the product, with temporary switches, on 300 singles and 600 to 1,000 close

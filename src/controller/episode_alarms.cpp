@@ -46,8 +46,9 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
                 fmt::format("its table, version {}, is not held", event->entry.table.version));
     } else if (event->entry.table.version == default_version &&
                event->record.pin.version != default_version) {
-      add_alarm(alarms, alarm_names::unknown_event, to_string(event->record.id),
-                "the episode's table had no entry for it, so the local default acted");
+      add_alarm(
+          alarms, alarm_names::unknown_event, to_string(event->record.id),
+          "the episode's table had expired or had no entry for it, so the local default acted");
     }
     for (const StoredTrip& stored : event->trips) {
       if (stored.trip.version != default_version) {

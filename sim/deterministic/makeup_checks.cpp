@@ -46,7 +46,9 @@ bool is_infeed_comparable(const Analysis& analysis, const Prefix& episode) {
     return detection.time >= from && detection.time <= to && !episode.contains(detection.id);
   };
   const auto is_other_command = [&](const CommandTrace& command) {
-    return command.time >= from && command.time <= to &&
+    // The leader dates a reclose by the sample that shows it, and samples can be lost.
+    const Duration dating_error = command.command.action == BreakerAction::close ? 1500ms : 0ms;
+    return command.time >= from - dating_error && command.time <= to &&
            (!episode.contains(command.command.event) ||
             command.command.version != episode.get_pin().version);
   };

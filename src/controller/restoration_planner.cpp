@@ -126,7 +126,11 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
       feeders.push_back(feeder);
     }
   }
-  const std::vector<FeederId> unseen = list_unseen_recloses(now);
+  // A peer can still order the active table's recloses that are no longer pending here.
+  std::vector<FeederId> unseen = subtract_feeders(
+      list_reclosing_feeders(context_.get_history().find_active_table(now)), feeders);
+  std::erase_if(unseen, [&](FeederId feeder) { return snapshot.feeders[feeder].is_closed; });
+  unseen = unite_feeders(unseen, list_unseen_recloses(now));
   estimator_.apply_reclose(feeders, snapshot);
   estimator_.apply_reclose(unseen, snapshot);
   snapshot.reclosing_feeders = feeders;

@@ -147,6 +147,32 @@ TEST_F(TableValidity, PositionFromBeforeARecloseIsNotBelievedAfterAnEvent) {
   EXPECT_GT(get_active_table().details.feeder_kw[unseen], 0);
 }
 
+TEST_F(TableValidity, RecloseOfTheActiveTableCountsAlthoughItIsNoLongerPending) {
+  shed_largest();
+  const FeederId feeder = targets.front();
+  execute(0, RestoreFeeders{});
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  run_until_lead(0ms);
+  close_feeders(targets);
+  send_telemetry(get_substation(feeder).index);
+  run_until(
+      [&] {
+        return !nodes[get_leader()]
+                    .controller->get_state()
+                    .get_ledger()
+                    .get_entries()
+                    .at(feeder)
+                    .is_shed();
+      },
+      550ms);
+  grid.set_feeder_closed(feeder, false);
+  send_telemetry(get_substation(feeder).index);
+  run_until_lead(0ms);
+  EXPECT_GT(get_active_table().details.feeder_kw[feeder], 0);
+  run_for(timing::table_period);
+  EXPECT_EQ(get_active_table().details.feeder_kw[feeder], 0) << "once no order can close it";
+}
+
 TEST_F(TableValidity, SilentSubstationIsRestoredOnceItIsHeard) {
   shed_largest();
   silent_substations = {get_substation(targets.front()).index};

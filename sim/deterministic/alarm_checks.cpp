@@ -99,23 +99,33 @@ void check_mixed_alarm(const Analysis& analysis, const Prefix& episode, Findings
   }
 }
 
-/// Whether the episode stayed short of its entry by more than P5 allows, whatever opened feeders.
+/// Whether the command counts towards the episode's shed, whatever its cause.
+bool is_credited(const CommandTrace& trace, const Prefix& episode, const FeederSet& entry) {
+  const BreakerCommand& command = trace.command;
+  const Duration delay = trace.time - episode.get_last_time();
+  return trace.has_operated && command.action == BreakerAction::trip &&
+         trace.time >= episode.get_first_time() &&
+         (episode.contains(command.event) ||
+          (entry[command.feeder] && delay <= limits::table_life) ||
+          (command.cause == TripCause::underfrequency && delay <= episode_alarm_delay));
+}
+
+/// Whether the episode stayed short of its entry by more than P5 allows, both in actual load and in
+/// the table's.
 bool is_shed_short(const Analysis& analysis, const Prefix& episode) {
-  const Trace& trace = analysis.trace;
+  const ReferenceTable& table = analysis.get_table(episode.get_pin());
   const FeederSet entry = analysis.compute_targets(episode);
   FeederSet shed = entry & episode.front().detection->state_before.open_feeders;
-  for (const CommandTrace& command : trace.commands) {
-    const bool is_within_episode = command.time >= episode.get_first_time() &&
-                                   command.time <= episode.get_last_time() + limits::table_life;
-    if (command.has_operated && command.command.action == BreakerAction::trip &&
-        (episode.contains(command.command.event) ||
-         (is_within_episode && entry[command.command.feeder]))) {
-      shed.set(command.command.feeder);
+  double actual_mw = sum_table_mw(table, shed);
+  for (const CommandTrace& trace : analysis.trace.commands) {
+    if (is_credited(trace, episode, entry) && !shed[trace.command.feeder]) {
+      shed.set(trace.command.feeder);
+      actual_mw += trace.load_mw;
     }
   }
-  const ReferenceTable& table = analysis.get_table(episode.get_pin());
-  return sum_table_mw(table, entry) - sum_table_mw(table, shed) >
-         compute_shed_tolerance_mw(table, entry, shed);
+  const double entry_mw = sum_table_mw(table, entry);
+  return entry_mw - actual_mw > limits::shed_tolerance * entry_mw &&
+         entry_mw - sum_table_mw(table, shed) > compute_shed_tolerance_mw(table, entry, shed);
 }
 
 void check_incomplete_alarm(const Analysis& analysis, const Prefix& episode, Findings& findings) {

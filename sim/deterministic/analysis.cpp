@@ -264,8 +264,10 @@ bool can_reject_replay(const Trace& trace, const NodeTrace& node, const EventId&
   const auto covers_event = [&](const TableId& table) {
     return trace.tables.at(table).covers_event(event);
   };
-  return node.clock_quality.get_value(time) != ClockQuality::wrong ||
-         find_receipt(node, time - 1us, covers_event) == Certainty::yes;
+  // A node that resumes can act on its wrong clock and correct it at the same instant.
+  return !node.clock_quality.is_ever(time - 1us, time, [](ClockQuality quality) {
+    return quality == ClockQuality::wrong;
+  }) || find_receipt(node, time - 1us, covers_event) == Certainty::yes;
 }
 
 std::span<const RecordCopy> get_copies(const std::map<EventId, std::vector<RecordCopy>>& copies,

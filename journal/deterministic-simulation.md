@@ -162,6 +162,25 @@ The last two rows narrowed new rules until they passed, so they prove only what
 `docs/simulation.md` lists as their assumptions. Outside them, `shed_incomplete` needs a leader, and is
 not raised for an episode on the local default that is committed over 10 s late.
 
+## The last two millions
+
+| commit | episodes | failed runs |
+| --- | --- | --- |
+| 204b29d | 1,076,132 | 3 |
+| 3a37bc7 | 1,159,350 | 5 |
+
+The second is in `docs/simulation.md`. The first found these:
+
+| finding | outcome |
+| --- | --- |
+| After a restart of all controllers, the leader left a feeder out of a table while a peer still ordered it closed. | A table counts every open feeder that its predecessor recloses. Why the leader no longer had it as pending was not established. |
+| Lost samples dated a reclose 1.3 s late, which voided the infeed's baseline. | The product is right to refuse. The rule now allows for that, and checks 8% of its cases instead of 11%. |
+| A partial verdict of the infeed was confirmed just as the full one came, so the make-up took two rounds and 2.8 s. | Left. Deferring a grown verdict did nothing, since one deferral had just been used. An unbounded wait could delay every make-up on a large grid. |
+
+A clean million was still not reached. What changed is the kind of failure: in these 2.2 million episodes
+none was a late, repeated or mixed trip, or an insecure grid within the rules' assumptions, and seven of
+the eight came from rules that are new or stricter.
+
 ## Limits that it showed, which remain
 
 - A later event can reach a returning substation before its exclusion does. Its feeders then open

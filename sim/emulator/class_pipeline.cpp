@@ -42,6 +42,11 @@ ClassPipeline::~ClassPipeline() {
 
 void ClassPipeline::run_ingress(Ingress& ingress) {
   configure_thread(policy_, network_.config.plan, "ingress", policy_.ingress_priority);
+  // Without multicast an event keeps this thread busy for tens of milliseconds, and the nodes that
+  // are pinned to its core would wait for as long.
+  if (!policy_.is_batched() && !network_.config.settings.multicast) {
+    pin_to_spare_core();
+  }
   ReceiveBatch batch(ingress_batch_size);
   SharedNetwork::ModelCache cache;
   Packets packets;

@@ -22,6 +22,13 @@ void yield_if_background(ThreadClass thread_class) {
   }
 }
 
+void pin_to_spare_core() {
+  const std::vector<int> cores = list_usable_cores();
+  if (count_field_cores(cores.size()) < cores.size()) {
+    pin_to_core(cores.back());
+  }
+}
+
 int get_home_core(std::uint32_t node_number) {
   static const std::vector<int> cores = list_usable_cores();
   return cores[node_number % count_field_cores(cores.size())];

@@ -39,6 +39,9 @@ constexpr std::size_t count_field_cores(std::size_t core_count) {
   return core_count - core_count / 10;
 }
 
+/// Pins the calling thread to a core without field nodes, if the host has one.
+void pin_to_spare_core();
+
 /// The core that a field node, its station equipment and the protection shard that delivers to it
 /// share, so that a delivery wakes no other core. journal/trip-path.md has the measurements. The
 /// first call must come from an unpinned thread.

@@ -67,6 +67,13 @@ closed, and the same load was replaced again, 375 MW for an entry of 288 MW. Tho
 now marked as presumed. Later calculations count them as shed until they are seen closed, and count
 any excluded feeder as shed once it is seen open.
 
+That went too far when the second result also came from the infeed. An area's balance credits its whole
+shed to the targets that are still unresolved, so it has already taken the presumed ones as closed.
+Counting them as shed spent their replacements twice: broad seed 30203104 stopped at 27 of 45 MW, and
+20082450 ordered two feeders in its second round where it needed four. A result now names its area, and
+the presumed feeders in it count as missing. Counting all presumed feeders as missing after any infeed
+result was rejected: an area can split as samples arrive, and its other part may have shed.
+
 ## Three wrong answers in a million episodes
 
 | symptom | cause | fix |

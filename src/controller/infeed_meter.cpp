@@ -154,8 +154,12 @@ FailedTargets InfeedMeter::find_connected_feeders(std::span<const FeederId> susp
                                           estimate_error_mw(area, relative_error.get_total()));
       area.unexplained_shed_mw = std::max(area.unexplained_shed_mw, proven_mw);
     }
-    connected.add(select_connected(area, members, get_load_mw, relative_error,
-                                   now >= settled_at + measurement_delay));
+    FailedTargets verdict = select_connected(area, members, get_load_mw, relative_error,
+                                             now >= settled_at + measurement_delay);
+    if (!verdict.feeders.empty()) {
+      verdict.area_feeders = std::move(area.feeders);
+    }
+    connected.add(verdict);
   }
   return connected;
 }

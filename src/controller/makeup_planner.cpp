@@ -73,7 +73,7 @@ void MakeupPlanner::advance(TimePoint now) {
     return;
   }
   proposal_basis_ = basis;
-  start_computation(list_missing_feeders(episode, summary), summary,
+  start_computation(list_missing_feeders(episode, summary, failed.area_feeders), summary,
                     {.expected_feeder_count = basis.second,
                      .excluded_feeders = unite_feeders(failed.feeders, withdrawn),
                      .order = {.event = latest, .version = summary.table.version},
@@ -100,14 +100,17 @@ std::vector<FeederId> MakeupPlanner::list_withdrawals(const EpisodeSummary& summ
                     unite_feeders(summary.excluded_feeders, summary.tripped_feeders)));
 }
 
-std::vector<FeederId> MakeupPlanner::list_missing_feeders(std::span<const EventPointer> episode,
-                                                          const EpisodeSummary& summary) const {
+std::vector<FeederId> MakeupPlanner::list_missing_feeders(
+    std::span<const EventPointer> episode, const EpisodeSummary& summary,
+    std::span<const FeederId> area_feeders) const {
   std::vector<FeederId> presumed;
   for (const EventPointer& event : episode) {
     presumed = unite_feeders(presumed, event->presumed_feeders);
   }
   // A presumed feeder has been replaced already. Counting it again beside the one that turns out
-  // to have failed in its place would replace the same load twice.
+  // to have failed in its place would replace the same load twice. A further result of its
+  // own area's balance is in addition to it.
+  presumed = subtract_feeders(presumed, area_feeders);
   const TimePoint expired_at = summary.events.back().detected_at + timing::event_life;
   std::vector<FeederId> missing =
       subtract_feeders(summary.excluded_feeders, summary.tripped_feeders);

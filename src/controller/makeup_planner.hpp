@@ -19,9 +19,11 @@ class MakeupPlanner {
   /// The feeders of live orders that are no longer needed, and neither open nor excluded.
   std::vector<FeederId> list_withdrawals(const EpisodeSummary& summary, TimePoint now) const;
   std::vector<FeederId> list_unusable_feeders(const EpisodeSummary& summary, TimePoint now) const;
-  /// The earlier exclusions that are still to be counted as not shed.
+  /// The earlier exclusions that are still to be counted as not shed. See FailedTargets for
+  /// area_feeders.
   std::vector<FeederId> list_missing_feeders(std::span<const EventPointer> episode,
-                                             const EpisodeSummary& summary) const;
+                                             const EpisodeSummary& summary,
+                                             std::span<const FeederId> area_feeders) const;
   void start_computation(std::span<const FeederId> missing, EpisodeSummary summary,
                          CommitMakeup command, TimePoint now);
 

@@ -242,6 +242,23 @@ TEST_F(Makeup, SilentZoneThatShedHalfIsNotOvercompensated) {
               get_total_mw(details, still_closed), 0.05 * get_total_mw(details, targets));
 }
 
+TEST_F(Makeup, SecondResultForASilentAreaAddsToThePartialOne) {
+  const std::set<FeederId> silenced = silence_first_zone();
+  open_targets(event, silenced);
+  for (const FeederId feeder : silenced) {
+    grid.set_feeder_closed(feeder, feeder % 2 != 0);
+  }
+  run_until([&] { return !get_ordered_feeders(BreakerAction::trip).empty(); });
+  ASSERT_LT(get_summary().excluded_feeders.size(), silenced.size());
+  // The flows after the first make-up show that the zone has shed nothing.
+  for (const FeederId feeder : silenced) {
+    grid.set_feeder_closed(feeder, true);
+  }
+  open_ordered_feeders();
+  run_until([&] { return get_summary().excluded_feeders.size() == silenced.size(); });
+  EXPECT_NEAR(get_planned_fraction(), 1, 0.05);
+}
+
 TEST_F(Makeup, BreakerFailureWithoutAMeasurementIsNoEvidence) {
   const std::set<FeederId> silenced = silence_first_zone();
   open_targets(event, silenced);

@@ -42,8 +42,27 @@ limits it to about 175 inputs a second, and mutation seldom turns `1.2` into a l
 requests with such limits were replayed through it once: settings, sheds of 5e-324 to 1e308 MW, and the largest IDs.
 None failed.
 
-One reported timeout, of 34 s in `table_file`, was false: the input replays in 1 ms. The shared host suspends batch
-jobs, and libFuzzer counts wall time.
+Two reported timeouts, of 34 s in `table_file` and 13 s in `table`, were false: the inputs replay in 1 and 5 ms. The
+shared host suspends batch jobs, and libFuzzer counts wall time.
+
+`decode_body` then began to keep its parser between datagrams, so a truncated one could have affected the next. Its
+target now compares every result with a new parser's, and found no difference in 620,000 inputs.
+
+The code changed faster than the instrumented builds finished, so each result has its commit:
+
+| commit | run | result |
+| --- | --- | --- |
+| bf601f0 | Both sanitizer suites | 592 unit tests passed in each. 51 and 52 cluster tests passed, and the rest were skipped. No report. |
+| 362ce26 | All 32 fuzz targets | No fault. |
+| 42ec505 | Address and undefined, the whole suite | 629 and 60 passed. No report. |
+| 067a49b | The targets for datagrams, nodes, tables, the API and the stored state | No fault in the product. |
+| cf42a71 | Thread: the unit tests, and 31 cluster tests before it was stopped | 650 of 651 unit tests passed. |
+| 5f2a383 | Address and undefined: the unit tests | 651 passed and one failed. |
+| f2a2878 | `envelope` | No fault. |
+
+The failure at cf42a71 and 5f2a383, and the only report, was in the fuzzers' own driver. A controller had begun to ask
+the field for the time, the driver did not answer, and so it had no table to read. It answers now, and had that fix for
+the figures at 067a49b.
 
 ## Sanitizers on the whole test bed
 

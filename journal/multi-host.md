@@ -108,8 +108,8 @@ one run each, and every arena would keep its peak, so the setting was not adopte
 | `stress`, with the glibc setting | 0.97 s | 0 of 22 | 80.6 | 121.4 | Passed. |
 | `stress_held` | 1.08 s | 1 of 22 | 89.6 | 129.2 | Passed. |
 | `stress` | 1.06 s | 3 of 21 | 76.9 | 119.9 | Passed. |
-| `stress_held`, final code | 0.77 s | 0 of 22 | 111.3 | 123.6 | 46 late trips. |
-| `stress`, final code | 2.00 s | 18 of 19 | 97.7 | 218.9 | 26,181 late reports. |
+| `stress_held`, later code | 0.77 s | 0 of 22 | 111.3 | 123.6 | 46 late trips. |
+| `stress`, later code | 2.00 s | 18 of 19 | 97.7 | 218.9 | 26,181 late reports. |
 
 After four passes I reported that the stress size held. The last two runs, on a new set of machines,
 showed that it has no margin. In the first, all the late trips were on one zone host, which was also
@@ -117,7 +117,8 @@ the only one with a trip over 95 ms in the second. In the second, the leader's h
 2.6 times more slowly than 90 s before, and its emulator ran up to 2.4 s late. That points to
 contention for the physical machines, but neither run recorded steal time, and one run each cannot
 rule out the code that changed in between. I did not repeat them, and measured 8 times rated instead,
-where both scenarios passed with every push over 400 ms early.
+where both scenarios passed with every push over 400 ms early: tables in 0.67 and 0.66 s, the latest
+trips at 68.9 and 82.0 ms, and the latest reports at 130.9 and 124.1 ms.
 
 Not tried: a longer lead for larger grids, and followers that skip their own computation, which takes
 most of a core at this size.
@@ -162,6 +163,24 @@ is the kernel, 28% BLAKE2b and 8% decoding.
 74,500 entries in 54 to 71 us, under 1 ns each. Reversing each column's order gave 55 and 70 us, and two
 accumulators 63 and 78, so neither was kept. The cost was the number of solves, and the largest caller
 was the exact margin of each set.
+
+### The final runs: four failures
+
+I fixed the number of runs beforehand, two of each scenario, and this time recorded each host's steal
+time. All four violated P2 and nothing else; [docs/multi-host.md](../docs/multi-host.md#larger-grids) has
+the rows.
+
+The earlier suspicion of contention is now measured. Of the 160 runs of a zone host, the six with over 30%
+steal all had late trips, and one of the other 154 did, at 7.7%. That is not the whole cause. The
+corrected margins have made the table slower, 1.2 to 1.5 s where it was 0.8 to 1.1 s, on a leader's host
+with under 3% steal. So 67 of 85 pushes were late, and the median trip of `stress` took 85 ms where the
+run above took 24. An event that is not held has about 35 ms to spare on this network, and a held one 15 ms.
+
+The two gains in ingest were small beside that. The next step is the table's time, or a lead that grows
+with the grid. Eight times rated was not measured again, so it is not known whether it still holds.
+
+The rated run with machine faults passed again. The one before it had 11,423 trips, the latest at 88.1 ms,
+and reports by 146.8 ms.
 
 ## Faults found in the test bed
 

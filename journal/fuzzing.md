@@ -53,7 +53,7 @@ The code changed faster than the instrumented builds finished, so each result ha
 | commit | run | result |
 | --- | --- | --- |
 | bf601f0 | Both sanitizer suites | 592 unit tests passed in each. 51 and 52 cluster tests passed, and the rest were skipped. No report. |
-| 362ce26 | All 32 fuzz targets | No fault. |
+| 5c10623 | All 32 fuzz targets | No fault. |
 | 42ec505 | Address and undefined, the whole suite | 629 and 60 passed. No report. |
 | 067a49b | The targets for datagrams, nodes, tables, the API and the stored state | No fault in the product. |
 | cf42a71 | Thread: the unit tests, and 31 cluster tests before it was stopped | 650 of 651 unit tests passed. |

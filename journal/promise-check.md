@@ -169,7 +169,9 @@ Wrong guesses:
 
 - I blamed the missing make-up on the infeed's uncertainty, which grows with the time since its baseline.
 - The same two scenarios twice met stalls of 0.95 s on every core, which suggested a busy loop at
-  real-time priority. A third run of one had none.
+  real-time priority. A third run of one had none. That does not settle it: both series began in a run
+  of an imported grid, and such stalls later came about 1 s after the end of both large cases' runs,
+  where one made a neighbouring cluster's trips late. The cause is not known.
 
 ## Earlier campaigns
 

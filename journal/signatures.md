@@ -41,6 +41,10 @@ Any other WAN input is handled after the deferred notices. A substation with its
 detector that has missed tables. The event opened nothing under the old pin, and the trip under the corrected
 one came 44 ms late. The deterministic simulator found it within 300 seeds, because it runs the same queue.
 
+**Across a table switch nothing was deferred**, since the events pin different tables. Whichever of them are
+genuine, the episode's table is the pin of the first, so each pinned table is now evaluated for the earliest event
+that pins it and all later ones. [trip-path.md](trip-path.md) has the figures, as attempt 30.
+
 ## Expired copies
 
 A notice older than 400 ms took the full path, so that it would be counted. On an overloaded host each late

@@ -100,10 +100,65 @@ relay's and the feeder's records later, and holding repeats while first copies a
   its sockets, and tripped on the later one's table if it read that first. Such a notice is now handled after
   both planes' batches. Three seeds of `80ms_across_switch` pass; no unit test covers it.
 
+## Simultaneous events without real-time priority
+
+Three large events at one instant on 80 ms paths took 103 to 111 ms. A scheduler trace of the 12 ms after
+the first copies were due gave, for each core: substations 5.7 ms, the shard 2.1, detectors 2.0, feeders 0.35.
+The last trip came at the end of *all* that work, because the ordinary scheduler keeps no order.
+
+Figures are the worst latency in ms, on three seeds of an idle Zen 3 guest, with the variants alternating.
+
+| | change | measured with | before | after | kept |
+| --- | --- | --- | --- | --- | --- |
+| 25 | Feeders and background shards yield after each wake-up | unprivileged, simultaneous | 111.1, 103.1, 103.8 | 103.4, 98.4, 99.1 | yes |
+| 26 | Replicate later rounds on arrival, and serve detectors last; not measured apart | the same | 111.1, 103.1, 103.8 | 98.0, 96.2, 92.9 | yes |
+| 27 | Serve bitmaps last too, from the same thread | the same, with 25 and 26; two seeds | 93.6, 96.9 | 94.4, 98.7 | no |
+| 28 | The shard yields too | the same, with 27 | 94.4, 98.7 | 94.5, 97.0 | no |
+| 29 | Bitmaps on the repeat thread, where detectors' copies had moved | the same; up to 22 core-seconds stolen | 94.5, 116.6, 103.2 | 93.5, 99.6, 90.3 | yes |
+| 30 | Defer signature checks across a table switch | across a switch; up to 17 stolen | 93.6, 102.3, 105.5 | 95.6, 112.0, 86.2 | yes |
+| | 26, 27 and 30 together | across a switch, idle | 98.0, 97.8, 98.7 | 91.7, 85.8, and 87.7 while traced | |
+| 31 | A detector reads fragments every 10 ms | growth: repeats' lateness p99, two seeds | 229, 213 | 180, 197 | no |
+| 32 | Control shards pinned with their nodes | growth cascade | 112.4, 90.1, 133.1 | 89.7, 89.3, 103.6 | yes |
+| | the same | no delay, events during a push | 7.7, 7.7, 8.0 | 8.0, 7.3, 8.4 | |
+| 33 | Ingress on a spare core without multicast | unicast, 1,000 Mbit/s | 110.9, 87.8, 122.9 | 64.0, 67.7, 62.7 | yes |
+
+Stolen time hides the separate gains of 29 and 30. The final runs, with both, took 85.6 to 86.6 across a switch.
+
+- **A nice value is no priority.** The kernel runs a thread that has slept almost at once, whatever its weight, so
+  each feeder got a turn and made its substation forward telemetry. Yielding puts it behind the others. This
+  was measured on one recent kernel only.
+- **The lazy wake-up put work into the burst.** A shard slept until its first copy was due, and only then
+  replicated the rounds of the past 80 ms. Waking it early for every packet then saturated the ingress without
+  multicast, which I saw only in the last runs: 111, 96 and 132 ms for the triple. It now applies to multicast only.
+- **I took the detectors' 29% of each core at growth size for wake-ups.** Attempt 31 cut those from 4,200 to 1,400
+  a second and left 27%. A profile then showed page faults and table decoding as the largest items.
+- **Repeats at growth size are still a second late.** In a cascade the substations take 12.4 cores, detectors 3.7,
+  feeders 3.4, the protection threads 5.3 and the controllers 2.5. No order of work cures that.
+- **I expected 32 to keep a trip from queueing behind a table push.** It did not, and the cause of those 8 ms is
+  not known. It stays for the growth cascade, and 7% less processor time over the three cases of that comparison.
+
+## The median on the default network
+
+Overhead p50 in ms, three seeds, alternating on an idle host.
+
+| | change | measured with | before | after | kept |
+| --- | --- | --- | --- | --- | --- |
+| 34 | Leave default trailing fields out of a notice | 12 events, no jitter or loss | 0.84, 0.86, 0.79 | 0.73, 0.74, 0.69 | yes |
+| 35 | Attempt 22 again, with more events | 36 events, with 34 | 1.29, 1.32, 1.18 | 1.15, 1.06, 1.11 | yes |
+
+Attempt 22 had too few events to show its gain. The objection stands: in a real queue two consecutive packets
+have nearly the same jitter, and the copy then helps only against a single loss.
+
+A substation now decodes every notice into one buffer, with a parser that keeps its stacks. I did not time that
+by itself; `malloc` had been 1 to 2% of a burst.
+
 ## Not built
 
-- **Static linking, huge pages and an allocation-free trip path.** The fault shim needs a dynamic C library,
-  and a huge page is a quarter of a substation's memory limit. `malloc` is 1 to 2% of a burst's profile.
+- **A first copy without the episode's earlier events** would gain 0.12 ms in a long episode. But a substation that
+  has missed one of them would no longer hold its overdue targets, and could open a feeder that a make-up has
+  replaced. A digest in their place is safe, and needs a new wire version.
+- **Static linking and huge pages.** The fault shim needs a dynamic C library,
+  and a huge page is a quarter of a substation's memory limit.
 - **A one-time authenticator in the table.** A hash preimage proves which contingency tripped, but does
   not bind the detection time or the pin, and those decide the version.
 - **Shorter holds.** The 85 ms is the longest path plus a margin; less allows mixed versions.

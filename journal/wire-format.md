@@ -8,8 +8,8 @@
 | A hand-written codec | One more parser to fuzz, for no gain. |
 | **MessagePack** | Chosen: variable-length integers, size limits in the library, one `RAS_FIELDS` line for each struct, and fields can be appended. |
 
-We did not time the alternatives. Decoding allocates the message's vectors, so the trip path is not
-free of allocation: a notice with an episode or a bitmap takes one or two small blocks.
+We did not time the alternatives. `msgpack::unpack` allocates its stacks in every call, and a message
+its vectors. Datagrams now go through one reused parser, and a substation's notices into one buffer.
 
 A test of the largest possible values found a 1,214-byte notice with five episode records beside the
 bitmap. The limit is now four, and a longer episode goes in a second notice.

@@ -192,6 +192,17 @@ the eight came from rules that are new or stricter.
 - A substation that starts on a clock that is seconds slow accepts a replay of an event from that
   time, until round trips correct it. Its stored counts refuse the events for which it has reclosed.
 
+## The rate of failures does not reach zero
+
+After the fix for a [second make-up](makeup-evidence.md#a-partial-result-names-the-wrong-feeders), another
+1.09 million episodes on new seeds had five failing runs, as had the 1.16 million before them (3a37bc7,
+where three were checker errors). None of the new ones is in the make-up. Three are in the two newest alarm
+rules. The other two need most of the scheme to restart at once.
+
+In broad seed 60140494 the controllers restart 37 s slow with a log whose newest table activates 28 s after
+their clock. That log is evidence against the clock, and the time check does not use it. This is the next
+thing to try.
+
 ## Wrong guesses, in the checkers
 
 Each of these first looked like a product fault.

@@ -177,7 +177,12 @@ with under 3% steal. So 67 of 85 pushes were late, and the median trip of `stres
 run above took 24. An event that is not held has about 35 ms to spare on this network, and a held one 15 ms.
 
 The two gains in ingest were small beside that. The next step is the table's time, or a lead that grows
-with the grid. Eight times rated was not measured again, so it is not known whether it still holds.
+with the grid.
+
+Eight times rated then ran twice on the same code. The controllers' records were too large to copy with the
+others, and I released the machines before noticing, so neither run could be audited. From the breakers'
+records, `stress` had no late trip, and `stress_held` had 12, up to 110.4 ms, all on the host with the most
+steal (18%).
 
 The rated run with machine faults passed again. The one before it had 11,423 trips, the latest at 88.1 ms,
 and reports by 146.8 ms.

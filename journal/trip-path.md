@@ -162,3 +162,16 @@ by itself; `malloc` had been 1 to 2% of a burst.
 - **A one-time authenticator in the table.** A hash preimage proves which contingency tripped, but does
   not bind the detection time or the pin, and those decide the version.
 - **Shorter holds.** The 85 ms is the longest path plus a margin; less allows mixed versions.
+
+## Whether the growth cascade had regressed
+
+After two of three seeds failed at ddee591, bf601f0 and 339946a ran alternately on one idle host, with at
+most 1 stolen core-second a run:
+
+| seed | bf601f0: worst trip, worst report | 339946a |
+| --- | --- | --- |
+| 121 | 92.5, **343** (5,091 late reports) | 89.1, 119 |
+| 122 | 92.1, 140 | 99.8, 120 |
+| 123 | 89.0, 140 | 92.3, 119 |
+
+Reports are better. The worst trip is later on two seeds of three, and three runs cannot tell that from noise.

@@ -3,11 +3,10 @@
 // The first two steps of triple_search.hpp, one branch and direction at a time.
 //
 // 1. A flow is at most its base value and margin plus a share for each member, which holds in every
-// triple.
-//    The member with the largest share is the anchor.
+//    triple. The member with the largest share is the anchor.
 // 2. From the exact flow and margin of the anchor's single, the two others add at most a share
-// each. The one
-//    with the larger share must take over half of what is left, and forms a pair with the anchor.
+//    each. The one with the larger share must take over half of what is left, and forms a pair with
+//    the anchor.
 
 #include "arming/transfer_bounds.hpp"
 

@@ -90,11 +90,7 @@ std::vector<Alarm> review_entry(const GridModel& model, const TablePointer& tabl
     return alarms;
   }
   std::vector<ContingencyId> contingencies;
-  if (summary.table.version == default_version) {
-    list_default_contingencies(summary.events, contingencies);
-  } else {
-    list_contingencies(summary.events, contingencies);
-  }
+  list_entry_contingencies(summary.table.version, summary.events, contingencies);
   const EntrySecurity security =
       assess_entry(model, decode_stored_details(*table), contingencies, entry.feeders);
   if (!security.is_secure()) {

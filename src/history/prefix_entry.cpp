@@ -18,11 +18,7 @@ PrefixEntry compute_prefix_entry(std::span<const EventRecord> prefix, const Pref
     return {prefix.front().pin, false, earlier.feeders, earlier.load_mw};
   }
   std::vector<ContingencyId> contingencies;
-  if (stored->image.id.version == default_version) {
-    list_default_contingencies(prefix, contingencies);
-  } else {
-    list_contingencies(prefix, contingencies);
-  }
+  list_entry_contingencies(stored->image.id.version, prefix, contingencies);
   const std::vector<FeederId> added = subtract_feeders(
       prefix.back().id.is_test ? get_test_entry(table->table, prefix.back().id.contingency)
                                : get_entry(table->table, contingencies),

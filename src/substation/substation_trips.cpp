@@ -158,11 +158,7 @@ Version SubstationNode::select_targets(std::span<const EventRecord> prefix, Time
   if (event.id.is_test) {
     select_test_feeders(content.common, content.zones.front(), event.id.contingency, selection_);
   } else {
-    if (table == &local_default_) {
-      list_default_contingencies(prefix, contingencies_);
-    } else {
-      list_contingencies(prefix, contingencies_);
-    }
+    list_entry_contingencies(table->id.version, prefix, contingencies_);
     select_feeders(content.common, content.zones.front(), contingencies_, selection_);
   }
   std::erase_if(selection_, [&](FeederId feeder) { return !breakers_.has_feeder(feeder); });

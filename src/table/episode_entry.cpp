@@ -24,8 +24,12 @@ void list_contingencies(std::span<const EventRecord> events,
 
 // An event's standing contingencies are trips from before it, which the earlier events and their
 // own standing contingencies may have listed already.
-void list_default_contingencies(std::span<const EventRecord> events,
-                                std::vector<ContingencyId>& contingencies) {
+void list_entry_contingencies(Version version, std::span<const EventRecord> events,
+                              std::vector<ContingencyId>& contingencies) {
+  if (version != default_version) {
+    list_contingencies(events, contingencies);
+    return;
+  }
   contingencies.clear();
   for (const EventRecord& event : events) {
     for (const ContingencyId id : event.standing_contingencies) {

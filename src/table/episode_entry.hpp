@@ -15,8 +15,9 @@ bool uses_default_table(std::span<const EventRecord> prefix, const CommonSection
 /// Replaces contingencies with those of the events.
 void list_contingencies(std::span<const EventRecord> events,
                         std::vector<ContingencyId>& contingencies);
-/// list_contingencies for the local default, which also counts the events' standing contingencies.
-void list_default_contingencies(std::span<const EventRecord> events,
-                                std::vector<ContingencyId>& contingencies);
+/// The input of that version's entry rule: list_contingencies, and for the local default also the
+/// events' standing contingencies.
+void list_entry_contingencies(Version version, std::span<const EventRecord> events,
+                              std::vector<ContingencyId>& contingencies);
 
 }  // namespace ras

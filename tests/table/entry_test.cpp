@@ -62,11 +62,11 @@ TEST(EpisodeEntry, StandingTripCountsOnceAndBesideALaterTripOfItsElement) {
     return event;
   };
   std::vector<ContingencyId> contingencies;
-  list_default_contingencies(std::array{make_event(0, {0, 2}), make_event(1, {0, 2})},
-                             contingencies);
+  list_entry_contingencies(default_version,
+                           std::array{make_event(0, {0, 2}), make_event(1, {0, 2})}, contingencies);
   EXPECT_THAT(contingencies, testing::UnorderedElementsAre(0, 0, 1, 2));
-  list_default_contingencies(std::array{make_event(0, {}), make_event(1, {0, 2, 2})},
-                             contingencies);
+  list_entry_contingencies(default_version, std::array{make_event(0, {}), make_event(1, {0, 2, 2})},
+                           contingencies);
   EXPECT_THAT(contingencies, testing::UnorderedElementsAre(0, 1, 2, 2));
 }
 

@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(bivarra_ras VERSION 0.1.0 LANGUAGES C CXX)
+project(bivarra_ras VERSION 0.2.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -20,6 +20,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 ras_add_subdirectories(src)
+ras_add_subdirectories(src/*)
 ras_add_subdirectories(sim)
 include(cmake/packaging.cmake)
 if(RAS_BUILD_TESTS)

@@ -1,6 +1,6 @@
 # Entry points. Each target installs the Debian packages that it lacks, then calls CMake.
-.PHONY: all tests demo test lint test-unit test-python test-console test-interop test-asan \
-        test-tsan simulate benchmark package clean
+.PHONY: all tests demo test lint test-unit test-python test-console test-interop test-upgrade \
+        test-asan test-tsan simulate benchmark package clean
 
 SEEDS ?= 1000
 FIRST_SEED ?= 1
@@ -43,6 +43,9 @@ test-console: tests
 
 test-interop: tests
 	$(PYTEST) tests/interop
+
+test-upgrade: tests
+	$(PYTEST) -n $(PYTEST_WORKERS) tests/upgrade
 
 test-asan:
 	tools/run-sanitizers asan address,undefined

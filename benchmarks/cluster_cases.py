@@ -73,7 +73,7 @@ CASES = {
         network=WORST_NETWORK, steps=SIMULTANEOUS, is_realtime=False
     ),
     "held": Case(steps=[make_trip("largest", [0], {"align": "table_switch", "offset_ms": 1})]),
-    # The two events pin different tables.
+    # The two events name different tables.
     "80ms_across_switch": Case(
         network=WORST_NETWORK,
         steps=[

@@ -1,4 +1,4 @@
-"""Reproduces the single-host figures of docs/performance.md. They need 32 otherwise idle cores."""
+"""Reproduces the single-host figures of docs/figures.md. They need 32 otherwise idle cores."""
 
 import argparse
 import json

@@ -8,13 +8,14 @@ function(embed_file url_path source_path)
 endfunction()
 
 embed_file(/api/v1/openapi.yaml ${SOURCE_DIRECTORY}/docs/openapi.yaml)
+embed_file(/alarms.md ${SOURCE_DIRECTORY}/docs/alarms.md)
 file(GLOB_RECURSE names RELATIVE ${SOURCE_DIRECTORY}/console ${SOURCE_DIRECTORY}/console/*)
 list(FILTER names INCLUDE REGEX "\\.(html|css|js|svg|png)$")
 foreach(name ${names})
   embed_file(/${name} ${SOURCE_DIRECTORY}/console/${name})
 endforeach()
 
-file(WRITE ${OUTPUT} "#include \"api/embedded_files.hpp\"
+file(WRITE ${OUTPUT} "#include \"controller/api/embedded_files.hpp\"
 
 std::span<const ras::api::EmbeddedFile> ras::api::get_embedded_files() {
   static constexpr EmbeddedFile files[] = {

@@ -25,23 +25,29 @@ macro(ras_package_daemon daemon_name daemon_summary daemon_capabilities)
     configure_file(${package_source}/${script}.in ${daemon_output}/${script} @ONLY)
     list(APPEND CPACK_DEBIAN_${package_key}_PACKAGE_CONTROL_EXTRA ${daemon_output}/${script})
   endforeach()
-  set(CPACK_DEBIAN_${package_key}_PACKAGE_DEPENDS "systemd-standalone-sysusers | systemd-sysusers")
+  set(CPACK_DEBIAN_${package_key}_PACKAGE_DEPENDS
+      "procps, systemd-standalone-sysusers | systemd-sysusers")
 endmacro()
 
 ras_package_daemon(ras-controller "Computes and commits arming tables, and serves operators" "")
-# GOOSE on Ethernet needs a packet socket.
-ras_package_daemon(ras-detector "Detects the loss of a monitored element" CAP_NET_RAW)
-ras_package_daemon(ras-substation "Opens a substation's feeders on an event" CAP_NET_RAW)
+# GOOSE on Ethernet needs a packet socket, and routable GOOSE the privileged port 102.
+set(field_capabilities "CAP_NET_RAW CAP_NET_BIND_SERVICE")
+ras_package_daemon(ras-detector "Detects the loss of a monitored element" "${field_capabilities}")
+ras_package_daemon(ras-substation "Opens a substation's feeders on an event" "${field_capabilities}")
 
 ras_describe_package(rasctl "The operator's command line, provisioning and the documentation")
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/rasctl COMPONENT rasctl)
 install(FILES ${package_source}/prometheus_rules.yaml DESTINATION share/ras COMPONENT rasctl)
+
+ras_describe_package(ras-study "Offline studies: imports a grid, and computes and checks its table")
+install(TARGETS ras-grid ras-arm triple-check COMPONENT ras-study)
 
 ras_describe_package(ras-sim "The test bed: a simulated grid, network and cluster on one host")
 set(same_version "(= ${PROJECT_VERSION})")
 set(CPACK_DEBIAN_RAS-SIM_PACKAGE_DEPENDS
     "ras-controller ${same_version}, ras-detector ${same_version}, ras-substation ${same_version}")
 set(CPACK_DEBIAN_RAS-SIM_PACKAGE_RECOMMENDS rasctl)
+set(CPACK_DEBIAN_RASCTL_PACKAGE_RECOMMENDS ras-study)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)

@@ -1,4 +1,4 @@
-# One library for each directory. A file named main.cpp or *_main.cpp belongs to a program.
+# One library for each CMakeLists.txt. A file named main.cpp or *_main.cpp belongs to a program.
 find_program(RAS_CCACHE ccache)
 if(RAS_CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${RAS_CCACHE})
@@ -34,6 +34,13 @@ function(ras_add_library name)
   add_library(${name} STATIC ${sources})
   target_compile_options(${name} PRIVATE ${RAS_WERROR})
   target_link_libraries(${name} PUBLIC ${ARGN})
+endfunction()
+
+# ras_add_sources(NAME SUBDIRECTORY...): adds the files of these subdirectories to the library.
+function(ras_add_sources name)
+  list(TRANSFORM ARGN APPEND /*.cpp OUTPUT_VARIABLE patterns)
+  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
+  target_sources(${name} PRIVATE ${sources})
 endfunction()
 
 # ras_add_tool(NAME MAIN_FILE [DEPENDENCY...]): a program that is not installed.

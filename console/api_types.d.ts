@@ -9,6 +9,7 @@ type Attribution = { user: string; time_us: number; comment: string };
 type BeforeAfter<Value> = { before: Value; after: Value };
 
 type Status = {
+  is_caught_up: boolean;
   controller: number;
   time_us: number;
   role: string;
@@ -17,9 +18,11 @@ type Status = {
   is_episode_open: boolean;
   controllers: { controller: number; url: string; is_reachable: boolean }[];
   active_table: Version | null;
+  model_revision: number;
   substations: NodeCounts;
   detectors: NodeCounts;
   alarm_count: number;
+  critical_alarm_count: number;
   unacknowledged_alarm_count: number;
   shed_feeder_count: number;
   telemetry_received_per_s: number;
@@ -29,8 +32,8 @@ type Status = {
 type Grid = {
   zones: { name: string }[];
   substations: { name: string; zone: number }[];
-  feeders: { name: string; substation: number; zone: number }[];
-  contingencies: { name: string; kind: string }[];
+  feeders: { name: string; substation: number; zone: number; is_retired: boolean }[];
+  contingencies: { name: string; kind: string; is_retired: boolean }[];
   detector_sites: number[];
 };
 
@@ -40,11 +43,17 @@ type NodeHealth = {
   heard_at_us: number[];
   alarms: string[];
 };
+type Detection = {
+  state: string;
+  input_faults: string[];
+  sites: { site: number; ready_relay_count: number; tolerance: string }[];
+};
 type Health = {
   active_version: number;
   rollout: { version: number; substation_count: number; detector_count: number }[];
   substations: NodeHealth[];
   detectors: NodeHealth[];
+  detection: Detection[];
 };
 
 type Alarm = {
@@ -52,6 +61,11 @@ type Alarm = {
   name: string;
   subject: string;
   detail: string;
+  severity: "critical" | "major" | "minor" | "notice";
+  elements: { name: string }[];
+  element_count: number;
+  runbook: string;
+  is_intermittent: boolean;
   raised_at_us: number;
   acknowledgement: Attribution | null;
 };
@@ -65,33 +79,55 @@ type Zone = {
   shed_feeders: number[];
   substations: NodeCounts;
 };
-type Zones = { table: Version; import_mw: number; safe_import_limit_mw: number; zones: Zone[] };
+type ProtectionCounts = { on_default: number; unprotected: number };
+type Zones = {
+  table: Version;
+  import_mw: number;
+  safe_import_limit_mw: number;
+  protection_counts: ProtectionCounts;
+  zones: Zone[];
+};
 
 type SingleEntry = {
   state: string;
   required_mw: number;
   armed_mw: number;
   shortfall_mw: number;
+  insecurity: string;
   feeder_count: number;
 };
-type MatrixRow = SingleEntry & { contingency: number; flow_mw: number; zone_mw: number[] };
+type AcResult = { verdict: string; loading_percent?: number; voltage_pu?: number };
+type Verification = { verified_by: "ac" | "dc" | "none"; ac: AcResult };
+type RowAmounts = Omit<SingleEntry, "state"> &
+  Verification & { flow_mw: number; zone_mw: number[]; advice: string };
+type Protection = { protection: string; protection_reason: string };
+type MatrixRow = Protection &
+  SingleEntry & RowAmounts & { contingency: number };
+type GroupRow = Protection & RowAmounts & { name: string; contingencies: number[] };
 type Matrix = {
   table: Version;
   contingencies: MatrixRow[];
+  groups: GroupRow[];
   max_verified_size: number;
   verified_case_count: number;
   alarmed_case_count: number;
 };
 
-type Entry = {
+type Entry = Verification & {
   version: number;
   feeders: number[];
   load_mw: number;
   is_alarmed: boolean;
+  undetectable_contingencies: number[];
+  out_of_service_contingencies: number[];
+  unreachable_feeders: number[];
   assurance: "verified" | "alarmed" | "unverified";
   is_secure: boolean;
+  advice: string;
   max_loading_percent: number;
   min_frequency_hz: number;
+  max_frequency_hz: number;
+  withheld_mw: number;
   zones: {
     zone: number;
     load_mw: number;
@@ -101,7 +137,13 @@ type Entry = {
 
 type Settings = Record<string, any>;
 type Change = BeforeAfter<unknown> & { field: string; index: number | null };
-type Revision = Attribution & { revision: number; changes: Change[] | null; settings: Settings };
+type Revision = Attribution & {
+  revision: number;
+  state: "pending" | "partial" | "in_force" | "superseded";
+  pending_substation_count: number;
+  changes: Change[] | null;
+  settings: Settings;
+};
 type Preview = {
   revision: number;
   changes: Change[];
@@ -113,24 +155,41 @@ type Preview = {
     removed_feeder_count: number;
   })[];
 };
-type Action = Attribution & { description: string; feeder_count: number };
+type Command = {
+  state: string;
+  message: string;
+  event_id: string | null;
+  actual_mw: number;
+  operated_feeders: number[];
+  failed_feeders: number[];
+  unconfirmed_feeders: number[];
+};
+type Action = Attribution & { description: string; command: Command | null };
 
 type EventTotals = {
   event_id: string;
   contingency: number;
+  contingency_name: string;
   is_test: boolean;
   detected_at_us: number;
   hold_ms: number;
+  withheld_mw: number;
+  deferred_mw: number;
   is_acknowledged: boolean;
   version: number | null;
-  entry_mw: number;
+  entry_mw: number | null;
   tripped_mw: number;
+  added_entry_mw: number | null;
   target_count: number;
   status_counts: Record<string, number>;
   latency_ms: number | null;
 };
+type UnderfrequencyShed = { started_at_us: number; feeders: number[]; load_mw: number };
 type Target = {
   feeder: number;
+  feeder_name: string;
+  substation_name: string;
+  zone_name: string;
   status: string;
   is_in_entry: boolean;
   command_delay_ms: number | null;

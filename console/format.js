@@ -30,13 +30,30 @@ export function formatName(items, id) {
   return `${items[id]?.name ?? "unknown"} (${id})`;
 }
 
+/** A bay's name can repeat between substations.
+ * @param {Grid} grid @param {number} id */
+export function formatFeeder(grid, id) {
+  return `${grid.substations[grid.feeders[id].substation].name}/${formatName(grid.feeders, id)}`;
+}
+
 /**
- * Such as "2 silent, 1 degraded"; empty if every node is current.
+ * Such as "2 silent, 1 degraded"; empty if every node is current or retired.
  * @param {NodeCounts} counts
  */
 export function formatAbnormalCounts(counts) {
   return Object.entries(counts)
-    .filter(([state, count]) => state !== "current" && count > 0)
+    .filter(([state, count]) => state !== "current" && state !== "retired" && count > 0)
     .map(([state, count]) => `${count} ${state}`)
     .join(", ");
+}
+
+/** @param {AcResult} result */
+export function hasFailedInAc({ verdict }) {
+  return verdict !== "secure" && verdict !== "unchecked";
+}
+
+/** @param {Verification} entry */
+export function formatVerification({ verified_by, ac }) {
+  const model = { ac: "AC and DC", dc: "DC", none: "None" }[verified_by];
+  return hasFailedInAc(ac) ? `${model} (AC: ${formatIdentifier(ac.verdict)})` : model;
 }

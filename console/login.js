@@ -1,13 +1,14 @@
 import { describeError, openSession } from "./api.js";
 import { createElement } from "./dom.js";
-import { createField } from "./widgets.js";
+import { createField, createParagraph } from "./widgets.js";
 
 /**
  * Shows the login form in parent until the controller accepts the credentials.
  * @param {Element} parent
+ * @param {string | false} reason Why a login is needed, if that is not obvious.
  * @returns {Promise<Session>}
  */
-export function requestLogin(parent) {
+export function requestLogin(parent, reason) {
   const user = createElement("input", { name: "user", autocomplete: "username", required: true });
   const password = createElement("input", {
     name: "password",
@@ -30,6 +31,7 @@ export function requestLogin(parent) {
         "form",
         { class: "login", onsubmit: submitCredentials },
         createElement("h1", {}, "Remedial action scheme"),
+        reason && createParagraph(reason, "warning"),
         createField("User", user),
         createField("Password", password),
         createElement("button", {}, "Log in"),

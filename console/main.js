@@ -1,13 +1,13 @@
 // Start-up, navigation and the refresh cycle.
 
-import { callApi, describeError, openSession, readApi } from "./api.js";
-import { watchController } from "./connection.js";
+import { callApi, describeError, openSession, readApi, takeFailoverTicket } from "./api.js";
+import { watchController, watchProtection } from "./connection.js";
 import { convertToNodes, createElement, updateChildren } from "./dom.js";
 import { formatTime } from "./format.js";
 import { requestLogin } from "./login.js";
 import { createAlarmsPage } from "./pages/alarms.js";
 import { createEventPage } from "./pages/event.js";
-import { createEventsPage } from "./pages/events.js";
+import { createEventsPage, createUnderfrequencyPage } from "./pages/events.js";
 import { createHealthPage } from "./pages/health.js";
 import { createMatrixPage } from "./pages/matrix.js";
 import { createOperationsPage } from "./pages/operations.js";
@@ -27,10 +27,12 @@ const routes = [
   { name: "events", label: "Events", create: createEventsPage },
   { name: "operations", label: "Operations", create: createOperationsPage },
   { name: "settings", label: "Settings", create: createSettingsPage },
+  { name: "underfrequency", create: createUnderfrequencyPage },
   { name: "event", create: createEventPage },
 ];
 const roles = ["viewer", "operator", "engineer"];
 const minRefreshIntervalMs = 400;
+const slowRefreshMs = 3000;
 
 /** @param {string} id */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -42,6 +44,15 @@ const pageError = createElement("p", { class: "critical", role: "alert", hidden:
 function createRefresher(page) {
   let isRunning = false;
   let isRequested = false;
+  /** @param {string | void} failure */
+  function showFailure(failure) {
+    const isShown = page.content.some((child) => child instanceof Node && child.isConnected);
+    if (isShown) {
+      pageError.textContent = `This page is not current. ${failure}`;
+      pageError.hidden = !failure;
+    }
+    return isShown;
+  }
   return async () => {
     isRequested = true;
     if (isRunning) {
@@ -50,10 +61,10 @@ function createRefresher(page) {
     isRunning = true;
     while (isRequested) {
       isRequested = false;
+      const timer = setTimeout(showFailure, slowRefreshMs, "The controller has not answered yet.");
       const failure = await page.refresh?.().catch(describeError);
-      if (page.content.some((child) => child instanceof Node && child.isConnected)) {
-        pageError.textContent = `This page is not current. ${failure}`;
-        pageError.hidden = !failure;
+      clearTimeout(timer);
+      if (showFailure(failure)) {
         pageElement.setAttribute("aria-busy", "false");
       }
       await new Promise((resolve) => setTimeout(resolve, minRefreshIntervalMs));
@@ -86,18 +97,31 @@ function showPage(context) {
   context.refresh();
 }
 
-/** @param {Status} status @param {boolean} isStale */
-function showStatus(status, isStale) {
-  updateChildren(getElement("status"), renderStatusBar(status));
+/** @param {Status} status @param {ProtectionCounts | null} protection @param {boolean} isStale */
+function showStatus(status, protection, isStale) {
+  updateChildren(getElement("status"), renderStatusBar(status, protection));
   document.body.classList.toggle("is-stale", isStale);
-  getElement("stale").hidden = !isStale;
-  getElement("stale").textContent =
-    `STALE DATA: nothing from controller ${status.controller} since ${formatTime(status.time_us)}. Trying the other controllers.`;
+  getElement("stale").hidden = !isStale && status.is_caught_up;
+  getElement("stale").textContent = isStale
+    ? `STALE DATA: nothing from controller ${status.controller} since ${formatTime(status.time_us)}. Trying the other controllers.`
+    : `STALE DATA: controller ${status.controller} has no quorum. Its settings, tables, history and shed feeders may be out of date.`;
+}
+
+function resumeSession() {
+  const ticket = takeFailoverTicket();
+  const reason =
+    ticket !== null &&
+    "The previous controller failed, and your session could not be moved to this one. Log in again.";
+  return openSession()
+    .catch((error) => (ticket ? openSession({ failover_ticket: ticket }) : Promise.reject(error)))
+    .catch(() => requestLogin(pageElement, reason));
 }
 
 async function startConsole() {
-  const session = await openSession().catch(() => requestLogin(pageElement));
-  const [grid, status] = await Promise.all([readApi("/grid"), readApi("/status")]);
+  const session = await resumeSession();
+  // In this order, the grid is at least as new as the status says.
+  const status = await readApi("/status");
+  const grid = await readApi("/grid");
   /** @type {Context} */
   const context = {
     grid,
@@ -110,16 +134,21 @@ async function startConsole() {
     `${session.user} (${session.role}) `,
     createButton("Log out", logOut),
   );
+  const getProtection = watchProtection();
   watchController(status, {
     onStatus(newStatus) {
+      // Every page has names and lists from the grid model.
+      if (newStatus.is_caught_up && newStatus.model_revision !== status.model_revision) {
+        location.reload();
+      }
       context.status = newStatus;
-      showStatus(newStatus, false);
+      showStatus(newStatus, getProtection(), false);
     },
-    onStale: (lastStatus) => showStatus(lastStatus, true),
+    onStale: (lastStatus) => showStatus(lastStatus, getProtection(), true),
     onChange: () => context.refresh(),
   });
   addEventListener("hashchange", () => showPage(context));
-  showStatus(status, false);
+  showStatus(status, null, false);
   showPage(context);
 }
 

@@ -4,8 +4,8 @@ import { formatAbnormalCounts, formatTime } from "./format.js";
 /** Normally a table is at most 3.4 s old. */
 const lateTableAgeS = 5;
 
-/** @param {Status} status */
-export function renderStatusBar(status) {
+/** @param {Status} status @param {ProtectionCounts | null} protection Null if it is unknown. */
+export function renderStatusBar(status, protection) {
   /** @param {string} page @param {string} text @param {string | false} severity */
   const createItem = (page, text, severity) =>
     createElement("a", { href: `#/${page}`, class: severity }, text);
@@ -20,6 +20,10 @@ export function renderStatusBar(status) {
       status.is_armed ? "Armed" : "NO CURRENT TABLE",
       !status.is_armed && "critical",
     ),
+    !!protection?.unprotected &&
+      createItem("matrix", `${protection.unprotected} unprotected`, "critical"),
+    !!protection?.on_default &&
+      createItem("matrix", `${protection.on_default} on the default`, "warning"),
     createItem(
       "health",
       table ? `Version ${table.version}, ${ageS.toFixed(0)} s old` : "No version",
@@ -45,6 +49,8 @@ export function renderStatusBar(status) {
       `Alarms: ${status.alarm_count}${unacknowledged > 0 ? `, ${unacknowledged} unacknowledged` : ""}`,
       unacknowledged > 0 && "warning",
     ),
+    status.critical_alarm_count > 0 &&
+      createItem("alarms", `${status.critical_alarm_count} critical`, "critical"),
     status.is_episode_open && createItem("events", "Episode open", "critical"),
     status.shed_feeder_count > 0 &&
       createItem("operations", `${status.shed_feeder_count} feeders shed`, "critical"),

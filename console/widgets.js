@@ -1,4 +1,4 @@
-import { describeError } from "./api.js";
+import { ApiError, describeError } from "./api.js";
 import { createElement, updateChildren } from "./dom.js";
 
 /** @param {string} label @param {Child} value @param {string | false} [severity] */
@@ -106,20 +106,39 @@ export function createLivePage(title, renderRegion, controls = []) {
 
 /**
  * Select before operate: shows what will happen, and executes only on a second click. An error
- * stays in the dialog.
+ * stays in the dialog. However often it is confirmed, it is one command.
  * @param {string} title
  * @param {Child[]} description
- * @param {((comment: string) => Promise<unknown>) | null} execute null offers no confirmation.
+ * @param {((comment: string, idempotencyKey: string) => Promise<unknown>) | null} execute
+ *   null offers no confirmation.
  */
 export function confirmAction(title, description, execute) {
   const comment = createElement("input", { name: "comment", size: 40, maxlength: 500 });
   const errorText = createElement("p", { class: "critical", role: "alert", hidden: true });
+  const sentText = createElement(
+    "p",
+    { class: "warning", role: "status", hidden: true },
+    "The command has been sent and cannot be cancelled. The Operations page shows its result.",
+  );
+  const cancelButton = createButton("Cancel", () => dialog.close());
+  const idempotencyKey = crypto.randomUUID();
+  /** @param {boolean} isSent */
+  function setSent(isSent) {
+    // With another comment, a repeat would be another command.
+    comment.readOnly = isSent;
+    sentText.hidden = !isSent;
+    cancelButton.textContent = isSent ? "Close" : "Cancel";
+  }
   const confirmButton = createButton("Confirm", async () => {
-    confirmButton.disabled = true;
+    const wasSent = comment.readOnly;
+    errorText.hidden = confirmButton.disabled = true;
+    setSent(true);
     try {
-      await execute?.(comment.value);
+      await execute?.(comment.value, idempotencyKey);
       dialog.close();
     } catch (error) {
+      const isRefused = error instanceof ApiError && error.status < 500;
+      setSent(wasSent || !isRefused);
       errorText.textContent = describeError(error);
       errorText.hidden = confirmButton.disabled = false;
     }
@@ -129,15 +148,25 @@ export function confirmAction(title, description, execute) {
     { onclose: () => dialog.remove() },
     createElement("h1", {}, title),
     description,
+    sentText,
     errorText,
     createRow(
       execute && createField("Comment", comment),
       execute && confirmButton,
-      createButton("Cancel", () => dialog.close()),
+      cancelButton,
     ),
   );
   document.body.append(dialog);
   dialog.showModal();
+}
+
+/** @param {string} page @param {string} cursor @param {List<unknown>} list */
+export function createPageLinks(page, cursor, { next_cursor: nextCursor }) {
+  return createRow(
+    !!cursor && createElement("a", { href: `#/${page}` }, "Newest"),
+    !!nextCursor &&
+      createElement("a", { href: `#/${page}/${encodeURIComponent(nextCursor)}` }, "Older"),
+  );
 }
 
 /** @param {string} text @param {string | false} [severity] */

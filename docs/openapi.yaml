@@ -6,6 +6,10 @@ info:
     Every controller serves this API over TLS. A write is accepted by any controller, and returns
     once a majority has committed it.
 
+    A read is linearizable, or fails with 503. Every GET operation also takes the query parameter
+    `allow_stale=true`, which is the default of `/status`, `/health` and `/alarms`. An answer that no
+    majority has confirmed then has the header `RAS-Stale: true`.
+
     IDs are indices into the arrays of `/grid`. A member that ends in `_us` is a time in
     microseconds since the Unix epoch. An unknown query parameter or body member is refused.
     `x-role` is the lowest role that may call an operation: viewer, operator or engineer.
@@ -34,8 +38,9 @@ paths:
           application/json:
             schema:
               type: object
-              required: [user, password]
+              oneOf: [{required: [user, password]}, {required: [failover_ticket]}]
               properties:
+                failover_ticket: {type: string}
                 user: {type: string}
                 password: {type: string}
       responses:
@@ -89,7 +94,7 @@ paths:
 
   /grid:
     get:
-      summary: Names and memberships; constant while the controller runs
+      summary: Names and memberships in the model in force
       x-role: viewer
       responses:
         "200":
@@ -99,7 +104,7 @@ paths:
 
   /grid/model:
     get:
-      summary: The whole grid file, as docs/grids.md specifies it
+      summary: The whole grid file, as docs/reference/grids.md specifies it
       x-role: viewer
       responses:
         "200": {description: OK, content: {application/json: {}}}
@@ -117,7 +122,7 @@ paths:
 
   /alarms:
     get:
-      summary: The active alarms, in order of key
+      summary: The active alarms, most severe first
       x-role: viewer
       responses:
         "200":
@@ -160,7 +165,7 @@ paths:
   /tables/{version}:
     get:
       summary: A whole table
-      description: The members of Version, and those that docs/table-format.md specifies.
+      description: The members of Version, and those that docs/reference/table-format.md specifies.
       x-role: viewer
       parameters:
         - {name: version, in: path, required: true, schema: {type: string}, description: "A number, or `active`. 0 is the local default."}
@@ -205,7 +210,7 @@ paths:
 
   /settings:
     get:
-      summary: The settings in force
+      summary: The latest committed settings
       x-role: viewer
       responses:
         "200": &revision
@@ -293,6 +298,80 @@ paths:
         - {name: revision, in: path, required: true, schema: {type: integer}}
       responses: {"200": *revision, default: *error}
 
+  /model:
+    get:
+      summary: The latest revision of the grid model, and the nodes that lack it
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ModelStatus"}}}
+        default: *error
+    put:
+      summary: Commit a changed grid model, or an earlier one, as a new revision
+      x-role: engineer
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/ModelProposal"
+                - type: object
+                  required: [expected_revision]
+                  properties:
+                    expected_revision: {type: integer, description: Of the model.}
+                    expected_settings_revision: {type: integer}
+                    comment: *comment
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ModelCommit"}}}
+        default: *error
+
+  /model/preview:
+    post:
+      summary: What a change of the grid model would do; commits nothing
+      x-role: operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ModelProposal"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ModelPreview"}}}
+        default: *error
+
+  /model/history:
+    get:
+      summary: Revision 0 of the grid model, and the latest 32
+      x-role: viewer
+      parameters: *page
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/ModelRevision"}}
+                  next_cursor: *cursor
+        default: *error
+
+  /model/history/{revision}:
+    get:
+      summary: One revision of the grid model, with its changes and its grid file
+      x-role: viewer
+      parameters:
+        - {name: revision, in: path, required: true, schema: {type: integer}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ModelContent"}}}
+        default: *error
+
   /actions:
     get:
       summary: Every committed operator action
@@ -310,10 +389,26 @@ paths:
                   next_cursor: *cursor
         default: *error
 
+  /commands/{command_id}:
+    get:
+      summary: What the breakers have done for a manual shed, restoration or functional test
+      x-role: viewer
+      parameters:
+        - {name: command_id, in: path, required: true, schema: {type: integer}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: &command {$ref: "#/components/schemas/Command"}
+        default: *error
+
   /functional-tests:
     post:
       summary: Exercise the whole path of a contingency, and open no breaker
-      description: The test event starts shortly afterwards. Until then `/events/{event_id}` is 404.
+      description: >
+        The test event starts shortly afterwards. Until then `/events/{event_id}` is 404. The test has
+        failed if `detection` has an input fault. A detector that would miss the loss sends no event.
       x-role: operator
       parameters: *write
       requestBody:
@@ -331,7 +426,12 @@ paths:
           description: OK
           content:
             application/json:
-              schema: {type: object, properties: {event_id: {type: string}}}
+              schema:
+                type: object
+                properties:
+                  event_id: {type: string}
+                  detection: {$ref: "#/components/schemas/Detection"}
+                  command: *command
         default: *error
 
   /manual-sheds:
@@ -352,14 +452,17 @@ paths:
                 comment: *comment
       responses:
         "200":
-          description: OK
-          content:
+          description: The shed has completed.
+          content: &manual_shed
             application/json:
               schema:
                 type: object
                 properties:
                   feeders: &ids {type: array, items: {type: integer}}
-                  load_mw: {type: number}
+                  load_mw: {type: number, description: "The measured load of `feeders`, which are those that have opened."}
+                  command: *command
+        "202": {description: The shed is still in progress after 9 s., content: *manual_shed}
+        "502": {description: "The shed is partial, failed or unconfirmed. The body also has `error`.", content: *manual_shed}
         default: *error
 
   /restorations:
@@ -375,7 +478,7 @@ paths:
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {type: object, properties: {feeders: *ids}}}}
+          content: {application/json: {schema: {type: object, properties: {feeders: *ids, command: *command}}}}
         default: *error
 
   /alarm-acknowledgements:
@@ -390,7 +493,10 @@ paths:
             schema:
               type: object
               required: [key]
-              properties: {key: {type: string}, comment: *comment}
+              properties:
+                key: {type: string}
+                raised_at_us: {type: integer, description: "As read from this controller. The answer is 409 if the alarm has named a new element since."}
+                comment: *comment
       responses:
         "200":
           description: OK
@@ -473,6 +579,29 @@ paths:
         "200": {description: OK, content: {text/csv: {}}}
         default: *error
 
+  /underfrequency-sheds:
+    get:
+      summary: Each run of under-frequency trips with no gap of over 10 s
+      x-role: viewer
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items:
+                    type: array
+                    items:
+                      type: object
+                      properties: {started_at_us: {type: integer}, ended_at_us: {type: integer}, feeders: {type: array, items: {type: integer}}, load_mw: {type: number}}
+                  next_cursor: *cursor
+        default: *error
+
   /trips:
     get:
       summary: The stored trips of every cause, without those of functional tests
@@ -489,7 +618,7 @@ paths:
               schema:
                 type: object
                 properties:
-                  items: {type: array, items: {$ref: "#/components/schemas/Trip"}}
+                  items: {type: array, items: {$ref: "#/components/schemas/NamedTrip"}}
                   next_cursor: *cursor
         default: *error
 
@@ -516,7 +645,7 @@ components:
     Error:
       description: |
         400 invalid value; 401 not authenticated; 403 role or CSRF token; 404 unknown; 409 revision
-        conflict, or refused in the present state; 413 body over 1 MiB; 415 body not JSON; 429 too
+        conflict, or refused in the present state; 413 body too large; 415 body not JSON; 429 too
         many failed logins; 503 this controller has not caught up, or has no leader. After a 503
         a write may still commit: repeat it with the same Idempotency-Key.
       content:
@@ -530,6 +659,7 @@ components:
         user: {type: string}
         role: {enum: [viewer, operator, engineer]}
         csrf_token: {type: string, description: Empty with a bearer token.}
+        failover_ticket: {type: string, description: "For 5 minutes, opens this session at another host name. Empty with a bearer token."}
 
     Version:
       type: object
@@ -543,6 +673,7 @@ components:
     NodeCounts:
       type: object
       properties:
+        retired: {type: integer}
         silent: {type: integer}
         degraded: {type: integer, description: Acting on the local default.}
         lagging: {type: integer, description: More than one version behind the active one.}
@@ -558,7 +689,7 @@ components:
         term: {type: integer}
         leader: {type: [integer, "null"]}
         commit_index: {type: integer}
-        is_caught_up: {type: boolean, description: "Until then, the routes that read tables, settings or history answer 503."}
+        is_caught_up: {type: boolean, description: "A majority has confirmed that this status has every commit. In the stream: this controller has a leader."}
         is_armed: {type: boolean, description: "Caught up, with an active table within its life."}
         is_episode_open: {type: boolean}
         controllers:
@@ -571,10 +702,13 @@ components:
               is_reachable: {type: boolean}
         active_table: {oneOf: [$ref: "#/components/schemas/Version", type: "null"]}
         settings_revision: {type: [integer, "null"]}
+        model_revision: {type: integer}
+        pending_step: {enum: [none, reload], description: Whether this controller lacks the key or address of a node of the model.}
         substations: {$ref: "#/components/schemas/NodeCounts"}
         detectors: {$ref: "#/components/schemas/NodeCounts"}
         alarm_count: {type: integer}
-        unacknowledged_alarm_count: {type: integer}
+        critical_alarm_count: {type: integer}
+        unacknowledged_alarm_count: {type: integer, description: Without the notices.}
         shed_feeder_count: {type: integer}
         telemetry_received_per_s: {type: number}
         table_computation_ms: {type: number}
@@ -587,7 +721,7 @@ components:
         zones: {type: array, items: {type: object, properties: {name: {type: string}}}}
         substations:
           type: array
-          items: {type: object, properties: {name: {type: string}, zone: {type: integer}}}
+          items: {type: object, properties: {name: {type: string}, zone: {type: integer}, is_retired: {type: boolean}}}
         feeders:
           type: array
           items:
@@ -597,6 +731,7 @@ components:
               substation: {type: integer}
               zone: {type: integer}
               load_mw: {type: number, description: Nominal; negative when exporting.}
+              is_retired: {type: boolean}
         contingencies:
           type: array
           items:
@@ -605,12 +740,14 @@ components:
               name: {type: string}
               kind: {enum: [line, interconnector, generator]}
               detector_site: {type: integer}
+              remote_detector_site: {type: [integer, "null"], description: At the other end of a line.}
+              is_retired: {type: boolean}
         detector_sites: {type: array, items: {type: integer}, description: The substation of each site.}
 
     NodeHealth:
       type: object
       properties:
-        state: {enum: [silent, degraded, lagging, current]}
+        state: {enum: [retired, silent, degraded, lagging, current]}
         newest_version: {type: integer}
         heard_at_us: {type: array, items: {type: integer}, description: On planes A and B; 0 for never.}
         alarms: {type: array, items: {type: string}}
@@ -635,6 +772,29 @@ components:
           type: array
           description: Detector 2n is side A of site n, and detector 2n + 1 is its side B.
           items: {$ref: "#/components/schemas/NodeHealth"}
+        detection:
+          type: array
+          description: By contingency.
+          items: {$ref: "#/components/schemas/Detection"}
+
+    Detection:
+      type: object
+      description: Whether the loss of a contingency's element would be detected.
+      properties:
+        state:
+          enum: [normal, degraded, partial, lost]
+          description: >
+            `degraded`: yes, despite a failure. `partial`: at one end of the line only. `lost`: no,
+            or none of its detectors is heard.
+        input_faults: {type: array, items: {type: string}}
+        sites:
+          type: array
+          items:
+            type: object
+            properties:
+              site: {type: integer}
+              ready_relay_count: {type: integer}
+              tolerance: {type: string, description: What those relays tolerate.}
 
     Attribution:
       type: object
@@ -649,9 +809,17 @@ components:
         key: {type: string}
         name: {type: string}
         subject: {type: string, description: "Such as `substation:17`; empty for the whole scheme."}
+        severity: {enum: [critical, major, minor, notice]}
         detail: {type: string}
+        elements:
+          type: array
+          description: The first 200 elements that the alarm is about.
+          items: {type: object, properties: {kind: {type: string}, id: {type: integer}, name: {type: string}}}
+        element_count: {type: integer}
+        runbook: {type: string, description: "What the alarm means and what to do, in Markdown."}
         is_active: {type: boolean}
-        raised_at_us: {type: integer}
+        is_intermittent: {type: boolean, description: "It has cleared and returned, so it clears only 10 s after its condition."}
+        raised_at_us: {type: integer, description: When it was raised or last named a new element.}
         acknowledgement: {oneOf: [$ref: "#/components/schemas/Attribution", type: "null"]}
 
     Zones:
@@ -660,13 +828,17 @@ components:
         table: {$ref: "#/components/schemas/Version"}
         import_mw: {type: number}
         safe_import_limit_mw: {type: number}
+        protection_counts:
+          type: object
+          description: How many contingencies have each protection state.
+          properties: {protected: {type: integer}, on_default: {type: integer}, unprotected: {type: integer}, out_of_service: {type: integer}}
         zones:
           type: array
           items:
             type: object
             properties:
               zone: {type: integer}
-              priority: {type: integer, description: From the settings in force.}
+              priority: {type: integer, description: From the latest settings.}
               load_mw: {type: number}
               sheddable_mw: {type: number}
               armed_mw: {type: number, description: The feeders in the entry of some armed contingency.}
@@ -677,11 +849,43 @@ components:
       type: object
       description: The entry of one contingency, as if it were armed.
       properties: &single_entry
-        state: {enum: [armed, disarmed, test, out_of_service]}
+        state: {enum: [armed, disarmed, test, out_of_service, unprotected], description: "In the matrix, unprotected replaces armed if the loss would not be detected."}
         required_mw: {type: number}
         armed_mw: {type: number}
-        shortfall_mw: {type: number}
+        shortfall_mw: {type: number, description: The deficit plus the largest overload that remain.}
+        insecurity: &insecurity {enum: [none, shortfall, margin, split, frequency, voltage, subset], description: Why the entry is not secure; see the shortfall alarm.}
         feeder_count: {type: integer}
+
+    VerifiedBy:
+      enum: [ac, dc, none]
+      description: The model that vouches for the entry. ac includes dc; none is for a set that is not verified.
+
+    AcResult:
+      type: object
+      description: The branch and the bus are those nearest to their limits. They are absent if there is no solution.
+      required: [verdict]
+      properties:
+        verdict: {enum: [unchecked, secure, overload, low_voltage, no_solution, deficit]}
+        branch: {type: integer}
+        loading_percent: {type: number, description: Of the rating in MVA.}
+        bus: {type: integer}
+        voltage_pu: {type: number}
+        shortfall_mw: {type: number, description: "The MVA above that branch's limit, or the shed that a deficit lacks."}
+        is_corrected: {type: boolean, description: "In the matrix: the AC check has shaped the entry."}
+        is_stale: {type: boolean, description: "In the matrix: the result is of another entry or state."}
+
+    Advice:
+      type: object
+      properties: &advice
+        overloads:
+          type: array
+          description: What the shed leaves, the worst first. overload_mw is negative if only the margin is violated.
+          items: {type: object, properties: {branch: {type: integer}, flow_mw: {type: number}, overload_mw: {type: number}}}
+        generator_changes:
+          type: array
+          description: The change of output that would cure the overloads; empty if none was found.
+          items: {type: object, properties: {generator: {type: integer}, change_mw: {type: number}}}
+        advice: {type: string, description: Both in one sentence; empty with no overload.}
 
     Matrix:
       type: object
@@ -692,10 +896,35 @@ components:
           items:
             type: object
             properties:
-              <<: *single_entry
+              <<: [*single_entry, *advice]
+              verified_by: {$ref: "#/components/schemas/VerifiedBy"}
+              ac: {$ref: "#/components/schemas/AcResult"}
               contingency: {type: integer}
+              protection: &protection {enum: [protected, on_default, unprotected, out_of_service], description: With the present health of the field.}
+              protection_reason: {type: string}
               flow_mw: {type: number}
               zone_mw: {type: array, items: {type: number}, description: By zone.}
+        groups:
+          type: array
+          description: The named groups; empty on version 0.
+          items:
+            type: object
+            properties:
+              <<: *advice
+              name: {type: string}
+              contingencies: {<<: *ids, description: The members that are in service.}
+              assurance: {enum: [verified, alarmed]}
+              protection: *protection
+              protection_reason: {type: string}
+              verified_by: {$ref: "#/components/schemas/VerifiedBy"}
+              ac: {$ref: "#/components/schemas/AcResult"}
+              flow_mw: {type: number}
+              required_mw: {type: number}
+              armed_mw: {type: number}
+              shortfall_mw: {type: number}
+              insecurity: *insecurity
+              feeder_count: {type: integer}
+              zone_mw: {type: array, items: {type: number}}
         max_verified_size: {type: integer, description: Every set of up to this many contingencies is secure or alarmed.}
         verified_case_count: {type: integer}
         alarmed_case_count: {type: integer, description: How many minimal sets the table lists as insecure.}
@@ -703,18 +932,26 @@ components:
     Entry:
       type: object
       properties:
+        <<: *advice
         version: {type: integer}
         contingencies: *ids
         feeders: *ids
         load_mw: {type: number}
+        undetectable_contingencies: {<<: *ids, description: Members whose loss would not be detected now. They shed nothing.}
+        out_of_service_contingencies: {<<: *ids, description: Members that are open already. They shed nothing. Empty for a replaced version.}
+        unreachable_feeders: {<<: *ids, description: "Feeders of the entry that the events would not reach now. They stay closed in is_secure, max_loading_percent and the frequencies."}
         is_alarmed: {type: boolean, description: "True when assurance is alarmed."}
         assurance:
           type: string
           enum: [verified, alarmed, unverified]
           description: What the table states about the set. It does not vouch for an unverified one.
-        is_secure: {type: boolean, description: "From a power flow and the frequency model of this set, of any size."}
+        verified_by: {$ref: "#/components/schemas/VerifiedBy"}
+        ac: {$ref: "#/components/schemas/AcResult"}
+        is_secure: {type: boolean, description: "From the power flows and the frequency model of this set, of any size."}
         max_loading_percent: {type: number}
         min_frequency_hz: {type: number}
+        max_frequency_hz: {type: number}
+        withheld_mw: {type: number, description: The branch relief that the storm budget keeps out of the entry.}
         zones:
           type: array
           items:
@@ -746,12 +983,16 @@ components:
         priority_weight_percent: {type: number}
         light_load_percent: {type: number}
         peak_load_percent: {type: number}
+        min_relief_percent: {type: number}
+        overfrequency_reclose_s: {type: number}
+        contingency_caps_mw: {type: array, items: {type: [number, "null"]}, description: By contingency; null for no cap.}
+        zone_caps_mw: {type: array, items: {type: [number, "null"]}, description: By zone; null for no cap.}
 
     SettingsPatch:
       type: object
       description: >
-        Any members of Settings. zone_priorities, gains and modes also take an object of single
-        elements.
+        Any members of Settings. zone_priorities, gains, modes and the caps also take an object of
+        single elements.
       examples: [{gains: {"17": 1.2}, inhibited_feeders: [4, 9]}]
 
     Change:
@@ -765,6 +1006,10 @@ components:
     Revision:
       type: object
       properties:
+        state:
+          enum: [pending, partial, in_force, superseded]
+          description: Pending until a table of this revision is active, then partial until every substation has it.
+        pending_substation_count: {type: integer, description: "Of the latest revision: those not known to hold its table and its local default."}
         <<: *attribution
         revision: {type: integer, description: 0 is the provisioned settings.}
         changes:
@@ -775,7 +1020,7 @@ components:
 
     Preview:
       type: object
-      properties:
+      properties: &preview
         revision: {type: integer, description: The revision compared with; pass it as expected_revision.}
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
         safe_import_limit_mw: &before_after
@@ -796,12 +1041,94 @@ components:
               added_feeder_count: {type: integer}
               removed_feeder_count: {type: integer}
 
+    ModelProposal:
+      type: object
+      description: Exactly one of grid and target_revision is required.
+      properties:
+        grid: {type: object, description: "A whole grid file, in any order. Its elements keep their IDs, and those that it lacks are retired."}
+        renames:
+          type: array
+          description: The elements that have a new name in grid.
+          items: {type: object, properties: {kind: {enum: [zone, substation, feeder]}, id: {type: integer}, name: {type: string}}}
+        target_revision: {type: integer, description: Return to this revision's model. The settings stay.}
+        settings: {$ref: "#/components/schemas/SettingsPatch", description: "Committed with the model, in the IDs that the preview shows."}
+
+    ModelRevision:
+      type: object
+      properties: &model_revision
+        <<: *attribution
+        revision: {type: integer, description: 0 is the provisioned model.}
+        settings_revision: {type: integer, description: The revision of the settings that was committed with it.}
+        summary: {type: string}
+
+    ModelChange:
+      type: object
+      properties:
+        action: {enum: [added, changed, retired, reinstated]}
+        kind: {enum: [zone, substation, bus, branch, generator, feeder, detector_site, contingency, grid]}
+        id: {type: [integer, "null"]}
+        name: {type: string}
+        fields: {type: array, items: {type: object, properties: {field: {type: string}, before: {}, after: {}}}}
+
+    ModelCommit:
+      type: object
+      properties: &model_commit
+        <<: *model_revision
+        changes: &model_changes
+          type: [array, "null"]
+          description: Null if the previous revision is not stored.
+          items: {$ref: "#/components/schemas/ModelChange"}
+
+    ModelContent:
+      type: object
+      properties:
+        <<: *model_commit
+        grid: {type: object, description: The grid file.}
+
+    ModelStatus:
+      type: object
+      properties:
+        <<: *model_revision
+        is_in_force: {type: boolean, description: The active table is for this revision.}
+        pending_nodes: &node_steps
+          type: array
+          description: Detectors and substations. A controller's own step is in its status.
+          items:
+            type: object
+            properties:
+              node: {type: string}
+              name: {type: string}
+              step: {enum: [reload, start, restart, stop, wait]}
+
+    ModelPreview:
+      type: object
+      properties:
+        <<: *preview
+        changes: *model_changes
+        settings_changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        affected_nodes: {<<: *node_steps, description: Those whose own equipment would change.}
+
     Action:
       type: object
       properties:
         <<: *attribution
         description: {type: string}
-        feeder_count: {type: integer}
+        feeder_count: {type: integer, description: The feeders that have operated.}
+        command: {anyOf: [*command, {type: "null"}]}
+
+    Command:
+      type: object
+      properties:
+        command_id: {type: integer}
+        kind: {enum: [functional_test, manual_shed, restoration]}
+        state: {enum: [in_progress, completed, partial, failed, unconfirmed]}
+        message: {type: string, description: "Why it has not completed, or what it leaves out."}
+        event_id: {type: [string, "null"], description: Of a functional test.}
+        requested_mw: {type: [number, "null"], description: Of a manual shed.}
+        actual_mw: {type: number, description: The measured load of `operated_feeders`.}
+        operated_feeders: {<<: *ids, description: "Opened, closed or, in a test, commanded within the deadline."}
+        failed_feeders: {<<: *ids, description: Known not to have operated.}
+        unconfirmed_feeders: {<<: *ids, description: "Ordered, with no result yet."}
 
     EventRecord:
       type: object
@@ -818,11 +1145,15 @@ components:
       description: An event's targets are the feeders that it adds to its episode.
       properties: &event_totals
         <<: *event_record
+        contingency_name: &past_name {type: string, description: The name at the time.}
         episode_id: {type: string, description: The first event of the episode.}
         is_acknowledged: {type: boolean, description: Committed by a majority.}
         version: {type: [integer, "null"], description: The version used; null until acknowledged.}
-        entry_mw: {type: number, description: The entry of the episode's events up to and including this one.}
+        entry_mw: {type: [number, "null"], description: The entry of the episode's events up to and including this one. Null until it is committed.}
         tripped_mw: {type: number, description: Of this event's targets.}
+        withheld_mw: {type: number, description: "Branch relief that the episode did not shed at once, because of the frequency."}
+        deferred_mw: {type: number, description: What the episode still needs to shed when the frequency allows.}
+        added_entry_mw: {type: [number, "null"], description: What this event adds to the entry.}
         target_count: {type: integer}
         status_counts: {type: object, additionalProperties: {type: integer}, description: By target status.}
         latency_ms: {type: [number, "null"], description: From detection to the last confirmed command of the entry.}
@@ -839,6 +1170,9 @@ components:
             properties:
               feeder: {type: integer}
               status: {enum: [tripped, unconfirmed, unreachable, breaker_failed]}
+              feeder_name: *past_name
+              substation_name: *past_name
+              zone_name: *past_name
               is_in_entry: {type: boolean, description: "False for make-up, and for a trip from a local default."}
               command_delay_ms: {type: [number, "null"], description: From detection.}
               report_delay_ms: {type: [number, "null"], description: To this controller's first report; null for an old event.}
@@ -853,8 +1187,11 @@ components:
         entry_feeders: *ids
         entry_mw: {type: number}
         prefix_feeders: {type: array, items: *ids, description: "The entry of the first event, the first two, and so on."}
-        prefix_versions: {<<: *ids, description: 0 from the event at which the episode fell back to the local default.}
-        standing_contingencies: {type: array, items: *ids, description: "For each event: earlier contingencies that count with it in the local default's entry."}
+        prefix_versions: {<<: *ids, description: "The version of each event's entry."}
+        event_powers_kw: {type: array, items: {type: [integer, "null"]}, description: "The lost power that each event reported, an input of the entry rule. Null if it reported none."}
+        standing_contingencies: {type: array, items: *ids, description: "For each event of release 0.1: the earlier contingencies that counted with it in the local default's entry. Empty for later events."}
+        carried_event_count: {type: integer, description: "So many events at the start of event_ids were shed for in an earlier episode, and are still open against this version."}
+        carried_mw: {type: number, description: "The part of entry_mw that earlier episodes have opened."}
         tripped_feeders: *ids
         tripped_mw: {type: number}
         excluded_feeders: {<<: *ids, description: Targets shown not to have opened.}
@@ -862,7 +1199,7 @@ components:
 
     Trip:
       type: object
-      properties:
+      properties: &trip
         feeder: {type: integer}
         event_id: {type: [string, "null"]}
         version: {type: integer}
@@ -871,3 +1208,9 @@ components:
         commanded_at_us: {type: integer}
         load_mw: {type: number}
         is_inferred: {type: boolean, description: "From telemetry, with no confirmation; commanded_at_us is then the detection time."}
+
+    NamedTrip:
+      type: object
+      properties:
+        <<: *trip
+        feeder_name: *past_name

@@ -9,7 +9,7 @@ expected it to be mostly waste.
 Figures here are from a scratch program: 300 singles and 600 close sets, the bare SciPy program, and
 300 draws of the simulator's drift phases for each set, linearized. "Overloads" is the share of draws
 above a rating when the table is 10.2 s old. "Pooled" counts each close set three times. The current
-figures are in `docs/verification.md`.
+figures are in `docs/figures.md`.
 
 ## Where the excess was
 
@@ -192,3 +192,138 @@ Nothing here was worth removing:
   rounding, but it undoes the common order: the pooled p95 rose to 1.56.
 - A core of 45 or 65%, a weight of 1 for it, finer list thresholds and a list weight of 0.3 each moved
   the pooled median by under 0.01, and none improved the p95.
+
+## The independent check, grid by grid
+
+### Method
+
+`tests/oracle/` judges arming tables with Python code that shares nothing with the product: its own
+entry rule, a SciPy power flow factored afresh for each case, SciPy's integration of the
+frequency model, and HiGHS linear programs. It reads the JSON that `ras-grid` and `ras-arm` print.
+The AC check and the local default have their own results.
+
+```sh
+/usr/bin/python3 -m pytest tests/oracle     # a subset; part of make test
+tests/oracle/verify_arming.py --grid-directory MATPOWER_CASES --seed 81 \
+  --case PGLIB/pglib_opf_case{2383wp_k,1888_rte,793_goc,300_ieee}.m
+```
+
+The script prints the tables below, in about 12 CPU minutes. They depend on the seed, not on the hardware. Nothing was
+tuned on these seeds of Bivarra. Faults were found and fixed on the public cases, except on case300_ieee.
+
+### Highest frequency
+
+In Hz, whether or not the set is alarmed; the limit is 51.5. The oracle ranks every single, every pair and every triple
+with a term by its surplus, repeats included. It improves the worst triples by exchanging members, and simulates the
+highest, and those that split the grid. A *storm* is any prefix of ten random sequences of 40 events on one table.
+
+| grid | single | pair | triple | storm |
+| --- | --- | --- | --- | --- |
+| pglib case2383wp_k | 50.11 | 50.45 | 50.79 | 50.46 |
+| pglib case1888_rte | 50.08 | 50.29 | 50.37 | 50.02 |
+| pglib case793_goc | 50.59 | 51.12 | 51.39 | 51.00 |
+| pglib case300_ieee | 50.55 | 50.99 | 51.38 | 50.72 |
+| ACTIVSg2000 | 50.04 | 51.09 | 51.24 | 50.46 |
+| ACTIVSg2000-stressed | 50.60 | 51.06 | 51.41 | 50.77 |
+| case1354pegase | 50.45 | 50.93 | 51.40 | 50.79 |
+| case1354pegase-stressed | 50.61 | 50.94 | 51.40 | 51.04 |
+| bivarra-81 | 50.10 | 50.19 | 50.28 | 51.10 |
+| bivarra-82 | 50.10 | 50.19 | 50.28 | 51.12 |
+| bivarra-83 | 50.10 | 50.19 | 50.29 | 51.12 |
+
+### Singles
+
+The reference is a DC linear program with the table's costs, margins and
+bounds, so this and the next section judge `ras-arm --dc-only`. *Overloaded already* counts branches.
+An alarmed single is *securable* if the program secures it within 80% of the bounds, and *trimmed* if that shed would take
+a pair or triple over 90% of its safe surplus. The last column is the total over the singles that are not alarmed, less
+the largest feeder of each, over the program's total.
+
+| grid | overloaded already | alarmed | trimmed for a union | alarmed, securable | shed / minimum |
+| --- | --- | --- | --- | --- | --- |
+| pglib case2383wp_k | 1 | 4 | 0 | 0 | 0.99 |
+| pglib case1888_rte | 20 | 4 | 0 | 0 | 0.96 |
+| pglib case793_goc | 21 | 79 | 2 | 0 | 0.92 |
+| pglib case300_ieee | 9 | 32 | 1 | 0 | 0.98 |
+| ACTIVSg2000 | 0 | 0 | 0 | 0 | 0.92 |
+| ACTIVSg2000-stressed | 0 | 7 | 6 | 0 | 1.02 |
+| case1354pegase | 8 | 55 | 0 | 0 | 1.09 |
+| case1354pegase-stressed | 0 | 0 | 0 | 0 | 1.03 |
+| bivarra-81 | 0 | 0 | 0 | 0 | 0.93 |
+| bivarra-82 | 0 | 0 | 0 | 0 | 0.94 |
+| bivarra-83 | 0 | 0 | 0 | 0 | 0.94 |
+
+### Security
+
+The sets are every single, 400 random pairs, 400 random triples, and 400 pairs and triples that load the same branches.
+A set is *secure* if every branch is within its rating, and the frequency stays between the first under-frequency
+stage and the upper limit with the shed 150 ms late. An alarmed set is *over a limit* if it is insecure, violates a margin
+or splits the grid. The others mostly contain an alarmed single whose overload another member removes.
+
+| grid | sets | alarmed | of those, over a limit | insecure, not alarmed |
+| --- | --- | --- | --- | --- |
+| pglib case2383wp_k | 1500 | 111 | 108 | 0 |
+| pglib case1888_rte | 1500 | 143 | 143 | 0 |
+| pglib case793_goc | 1500 | 851 | 843 | 0 |
+| pglib case300_ieee | 1500 | 398 | 389 | 0 |
+| ACTIVSg2000 | 1500 | 42 | 39 | 0 |
+| ACTIVSg2000-stressed | 1500 | 151 | 149 | 0 |
+| case1354pegase | 1500 | 597 | 566 | 0 |
+| case1354pegase-stressed | 1500 | 88 | 85 | 0 |
+| bivarra-81 | 1500 | 0 | 0 | 0 |
+| bivarra-82 | 1500 | 0 | 0 | 0 |
+| bivarra-83 | 1500 | 0 | 0 | 0 |
+
+### Drift
+
+`tests/oracle/verify_drift.py` computes tables from snapshots with random phases of drift, meter noise and sample
+ages, at 1, 2.5 and 10 times the default drift. It then solves singles and close sets with the loads at seven ages of
+the table, up to 10 s, and fails if one that is not alarmed exceeds a rating. `make test` runs a subset.
+
+A margin covers any six zones at their extremes, but not all of them at once.
+With independent phases, a linearized estimate puts the chance of an overload at under one in a million
+for each case.
+
+### The margins and targets that were checked
+
+A table is used for up to 10 s after its snapshot. A margin is how far the loads can move a branch's
+flow in that time.
+
+A zone's **drift** is the larger of `branch_margin_percent` and its measured drift, which is
+published as a fraction in `details.zone_drifts`. Each controller samples the feeders every 0.35 s
+and takes the largest of:
+
+- the zone's largest change of load within 10 s, over the last minute. Steps are left out. A shorter
+  history is extrapolated, up to 3%;
+- 1.25 times its largest change within 3.4 s, the usual age of a table;
+- the upper quartile of those figures over all zones.
+
+Each set has its own margin on each branch, computed for its outages and its shed. The margin is the
+largest change of the flow when:
+
+- each zone's load changes by at most its drift, and each feeder has its own drift of two thirds of
+  that in addition; and
+- the root sum of squares of all those changes, each in units of its drift, is at most 2.5.
+
+So any six zones can be at their extremes at once. Units other than interconnectors follow the total
+load. A margin is at least the smallest drift times the rating, which allows for meter errors.
+
+After a loss of supply, all units first share the deficit, and then those at capacity hand their share to the
+others. If that raises a flow, the rise is added to its margin, so both states are secure.
+
+| flow | value | meaning |
+| --- | --- | --- |
+| limit | The rating less the margin. | A set that leaves a branch above it is amended or alarmed. |
+| target | Below the limit by 0.4 to 1% of the rating, or by 15% of the margin with no outage if that is more. | What a shed aims for. The gap absorbs the flows of distant contingencies. A single narrows it if it costs over 7% of its shed, plus a feeder. |
+
+A branch can be above its target with no contingency:
+
+| its present flow | effect |
+| --- | --- |
+| At least 1% of the rating below the limit. | The target rises to 0.5% above that flow. |
+| Higher, but at most 99% of the rating. | The target is 0.2% below the limit. Above that, the entries share one shed for it, if feeders that relieve it by a tenth of their load have twice the relief that this takes. |
+| Otherwise. | `base_overload`: the branch alone is alarmed. Its rating is replaced by a limit 1 to 2% above its flow and margin, in `details.base_overloads`, so only a contingency that makes it worse sheds for it. |
+
+The default of 1.2% covers the test bed's drift before any has been measured. On a steadier grid, a
+lower value sheds less. It then remains the only allowance for a drift that
+starts suddenly, for one faster than about 1 Hz, and in the local default.

@@ -159,7 +159,7 @@ A further 366,161 episodes failed four runs, all in the checkers. One came from 
 frequency was recorded at other instants than those at which substations measured it.
 
 The last two rows narrowed new rules until they passed, so they prove only what
-`docs/simulation.md` lists as their assumptions. Outside them, `shed_incomplete` needs a leader, and is
+the manual then listed as their assumptions. Outside them, `shed_incomplete` needs a leader, and is
 not raised for an episode on the local default that is committed over 10 s late.
 
 ## The last two millions
@@ -169,7 +169,7 @@ not raised for an episode on the local default that is committed over 10 s late.
 | 204b29d | 1,076,132 | 3 |
 | 3a37bc7 | 1,159,350 | 5 |
 
-The second is in `docs/simulation.md`. The first found these:
+The second gave the published results. The first found these:
 
 | finding | outcome |
 | --- | --- |
@@ -232,3 +232,91 @@ and the checkers 2%. The simulator's own queue is 3%.
 The last large run took 31 ms for each episode, after the product and the checkers had both grown. I did
 not profile that. One step was mine: searching a node's tables for every copy of every event took about
 half of a run, until records that no table can correct skipped the search.
+
+## The first sweep with the black-box audit
+
+### Random scenarios
+
+A seed gives about 160 s on a generated grid of 20 substations (60 in one run of 20, the rated grid with
+`--rated`), with 3 or 5 controllers. It has 16 groups of losses: singles, pairs and triples, and storms of up to
+half of the elements, from microseconds to seconds apart. Most start near a table switch or push. The operator
+restores the grid after most groups, through the scheme or by hand.
+
+| part | what varies |
+| --- | --- |
+| network | 5 to 80 ms for each path, all 80 ms, or only the extremes; up to 20% loss, and spells of 60%; bursts, duplicates and replays |
+| partitions | controllers, substations, detectors or a zone; one or both planes; one or both ways |
+| processes and disks | kill, pause, power loss; disks that are slow, full, old or empty |
+| clocks | steps and starts that are 2 to 80 ms, 1 s or 37 s off; the whole scheme 1 h fast; a start at the time of a past event, which is then replayed |
+| equipment | every trip mode; one failed relay; breaker tests and false contacts; jammed breakers; load steps; reversed priorities |
+
+| mix | faults |
+| --- | --- |
+| `broad`, the default | A random subset of the kinds, at random times and near the losses. |
+| `focused` | One to six patterns, each repeated around most groups. A pattern is a kind, the nodes and a timing. |
+
+Faults last from 20 ms to 3 minutes, and overlap. Only a minority of the controllers ever lose a disk.
+
+An episode takes about 0.2 s of CPU time.
+
+### Results
+
+Seeds 7,000,000 to 7,007,199 of each mix, at commit 0256d57. None had been run before. **The violations are open.**
+Most have not been diagnosed, so some may be faults of the audit or of the simulated grid.
+
+| | `broad` | `focused` |
+| --- | --- | --- |
+| runs, episodes | 7,200 and 117,986 | 7,200 and 118,019 |
+| runs with any violation | 823 (11.4%) | 1,038 (14.4%) |
+| episodes over the frequency limit (P9) | 326 | 427 |
+| episodes over, and under, the bound of P5 | 97 and 53 | 213 and 39 |
+| late trips (P2), of 1.9 million | 818 | 827 |
+| trips of a feeder that the entry does not select (P8) | 168 | 417 |
+| trips with no real cause (P8), and repeated trips (P4) | 29 and 11 | 32 and 27 |
+| acknowledged items that the history lacks (P7), of 2.1 million | 71 | 83 |
+| **episodes that leave the grid insecure** | 10,299 (8.7%) | 15,249 (12.9%) |
+| the table had alarmed the case or the branch | 4,596 | 5,499 |
+| every detector of the element was down | 2,373 | 5,432 |
+| a storm: relief was withheld, or there were over three losses | 1,569 | 1,497 |
+| the grid had changed since the table | 859 | 828 |
+| another fault of a node, path or breaker | 846 | 1,887 |
+| no excuse: a violation | 56 | 106 |
+
+The median over-frequency violation is 52.2 Hz, and 165 are above 55 Hz. The worst, focused 7001592, reads 122 Hz,
+far outside the model's range. Three in five follow an outdated table. The known causes:
+
+- A unit trips while it carries far less than its table assumed. The simulated restoration can even drive a unit's output
+  below zero.
+- A detector has no table, and both live and degraded substations shed for the whole loss.
+- Under-frequency stages overshoot on a small grid.
+
+| other fault | seed |
+| --- | --- |
+| An event from the future is replayed after all clocks were set back, and trips. | focused 324 |
+| A feeder is commanded again, 6 s after its event. | broad 7000257 |
+| An acknowledged trip is not in the final history. | focused 7000586 |
+| Make-up takes a cascade over its entry. | focused 7000171 |
+| A storm opens feeders that its recorded entry lacks. | broad 7000005 |
+
+## From one failing run in eight to one in 160
+
+Each row is a run of new seeds, half of each mix. The audit changed between the rows as well as the scheme: it lost false violations,
+gained excuses (`black-box-checker.md`) and gained five rules, so the fall is not the scheme's alone.
+
+| runs | failing | what had changed |
+| --- | --- | --- |
+| 14,400 | 12.9% | The outcome-based audit was new. |
+| 7,200 | 11.2% | Restored units keep their reserve; nodes act on checked time; a loss is identified by its time. |
+| 7,200 | 9.4% | A supply is shed for by its real power. A new handover fault caused needless make-ups. |
+| 7,200 | 11.4% | The over-frequency reclose; stricter rules for the make-up and for the scheme's own restorations. |
+| 7,200 | 7.3% | The make-up counts each opening once. |
+| 7,200 | 2.3% | Storm surplus; audit corrections, and excuses for what a restoration's table cannot foresee. |
+| 9,600 | 0.98% | A handover tops up to the entry's load. |
+| 14,400 | 0.64% | Meter times and stale relay values. |
+| 61,440 | 0.63% | A dozen fixes of single seeds, and partial headroom after a loss. |
+
+The last row did not improve: fixing single seeds had again stopped converging. Its most frequent rules were the upper bound of P5 (85
+runs), the make-up bound (69), the secure grid (67), the recorded power (31) and the trip deadline (29). The worst seeds are broad
+20019681 and focused 20021044 (52.44 Hz), and focused 20007518 (an acknowledged trip is missing). They replay at commit 44b51f5.
+
+Small grids also hide faults (`table-fetch.md`). At that commit, 297 runs of rated-size scenarios on new seeds had no violation.

@@ -10,7 +10,7 @@ product's own linear program solved from scratch for the set. "Close" sets are d
 contingency's 8 nearest by hop count. "Ratio" is shed over that minimum, and "monotone ratio" is shed
 over the minimum given the entries of the subsets. Each is median / p95. The grids changed while
 this went on, so compare figures within a table only. The host was shared, and CPU times vary by
-half. The independent figures are in `docs/verification.md`.
+half. The independent figures are in `docs/figures.md`.
 
 ## What stayed from the first version
 

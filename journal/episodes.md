@@ -1,5 +1,7 @@
 # One version for each episode
 
+`rolling-tables.md` replaces the rules for where an episode ends, disputes and corrections.
+
 ## Problem
 
 Substations must use the same table for overlapping events with no message between them. The

@@ -37,3 +37,36 @@ Not tried, with the reason:
 - **The bitmap in one round, on both planes.** At 2 Mbit/s a bitmap holds a link for 3.7 ms. Two of them
   on each plane would delay the next event's first copy by 7 ms. So the second and third rounds each
   carry it on one plane, and the first round never does.
+
+## Recorded measurements
+
+### Loss envelope
+
+With 80 ms of delay, three copies on each of four paths (two detectors, two planes) fit in the
+deadline. A substation misses it only if all twelve are lost. A burst longer than 11 ms takes a path's
+three copies together, so the chance rises from `p^12` towards `p^4`.
+
+| loss on each path | mean burst | substation trips | missed the deadline | slowest |
+| --- | --- | --- | --- | --- |
+| 5% | 100 ms | 863 | 0 | |
+| 20% | independent | 774 | 0 | |
+| 20% | 10 ms | 776 | 0 | |
+| 20% | 100 ms | 776 | 0 | |
+| 40% | independent | 775 | 0 | |
+| 40% | 10 ms | 862 | 9 | 133 ms |
+| 40% | 100 ms | 689 | 10 | 241 ms |
+| 60% | independent | 864 | 10 | 121 ms; 4 of the 10 left a target closed, and one episode had mixed versions |
+
+Each row is 10 events on 200 substations, with every path at 80 ms. The loss applies to all traffic,
+tables included. An episode whose median trip took over 95 ms is left out as a stall of the host.
+Command: `tests/promises/measure_loss_envelope.py DIR`, on a 32-core AMD EPYC virtual machine that
+other jobs shared.
+
+No miss in 775 trips bounds the rate only to 0.4%, at 95% confidence, so the envelope for rare misses
+is computed. For one miss in 100,000 events with 800 target substations:
+
+| paths that work | independent loss | loss in long bursts |
+| --- | --- | --- |
+| four | 21% | 1% |
+| two: one detector or one plane is lost | 4.8% | 0.01% |
+| one | 0.2% | none |

@@ -81,3 +81,48 @@ and was abandoned for clang. Three things then kept the runner and the shim out 
 The only report was ThreadSanitizer's, on the guarded static in which the shim cached each `dlsym` result. The guard
 should order those accesses, but was not seen to inside an interceptor. The cache is now an atomic. The symbolizer
 then failed too, because it inherited the instrumented shim, so the shim removes itself from the environment.
+
+## Recorded measurements
+
+### Fuzzing
+
+`run-fuzzers` builds one libFuzzer program with clang 19, AddressSanitizer and UndefinedBehaviorSanitizer
+(`-DRAS_BUILD_FUZZER=ON`), and runs `JOBS` targets at a time. A crash, a sanitizer report, an input that takes
+10 s, or any exception but `InputError` fails it. The corpus, the log and any failing input are in
+`build/fuzz/runs/TARGET`. To replay an input, run `RAS_FUZZ_TARGET=TARGET build/fuzz/bin/ras-fuzz FILE`.
+The targets make their own seeds, and the unit tests check that each seed is accepted.
+
+With `tests/fuzz/run-fuzzers 120` on AMD EPYC virtual machines, no target found a fault:
+
+| targets | input | inputs run |
+| --- | --- | --- |
+| `goose` | Ethernet frames and routable datagrams, on into a subscriber | 1.9 million |
+| `iec104` | A master's byte stream, with timers and changing points | 0.25 million |
+| `envelope` | WAN datagrams, before authentication; the reused parser is compared with a new one | 0.62 million |
+| `detector`, `substation` | Sequences of messages, tables and samples, as if authenticated, and a stored journal | 0.71 and 0.84 million |
+| `controller` | Whatever a field node can send with its own key, on into tables and make-up | 0.11 million |
+| `api` | A request behind the HTTP library, on into a controller and its next table | 36,000 |
+| `table`, `table_file` | Table sections and details, on into the entry rule; a stored local default | 1.8 million each |
+| `stored_state` | A controller's snapshot and log entries | 1.1 million |
+| `raft_link` | Packets between controllers, and the messages that they carry | 0.49 million |
+| `event_stream` | Server-sent events | 1.4 million |
+| `matpower`, `grid`, `settings`, `scenario` | Those files | 0.22 to 0.40 million each |
+| `node_file`, `scheme_file`, `secrets_file`, `public_keys`, `users_file`, `profile_file`, `station_lan_file`, `iec104_file`, `inventory` | Configuration files | 0.27 to 0.48 million each |
+| `feeder_csv`, `contingency_csv`, `priority_csv` | The operator's registers | 0.37 to 0.53 million each |
+| `trunk`, `host_inventory`, `host_faults` | The datagrams and files of a run on several hosts | 0.63 to 2.3 million each |
+| `run_records` | The records that the audit reads | 35,000 |
+
+Two minutes a target finds shallow faults only. Not fuzzed: the HTTP library and the login, the test bed's control
+messages and breaker positions, and the consensus core and the application of its log, which assume that authenticated
+peers are correct. toml++, libcsv and zstd are linked without instrumentation.
+
+### Sanitizers
+
+`make test-asan` uses AddressSanitizer and UndefinedBehaviorSanitizer, and `make test-tsan` ThreadSanitizer. Each
+builds everything with clang 19 in `build/asan` or `build/tsan`, the runner and the shim's disk hooks included. It then
+runs the unit tests, the operator and multi-host tests, and nine fault scenarios on small clusters of real processes.
+A failed test fails it, and so does a report from any process, which is kept in that directory's `reports`. `JOBS`
+limits the parallelism.
+
+At commit 339946a, with `JOBS=16` on a 32-core AMD EPYC, each build passed all 669 unit tests and 60 cluster
+tests with no report, in 4 minutes. The system's libraries are linked without instrumentation.

@@ -32,3 +32,17 @@ tshark reported nothing malformed from the first run. To show that it could, a t
 failed: the frame was missing from the capture. The capture filter was `inbound`; with a filter on the source address the
 frame appears. The likely cause is that libpcap filters its first packets in user space, which has no direction.
 The test stays, as the control for the others.
+
+## Recorded measurements
+
+### Interoperability
+
+In `make test-interop`, scapy acts as two masters of a real `ras-controller`. It interrogates, receives a
+trip's time tags, and exchanges 32,868 I-frames in each direction, past the wrap of both sequence numbers.
+tshark 4.0 decodes the interrogation and the events with the expected values and no warning.
+
+The server was also run once against the client of lib60870 (commit 7a388e3): STARTDT, interrogation,
+time-tagged trips, 40,000 refused commands and STOPDT.
+
+Not tried: any commercial SCADA system. Not implemented: group and counter interrogation, the read command,
+end of initialization, file transfer, and TLS (IEC 62351-3).

@@ -48,3 +48,38 @@ over 3 s, during which nothing can commit.
 
 Before these changes, real processes had medians of 2.25 s on the default network, and 2.5 to 2.8 s with
 80 ms and 20% loss.
+
+## Recorded measurements
+
+### Long run
+
+`build/bin/long-run-benchmark --data-directory DIR` commits five days of rated tables, and an episode
+every minute, to real storage. After each day three controllers start from the files, one with an empty
+disk. The times are CPU time, except the read; elections and the network come on top.
+
+| day | events kept | data directory | snapshot | read | catch-up | longest step of the main thread |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1,488 | 52 MB | 21 MB | 106 ms | 152 ms | 20 ms |
+| 2 | 2,976 | 57 MB | 24 MB | 276 ms | 236 ms | 28 ms |
+| 3 | 4,154 | 64 MB | 27 MB | 241 ms | 428 ms | 170 ms |
+| 4 | 4,157 | 64 MB | 27 MB | 106 ms | 225 ms | 28 ms |
+| 5 | 4,157 | 64 MB | 27 MB | 106 ms | 201 ms | 23 ms |
+
+A snapshot is still copied once on the main thread when it is sent or received. Days 3 to 5 have the same
+size, so the 170 ms are not inherent, but a step that long would make a report late.
+
+### Loss of the leader
+
+`build/bin/failover-benchmark --first-seed 100001 --seeds 5000 --disk-stall-ms N` kills the leader in
+the deterministic simulator, on its networks of up to 80 ms and 20% loss. It measures
+the virtual time until every field node holds an active version with a later snapshot. The stall stops
+every controller's disk, at a random time in the first 3 s.
+
+| disk stall | median | p99 | slowest | over 5 s |
+| --- | --- | --- | --- | --- |
+| none | 2.07 s | 3.09 s | 3.46 s | 0 |
+| 1.4 s | 2.43 s | 4.04 s | 4.44 s | 0 |
+| 2 s | 2.68 s | 4.71 s | 5.14 s | 7 |
+
+No version can commit while every disk is stalled, so a stall adds up to its own length.
+`benchmarks/controller/measure_failover.py DIR` times kills, pauses and power losses on real processes.

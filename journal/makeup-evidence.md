@@ -1,5 +1,7 @@
 # Evidence for a make-up
 
+Exclusions, withdrawals, presumed feeders and the waits for the infeed have since been replaced by [one closed loop](closed-loop.md).
+
 ## Problem
 
 A silent substation looks the same whether it is dead and shed nothing, or has only lost its uplink

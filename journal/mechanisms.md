@@ -45,7 +45,7 @@ Each cell is violations over cases checked.
 
 ## Other planted bugs
 
-`docs/simulation.md` lists fifteen more. Removing the controllers' recovery was the hardest to
+`sim/mutations/mutations.toml` lists more. Removing the controllers' recovery was the hardest to
 catch: 200 seeds missed it, and the first failure came at seed 1,071. It needs a commit on a bare
 majority, the loss of one of those disks, and an election among the rest. The consensus tests and
 `models/recovery.pml` construct that case directly.

@@ -4,7 +4,7 @@
 
 One host cannot lose power or be partitioned for real, and cannot run 24,000 processes at speed. The
 same scenario and audit must work across machines. Current figures are in
-[docs/multi-host.md](../docs/multi-host.md). What a detector receives and sends on a large grid has
+[the last section](#the-runs-of-release-010). What a detector receives and sends on a large grid has
 [its own entry](field-node-cost.md).
 
 ## One grid, many hosts
@@ -167,7 +167,7 @@ was the exact margin of each set.
 ### The final runs: four failures
 
 I fixed the number of runs beforehand, two of each scenario, and this time recorded each host's steal
-time. All four violated P2 and nothing else; [docs/multi-host.md](../docs/multi-host.md#larger-grids) has
+time. All four violated P2 and nothing else; [Larger grids](#larger-grids) has
 the rows.
 
 The earlier suspicion of contention is now measured. Of the 160 runs of a zone host, the six with over 30%
@@ -198,3 +198,102 @@ and reports by 146.8 ms.
 - **A shortfall that passed.** The merge printed the slowest controller's rate and exited with 0. Each
   host knows only its own share, and a real partition drops datagrams where no emulator counts them.
   So the merge judges the controllers' logged rates, outside the declared faults.
+
+## The runs of release 0.1.0
+
+### Results
+
+These are for release 0.1.0. The hosts were AMD EPYC virtual machines with 4 GiB for each core, joined by user-space tunnels with
+round trips of 2 to 3 ms. Each controller had an 8-core host, and a 2-core relay served the time.
+Processor speed varied between hosts and between runs. Each row or paragraph is one run.
+
+After each run, chrony's RMS offset was at most 0.50 ms on every host. Its round trips, at most
+5.8 ms, bound any further error from asymmetric paths to half of that.
+
+#### Rated size, with faults
+
+`benchmarks/multihost/rated.toml` ran with its zones on 20 hosts of 4 cores.
+
+| scenario time | fault |
+| --- | --- |
+| 28 s | Power loss on all five controller hosts, restarted 3 s later. |
+| 49 to 59 s | One controller and 12 zones partitioned from the rest. |
+| 76 s | Power loss on a host with two zones, restarted 9 s later. |
+| 100 to 113 s | The leader and one follower partitioned from the rest. |
+| 142 s | The new leader's machine destroyed. Its records were copied about 3 s before. |
+
+Every promise held, by the audit and by the second checker, over
+19 events and 10,628 trips. The latest trip took 88.1 ms and the latest report 117.9 ms. The median
+trip took 84.9 ms, because most steps fall on a table switch, where events are held.
+
+#### Larger grids
+
+`benchmarks/multihost/stress.toml` has ten times the rated substations, zones, feeders and telemetry,
+with 300 contingencies. `stress_held.toml` puts its episodes on table switches. For another size,
+scale those four keys and `min_largest_event_trips`. The zones ran on 40 hosts of 8 cores, with no
+faults. Each run has 7 events.
+
+At ten times rated, each controller received 645,000 telemetry datagrams/s, and each run had about
+38,000 trips. *Steal* is the share of a host's processor time that its hypervisor gave to other guests.
+
+| scenario | leader's table, median | pushes after activation | latest report | latest trip | trips over 100 ms | steal on their hosts |
+| --- | --- | --- | --- | --- | --- | --- |
+| `stress` | 1.48 s | 20 of 21 | 125.2 ms | 184.2 ms | 715 | 8, 32 and 33% |
+| `stress_held` | 1.22 s | 6 of 22 | 125.3 ms | 137.4 ms | 267 | 34% |
+| `stress` | 1.48 s | 21 of 21 | 132.7 ms | 282.1 ms | 455 | 35 and 61% |
+| `stress_held` | 1.47 s | 20 of 21 | 122.6 ms | 312.3 ms | 543 | 66% |
+
+**The stress size does not hold: all four runs violated P2.** Every other promise held. There are two
+bottlenecks:
+
+- **The leader's table.** It must be computed, committed and pushed in the 1.4 s between its snapshot
+  and its activation, and takes longer than that on four of the host's 8 cores. While a push is
+  overdue, every event is held for 85 ms, which leaves 15 ms to trip.
+- **Starved zone hosts.** All late trips were on one to three of the 40 hosts. On the others, whose
+  median steal was under 1%, the latest trip took 96.2 ms.
+
+Eight times rated, with 9,600 substations and 48,000 feeders, is the largest size whose trips are on time
+on hosts that get their processors. These runs have only the zone hosts' records, so they were not audited:
+
+| scenario | trips | latest trip | trips over 100 ms | steal on their host |
+| --- | --- | --- | --- | --- |
+| `stress` | 30,370 | 85.2 ms | 0 | |
+| `stress_held` | 30,431 | 110.4 ms | 12 | 18% |
+
+The journal lists every run, including those that passed with an earlier and
+faster table computation: two at eight times, and five at ten.
+
+`build/bin/trunk-benchmark` measures the emulator on a controller's host. At 600,000 datagrams/s it
+takes 0.87 to 0.93 core, over three threads, on an idle 32-core AMD EPYC.
+
+#### Cost at a field node
+
+`build/bin/node-cost-benchmark`, on the same host. It protects 8% of the feeders at random, since
+the generator's regular pattern would compress too well. Table bytes are for one plane, every 2 s.
+
+| multiple | 1 | 2 | 4 | 10 |
+| --- | --- | --- | --- | --- |
+| Table bytes to a substation | 1,897 | 1,639 | 1,661 | 2,458 |
+| Table bytes to a detector | 37,090 | 51,386 | 84,500 | 202,163 |
+| Detector's CPU time for a table | 2.0 ms | 2.3 ms | 3.2 ms | 7.5 ms |
+| A line's event: targets | 17 | 12 | 12 | 9 |
+| its bitmap | 19 bytes | 14 bytes | 26 bytes | 14 bytes |
+| The largest event: targets | 1,009 | 2,009 | 4,009 | 10,023 |
+| its bitmap | 114 bytes | 210 bytes | 385 bytes | 918 bytes, in 2 datagrams |
+| its evaluation at the detector | 0.06 ms | 0.07 ms | 0.11 ms | 0.33 ms |
+
+A substation's table traffic is nearly constant. An event's bitmap follows its number of targets, not
+the size of the grid. **A detector's table traffic and decoding still grow with the grid**, because
+it must be able to give the exact entry to any substation that missed the table. The
+journal has the alternatives, from `encoding-options-benchmark`.
+
+### Limits of the method
+
+- A step must be a `restore`, or a `trip` of listed contingencies, without `align`. Each host plays
+  the steps alone.
+- The grid replicas exchange breaker positions every 10 ms, so their frequencies differ slightly.
+  The audit uses the replica with the longest record.
+- The datagrams between emulators are up to 64 KB. Only a network with an MTU of 60,000 was measured.
+- Traffic between emulators and between replicas is not authenticated. Use a private network.
+- At 8 and 10 times rated, the hosts and tunnels delayed some bursts of protection datagrams by 40 to
+  460 ms, in runs that passed too. So a run that only misses deadlines there exits with 3, not 1.

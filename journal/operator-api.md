@@ -3,7 +3,7 @@
 ## Problem
 
 The process that must report every target within 150 ms also serves 50 consoles, one of which may stall, and reads over
-100,000 stored trips. Current figures are in `docs/api.md`.
+100,000 stored trips. Current figures are in `docs/figures.md`.
 
 ## Reads and the stream
 
@@ -46,6 +46,20 @@ I read its source before using it. These defaults were wrong for a controller:
 
 Only the first was measured; the others come from the source. Not fixed: the library does not bound the headers of a request.
 
+## Under load
+
+One login body of 1 MB, `[{},{},...]`, took 46 s of CPU. The cause was my depth check: with a callback, the JSON library searches an array
+after each of its objects. A scan of the brackets before a plain parse is linear, and a body over 8 KiB is now stored only after authentication.
+
+600 idle or polling clients filled the 512 threads. Boost.Beast would end the thread for each connection, but takes 29 s a file to compile, and
+the handlers block on commits anyway. I kept the library's parser and replaced its socket layer.
+The new one bounds the header and the request's time, and closes the longest waiter at 2,048 connections. A low priority for these threads was the obvious
+way to protect the tables, but an unprivileged thread cannot regain its priority for a stream. They share a quarter of the cores through a semaphore instead.
+
+Six tabs froze the console, since each stream held one of the browser's six connections to the host. A shared worker would need its own failover.
+The console only used the stream as a cue to read again, so it now polls the status twice a second. A cookie does not follow a failover to another host
+name, and `SameSite=Strict` forbids setting it there in advance, so the console carries a five-minute ticket in the URL's fragment.
+
 ## Concurrent edits
 
 The first client was written for a bare patch with no revision. The server could apply that atomically, but two engineers who edit the same gain would
@@ -67,3 +81,45 @@ The cost: a change must be copied to five machines, and a logout is known to one
 building and freeing a document of small objects. Building those without initializer lists gave 50 ms
 against 64 in one noisy run, which was not enough. The zones hold only integers, so they are now
 written as text: 13 to 21 ms, and at most 33 (three alternating runs on a loaded host).
+
+## Recorded measurements
+
+### The API
+
+On a 32-core AMD EPYC virtual machine that other jobs were loading heavily.
+
+`build/bin/api-benchmark` serves the rated grid and 100,000 stored trips over TLS on loopback. Each read is the first after a new version, so no
+table is cached. The target is 50 ms.
+
+| ms | median | max |
+| --- | --- | --- |
+| `/status`, `/settings`, `/grid` | 0.6 to 1.1 | 17 |
+| `/trips`, a sequence of events | 2.6 to 2.9 | 6 |
+| `/health`, `/zones`, `/matrix`, `/entry`, `/episodes`, `/metrics`, an event of 800 targets | 8 to 10 | 15 |
+| `/events`, 50 of that size | 14 | 18 |
+| `/tables/active`, 1,250 kB | 13 to 21 | 33 |
+| 800 reports to one stream | 0.6 | 5 |
+| 800 reports to the last of 49 streams, beside a stalled one | 1.5 | 8 |
+
+`benchmarks/api/run_with_consoles.py --consoles N` runs the rated cluster through four events of 800 or more trips. The consoles all use controller 0, and one
+is stalled. Each other one reads the zones, the matrix and the health at every version. Ranges over the runs, in ms:
+
+| consoles | runs | trip p50 | trip max | report p50 | report max |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 3 | 18.9 | 70.1 to 70.3 | 54.7 to 59.7 | 134.4 to 136.2 |
+| 50 | 2 | 18.9 | 70.1 to 70.5 | 55.3 to 60.0 | 135.5 to 136.9 |
+
+### The console
+
+From a click until the data is drawn, at rated size, in headless Chromium, five times each:
+
+| page | median, ms | maximum, ms |
+| --- | --- | --- |
+| Arming matrix | 504 | 842 |
+| An event with 1,000 targets | 321 | 756 |
+| Settings | 348 | 440 |
+| Each of the others | 164 or less | 261 or less |
+
+`tests/console/measure_pages.py` measured these on a 32-core AMD EPYC virtual machine that other
+clusters shared, with 20,000 stored trips, the limit for manual ones.
+api.md has the API's times with 100,000.

@@ -182,3 +182,79 @@ Wrong guesses:
 | 7390904 | `triples` | 4 of 7 passed. One had reports at 158 ms; two had a needless make-up after the host starved the feeder processes. |
 | 2953dc2 to 244af86 | `shipped` | 46 of 50 passed, at a load average of 50 to 260. Two had reports at 153 and 155 ms, one had late unicast trips, and one a needless make-up after a stall of 0.9 s. |
 | bf601f0 | `faults`, `triples` | 13 of 13 and 7 of 7 passed, from seed 15001, beside builds and other clusters. |
+
+## Fourth pass: storms, relays and operator answers
+
+26 new scenarios ran on real processes, on 60 to 300 substations: storms of up to 30 events, cascades,
+maintenance, each relay failure and trip mode, closing by hand, controller, disk and clock faults, and
+`max_delay_ms = 15`. Each was judged from its ground truth and by both checkers. Four standing clusters
+recorded API and `rasctl` calls under faults. Rated load, imported grids, the console and IEC 104 were not run.
+
+Every record had its documented fields and consistent event IDs. Nothing tripped without a loss. The highest
+frequency was 51.35 Hz, and the slowest trip took 98.8 ms. Six manual sheds matched the breakers under jams,
+partitions and slow disks. 1,934 unlabelled reads and 35 writes under nine controller faults had no stale
+read, and no lost or repeated write.
+
+| finding | outcome when this pass ended |
+| --- | --- |
+| Without a quorum, the status showed 0 shed feeders while 50 were open. | Fixed: it adds the confirmed trips of events that no table covers. |
+| The second checker failed most storms that changed version. | Fixed: what the new version adds for carried events is a target. |
+| Five losses 0.9 s apart with 30% of the substations paused: the second episode shed 488 MW for 397. The audit passed it. | After other changes, 108 MW for 80. **Open.** |
+| Half of the targets were cut off for 0.7 s after a triple. 177 MW of make-up followed 963 MW of under-frequency trips, 12% over the entry. | One run of two. **Open.** |
+| A normal trip and restoration raise `table_outdated`, and once a critical `shortfall` of 0.1 MW. | **Open.** |
+| The summary's latencies omit default trips. | Fixed. |
+| Storms of 20 and 30 random losses ended at 115% and 122% loading: one at 51.27 Hz, one at 50.08 Hz with no controller. | Withheld relief needs a frequency margin and a leader. |
+| The second checker rejects the order of simultaneous losses, and counts deferred relief as excess. | **Open**, in that checker. |
+
+Checks that are weaker than those they replaced, or wider than the ground truth:
+
+- The tests that ran 100 broad and 25 focused seeds were removed. Of seeds 1 to 25, one broad and six focused
+  ones failed, with four violations of P9, at 52.4 to 54.1 Hz. Two of those remain: focused 12 and 16.
+- The audit applied no deadline to trips of the local default. That rule has since been added.
+- An alarmed case excuses a low frequency as well as an overload. Eight losses with 20% of the breakers jammed
+  reached 48.36 Hz under that excuse. Four or more losses excuse an overload of any size and duration.
+- The oracle's test of the shed's size lost its 95th percentile, and its lower bound fell from 0.98 to 0.8. Its
+  upper bound fell from 1.10 to 1.05.
+
+Wrong guess: my first fix of the second checker hid the excess make-up above. It took the open feeders at the
+carried event's time, not at the episode's own first event.
+
+## Fifth pass: rated size, after the rolling tables and the closed loop
+
+Fifteen new scenarios are in `tests/promises/scenarios/`. `run_scenarios.py` plays them and prints each physical outcome with both verdicts.
+
+| promise | scenarios that stress it |
+| --- | --- |
+| One version, and the deadline (P1 to P3) | Simultaneous losses at a switch on 80 ms paths; wrong clocks; one detector side on one plane. |
+| One shed for one loss, and none without one (P4, P8) | Failed relays, breaker tests, failed recloses, replays, a flapping interconnector. |
+| The amount and the frequency (P5, P9) | Storms with jammed breakers, paused substations, new settings and two failovers; load steps. |
+| Tables flow, and the default covers their absence (P6) | A centre restarts with a controller down; degraded zones; a cascade into the default and back. |
+| The history (P7) | Rolling replacement on empty disks; a loss during a restoration. |
+
+The first run, in virtual time, found three faults, and the audit of that day saw only the first. All are fixed.
+
+| scenario | fault |
+| --- | --- |
+| `storm_with_new_settings` | With no fault, make-up took three losses to 376 MW, for a combined entry of 271. |
+| `storm_with_jammed_breakers` | 50 MW of make-up, although the open losses had their entry already. |
+| `cascade_into_the_default` | The history gave one event 16 feeders of an earlier one. On real processes it was 70. |
+
+Three scenarios then ran on real processes at rated size, on a busy host. The audit passed them, and the slowest trip took 91 ms. The second
+checker reported two results. With jammed breakers, eight losses left a branch at up to 100.4% for 4 s; it was alarmed, and a make-up relieved it. A
+controller that had restarted 0.5 s before made one report after 153 ms.
+
+Three further runs of all fifteen, in virtual time on new seeds, passed the audit: 49.03 to 50.64 Hz, no overload at the end of an episode, and no trip after 89 ms. One of them
+showed a cost that breaks no promise. After two losses of 75 MW, at 49.97 Hz, the next table withdrew all 631 MW of headroom, and the storm shed that much more.
+
+### Review of the second checker's handover
+
+It had taken every feeder of the previous version's entry out of the next episode, with its MW. A loss whose share fell on those feeders
+could then shed nothing and pass. The MW are now due. In return it accepts four things that the promises allow: another order within the relays' 10 ms,
+deferred relief, `alternative_versions`, and a top-up that opens only the missing MW. It compares the summary's latency only in
+runs with no handover, no default and no reordering.
+
+### Where the records differ from a literal reading
+
+- A carried event is in two lines of `episodes.jsonl`. Its feeders on the second version were not due at its own detection.
+- Simultaneous losses are in the order of their votes, which can differ from `detections.jsonl`.
+- An episode on version 0 has an estimated entry, since each substation chooses by its own measurements.

@@ -120,3 +120,57 @@ It was suspected of loading the leader at ten times the rated size. A profile of
 10` gives it a fifth of the main thread's time, about 3% of a core; storing the samples takes three times
 that. It does not run for 600 ms after an event, so it delays no report. Moving it to another thread means
 copying the points, which is the same pass over memory as screening them. Left as it is.
+
+## Recorded measurements
+
+### Telemetry
+
+`build/bin/ingest-benchmark --rate-per-s N` sends single datagrams over loopback, and measures from
+the socket to the telemetry store. Three runs each:
+
+| datagrams/s | cores | lost |
+| --- | --- | --- |
+| 60,000 | 0.19 to 0.20 | none |
+| 600,000 | 1.1 to 1.2 | none |
+| 600,000, while the host starved even the senders | 1.0 to 1.2 | 5 to 15% |
+
+### Main thread
+
+`build/bin/report-benchmark --scale N` takes a leader through three simultaneous events on virtual time,
+and measures its main thread's CPU time without the sockets. Scale 10 is the range of three runs.
+
+| scale | targets | cores in the first 150 ms | longest step then | longest step later |
+| --- | --- | --- | --- | --- |
+| 1, rated | 2,059 | 0.07 | 2.1 ms | 1.2 ms |
+| 10 | 20,699 | 1.0 to 1.4 | 10 to 16 ms | 12 to 16 ms |
+
+`build/bin/history-benchmark`, with 100,000 stored trips:
+
+| step | median | thread |
+| --- | --- | --- |
+| Copy the history for a view | 0.01 ms | main, at most every 50 ms |
+| Apply 2,000 trips | 0.3 ms | main |
+| Decode a table of 46 kB | 2.0 ms | main, once for each episode |
+| Encode and decode a snapshot of 4.9 MB | 12 and 17 ms | their own |
+
+### Reports and make-up
+
+`build/bin/ras-sim run` at rated size. A client had a status for every target after 116 to 118 ms. With
+two controllers confined to two cores beside 16 busy loops, API readers and slow disks, it was 119 ms.
+
+| events of 1,000 targets | `unconfirmed` at 150 ms | at the worst controller |
+| --- | --- | --- |
+| Ordinary | 0 | 0 |
+| Held until 85 ms; eight, on two seeds | 0.1 to 0.6% | 3.2%; over 2% in 2 of 40 cases, both at one controller |
+
+Both rows need a host that keeps up with the telemetry. A held trip has 65 ms to reach a controller,
+directly or through its peers. With no processing time at all between them, a
+model still puts 1.4% of controllers above 2%.
+
+| scenario, one run each | result |
+| --- | --- |
+| `makeup/jammed_breakers` | 2,653 MW for an entry of 2,652 MW. 81 of 91 make-up feeders open by 600 ms. |
+| `faults/zone_partitioned` | 2,654 MW for an entry of 2,654 MW. All 136 make-up feeders open by 800 ms. |
+| `makeup/lost_confirmations` | No make-up. |
+| 10% of the targets partitioned, `telemetry_skew = 1.1` | 2,654 MW for an entry of 2,648 MW. All 106 make-up feeders open by 1.7 s. |
+| The same with 5% jammed, the leader killed, every path at 80 ms and 5% loss | 2,669 MW for an entry of 2,674 MW. 150 of 163 open by 1.7 s, and the rest by 2.7 s. |

@@ -86,3 +86,46 @@ relay's priority above theirs:
 
 The median event overhead of these runs was 2.3, 4.7 and 2.2 ms before, and 4.2, 4.8 and 4.6 ms after. The two changes
 were not timed apart. A late relay stamps its detection late, which may have hidden part of that wait from the audit.
+
+## Recorded measurements
+
+### Encoding and decoding
+
+`build/bin/station-lan-benchmark`, on one core of a 2.6 GHz AMD EPYC, without system calls:
+
+| | no key | HMAC |
+| --- | --- | --- |
+| encode one message with five trips | 0.78 us | 1.95 us |
+| decode a relay's message | 0.34 us | 1.32 us |
+
+### Interoperability
+
+`make test-interop` provisions a small scheme with `rasctl init` and runs the shipped daemons, with no
+simulator, in a network namespace of its own. The equipment is a separate GOOSE implementation in Python.
+On Ethernet over a veth pair, with and without a VLAN tag, and on unicast and multicast UDP with an HMAC, a relay's trip opens
+the breakers, and tshark 4.0 decodes the commands with the expected values and no warning.
+
+The daemons were also run once against libiec61850 1.6 (commit 852d5ec6), acting as relay and as breaker.
+Both directions worked on Ethernet, with and without a VLAN tag, and on unicast UDP with HMAC-SHA256-128.
+
+Not tried: any physical device or switch. Not implemented: SCL import, MMS, sampled values, fixed-length
+encoding for publications, the Ethernet security extension of IEC 62351-6, encryption, GMAC and key
+distribution. The time quality bits are ignored. The routable header follows Wireshark's dissector and
+libiec61850, not the text of IEC 61850-90-5; version 2 is sent, and versions 1 and 2 are received.
+
+### The equipment that the runs use
+
+The test bed's relays and feeders read the daemons' own `station_lan.toml` and speak routable GOOSE on
+loopback, so every scenario covers the path that ships. They share the grid's state through memory.
+
+| process | behaviour |
+| --- | --- |
+| grid | Steps the physics every 10 ms, applying each trip and breaker operation at its own time. Publishes flows every 100 ms and after each change. Writes `physics.jsonl`, and `frequency.jsonl` at 10 lines a second. |
+| relay, one for each detector site | Three relays for each element, which the deterministic simulator shares. Each scans its binary inputs every 2.5 ms, after a delay of up to 2 ms, and publishes a change at once and after 4, 20, 84 and 340 ms. It scans its analogue value every 250 ms, with a gain error of up to 0.5%, and a deadband and a residual reading of up to 0.4 pickups each. It has its own counter, and a clock that is up to 1 s wrong. |
+| feeder, one for each substation | Sends one message for each feeder at the scenario's rate, and the frequency, generators and branch ends at 4 a second; 25 a second from 0.15 Hz above the first under-frequency stage. Powers have 0.1% of noise. A breaker obeys the level of its input, remembers no event, and reports its move at once. The messages of one tick share a datagram. |
+
+The time in `breakers.jsonl` is the kernel's timestamp of the command's arrival at the feeder process's
+socket. Test commands and expired commands are recorded with `test` or `expired` set, and move nothing.
+An episode in `physics.jsonl` ends when the first table that can cover its last event is due, or at
+a `restore` or a `step_load`. With `corrupt_telemetry`, a frozen value keeps a current timestamp, a spike
+is ten times the value in one message of five, and quality stays good.

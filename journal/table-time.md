@@ -112,3 +112,32 @@ The margins for each set still cost time. These are three alternated runs on 8 t
 
 An earlier series on the same host, which also looked idle, gave 917 to 1,427 ms for that last row's old
 code. So half of the 1.1 to 1.5 s above was the host, whose speed varies even then.
+
+## Recorded measurements
+
+### Release 0.1.0
+
+These are, for release 0.1.0, `compute_time_ms` and `encoded_bytes` of `build/bin/ras-arm GRID.json --threads N`, as the
+range of three runs on an otherwise idle 32-core AMD EPYC virtual machine. A controller uses half of its
+host's cores, up to 8.
+
+| grid | 4 threads | 8 threads | common section and largest zone | all sections | details |
+| --- | --- | --- | --- | --- | --- |
+| rated size | 126 to 140 ms | 102 to 110 ms | 1.2 KB | 26 KB | 19 KB |
+| 2,400 substations, 1,000 contingencies | 0.85 to 0.90 s | 0.55 to 0.64 s | 2.1 KB | 74 KB | 51 KB |
+| 12,000 substations, 300 contingencies | 1.04 to 1.06 s | 0.58 to 0.64 s | 1.5 KB | 85 KB | 119 KB |
+| ACTIVSg2000 | 0.34 to 0.36 s | 0.21 to 0.23 s | 6.0 KB | 61 KB | 30 KB |
+| ACTIVSg2000, stressed | 1.30 to 1.48 s | 0.75 to 0.79 s | 21 KB | 192 KB | 110 KB |
+| case1354pegase | 0.79 to 0.95 s | 0.55 to 0.57 s | 22 KB | 160 KB | 92 KB |
+| case1354pegase, stressed | 0.82 to 0.92 s | 0.50 to 0.55 s | 18 KB | 150 KB | 103 KB |
+
+The public cases are far more coupled, and exceed the generated grid's budgets of 200 ms, 6 KB and
+60 KB. The JSON form of a stressed one is 17 to 19 MB. Only controllers hold the details.
+
+`build/bin/arming-benchmark` times the other operations:
+
+| operation at rated size | time |
+| --- | --- |
+| one zone's part of an entry, ten events | 1.3 us |
+| screening one telemetry sample | 12 ns |
+| make-up for a tenth of the largest entry | 3.2 ms |

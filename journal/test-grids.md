@@ -74,3 +74,39 @@ It was at 98.0% in the table's snapshot, and drifted 0.5% a second, since its fl
 difference of large terms. No Bivarra branch behaves so. Recording the loading right after the shed,
 instead of at the end of the episode, would have passed the run (99.9%) and hidden the weakness. The
 arming margin was made to grow with a branch's exposure to drift instead.
+
+## The design in detail, as first built for release 0.2.0
+
+### Bivarra
+
+Each zone is a load pocket. Its substations form a ring with chords, fed from a double-circuit
+backbone through three or more *corridors*: two parallel circuits in series with one transformer.
+Weak ties join neighbouring zones.
+
+| part | at the rated size |
+| --- | --- |
+| load | 15,000 MW. Feeder sizes are log-normal. 4% export, 8% are protected, and 40% have an under-frequency stage. |
+| interconnectors | Four, at 95 to 98% of capacity, with about 22, 11, 8 and 6% of the load. The first is sized so that its loss sheds a sixth of the feeders. |
+| generators | Four large units of 5 to 6% of the load, flexible units on the backbone, and two local units, each 20% of the zone's load, in every second zone. |
+| contingencies | IDs 0 to 3 are the interconnectors. Then come 44 generators, 240 corridor circuits, and 12 backbone circuits that need no shed. They lie at about 215 detector sites. |
+| corridor ratings | A circuit is rated for 82 to 92% of its flow once its twin is lost. With fewer than 12 zones the overload shrinks, so that the frequency allows its relief. Everything carries at least 1.22 times its base flow. |
+| other ratings | At least 1.5 times the largest flow over the loss of each large infeed, with sheds in random zone orders, and the loss of each corridor. |
+
+Bivarra suits a zone-based scheme by construction, since the feeders of one zone relieve its
+corridors about equally. The public cases are the harder test; see verification.md.
+
+Limits: at most 100,000 substations, 2,000 zones, 1,000,000 feeders and 10,000 contingencies; at
+least one substation and four feeders for each zone.
+
+### Stressed import
+
+Public cases seldom need a shed. `ras-grid --stressed`, and a scenario's `case` unless `stressed = false`,
+turn one into a grid that needs the scheme. Its impedances, bus loads and base flows stay. Never use this
+for a real grid.
+
+- The AC data is dropped. The inertia constant is 2 s, the droop 1 and the damping 0.5.
+- Two thirds of a bus's load is one protected feeder, where the bus has several.
+- The largest units become the terminals of one interconnector, until its loss sheds a sixth of the feeders.
+- Every branch is rated for at least 115% of its base flow, and of its flow after that loss with a pro-rata shed.
+- For each contingency that needs no shed, one branch that shedding can relieve is rated at 93% of its flow
+  after the outage, if that leaves 20% of margin before it.

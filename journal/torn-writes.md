@@ -36,3 +36,30 @@ made a store unreadable. Both losses were syncs that our code omitted.
 The second needs a kill at one particular operation, then a restart that writes nothing, then a power loss. For the
 Raft store, 720 random runs missed it and 7,200 found it once. So two tests now try that sequence at every operation;
 they failed at 2 of 50 operations for the Raft store, and 2 of 16 for the journal.
+
+## The method and its result
+
+### Power loss
+
+`tests/power_loss` runs the controller's store (Raft log, hard state and snapshots, which hold the history) and the
+substation's journal under the fault shim. It kills the writer at a chosen disk operation,
+and half of the time tears what was not synced. Each load must return the last state that was reported durable or
+loaded, or that of a write in progress. `RAS_POWER_LOSS_SCALE=N` multiplies the number of seeds. With 25, which is
+24,300 runs of the writer, no load failed.
+
+The deterministic simulation relies on this atomicity: there, a write in progress is either lost or complete.
+
+### Fault shim
+
+The runner preloads `libras_shim_preload.so` into the nodes that a scenario gives clock or disk
+faults. It reads the current faults from a shared file, so they change while the node runs.
+
+| action | effect |
+| --- | --- |
+| `skew_clock` | Shifts `CLOCK_REALTIME`, `gettimeofday`, `time` and the kernel's receive timestamps. Monotonic time is unchanged. |
+| `slow_disk` | Each `fsync` and `fdatasync` under the data directory sleeps first. |
+| `fill_disk` | Each write under the data directory fails with `ENOSPC`. |
+| `power_loss` | Undoes every write, creation, rename and removal that was not synced. |
+| `power_loss` with `torn_writes` | Leaves a part of what was not synced, chosen by the scenario's seed. A file keeps none of its unsynced writes, all of them, a prefix with the last one torn, or a different prefix in each 512-byte sector. A directory keeps all or none of its unsynced creations, renames and removals. |
+
+The shim does not see writes through `mmap` or C stdio, which the daemons do not use for their data.

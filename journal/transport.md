@@ -62,3 +62,73 @@ sender). The emulator does the same on every core at once, as routers would.
 - **Unicast at first took 59 to 93 ms even on fast links.** Each datagram woke the ingress thread,
   which woke a shard. Ingress now sleeps a tenth of the minimum delay between batches, which kernel
   timestamps hide, and a shard is woken only if its own timer would fire too late: 8.3 to 8.6 ms.
+
+## The design in detail, as first built for release 0.2.0
+
+### Path supervision
+
+A node starts if one of its two plane addresses exists, and takes the other into use when it appears.
+
+Each detector sends a 5-byte probe to the event group on both planes; without multicast, to the substations in turn. The period
+is 250 ms times the number of detectors, from 2 to 60 s, which keeps the routers' multicast state alive. A substation that misses
+three periods from both detectors of a site reports that, and the controllers raise
+`event_path_degraded` or `event_path_lost`. A probe is a zero byte, its format version (1), the
+plane and the detector's index. It is not authenticated, and causes no action.
+
+### Emulator
+
+`ras-sim` runs the emulator as one unprivileged process. The nodes do not know that it is there:
+their configuration gives the emulator's port as the address of every peer and group.
+
+| address on plane A (plane B: add 10 to the second octet) | names |
+| --- | --- |
+| `127.10.x.y`, `127.11.x.y`, `127.12.x.y` | controller, detector or substation `x.y - 1` |
+| `127.13.0.1` to `127.13.0.3` | everyone, controllers, detectors |
+| `127.14.x.y` | zone `x.y - 1` |
+
+Each run reserves a block of 32 ports from 20000 up, so runs can share a host. The emulator's
+sockets are bound to `lo`.
+
+#### Model
+
+A datagram crosses its source's access link, a path, and its destination's access link. Group
+traffic crosses the first link once, and is then replicated with its own fate on each path.
+
+| part | model |
+| --- | --- |
+| delay | Each (source, destination, plane) has a fixed delay, uniform in `delay_ms` and determined by the seed. Every node is its own site, so detectors A and B have different paths. |
+| jitter | Uniform from 0 to `jitter_ms` for each packet, and capped so that the sum never exceeds `delay_ms[1]`. It can reorder packets. |
+| loss | Independent, or with `loss_burst_ms` a Gilbert model on each path, whose bursts hit all classes alike. |
+| duplicates | A second copy with its own jitter. |
+| partitions | Applied when a packet is sent. Packets in flight still arrive. |
+| access links | Store and forward, counting 28 bytes of IP and UDP headers. Strict priority with no preemption. Each class queues up to 100 ms or 256 KiB, whichever is more. Detectors have `substation_link_mbit_s`. |
+| replay | The last 200,000 protection datagrams are kept. Copies enter after the source's link, paced at 4 us for each receiver. |
+
+Time on the access links is in addition to the path's delay. Nothing arrives early. A queued packet
+keeps its departure time when a higher class arrives; the delay goes to the packets behind it.
+
+#### Threads
+
+Each class has its own ingress threads and delivery shards, and the classes share no lock.
+
+- **Protection** has one shard on each of nine tenths of the cores, and sends each datagram when it is
+  due. Each shard is pinned, together with the field nodes that it serves and their equipment. The
+  other cores stay free for the controllers' reports. Every thread requests real-time priority.
+- **Repeats**, which are protection datagrams whose node is due the same message earlier, are sent when
+  they are due by a second thread at the lowest priority. On a busy core they are what is late.
+- **Secondary copies** are those for detectors, and those that add a bitmap to an event that their
+  substation is due earlier. The repeat thread sends them ahead of repeats, and the shard takes over any
+  that is 10 ms late.
+- **Without real-time priority**, a cluster of 500 substations or more raises the nice value of its
+  feeders, its repeat threads and the other two classes. Its feeders and those shards also yield after
+  each wake-up.
+- **Without multicast** at the start of a run, the protection ingress is pinned to a core that has no
+  field nodes.
+- **Control and telemetry** are delivered once a millisecond, so up to that much late. Datagrams of
+  one size for one node go in one segmented send (`UDP_SEGMENT`), and remain separate datagrams.
+  Control has one pinned shard on each field core, and one for the controllers.
+
+`run.json` has the emulator's counts for each class. `lost`, `partitioned` and `link_queue_drops` are
+the model's. `overload_drops` and `lateness_*_us`, the time from a delivery's modelled instant to
+the end of its send, are the host's. Repeats and secondary copies are counted apart, in
+`repeat_lateness_*_us`.

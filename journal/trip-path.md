@@ -175,3 +175,127 @@ most 1 stolen core-second a run:
 | 123 | 89.0, 140 | 92.3, 119 |
 
 Reports are better. The worst trip is later on two seeds of three, and three runs cannot tell that from noise.
+
+## The runs of release 0.1.0
+
+### Method
+
+`make benchmark` runs every case on this page. To choose cases, seeds and run length:
+
+```
+/usr/bin/python3 benchmarks/run_benchmarks.py rated_series floor --seeds 111 112 113 --episodes 9
+```
+
+The figures are from an otherwise idle KVM guest with 32 AMD EPYC (Zen 3) cores and Debian 12, as root
+unless stated. Cluster cases run `ras-sim` at rated size, about 2,700 processes, with telemetry skewed by
+Zipf exponent 1, and are audited. Bare cases run `fanout-benchmark`: 1,200 receiver processes and the
+same telemetry rate, with no signature, table or station LAN. A list of three figures is three seeds.
+
+*Latency* runs from detection to an event's last feeder. *Overhead* is latency minus the longest of the
+targets' best path delays. **With fewer than 100 events, the p99 is the worst event.** Times are in ms.
+
+**The figures are for release 0.1.0:** unless stated, commit f2a2878 and seeds 111 to 113. The two series have nine episodes,
+and the other cluster cases one. *Stolen* time is what the hypervisor withheld during a run, in
+core-seconds. It is stated where it exceeds 10. The *second host* is another idle 32-core EPYC guest, with
+seeds 121 to 123 at commit 339946a.
+
+### Against the baseline and other designs
+
+The product, the baseline and the bare programs were timed alternately.
+
+| design | case, events on each seed | p50 | p99 |
+| --- | --- | --- | --- |
+| **overhead, default network** | | | |
+| floor: bare multicast through the emulator | `floor`, 100 | 0.99, 0.86, 0.86 | 2.09, 1.42, 1.37 |
+| the product | `rated_series`, 107 or 108 | 1.16, 1.12, 1.16 | 1.81, 1.82, 1.78 |
+| the baseline | `rated_series`, 36 | 3.24, 1.61, 1.52 | 17.0, 2.40, 2.06 |
+| **latency, no WAN delay** | | | |
+| the product, to the last target | `no_wan`, 107 or 108 | 2.58, 2.70, 2.42 | 4.01, 6.96, 3.82 |
+| bare clients of nats-server, to the last receiver | `nats_no_wan`, 100 | 7.66, 6.11, 6.36 | 18.2, 14.8, 13.5 |
+| **latency, 80 ms paths** | | | |
+| the product: 5% loss, the three largest events within 20 ms | `80ms_triple`, 3 | 94.6, 84.9, 85.8 | 98.8, 85.1, 86.0 |
+| bare, relayed by all five controllers (seed 81, a separate run) | `central_80ms`, 20 | 162.3 | 162.6 |
+
+On seed 111 the floor had 33 stolen core-seconds, and the baseline had 112 and violated P3. The product
+violated no promise. One of its events on seed 113 took 85.5 ms, with 53 ms of overhead, as a held event does.
+
+The product sends its first copy twice and the floor once, which is worth about 0.15 ms at the median.
+The series' events are random ones, so the last target is one of fewer substations than nats-server's
+1,200 receivers; every node still receives every event.
+
+All of multicast's gain is work moved into the network: a detector sends one datagram for each plane
+and round.
+
+### Against the targets
+
+| target | measured | met |
+| --- | --- | --- |
+| overhead p50 1 ms | 1.16, 1.12, 1.16 | **no** |
+| overhead p99 3 ms | 1.81, 1.82, 1.78 | yes |
+| within 1.5x of the floor | p50 1.17x, 1.30x, 1.35x; p99 0.87x, 1.28x, 1.30x | yes |
+| p99 half of nats-server's | 4.5x, 2.1x and 3.5x lower | yes |
+| 80 ms paths, 5% loss, the three largest events within 20 ms: 92 ms | `80ms_triple`: worst 98.8 (8 stolen), 85.1, 86.0 | **on two seeds**; no late trip |
+| the same without real-time priority | `80ms_triple_unprivileged`, on the second host: worst 86.8, 88.8, 89.3 | yes |
+| the same, all three at one instant | `80ms_simultaneous`: worst 88.2, 87.5, 87.3 | yes |
+| the same, at one instant and without real-time priority | `80ms_simultaneous_unprivileged`: worst 89.6, 93.8, 98.7 | **on one seed**; no late trip |
+| held events: 92 ms | `held`: worst 84.4, 84.6, 84.2 | yes |
+| the same on 80 ms paths, two large events across a table switch | `80ms_across_switch`: worst 86.6, 85.6, 85.8 | yes |
+| leader killed at the event: p99 up by under 1 ms | `leader_killed`: worst 1.44, 1.33, 1.49 in 14 events | yes |
+| telemetry at 3x: the same | `telemetry_3x`: worst 1.52, 1.30, 1.50 in 14 events | yes |
+| saturated 5 Mbit/s link: the same | `saturated_link`: worst 1.74, 1.32, 1.87 in 14 events | yes |
+| a verified table in 200 ms | median 138, 139, 157 on 8 threads; 201, 188, 191 at 3x telemetry | yes, at rated load |
+| rated telemetry on half a core | 0.10 core to receive and authenticate; 0.22 for the whole controller | yes |
+| substation: 8 MB resident | 6.4 MB at most, at commit e25b0c7 | yes |
+
+**The deadline needs cores that the host really provides.** In a further set at commit 93b132b, the
+hypervisor withheld 21 to 982 core-seconds from each run of `80ms_triple_unprivileged` and of three unicast
+cases. None of the twelve passed: nine had late trips, one exited with 3, one no event, and one did not
+arm.
+
+An event is held if it falls in the 85 ms after a table switch, which is 4.25% of the time, or while
+its table is unsettled or overdue. The series avoid that window, and one of the 323 events of `rated_series` took
+85 ms. The window is the longest path plus a margin; a shorter one would allow mixed versions.
+
+These were measured once, at commit ec7f6b4 or earlier, on another 32-core EPYC guest:
+
+| case | result |
+| --- | --- |
+| `ingest_600k` | One controller received 600,528 datagrams/s on 0.59 core, and dropped none. |
+| `rated` | A substation's tables take two datagrams each 2 s: at most 10 kbit/s on each plane. |
+| `bridge` | Bare IP multicast between 40 network namespaces, with no emulator: p50 13.2, p99 17.2. The kernel makes the 1,200 copies on one core. |
+| `central` | On the default network, bare relaying by the controllers has p50 61.8 against the floor's 69.0. Path delays are drawn independently, so some two-hop routes are shorter than the direct one. |
+
+### Where the time goes
+
+| stage | at the median | basis |
+| --- | --- | --- |
+| jitter | 0.4 | The model adds 0 to 1 ms to each of two back-to-back copies, and overhead counts it. Without jitter and loss, the median is 0.69 to 0.74. |
+| two access links at 10 Mbit/s | 0.23 | Computed: about 120 bytes and 28 of headers, stored and forwarded twice. |
+| the episode's earlier events in the notice | 0.12 | Computed: about 14 bytes each, and 5.5 of them in `rated_series`. |
+| replicate and wake | 0.15 | The floor minus its own jitter and links. |
+| detect, sign, verify, evaluate and command | 0.25 | The remainder. A signature check from cold caches takes about 0.09. |
+
+A substation allocates no memory between a notice and its commands; `tests/field/allocation_test.cpp` and
+`tests/goose/station_lan_test.cpp` check the calls on that path. It does allocate for a notice that it
+defers, or whose table it lacks. A detector makes a few small allocations for each event.
+
+With equal paths the host is the limit: one core wakes 48 field nodes in turn. Nodes on their own
+computers do not queue like this. For simultaneous large events on 80 ms paths, `ulimit -r 21` gives the
+test bed real-time priority, and up to 11 ms more margin.
+
+### Growth
+
+2,400 substations, 18,000 feeders, 1,000 contingencies, 120,000 telemetry datagrams/s and 2 Mbit/s links.
+Seeds 101 to 103 at commit ddee591.
+
+| case | events | worst latency | worst report | repeats' lateness, p99 | stolen |
+| --- | --- | --- | --- | --- | --- |
+| `growth` | five, 200 ms apart | 90.5, 86.7, 87.5 | 128, 119, 119 | 160 to 720 | 27, 0, 10 |
+| `growth_random_cascade` | ten, 50 ms apart | 90.0, 88.4, 89.3 | 124, 117, 126 | 850 to 980 | 45, 4, 1 |
+| `growth_cascade` | the ten largest, 100 ms apart | **138, 124**, 89.7 | 130, **167**, 135 | 1,180 to 1,310 | 19, 67, 3 |
+| the same, on the second host | | 89.1, 99.8, 92.3 | 119, 120, 119 | | 0, 1, 1 |
+
+The first two cases violated no promise. **`growth_cascade` held in four runs of six**, once by 0.2 ms. The two
+others had 29 and 294 late trips, and one also 742 late reports. It keeps at least 27 of the 32 cores busy, so any stolen
+time or other work makes it miss. The host cannot deliver every repeat on time at this
+size. Five controllers share it and take 0.9 to 1.8 s for a table, so most events are held for 85 ms.

@@ -42,7 +42,7 @@ The search finds exactly the insecure triples, so the table did not change for t
 before. Coupled triples used to be verified whether or not they failed. They are now only a priority
 among the failures, and a generated grid never computes them.
 
-`docs/arming.md` has the exhaustive checks. The unit test gives a draft random entries and terms,
+`triple-check` runs the exhaustive checks. The unit test gives a draft random entries and terms,
 which overlap and harm far more than real ones, and compares the search with an enumeration.
 
 ## A hole found on the way
@@ -108,3 +108,74 @@ depends on three sums: the loss, the inertia and the governor response.
 
 The first assumes that any four losses take the four largest units with them, which put its limit at
 621 MW, below the headroom.
+
+## The design in detail, as first built for release 0.2.0
+
+### The calculation
+
+1. Each **single** entry comes from the linear program, rounded to whole feeders, and is trimmed to the bounds.
+2. The **balance list** orders all available feeders by priority. A bus whose shed would push a
+   heavily loaded branch further goes to its end.
+3. Every **pair** is verified by power flow: in full, or by superposition if a bound shows that the
+   two are independent. A pair that overloads a branch gets a term on that branch's relief list, or
+   an explicit entry from the linear program.
+4. Every **triple** is proved secure, or is found. A branch and bound clears most from strict bounds
+   on each branch, and solves the others exactly. `src/arming/analysis/triple_search.hpp` has the argument.
+5. The insecure triples are **amended** as pairs are. If there are over 100 for each contingency, only
+   the coupled ones are, and the rest are alarmed. A triple is coupled if two members are among the 11
+   nearest to the third (by similarity of flow changes, or by distance in branches), or if all three
+   are among the 24 largest losses of supply.
+
+A line's shed cannot count towards a later loss of supply. Its entry is therefore a
+reserve if it exceeds 30% of the deficit that takes the frequency from the
+security limit to the first under-frequency stage. Every shed is taken to end 150 ms after its event.
+
+A set of four or more sheds the balance for its whole loss, and the sum of the terms of its pairs
+and triples, within the storm budget.
+
+### Alarmed cases
+
+`details.alarmed_cases` lists sets, and every superset of a listed set is alarmed too. A set is
+listed if:
+
+- its entry leaves a branch above its limit under the real flows, whatever the gains;
+- its deficit exceeds the available load, or the frequency model reaches the first stage;
+- it splits the grid;
+- it is a pair that stands for its triples, because the search has found 3,000 or solved 20,000 for
+  each contingency;
+- it needs a shed for the balance, and one of its losses is not armed; or
+- it is a contingency that needs a shed and is not armed, or whose cap is below its deficit.
+
+A set with four or more losses of supply is also alarmed if their total exceeds
+`details.cascade_limits`. That is the largest loss that keeps the frequency above the first stage,
+given the inertia and governor response that go with those units.
+
+Combinations share a budget of 250 terms and 10 linear programs for
+each contingency. An insecure single or pair still sheds what cheaply lessens its overload.
+
+| alarm | meaning |
+| --- | --- |
+| `shortfall` | An armed single is insecure. `shortfall_mw` is the deficit plus the largest overload that remain under the real flows; 0.1 if it only splits the grid or violates a margin. |
+| `insecure_combination` | A pair or triple is listed. This is normal on a stressed meshed grid. |
+| `import_limit_exceeded` | Imports exceed `safe_import_limit_mw`: the total, with all interconnectors in proportion and within capacity, at which the loss of any one is covered. |
+| `base_overload` | A branch is at its rating already, or drift can take it there and no shed prevents that. |
+| `topology_change` | A branch or unit is not in the model's state. The table uses the measured state. |
+| `flow_mismatch` | A measured flow differs from the computed one by over 10% of the rating: the model is wrong. |
+| `substation_silent` | No telemetry for 1.5 s. |
+
+### Limits
+
+- **The branch flows of a set of four or more are not proved.** Such a set is published as
+  `unverified`.
+- The storm budget uses an upper bound on the shed. Within one table, it first withholds relief at a median of
+  60% of the safe surplus.
+- On the stressed public cases, the table has no room to amend the insecure triples that are not
+  coupled. They are alarmed, although a shed may exist.
+- A case that splits the grid is alarmed and gets no extra shed. Islands have no balance of their own.
+  The frequency bound allows for a split-off import of up to half the safe surplus, or a quarter behind one line.
+  The storm budget allows only for the latter.
+- Stressed ACTIVSg2000 needs 8 threads to be ready in time. On fewer, on a busy host, or with lines out,
+  its tables can be overdue, and then alarm thousands of pairs.
+- A drift margin is statistical beyond six zones: see verification.md.
+- Memory grows with branches times contingencies. Time also grows with branches times buses, because
+  the margins and the bounds each visit every sensitivity once, and with the number of insecure triples.

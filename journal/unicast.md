@@ -39,3 +39,25 @@ with a deadline are woken first. The same order, applied at the receiver, is in
 
 Not built: far nodes first, since a detector does not know its paths' delays; and segmented sends, which
 cannot have several destinations.
+
+## The runs of release 0.1.0
+
+### Rated size
+
+The whole cluster at rated size with `multicast = false`.
+
+| case | link, Mbit/s | load | overhead p50 | worst latency |
+| --- | --- | --- | --- | --- |
+| `unicast_1000_mbit` | 1,000 | five events 200 ms apart | 2.7, 3.8, 2.4 | 64.0, 67.7, 62.7 |
+| `unicast_80ms_triple` | 1,000 | 80 ms paths, 5% loss, the three largest events | 5.7, 5.6, 4.5 | 85.8, 85.8, 85.9 |
+| `unicast_10_mbit` | 10 | five events 200 ms apart | 16.4, 20.2, 18.9 | 78.5, 77.1, 79.4 |
+| `unicast_10_mbit_triple` | 10 | the three largest events within 20 ms | 24.6, 27.3, 17.7 | 93.5, 87.5, 93.3 |
+
+No promise was violated in these runs. The first two rows are for commit 93b132b, the third for seeds 101
+to 103 at commit ddee591, and the last is from the second host.
+
+The limit is the detectors' links. By computation, a site's four links carry 63 copies for each Mbit/s
+in the 20 ms that an 80 ms path leaves. At 10 Mbit/s that is under three copies for each of the largest
+event's 230 substations, and little more than one for the 470 of the three largest. **So 10 Mbit/s does
+not hold the deadline for overlapping large events when every path takes 80 ms and loses packets.** With
+one detector or one plane down, the figures halve.

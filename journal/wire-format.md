@@ -36,3 +36,57 @@ That was wrong for detectors, which decode every zone. On ACTIVSg2000 a table to
 real-time thread, at seven detectors on each core of the test host. Two of 22 events fell in a push
 and took 103 and 106 ms. A detector now decodes on a background thread, and the same scenario's
 slowest trip takes 70 ms.
+
+## The design in detail, as first built for release 0.2.0
+
+### Datagram
+
+| bytes | field |
+| --- | --- |
+| 1 | wire format version, 3 |
+| 1 | message type |
+| 1 | key epoch |
+| 1 | sender's role: 0 controller, 1 detector, 2 substation |
+| 2 | sender's index, big-endian |
+| n | MessagePack `[type, [fields...]]`; times are microseconds since the Unix epoch |
+| 64, 16 or 0 | authenticator of all the preceding bytes |
+
+In an `EventNotice`, the snapshot time of the event's table is relative to its `detected_at`. Each time
+of an `episode` record is relative to the same time of the event, and its digest is XORed with the event's.
+
+A decoder ignores extra trailing fields and defaults missing ones, so a release can append fields
+without a new wire version. A notice leaves out the trailing fields that have their default value.
+
+| type | message | from | to | class | authenticator |
+| --- | --- | --- | --- | --- | --- |
+| 0 | `EventNotice` | detector; controller as a second path | everyone | protection | signature |
+| 1 | `Telemetry` | substation, detector | controllers | telemetry | MAC |
+| 2 | `Confirmation` | substation, detector | controllers | protection | MAC |
+| 3 | `Acknowledgement` | controller | one node | control | MAC |
+| 4 | `BreakerOrder` | controller | one substation | protection | signature |
+| 5 | `TestOrder` | controller | two detectors | control | signature |
+| 6 | `Heartbeat` | any | controllers; a field node, to ask its time | control | MAC |
+| 7 | `TimeReply` | any | the node that asked | control | MAC |
+| 8 | `Settlement` | controller | detectors | control | signature |
+| 9 | `TableFragment` | controller; relayed by detectors | zones, detectors | control | hash tree |
+| 10 | `TableRequest` | any | controller, detector | control | MAC to a controller, signature to a detector |
+| 11 | `PeerPacket` | controller | controller | control | MAC |
+| 12 | `DetectorTimeReply` | detector | one node | control | signature |
+| 13 | `LossHistory` | detector | one substation with no table | control | signature |
+
+### At most once
+
+A substation commands a feeder once for an event, and an open breaker cannot trip again. An event expires
+400 ms after its detection, long before any reclose.
+
+A second guard does not depend on the time. An event is *finished* once a table counts its
+number and was computed after it expired, and a finished event trips nothing. A substation carries out a
+close order only when:
+
+- it has run for 2 s, and the controllers have confirmed its time;
+- the table that the order names is active, and covers every armed event that the substation knows;
+- that table's counts are on its disk.
+
+The data directory holds `journal` (those counts, unacknowledged trips and the default's summed loss) and `default.table` (a
+refreshed local default). Each is a format version byte, MessagePack content and a BLAKE2b checksum,
+replaced atomically. A damaged or missing file does not stop protection.

@@ -1,194 +1,188 @@
 /*
- * The choice of an episode's version (src/detector/event_stamper.hpp), across one table switch.
+ * The choice of an event's version (src/scheme/protocol/episode.hpp), across one table switch.
  *
- * Two events of one episode are detected at any times, each by its own detectors A and B, of which
- * B may be dead. Each detector gets the new table at any time or never, and so with its
- * settlement. The first event's detectors may dispute the table, or restart and lose it. Each copy of
- * an event reaches the substation within MAX_DELAY, in any order.
+ * Two losses occur at any times. The first has a second detector, which reports at once, a tick later or
+ * never. Each detector gets the new table at any time or never, and so with its settlement. The first
+ * loss's detectors may restart and lose it. The new table may cover more than the old one, and the
+ * substation may lack it. Each report arrives within MAX_DELAY in any order, or a partition drops it.
  *
- * Properties: the substation acts on the final version, which is the newer pin of the earliest
- * event, so all substations agree; and it acts within MAX_DELAY of each detection.
- * Assumptions: exact clocks, no partition, and the substation holds both tables.
+ * Properties: the substation acts within MAX_DELAY of the latest report that it waits for, never on
+ * the default. It acts on the version that all the reports give, so all substations agree, unless a
+ * report was dropped, or it lacks the new table and a detector names none. Clocks are exact.
  *
- * Each of these macros removes one mechanism, and must break the first property:
- *   NO_PIN           the substation uses the version that is active when it acts
- *   NO_EARLIEST_PIN  each event uses its own pin
- *   NO_NEWER_PIN     the first copy of an event to arrive wins
- *   NO_GUARD         a settled pin is not held just after its activation
- *   NO_HOLD          a pin that is not settled is not held
- *   NO_DISPUTE       a detector that keeps the previous episode open acknowledges the table
- *   NO_RESTART_RULE  a restarted detector pins the older table
+ * Each of these macros removes one mechanism, and must break the agreement:
+ *   NO_NAMED_TABLE     the substation uses the version that is active when it acts
+ *   NO_EARLIEST_TABLE  each event uses the table that it names
+ *   NO_RELEASE_ORDER   of the reports of a loss, the one with the newer table wins
+ *   NO_GUARD           a settled table is not held just after its activation
+ *   NO_HOLD            a table that is not settled is not held
+ *   NO_RESTART_RULE    a restarted detector names the older table
  */
 
 #define MAX_DELAY 2
 #define ACTIVATION_TIME 1
-#define LAST_DETECTION_TIME 5
-#define EVENT_COUNT 2
-/* Detectors 2n and 2n + 1 report event n. Event 0 is the earlier one. */
-#define DETECTOR_COUNT 4
-#define OLD_VERSION 1
-#define NEW_VERSION 2
-/* The pins of a copy, in ascending order of precedence. */
-#define NO_COPY 0
-/* Version 0, which the substation replaces with the new table. */
-#define INFERRED_PIN 1
-#define OLD_PIN 2
-/* The new table, with an open_since that joins an episode of the old one. */
-#define REOPENING_PIN 3
-#define NEW_PIN 4
-#define GET_VERSION(pin) ((pin) == OLD_PIN || (pin) == REOPENING_PIN -> OLD_VERSION : NEW_VERSION)
+#define LAST_DETECTION_TIME 4
+#define LOSS_COUNT 2
+/* Detectors 2n and 2n + 1 report loss n. */
+#define DETECTOR_COUNT 3
+#define NO_REPORT 0
+#define NO_TABLE 1
+#define OLD_TABLE 2
+#define NEW_TABLE 3
 #define HAS_BIT(mask, index) (((mask) >> (index)) & 1)
-#define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
-typedef Record {
-  byte pin;
+typedef Report {
+  byte table;
+  byte detected_at;
   byte release_at
 }
 
 byte now;
 byte table_holders;
 byte acknowledgers;
-byte disputers;
 byte restarted;
+byte reporters;
 byte settled_at;
-byte detected_count;
-byte detected_at[EVENT_COUNT];
-byte final_pin;
-Record in_flight[DETECTOR_COUNT];
-Record known[EVENT_COUNT];
-bool has_acted[EVENT_COUNT];
+byte lost_at[LOSS_COUNT];
+bool covers_more;
+byte substitute_table;
+bool may_disagree;
+Report in_flight[DETECTOR_COUNT];
+/* The preferred report of each loss: among those that have arrived, and among all. */
+Report known[LOSS_COUNT];
+Report final[LOSS_COUNT];
+byte used_table[LOSS_COUNT];
 
 #define IS_SETTLED (acknowledgers == (1 << DETECTOR_COUNT) - 1)
+#ifdef NO_RELEASE_ORDER
+#define GET_RANK(report) (64 * (NEW_TABLE - report.table) + report.release_at)
+#else
+#define GET_RANK(report) (64 * report.release_at + 8 * report.detected_at + NEW_TABLE - report.table)
+#endif
 
-inline stamp(detector) {
+inline keep_preferred(kept, report) {
   if
-  :: now >= ACTIVATION_TIME && HAS_BIT(table_holders, detector) ->
-     in_flight[detector].pin = (HAS_BIT(disputers, detector) -> REOPENING_PIN : NEW_PIN)
+  :: kept.table == NO_REPORT || GET_RANK(report) < GET_RANK(kept) ->
+     kept.table = report.table;
+     kept.detected_at = report.detected_at;
+     kept.release_at = report.release_at
+  :: else
+  fi
+}
+
+inline stamp(report, detector) {
+  report.detected_at = now;
+  if
+  :: now >= ACTIVATION_TIME && HAS_BIT(table_holders, detector) -> report.table = NEW_TABLE
 #ifndef NO_RESTART_RULE
   :: now >= ACTIVATION_TIME && HAS_BIT(restarted & ~table_holders, detector) ->
-     in_flight[detector].pin = INFERRED_PIN
+     report.table = NO_TABLE;
+     may_disagree = may_disagree || substitute_table == OLD_TABLE
 #endif
-  :: else -> in_flight[detector].pin = OLD_PIN
+  :: else -> report.table = OLD_TABLE
   fi;
   if
   :: now < ACTIVATION_TIME ->
-     /* The old version was settled long ago, and its successor is not due. */
-     in_flight[detector].release_at = now
-  :: now >= ACTIVATION_TIME && IS_SETTLED && in_flight[detector].pin == NEW_PIN ->
+     /* The old table was settled long ago, and its successor is not due. */
+     report.release_at = now
+  :: now >= ACTIVATION_TIME && IS_SETTLED && report.table == NEW_TABLE ->
 #ifdef NO_GUARD
-     in_flight[detector].release_at = now
+     report.release_at = now
 #else
-     in_flight[detector].release_at = MAX(now, MAX(ACTIVATION_TIME, settled_at) + MAX_DELAY)
+     report.release_at = MAX(now, MAX(ACTIVATION_TIME, settled_at) + MAX_DELAY)
 #endif
   :: now >= ACTIVATION_TIME ->
-     /* The pin is not settled, its settlement was lost, or its successor is overdue. */
+     /* The table is not settled, its settlement was lost, or its successor is due. */
 #ifdef NO_HOLD
-     in_flight[detector].release_at = MAX(now, ACTIVATION_TIME + MAX_DELAY)
+     report.release_at = MAX(now, ACTIVATION_TIME + MAX_DELAY)
 #else
-     in_flight[detector].release_at = now + MAX_DELAY
+     report.release_at = now + MAX_DELAY
 #endif
-  fi;
-  final_pin = (detected_count == 0 -> MAX(final_pin, in_flight[detector].pin) : final_pin)
-}
-
-#ifdef NO_NEWER_PIN
-#define REPLACES(copy, record) (record.pin == NO_COPY)
-#else
-#define REPLACES(copy, record) (copy.pin > record.pin)
-#endif
-
-inline acknowledge(detector) {
-  settled_at = (HAS_BIT(acknowledgers, detector) -> settled_at : now);
-  acknowledgers = acknowledgers | (1 << (detector))
+  fi
 }
 
 proctype detector(byte self) {
-  byte event = self / 2;
+  byte loss = self / 2;
 end:
   do
   :: d_step {
-       !HAS_BIT(table_holders, self);
+       !HAS_BIT(table_holders, self) && now <= LAST_DETECTION_TIME;
        table_holders = table_holders | (1 << self);
-       acknowledge(self)
+       settled_at = (HAS_BIT(acknowledgers, self) -> settled_at : now);
+       acknowledgers = acknowledgers | (1 << self)
      }
   :: d_step {
-       /* A restarted detector disputes no table that it may have acknowledged. */
-       event == 0 && detected_count == 0 && !HAS_BIT(table_holders | restarted, self);
-       table_holders = table_holders | (1 << self);
-       disputers = disputers | (1 << self);
-#ifdef NO_DISPUTE
-       acknowledge(self)
-#endif
-     }
-  :: d_step {
-       event == 0 && detected_count == 0 && !HAS_BIT(restarted, self);
+       loss == 0 && !HAS_BIT(restarted | reporters, self) && now <= LAST_DETECTION_TIME;
        restarted = restarted | (1 << self);
-       table_holders = table_holders & ~(1 << self);
-       disputers = disputers & ~(1 << self)
+       table_holders = table_holders & ~(1 << self)
      }
-  :: d_step {
-       in_flight[self].pin != NO_COPY;
+  :: atomic {
+       !HAS_BIT(reporters, self) && now <= LAST_DETECTION_TIME &&
+       (self % 2 == 0 -> loss == 0 || HAS_BIT(reporters, 0)
+                       : HAS_BIT(reporters, self - 1) && now <= lost_at[loss] + 1);
+       reporters = reporters | (1 << self);
+       lost_at[loss] = now;
+       stamp(in_flight[self], self);
+       keep_preferred(final[loss], in_flight[self])
+     }
+  :: atomic {
+       in_flight[self].table != NO_REPORT;
        if
-       :: REPLACES(in_flight[self], known[event]) ->
-          known[event].pin = in_flight[self].pin;
-          known[event].release_at = in_flight[self].release_at
-       :: in_flight[self].pin == known[event].pin ->
-          known[event].release_at = MIN(known[event].release_at, in_flight[self].release_at)
-       :: else
+       :: keep_preferred(known[loss], in_flight[self])
+       :: may_disagree = true
        fi;
-       in_flight[self].pin = NO_COPY;
+       in_flight[self].table = NO_REPORT;
+       in_flight[self].detected_at = 0;
        in_flight[self].release_at = 0
      }
   od
 }
 
-#define IS_DUE(event) (detected_count > (event) && now >= detected_at[event] + MAX_DELAY)
-#define IS_IN_FLIGHT(event) (in_flight[2 * (event)].pin + in_flight[2 * (event) + 1].pin > 0)
-/* MAX_DELAY includes a margin, so a copy that is due arrives before a hold ends. */
-#define HAS_DUE_COPY ((IS_DUE(0) && IS_IN_FLIGHT(0)) || (IS_DUE(1) && IS_IN_FLIGHT(1)))
-#define CAN_ACT(event)                                                    \
-  (known[event].pin != NO_COPY && !has_acted[event] && !HAS_DUE_COPY && \
-   now >= MAX(known[0].release_at, known[event].release_at))
+#define GET_NAMED(report) (report.table == NO_TABLE -> substitute_table : report.table)
+#define FOLLOWS_OTHER(log, loss) \
+  (log[1 - loss].table != NO_REPORT && log[1 - loss].detected_at < log[loss].detected_at + loss)
+#define CHOOSE_TABLE(log, loss)                                                     \
+  (!FOLLOWS_OTHER(log, loss) -> GET_NAMED(log[loss])                                \
+   : (covers_more -> MAX(GET_NAMED(log[loss]), GET_NAMED(log[1 - loss])) : GET_NAMED(log[1 - loss])))
 
-#if defined(NO_PIN)
-#define SELECT_VERSION(event) (now >= ACTIVATION_TIME -> NEW_VERSION : OLD_VERSION)
-#elif defined(NO_EARLIEST_PIN)
-#define SELECT_VERSION(event) GET_VERSION(known[event].pin)
-#else
-#define SELECT_VERSION(event) GET_VERSION((known[0].pin != NO_COPY -> known[0].pin : known[event].pin))
-#endif
+/* MAX_DELAY includes a margin, so a report that is due arrives before a hold ends. */
+#define IS_DUE(index) (in_flight[index].table != NO_REPORT && now >= in_flight[index].detected_at + MAX_DELAY)
+#define HAS_DUE_REPORT (IS_DUE(0) || IS_DUE(1) || IS_DUE(2))
+#define CAN_ACT(loss)                                                               \
+  (known[loss].table != NO_REPORT && used_table[loss] == 0 && !HAS_DUE_REPORT &&    \
+   now >= known[loss].release_at && (!FOLLOWS_OTHER(known, loss) || now >= known[1 - loss].release_at))
 
-proctype substation(byte event) {
+proctype substation(byte loss) {
 end:
-  atomic {
-    CAN_ACT(event);
-    has_acted[event] = true;
-    assert(SELECT_VERSION(event) == GET_VERSION(final_pin));
-    assert(now <= detected_at[event] + MAX_DELAY)
+  d_step {
+    CAN_ACT(loss);
+#if defined(NO_NAMED_TABLE)
+    used_table[loss] = (now >= ACTIVATION_TIME -> NEW_TABLE : OLD_TABLE);
+#elif defined(NO_EARLIEST_TABLE)
+    used_table[loss] = GET_NAMED(known[loss]);
+#else
+    used_table[loss] = CHOOSE_TABLE(known, loss);
+#endif
+    assert(used_table[loss] >= OLD_TABLE && now <= known[loss].detected_at + MAX_DELAY)
   }
 }
 
+#define AGREES(loss) (final[loss].table == NO_REPORT || used_table[loss] == CHOOSE_TABLE(final, loss))
+
 init {
   atomic {
-    run detector(0); run detector(1); run detector(2); run detector(3);
+    select(covers_more : 0 .. 1);
+    select(substitute_table : OLD_TABLE .. NEW_TABLE);
+    run detector(0); run detector(1); run detector(2);
     run substation(0); run substation(1)
   }
-end:
   do
-  :: atomic {
-       detected_count < EVENT_COUNT && now <= LAST_DETECTION_TIME;
-       detected_at[detected_count] = now;
-       stamp(2 * detected_count);
-       if
-       :: stamp(2 * detected_count + 1)
-       :: skip
-       fi;
-       detected_count++
-     }
   :: d_step {
-       now <= LAST_DETECTION_TIME + MAX_DELAY && !HAS_DUE_COPY && !CAN_ACT(0) && !CAN_ACT(1);
+       now <= LAST_DETECTION_TIME + MAX_DELAY && !HAS_DUE_REPORT && !CAN_ACT(0) && !CAN_ACT(1);
        now++
      }
-  od
+  :: now > LAST_DETECTION_TIME + MAX_DELAY -> break
+  od;
+  assert(may_disagree || (AGREES(0) && AGREES(1)))
 }

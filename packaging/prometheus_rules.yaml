@@ -1,4 +1,4 @@
-# Example alert rules for a job named ras that scrapes every controller; see docs/api.md.
+# Example alert rules for a job named ras that scrapes every controller; see docs/reference/api.md.
 groups:
   - name: ras
     rules:

@@ -3,8 +3,8 @@
 #include <latch>
 #include <thread>
 
-#include "common/errors.hpp"
-#include "provisioning/inventory.hpp"
+#include "admin/provisioning/inventory.hpp"
+#include "base/errors.hpp"
 #include "tests/support/api_fixture.hpp"
 
 namespace ras {
@@ -28,7 +28,7 @@ class Samples {
   std::vector<Duration> durations_;
 };
 
-void time_provisioning(const GridModel& grid) {
+void time_provisioning(GridModel grid) {
   const TemporaryDirectory directory;
   const auto inventory = directory.get_path() / "inventory.toml";
   FileWriter::write(inventory, format_inventory_template(grid));

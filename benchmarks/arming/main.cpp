@@ -1,13 +1,13 @@
-// The figures of docs/arming.md.
+// The figures of journal/table-time.md.
 
 #include <benchmark/benchmark.h>
 
 #include "arming/compute_table.hpp"
-#include "arming/makeup.hpp"
-#include "arming/telemetry_store.hpp"
+#include "arming/estimation/telemetry_store.hpp"
+#include "arming/optimization/makeup.hpp"
+#include "scheme/protocol/table_image.hpp"
+#include "scheme/table/entry.hpp"
 #include "sim/physics/grid_generator.hpp"
-#include "table/entry.hpp"
-#include "table/table_codec.hpp"
 
 namespace ras {
 namespace {
@@ -32,9 +32,10 @@ void measure_table(benchmark::State& state, const sim::GridSize& size, bool incl
   const Inputs inputs(size);
   TableImage image;
   for ([[maybe_unused]] auto iteration : state) {
-    image = make_table_image(
-        inputs.compute({nullptr, static_cast<std::size_t>(state.range()), includes_combinations})
-            .table);
+    image = make_table_image(inputs
+                                 .compute({.thread_count = static_cast<std::size_t>(state.range()),
+                                           .includes_combinations = includes_combinations})
+                                 .table);
   }
   std::size_t total_size = image.common.size();
   for (const Bytes& zone : image.zones) {
@@ -89,10 +90,23 @@ void measure_makeup(benchmark::State& state) {
   const Inputs inputs;
   const ComputedTable computed = inputs.compute();
   const std::vector<ContingencyId> contingencies = {0};
-  std::vector<FeederId> excluded = get_entry(computed.table, contingencies);
-  excluded.resize(excluded.size() / 10);
+  const std::vector<FeederId> entry = get_entry(computed.table, contingencies);
+  OperatingPoint point = make_operating_point(inputs.model, inputs.snapshot);
+  point.topology.set_in_service(inputs.model.contingencies.front(), false);
+  GridSnapshot snapshot = inputs.snapshot;
+  for (std::size_t index = 0; index < entry.size(); ++index) {
+    snapshot.feeders[entry[index]].is_sheddable = false;
+    point.feeder_mw[entry[index]] *= index < entry.size() / 10 ? 1 : 0;
+  }
+  const double missing_mw = get_total_mw(computed.details, entry) / 10;
+  const MakeupTarget target{.planned_flows_mw = std::vector<double>(inputs.model.branches.size()),
+                            .missing_mw = missing_mw,
+                            .max_mw = missing_mw,
+                            .has_lost_supply = true};
   for ([[maybe_unused]] auto iteration : state) {
-    benchmark::DoNotOptimize(get_makeup_feeders(inputs.model, computed, contingencies, excluded));
+    benchmark::DoNotOptimize(
+        select_makeup(inputs.model, point,
+                      list_shed_candidates(inputs.model, computed.details, snapshot), target));
   }
 }
 

@@ -2,18 +2,21 @@
 
 import argparse
 import json
-import os
 import subprocess
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
 from campaign_scenarios import (
+    BIN_DIRECTORY,
     Table,
     format_scenario,
     load_shipped_scenarios,
     make_fault_scenarios,
+    make_line_scenario,
     make_rated_scenario,
+    make_relay_scenarios,
+    make_storm_scenario,
     make_sweep_scenarios,
 )
 
@@ -23,12 +26,16 @@ LATENCIES = ("trip_latency_ms", "event_overhead_ms", "report_latency_ms")
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("campaign", choices=["rated", "triples", "faults", "shipped"])
+    parser.add_argument(
+        "campaign", choices=["rated", "triples", "faults", "relays", "storms", "lines", "shipped"]
+    )
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--first-seed", type=int, default=1)
-    parser.add_argument("--seed-count", type=int, default=5, help="for rated")
-    parser.add_argument("--case", type=Path, help="for rated: a MATPOWER case as the grid")
-    parser.add_argument("--event-count", type=int, default=1000, help="for faults")
+    parser.add_argument("--seed-count", type=int, default=5, help="for rated, storms and lines")
+    parser.add_argument(
+        "--case", type=Path, help="for rated and lines: a MATPOWER case as the grid"
+    )
+    parser.add_argument("--event-count", type=int, default=1000, help="for faults and relays")
     parser.add_argument(
         "--only-seed", type=int, action="append", help="run and total these runs alone"
     )
@@ -37,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--resume", action="store_true", help="keep the finished runs in the output directory"
     )
+    parser.add_argument("--stressed", action="store_true", help="for lines")
     return parser.parse_args()
 
 
@@ -44,12 +52,20 @@ def make_scenarios(arguments: argparse.Namespace) -> dict[str, Table]:
     """By the name of the run's directory."""
     if arguments.campaign == "shipped":
         return dict(load_shipped_scenarios(arguments.first_seed))
-    if arguments.campaign == "triples":
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+    if arguments.campaign == "storms":
+        scenarios = [make_storm_scenario(seed) for seed in seeds]
+    elif arguments.campaign == "lines":
+        if arguments.case is None:
+            sys.exit("the lines campaign needs --case")
+        scenarios = [make_line_scenario(seed, arguments.case, arguments.stressed) for seed in seeds]
+    elif arguments.campaign == "triples":
         scenarios = make_sweep_scenarios(arguments.first_seed)
     elif arguments.campaign == "faults":
         scenarios = make_fault_scenarios(arguments.first_seed, arguments.event_count)
+    elif arguments.campaign == "relays":
+        scenarios = make_relay_scenarios(arguments.first_seed, arguments.event_count)
     else:
-        seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
         scenarios = [make_rated_scenario(seed, arguments.case) for seed in seeds]
     return {f"{arguments.campaign}-{scenario['seed']}": scenario for scenario in scenarios}
 
@@ -58,7 +74,7 @@ def run_scenario(scenario: Table, directory: Path) -> Table:
     """Returns the run's summary, with its exit status and its counts."""
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "scenario.toml").write_text(format_scenario(scenario))
-    program = Path(os.environ.get("RAS_BIN_DIRECTORY", "build/bin")) / "ras-sim"
+    program = BIN_DIRECTORY / "ras-sim"
     with (directory / "output.txt").open("w") as output:
         status = subprocess.call(
             [program, "run", directory / "scenario.toml", "-o", directory],
@@ -81,7 +97,6 @@ def describe_run(result: Table) -> str:
         return f"{text}, no audit"
     text += f", armed after {result['armed_after_s']:.1f} s, {result['detections']} events"
     text += f", {result['telemetry_received_per_s']:.0f} telemetry/s"
-    text += f", longest stall {result['longest_stall_ms']:.0f} ms"
     return text + "".join(f", max {name} {result[name]['max']}" for name in LATENCIES)
 
 
@@ -97,7 +112,7 @@ def print_totals(results: list[Table]) -> None:
     for name in checked:
         print(f"  {name:32} {checked[name]:9} checked {violated[name]:7} violated")
         for reason, count in excepted[name].items():
-            print(f"    {count} excepted: {reason}")
+            print(f"    {count} excused: {reason}")
     failed_count = sum(result["exit_status"] != 0 for result in results)
     print(f"{len(results) - failed_count} of {len(results)} runs passed")
     for unit, key in (("event", "detections"), ("episode", "episodes")):

@@ -2,10 +2,11 @@
 
 #include <CLI/CLI.hpp>
 
-#include "common/quantile.hpp"
-#include "common/time_units.hpp"
-#include "protocol/timing.hpp"
+#include "base/quantile.hpp"
+#include "base/time_units.hpp"
+#include "scheme/protocol/timing.hpp"
 #include "sim/deterministic/controller_process.hpp"
+#include "sim/deterministic/scenario_generator.hpp"
 #include "sim/deterministic/world.hpp"
 
 namespace ras::sim::deterministic {
@@ -30,26 +31,11 @@ ControllerProcess* find_leader(World& world) {
   return nullptr;
 }
 
-/// When the last field node held an active version whose snapshot follows the time; no_deadline if
-/// some node has none.
-TimePoint find_activation_time(const Trace& trace, TimePoint snapshot_after) {
-  TimePoint latest{};
-  for (const NodeTrace& node : trace.nodes) {
-    TimePoint active_at = no_deadline;
-    for (const TableReceipt& receipt : node.tables) {
-      if (receipt.table.snapshot_time > snapshot_after) {
-        const TimePoint activation_time = trace.tables.at(receipt.table).header.activation_time;
-        active_at = std::min(active_at, std::max(receipt.time, activation_time));
-      }
-    }
-    latest = node.role == Role::controller ? latest : std::max(latest, active_at);
-  }
-  return latest;
-}
-
 /// Every controller's disk stops for disk_stall, at a random time of the failover.
 Duration measure_failover(std::uint64_t seed, Duration disk_stall, bool is_verbose) {
-  World world(seed, is_verbose);
+  // Only its grid and its network are used.
+  const Scenario scenario = parse_scenario(generate_scenario(seed, FaultMix::broad));
+  World world(scenario, is_verbose);
   run_for(world, 3 * timing::table_period + world.random.draw_duration(0s, timing::table_period));
   while (find_leader(world) == nullptr && world.get_time() < simulation_start + run_timeout) {
     run_for(world, poll_interval);
@@ -66,11 +52,22 @@ Duration measure_failover(std::uint64_t seed, Duration disk_stall, bool is_verbo
       get_controller_process(world, index).stall_disk(disk_stall);
     }
   });
-  while (find_activation_time(world.trace, killed_at) > world.get_time() &&
-         world.get_time() < killed_at + run_timeout) {
+  std::set<NodeId> rearmed_nodes;
+  TimePoint active_at{};
+  world.network.observe_message = [&](const ReceivedMessage& sent) {
+    const auto* const heartbeat = std::get_if<Heartbeat>(&sent.message);
+    if (heartbeat != nullptr && sent.sender.role != Role::controller &&
+        heartbeat->newest_table.snapshot_time > killed_at &&
+        rearmed_nodes.insert(sent.sender).second) {
+      const TableImage& table = world.committed_tables.at(heartbeat->newest_table.version)->image;
+      active_at = std::max({active_at, world.get_time(), table.header.activation_time});
+    }
+  };
+  const std::size_t field_node_count = world.plan.get_node_count() - world.plan.controller_count;
+  while (rearmed_nodes.size() < field_node_count && world.get_time() < killed_at + run_timeout) {
     run_for(world, poll_interval);
   }
-  return std::min(find_activation_time(world.trace, killed_at), world.get_time()) - killed_at;
+  return rearmed_nodes.size() < field_node_count ? run_timeout : active_at - killed_at;
 }
 
 }  // namespace

@@ -4,30 +4,29 @@
 
 #include "arming/compute_table.hpp"
 #include "benchmarks/controller/step_timer.hpp"
-#include "controller/event_summary.hpp"
-#include "history/replicated_state.hpp"
+#include "controller/state/replicated_state.hpp"
+#include "controller/tracking/event_summary.hpp"
 #include "sim/physics/grid_generator.hpp"
 
 namespace ras {
 namespace {
 
 void commit_episode(ReplicatedState& state, const CommitTable& table, StepTimer& timer) {
-  const TableId& pin = table.table.image.id;
+  const TableId& table_id = table.table.image.id;
   timer.measure_step("apply a table", [&] { state.apply_command(table); });
   timer.measure_step("decode a table", [&] { state.get_decoded_tables().get_table(table.table); });
   RecordTrips trips;
   for (ContingencyId contingency = 0; contingency < 3; ++contingency) {
-    const EventRecord event{{contingency, static_cast<std::uint32_t>(pin.version)},
-                            pin.snapshot_time + 2s + contingency * 50ms,
-                            pin,
-                            pin.snapshot_time};
+    const EventRecord event{{contingency, static_cast<std::uint32_t>(table_id.version)},
+                            table_id.snapshot_time + 2s + contingency * 50ms,
+                            table_id};
     timer.measure_step("apply an event", [&] { state.apply_command(RecordTrips{{event}}); });
   }
   const EventPointer latest = state.get_history().events.back();
   for (const FeederId feeder : latest->entry.feeders) {
     trips.trips.push_back({{.feeder = feeder,
                             .event = latest->record.id,
-                            .version = pin.version,
+                            .version = table_id.version,
                             .commanded_at = latest->record.detected_at}});
   }
   timer.measure_step("apply an episode's trips", [&] { state.apply_command(trips); });

@@ -7,10 +7,10 @@
 #include <ctime>
 #include <random>
 
-#include "arming/telemetry_store.hpp"
+#include "arming/estimation/telemetry_store.hpp"
 #include "benchmarks/scaled_grid.hpp"
+#include "controller/daemon/telemetry_ingest.hpp"
 #include "controller/sender_checks.hpp"
-#include "controller_daemon/telemetry_ingest.hpp"
 
 namespace ras {
 namespace {

@@ -4,11 +4,11 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/errors.hpp"
+#include "base/time_units.hpp"
 #include "benchmarks/controller/step_timer.hpp"
-#include "common/errors.hpp"
-#include "common/time_units.hpp"
 #include "controller/controller.hpp"
-#include "controller_daemon/controller_files.hpp"
+#include "controller/daemon/controller_files.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/long_run.hpp"
 

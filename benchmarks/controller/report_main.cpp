@@ -6,13 +6,13 @@
 #include <random>
 
 #include "arming/compute_table.hpp"
+#include "base/errors.hpp"
 #include "benchmarks/controller/step_timer.hpp"
 #include "benchmarks/scaled_grid.hpp"
-#include "common/errors.hpp"
 #include "controller/controller.hpp"
 #include "grid/measurement_points.hpp"
+#include "scheme/table/entry.hpp"
 #include "sim/physics/grid_simulation.hpp"
-#include "table/entry.hpp"
 
 namespace ras {
 namespace {
@@ -60,7 +60,7 @@ class Leader {
     const TimePoint now = start_time + monotonic_;
     const TablePointer table = controller_.get_state().get_history().find_active_table(now);
     const std::array<ContingencyId, 3> contingencies = {0, 1, 2};
-    EventRecord event{{}, now, table->image.id, table->image.header.covered_until};
+    EventRecord event{{}, now, table->image.id};
     for (const ContingencyId contingency : contingencies) {
       grid_.trip_element(contingency);
       event.id = {contingency, 1};
@@ -72,7 +72,7 @@ class Leader {
     for (const FeederId feeder : targets) {
       Confirmation& confirmation = confirmations[model_->get_feeder_substation(feeder)];
       confirmation.events = {event};
-      confirmation.trips.push_back({feeder, event.id, event.pin.version, TripCause::table});
+      confirmation.trips.push_back({feeder, event.id, event.table.version, TripCause::table});
     }
     std::mt19937 generator(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run is the same.
     for (const auto& [substation, confirmation] : confirmations) {
@@ -128,6 +128,7 @@ class Leader {
     while (!inputs_.empty() && inputs_.begin()->first <= monotonic_) {
       due.push_back(std::move(inputs_.extract(inputs_.begin()).mapped()));
       if (auto* const confirmation = std::get_if<Confirmation>(&due.back().message)) {
+        confirmation->sent_at = confirmation->events.front().detected_at;
         for (TripRecord& trip : confirmation->trips) {
           trip.commanded_at = confirmation->events.front().detected_at;
           grid_.set_feeder_closed(trip.feeder, false);

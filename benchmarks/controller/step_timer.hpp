@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "common/time.hpp"
+#include "base/time.hpp"
 
 namespace ras {
 

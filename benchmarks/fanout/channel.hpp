@@ -1,8 +1,8 @@
 #pragma once
 
 #include "benchmarks/fanout/options.hpp"
+#include "net/transport/event_loop.hpp"
 #include "sim/emulator/address_plan.hpp"
-#include "transport/event_loop.hpp"
 
 namespace ras::fanout {
 

@@ -8,11 +8,11 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/scheduling.hpp"
 #include "benchmarks/fanout/experiment.hpp"
 #include "sim/emulator/emulator_client.hpp"
 #include "sim/emulator/emulator_server.hpp"
 #include "sim/emulator/placement.hpp"
-#include "transport/scheduling.hpp"
 
 namespace ras::fanout {
 namespace {

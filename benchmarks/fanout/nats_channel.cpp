@@ -4,8 +4,8 @@
 #include <fmt/core.h>
 #include <netinet/tcp.h>
 
+#include "base/files.hpp"
 #include "benchmarks/fanout/channel.hpp"
-#include "common/files.hpp"
 
 namespace ras::fanout {
 namespace {

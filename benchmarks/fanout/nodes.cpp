@@ -4,9 +4,9 @@
 #include <map>
 #include <thread>
 
+#include "base/scheduling.hpp"
 #include "benchmarks/fanout/channel.hpp"
 #include "benchmarks/fanout/experiment.hpp"
-#include "transport/scheduling.hpp"
 
 namespace ras::fanout {
 namespace {

@@ -2,7 +2,7 @@
 #include <sched.h>
 
 #include "benchmarks/fanout/channel.hpp"
-#include "transport/wan.hpp"
+#include "net/transport/wan.hpp"
 
 namespace ras::fanout {
 namespace {

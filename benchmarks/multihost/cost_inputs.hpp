@@ -1,8 +1,8 @@
 #pragma once
 
 #include "grid/grid_model.hpp"
-#include "protocol/envelope.hpp"
-#include "protocol/table_fragments.hpp"
+#include "scheme/protocol/envelope.hpp"
+#include "scheme/protocol/table_fragments.hpp"
 
 namespace ras {
 

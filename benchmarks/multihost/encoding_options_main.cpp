@@ -9,15 +9,15 @@
 #include <random>
 
 #include "arming/compute_table.hpp"
+#include "base/codec.hpp"
+#include "base/errors.hpp"
 #include "benchmarks/multihost/cost_inputs.hpp"
-#include "common/codec.hpp"
-#include "common/errors.hpp"
-#include "protocol/target_bitmap.hpp"
-#include "protocol/timing.hpp"
+#include "scheme/protocol/table_image.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
+#include "scheme/protocol/timing.hpp"
+#include "scheme/table/compression.hpp"
+#include "scheme/table/entry.hpp"
 #include "sim/physics/grid_simulation.hpp"
-#include "table/compression.hpp"
-#include "table/entry.hpp"
-#include "table/table_codec.hpp"
 
 namespace ras {
 namespace {

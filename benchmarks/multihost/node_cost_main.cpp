@@ -1,4 +1,4 @@
-// How a field node's traffic and work grow with the grid. See docs/multi-host.md.
+// How a field node's traffic and work grow with the grid. See journal/multi-host.md.
 
 #include <fmt/core.h>
 
@@ -7,9 +7,9 @@
 #include "arming/compute_table.hpp"
 #include "benchmarks/multihost/cost_inputs.hpp"
 #include "field/table_decoding.hpp"
-#include "protocol/target_bitmap.hpp"
-#include "table/entry.hpp"
-#include "table/table_codec.hpp"
+#include "scheme/protocol/table_image.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
+#include "scheme/table/entry.hpp"
 
 namespace ras {
 namespace {
@@ -40,7 +40,7 @@ void print_table_costs(const ArmingTable& table) {
       "decodes them in {} us\n",
       section_sizes[0] + *std::max_element(section_sizes.begin() + 1, section_sizes.end()),
       std::reduce(section_sizes.begin(), section_sizes.end()), open_us,
-      measure_median_us([&] { decode_held_table(image, std::nullopt, {}).value(); }));
+      measure_median_us([&] { decode_cached_table(image, std::nullopt, {}).value(); }));
 }
 
 void print_event_costs(const ArmingTable& table, ContingencyId contingency) {

@@ -1,14 +1,14 @@
 // The cost of the emulator on a controller's host: a child process plays the other hosts and sends
-// telemetry over the trunk, and this process models and delivers it. See docs/multi-host.md.
+// telemetry over the trunk, and this process models and delivers it. See journal/multi-host.md.
 
 #include <fmt/core.h>
 #include <sys/wait.h>
 
 #include <CLI/CLI.hpp>
 
-#include "common/time_units.hpp"
+#include "base/time_units.hpp"
+#include "net/transport/wan.hpp"
 #include "sim/emulator/class_pipeline.hpp"
-#include "transport/wan.hpp"
 
 namespace ras::sim {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <benchmark/benchmark.h>
 
-#include "goose/command_publisher.hpp"
-#include "goose/routable_session.hpp"
-#include "goose/subscriber.hpp"
+#include "net/goose/command_publisher.hpp"
+#include "net/goose/routable_session.hpp"
+#include "net/goose/subscriber.hpp"
 #include "tests/goose/goose_fixtures.hpp"
 
 namespace ras::goose {

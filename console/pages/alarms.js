@@ -1,4 +1,5 @@
 import { callApi, describeError, readApi } from "../api.js";
+import { createElement } from "../dom.js";
 import { formatIdentifier, formatTime } from "../format.js";
 import {
   confirmAction,
@@ -6,16 +7,41 @@ import {
   createCell,
   createLivePage,
   createParagraph,
+  createSection,
   createTable,
 } from "../widgets.js";
 
 const maxRowCount = 500;
+const doubleClickMs = 700;
+const severityClasses = { critical: "critical", major: "warning", minor: "", notice: "muted" };
+
+/** @param {Alarm} alarm */
+function showRunbook(alarm) {
+  const paragraphs = alarm.runbook.replace(/\[(.*?)\]\(.*?\)|`/gs, "$1").split("\n\n");
+  const names = alarm.elements.map((element) => element.name);
+  const content = [
+    ...paragraphs.map((text) => createElement(text.startsWith("|") ? "pre" : "p", {}, text)),
+    names.length > 0 &&
+      createSection(
+        `Elements (${names.length} of ${alarm.element_count})`,
+        createElement("div", { class: "lines" }, names.join("\n")),
+      ),
+  ];
+  confirmAction(formatIdentifier(alarm.name), content, null);
+}
 
 /** @param {Context} context */
 export function createAlarmsPage(context) {
+  let clickedAt = -Infinity;
+
   /** @param {Alarm} alarm */
-  function acknowledgeAlarm(alarm) {
-    callApi("POST", "/alarm-acknowledgements", { key: alarm.key }).then(
+  function acknowledgeAlarm({ key, raised_at_us }) {
+    // The first click can remove its row, which moves another alarm under the second click.
+    if (performance.now() - clickedAt < doubleClickMs) {
+      return;
+    }
+    clickedAt = performance.now();
+    callApi("POST", "/alarm-acknowledgements", { key, raised_at_us }).then(
       () => context.refresh(),
       (error) =>
         confirmAction(
@@ -29,30 +55,28 @@ export function createAlarmsPage(context) {
   return createLivePage("Alarms", async () => {
     /** @type {List<Alarm>} */
     const { items } = await readApi("/alarms");
-    items.sort(
-      (first, second) =>
-        Number(!!first.acknowledgement) - Number(!!second.acknowledgement) ||
-        second.raised_at_us - first.raised_at_us,
-    );
     const rows = items
       .slice(0, maxRowCount)
       .map((alarm) => [
+        createCell(alarm.severity, severityClasses[alarm.severity]),
         formatTime(alarm.raised_at_us),
-        createCell(formatIdentifier(alarm.name), !alarm.acknowledgement && "warning"),
+        createCell(
+          `${formatIdentifier(alarm.name)}${alarm.is_intermittent ? " (intermittent)" : ""}`,
+          !alarm.acknowledgement && alarm.severity !== "notice" && "warning",
+        ),
         alarm.subject,
         alarm.detail,
+        createButton("Runbook", () => showRunbook(alarm)),
         alarm.acknowledgement
           ? `by ${alarm.acknowledgement.user}, ${formatTime(alarm.acknowledgement.time_us)}`
-          : createButton("Acknowledge", () => acknowledgeAlarm(alarm), context.hasRole("operator")),
+          : alarm.severity !== "notice" &&
+            createButton("Acknowledge", () => acknowledgeAlarm(alarm), context.hasRole("operator")),
       ]);
     return [
       items.length > maxRowCount &&
-        createParagraph(
-          `Showing ${maxRowCount} of ${items.length} alarms, unacknowledged and newest first.`,
-          "warning",
-        ),
+        createParagraph(`Showing the ${maxRowCount} most severe of ${items.length}.`, "warning"),
       createTable(
-        ["Raised", "Alarm", "Subject", "Detail", "Acknowledged"],
+        ["Severity", "Raised", "Alarm", "Subject", "Detail", "", "Acknowledged"],
         rows,
         "No alarm is active.",
       ),

@@ -2,7 +2,7 @@
 
 import { ApiError, readApi } from "../api.js";
 import { createElement } from "../dom.js";
-import { formatIdentifier, formatMs, formatMw, formatName, formatTime } from "../format.js";
+import { formatIdentifier, formatMs, formatMw, formatTime } from "../format.js";
 import {
   createButton,
   createCell,
@@ -19,44 +19,61 @@ import { createTimeline } from "./timeline.js";
 
 const loadTolerance = 0.05;
 
-/** @param {Grid} grid @param {Target[]} targets */
-function createTargetTable(grid, targets) {
-  const rows = targets.map((target) => {
-    const feeder = grid.feeders[target.feeder];
-    return [
-      formatName(grid.feeders, target.feeder),
-      formatName(grid.substations, feeder.substation),
-      grid.zones[feeder.zone].name,
-      createCell(formatIdentifier(target.status), target.status !== "tripped" && "critical"),
-      target.trip?.cause,
-      target.trip && formatMw(target.trip.load_mw),
-      createCell(
-        formatMs(target.command_delay_ms),
-        target.is_in_entry && (target.command_delay_ms ?? 0) > deadlineMs && "critical",
-      ),
-    ];
-  });
+/** @param {Target[]} targets */
+function createTargetTable(targets) {
+  const rows = targets.map((target) => [
+    `${target.feeder_name} (${target.feeder})`,
+    target.substation_name,
+    target.zone_name,
+    createCell(formatIdentifier(target.status), target.status !== "tripped" && "critical"),
+    target.trip?.cause,
+    target.trip && formatMw(target.trip.load_mw),
+    createCell(
+      formatMs(target.command_delay_ms),
+      target.is_in_entry && (target.command_delay_ms ?? 0) > deadlineMs && "critical",
+    ),
+  ]);
   return createTable(
     ["Feeder", "Substation", "Zone", "Status", "Cause", "Load", "Commanded after"],
     rows,
   );
 }
 
-/** @param {Grid} grid @param {EventReport} event */
-function renderReport(grid, event) {
-  const { entry_mw: entryMw, tripped_mw: trippedMw } = event.episode ?? event;
-  const episodeIds = event.episode?.event_ids ?? [];
-  const scope = episodeIds.length > 1 ? ", whole episode" : "";
+/** @param {number | null} entryMw @param {number} trippedMw */
+function createLoadFigures(entryMw, trippedMw) {
+  const isAbnormal = entryMw !== null && Math.abs(trippedMw - entryMw) > loadTolerance * entryMw;
+  return [
+    createFigure("Entry", entryMw === null ? "unknown" : formatMw(entryMw)),
+    createFigure("Actual", formatMw(trippedMw), isAbnormal && "warning"),
+  ];
+}
+
+/** @param {EventReport} event */
+function renderEpisode({ episode }) {
+  /** @param {string} id */
+  const createLink = (id) => createElement("a", { href: `#/event/${id}` }, id);
+  return (
+    !!episode &&
+    episode.event_ids.length > 1 &&
+    createSection(
+      `Whole episode of ${episode.event_ids.length} events`,
+      createRow(...episode.event_ids.map(createLink)),
+      createFigures(...createLoadFigures(episode.entry_mw, episode.tripped_mw)),
+    )
+  );
+}
+
+/** @param {EventReport} event */
+function renderReport(event) {
+  // A make-up serves the whole episode, whichever event its commands name.
+  const makeupMw = event.targets
+    .filter((target) => target.status === "tripped" && target.trip?.cause === "makeup")
+    .reduce((sum, target) => sum + (target.trip?.load_mw ?? 0), 0);
   return [
     createParagraph(
-      `${event.is_test ? "Functional test (no breaker was opened) of" : "Loss of"} ${formatName(grid.contingencies, event.contingency)}, ` +
+      `${event.is_test ? "Functional test (no breaker was opened) of" : "Loss of"} ${event.contingency_name} (${event.contingency}), ` +
         `detected ${formatTime(event.detected_at_us)}. ${event.is_acknowledged ? "The record is committed." : "The record is not yet committed."}`,
     ),
-    episodeIds.length > 1 &&
-      createRow(
-        "Episode:",
-        ...episodeIds.map((id) => createElement("a", { href: `#/event/${id}` }, id)),
-      ),
     createFigures(
       createFigure(
         "Last command",
@@ -65,26 +82,24 @@ function renderReport(grid, event) {
       ),
       createFigure("Targets", event.target_count),
       createFigure("Not tripped", countUntripped(event), countUntripped(event) > 0 && "critical"),
-      createFigure(`Entry${scope}`, formatMw(entryMw)),
-      createFigure(
-        `Actual${scope}`,
-        formatMw(trippedMw),
-        Math.abs(trippedMw - entryMw) > loadTolerance * entryMw && "warning",
-      ),
+      ...createLoadFigures(event.added_entry_mw, Math.max(0, event.tripped_mw - makeupMw)),
+      makeupMw > 0 && createFigure("Make-up for the episode", formatMw(makeupMw)),
+      event.withheld_mw > 0 && createFigure("Relief withheld", formatMw(event.withheld_mw)),
+      event.deferred_mw > 0 &&
+        createFigure("Waiting for the frequency", formatMw(event.deferred_mw), "critical"),
       createFigure("Version", formatVersion(event), event.version === 0 && "warning"),
     ),
+    renderEpisode(event),
     createSection("Feeders commanded, by time since detection", createTimeline(event)),
     createSection(
       "Not tripped",
       createTargetTable(
-        grid,
         event.targets.filter((target) => target.status !== "tripped"),
       ),
     ),
     createSection(
       "Tripped",
       createTargetTable(
-        grid,
         event.targets.filter((target) => target.status === "tripped"),
       ),
     ),
@@ -92,11 +107,11 @@ function renderReport(grid, event) {
 }
 
 /** @param {Context} context @param {string} eventId */
-export function createEventPage({ grid }, eventId) {
+export function createEventPage(context, eventId) {
   const path = `/events/${encodeURIComponent(eventId)}`;
   async function loadReport() {
     try {
-      return renderReport(grid, await readApi(path));
+      return renderReport(await readApi(path));
     } catch (error) {
       if (error instanceof ApiError && error.status === 404) {
         return [createParagraph("This controller has no record of the event yet.", "muted")];

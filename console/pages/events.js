@@ -1,7 +1,7 @@
-import { readApi } from "../api.js";
+import { readPage } from "../api.js";
 import { createElement } from "../dom.js";
-import { formatMs, formatMw, formatName, formatTime } from "../format.js";
-import { createCell, createLivePage, createRow, createTable } from "../widgets.js";
+import { formatFeeder, formatMs, formatMw, formatTime } from "../format.js";
+import { createCell, createLivePage, createPageLinks, createRow, createTable } from "../widgets.js";
 
 export const deadlineMs = 100;
 
@@ -15,12 +15,12 @@ export function formatVersion(event) {
   return event.version === 0 ? "local default" : (event.version ?? "pending");
 }
 
-/** @param {Grid} grid @param {EventTotals[]} events */
-export function createEventTable(grid, events) {
+/** @param {EventTotals[]} events */
+export function createEventTable(events) {
   const rows = events.map((event) => [
     createElement("a", { href: `#/event/${event.event_id}` }, event.event_id),
     formatTime(event.detected_at_us),
-    formatName(grid.contingencies, event.contingency),
+    `${event.contingency_name} (${event.contingency})`,
     event.is_test ? "test" : "real",
     createCell(formatVersion(event), event.version === 0 && "warning"),
     formatMw(event.tripped_mw),
@@ -46,23 +46,36 @@ export function createEventTable(grid, events) {
 }
 
 /** @param {Context} context @param {string} cursor Empty for the newest events. */
-export function createEventsPage({ grid }, cursor) {
+export function createEventsPage(context, cursor) {
   return createLivePage("Events", async () => {
     /** @type {List<EventTotals>} */
-    const events = await readApi(
-      cursor ? `/events?cursor=${encodeURIComponent(cursor)}` : "/events",
-    );
+    const events = await readPage("/events", cursor);
     return [
-      createEventTable(grid, events.items),
-      createRow(
-        !!cursor && createElement("a", { href: "#/events" }, "Newest"),
-        !!events.next_cursor &&
-          createElement(
-            "a",
-            { href: `#/events/${encodeURIComponent(events.next_cursor)}` },
-            "Older",
-          ),
+      createRow(createElement("a", { href: "#/underfrequency" }, "Under-frequency sheds")),
+      createEventTable(events.items),
+      createPageLinks("events", cursor, events),
+    ];
+  });
+}
+
+/** @param {Context} context @param {string} cursor Empty for the newest sheds. */
+export function createUnderfrequencyPage({ grid }, cursor) {
+  return createLivePage("Under-frequency sheds", async () => {
+    /** @type {List<UnderfrequencyShed>} */
+    const sheds = await readPage("/underfrequency-sheds", cursor);
+    const rows = sheds.items.map(({ started_at_us: startedAtUs, feeders, load_mw: loadMw }) => [
+      formatTime(startedAtUs),
+      formatMw(loadMw),
+      feeders.length,
+      createElement(
+        "div",
+        { class: "lines" },
+        feeders.map((id) => formatFeeder(grid, id)).join("\n"),
       ),
+    ]);
+    return [
+      createTable(["Started", "Load", "Count", "Feeders"], rows, "None is recorded."),
+      createPageLinks("underfrequency", cursor, sheds),
     ];
   });
 }

@@ -5,7 +5,7 @@ import { createCell, createLivePage, createSection, createTable } from "../widge
 
 /** @param {NodeHealth} node */
 function isNormal(node) {
-  return node.state === "current" && node.alarms.length === 0;
+  return node.state === "retired" || (node.state === "current" && node.alarms.length === 0);
 }
 
 /** @param {NodeHealth} node */
@@ -49,6 +49,38 @@ function createSubstationTable(grid, health) {
 }
 
 /**
+ * What the site tolerates, for its element with the fewest working relays.
+ * @param {Health} health
+ * @param {number} site
+ */
+function createToleranceCell(health, site) {
+  const [weakest] = health.detection
+    .flatMap((detection) => detection.sites.filter((entry) => entry.site === site))
+    .sort((first, second) => first.ready_relay_count - second.ready_relay_count);
+  if (weakest === undefined) {
+    return "";
+  }
+  const count = weakest.ready_relay_count;
+  return createCell(weakest.tolerance, count < 3 && (count === 0 ? "critical" : "warning"));
+}
+
+/** @param {Grid} grid @param {Health} health */
+function createDetectionTable(grid, health) {
+  const rows = [...health.detection.entries()]
+    .filter(([id, detection]) => detection.state !== "normal" && !grid.contingencies[id].is_retired)
+    .map(([id, { state, input_faults }]) => [
+      formatName(grid.contingencies, id),
+      createCell(state, state === "degraded" ? "warning" : "critical"),
+      input_faults.join("; ") || "A detector is not heard.",
+    ]);
+  return createTable(
+    ["Contingency", "Detection", "Cause"],
+    rows,
+    `None of ${health.detection.length}.`,
+  );
+}
+
+/**
  * Abnormal sites come first.
  * @param {Grid} grid
  * @param {Health} health
@@ -67,8 +99,9 @@ function createDetectorTable(grid, health) {
       site,
       formatName(grid.substations, substation),
       ...sides.map(createStateCell),
+      createToleranceCell(health, site),
     ]);
-  return createTable(["Site", "Substation", "Side A", "Side B"], rows);
+  return createTable(["Site", "Substation", "Side A", "Side B", "Relays"], rows);
 }
 
 /** @param {Context} context */
@@ -89,6 +122,7 @@ export function createHealthPage(context) {
           "div",
           {},
           createSection("Controllers", createControllerTable(context.status)),
+          createSection("Abnormal detection", createDetectionTable(context.grid, health)),
           createSection("Abnormal substations", createSubstationTable(context.grid, health)),
         ),
         createSection("Detectors", createDetectorTable(context.grid, health)),

@@ -1,31 +1,73 @@
 import { readApi } from "../api.js";
 import { createElement } from "../dom.js";
-import { formatIdentifier, formatInteger, formatName } from "../format.js";
-import { createCell, createField, createLivePage, createParagraph, createRow } from "../widgets.js";
+import { formatIdentifier, formatInteger, formatName, formatVerification } from "../format.js";
+import {
+  createCell,
+  createField,
+  createLivePage,
+  createParagraph,
+  createRow,
+  createSection,
+  createTable,
+} from "../widgets.js";
 
-const headings = ["Contingency", "State", "Flow", "Required", "Armed", "Shortfall", "Feeders"];
+const headings = [
+  "Contingency",
+  "State",
+  "Flow",
+  "Required",
+  "Armed",
+  "Shortfall",
+  "Feeders",
+  "Verified by",
+];
 
-/** @param {Grid} grid @param {MatrixRow} row */
-function createMatrixRow(grid, row) {
+/** @typedef {RowAmounts & {name: string, contingencies: number[], state: string}} Row */
+
+/**
+ * The contingencies, and then the named groups.
+ * @param {Grid} grid @param {Matrix} matrix
+ */
+function listRows(grid, matrix) {
+  /** @param {Protection} row */
+  const formatState = (row) => [row.protection, row.protection_reason].filter(Boolean).join(": ");
+  return [
+    ...matrix.contingencies.map((row) => ({
+      ...row,
+      name: formatName(grid.contingencies, row.contingency),
+      contingencies: [row.contingency],
+      state: formatState(row),
+    })),
+    ...matrix.groups.map((row) => ({ ...row, name: `Group ${row.name}`, state: formatState(row) })),
+  ];
+}
+
+/** @param {Row} row */
+const hasNormalState = (row) => row.state === "protected";
+
+/** @param {Row} row */
+function createMatrixRow(row) {
   const peakMw = Math.max(...row.zone_mw);
-  const link = createElement(
-    "a",
-    { href: `#/what-if/${row.contingency}` },
-    formatName(grid.contingencies, row.contingency),
-  );
+  const link = createElement("a", { href: `#/what-if/${row.contingencies.join(",")}` }, row.name);
   return createElement(
     "tr",
     {},
     createCell(link, false),
-    createCell(formatIdentifier(row.state), row.state !== "armed" && "warning"),
+    createCell(
+      formatIdentifier(row.state),
+      row.state.startsWith("unprotected") ? "critical" : !hasNormalState(row) && "warning",
+    ),
     [row.flow_mw, row.required_mw, row.armed_mw].map((value) =>
       createCell(formatInteger(value), "number"),
     ),
     createCell(
-      row.shortfall_mw > 0 ? formatInteger(Math.ceil(row.shortfall_mw)) : "",
-      row.shortfall_mw > 0 && "number critical",
+      row.shortfall_mw > 0
+        ? formatInteger(Math.ceil(row.shortfall_mw))
+        : row.insecurity.replace("none", ""),
+      row.insecurity !== "none" && "number critical",
     ),
     createCell(row.feeder_count, "number"),
+    createCell(formatVerification(row), row.verified_by === "none" && "warning"),
     row.zone_mw.map((loadMw) =>
       loadMw > 0
         ? createCell(Math.ceil(loadMw), `number level-${Math.ceil(3 * (loadMw / peakMw))}`)
@@ -42,16 +84,16 @@ export function createMatrixPage(context) {
     type: "checkbox",
     oninput: () => context.refresh(),
   });
-  /** @param {MatrixRow} row */
+  /** @param {Row} row */
   const isShown = (row) =>
-    formatName(grid.contingencies, row.contingency)
-      .toLowerCase()
-      .includes(filter.value.toLowerCase()) &&
-    (!abnormalOnly.checked || row.state !== "armed" || row.shortfall_mw > 0);
+    row.name.toLowerCase().includes(filter.value.toLowerCase()) &&
+    (!abnormalOnly.checked || !hasNormalState(row) || row.verified_by === "none");
 
   async function renderMatrix() {
     /** @type {Matrix} */
     const matrix = await readApi("/matrix");
+    const rows = listRows(grid, matrix).filter(isShown);
+    const advice = rows.filter((row) => row.advice).map((row) => [row.name, row.advice]);
     const header = createElement(
       "tr",
       {},
@@ -69,11 +111,11 @@ export function createMatrixPage(context) {
         "table",
         { class: "matrix" },
         createElement("thead", {}, header),
-        createElement(
-          "tbody",
-          {},
-          matrix.contingencies.filter(isShown).map((row) => createMatrixRow(grid, row)),
-        ),
+        createElement("tbody", {}, rows.map(createMatrixRow)),
+      ),
+      createSection(
+        "Where load shedding is not enough",
+        createTable(["Outage", "What the shed leaves, and the cure"], advice),
       ),
     ];
   }

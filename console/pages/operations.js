@@ -1,11 +1,13 @@
-import { callApi, readApi } from "../api.js";
+import { callApi, readApi, readPage } from "../api.js";
 import { createElement } from "../dom.js";
-import { formatName, formatTime } from "../format.js";
+import { formatFeeder, formatIdentifier, formatMw, formatName, formatTime } from "../format.js";
 import {
   confirmAction,
   createButton,
+  createCell,
   createField,
   createLivePage,
+  createPageLinks,
   createParagraph,
   createRow,
   createSection,
@@ -20,10 +22,9 @@ function createTestControls(context) {
   function startTest() {
     const contingency = Number(select.value);
     const text = `Send a test event for ${formatName(context.grid.contingencies, contingency)} and time every target. No breaker opens, and real events still trip.`;
-    confirmAction("Functional test", [createParagraph(text)], async (comment) => {
-      const result = await callApi("POST", "/functional-tests", { contingency, comment });
-      location.hash = `#/event/${result.event_id}`;
-    });
+    confirmAction("Functional test", [createParagraph(text)], (comment, key) =>
+      callApi("POST", "/functional-tests", { contingency, comment }, key),
+    );
   }
   return createSection(
     "Functional test",
@@ -54,8 +55,8 @@ function createShedControls(context) {
     };
     const text = `This cuts off ${request.load_mw} MW of customers in ${zones.selectedOptions[0].text}, in priority order.`;
     if (load.reportValidity()) {
-      confirmAction("Manual shed", [createParagraph(text, "warning")], (comment) =>
-        callApi("POST", "/manual-sheds", { ...request, comment }),
+      confirmAction("Manual shed", [createParagraph(text, "warning")], (comment, key) =>
+        callApi("POST", "/manual-sheds", { ...request, comment }, key),
       );
     }
   }
@@ -73,9 +74,9 @@ function createShedControls(context) {
 function createRestorationSection(context, zones) {
   /** @param {string} label @param {number | null} zone @param {number} feederCount */
   const createRestoreButton = (label, zone, feederCount) => {
-    const text = `Reclose ${feederCount} feeders in ${zone === null ? "all zones" : context.grid.zones[zone].name}. Check first that the grid can carry them.`;
-    /** @param {string} comment */
-    const restore = (comment) => callApi("POST", "/restorations", { zone, comment });
+    const text = `Reclose ${feederCount} feeders in ${zone === null ? "all zones" : context.grid.zones[zone].name}, except inhibited ones. Check first that the grid can carry them.`;
+    /** @param {string} comment @param {string} key */
+    const restore = (comment, key) => callApi("POST", "/restorations", { zone, comment }, key);
     return createButton(
       label,
       () => confirmAction("Restore", [createParagraph(text)], restore),
@@ -110,16 +111,48 @@ function createRestorationSection(context, zones) {
   );
 }
 
-/** @param {Context} context */
-export function createOperationsPage(context) {
+const maxNamedFeederCount = 8;
+
+/** @param {Context} context @param {string} label @param {number[]} feeders */
+function createFeederList(context, label, feeders) {
+  const names = feeders.map((feeder) => formatFeeder(context.grid, feeder)).join(", ");
+  const summary = createElement("summary", {}, `${feeders.length} ${label}`);
+  const open = feeders.length <= maxNamedFeederCount;
+  return feeders.length > 0 && createElement("details", { open }, summary, names);
+}
+
+/** @param {Context} context @param {Command | null} command */
+function createResultCell(context, command) {
+  if (command === null) {
+    return "";
+  }
+  const { state, event_id: eventId, operated_feeders: operated } = command;
+  const hasReport = state === "completed" || operated.length + command.failed_feeders.length > 0;
+  return createCell(
+    createElement(
+      "div",
+      {},
+      createElement("strong", {}, formatIdentifier(state)),
+      `: ${operated.length} feeders ${eventId ? "on time" : "operated"}, ${formatMw(command.actual_mw)} `,
+      eventId && hasReport && createElement("a", { href: `#/event/${eventId}` }, "Test report"),
+      command.message && createElement("div", {}, command.message),
+      createFeederList(context, "failed", command.failed_feeders),
+      createFeederList(context, "unconfirmed", command.unconfirmed_feeders),
+    ),
+    state !== "completed" && (state === "in_progress" ? "warning" : "critical"),
+  );
+}
+
+/** @param {Context} context @param {string} cursor Empty for the newest actions. */
+export function createOperationsPage(context, cursor) {
   async function renderState() {
     /** @type {[Zones, List<Action>]} */
-    const [zones, actions] = await Promise.all([readApi("/zones"), readApi("/actions")]);
+    const [zones, actions] = await Promise.all([readApi("/zones"), readPage("/actions", cursor)]);
     const rows = actions.items.map((action) => [
       formatTime(action.time_us),
       action.user,
       action.description,
-      action.feeder_count || "",
+      createResultCell(context, action.command),
       action.comment,
     ]);
     return [
@@ -128,8 +161,9 @@ export function createOperationsPage(context) {
         { class: "columns" },
         createRestorationSection(context, zones.zones),
         createSection(
-          "Latest operator actions",
-          createTable(["Time", "User", "Action", "Feeders", "Comment"], rows),
+          "Operator actions",
+          createTable(["Time", "User", "Action", "Result", "Comment"], rows),
+          createPageLinks("operations", cursor, actions),
         ),
       ),
     ];

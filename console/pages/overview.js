@@ -70,7 +70,7 @@ export function createOverviewPage(context) {
           zones.zones.map((zone) => createZoneTile(context.grid, zone)),
         ),
       ),
-      createSection("Latest events", createEventTable(context.grid, events.items)),
+      createSection("Latest events", createEventTable(events.items)),
     ];
   });
 }

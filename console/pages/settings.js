@@ -1,10 +1,11 @@
-import { callApi, describeError, readApi } from "../api.js";
+import { callApi, describeError, readApi, readPage } from "../api.js";
 import { createElement } from "../dom.js";
 import { formatTime } from "../format.js";
 import {
   confirmAction,
   createButton,
   createLivePage,
+  createPageLinks,
   createParagraph,
   createRow,
   createSection,
@@ -13,18 +14,21 @@ import {
 import { createSettingsForm } from "./settings_form.js";
 import { formatChange, renderPreview } from "./settings_preview.js";
 
-const maxListedChangeCount = 3;
-
 /** @param {Revision} revision */
-function summarizeChanges({ changes }) {
-  const listed = (changes ?? []).slice(0, maxListedChangeCount).map(formatChange).join("; ");
-  return changes && changes.length > maxListedChangeCount
-    ? `${listed}; and ${changes.length - maxListedChangeCount} more`
-    : listed;
+function describeRollout(revision) {
+  return revision.state === "partial"
+    ? `pending at ${revision.pending_substation_count} substations`
+    : revision.state.replace("_", " ");
 }
 
-/** @param {Context} context */
-export function createSettingsPage(context) {
+/** @param {Grid} grid @param {Revision} revision */
+function renderChanges(grid, { changes }) {
+  const lines = (changes ?? []).map((change) => formatChange(grid, change));
+  return createElement("div", { class: "lines" }, lines.join("\n"));
+}
+
+/** @param {Context} context @param {string} cursor Empty for the newest revisions. */
+export function createSettingsPage(context, cursor) {
   const formRegion = createElement("div");
   /** The form, and the revision that it was filled from.
    * @type {(ReturnType<typeof createSettingsForm> & {revision: number}) | null} */
@@ -65,7 +69,7 @@ export function createSettingsPage(context) {
     /** @type {[Revision, List<Revision>]} */
     const [current, history] = await Promise.all([
       readApi("/settings"),
-      readApi("/settings/history"),
+      readPage("/settings/history", cursor),
     ]);
     if (!form || (form.revision !== current.revision && !form.hasEdits())) {
       form = { ...createSettingsForm(context.grid, current.settings), revision: current.revision };
@@ -83,10 +87,10 @@ export function createSettingsPage(context) {
       revision.revision,
       revision.revision === 0 ? "provisioned" : formatTime(revision.time_us),
       revision.user,
-      summarizeChanges(revision),
+      renderChanges(context.grid, revision),
       revision.comment,
       revision.revision === current.revision
-        ? "in force"
+        ? describeRollout(revision)
         : createButton(
             "Roll back",
             () => previewRollback(revision.revision),
@@ -102,6 +106,7 @@ export function createSettingsPage(context) {
       createSection(
         "History",
         createTable(["Revision", "Time", "User", "Changes", "Comment", ""], rows),
+        createPageLinks("settings", cursor, history),
       ),
     ];
   }

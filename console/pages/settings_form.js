@@ -1,9 +1,9 @@
 import { createElement } from "../dom.js";
 import { formatIdentifier, formatName } from "../format.js";
 import { createSection, createSelect, createTable } from "../widgets.js";
+import { createFeederPicker } from "./feeder_picker.js";
 
 const modes = ["armed", "disarmed", "test"];
-const feederLists = ["protected_feeders", "inhibited_feeders"];
 
 /** Text that is not a number is sent as typed, so that the controller refuses it by name.
  * @param {string} text */
@@ -19,6 +19,7 @@ function parseNumber(text) {
 export function createSettingsForm(grid, settings) {
   /** @type {Map<Element, (changes: Settings) => void>} */
   const edits = new Map();
+  const feederPicker = createFeederPicker(grid, settings);
 
   /**
    * @param {HTMLInputElement | HTMLSelectElement} control
@@ -38,6 +39,10 @@ export function createSettingsForm(grid, settings) {
   function createControl(field, index) {
     const name = index === undefined ? field : `${field}.${index}`;
     const value = index === undefined ? settings[field] : settings[field][index];
+    const isCap = field.endsWith("_caps_mw");
+    const attributes = isCap
+      ? { placeholder: "no cap", inputmode: "decimal", size: 8 }
+      : { type: "number", step: "any" };
     const control =
       field === "modes"
         ? createSelect(
@@ -45,25 +50,10 @@ export function createSettingsForm(grid, settings) {
             modes.map((mode) => [mode, mode]),
             value,
           )
-        : createElement("input", { name, type: "number", step: "any", value });
+        : createElement("input", { name, ...attributes, value: value ?? "" });
     return trackEdits(control, (changes) => {
-      const edited = parseNumber(control.value);
+      const edited = isCap && control.value.trim() === "" ? null : parseNumber(control.value);
       changes[field] = index === undefined ? edited : { ...changes[field], [index]: edited };
-    });
-  }
-
-  /** @param {string} field */
-  function createFeederList(field) {
-    const control = createElement(
-      "textarea",
-      { name: field, rows: 4, cols: 44 },
-      settings[field].join(", "),
-    );
-    return trackEdits(control, (changes) => {
-      changes[field] = control.value
-        .split(/[\s,;]+/)
-        .filter(Boolean)
-        .map(parseNumber);
     });
   }
 
@@ -78,16 +68,21 @@ export function createSettingsForm(grid, settings) {
     { class: "columns" },
     createList(
       "Zone priorities (lowest is shed first)",
-      ["Zone", "Priority"],
-      grid.zones.map((zone, id) => [zone.name, createControl("zone_priorities", id)]),
+      ["Zone", "Priority", "Cap (MW)"],
+      grid.zones.map((zone, id) => [
+        zone.name,
+        createControl("zone_priorities", id),
+        createControl("zone_caps_mw", id),
+      ]),
     ),
     createList(
       "Contingencies",
-      ["Contingency", "Gain", "Mode"],
+      ["Contingency", "Gain", "Mode", "Cap (MW)"],
       grid.contingencies.map((_, id) => [
         formatName(grid.contingencies, id),
         createControl("gains", id),
         createControl("modes", id),
+        createControl("contingency_caps_mw", id),
       ]),
     ),
     createElement(
@@ -98,15 +93,13 @@ export function createSettingsForm(grid, settings) {
         ["Setting", "Value"],
         scalarFields.map((field) => [formatIdentifier(field), createControl(field)]),
       ),
-      feederLists.map((field) =>
-        createSection(`IDs of ${formatIdentifier(field)}`, createFeederList(field)),
-      ),
+      feederPicker.element,
     ),
   );
   function getChanges() {
-    const changes = {};
+    const changes = feederPicker.getChanges();
     edits.forEach((applyEdit) => applyEdit(changes));
     return changes;
   }
-  return { element, getChanges, hasEdits: () => edits.size > 0 };
+  return { element, getChanges, hasEdits: () => Object.keys(getChanges()).length > 0 };
 }

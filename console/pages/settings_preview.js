@@ -1,10 +1,18 @@
 import { createElement } from "../dom.js";
-import { formatIdentifier, formatMw, formatName } from "../format.js";
+import { formatFeeder, formatIdentifier, formatMw, formatName } from "../format.js";
 import { createCell, createParagraph, createSection, createTable } from "../widgets.js";
 
-/** @param {Change} change */
-export function formatChange(change) {
-  return `${formatIdentifier(change.field)}${change.index === null ? "" : ` [${change.index}]`}: ${change.before} → ${change.after}`;
+/** @param {Grid} grid @param {string} field @param {number} index */
+function formatElement(grid, field, index) {
+  return field.endsWith("_feeders")
+    ? formatFeeder(grid, index)
+    : formatName(field.startsWith("zone_") ? grid.zones : grid.contingencies, index);
+}
+
+/** @param {Grid} grid @param {Change} change */
+export function formatChange(grid, { field, index, before, after }) {
+  const element = index === null ? "" : `, ${formatElement(grid, field, index)}`;
+  return `${formatIdentifier(field)}${element}: ${before ?? "none"} → ${after ?? "none"}`;
 }
 
 /** @param {number} beforeMw @param {number} afterMw */
@@ -21,7 +29,9 @@ export function renderPreview(grid, preview) {
       createElement("div", { class: "scroll" }, createTable(headings, rows)),
     );
   /** @param {BeforeAfter<SingleEntry>} entry */
-  const isWorse = (entry) => entry.after.shortfall_mw > entry.before.shortfall_mw;
+  const isWorse = ({ before, after }) =>
+    after.shortfall_mw > before.shortfall_mw ||
+    (before.insecurity === "none" && after.insecurity !== "none");
   const worseCount = preview.contingencies.filter(isWorse).length;
   const contingencyRows = preview.contingencies.map((entry) => [
     formatName(grid.contingencies, entry.contingency),
@@ -51,7 +61,7 @@ export function renderPreview(grid, preview) {
       createList(
         "Changes",
         ["Setting"],
-        preview.changes.map((change) => [formatChange(change)]),
+        preview.changes.map((change) => [formatChange(grid, change)]),
       ),
       createList("Zones", ["Zone", "Armed"], zoneRows),
       createList(

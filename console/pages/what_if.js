@@ -1,7 +1,14 @@
 import { readApi } from "../api.js";
-import { formatMw, formatName } from "../format.js";
+import {
+  formatFeeder,
+  formatMw,
+  formatName,
+  formatVerification,
+  hasFailedInAc,
+} from "../format.js";
 import {
   createButton,
+  createCell,
   createFigure,
   createFigures,
   createLivePage,
@@ -21,17 +28,48 @@ export function createContingencySelect(grid) {
   );
 }
 
+/** @param {AcResult} result */
+function createAcFigures({ verdict, loading_percent, voltage_pu }) {
+  if (loading_percent === undefined || voltage_pu === undefined) {
+    return [];
+  }
+  const [loading, voltage] = [`${loading_percent.toFixed(1)}%`, `${voltage_pu.toFixed(3)} pu`];
+  return [
+    createFigure("Critical MVA loading", loading, verdict === "overload" && "critical"),
+    createFigure("Critical voltage", voltage, verdict === "low_voltage" && "critical"),
+  ];
+}
+
 /** @param {Grid} grid @param {Entry} entry */
 function renderEntry(grid, entry) {
   const feederRows = entry.zones.flatMap((zone) =>
     zone.feeders.map((feeder) => [
       grid.zones[zone.zone].name,
-      formatName(grid.feeders, feeder.feeder),
+      entry.unreachable_feeders.includes(feeder.feeder)
+        ? createCell(`${formatFeeder(grid, feeder.feeder)}, unreachable`, "critical")
+        : formatFeeder(grid, feeder.feeder),
       formatMw(feeder.load_mw),
       feeder.constraint,
     ]),
   );
   return [
+    ...entry.undetectable_contingencies.map((id) =>
+      createParagraph(
+        `The loss of ${formatName(grid.contingencies, id)} would not be detected, so it sheds nothing.`,
+        "critical",
+      ),
+    ),
+    ...entry.out_of_service_contingencies.map((id) =>
+      createParagraph(
+        `${formatName(grid.contingencies, id)} is out of service, so it sheds nothing.`,
+        "warning",
+      ),
+    ),
+    entry.unreachable_feeders.length > 0 &&
+      createParagraph(
+        `The event would not reach ${entry.unreachable_feeders.length} of these feeders. The loading and the frequency allow for that.`,
+        "critical",
+      ),
     createFigures(
       createFigure("Would shed", formatMw(entry.load_mw)),
       createFigure("Feeders", entry.feeders.length),
@@ -46,12 +84,24 @@ function renderEntry(grid, entry) {
         entry.max_loading_percent > 100 && "critical",
       ),
       createFigure(
+        "Frequency",
+        `${entry.min_frequency_hz.toFixed(2)} to ${entry.max_frequency_hz.toFixed(2)} Hz`,
+      ),
+      createFigure(
+        "Relief withheld",
+        formatMw(entry.withheld_mw),
+        entry.withheld_mw > 0 && "warning",
+      ),
+      createFigure(
         "Assurance of the table",
         entry.assurance,
         entry.assurance !== "verified" && "warning",
       ),
+      createFigure("Verified by", formatVerification(entry), hasFailedInAc(entry.ac) && "critical"),
+      ...createAcFigures(entry.ac),
       createFigure("Version", entry.version),
     ),
+    ...(entry.advice ? [createParagraph(`After the shed, ${entry.advice}.`, "warning")] : []),
     createElement(
       "div",
       { class: "columns" },

@@ -6,14 +6,16 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "arming/compute_table.hpp"
-#include "arming/drift_meter.hpp"
-#include "arming/table_json.hpp"
-#include "common/errors.hpp"
-#include "common/files.hpp"
+#include "arming/ac/ac_check.hpp"
+#include "arming/estimation/drift_meter.hpp"
+#include "arming/local_default/compute_default.hpp"
+#include "arming/local_default/load_range.hpp"
+#include "arming/reporting/computed_image.hpp"
+#include "arming/reporting/table_json.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
 #include "grid/grid_file.hpp"
-#include "table/entry.hpp"
-#include "table/table_codec.hpp"
+#include "scheme/table/entry.hpp"
 
 namespace ras::sim {
 namespace {
@@ -25,8 +27,10 @@ struct Arguments {
   std::string settings_file;
   std::string sets_file;
   std::string history_file;
+  std::string degraded_file;
   double load_scale = 1;
   bool is_default = false;
+  bool is_dc_only = false;
   bool assesses_sets = false;
   std::size_t thread_count = 4;
 };
@@ -41,7 +45,7 @@ Value load_json(const std::string& path) {
 }
 
 Json measure_sizes(const ComputedTable& computed) {
-  const TableImage image = make_table_image(computed.table);
+  const TableImage image = make_table_image(computed);
   std::vector<std::size_t> zone_sizes;
   std::ranges::transform(image.zones, std::back_inserter(zone_sizes), &Bytes::size);
   return {{"common", image.common.size()},
@@ -72,8 +76,59 @@ void check_contingencies(const GridModel& model, const std::vector<ContingencyId
   }
 }
 
+void mark_degraded(const std::string& path, GridSnapshot& snapshot) {
+  for (const std::int64_t id : load_json<std::vector<std::int64_t>>(path)) {
+    if (id < 0 || id >= std::ssize(snapshot.substations)) {
+      throw InputError("{}: substation {} is not in the grid, which has {}", path, id,
+                       snapshot.substations.size());
+    }
+    snapshot.substations[id] = SubstationHealth::degraded;
+  }
+}
+
+/// What the substations open: the default's feeders where they are degraded, and the table's
+/// elsewhere. Field nodes evaluate what they have decoded, so this does too.
+class FieldEvaluation {
+ public:
+  FieldEvaluation(const GridModel& model, const GridSnapshot& snapshot,
+                  const ComputedTable& computed, const ComputedTable& default_table)
+      : model_(model),
+        load_(solve_studied_load(model, PowerFlow(model, Topology(model)), snapshot)),
+        table_(decode_copy(computed).table),
+        local_default_(decode_copy(default_table).local_default.value_or(LocalDefault{})) {}
+
+  std::vector<FeederId> list_opened_feeders(std::vector<ContingencyId> set) const {
+    const auto is_degraded = [&](FeederId feeder) {
+      return load_.snapshot.substations[model_.get_feeder_substation(feeder)] ==
+             SubstationHealth::degraded;
+    };
+    std::vector<FeederId> feeders = get_entry(table_, set);
+    std::erase_if(feeders, is_degraded);
+    std::erase_if(set, [&](ContingencyId id) {
+      return get_contingency_state(table_.common, id) != ContingencyState::armed;
+    });
+    std::ranges::copy_if(load_.get_entry(local_default_, set), std::back_inserter(feeders),
+                         is_degraded);
+    std::ranges::sort(feeders);
+    return feeders;
+  }
+
+ private:
+  static ComputedTable decode_copy(const ComputedTable& computed) {
+    return decode_computed_table(make_table_image(computed)).value();
+  }
+
+  const GridModel& model_;
+  StudiedLoad load_;
+  ArmingTable table_;
+  LocalDefault local_default_;
+};
+
 void print_table(const Arguments& arguments) {
-  const GridModel model = load_grid(arguments.grid_file);
+  GridModel model = load_grid(arguments.grid_file);
+  if (arguments.is_dc_only) {
+    model.ac.reset();
+  }
   Settings settings = make_default_settings(model);
   if (!arguments.settings_file.empty()) {
     settings = apply_settings_patch(model, settings, load_json<Json>(arguments.settings_file));
@@ -82,28 +137,43 @@ void print_table(const Arguments& arguments) {
   if (!arguments.history_file.empty()) {
     snapshot.zone_drifts = measure_drifts(model, arguments.history_file);
   }
+  if (arguments.is_default) {
+    std::ranges::fill(snapshot.substations, SubstationHealth::degraded);
+  } else if (!arguments.degraded_file.empty()) {
+    mark_degraded(arguments.degraded_file, snapshot);
+  }
   const Duration start = read_monotonic_clock();
-  const ComputedTable computed =
-      arguments.is_default
+  const ComputedTable default_table =
+      arguments.is_default || !arguments.degraded_file.empty()
           ? compute_default_table(model, settings, arguments.thread_count)
-          : compute_table(model, snapshot, settings, {.thread_count = arguments.thread_count});
+          : ComputedTable{};
+  const ComputedTable computed =
+      arguments.is_default ? default_table
+                           : compute_checked_table(model, snapshot, settings,
+                                                   {.default_table = &default_table,
+                                                    .thread_count = arguments.thread_count});
   const std::chrono::duration<double, std::milli> elapsed = read_monotonic_clock() - start;
 
   Json document = {{"settings", convert_settings_to_json(settings)}};
   document["compute_time_ms"] = elapsed.count();
   document["encoded_bytes"] = measure_sizes(computed);
   if (!arguments.sets_file.empty()) {
-    // Field nodes evaluate the decoded table, so the entries come from that.
-    const ArmingTable decoded = decode_arming_table(make_table_image(computed.table)).value();
+    const FieldEvaluation field(model, snapshot, computed, default_table);
+    // The default's own details are for nominal load.
+    const TableDetails state =
+        arguments.is_default && arguments.assesses_sets
+            ? compute_table(model, make_nominal_snapshot(model, arguments.load_scale), settings,
+                            {.includes_combinations = false})
+                  .details
+            : computed.details;
     document["entries"] = Json::array();
     for (const auto& set :
          load_json<std::vector<std::vector<ContingencyId>>>(arguments.sets_file)) {
-      const std::vector<FeederId> entry = get_entry(decoded, set);
+      const std::vector<FeederId> entry = field.list_opened_feeders(set);
       document["entries"].push_back(entry);
       if (arguments.assesses_sets) {
         check_contingencies(model, set, arguments.sets_file);
-        document["is_secure"].push_back(
-            assess_entry(model, computed.details, set, entry).is_secure());
+        document["is_secure"].push_back(assess_entry(model, state, set, entry).is_secure());
       }
     }
   }
@@ -123,14 +193,17 @@ int main(int argc, char** argv) {
   app.add_flag("--assess", arguments.assesses_sets,
                "Adds the result of a power flow of each set as \"is_secure\"")
       ->needs("--sets");
-  auto* load_scale =
-      app.add_option("--load-scale", arguments.load_scale, "Load relative to nominal")
-          ->check(CLI::Range(0.1, 2.0));
+  app.add_option("--load-scale", arguments.load_scale, "Load relative to nominal")
+      ->check(CLI::Range(0.1, 2.0));
   auto* history = app.add_option(
       "--load-history", arguments.history_file,
       "JSON array of samples, 0.35 s apart, of every feeder's MW; margins cover their drift");
-  app.add_flag("--default", arguments.is_default, "Compute the local default")
-      ->excludes(load_scale, history);
+  auto* degraded = app.add_option("--degraded", arguments.degraded_file,
+                                  "JSON array of the substations that act on the local default");
+  app.add_flag("--default", arguments.is_default,
+               "Compute the local default; \"entries\" are what it opens at --load-scale")
+      ->excludes(degraded, history);
+  app.add_flag("--dc-only", arguments.is_dc_only, "Ignore the grid's AC data");
   app.add_option("--threads", arguments.thread_count, "Threads")->check(CLI::Range(1, 256));
   try {
     app.parse(argc, argv);

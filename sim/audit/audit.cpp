@@ -1,104 +1,118 @@
 #include "sim/audit/audit.hpp"
 
-#include <algorithm>
-
-#include "common/files.hpp"
-#include "sim/audit/json_records.hpp"
+#include "base/files.hpp"
+#include "grid/grid_file.hpp"
 #include "sim/audit/promise_checks.hpp"
 #include "sim/audit/summary.hpp"
 
 namespace ras::sim {
+namespace audit {
 namespace {
 
-using audit::Findings;
-using audit::Promise;
-using audit::RunRecords;
-
-constexpr std::size_t max_printed_violation_count = 10;
-
 /// A record that is missing would otherwise switch its checks off.
-void check_completeness(const RunRecords& run, Findings& findings) {
+void check_completeness(const Audit& audit) {
+  constexpr std::string_view rule = "run complete";
+  const RunRecords& run = audit.run;
   for (const auto& failure : run.description.value("failures", nlohmann::json::array())) {
-    findings.check(Promise::run, false, "{}", failure.get<std::string>());
+    audit.findings.check(rule, false, "{}", failure.get<std::string>());
   }
-  for (const std::string& id : run.injected_event_ids) {
-    findings.check(Promise::run, run.events.contains(id), "no relay detected event {}", id);
+  std::set<const Loss*> solved_losses;
+  for (const Outcome& outcome : run.outcomes) {
+    solved_losses.insert(outcome.losses.begin(), outcome.losses.end());
   }
-  std::set<std::string> solved_ids;
-  for (const audit::PhysicsRecord& record : run.physics) {
-    solved_ids.insert(record.event_ids.begin(), record.event_ids.end());
+  for (const Loss& loss : run.losses) {
+    if (loss.is_unloaded) {
+      continue;
+    }
+    audit.findings.check(rule, loss.floors.size() == run.grid.substations.size(),
+                         "paths.jsonl has {} of {} substations for event {}", loss.floors.size(),
+                         run.grid.substations.size(), loss.name);
+    audit.findings.check(rule, solved_losses.contains(&loss), "physics.jsonl lacks event {}",
+                         loss.name);
   }
-  for (const auto& [id, event] : run.events) {
-    findings.check(Promise::run, event.floors.size() == run.grid.substations.size(),
-                   "paths.jsonl has {} of {} substations for event {}", event.floors.size(),
-                   run.grid.substations.size(), id);
-    findings.check(Promise::run, solved_ids.contains(id), "physics.jsonl lacks event {}", id);
+  for (const std::string& id : run.undetected_event_ids) {
+    audit.findings.check(rule, false, "detections.jsonl lacks event {}", id);
   }
 }
 
-void check_expectations(const RunRecords& run, const Expectations& expected, Findings& findings) {
-  std::map<std::string, std::uint64_t> event_trip_counts;
-  std::uint64_t largest_count = 0;
-  std::uint64_t default_count = 0;
-  for (const std::vector<audit::Command>& commands : run.commands) {
-    for (const audit::Command& command : commands) {
-      if (command.has_operated && !command.event_id.empty()) {
-        largest_count = std::max(largest_count, ++event_trip_counts[command.event_id]);
-        default_count += command.version == default_version ? 1 : 0;
-      }
+void check_expectations(const Audit& audit) {
+  std::size_t largest_count = 0;
+  std::size_t default_count = 0;
+  for (const std::vector<const Command*>& trips : audit.run.trips) {
+    largest_count = std::max<std::size_t>(largest_count,
+                                          std::ranges::count(trips, true, &Command::has_operated));
+    default_count += std::ranges::count_if(
+        trips, [](const Command* trip) { return trip->has_operated && trip->cause == "default"; });
+  }
+  const nlohmann::json limits = audit.run.description.value("expect", nlohmann::json::object());
+  for (const auto& [key, count] :
+       {std::pair{"min_events", static_cast<std::size_t>(std::ranges::count(audit.run.losses, false,
+                                                                            &Loss::is_unloaded))},
+        {"min_largest_event_trips", largest_count},
+        {"max_default_trips", default_count}}) {
+    if (const auto limit = read_optional<std::size_t>(limits, key)) {
+      audit.findings.check(
+          "expect limit",
+          std::string_view(key).starts_with("min") ? count >= *limit : count <= *limit,
+          "{} is {}, but the run had {}", key, *limit, count);
     }
-  }
-  if (const auto limit = expected.min_events) {
-    findings.check(Promise::expect, run.events.size() >= *limit,
-                   "min_events is {}, but there were {}", *limit, run.events.size());
-  }
-  if (const auto limit = expected.min_largest_event_trips) {
-    findings.check(Promise::expect, largest_count >= *limit,
-                   "min_largest_event_trips is {}, but the largest event had {}", *limit,
-                   largest_count);
-  }
-  if (const auto limit = expected.max_default_trips) {
-    findings.check(Promise::expect, default_count <= *limit,
-                   "max_default_trips is {}, but there were {}", *limit, default_count);
   }
 }
 
 }  // namespace
 
-AuditResult audit_run(const std::filesystem::path& directory, const Expectations& expectations) {
-  const RunRecords run = audit::read_run_records(directory);
-  Findings findings;
-  const std::vector<audit::Episode> episodes = audit::analyze_episodes(run, findings);
-  for (const auto check :
-       {audit::check_versions, audit::check_trip_deadlines, audit::check_reports,
-        audit::check_single_operation, audit::check_shed_totals, audit::check_degraded_operation,
-        audit::check_durability, audit::check_trip_causes, audit::check_security}) {
-    check({run, episodes, findings});
-  }
-  check_expectations(run, expectations, findings);
-  check_completeness(run, findings);
-
-  const nlohmann::ordered_json summary = audit::make_summary(run, findings);
-  write_file_durably(directory / "summary.json", as_byte_view(summary.dump(1) + "\n"));
-  write_file_durably(directory / "summary.txt",
-                     as_byte_view(audit::format_summary(summary, Findings::max_message_count)));
-  AuditResult result;
-  result.has_passed = summary.at("passed");
-  result.has_only_timing_violations = summary.at("has_only_timing_violations");
-  result.is_explained_by_stalls = findings.stalled_count == findings.count_violations();
-  result.text = audit::format_summary(summary, max_printed_violation_count);
-  return result;
+RunRecords read_run_records(const std::filesystem::path& directory) {
+  const auto read_files = [&](const std::string& kind, const RecordHandler& handle) {
+    if (kind == "run") {
+      read_json_file(directory / "run.json", handle);
+    } else if (kind == "tables") {
+      std::error_code ignored;
+      for (const auto& file : std::filesystem::directory_iterator(directory / kind, ignored)) {
+        if (!file.path().stem().string().starts_with("0.")) {
+          read_json_file(file.path(), handle);
+        }
+      }
+    } else if (const auto path = directory / (kind + ".jsonl"); kind != "drops" || exists(path)) {
+      read_json_lines(path, handle);
+    }
+  };
+  return read_run_records(load_grid(directory / "grid.json"), read_files);
 }
 
-Expectations read_expectations(const std::filesystem::path& directory) {
-  Expectations expectations;
-  read_json_file(directory / "run.json", [&](const nlohmann::json& description) {
-    const nlohmann::json expect = description.value("expect", nlohmann::json::object());
-    expectations = {read_optional<std::uint64_t>(expect, "min_events"),
-                    read_optional<std::uint64_t>(expect, "min_largest_event_trips"),
-                    read_optional<std::uint64_t>(expect, "max_default_trips")};
-  });
-  return expectations;
+void Audit::count_miss(const Loss& loss, NodeId node, Duration deadline,
+                       std::optional<TimePoint> result_time) const {
+  std::vector<NodeId> nodes = loss.detectors;
+  nodes.push_back(node);
+  findings.late_count += result_time ? 1 : 0;
+  findings.stalled_count +=
+      run.stalls.explains_miss(nodes, {loss.time, loss.time + deadline}, result_time) ? 1 : 0;
+}
+
+Findings check_promises(const RunRecords& run) {
+  Findings findings;
+  const std::vector<ExpectedShed> sheds = compute_expected_sheds(run);
+  for (const auto check :
+       {check_versions, check_trip_deadlines, check_reports, check_commands, check_shed_totals,
+        check_makeups, check_degraded_operation, check_history, check_outcomes, check_overfrequency,
+        check_warnings, check_expectations, check_completeness}) {
+    check({run, sheds, findings});
+  }
+  return findings;
+}
+
+}  // namespace audit
+
+AuditResult audit_run(const std::filesystem::path& directory) {
+  constexpr std::size_t max_printed_violation_count = 10;
+  const audit::RunRecords run = audit::read_run_records(directory);
+  const audit::Findings findings = audit::check_promises(run);
+  const nlohmann::ordered_json summary = audit::make_summary(run, findings);
+  write_file_durably(directory / "summary.json", as_byte_view(summary.dump(1) + "\n"));
+  write_file_durably(directory / "summary.txt", as_byte_view(audit::format_summary(
+                                                    summary, audit::Findings::max_message_count)));
+  return {.has_passed = findings.violation_count == 0,
+          .is_explained_by_stalls = findings.stalled_count == findings.violation_count,
+          .text = audit::format_summary(summary, max_printed_violation_count)};
 }
 
 }  // namespace ras::sim

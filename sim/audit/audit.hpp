@@ -1,6 +1,6 @@
 #pragma once
 
-// Checks the records of a run against the promises. See docs/audit.md.
+// Checks the records of a run against the promises. See docs/testing.md.
 
 #include <cstdint>
 #include <filesystem>
@@ -18,9 +18,8 @@ struct Expectations {
 
 struct AuditResult {
   bool has_passed = false;
-  /// Whether every violation is a missed deadline.
-  bool has_only_timing_violations = false;
-  /// Whether every violation is a missed deadline that stalls of the host explain.
+
+  /// Whether every violation is a missed deadline of a node whose processor was taken.
   bool is_explained_by_stalls = false;
   /// For a terminal: the figures, each promise, and each violation.
   std::string text;
@@ -28,9 +27,6 @@ struct AuditResult {
 
 /// Reads the records, run.json, grid.json and tables/ in the directory, and writes summary.json
 /// and summary.txt there. Throws InputError, naming file and line, for a missing or bad record.
-AuditResult audit_run(const std::filesystem::path& directory, const Expectations& expectations);
-
-/// The "expect" member of run.json, for auditing a directory again.
-Expectations read_expectations(const std::filesystem::path& directory);
+AuditResult audit_run(const std::filesystem::path& directory);
 
 }  // namespace ras::sim

@@ -1,175 +1,196 @@
 #include "sim/audit/fault_timeline.hpp"
 
-#include <algorithm>
 #include <cmath>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "sim/audit/json_records.hpp"
 
-namespace ras::sim {
+namespace ras::sim::audit {
 namespace {
 
 using nlohmann::json;
 
-/// The design sends three copies on each path within the slack, at least this far apart.
-constexpr int timely_copy_count = 3;
-constexpr double copy_spacing_ms = 4;
+constexpr double min_heavy_loss_percent = 10;
+constexpr unsigned both_planes = 3;
 
 std::set<NodeId> read_nodes(const json& names) {
   std::set<NodeId> nodes;
   for (const json& name : names) {
-    const std::optional<NodeId> node = parse_node_id(name.get<std::string>());
-    if (!node) {
-      throw InputError("{} is not a resolved node", name.dump());
-    }
-    nodes.insert(*node);
+    nodes.insert(read_node(name));
   }
   return nodes;
 }
 
-bool is_open_ended(const Interval& interval) {
-  return interval.to == TimePoint::max();
-}
-
-bool has_time_in(const std::vector<TimePoint>& times, Interval interval) {
-  return std::ranges::any_of(times, [&](TimePoint time) {
-    return interval.overlaps({time, time});
-  });
+unsigned read_plane_mask(const json& step) {
+  unsigned mask = 0;
+  for (const json& plane : step.value("planes", json{"A", "B"})) {
+    mask |= plane == "A" ? 1 : 2;
+  }
+  return mask;
 }
 
 }  // namespace
 
+void Condition::set_value(TimePoint time, bool value) {
+  const bool is_true = !intervals_.empty() && intervals_.back().to == TimePoint::max();
+  if (value && !is_true) {
+    intervals_.push_back({time});
+  } else if (!value && is_true) {
+    intervals_.back().to = time;
+  }
+}
+
+bool Condition::is_ever_true(Interval interval) const {
+  const auto next = std::ranges::lower_bound(intervals_, interval.from, {}, &Interval::to);
+  return next != intervals_.end() && next->from <= interval.to;
+}
+
+FaultTimeline::FaultTimeline(std::uint32_t controller_count) {
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    controllers_.push_back({Role::controller, index});
+  }
+}
+
 void FaultTimeline::change_network(const json& keys, TimePoint time) {
-  Loss loss;
-  if (!losses_.empty()) {
-    loss = losses_.back();
-    losses_.back().interval.to = time;
-  }
-  losses_.push_back({{time},
-                     keys.value("loss_percent", loss.percent),
-                     keys.value("loss_burst_ms", loss.burst_ms)});
-}
-
-void FaultTimeline::change_node(NodeId node, const std::string& action, TimePoint time) {
-  std::vector<Outage>& outages = outages_[node];
-  if (outages.empty() || !is_open_ended(outages.back().interval)) {
-    if (action == "resume") {
-      return;
-    }
-    outages.push_back({{time}, true});
-  }
-  Outage& outage = outages.back();
-  outage.is_pause = outage.is_pause && (action == "pause" || action == "resume");
-  if (action == "restart" || (action == "resume" && outage.is_pause)) {
-    outage.interval.to = time;
+  if (const auto percent = read_optional<double>(keys, "loss_percent")) {
+    has_heavy_loss_.set_value(time, *percent >= min_heavy_loss_percent);
   }
 }
 
-void FaultTimeline::skew_clock(NodeId node, bool is_skewed, TimePoint time) {
-  std::vector<Interval>& skews = clock_skews_[node];
-  if (!skews.empty()) {
-    skews.back().to = std::min(skews.back().to, time);
-  }
-  if (is_skewed) {
-    skews.push_back({time});
+void FaultTimeline::change_node(Node& node, const json& step, TimePoint time) {
+  const std::string& action = steps_.back().second;
+  if (action == "kill" || action == "power_loss" || action == "restart") {
+    node.is_paused.set_value(time, false);
+    node.is_killed.set_value(time, true);
+    node.is_killed.set_value(time, action != "restart");
+    node.has_wrong_start_time.set_value(time, node.has_clock_error.is_ever_true({time + 1us}));
+  } else if (action == "pause" || action == "resume") {
+    node.is_paused.set_value(time, action == "pause");
+  } else if (action == "skew_clock") {
+    node.has_clock_error.set_value(time, std::abs(step.at("offset_ms").get<double>()) > 1);
+  } else if (action == "slow_disk" || action == "fill_disk") {
+    node.has_disk_fault.set_value(time, true);
   }
 }
 
 void FaultTimeline::add_step(const json& step) {
-  static const std::set<std::string> node_actions = {"kill", "power_loss", "pause", "resume",
-                                                     "restart"};
   const TimePoint time = read_time(step);
   const std::string action = step.at("action");
-  if (node_actions.contains(action)) {
-    for (const NodeId node : read_nodes(step.at("nodes"))) {
-      change_node(node, action, time);
-    }
-    change_times_.push_back(time);
-  } else if (action == "partition") {
-    const json planes = step.value("planes", json{"A", "B"});
+  steps_.emplace_back(time, action);
+  const std::set<NodeId> nodes = read_nodes(step.value("nodes", json::array()));
+  for (const NodeId node : nodes) {
+    change_node(nodes_[node], step, time);
+  }
+  if (action == "partition") {
     partitions_.push_back({{time},
-                           read_nodes(step.at("nodes")),
+                           nodes,
                            read_nodes(step.at("from")),
-                           {planes.begin(), planes.end()},
+                           read_plane_mask(step),
                            step.value("one_way", false)});
-    change_times_.push_back(time);
   } else if (action == "heal") {
     for (Partition& partition : partitions_) {
       partition.interval.to = std::min(partition.interval.to, time);
     }
-    change_times_.push_back(time);
-  } else if (action == "skew_clock") {
-    for (const NodeId node : read_nodes(step.at("nodes"))) {
-      skew_clock(node, std::abs(step.at("offset_ms").get<double>()) > 1, time);
+    for (auto& [id, node] : nodes_) {
+      node.has_disk_fault.set_value(time, false);
     }
   } else if (action == "set_network") {
     change_network(step, time);
-  } else if (action == "restore") {
-    restorations_.push_back(time);
-  } else if (action == "step_load") {
-    load_steps_.push_back(time);
+  } else if (action == "jam_breakers") {
+    for (auto& [feeder, jam] : jams_) {
+      jam.set_value(time, false);
+    }
+    for (const FeederId feeder : step.at("feeders")) {
+      jams_[feeder].set_value(time, true);
+    }
   }
 }
 
+bool FaultTimeline::is_ever_true(Condition Node::*condition, NodeId node, Interval interval) const {
+  const auto entry = nodes_.find(node);
+  return entry != nodes_.end() && (entry->second.*condition).is_ever_true(interval);
+}
+
 bool FaultTimeline::is_running(NodeId node, Interval interval) const {
-  const auto outages = outages_.find(node);
-  return outages == outages_.end() ||
-         std::ranges::none_of(outages->second,
-                              [&](const Outage& item) { return item.interval.overlaps(interval); });
+  return !is_ever_true(&Node::is_killed, node, interval) &&
+         !is_ever_true(&Node::is_paused, node, interval);
 }
 
-int FaultTimeline::count_paths(NodeId source, NodeId destination, Interval interval) const {
-  return is_running(source, interval) ? count_connected_planes(source, destination, interval) : 0;
-}
-
-int FaultTimeline::count_connected_planes(NodeId source, NodeId destination,
-                                          Interval interval) const {
-  std::set<std::string> blocked_planes;
+bool FaultTimeline::has_path(NodeId source, NodeId destination, Interval interval) const {
+  unsigned blocked_mask = 0;
   for (const Partition& item : partitions_) {
     if (item.interval.overlaps(interval) &&
         ((item.nodes.contains(source) && item.others.contains(destination)) ||
          (!item.is_one_way && item.others.contains(source) && item.nodes.contains(destination)))) {
-      blocked_planes.insert(item.planes.begin(), item.planes.end());
+      blocked_mask |= item.plane_mask;
     }
   }
-  return 2 - static_cast<int>(blocked_planes.size());
+  return (blocked_mask != both_planes || source == destination) && is_running(source, interval);
 }
 
-bool FaultTimeline::has_partition(Interval interval) const {
-  return std::ranges::any_of(
-      partitions_, [&](const Partition& item) { return item.interval.overlaps(interval); });
+bool FaultTimeline::is_connected(NodeId node, Interval interval) const {
+  return is_running(node, interval) && std::ranges::all_of(controllers_, [&](NodeId controller) {
+           return !is_running(controller, interval) ||
+                  (has_path(node, controller, interval) && has_path(controller, node, interval));
+         });
 }
 
-bool FaultTimeline::has_clock_skew(Interval interval) const {
-  return std::ranges::any_of(clock_skews_, [&](const auto& node) {
-    return std::ranges::any_of(node.second, [&](Interval skew) { return skew.overlaps(interval); });
-  });
+bool FaultTimeline::are_connected(const std::vector<NodeId>& nodes, Interval interval) const {
+  return std::ranges::all_of(nodes, [&](NodeId node) { return is_connected(node, interval); });
 }
 
-bool FaultTimeline::has_stopped_node(Interval interval) const {
-  return std::ranges::any_of(outages_,
-                             [&](const auto& node) { return !is_running(node.first, interval); });
+bool FaultTimeline::has_quorum(Interval interval) const {
+  const auto can_lead = [&](NodeId leader) {
+    const std::size_t voter_count = std::ranges::count_if(controllers_, [&](NodeId voter) {
+      return !has_disk_fault(voter, interval) && has_path(leader, voter, interval) &&
+             has_path(voter, leader, interval);
+    });
+    return 2 * voter_count > controllers_.size() && !has_disk_fault(leader, interval);
+  };
+  return std::ranges::any_of(controllers_, can_lead);
 }
 
-bool FaultTimeline::has_restoration(Interval interval) const {
-  return has_time_in(restorations_, interval);
+bool FaultTimeline::has_started(NodeId node, Interval interval) const {
+  return is_ever_true(&Node::is_killed, node, interval);
 }
 
-bool FaultTimeline::has_load_step(Interval interval) const {
-  return has_time_in(load_steps_, interval);
+bool FaultTimeline::has_disk_fault(NodeId node, Interval interval) const {
+  return is_ever_true(&Node::has_disk_fault, node, interval);
 }
 
-double FaultTimeline::compute_path_failure_probability(Interval interval) const {
-  double probability = 0;
-  for (const Loss& loss : losses_) {
-    if (loss.interval.overlaps(interval)) {
-      const double rate = loss.percent / 100;
-      const double same_burst = loss.burst_ms > 0 ? std::exp(-copy_spacing_ms / loss.burst_ms) : 0;
-      const double next_copy_lost = same_burst + (1 - same_burst) * rate;
-      probability = std::max(probability, rate * std::pow(next_copy_lost, timely_copy_count - 1));
+bool FaultTimeline::has_clock_error(NodeId node, Interval interval) const {
+  return is_ever_true(&Node::has_clock_error, node, interval);
+}
+
+bool FaultTimeline::has_wrong_start_time(NodeId node, Interval interval) const {
+  return is_ever_true(&Node::has_wrong_start_time, node, interval);
+}
+
+bool FaultTimeline::has_controller_clock_error(Interval interval) const {
+  return std::ranges::any_of(controllers_,
+                             [&](NodeId node) { return has_clock_error(node, interval); });
+}
+
+bool FaultTimeline::is_jammed(FeederId feeder, Interval interval) const {
+  const auto jam = jams_.find(feeder);
+  return jam != jams_.end() && jam->second.is_ever_true(interval);
+}
+
+bool FaultTimeline::has_step(std::initializer_list<std::string_view> actions,
+                             Interval interval) const {
+  return std::ranges::any_of(list_step_times(actions),
+                             [&](TimePoint time) { return interval.contains(time); });
+}
+
+std::vector<TimePoint> FaultTimeline::list_step_times(
+    std::initializer_list<std::string_view> actions) const {
+  std::vector<TimePoint> times;
+  for (const auto& [time, action] : steps_) {
+    if (std::ranges::count(actions, action) > 0) {
+      times.push_back(time);
     }
   }
-  return probability;
+  return times;
 }
 
-}  // namespace ras::sim
+}  // namespace ras::sim::audit

@@ -2,95 +2,105 @@
 
 #include <fmt/format.h>
 
-#include <array>
+#include <concepts>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "common/time.hpp"
-#include "sim/audit/host_stalls.hpp"
+#include "base/time.hpp"
 
 namespace ras::sim::audit {
 
-/// The promises, then the scenario's [expect] table, then the completeness of the run itself.
-enum class Promise : std::uint8_t { p1, p2, p3, p4, p5, p6, p7, p8, expect, run };
-inline constexpr std::size_t promise_count = 10;
+/// The fact of the ground truth that made a failure unavoidable; nullptr if there is none.
+using Excuse = const char*;
 
-struct PromiseResult {
-  std::size_t checked_count = 0;
-  std::size_t violated_count = 0;
-  /// The first Findings::max_message_count.
-  std::vector<std::string> violations;
-  /// How often each stated exception applied.
-  std::map<std::string, std::size_t> exceptions;
+/// The first of the arguments that is not nullptr.
+Excuse choose_excuse(auto... excuses) {
+  Excuse chosen = nullptr;
+  ((chosen = chosen != nullptr ? chosen : excuses), ...);
+  return chosen;
+}
+
+inline Excuse excuse_if(bool condition, Excuse excuse) {
+  return condition ? excuse : nullptr;
+}
+
+struct Verdict {
+  // NOLINTNEXTLINE(google-explicit-constructor): most checks admit no excuse.
+  Verdict(bool is_promise_kept) : is_kept(is_promise_kept) {}
+  Verdict(bool is_promise_kept, std::invocable auto find_excuse)
+      : is_kept(is_promise_kept), excuse(is_kept ? nullptr : find_excuse()) {}
+
+  bool is_kept;
+  Excuse excuse = nullptr;
 };
 
-struct EventFigures {
+struct RuleCounts {
+  std::size_t checked = 0;
+  /// The failures with no excuse.
+  std::size_t violated = 0;
+  /// The other failures, by excuse.
+  std::map<std::string_view, std::size_t> excused;
+
+  void add_counts(const RuleCounts& other) {
+    checked += other.checked;
+    violated += other.violated;
+    for (const auto& [excuse, count] : other.excused) {
+      excused[excuse] += count;
+    }
+  }
+};
+
+struct LossFigures {
   std::size_t target_count = 0;
   /// Of the last reachable target.
   std::optional<Duration> latency;
   Duration max_floor{};
-};
-
-struct ShedFigures {
-  double entry_mw = 0;
-  double shed_mw = 0;
+  /// The entry and the shed in MW, if the loss is the first of an episode.
+  std::optional<std::pair<double, double>> episode_mw;
 };
 
 struct Findings {
   static constexpr std::size_t max_message_count = 2000;
 
-  std::array<PromiseResult, promise_count> promises;
+  /// A rule's name starts with its promise, as in "P2 trip deadline".
+  std::map<std::string_view, RuleCounts> rules;
+  /// "RULE: MESSAGE", for the first max_message_count violations of each rule.
+  std::vector<std::string> violations;
+  std::size_t violation_count = 0;
   /// The violations that are a trip or a report which did come, but late.
   std::size_t late_count = 0;
-  /// The missed deadlines that a stall of the host explains.
+  /// The missed deadlines that a stall of the late node's processor explains.
   std::size_t stalled_count = 0;
-  /// The wrong sheds that a long stall may have caused. They still count against the scheme.
-  std::size_t stall_suspect_count = 0;
+
   std::vector<Duration> trip_latencies;
   std::vector<Duration> report_latencies;
   /// First reports of targets that were tripped on time, and how many of them were "unconfirmed".
   std::size_t healthy_report_count = 0;
   std::size_t unconfirmed_report_count = 0;
-  /// By event ID, and by the ID of the episode's first event.
-  std::map<std::string, EventFigures> events;
-  std::map<std::string, ShedFigures> episodes;
+  /// By index in RunRecords::losses.
+  std::map<std::size_t, LossFigures> losses;
 
-  /// Counts one check, with the message if it failed. Returns is_kept.
+  /// Counts one check, with the message if it is a violation. Returns false for a violation.
   template <typename... Arguments>
-  bool check(Promise promise, bool is_kept, fmt::format_string<Arguments...> format,
+  bool check(std::string_view rule, Verdict verdict, fmt::format_string<Arguments...> format,
              Arguments&&... arguments) {
-    PromiseResult& result = promises[static_cast<std::size_t>(promise)];
-    ++result.checked_count;
-    if (!is_kept && result.violated_count++ < max_message_count) {
-      result.violations.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+    RuleCounts& counts = rules[rule];
+    ++counts.checked;
+    if (verdict.excuse != nullptr) {
+      ++counts.excused[verdict.excuse];
     }
-    return is_kept;
-  }
-
-  void add_exception(Promise promise, const std::string& reason) {
-    ++promises[static_cast<std::size_t>(promise)].exceptions[reason];
-  }
-
-  /// Classifies a violation that is a missed deadline. A result that never came has no latency.
-  void count_miss(const HostStalls& stalls, TimePoint start, Duration deadline,
-                  std::optional<Duration> latency) {
-    late_count += latency ? 1 : 0;
-    stalled_count += stalls.explains_miss(start, deadline, latency) ? 1 : 0;
-  }
-
-  std::size_t count_violations() const {
-    std::size_t count = 0;
-    for (const PromiseResult& result : promises) {
-      count += result.violated_count;
+    if (verdict.is_kept || verdict.excuse != nullptr) {
+      return true;
     }
-    return count;
+    ++violation_count;
+    if (counts.violated++ < max_message_count) {
+      violations.push_back(
+          fmt::format("{}: {}", rule, fmt::format(format, std::forward<Arguments>(arguments)...)));
+    }
+    return false;
   }
 };
-
-inline double to_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
 
 }  // namespace ras::sim::audit

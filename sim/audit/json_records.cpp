@@ -1,7 +1,7 @@
 #include "sim/audit/json_records.hpp"
 
-#include "common/errors.hpp"
-#include "common/files.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
 
 namespace ras::sim {
 namespace {
@@ -31,6 +31,21 @@ void read_json_lines(const std::filesystem::path& path, const RecordHandler& han
 
 void read_json_file(const std::filesystem::path& path, const RecordHandler& handle) {
   handle_text(read_file(path), handle, path, 1);
+}
+
+std::uint32_t read_index(const nlohmann::json& value, std::string_view name, std::size_t count) {
+  if (!value.is_number_unsigned() || value >= count) {
+    throw InputError("{} is {}, but must be an integer below {}", name, value.dump(), count);
+  }
+  return value;
+}
+
+NodeId read_node(const nlohmann::json& name) {
+  const std::optional<NodeId> node = parse_node_id(name.get<std::string>());
+  if (!node) {
+    throw InputError("{} is not a resolved node", name.dump());
+  }
+  return *node;
 }
 
 }  // namespace ras::sim

@@ -4,7 +4,8 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
-#include "common/time.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
 
 namespace ras::sim {
 
@@ -21,6 +22,12 @@ void read_json_file(const std::filesystem::path& path, const RecordHandler& hand
 inline TimePoint read_time(const nlohmann::json& record, const char* key = "time_us") {
   return TimePoint(Duration(record.at(key).get<std::int64_t>()));
 }
+
+/// Throws InputError unless the value is a name such as "substation:17".
+NodeId read_node(const nlohmann::json& name);
+
+/// Throws InputError, with the name, unless the value is an integer from 0 to count - 1.
+std::uint32_t read_index(const nlohmann::json& value, std::string_view name, std::size_t count);
 
 /// nullopt for a member that is absent or null.
 template <typename T>

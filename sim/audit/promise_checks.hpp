@@ -1,16 +1,26 @@
 #pragma once
 
-// One function for each promise; docs/audit.md states each check and each exception.
-
-#include "sim/audit/episode_analysis.hpp"
+#include "sim/audit/knowledge_limits.hpp"
 
 namespace ras::sim::audit {
 
+inline constexpr double shed_tolerance = 0.05;
+/// Above this, a deferred shed may wait and a feeder may reclose.
+inline constexpr double high_frequency_pu = 1.01;
+
 struct Audit {
   const RunRecords& run;
-  const std::vector<Episode>& episodes;
+  const std::vector<ExpectedShed>& sheds;
   Findings& findings;
+
+  /// Classifies a violation that is a missed deadline of the node. A result that never came has no
+  /// time.
+  void count_miss(const Loss& loss, NodeId node, Duration deadline,
+                  std::optional<TimePoint> result_time) const;
 };
+
+/// Runs every check.
+Findings check_promises(const RunRecords& run);
 
 /// P1.
 void check_versions(const Audit& audit);
@@ -18,16 +28,28 @@ void check_versions(const Audit& audit);
 void check_trip_deadlines(const Audit& audit);
 /// P3.
 void check_reports(const Audit& audit);
-/// P4.
-void check_single_operation(const Audit& audit);
+/// P4, and the part of P8 that forbids a trip without a cause.
+void check_commands(const Audit& audit);
 /// P5.
 void check_shed_totals(const Audit& audit);
+/// The parts of P5 and P8 that limit a make-up.
+void check_makeups(const Audit& audit);
+/// The load of the missed targets, less their make-up, of the recent losses before the sheds and of
+/// the unreported ones among them. A measurement cannot tell whose shortfall it shows.
+double sum_owed_mw(const Audit& audit, std::span<const ExpectedShed> sheds);
+inline constexpr Excuse owed_excuse = "the shed for another loss was short by as much";
 /// P6.
 void check_degraded_operation(const Audit& audit);
 /// P7.
-void check_durability(const Audit& audit);
-/// P8.
-void check_trip_causes(const Audit& audit);
-void check_security(const Audit& audit);
+void check_history(const Audit& audit);
+/// The part of P8 that requires a secure grid.
+void check_outcomes(const Audit& audit);
+/// P9, and the part of P8 that forbids a reclose without a cause.
+void check_overfrequency(const Audit& audit);
+
+/// The alarms that must precede a loss.
+void check_warnings(const Audit& audit);
+/// An overload that no table had foreseen must be alarmed once it has occurred.
+void check_overload_alarm(const Audit& audit, const Outcome& outcome);
 
 }  // namespace ras::sim::audit

@@ -1,21 +1,12 @@
-#include <algorithm>
-
-#include "common/errors.hpp"
-#include "grid/grid_file.hpp"
-#include "sim/audit/json_records.hpp"
-#include "sim/audit/run_records.hpp"
+#include "base/errors.hpp"
+#include "base/time_units.hpp"
+#include "sim/audit/loss_index.hpp"
+#include "sim/audit/unloaded_losses.hpp"
 
 namespace ras::sim::audit {
 namespace {
 
 using nlohmann::json;
-
-std::uint32_t read_index(const json& value, std::string_view name, std::size_t count) {
-  if (!value.is_number_unsigned() || value >= count) {
-    throw InputError("{} is {}, but must be an integer below {}", name, value.dump(), count);
-  }
-  return value;
-}
 
 bool is_test_event(const std::string& id) {
   const std::optional<EventId> event = parse_event_id(id);
@@ -24,31 +15,30 @@ bool is_test_event(const std::string& id) {
 
 class RecordReader {
  public:
-  RunRecords read(const std::filesystem::path& directory) {
-    run_.grid = load_grid(directory / "grid.json");
+  RunRecords read_records(GridModel grid, const RecordSource& source) {
+    run_.grid = std::move(grid);
     run_.commands.resize(run_.grid.feeders.size());
-    read_json_file(directory / "run.json", std::bind_front(&RecordReader::add_description, this));
-    using Method = void (RecordReader::*)(const json&);
-    // Detections come before the records that refer to them.
-    for (const auto& [name, method] : std::initializer_list<std::pair<const char*, Method>>{
-             {"steps.jsonl", &RecordReader::add_step},
-             {"detections.jsonl", &RecordReader::add_detection},
-             {"paths.jsonl", &RecordReader::add_path},
-             {"breakers.jsonl", &RecordReader::add_command},
-             {"reports.jsonl", &RecordReader::add_report},
-             {"episodes.jsonl", &RecordReader::add_episode},
-             {"physics.jsonl", &RecordReader::add_physics},
-             {"frequency.jsonl", &RecordReader::add_frequency},
-             {"acknowledgements.jsonl", &RecordReader::add_acknowledgement},
-             {"alarms.jsonl", &RecordReader::add_alarm},
-             {"stalls.jsonl", &RecordReader::add_stall},
-             {"versions.jsonl", &RecordReader::add_version}}) {
-      read_json_lines(directory / name, std::bind_front(method, this));
-    }
-    for (std::vector<Command>& commands : run_.commands) {
-      std::ranges::stable_sort(commands, {}, &Command::time);
-    }
-    read_tables(directory / "tables");
+    run_.reports.resize(run_.grid.feeders.size());
+    const auto read_kind = [&](const char* kind, void (RecordReader::*method)(const json&)) {
+      source(kind, std::bind_front(method, this));
+    };
+    read_kind("run", &RecordReader::add_description);
+    read_kind("steps", &RecordReader::add_step);
+    read_kind("detections", &RecordReader::add_loss);
+    index_losses();
+    read_kind("paths", &RecordReader::add_path);
+    read_kind("drops", &RecordReader::add_drops);
+    read_kind("breakers", &RecordReader::add_command);
+    index_commands();
+    read_tables(source, run_);
+    read_kind("episodes", &RecordReader::add_history_episode);
+    index_.assign_history(run_.history, run_.tables);
+    read_kind("reports", &RecordReader::add_report);
+    read_kind("acknowledgements", &RecordReader::add_acknowledgement);
+    read_kind("physics", &RecordReader::add_outcome);
+    read_kind("frequency", &RecordReader::add_sample);
+    read_kind("alarms", &RecordReader::add_alarm);
+    read_kind("stalls", &RecordReader::add_stall);
     return std::move(run_);
   }
 
@@ -65,151 +55,239 @@ class RecordReader {
     return feeders;
   }
 
+  NodeId read_controller(const json& record) const {
+    return {Role::controller, read_index(record.at("controller"), "controller",
+                                         run_.faults.get_controllers().size())};
+  }
+
   void add_description(const json& record) {
     run_.description = record;
     run_.span = {read_time(record, "start_time_us"), read_time(record, "end_time_us")};
-    run_.controller_count = read_index(record.at("controllers"), "controllers", 100);
+    run_.faults = FaultTimeline(read_index(record.at("controllers"), "controllers", 100));
     run_.faults.change_network(record.at("network"), TimePoint::min());
+    const json limits = record.value("timing", json::object());
+    for (const auto& [key, limit] : {std::pair{"max_delay_us", &run_.max_delay},
+                                     {"trip_deadline_us", &run_.trip_deadline},
+                                     {"table_life_us", &run_.table_life},
+                                     {"telemetry_period_us", &run_.telemetry_period}}) {
+      *limit = Duration(limits.value(key, static_cast<std::uint32_t>(limit->count())));
+    }
+    run_.report_deadline = run_.trip_deadline + 50ms;
+    const json cores = record.value("node_cores", json::object());
+    for (const auto& [node, core] : cores.items()) {
+      run_.stalls.pin_node(read_node(node), core);
+    }
   }
 
   void add_step(const json& record) {
     run_.faults.add_step(record);
-    for (const json& id : record.value("event_ids", json::array())) {
-      run_.injected_event_ids.push_back(id);
+    list_openings(record, run_.grid, openings_);
+  }
+
+  void add_loss(const json& record) {
+    Loss& loss = run_.losses.emplace_back(Loss{
+        .event_id = record.at("event_id"),
+        .time = read_time(record),
+        .contingency =
+            read_index(record.at("contingency"), "contingency", run_.grid.contingencies.size()),
+        .voted_at = read_time(record, record.contains("vote_time_us") ? "vote_time_us" : "time_us"),
+        .power_kw = static_cast<std::int32_t>(
+            1000 * std::clamp(record.value("power_mw", 0.0), -1e6, 1e6))});
+    loss.event_ids = record.value("reported_ids", std::set<std::string>());
+    loss.is_reported = !loss.event_ids.empty();
+    loss.event_ids.insert(loss.event_id);
+    const std::uint32_t own_site = run_.grid.contingencies[loss.contingency].detector_site;
+    for (const std::uint32_t site : record.value("detector_sites", std::vector{own_site})) {
+      loss.detectors.insert(loss.detectors.end(),
+                            {{Role::detector, 2 * site}, {Role::detector, 2 * site + 1}});
     }
   }
 
-  void add_detection(const json& record) {
-    const std::string id = record.at("event_id");
-    const ContingencyId contingency =
-        read_index(record.at("contingency"), "contingency", run_.grid.contingencies.size());
-    if (!run_.events.emplace(id, Event{id, read_time(record), contingency}).second) {
-      throw InputError("event {} is detected twice", id);
+  void index_losses() {
+    add_unloaded_losses(openings_, run_.losses);
+    std::ranges::stable_sort(run_.losses, {}, &Loss::time);
+    const std::vector<TimePoint> returns =
+        run_.faults.list_step_times({"restore", "close_by_hand"});
+    for (std::size_t index = 0; Loss & loss : run_.losses) {
+      loss.index = index++;
+      loss.name =
+          fmt::format("{} at {:.3f} s", loss.event_id, to_seconds(loss.time - run_.span.from));
+      const auto next_return = std::ranges::upper_bound(returns, loss.time);
+      loss.returned_at = next_return == returns.end() ? TimePoint::max() : *next_return;
+      index_.add_loss(loss);
     }
   }
 
   void add_path(const json& record) {
-    if (const auto event = run_.events.find(record.at("event_id")); event != run_.events.end()) {
-      const json& floor = record.at("floor_us");
-      event->second
-          .floors[read_index(record.at("substation"), "substation", run_.grid.substations.size())] =
-          floor.is_null() ? std::nullopt : std::optional(Duration(floor.get<std::int64_t>()));
+    const TimePoint time =
+        record.contains("detected_us") ? read_time(record, "detected_us") : TimePoint::max();
+    if (Loss* const loss = index_.find_loss(record.at("event_id"), time)) {
+      const auto floor = read_optional<std::int64_t>(record, "floor_us");
+      const SubstationId id =
+          read_index(record.at("substation"), "substation", run_.grid.substations.size());
+      loss->floors[id] = floor ? std::optional(Duration(*floor)) : std::nullopt;
+      if (const auto delays =
+              read_optional<std::array<std::uint32_t, 2>>(record, "clock_delays_us")) {
+        loss->clock_delays[{Role::substation, id}] = {Duration(delays->front()),
+                                                      Duration(delays->back())};
+      }
+    }
+  }
+
+  void add_drops(const json& record) {
+    if (Loss* const loss = index_.find_loss(record.at("event_id"), read_time(record))) {
+      DroppedCopies& drops = loss->drops[read_node(record.at("node"))].emplace_back(
+          DroppedCopies{read_node(record.at("source")), record.value("lists_targets", false)});
+      for (const std::int64_t time_us : record.at("dropped_us")) {
+        drops.due_times.emplace_back(Duration(time_us));
+      }
+      if (!record.at("arrived_us").is_null()) {
+        drops.arrived_at = std::min(drops.arrived_at, read_time(record, "arrived_us"));
+      }
     }
   }
 
   void add_command(const json& record) {
-    Command command{.time = read_time(record),
-                    .is_trip = record.at("command") == "trip",
-                    .has_operated = record.at("operated"),
-                    .is_test = record.value("test", false),
-                    .is_expired = record.value("expired", false),
-                    .load_mw = record.at("load_mw")};
+    Command command{
+        .time = read_time(record),
+        .feeder = read_feeder(record.at("feeder")),
+        .is_trip = record.at("command") == "trip",
+        .has_operated = record.at("operated"),
+        .is_test = record.value("test", false),
+        .is_expired = record.value("expired", false),
+        .load_mw = record.at("load_mw"),
+        .moved_at = read_time(record, record.contains("moved_us") ? "moved_us" : "time_us")};
     if (command.is_trip) {
       command.event_id = read_optional<std::string>(record, "event_id").value_or("");
+      command.loss = index_.name_loss(command.event_id, command.time);
       command.version = record.at("version");
+      command.alternative_versions = record.value("alternative_versions", std::vector<Version>());
       command.cause = record.at("cause");
     }
-    run_.commands[read_feeder(record.at("feeder"))].push_back(std::move(command));
+    run_.commands[command.feeder].push_back(std::move(command));
+  }
+
+  void index_commands() {
+    const std::vector<TimePoint> manual_closes = run_.faults.list_step_times({"close_by_hand"});
+    run_.trips.resize(run_.losses.size());
+    for (FeederId feeder = 0; feeder < run_.commands.size(); ++feeder) {
+      std::vector<Command>& commands = run_.commands[feeder];
+      std::ranges::stable_sort(commands, {}, &Command::time);
+      for (const TimePoint time : manual_closes) {
+        if (run_.is_open(feeder, time) &&
+            run_.find_last_operation(feeder, time)->moved_at <= time) {
+          commands.insert(std::ranges::upper_bound(commands, time, {}, &Command::time),
+                          {.time = time, .feeder = feeder, .is_trip = false, .has_operated = true});
+        }
+      }
+      for (const Command& command : commands) {
+        if (command.loss != nullptr && !command.is_test) {
+          run_.trips[command.loss->index].push_back(&command);
+        }
+      }
+    }
   }
 
   void add_report(const json& record) {
-    const std::string id = record.at("event_id");
-    if (const auto event = run_.events.find(id); event != run_.events.end()) {
-      event->second.reports[read_feeder(record.at("feeder"))].push_back(
-          {read_time(record),
-           read_index(record.at("controller"), "controller", run_.controller_count),
-           record.at("status")});
-    } else if (!is_test_event(id)) {
-      run_.unknown_reported_events.insert(id);
+    if (const std::string id = record.at("event_id"); !is_test_event(id)) {
+      const TimePoint time = read_time(record);
+      std::vector<Report>& reports = run_.reports[read_feeder(record.at("feeder"))];
+      reports.insert(std::ranges::upper_bound(reports, time, {}, &Report::time),
+                     {time, read_controller(record), record.at("status"),
+                      index_.name_loss(id, time), index_.find_history_loss(id)});
     }
-  }
-
-  void add_episode(const json& record) {
-    EpisodeRecord episode{.event_ids = record.at("event_ids").get<std::vector<std::string>>(),
-                          .version = record.at("version"),
-                          .entry_feeders = read_feeders(record.at("entry_feeders")),
-                          .entry_mw = record.at("entry_mw"),
-                          .tripped_feeders = read_feeders(record.at("tripped_feeders"))};
-    const std::size_t event_count = episode.event_ids.size();
-    episode.prefix_versions =
-        record.value("prefix_versions", std::vector<Version>(event_count, episode.version));
-    episode.standing_contingencies =
-        record.value("standing_contingencies", std::vector<ContingencySet>(event_count));
-    for (const json& feeders : record.at("prefix_feeders")) {
-      episode.prefix_feeders.push_back(read_feeders(feeders));
-    }
-    if (event_count == 0 || episode.prefix_feeders.size() != event_count ||
-        episode.prefix_versions.size() != event_count ||
-        episode.standing_contingencies.size() != event_count) {
-      throw InputError("event_ids must not be empty, and each event must have one prefix");
-    }
-    if (!is_test_event(episode.event_ids.front())) {
-      run_.episodes.push_back(std::move(episode));
-    }
-  }
-
-  void add_physics(const json& record) {
-    run_.physics.push_back({record.at("event_ids").get<std::vector<std::string>>(),
-                            record.at("min_frequency_hz"), record.at("max_loading_percent")});
-  }
-
-  void add_frequency(const json& record) {
-    run_.frequency_hz[read_time(record)] = record.at("frequency_hz");
   }
 
   void add_acknowledgement(const json& record) {
     const auto id = read_optional<std::string>(record, "event_id");
     if (id && !is_test_event(*id)) {
+      if (!run_.acknowledgements.contains(*id)) {
+        index_.name_loss(*id, read_time(record));
+      }
       const json& feeder = record.at("feeder");
       run_.acknowledgements[*id].insert(feeder.is_null() ? std::nullopt
                                                          : std::optional(read_feeder(feeder)));
     }
   }
 
-  void add_alarm(const json& record) {
-    if (const auto node = parse_node_id(record.at("node").get<std::string>())) {
-      std::string key = record.at("alarm");
-      // A controller begins the detail of an alarm about one thing with "SUBJECT: ".
-      const std::string detail = record.value("detail", "");
-      if (const std::string word = detail.substr(0, detail.find(' '));
-          node->role == Role::controller && word.ends_with(':')) {
-        key += "/" + word.substr(0, word.size() - 1);
-      }
-      run_.alarms[*node][key].push_back({read_time(record), record.at("active")});
+  void add_history_episode(const json& record) {
+    HistoryEpisode episode{
+        .event_ids = record.at("event_ids").get<std::vector<std::string>>(),
+        .carried_count = record.value("carried_event_count", 0U),
+        .detected_at = TimePoint(Duration(record.value("detected_at_us", std::int64_t{0}))),
+        .tripped_feeders = read_feeders(record.at("tripped_feeders"))};
+    const std::size_t event_count = episode.event_ids.size();
+    episode.prefix_versions = record.value(
+        "prefix_versions", std::vector<Version>(event_count, record.at("version").get<Version>()));
+    for (const json& power_kw : record.value("event_powers_kw", json::array())) {
+      episode.powers_kw.push_back(power_kw.is_null() ? 0 : power_kw.get<std::int32_t>());
     }
+    episode.powers_kw.resize(event_count);
+    for (const json& feeders : record.at("prefix_feeders")) {
+      episode.prefix_feeders.push_back(read_feeders(feeders));
+    }
+    if (event_count <= episode.carried_count || episode.prefix_feeders.size() != event_count ||
+        episode.prefix_versions.size() != event_count) {
+      throw InputError("event_ids must not be empty, and each event must have one prefix");
+    }
+    if (!is_test_event(episode.event_ids.front())) {
+      run_.history.push_back(std::move(episode));
+    }
+  }
+
+  void add_outcome(const json& record) {
+    Outcome outcome{.min_frequency_hz = record.at("min_frequency_hz"),
+                    .max_frequency_hz = record.value("max_frequency_hz", 0.0),
+                    .max_loading_percent = record.at("max_loading_percent")};
+    for (const json& overload : record.value("overloads", json::array())) {
+      outcome.overloads_mw[overload.at("branch")] = overload.at("flow_mw");
+    }
+    for (const std::string id : record.at("event_ids")) {
+      const auto loss = std::ranges::find_if(run_.losses, [&](const Loss& candidate) {
+        return candidate.event_id == id && solved_losses_.insert(&candidate).second;
+      });
+      if (loss != run_.losses.end()) {
+        outcome.losses.push_back(&*loss);
+      } else {
+        run_.undetected_event_ids.push_back(id);
+      }
+    }
+    if (!outcome.losses.empty()) {
+      std::ranges::sort(outcome.losses, {}, &Loss::index);
+      run_.outcomes.push_back(std::move(outcome));
+    }
+  }
+
+  void add_sample(const json& record) {
+    run_.samples[read_time(record)] = {record.at("frequency_hz"), record.at("max_loading_percent")};
+  }
+
+  void add_alarm(const json& record) {
+    // A controller begins the detail of an alarm about one thing with "SUBJECT: ".
+    const std::string detail = record.value("detail", "");
+    const std::string word = detail.substr(0, detail.find(' '));
+    run_.alarms[record.at("alarm")][read_node(record.at("node"))][word.ends_with(':') ? word : ""]
+        .set_value(read_time(record), record.at("active"));
   }
 
   void add_stall(const json& record) {
     const TimePoint time = read_time(record);
-    run_.stalls.add_stall({time, time + Duration(record.at("duration_us").get<std::uint32_t>())});
-  }
-
-  void add_version(const json& record) {
-    run_.versions[record.at("version")][record.at("digest")].emplace(
-        read_index(record.at("controller"), "controller", run_.controller_count),
-        read_time(record));
-  }
-
-  /// VERSION.json, and 0.ANYTHING.json for each local default that a later one replaced.
-  void read_tables(const std::filesystem::path& directory) {
-    std::error_code ignored;
-    for (const auto& file : std::filesystem::directory_iterator(directory, ignored)) {
-      read_json_file(file.path(), [&](const json& table) {
-        if (table.at("details").at("feeder_kw").size() != run_.grid.feeders.size()) {
-          throw InputError("details.feeder_kw must have {} elements", run_.grid.feeders.size());
-        }
-        run_.tables.emplace(std::stoull(file.path().filename()), table);
-      });
+    const Duration duration(record.at("duration_us").get<std::uint32_t>());
+    if (record.value("external", false)) {
+      run_.stalls.add_stall(record.at("core"), {time, time + duration});
     }
   }
 
   RunRecords run_;
+  LossIndex index_;
+  std::vector<Loss> openings_;
+  std::set<const Loss*> solved_losses_;
 };
 
 }  // namespace
 
-RunRecords read_run_records(const std::filesystem::path& directory) {
-  return RecordReader().read(directory);
+RunRecords read_run_records(GridModel grid, const RecordSource& source) {
+  return RecordReader().read_records(std::move(grid), source);
 }
 
 }  // namespace ras::sim::audit

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "sim/audit/json_records.hpp"
 
 namespace ras::sim {
@@ -14,7 +14,7 @@ ReferenceTable::ReferenceTable(const json& table)
       segment_sizes_(table.at("common").at("segment_sizes").get<std::vector<std::int64_t>>()),
       feeder_kw_(table.at("details").at("feeder_kw").get<std::vector<std::int64_t>>()),
       alarmed_cases_(table.at("details").at("alarmed_cases").get<std::vector<ContingencySet>>()),
-      digest_(read_optional<std::string>(table, "digest")) {
+      max_verified_size_(table.at("details").value("max_verified_size", 3U)) {
   if (table.at("format_version") != 1) {
     throw InputError("format_version is {}, but must be 1", table.at("format_version").dump());
   }
@@ -23,15 +23,46 @@ ReferenceTable::ReferenceTable(const json& table)
     details.at("cascade_limits").at("response_permille").get_to(response_permilles_);
     details.at("cascade_limits").at("max_total_kw").get_to(max_cascade_totals_kw_);
   }
-  if (table.contains("snapshot_time_us")) {
-    snapshot_time_ = read_time(table, "snapshot_time_us");
+  for (const json& group : table.at("details").value("groups", json::array())) {
+    groups_.push_back(group.at("contingencies").get<std::set<ContingencyId>>());
+    if (group.at("entry").at("insecurity") != "none") {
+      alarmed_cases_.push_back(group.at("contingencies").get<ContingencySet>());
+    }
+  }
+  const json singles = table.at("details").value("contingencies", json::array());
+  for (ContingencyId id = 0; id < singles.size(); ++id) {
+    if (singles.at(id).at("armed_mw") < singles.at(id).at("required_mw")) {
+      short_contingencies_.insert(id);
+    }
   }
   for (const json& item : table.at("common").at("contingencies")) {
     Contingency contingency{item.at("state") == "armed", item.at("loss"), {}};
     for (const json& credit : item.at("credits")) {
       contingency.credits[credit.at("segment")] = credit.at("amount");
     }
+    contingency.supply = item.value("supply", contingency.loss);
+    contingency.depth = item.value("depth", 0U);
+    contingency.relief = item.value("relief", 0U);
+    contingency.response_permille = item.value("response_permille", 0U);
+    contingency.power_kw = item.value("power_kw", 0U);
+    contingency.min_power_kw = item.value("min_power_kw", 0U);
+    if (contingency.min_power_kw > contingency.power_kw) {
+      throw InputError("min_power_kw is {}, but must be at most power_kw, {}",
+                       contingency.min_power_kw, contingency.power_kw);
+    }
     contingencies_.push_back(std::move(contingency));
+  }
+  if (table.at("common").contains("storm")) {
+    const json& storm = table.at("common").at("storm");
+    assured_count_ = storm.at("assured_count");
+    budget_ = storm.at("budget");
+    shared_relief_ = storm.at("shared_relief");
+    for (const json& term : storm.at("terms")) {
+      storm_terms_.push_back({term.at("contingencies").get<ContingencySet>(), term.at("weight")});
+    }
+    for (const json& term : storm.at("overlaps")) {
+      overlaps_.push_back({term.at("contingencies").get<ContingencySet>(), term.at("weight")});
+    }
   }
   const auto append_feeders = [&](FeederList& list, const json& items) {
     for (const json& item : items) {
@@ -54,14 +85,9 @@ ReferenceTable::ReferenceTable(const json& table)
   }
 }
 
-ContingencySet unite_trips(const ContingencySet& first, const ContingencySet& second) {
-  ContingencySet united;
-  std::ranges::set_union(first, second, std::inserter(united, united.end()));
-  return united;
-}
-
-std::int64_t ReferenceTable::compute_balance_level(const ContingencySet& armed) const {
-  std::int64_t remaining = -balance_headroom_;
+std::pair<std::int64_t, std::int64_t> ReferenceTable::compute_balance_level(
+    const ContingencySet& armed, std::int64_t other_supply) const {
+  std::int64_t remaining = other_supply - balance_headroom_;
   std::vector<std::int64_t> credits(segment_sizes_.size());
   std::vector<std::int64_t> reserves(segment_sizes_.size());
   for (const ContingencyId id : armed) {
@@ -77,19 +103,102 @@ std::int64_t ReferenceTable::compute_balance_level(const ContingencySet& armed) 
     remaining -= credits[segment] - reserves[segment];
   }
   std::int64_t level = 0;
+  std::int64_t passed = 0;
   for (std::size_t segment = 0; segment < credits.size() && remaining > 0; ++segment) {
     const std::int64_t room = std::max<std::int64_t>(0, segment_sizes_[segment] - credits[segment]);
     level += remaining <= room ? credits[segment] + remaining : segment_sizes_[segment];
+    passed += remaining <= room ? 0 : std::min(reserves[segment], segment_sizes_[segment]);
     remaining -= room;
   }
-  return level;
+  return {level, passed};
 }
 
-FeederSet ReferenceTable::compute_entry(const ContingencySet& contingencies) const {
-  ContingencySet armed = contingencies;
-  std::erase_if(armed, [&](ContingencyId id) {
-    return id >= contingencies_.size() || !contingencies_[id].is_armed;
-  });
+std::int64_t ReferenceTable::find_overlap(const ContingencySet& prefix,
+                                          ContingencyId member) const {
+  std::int64_t overlap = 0;
+  for (const auto& [pair, weight] : overlaps_) {
+    if (pair.size() == 2 && *pair.begin() == member && std::ranges::includes(prefix, pair)) {
+      overlap = std::max(overlap, weight);
+    }
+  }
+  return overlap;
+}
+
+std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix) const {
+  const auto [level, passed] = compute_balance_level(prefix, 0);
+  std::int64_t depth = level - passed;
+  std::int64_t surplus = shared_relief_;
+  for (const ContingencyId id : prefix) {
+    depth = std::max(depth, contingencies_[id].depth);
+    surplus += contingencies_[id].relief - contingencies_[id].supply;
+  }
+  for (const Term& term : storm_terms_) {
+    surplus += std::ranges::includes(prefix, term.contingencies) ? term.weight : 0;
+  }
+  for (const ContingencyId id : std::set(prefix.begin(), prefix.end())) {
+    surplus -= find_overlap(prefix, id);
+  }
+  return depth + surplus;
+}
+
+bool ReferenceTable::fits_budget(const ContingencySet& prefix) const {
+  const bool is_assured =
+      std::ssize(prefix) <= assured_count_ && std::ranges::all_of(prefix, [&](ContingencyId id) {
+        return prefix.count(id) == 1 || contingencies_[id].loss == contingencies_[id].supply;
+      });
+  return is_assured || compute_surplus(prefix) <= budget_;
+}
+
+std::pair<std::vector<ContingencyId>, std::int64_t> ReferenceTable::split_events(
+    const std::vector<RuleEvent>& events) const {
+  std::vector<ContingencyId> members;
+  std::int64_t other_supply = 0;
+  for (const auto [id, power_kw] : events) {
+    if (id >= contingencies_.size() || !contingencies_[id].is_armed) {
+      continue;
+    }
+    const Contingency& rule = contingencies_[id];
+    if (const std::int64_t lost_kw = std::max(power_kw, 0);
+        power_kw != 0 && lost_kw < rule.min_power_kw) {
+      other_supply += rule.supply * lost_kw / rule.power_kw;
+    } else {
+      members.push_back(id);
+    }
+  }
+  return {members, other_supply};
+}
+
+FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) const {
+  auto [contingencies, other_supply] = split_events(events);
+  auto later = contingencies.end();
+  while (!fits_budget({contingencies.begin(), later})) {
+    --later;
+  }
+  const ContingencySet relieved(contingencies.begin(), later);
+  std::int64_t standing = -balance_headroom_;
+  for (const ContingencyId id : std::set(relieved.begin(), relieved.end())) {
+    standing +=
+        contingencies_[id].loss == 0 ? contingencies_[id].relief - find_overlap(relieved, id) : 0;
+  }
+  for (const ContingencyId id : relieved) {
+    standing += contingencies_[id].loss - contingencies_[id].supply;
+  }
+  standing = std::max<std::int64_t>(0, standing);
+  for (; later != contingencies.end(); ++later) {
+    const Contingency& rule = contingencies_[*later];
+    other_supply +=
+        std::max<std::int64_t>(0, rule.supply - standing * rule.response_permille / 1000);
+  }
+  return select_feeders(relieved, other_supply);
+}
+
+FeederSet ReferenceTable::compute_full_entry(const std::vector<RuleEvent>& events) const {
+  const auto [contingencies, other_supply] = split_events(events);
+  return select_feeders({contingencies.begin(), contingencies.end()}, other_supply);
+}
+
+FeederSet ReferenceTable::select_feeders(const ContingencySet& armed,
+                                         std::int64_t other_supply) const {
   FeederSet entry;
   const auto select = [&](const FeederList& feeders, std::int64_t level) {
     for (const auto& [feeder, threshold] : feeders) {
@@ -98,7 +207,7 @@ FeederSet ReferenceTable::compute_entry(const ContingencySet& contingencies) con
       }
     }
   };
-  select(balance_feeders_, compute_balance_level(armed));
+  select(balance_feeders_, compute_balance_level(armed, other_supply).first);
   for (const Constraint& constraint : constraints_) {
     std::int64_t level = 0;
     for (const Term& term : constraint.terms) {
@@ -113,7 +222,8 @@ double ReferenceTable::get_feeder_mw(FeederId feeder) const {
   return static_cast<double>(feeder_kw_.at(feeder)) / 1000;
 }
 
-bool ReferenceTable::exceeds_cascade_limit(const ContingencySet& contingencies) const {
+bool ReferenceTable::exceeds_cascade_limit(const ContingencySet& contingencies,
+                                           int min_loss_count) const {
   int loss_count = 0;
   std::int64_t total_kw = 0;
   std::int64_t total_permille = 0;
@@ -125,14 +235,27 @@ bool ReferenceTable::exceeds_cascade_limit(const ContingencySet& contingencies) 
     }
   }
   const std::int64_t index = total_permille / 50;
-  return loss_count >= 4 &&
+  return loss_count >= min_loss_count &&
          (index >= std::ssize(max_cascade_totals_kw_) || total_kw > max_cascade_totals_kw_[index]);
 }
 
 bool ReferenceTable::is_alarmed(const ContingencySet& contingencies) const {
-  return exceeds_cascade_limit(contingencies) ||
+  return exceeds_cascade_limit(contingencies, 4) ||
          std::ranges::any_of(alarmed_cases_, [&](const ContingencySet& alarmed_case) {
            return std::ranges::includes(contingencies, alarmed_case);
+         });
+}
+
+bool ReferenceTable::is_checked(const ContingencySet& contingencies) const {
+  const std::set distinct(contingencies.begin(), contingencies.end());
+  return distinct.size() <= max_verified_size_ || std::ranges::count(groups_, distinct) > 0;
+}
+
+bool ReferenceTable::states_deficit(const ContingencySet& contingencies) const {
+  return exceeds_cascade_limit(contingencies, 1) ||
+         std::ranges::any_of(contingencies, [&](ContingencyId id) {
+           return short_contingencies_.contains(id) && id < contingencies_.size() &&
+                  contingencies_[id].supply > 0;
          });
 }
 

@@ -1,14 +1,15 @@
 #pragma once
 
-// A second implementation of the entry rule, written from docs/table-format.md alone. It must
-// share no code with src/table or src/arming.
+// The entry rule, implemented again from docs/reference/table-format.md alone. It must
+// share no code with src/scheme/table or src/arming.
 
 #include <nlohmann/json_fwd.hpp>
 #include <set>
+#include <utility>
 #include <vector>
 
-#include "common/ids.hpp"
-#include "common/time.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
 
 namespace ras::sim {
 
@@ -16,25 +17,41 @@ using FeederSet = std::set<FeederId>;
 /// A contingency is a member once for each of its trips.
 using ContingencySet = std::multiset<ContingencyId>;
 
-/// Each contingency as often as in the argument that has it more often.
-ContingencySet unite_trips(const ContingencySet& first, const ContingencySet& second);
+/// An event as the rule takes it.
+struct RuleEvent {
+  ContingencyId contingency = 0;
+  /// What the element carried; 0 if that is unknown.
+  std::int32_t power_kw = 0;
+};
 
 class ReferenceTable {
  public:
   explicit ReferenceTable(const nlohmann::json& table);
 
-  FeederSet compute_entry(const ContingencySet& contingencies) const;
+  /// The events are in detection order.
+  FeederSet compute_entry(const std::vector<RuleEvent>& events) const;
+  /// The entry with no storm budget.
+  FeederSet compute_full_entry(const std::vector<RuleEvent>& events) const;
+  /// Whether the storm budget withholds nothing from this many distinct contingencies.
+  bool is_assured(std::size_t count) const { return std::cmp_less_equal(count, assured_count_); }
   double get_feeder_mw(FeederId feeder) const;
   bool is_alarmed(const ContingencySet& contingencies) const;
-  /// Members outside the rule, if the file has them.
-  const std::optional<std::string>& get_digest() const { return digest_; }
-  std::optional<TimePoint> get_snapshot_time() const { return snapshot_time_; }
+  /// Whether the table has checked the branch flows of the distinct contingencies.
+  bool is_checked(const ContingencySet& contingencies) const;
+  /// Whether the table's figures show that its entry cannot hold the frequency.
+  bool states_deficit(const ContingencySet& contingencies) const;
 
  private:
   struct Contingency {
     bool is_armed = false;
     std::int64_t loss = 0;
     std::map<std::size_t, std::int64_t> credits;
+    std::int64_t supply = 0;
+    std::int64_t depth = 0;
+    std::int64_t relief = 0;
+    std::int64_t response_permille = 0;
+    std::int64_t power_kw = 0;
+    std::int64_t min_power_kw = 0;
   };
   struct Term {
     ContingencySet contingencies;
@@ -47,21 +64,37 @@ class ReferenceTable {
     FeederList feeders;
   };
 
-  std::int64_t compute_balance_level(const ContingencySet& armed) const;
-  bool exceeds_cascade_limit(const ContingencySet& contingencies) const;
+  /// The members of S in detection order, and the supply that the other events have lost.
+  std::pair<std::vector<ContingencyId>, std::int64_t> split_events(
+      const std::vector<RuleEvent>& events) const;
+  /// The level, and the reserves that it has passed.
+  std::pair<std::int64_t, std::int64_t> compute_balance_level(const ContingencySet& armed,
+                                                              std::int64_t other_supply) const;
+  std::int64_t find_overlap(const ContingencySet& prefix, ContingencyId member) const;
+  std::int64_t compute_surplus(const ContingencySet& prefix) const;
+  bool fits_budget(const ContingencySet& prefix) const;
+  FeederSet select_feeders(const ContingencySet& armed, std::int64_t other_supply) const;
+  bool exceeds_cascade_limit(const ContingencySet& contingencies, int min_loss_count) const;
 
   std::int64_t balance_headroom_;
   std::vector<std::int64_t> segment_sizes_;
   std::vector<Contingency> contingencies_;
+  std::int64_t assured_count_ = INT64_MAX;
+  std::int64_t shared_relief_ = 0;
+  std::int64_t budget_ = 0;
+  std::vector<Term> storm_terms_;
+  std::vector<Term> overlaps_;
   FeederList balance_feeders_;
   std::vector<Constraint> constraints_;
   std::vector<std::int64_t> feeder_kw_;
   std::vector<ContingencySet> alarmed_cases_;
+  std::vector<std::set<ContingencyId>> groups_;
+  std::size_t max_verified_size_;
+  /// Those whose own entry is less than the balance requires.
+  std::set<ContingencyId> short_contingencies_;
   std::vector<std::int64_t> cascade_losses_kw_;
   std::vector<std::int64_t> response_permilles_;
   std::vector<std::int64_t> max_cascade_totals_kw_;
-  std::optional<std::string> digest_;
-  std::optional<TimePoint> snapshot_time_;
 };
 
 }  // namespace ras::sim

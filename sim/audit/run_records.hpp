@@ -1,115 +1,240 @@
 #pragma once
 
-// The records of one run, parsed and indexed. Functional tests are left out, except for commands.
+// The records of one run, real or simulated, parsed and indexed; see docs/reference/records.md.
 
-#include <filesystem>
-#include <nlohmann/json.hpp>
+#include <span>
 
 #include "grid/grid_model.hpp"
-#include "sim/audit/fault_timeline.hpp"
+#include "sim/audit/findings.hpp"
 #include "sim/audit/host_stalls.hpp"
+#include "sim/audit/json_records.hpp"
 #include "sim/audit/reference_table.hpp"
 
 namespace ras::sim::audit {
 
-struct Report {
-  TimePoint time{};
-  std::uint32_t controller = 0;
-  std::string status;
+/// Losses that are at most this far apart overlap.
+inline constexpr Duration overlap_window = 200ms;
+/// From a loss until the slowest relay reports it.
+inline constexpr Duration max_relay_delay = 10ms;
+/// After a start, for a node's first round trip or a controller's operator client.
+inline constexpr Duration start_up_time = 1s;
+/// After an outage, for a node to fetch the tables or for a detector to see its elements loaded.
+inline constexpr Duration catch_up_time = 2500ms;
+
+/// The copies of one source's report that the network dropped before the first one reached a node.
+struct DroppedCopies {
+  NodeId source;
+  /// A substation that lacks the table needs such a copy.
+  bool lists_targets = false;
+  std::vector<TimePoint> due_times;
+  TimePoint arrived_at = TimePoint::max();
 };
 
-struct Event {
-  std::string id;
+/// One line of episodes.jsonl.
+struct HistoryEpisode {
+  std::vector<std::string> event_ids;
+  /// This many of them, at the front, were shed for in the episode before.
+  std::size_t carried_count = 0;
+  /// Of its first own event, on the detector's clock.
+  TimePoint detected_at{};
+  std::vector<Version> prefix_versions;
+  /// For each event; 0 if it is unknown.
+  std::vector<std::int32_t> powers_kw;
+  std::vector<FeederSet> prefix_feeders;
+  FeederSet tripped_feeders;
+};
+
+/// The physical loss of an element.
+struct Loss {
+  std::size_t index = 0;
+  std::string event_id;
+  /// The event ID and the scenario time, for messages.
+  std::string name;
   TimePoint time{};
   ContingencyId contingency = 0;
+  /// When the relay message that completed the vote was sent.
+  TimePoint voted_at{};
+  /// What the element carried.
+  std::int32_t power_kw = 0;
+  /// Whether it is in steps.jsonl alone: another loss had just taken its power, which a relay's
+  /// last scan can still show. The scheme may report it or not.
+  bool is_unloaded = false;
+  /// Those whose relays can see it.
+  std::vector<NodeId> detectors;
+  TimePoint returned_at = TimePoint::max();
   /// By substation; nullopt if it is unreachable.
   std::map<SubstationId, std::optional<Duration>> floors;
-  std::map<FeederId, std::vector<Report>> reports;
+  /// By substation: the shortest forward and the longest reverse delay of the round trips that
+  /// check its clock or a detector's.
+  std::map<NodeId, std::pair<Duration, Duration>> clock_delays;
+  /// By destination.
+  std::map<NodeId, std::vector<DroppedCopies>> drops;
+  /// Every ID under which a record names it.
+  std::set<std::string> event_ids;
+  /// Whether any record shows that a detector has reported it.
+  bool is_reported = false;
+  /// Where the final history has it, on which version, and with which measured power.
+  const HistoryEpisode* history = nullptr;
+  /// Among all events of the history.
+  std::size_t history_index = 0;
+  std::optional<Version> history_version;
+  std::optional<std::int32_t> history_power_kw;
 };
 
 struct Command {
   TimePoint time{};
+  FeederId feeder = 0;
   bool is_trip = true;
   bool has_operated = false;
   bool is_test = false;
   bool is_expired = false;
   double load_mw = 0;
+  /// When the breaker moved, or would have.
+  TimePoint moved_at = time;
   /// Empty if the command names no event.
   std::string event_id;
+  /// The latest earlier loss of the contingency that it names, if any.
+  const Loss* loss = nullptr;
   Version version = 0;
+  std::vector<Version> alternative_versions;
   std::string cause;
 };
 
-struct EpisodeRecord {
-  std::vector<std::string> event_ids;
-  Version version = 0;
-  /// The version for each prefix: 0 from the event at which the episode fell back to the default.
-  std::vector<Version> prefix_versions;
-  std::vector<FeederSet> prefix_feeders;
-  /// For each event: the earlier contingencies that count with it on version 0.
-  std::vector<ContingencySet> standing_contingencies;
-  FeederSet entry_feeders;
-  double entry_mw = 0;
-  FeederSet tripped_feeders;
+struct Report {
+  TimePoint time{};
+  NodeId controller;
+  std::string status;
+  /// As in Command.
+  const Loss* loss = nullptr;
+  /// The loss that has the same ID in the history. It differs if a detector has reused the ID.
+  const Loss* history_loss = nullptr;
 };
 
-struct PhysicsRecord {
-  std::vector<std::string> event_ids;
+/// One line of physics.jsonl: how the grid fared after a group of losses.
+struct Outcome {
+  std::vector<const Loss*> losses;
   double min_frequency_hz = 0;
+  double max_frequency_hz = 0;
+  double max_loading_percent = 0;
+  /// The flow of each branch that is over its rating.
+  std::map<std::uint32_t, double> overloads_mw;
+};
+
+struct GridSample {
+  double frequency_hz = 0;
   double max_loading_percent = 0;
 };
 
-struct AlarmRecord {
-  TimePoint time{};
-  bool is_active = false;
-};
+/// A committed version. The local default is judged by its outcome alone, and has none.
+struct Table {
+  Version version = 0;
+  ReferenceTable rule;
+  /// In true time. The state that it was computed for was measured within this interval.
+  Interval snapshot;
+  TimePoint activated_at{};
+  /// Whether the scheme's time was wrong at the snapshot.
+  bool is_misdated = false;
+  /// When a majority had stored this content.
+  TimePoint committed_at = TimePoint::max();
+  /// The contingencies whose elements are out in that state.
+  std::set<ContingencyId> lost_elements;
+  /// The balance list, then the list of each constraint.
+  std::vector<FeederSet> feeder_lists;
+  /// For each branch that it alarms as overloaded with no event, the flow that it promises instead.
+  std::map<std::uint32_t, double> overload_limits_mw;
+  /// The power that it assumes for the element of each contingency.
+  std::vector<double> flows_mw;
+  /// Whether it was computed for feeders that were still to close.
+  bool predicts_reclose = false;
 
-/// For one version and digest, when each controller first stored it.
-using StoreTimes = std::map<std::uint32_t, TimePoint>;
+  double sum_load_mw(const FeederSet& feeders) const;
+};
 
 struct RunRecords {
   nlohmann::json description;
   Interval span;
-  std::uint32_t controller_count = 0;
+  // The scenario's own limits. The defaults are stated here, so that the product cannot relax them.
+  Duration max_delay = 80ms;
+  Duration trip_deadline = 100ms;
+  Duration report_deadline = 150ms;
+  Duration table_life = 10s;
+  Duration telemetry_period = 1s;
   GridModel grid;
   FaultTimeline faults;
   HostStalls stalls;
-  std::map<std::string, Event> events;
-  /// The events that the runner's trip steps caused.
-  std::vector<std::string> injected_event_ids;
-  /// By feeder, in time order.
+  /// In time order.
+  std::vector<Loss> losses;
+  // By feeder, in time order. A close by hand is a command too.
   std::vector<std::vector<Command>> commands;
-  std::vector<EpisodeRecord> episodes;
-  std::vector<PhysicsRecord> physics;
+  std::vector<std::vector<Report>> reports;
+  /// The trip commands, other than functional tests, that name each loss, by its index.
+  std::vector<std::vector<const Command*>> trips;
+  std::vector<Outcome> outcomes;
+  /// The losses of physics.jsonl that no relay recorded.
+  std::vector<std::string> undetected_event_ids;
+  std::map<TimePoint, GridSample> samples;
+  std::vector<HistoryEpisode> history;
   /// By event ID; nullopt stands for the event itself.
   std::map<std::string, std::set<std::optional<FeederId>>> acknowledgements;
-  /// Event IDs that reports name, but that no relay detected.
-  std::set<std::string> unknown_reported_events;
-  /// By node, then by NAME or NAME/SUBJECT, in time order.
-  std::map<NodeId, std::map<std::string, std::vector<AlarmRecord>>> alarms;
-  std::map<Version, std::map<std::string, StoreTimes>> versions;
-  /// Version 0 has one table for each local default of the run.
-  std::multimap<Version, ReferenceTable> tables;
-  std::map<TimePoint, double> frequency_hz;
+  /// By name, then by node and subject.
+  std::map<std::string, std::map<NodeId, std::map<std::string, Condition>>> alarms;
+  /// By version and digest, when a majority had stored it.
+  std::map<Version, std::map<std::string, TimePoint>> commits;
+  std::map<Version, Table> tables;
+  /// The cases that the local default states it cannot secure.
+  std::set<ContingencySet> default_alarmed_cases;
 
-  /// Whether the node's alarm is active at any time in the interval. A name with no subject
-  /// matches every subject.
-  bool has_alarm(std::string_view name, NodeId node, Interval interval) const;
-  /// The same for any controller.
-  bool has_controller_alarm(std::string_view name, Interval interval) const;
-  /// When a majority had stored the content; nullopt if that never happened.
-  std::optional<TimePoint> find_majority_time(const StoreTimes& stores) const;
+  NodeId get_substation(FeederId feeder) const {
+    return {Role::substation, grid.get_feeder_substation(feeder)};
+  }
+  std::vector<NodeId> list_substations() const;
+  /// The controllers and the detectors: the nodes that serve tables and the time.
+  std::vector<NodeId> list_servers() const;
+
+  /// Whether the node has started within the duration before the time, or has had no two-way path
+  /// to a server since its start. It then cannot tell an event from a replay.
+  bool is_starting(NodeId node, TimePoint time, Duration duration) const;
+
+  /// Those of the loss's detectors that were running, and not starting.
+  std::vector<NodeId> list_working_detectors(const Loss& loss) const;
+  /// Why no copy of the loss's event could be acted on at the node within the time.
+  Excuse find_delivery_fault(const Loss& loss, NodeId node, Duration time) const;
+  /// Whether the network dropped every copy with the targets that was due at the node within the
+  /// time.
+  static bool has_missed_targets(const Loss& loss, NodeId node, Duration time);
+  /// Whether the network kept the report of some running detector from the node for the time.
+  bool has_missed_report(const Loss& loss, NodeId node, Duration time) const;
+
+  bool has_commit(Interval interval) const;
+  /// Whether the controllers have a quorum throughout an interval of over a table period. One that
+  /// commits nothing while a controller is absent may be waiting for it, which P6 judges.
+  bool can_commit(Interval interval) const;
+
+  /// Whether the alarm is active, for any subject, at some time in the interval.
+  bool has_alarm(const std::string& name, NodeId node, Interval interval) const;
+  bool has_controller_alarm(const std::string& name, Interval interval) const;
+  /// Whether the substation is flagged `degraded` by the loss's deadline.
+  bool is_degraded(NodeId substation, const Loss& loss) const;
+
+  /// The last command up to the time that moved the breaker, or nullptr.
+  const Command* find_last_operation(FeederId feeder, TimePoint time) const;
   bool is_open(FeederId feeder, TimePoint time) const;
-  /// The first trip command from the time on that a breaker could act on, or nullptr.
-  const Command* find_trip_command(FeederId feeder, TimePoint from) const;
   /// The first instant, from the time on, at which the breaker is open; TimePoint::max() if none.
   TimePoint find_open_time(FeederId feeder, TimePoint from) const;
-  /// Detectors A and B of the event's site.
-  std::array<NodeId, 2> get_detectors(const Event& event) const;
-  /// The paths from the event's detectors that last for the duration after its detection.
-  int count_paths(const Event& event, NodeId destination, Duration duration) const;
+  /// Whether the command closed a feeder before any restoration had followed its loss.
+  bool is_automatic_reclose(const Command& command) const;
+  double sum_underfrequency_mw(Interval interval) const;
+  /// The extremes of the samples in the interval, and of the last one before it.
+  Outcome find_extremes(Interval interval) const;
 };
 
+/// Calls the handler for each record of a kind: a file's name without ".jsonl", "run" for run.json
+/// or "tables" for the files in tables/.
+using RecordSource = std::function<void(const std::string& kind, const RecordHandler&)>;
+
+/// Adds the commits and the tables to a run that has its grid and its faults.
+void read_tables(const RecordSource& source, RunRecords& run);
+RunRecords read_run_records(GridModel grid, const RecordSource& source);
 /// Throws InputError naming the file and line.
 RunRecords read_run_records(const std::filesystem::path& directory);
 

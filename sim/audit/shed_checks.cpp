@@ -1,224 +1,250 @@
-// P5 and P8: how much was shed, why, and with what result.
+// P5: the MW that each episode shed.
 
-#include <algorithm>
-#include <cmath>
+#include <ranges>
 
-#include "sim/audit/shed_exceptions.hpp"
+#include "sim/audit/promise_checks.hpp"
 
 namespace ras::sim::audit {
 namespace {
 
-constexpr double shed_tolerance = 0.05;
-/// An event that is older than this must not move a breaker, except through make-up.
-constexpr Duration max_event_age = 1s;
-/// The frequency is recorded ten times a second, and measured four times.
-constexpr Duration frequency_lag = 1s;
-constexpr Duration frequency_period = 150ms;
-/// A table that was computed from delayed telemetry can be active for this long afterwards.
-constexpr Duration stalled_table_time = 4s;
+/// After a loss, for the controllers to measure a shortfall and to make it up.
+constexpr Duration makeup_time = 3s;
 
-/// A stalled test bed also shows open breakers as closed, which is evidence for a make-up.
-bool has_long_stall(const RunRecords& run, const std::vector<std::string>& event_ids) {
-  return std::ranges::any_of(event_ids, [&](const std::string& id) {
-    const auto event = run.events.find(id);
-    return event != run.events.end() &&
-           run.stalls.has_long_stall(
-               {event->second.time - stalled_table_time, event->second.time + follow_up_time});
-  });
-}
+/// Losses that are open against one table, or too close for their sheds to be told apart.
+using Episode = std::span<const ExpectedShed>;
 
 struct ShedTotals {
-  /// The entry without the feeders that something else had opened.
-  double expected_mw = 0;
-  double shed_mw = 0;
-  double default_mw = 0;
-  double makeup_mw = 0;
-  /// Opened by the stages during the episode, without the targets that expected_mw leaves out.
-  double underfrequency_mw = 0;
+  double entry_mw = 0;
+  /// Without the targets that were open already, and those at substations that were degraded.
+  double due_mw = 0;
+  /// The table's MW of each due target that never opened.
+  std::map<FeederId, double> missed_mw;
+  /// The relief that a storm budget left to a later make-up.
+  std::map<FeederId, double> withheld_mw;
   double max_feeder_mw = 0;
+  /// By cause.
+  std::map<std::string, double> shed_mw;
+  /// By how much the feeders that the tables opened carried more than the tables assumed.
+  double load_error_mw = 0;
+
+  double get_tolerance_mw() const { return std::max(shed_tolerance * entry_mw, max_feeder_mw); }
 };
 
-double compute_underfrequency_mw(const RunRecords& run, const Episode& episode, FeederId feeder) {
-  const auto& commands = run.commands[feeder];
-  const auto trip = std::ranges::find_if(commands, [&](const Command& command) {
-    return command.has_operated && command.cause == "underfrequency" &&
-           command.time >= episode.span.from && command.time <= episode.span.to + follow_up_time;
-  });
-  return trip == commands.end() ? 0 : trip->load_mw;
-}
-
-ShedTotals compute_totals(const RunRecords& run, const Episode& episode) {
+ShedTotals compute_totals(const RunRecords& run, Episode episode) {
   ShedTotals totals;
-  FeederSet operated;
-  for (const auto& [feeder, command] : episode.trips) {
-    if (command->has_operated) {
-      operated.insert(feeder);
-      totals.shed_mw += command->load_mw;
-      totals.default_mw += command->cause == "default" ? command->load_mw : 0;
-      totals.makeup_mw += command->cause == "makeup" ? command->load_mw : 0;
-      totals.max_feeder_mw =
-          std::max(totals.max_feeder_mw, command->cause == "makeup" ? command->load_mw : 0);
+  // A feeder counts once each time that it is closed.
+  std::set<std::pair<FeederId, const Command*>> counted;
+  for (const ExpectedShed& shed : episode) {
+    const Loss& loss = *shed.loss;
+    totals.entry_mw += shed.correction_mw + shed.reused_mw;
+    totals.due_mw += loss.is_reported ? shed.reused_mw : 0;
+    for (const FeederId feeder : shed.targets) {
+      const double load_mw = shed.table->rule.get_feeder_mw(feeder);
+      const Command* const last = run.find_last_operation(feeder, loss.time);
+      totals.max_feeder_mw = std::max(totals.max_feeder_mw, load_mw);
+      totals.entry_mw += load_mw;
+      if (counted.emplace(feeder, last).second && !run.is_open(feeder, loss.time) &&
+          !run.is_degraded(run.get_substation(feeder), loss)) {
+        totals.due_mw += load_mw;
+        if (run.find_open_time(feeder, loss.time) > loss.time + makeup_time) {
+          totals.missed_mw[feeder] += load_mw;
+        }
+      }
     }
-  }
-  for (FeederId feeder = 0; feeder < run.commands.size(); ++feeder) {
-    if (!episode.entry_mw.contains(feeder)) {
-      totals.underfrequency_mw += compute_underfrequency_mw(run, episode, feeder);
+    for (const FeederId feeder : shed.withheld_feeders) {
+      totals.withheld_mw[feeder] = shed.table->rule.get_feeder_mw(feeder);
     }
-  }
-  for (const Prefix& prefix : episode.prefixes) {
-    for (const FeederId feeder : prefix.targets) {
-      if (operated.contains(feeder) || !run.is_open(feeder, prefix.event->time + trip_deadline)) {
-        totals.expected_mw += episode.entry_mw.at(feeder);
-        totals.underfrequency_mw += compute_underfrequency_mw(run, episode, feeder);
-        totals.max_feeder_mw = std::max(totals.max_feeder_mw, episode.entry_mw.at(feeder));
+    for (const Command* const trip : run.trips[loss.index]) {
+      if (!trip->has_operated) {
+        continue;
+      }
+      totals.shed_mw[trip->cause] += trip->load_mw;
+      if (trip->cause == "makeup") {
+        totals.max_feeder_mw = std::max(totals.max_feeder_mw, trip->load_mw);
+      } else if (trip->cause == "table" && shed.table != nullptr) {
+        totals.entry_mw +=
+            !shed.targets.contains(trip->feeder) && is_repeated_shed(run, *shed.table, *trip)
+                ? trip->load_mw
+                : 0;
+        totals.load_error_mw += trip->load_mw - shed.table->rule.get_feeder_mw(trip->feeder);
       }
     }
   }
   return totals;
 }
 
-void check_underfrequency_trip(const Audit& audit, FeederId feeder, const Command& command) {
-  const RunRecords& run = audit.run;
-  const auto stage = run.grid.feeders[feeder].underfrequency_stage;
-  const bool is_real =
-      stage && std::any_of(run.frequency_hz.lower_bound(command.time - frequency_lag),
-                           run.frequency_hz.upper_bound(command.time + frequency_period),
-                           [&](const auto& sample) {
-                             return sample.second <=
-                                    run.grid.frequency.underfrequency_stages_hz[*stage] + 0.01;
-                           });
-  audit.findings.check(
-      Promise::p8, is_real,
-      "feeder {} tripped on under-frequency, but the frequency was above its stage", feeder);
-}
-
-void check_trip_has_event(const Audit& audit, FeederId feeder, const Command& command) {
-  if (command.is_test) {
-    audit.findings.check(Promise::p8, !command.has_operated, "test {} opened feeder {}",
-                         command.event_id, feeder);
-  } else if (command.cause == "underfrequency") {
-    check_underfrequency_trip(audit, feeder, command);
-  } else {
-    const auto event = audit.run.events.find(command.event_id);
-    audit.findings.check(Promise::p8,
-                         event != audit.run.events.end() && event->second.time <= command.time,
-                         "feeder {} got a {} trip for event '{}', which no relay had detected",
-                         feeder, command.cause, command.event_id);
-  }
-}
-
-void check_trips_are_selected(const Audit& audit, const Episode& episode) {
-  // By version and the events detected so far; the union over the tables of that version.
-  std::map<std::pair<Version, ContingencySet>, FeederSet> entries;
-  for (const auto& [feeder, command] : episode.trips) {
-    if (command->cause == "makeup") {
-      if (!audit.findings.check(
-              Promise::p8, compute_unshed_mw(audit.run, episode, command->time) > 0,
-              "episode {}: feeder {} got a make-up trip, but every target was open",
-              episode.get_name(), feeder)) {
-        audit.findings.stall_suspect_count +=
-            has_long_stall(audit.run, episode.record->event_ids) ? 1 : 0;
+/// The table trips that are no targets, and that the storm budget selects in another order.
+double sum_alternative_mw(const RunRecords& run, Episode episode) {
+  double total_mw = 0;
+  for (const ExpectedShed& shed : episode) {
+    for (const Command* const trip : run.trips[shed.loss->index]) {
+      if (trip->has_operated && trip->cause == "table" &&
+          shed.alternative_feeders.contains(trip->feeder) &&
+          std::ranges::none_of(episode, [&](const ExpectedShed& other) {
+            return other.targets.contains(trip->feeder);
+          })) {
+        total_mw += trip->load_mw;
       }
-      continue;
     }
-    const TimePoint time = command->time;
-    const bool is_live = std::ranges::any_of(episode.prefixes, [&](const Prefix& prefix) {
-      return prefix.event->time <= time && time <= prefix.event->time + max_event_age;
-    });
-    audit.findings.check(Promise::p8, is_live || command->is_expired,
-                         "feeder {} was commanded for event {} over 1 s after its episode's events",
-                         feeder, command->event_id);
-    const auto [first, end] = audit.run.tables.equal_range(command->version);
-    const auto [entry, is_new] =
-        entries.try_emplace({command->version, episode.list_contingencies(command->version, time)});
-    for (auto table = first; is_new && table != end; ++table) {
-      entry->second.merge(table->second.compute_entry(entry->first.second));
-    }
-    audit.findings.check(Promise::p8, entry->second.contains(feeder),
-                         "event {}: feeder {} was commanded, but is not in the entry of version {}",
-                         command->event_id, feeder, command->version);
   }
+  return total_mw;
 }
 
-/// Why the total may be outside the tolerance; nullptr if it may not.
-const char* find_total_exception(const RunRecords& run, const Episode& episode,
-                                 const ShedTotals& totals, double tolerance_mw) {
-  const double excess_mw = totals.shed_mw - totals.expected_mw;
-  if (excess_mw > 0 && excess_mw - totals.default_mw <= tolerance_mw) {
-    return "labelled default trips, bounded by the default's entry under P8";
+Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& totals,
+                          double excess_mw) {
+  const RunRecords& run = audit.run;
+  const TimePoint first_time = episode.front().loss->time;
+  const Interval tables{first_time - run.table_life, episode.back().loss->time + run.trip_deadline};
+  if (excess_mw <= totals.load_error_mw && run.faults.has_step({"step_load"}, tables)) {
+    return "the load stepped after it was measured";
   }
-  if (episode.has_mixed_versions()) {
-    return "episode with mixed versions, judged under P1";
+  if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_owed_mw(audit, episode))) {
+    return owed_excuse;
   }
-  const double shortfall_mw = -excess_mw - totals.underfrequency_mw;
-  if (excess_mw < 0 && shortfall_mw <= tolerance_mw) {
-    return "under-frequency stages opened the missing load";
+  if (excess_mw <= sum_alternative_mw(run, episode)) {
+    return "another event was simultaneous or still in flight";
   }
-  const double unshed_mw = compute_unshed_mw(run, episode, episode.span.to + follow_up_time);
-  if (excess_mw < 0 && episode.uses_default() && unshed_mw <= tolerance_mw) {
-    return "the default's entry opened, at less than its nominal load";
+  Excuse excuse = nullptr;
+  for (const ExpectedShed& shed : episode) {
+    for (const Command* const trip : run.trips[shed.loss->index]) {
+      if (excuse == nullptr && trip->cause == "table" && shed.table != nullptr &&
+          trip->version != shed.table->version) {
+        excuse = find_disagreement(run, shed, run.get_substation(trip->feeder));
+      }
+    }
   }
-  return excess_mw < 0 && (episode.uses_default() || shortfall_mw - unshed_mw <= tolerance_mw)
-             ? find_makeup_exception(run, episode)
-             : nullptr;
+  return excuse;
+}
+
+/// Whether some list of a table has a missed target, and no feeder that could replace it.
+bool lacks_spare_feeders(const RunRecords& run, Episode episode, const ShedTotals& totals,
+                         Interval interval) {
+  const auto is_missed = [&](FeederId feeder) { return totals.missed_mw.contains(feeder); };
+  const auto is_spare = [&](FeederId feeder) {
+    return !run.is_open(feeder, interval.to) && !run.faults.is_jammed(feeder, interval) &&
+           run.faults.is_connected(run.get_substation(feeder), interval);
+  };
+  return std::ranges::any_of(episode, [&](const ExpectedShed& shed) {
+    return shed.table != nullptr &&
+           std::ranges::any_of(shed.table->feeder_lists, [&](const FeederSet& list) {
+             return std::ranges::any_of(list, is_missed) && std::ranges::none_of(list, is_spare);
+           });
+  });
+}
+
+bool is_unreported(const RunRecords& run, Episode episode, Interval interval) {
+  return std::ranges::any_of(episode, [&](const ExpectedShed& shed) {
+    return std::ranges::any_of(run.faults.get_controllers(), [&](NodeId controller) {
+      return run.faults.is_running(controller, interval) &&
+             run.find_delivery_fault(*shed.loss, controller, run.report_deadline) != nullptr;
+    });
+  });
+}
+
+/// P9 outranks P5. The frequency must be above nominal at the first make-up, and high at the last.
+bool is_frequency_high(const RunRecords& run, TimePoint loss_time) {
+  const auto get_frequency_pu = [&](TimePoint time) {
+    return run.find_extremes({time, time}).max_frequency_hz / run.grid.frequency.nominal_hz;
+  };
+  return get_frequency_pu(loss_time + 1s) > 1 &&
+         get_frequency_pu(loss_time + makeup_time) > high_frequency_pu;
+}
+
+/// Whether the shortfall is that of a load step which came after the targets' last measurement. A
+/// step just after the trips gives the same telemetry.
+bool is_shortfall_unmeasured(const RunRecords& run, Episode episode, const ShedTotals& totals,
+                             double shortfall_mw) {
+  return shortfall_mw <= -totals.load_error_mw &&
+         std::ranges::any_of(episode, [&](const ExpectedShed& shed) {
+           return run.faults.has_step({"step_load"}, {shed.loss->time - run.telemetry_period,
+                                                      shed.loss->time + run.trip_deadline + 50ms});
+         });
+}
+
+Excuse find_shortfall_excuse(const RunRecords& run, Episode episode, const ShedTotals& totals,
+                             double shortfall_mw) {
+  const Interval interval{episode.front().loss->time, episode.back().loss->time + makeup_time};
+  double missed_mw = 0;
+  double unheard_mw = 0;
+  for (const auto& [feeder, load_mw] : totals.missed_mw) {
+    missed_mw += load_mw;
+    unheard_mw += run.faults.is_connected(run.get_substation(feeder), interval) ? 0 : load_mw;
+  }
+
+  const bool has_missed_target = missed_mw > 0;
+  return choose_excuse(
+      excuse_if(has_missed_target && is_unreported(run, episode, interval),
+                "the event did not reach the controllers"),
+      excuse_if(shortfall_mw <= unheard_mw, "the controllers could not hear the targets"),
+      excuse_if(!run.can_commit({interval.from - catch_up_time, interval.to}),
+                "the controllers had no quorum"),
+      excuse_if(run.faults.has_step({"restore", "close_by_hand"}, interval) ||
+                    interval.to - 1s > run.span.to,
+                "the grid was restored before a make-up was due"),
+      excuse_if(is_frequency_high(run, episode.back().loss->time),
+                "the frequency was over nominal + 1% when a make-up was due"),
+      excuse_if(is_shortfall_unmeasured(run, episode, totals, shortfall_mw),
+                "the load stepped after it was measured"),
+      excuse_if(lacks_spare_feeders(run, episode, totals, interval),
+                "the reachable feeders were too few"));
+}
+
+/// Whether the controllers heard of every loss, and could commit it while the shortfall lasted.
+bool is_shortfall_known(const RunRecords& run, Episode episode) {
+  const Interval interval{episode.front().loss->time, episode.back().loss->time + makeup_time};
+  return !is_unreported(run, episode, interval) &&
+         run.can_commit({interval.from - catch_up_time, interval.to}) &&
+         !run.faults.has_heavy_loss(interval) &&
+         !run.faults.has_step({"restore", "close_by_hand"}, interval);
+}
+
+void check_episode(const Audit& audit, Episode episode) {
+  const RunRecords& run = audit.run;
+  const Loss& first = *episode.front().loss;
+  ShedTotals totals = compute_totals(run, episode);
+  auto& shed_mw = totals.shed_mw;
+  const double own_mw = shed_mw["table"] + shed_mw["makeup"];
+  audit.findings.losses[first.index].episode_mw = {totals.due_mw, own_mw + shed_mw["default"]};
+
+  double withheld_mw = 0;
+  for (const double load_mw : totals.withheld_mw | std::views::values) {
+    withheld_mw += load_mw;
+  }
+  const double excess_mw = own_mw - totals.entry_mw - withheld_mw - totals.get_tolerance_mw();
+  audit.findings.check(
+      "P5 upper bound",
+      {excess_mw <= 0, [&] { return find_excess_excuse(audit, episode, totals, excess_mw); }},
+      "the {} events from {} shed {:.1f} MW, {:.1f} of it as make-up, for an entry of {:.1f} MW",
+      episode.size(), first.name, own_mw, shed_mw["makeup"], totals.entry_mw);
+
+  const double lower_mw =
+      own_mw + shed_mw["default"] +
+      run.sum_underfrequency_mw({first.time, episode.back().loss->time + makeup_time});
+  const double shortfall_mw = totals.due_mw - lower_mw - totals.get_tolerance_mw();
+  audit.findings.check("P5 lower bound",
+                       {shortfall_mw <= 0,
+                        [&] { return find_shortfall_excuse(run, episode, totals, shortfall_mw); }},
+                       "the {} events from {} shed {:.1f} MW for an entry of {:.1f} MW",
+                       episode.size(), first.name, lower_mw, totals.due_mw);
+  if (shortfall_mw > 0 && is_shortfall_known(run, episode) &&
+      !is_shortfall_unmeasured(run, episode, totals, shortfall_mw)) {
+    audit.findings.check("P5 shortfall alarm",
+                         run.has_controller_alarm("shed_incomplete", {first.time}),
+                         "the shed for event {} was short, and no alarm said so", first.name);
+  }
 }
 
 }  // namespace
 
 void check_shed_totals(const Audit& audit) {
-  for (const Episode& episode : audit.episodes) {
-    const ShedTotals totals = compute_totals(audit.run, episode);
-    audit.findings.episodes[episode.get_name()] = {totals.expected_mw, totals.shed_mw};
-    const double tolerance_mw = std::max(shed_tolerance * totals.expected_mw, totals.max_feeder_mw);
-    const double excess_mw = totals.shed_mw - totals.expected_mw;
-    const bool is_kept = std::abs(excess_mw) <= tolerance_mw;
-    if (const char* const reason =
-            is_kept ? nullptr : find_total_exception(audit.run, episode, totals, tolerance_mw)) {
-      audit.findings.add_exception(Promise::p5, reason);
-    } else if (!audit.findings.check(Promise::p5, is_kept,
-                                     "episode {} shed {:.1f} MW for an entry of {:.1f} MW; the "
-                                     "tolerance is {:.1f} MW",
-                                     episode.get_name(), totals.shed_mw, totals.expected_mw,
-                                     tolerance_mw)) {
-      const bool is_suspect = excess_mw - totals.makeup_mw <= tolerance_mw &&
-                              has_long_stall(audit.run, episode.record->event_ids);
-      audit.findings.stall_suspect_count += is_suspect ? 1 : 0;
+  for (auto first = audit.sheds.begin(); first != audit.sheds.end();) {
+    auto end = first + 1;
+    while (end != audit.sheds.end() && (end->open_losses.size() > 1 ||
+                                        end->loss->time - (end - 1)->loss->time <= makeup_time)) {
+      ++end;
     }
-  }
-}
-
-void check_trip_causes(const Audit& audit) {
-  for (FeederId feeder = 0; feeder < audit.run.commands.size(); ++feeder) {
-    for (const Command& command : audit.run.commands[feeder]) {
-      if (command.is_trip) {
-        check_trip_has_event(audit, feeder, command);
-      }
-    }
-  }
-  for (const Episode& episode : audit.episodes) {
-    check_trips_are_selected(audit, episode);
-  }
-  for (const std::string& id : audit.run.unknown_reported_events) {
-    audit.findings.check(Promise::p8, false,
-                         "a controller reported event {}, which no relay detected", id);
-  }
-}
-
-void check_security(const Audit& audit) {
-  const double limit_hz = audit.run.grid.frequency.get_first_stage_hz();
-  for (const PhysicsRecord& record : audit.run.physics) {
-    const bool is_secure = record.max_loading_percent <= 100 && record.min_frequency_hz > limit_hz;
-    if (const char* const reason = is_secure ? nullptr : find_security_exception(audit, record)) {
-      audit.findings.add_exception(Promise::p8, reason);
-      continue;
-    }
-    audit.findings.check(Promise::p8, is_secure,
-                         "after events {} the loading was {:.1f}% and the nadir {:.2f} Hz (limit "
-                         "{:.2f} Hz), and the table had not alarmed it",
-                         fmt::join(record.event_ids, ", "), record.max_loading_percent,
-                         record.min_frequency_hz, limit_hz);
-    audit.findings.stall_suspect_count +=
-        !is_secure && has_long_stall(audit.run, record.event_ids) ? 1 : 0;
+    check_episode(audit, {first, end});
+    first = end;
   }
 }
 

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/time_units.hpp"
+
 namespace ras::sim::audit {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array<std::pair<const char*, const char*>, promise_count> promise_names = {{
+constexpr std::array<std::pair<const char*, const char*>, 11> promise_names = {{
     {"P1", "one committed version"},
     {"P2", "trips within 100 ms"},
     {"P3", "reports within 150 ms"},
@@ -17,6 +19,7 @@ constexpr std::array<std::pair<const char*, const char*>, promise_count> promise
     {"P6", "degraded operation"},
     {"P7", "durable history"},
     {"P8", "no false trip, secure grid"},
+    {"P9", "no over-frequency"},
     {"expect", "the scenario's expectations"},
     {"run", "complete run and records"},
 }};
@@ -47,31 +50,53 @@ Json make_histogram(const std::vector<Duration>& samples) {
 }
 
 Json list_events(const RunRecords& run, const Findings& findings) {
-  std::vector<const Event*> events;
-  events.reserve(run.events.size());
-  for (const auto& [id, event] : run.events) {
-    events.push_back(&event);
-  }
-  std::ranges::stable_sort(events, {}, &Event::time);
   Json list = Json::array();
-  for (const Event* event : events) {
-    Json item = {{"event_id", event->id},
-                 {"time_s", to_milliseconds(event->time - run.span.from) / 1000},
-                 {"contingency", run.grid.contingencies[event->contingency].name}};
-    if (const auto figures = findings.events.find(event->id); figures != findings.events.end()) {
-      item["target_count"] = figures->second.target_count;
-      if (figures->second.latency) {
-        item["latency_ms"] = to_milliseconds(*figures->second.latency);
-        item["floor_ms"] = to_milliseconds(figures->second.max_floor);
-      }
+  for (const auto& [index, figures] : findings.losses) {
+    const Loss& loss = run.losses[index];
+    if (loss.is_unloaded && !loss.is_reported) {
+      continue;
     }
-    if (const auto shed = findings.episodes.find(event->id); shed != findings.episodes.end()) {
-      item["episode_entry_mw"] = shed->second.entry_mw;
-      item["episode_shed_mw"] = shed->second.shed_mw;
+    Json item = {{"event_id", loss.event_id},
+                 {"time_s", to_seconds(loss.time - run.span.from)},
+                 {"contingency", run.grid.contingencies[loss.contingency].name},
+                 {"target_count", figures.target_count}};
+    if (figures.latency) {
+      item["latency_ms"] = to_milliseconds(*figures.latency);
+      item["floor_ms"] = to_milliseconds(figures.max_floor);
+    }
+    if (figures.episode_mw) {
+      item["episode_entry_mw"] = figures.episode_mw->first;
+      item["episode_shed_mw"] = figures.episode_mw->second;
     }
     list.push_back(std::move(item));
   }
   return list;
+}
+
+Json convert_counts(const RuleCounts& counts) {
+  Json exceptions = Json::object();
+  for (const auto& [excuse, count] : counts.excused) {
+    exceptions[std::string(excuse)] = count;
+  }
+  return {{"checked", counts.checked}, {"violated", counts.violated}, {"exceptions", exceptions}};
+}
+
+Json summarize_promise(const Findings& findings, const std::string& prefix, const char* title) {
+  RuleCounts total;
+  for (const auto& [rule, counts] : findings.rules) {
+    if (rule.starts_with(prefix)) {
+      total.add_counts(counts);
+    }
+  }
+  Json result = convert_counts(total);
+  result["title"] = title;
+  result["violations"] = Json::array();
+  for (const std::string& violation : findings.violations) {
+    if (violation.starts_with(prefix)) {
+      result["violations"].push_back(violation.substr(violation.find(": ") + 2));
+    }
+  }
+  return result;
 }
 
 std::string format_number(const Json& value, int decimal_count) {
@@ -84,7 +109,7 @@ std::string format_promises(const Json& summary) {
     text += fmt::format("{:<7}{:<29} {:>9} {:>9}\n", name, result.at("title").get<std::string>(),
                         result.at("checked").dump(), result.at("violated").dump());
     for (const auto& [reason, count] : result.at("exceptions").items()) {
-      text += fmt::format("         {} excepted: {}\n", count.dump(), reason);
+      text += fmt::format("         {} excused: {}\n", count.dump(), reason);
     }
   }
   return text;
@@ -103,8 +128,8 @@ std::string format_violations(const Json& summary, std::size_t max_violation_cou
     }
   }
   if (const std::size_t count = summary.at("stalled_violation_count"); count > 0) {
-    text += fmt::format("test bed: stalls of the host, of up to {} ms, explain {} violations\n",
-                        format_number(summary.at("longest_stall_ms"), 0), count);
+    text += fmt::format(
+        "test bed: something outside the run took the processor for {} violations\n", count);
   }
   for (const Json& fault : summary.at("test_bed_faults")) {
     text += fmt::format("test bed: {}\n", fault.get<std::string>());
@@ -115,32 +140,29 @@ std::string format_violations(const Json& summary, std::size_t max_violation_cou
 }  // namespace
 
 Json make_summary(const RunRecords& run, const Findings& findings) {
-  const std::size_t violation_count = findings.count_violations();
+  const std::size_t violation_count = findings.violation_count;
   Json summary = {
       {"format_version", 1},
       {"passed", violation_count == 0},
       {"has_only_timing_violations", violation_count > 0 && violation_count == findings.late_count},
-      {"stalled_violation_count", findings.stalled_count},
-      {"stall_suspect_violation_count", findings.stall_suspect_count},
-      {"longest_stall_ms", to_milliseconds(run.stalls.get_longest_duration())}};
+      {"stalled_violation_count", findings.stalled_count}};
   for (const char* key : {"scenario", "seed", "process_count", "telemetry_received_per_s"}) {
     summary[key] = run.description.value(key, nlohmann::json());
   }
   summary["test_bed_faults"] = run.description.value("test_bed_faults", nlohmann::json::array());
-  for (std::size_t index = 0; index < promise_count; ++index) {
-    const PromiseResult& result = findings.promises[index];
-    summary["promises"][promise_names[index].first] = {{"title", promise_names[index].second},
-                                                       {"checked", result.checked_count},
-                                                       {"violated", result.violated_count},
-                                                       {"exceptions", result.exceptions},
-                                                       {"violations", result.violations}};
+  for (const auto& [name, title] : promise_names) {
+    summary["promises"][name] = summarize_promise(findings, name + std::string(" "), title);
+  }
+  for (const auto& [rule, counts] : findings.rules) {
+    summary["rules"][std::string(rule)] = convert_counts(counts);
   }
   std::vector<Duration> event_latencies;
   std::vector<Duration> event_overheads;
-  for (const auto& [id, figures] : findings.events) {
+  for (const auto& [index, figures] : findings.losses) {
     if (figures.latency) {
       event_latencies.push_back(*figures.latency);
-      event_overheads.push_back(*figures.latency - figures.max_floor);
+      const Loss& loss = run.losses[index];
+      event_overheads.push_back(*figures.latency - figures.max_floor - (loss.voted_at - loss.time));
     }
   }
   summary["trip_latency_ms"] = summarize_distribution(findings.trip_latencies);

@@ -1,150 +1,199 @@
-// P2 and P4: when breakers were commanded, and how often.
+// P2: each target trips on time. P4 and P8: no other command reaches a breaker.
 
-#include <algorithm>
-
+#include "base/time_units.hpp"
 #include "sim/audit/promise_checks.hpp"
-#include "sim/audit/table_supply.hpp"
 
 namespace ras::sim::audit {
 namespace {
 
-/// A later command belongs to something else, such as the next episode.
-constexpr Duration max_trip_latency = 1s;
+/// What a substation gets between the arrival of an event and its deadline.
+constexpr Duration min_processing_time = 5ms;
+/// A loss that is older than this must not move a breaker, except through make-up.
+constexpr Duration max_event_age = 1s;
+/// An under-frequency stage acts on a filtered measurement, after its delay.
+constexpr Duration underfrequency_lag = 1s;
+constexpr Duration sample_period = 100ms;
 
-struct Miss {
-  FeederId feeder = 0;
-  std::optional<Duration> latency;
+/// The first trip command from the time on that no reclose has undone by the loss.
+std::optional<TimePoint> find_command_time(const RunRecords& run, FeederId feeder, TimePoint from,
+                                           const Loss& loss) {
+  if (const Command* const last = run.find_last_operation(feeder, loss.time)) {
+    from = std::max(from, last->time);
+  }
+  const auto command = std::ranges::find_if(run.commands[feeder], [&](const Command& item) {
+    return item.time >= from && item.is_trip && !item.is_test && !item.is_expired;
+  });
+  return command == run.commands[feeder].end() ? std::nullopt : std::optional(command->time);
+}
+
+Excuse find_trip_excuse(const RunRecords& run, const ExpectedShed& shed, FeederId feeder,
+                        bool has_table_trip) {
+  const NodeId node = run.get_substation(feeder);
+  const Excuse excuse = choose_excuse(
+      run.find_delivery_fault(*shed.loss, node, run.trip_deadline - min_processing_time),
+      excuse_if(run.is_degraded(node, *shed.loss), "the substation was flagged degraded"),
+      find_missed_list(run, shed, node, run.trip_deadline - min_processing_time, has_table_trip));
+  if (excuse != nullptr || shed.certain_targets.contains(feeder)) {
+    return excuse;
+  }
+  if (shed.loss->history == nullptr && run.trips[shed.loss->index].empty()) {
+    return "no record shows the version, and another one does not select the feeder";
+  }
+  // A clock error may choose another version, but must not delay a trip.
+  return choose_excuse(find_missed_loss(run, shed, node), find_missed_table(run, shed, node),
+                       has_table_trip ? nullptr : find_disagreement(run, shed, node));
+}
+
+void record_latency(const Audit& audit, const Loss& loss, NodeId substation, TimePoint time) {
+  if (const auto floor = loss.floors.find(substation.index);
+      floor != loss.floors.end() && floor->second) {
+    LossFigures& figures = audit.findings.losses[loss.index];
+    audit.findings.trip_latencies.push_back(time - loss.time);
+    figures.latency = std::max(figures.latency, std::optional(time - loss.time));
+    figures.max_floor = std::max(figures.max_floor, *floor->second);
+  }
+}
+
+void check_target(const Audit& audit, const ExpectedShed& shed, FeederId feeder) {
+  const RunRecords& run = audit.run;
+  const Loss& loss = *shed.loss;
+  const NodeId node = run.get_substation(feeder);
+  const auto time = find_command_time(run, feeder, shed.get_first_open_loss().time, loss);
+  const Verdict verdict(time && *time <= loss.time + run.trip_deadline, [&] {
+    return find_trip_excuse(run, shed, feeder,
+                            std::ranges::any_of(run.trips[loss.index], [&](const Command* trip) {
+                              return trip->feeder == feeder && trip->cause == "table" &&
+                                     trip->version == shed.table->version;
+                            }));
+  });
+  if (!audit.findings.check(
+          "P2 trip deadline", verdict, "event {}: feeder {} at substation {} was {} on version {}",
+          loss.name, feeder, node.index,
+          time ? fmt::format("commanded after {:.1f} ms", to_milliseconds(*time - loss.time))
+               : "never commanded",
+          shed.table->version)) {
+    audit.count_miss(loss, node, run.trip_deadline, time);
+  }
+  if (time && *time >= loss.time &&
+      (verdict.excuse == nullptr || *time <= loss.time + max_event_age)) {
+    record_latency(audit, loss, node, *time);
+  }
+}
+
+/// The local default has no targets, but what it opens must open on time.
+void check_default_deadlines(const Audit& audit, const ExpectedShed& shed) {
+  const RunRecords& run = audit.run;
+  for (const Command* const trip : run.trips[shed.loss->index]) {
+    if (trip->cause != "default" || !trip->has_operated) {
+      continue;
+    }
+    const Loss& latest =
+        *std::prev(std::ranges::upper_bound(run.losses, trip->time, {}, &Loss::time));
+    const Loss& loss = trip->time <= shed.loss->time + run.trip_deadline ? *shed.loss : latest;
+    const NodeId node = run.get_substation(trip->feeder);
+    const Verdict verdict(trip->time <= loss.time + run.trip_deadline, [&] {
+      return choose_excuse(
+          run.find_delivery_fault(loss, node, run.trip_deadline - min_processing_time),
+          find_missed_loss(run, shed, node));
+    });
+    if (!audit.findings.check("P2 default deadline", verdict,
+                              "event {}: feeder {} tripped on the default after {:.1f} ms",
+                              loss.name, trip->feeder, to_milliseconds(trip->time - loss.time))) {
+      audit.count_miss(loss, node, run.trip_deadline, trip->time);
+    }
+    record_latency(audit, loss, node, trip->time);
+  }
+}
+
+/// Answers whether a version selects a feeder for the losses up to a time.
+class SelectionCache {
+ public:
+  explicit SelectionCache(const RunRecords& run) : run_(run) {}
+
+  bool is_selected(const Command& trip, const Loss& latest) {
+    const auto table = run_.tables.find(trip.version);
+    const auto [entry, is_new] = entries_.try_emplace({trip.version, latest.index});
+    if (is_new && table != run_.tables.end()) {
+      for (const Losses& open : list_open_losses(run_, table->second, latest)) {
+        entry->second.merge(compute_entry(table->second, open));
+      }
+    }
+    return entry->second.contains(trip.feeder) ||
+           (table != run_.tables.end() && is_repeated_shed(run_, table->second, trip));
+  }
+
+ private:
+  const RunRecords& run_;
+  std::map<std::pair<Version, std::size_t>, FeederSet> entries_;
 };
 
-bool is_reachable(std::span<const Prefix> prefixes, SubstationId substation) {
-  return std::ranges::all_of(prefixes, [&](const Prefix& prefix) {
-    const auto floor = prefix.event->floors.find(substation);
-    return floor == prefix.event->floors.end() || floor->second.has_value();
-  });
+bool is_underfrequency_real(const RunRecords& run, const Command& trip) {
+  const auto stage = run.grid.feeders[trip.feeder].underfrequency_stage;
+  return stage &&
+         run.find_extremes({trip.time - underfrequency_lag, trip.time + sample_period})
+                 .min_frequency_hz <= run.grid.frequency.underfrequency_stages_hz[*stage] + 0.01;
 }
 
-/// A substation that lacks the version trips from the detectors' results for what each of them
-/// knew, which can lack the extra feeders of a combined entry.
-bool may_lack_combined_entry(const RunRecords& run, std::span<const Prefix> prefixes,
-                             FeederId feeder) {
-  const Prefix& last = prefixes.back();
-  const std::optional<TimePoint> commit_time = find_commit_time(run, last.version);
-  if (!commit_time || last.single_entry.contains(feeder)) {
-    return false;
+/// A substation that has not heard of an earlier loss charges the storm budget too little. Nor can
+/// it order two losses that are closer than the relays' own delays.
+Excuse find_budget_excuse(const Audit& audit, const Loss& latest, const Command& trip) {
+  const RunRecords& run = audit.run;
+  const auto table = run.tables.find(trip.version);
+  if (table == run.tables.end()) {
+    return nullptr;
   }
-  const Interval distribution{std::max(*commit_time, last.event->time - start_up_time),
-                              last.event->time};
-  return std::ranges::any_of(list_cut_off_intervals(run, run.grid.get_feeder_substation(feeder)),
-                             [&](Interval cut_off) { return cut_off.overlaps(distribution); });
-}
-
-/// A substation that has tripped on the episode's version alone is held to its entry.
-bool may_use_other_version(const RunRecords& run, const Episode& episode, SubstationId substation) {
-  std::set<Version> versions;
-  for (const auto& [feeder, command] : episode.trips) {
-    if (run.grid.get_feeder_substation(feeder) == substation) {
-      versions.insert(command->version);
-    }
+  const ExpectedShed& shed = audit.sheds[trip.loss->index];
+  if (shed.alternative_feeders.contains(trip.feeder)) {
+    return "another event was simultaneous or still in flight";
   }
-  return episode.has_mixed_versions() && versions != std::set{episode.record->version};
-}
-
-const char* find_exception(const RunRecords& run, const Episode& episode,
-                           std::span<const Prefix> prefixes, FeederId feeder, bool is_commanded) {
-  if (may_use_other_version(run, episode, run.grid.get_feeder_substation(feeder))) {
-    return "episode with mixed versions, judged under P1";
-  }
-  return is_commanded && may_lack_combined_entry(run, prefixes, feeder)
-             ? "combined entry at a substation that was just cut off"
+  const Losses open = list_open_losses(run, table->second, latest).front();
+  return compute_alternative_feeders(table->second, open, {}).contains(trip.feeder)
+             ? find_disagreement(run, shed, run.get_substation(trip.feeder))
              : nullptr;
 }
 
-/// Records the latency of each reachable target of the last prefix, and returns those that missed
-/// the deadline, by substation. expected_loss_count is how many substations loss would make miss.
-std::map<SubstationId, std::vector<Miss>> measure_targets(const Audit& audit,
-                                                          const Episode& episode,
-                                                          std::span<const Prefix> prefixes,
-                                                          double& expected_loss_count) {
-  const Event& event = *prefixes.back().event;
-  EventFigures& figures = audit.findings.events[event.id];
-  figures.target_count = prefixes.back().targets.size();
-  std::map<SubstationId, std::vector<Miss>> misses;
-  std::set<SubstationId> substations;
-  for (const FeederId feeder : prefixes.back().targets) {
-    const SubstationId substation = audit.run.grid.get_feeder_substation(feeder);
-    if (!is_reachable(prefixes, substation)) {
-      audit.findings.add_exception(Promise::p2, "unreachable, judged under P3");
-      continue;
-    }
-    if (audit.run.is_open(feeder, event.time)) {
-      audit.findings.add_exception(Promise::p2, "open already");
-      continue;
-    }
-    if (substations.insert(substation).second) {
-      expected_loss_count +=
-          compute_miss_probability(audit.run, prefixes, {Role::substation, substation});
-    }
-    std::optional<Duration> latency;
-    const Command* const command = audit.run.find_trip_command(feeder, episode.span.from);
-    if (command != nullptr && command->time <= event.time + max_trip_latency) {
-      latency = std::max(command->time - event.time, Duration::zero());
-      audit.findings.trip_latencies.push_back(*latency);
-      figures.latency = std::max(figures.latency, latency);
-      if (const auto floor = event.floors.find(substation); floor != event.floors.end()) {
-        figures.max_floor = std::max(figures.max_floor, *floor->second);
-      }
-    }
-    if (latency && *latency <= trip_deadline) {
-      audit.findings.check(Promise::p2, true, "");
-    } else if (const char* const reason =
-                   find_exception(audit.run, episode, prefixes, feeder, latency.has_value())) {
-      audit.findings.add_exception(Promise::p2, reason);
-    } else {
-      misses[substation].push_back({feeder, latency});
-    }
-  }
-  return misses;
-}
-
-void check_prefix(const Audit& audit, const Episode& episode, std::span<const Prefix> prefixes) {
-  const Event& event = *prefixes.back().event;
-  double expected_loss_count = 0;
-  const auto misses = measure_targets(audit, episode, prefixes, expected_loss_count);
-  const bool is_explained_by_loss = misses.size() <= count_tolerated_losses(expected_loss_count);
-  for (const auto& [substation, feeders] : misses) {
-    for (const auto& [feeder, latency] : feeders) {
-      if (is_explained_by_loss) {
-        audit.findings.add_exception(Promise::p2, "outside the loss envelope, judged under P3");
-        continue;
-      }
-      audit.findings.count_miss(audit.run.stalls, event.time, trip_deadline, latency);
-      audit.findings.check(Promise::p2, false, "event {}: feeder {} at substation {} was {}",
-                           event.id, feeder, substation,
-                           latency
-                               ? fmt::format("commanded after {:.1f} ms", to_milliseconds(*latency))
-                               : "never commanded");
-    }
+void check_cause(const Audit& audit, const Command& trip, SelectionCache& selections) {
+  constexpr std::string_view rule = "P8 real cause";
+  const RunRecords& run = audit.run;
+  const double time_s = to_seconds(trip.time - run.span.from);
+  if (trip.is_test) {
+    audit.findings.check(rule, !trip.has_operated, "test {} opened feeder {}", trip.event_id,
+                         trip.feeder);
+  } else if (trip.cause == "underfrequency") {
+    audit.findings.check(rule, is_underfrequency_real(run, trip),
+                         "feeder {} tripped on under-frequency at {:.3f} s, above its stage",
+                         trip.feeder, time_s);
+  } else if (trip.cause != "manual" &&
+             audit.findings.check(
+                 rule, trip.loss != nullptr,
+                 "feeder {} got a {} trip at {:.3f} s for event '{}', which is no loss",
+                 trip.feeder, trip.cause, time_s, trip.event_id) &&
+             trip.cause != "makeup") {
+    const Loss& latest =
+        *std::prev(std::ranges::upper_bound(run.losses, trip.time, {}, &Loss::time));
+    audit.findings.check(rule, trip.time <= latest.time + max_event_age || trip.is_expired,
+                         "feeder {} was commanded at {:.3f} s for event {}", trip.feeder, time_s,
+                         trip.loss->name);
+    const bool is_selected = trip.cause == "table" ? selections.is_selected(trip, latest)
+                                                   : !run.grid.feeders[trip.feeder].is_protected;
+    audit.findings.check("P8 selected feeder",
+                         {is_selected, [&] { return find_budget_excuse(audit, latest, trip); }},
+                         "event {}: feeder {} was commanded, but version {} does not select it",
+                         trip.loss->name, trip.feeder, trip.version);
   }
 }
 
-/// Each side of a partition must shed on time, whichever version it uses.
-void check_trips_on_other_versions(const Audit& audit, const Episode& episode) {
-  for (const auto& [feeder, command] : episode.trips) {
-    if (!command->has_operated || command->cause != "table" ||
-        command->version == episode.record->version) {
-      continue;
-    }
-    const Event& event = audit.run.events.at(command->event_id);
-    const std::array prefixes = {Prefix{&event}};
-    const NodeId node{Role::substation, audit.run.grid.get_feeder_substation(feeder)};
-    if (is_reachable(prefixes, node.index) &&
-        count_tolerated_losses(compute_miss_probability(audit.run, prefixes, node)) == 0) {
-      const Duration latency = command->time - event.time;
-      if (!audit.findings.check(Promise::p2, latency <= trip_deadline,
-                                "event {}: feeder {} was commanded on version {} after {:.1f} ms",
-                                event.id, feeder, command->version, to_milliseconds(latency))) {
-        audit.findings.count_miss(audit.run.stalls, event.time, trip_deadline, latency);
-      }
+void check_single_operation(const Audit& audit, const std::vector<Command>& commands) {
+  std::set<const Loss*> operated;
+  std::set<const Loss*> reclosed;
+  for (const Command& command : commands) {
+    if (!command.is_trip && command.has_operated) {
+      reclosed = operated;
+    } else if (command.loss != nullptr) {
+      const bool is_repeat = command.has_operated && !operated.insert(command.loss).second;
+      audit.findings.check("P4 single operation", !is_repeat && !reclosed.contains(command.loss),
+                           "event {}: feeder {} was commanded again after it had opened",
+                           command.loss->name, command.feeder);
     }
   }
 }
@@ -152,31 +201,24 @@ void check_trips_on_other_versions(const Audit& audit, const Episode& episode) {
 }  // namespace
 
 void check_trip_deadlines(const Audit& audit) {
-  for (const Episode& episode : audit.episodes) {
-    check_trips_on_other_versions(audit, episode);
-    for (std::size_t count = 1; count <= episode.prefixes.size(); ++count) {
-      check_prefix(audit, episode, std::span(episode.prefixes).first(count));
+  for (const ExpectedShed& shed : audit.sheds) {
+    audit.findings.losses[shed.loss->index].target_count = shed.targets.size();
+    check_default_deadlines(audit, shed);
+    for (const FeederId feeder : shed.targets) {
+      if (!audit.run.is_open(feeder, shed.loss->time)) {
+        check_target(audit, shed, feeder);
+      }
     }
   }
 }
 
-void check_single_operation(const Audit& audit) {
-  for (FeederId feeder = 0; feeder < audit.run.commands.size(); ++feeder) {
-    std::set<std::string> commanded_events;
-    std::set<std::string> operated_events;
-    std::set<std::string> reclosed_events;
-    for (const Command& command : audit.run.commands[feeder]) {
-      if (!command.is_trip && command.has_operated) {
-        reclosed_events.merge(commanded_events);
-      } else if (!command.event_id.empty() && !command.is_test) {
-        commanded_events.insert(command.event_id);
-        const bool is_repeated =
-            command.has_operated && !operated_events.insert(command.event_id).second;
-        audit.findings.check(
-            Promise::p4, !is_repeated && !reclosed_events.contains(command.event_id),
-            "feeder {} {} for event {}", feeder,
-            is_repeated ? "operated a second time" : "was commanded again after a reclose",
-            command.event_id);
+void check_commands(const Audit& audit) {
+  SelectionCache selections(audit.run);
+  for (const std::vector<Command>& commands : audit.run.commands) {
+    check_single_operation(audit, commands);
+    for (const Command& command : commands) {
+      if (command.is_trip) {
+        check_cause(audit, command, selections);
       }
     }
   }

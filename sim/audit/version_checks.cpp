@@ -1,184 +1,126 @@
-// P1 and P7: what the controllers committed and kept.
-
-#include <algorithm>
+// P1: every trip comes from one committed version, and overlapping losses share it.
 
 #include "sim/audit/promise_checks.hpp"
 
 namespace ras::sim::audit {
 namespace {
 
-constexpr Duration overlap_window = 200ms;
-constexpr const char* disagreement_exception = "partition, clock error or loss between events";
-
-void check_unique_contents(const Audit& audit) {
-  for (const auto& [version, digests] : audit.run.versions) {
-    const auto committed_count = std::ranges::count_if(digests, [&](const auto& digest) {
-      return audit.run.find_majority_time(digest.second).has_value();
-    });
-    audit.findings.check(Promise::p1, version == 0 || committed_count <= 1,
-                         "version {} has {} contents that a majority stored", version,
-                         committed_count);
-  }
+bool names_version(const Command& trip, Version version) {
+  return trip.version == version || std::ranges::count(trip.alternative_versions, version) > 0;
 }
 
-/// Whether a majority had stored the content that is in tables/, or any content if none is.
-bool is_committed(const RunRecords& run, Version version, TimePoint time) {
-  const auto table = run.tables.find(version);
-  const auto digest = table == run.tables.end() ? std::nullopt : table->second.get_digest();
-  return run.versions.contains(version) &&
-         std::ranges::any_of(run.versions.at(version), [&](const auto& content) {
-           return digest.value_or(content.first) == content.first &&
-                  run.find_majority_time(content.second).value_or(TimePoint::max()) <= time;
-         });
+/// A storm outlasts any table. It may move to a version that was computed after it began.
+bool is_handover(const RunRecords& run, const Loss& loss, Version first, Version second) {
+  const auto older = run.tables.find(std::min(first, second));
+  const auto newer = run.tables.find(std::max(first, second));
+  return older != run.tables.end() && newer != run.tables.end() &&
+         list_open_losses(run, older->second, loss).front().front()->time <
+             std::min(newer->second.snapshot.to, loss.time - overlap_window);
 }
 
-void check_episode_version(const Audit& audit, const Episode& episode) {
-  const Version version = episode.record->version;
-  std::map<Version, TimePoint> first_uses = {{version, episode.span.from + trip_deadline}};
-  std::vector<const Event*> events;
-  events.reserve(episode.prefixes.size());
-  for (const Prefix& prefix : episode.prefixes) {
-    events.push_back(prefix.event);
-  }
-  const bool is_waived = episode.has_mixed_versions() && is_agreement_waived(audit.run, events);
-  if (is_waived) {
-    audit.findings.add_exception(Promise::p1, disagreement_exception);
-    audit.findings.check(Promise::p1, has_episode_alarm(audit.run, episode, "mixed_versions"),
-                         "episode {} mixed versions, and no alarm said so", episode.get_name());
-  }
-  for (const auto& [feeder, command] : episode.trips) {
-    TimePoint& first_use = first_uses.try_emplace(command->version, command->time).first->second;
-    first_use = std::min(first_use, command->time);
-    const bool is_labelled =
-        command->version == 0 ? command->cause != "table" : command->cause != "default";
-    audit.findings.check(
-        Promise::p1,
-        is_labelled && (command->version == 0 || command->version == version || is_waived),
-        "episode {} has version {}, but the {} trip of feeder {} has version {}",
-        episode.get_name(), version, command->cause, feeder, command->version);
-  }
-  first_uses.erase(0);
-  for (const auto& [used_version, time] : first_uses) {
-    audit.findings.check(
-        Promise::p1, is_committed(audit.run, used_version, time),
-        "episode {} used version {} before a majority of controllers had stored it",
-        episode.get_name(), used_version);
-  }
+bool is_acknowledged(const RunRecords& run, const Command& trip) {
+  const auto items = run.acknowledgements.find(trip.event_id);
+  return trip.has_operated && items != run.acknowledgements.end() &&
+         items->second.contains(trip.feeder);
 }
 
-void check_grouping(const Audit& audit) {
-  std::vector<std::pair<const Event*, const Episode*>> members;
-  for (const Episode& episode : audit.episodes) {
-    for (const Prefix& prefix : episode.prefixes) {
-      members.emplace_back(prefix.event, &episode);
-    }
-  }
-  std::ranges::sort(members, {}, [](const auto& member) { return member.first->time; });
-  for (std::size_t index = 1; index < members.size(); ++index) {
-    const auto [earlier, earlier_episode] = members[index - 1];
-    const auto [later, later_episode] = members[index];
-    if (later->time - earlier->time > overlap_window) {
-      continue;
-    }
-    if (earlier_episode != later_episode && is_agreement_waived(audit.run, {earlier, later})) {
-      audit.findings.add_exception(Promise::p1, disagreement_exception);
-      audit.findings.check(Promise::p1,
-                           audit.run.has_controller_alarm("mixed_versions", {earlier->time}),
-                           "events {} and {} are in different episodes, and no alarm said so",
-                           earlier->id, later->id);
-    } else {
-      audit.findings.check(Promise::p1, earlier_episode == later_episode,
-                           "events {} and {} are {:.1f} ms apart, but in different episodes",
-                           earlier->id, later->id, to_milliseconds(later->time - earlier->time));
-    }
-  }
-}
-
-/// Whether every node that knew of the event may have been stopped before it could be committed.
-bool may_be_unknown(const RunRecords& run, const Event& event) {
-  const bool has_tripped = std::ranges::any_of(run.commands, [&](const auto& commands) {
-    return std::ranges::count(commands, event.id, &Command::event_id) > 0;
-  });
-  const bool has_lasting_detector = std::ranges::any_of(run.get_detectors(event), [&](NodeId node) {
-    return run.faults.is_running(node, {event.time, run.span.to});
-  });
-  return !has_tripped && !has_lasting_detector && event.reports.empty() &&
-         !run.acknowledgements.contains(event.id);
-}
-
-/// A feeder that opens from this time on does so for a later episode, unless its command says not.
-TimePoint find_attribution_end(const Audit& audit, const Episode& episode) {
-  TimePoint next_start = TimePoint::max();
-  for (const Episode& other : audit.episodes) {
-    if (other.span.from > episode.span.to) {
-      next_start = std::min(next_start, other.span.from);
-    }
-  }
-  return next_start;
-}
-
-void check_recorded_trips(const Audit& audit, const Episode& episode) {
+/// Compares the trips for the second loss with the version of the first, which may be the same.
+void check_shared_version(const Audit& audit, const ExpectedShed& first,
+                          const ExpectedShed& second) {
   const RunRecords& run = audit.run;
-  const Interval follow_up{episode.span.from, episode.span.to + follow_up_time};
-  const bool is_undisturbed =
-      follow_up.to <= run.span.to && !run.faults.has_partition(follow_up) &&
-      !run.faults.has_stopped_node(follow_up) &&
-      run.faults.compute_path_failure_probability(follow_up) < max_reliable_failure_probability;
-  for (const auto& [feeder, command] : episode.trips) {
-    const auto acknowledged = run.acknowledgements.find(command->event_id);
-    const bool is_acknowledged =
-        acknowledged != run.acknowledgements.end() && acknowledged->second.contains(feeder);
-    if (command->has_operated && (is_acknowledged || is_undisturbed)) {
-      audit.findings.check(Promise::p7, episode.record->tripped_feeders.contains(feeder),
-                           "the {} trip of feeder {} for event {} is not in the final history",
-                           is_acknowledged ? "acknowledged" : "undisturbed", feeder,
-                           command->event_id);
+  const Version version = first.table->version;
+  const auto list_trips = [&](const Loss& loss, bool has_version) {
+    std::vector<const Command*> trips = run.trips[loss.index];
+    std::erase_if(trips, [&](const Command* trip) {
+      return trip->cause != "table" || names_version(*trip, version) != has_version ||
+             (!has_version && is_handover(run, loss, version, trip->version));
+    });
+    return trips;
+  };
+  const std::vector<const Command*> agreeing = list_trips(*first.loss, true);
+  const std::vector<const Command*> differing = list_trips(*second.loss, false);
+  const auto find_excuse = [&] {
+    Excuse excuse = find_expiry(run, first, *second.loss);
+    for (const auto& trips : {differing, agreeing}) {
+      for (auto trip = trips.begin(); trip != trips.end() && excuse == nullptr; ++trip) {
+        excuse = find_disagreement(run, second, run.get_substation((*trip)->feeder));
+      }
     }
+    return excuse;
+  };
+  const bool is_mixed = !agreeing.empty() && !differing.empty();
+  audit.findings.check("P1 one version", {!is_mixed, find_excuse},
+                       "event {} tripped feeders on version {}, and event {} on version {}",
+                       first.loss->name, version, second.loss->name,
+                       is_mixed ? differing.front()->version : version);
+  const auto is_stored = [&](const Command* trip) { return is_acknowledged(run, *trip); };
+  if (std::ranges::any_of(agreeing, is_stored) && std::ranges::any_of(differing, is_stored)) {
+    audit.findings.check("P1 mixed alarm",
+                         run.has_controller_alarm("mixed_versions", {first.loss->time}),
+                         "event {} mixed versions, and no alarm said so", second.loss->name);
   }
-  FeederSet operated;
-  for (const auto& [feeder, command] : episode.trips) {
-    if (command->has_operated) {
-      operated.insert(feeder);
+}
+
+/// The history names a version that the loss was shed on, unless the operators were told of a mix.
+void check_recorded_version(const Audit& audit, const ExpectedShed& shed) {
+  const RunRecords& run = audit.run;
+  const Loss& loss = *shed.loss;
+  std::vector<const Command*> trips = run.trips[loss.index];
+  std::erase_if(trips, [&](const Command* trip) {
+    return trip->cause != "table" || !is_acknowledged(run, *trip);
+  });
+  if (trips.empty() || !loss.history_version) {
+    return;
+  }
+  const auto find_excuse = [&] {
+    Excuse excuse = nullptr;
+    for (auto trip = trips.begin(); trip != trips.end() && excuse == nullptr; ++trip) {
+      excuse = find_disagreement(run, shed, run.get_substation((*trip)->feeder));
     }
+    return excuse_if(run.has_controller_alarm("mixed_versions", {loss.time}), excuse);
+  };
+  const Version version = *loss.history_version;
+  audit.findings.check(
+      "P1 recorded version",
+      {std::ranges::any_of(trips,
+                           [&](const Command* trip) { return names_version(*trip, version); }),
+       find_excuse},
+      "event {} tripped feeders on version {}, but the history has version {}", loss.name,
+      trips.front()->version, version);
+}
+
+void check_commits(const Audit& audit) {
+  const RunRecords& run = audit.run;
+  for (const auto& [version, digests] : run.commits) {
+    audit.findings.check("P1 committed version", digests.size() == 1,
+                         "version {} has {} contents that a majority stored", version,
+                         digests.size());
   }
-  const TimePoint end_time = find_attribution_end(audit, episode);
-  for (const FeederId feeder : episode.record->tripped_feeders) {
-    audit.findings.check(
-        Promise::p7,
-        operated.contains(feeder) || run.find_open_time(feeder, episode.span.from) < end_time,
-        "the history of episode {} has feeder {} as tripped, but it did not open then",
-        episode.get_name(), feeder);
+  for (const Loss& loss : run.losses) {
+    for (const Command* const trip : run.trips[loss.index]) {
+      if (trip->cause == "table") {
+        const auto table = run.tables.find(trip->version);
+        audit.findings.check(
+            "P1 committed version",
+            table != run.tables.end() && table->second.committed_at <= trip->time,
+            "event {}: feeder {} tripped on version {}, which no majority had stored as archived",
+            loss.name, trip->feeder, trip->version);
+      }
+    }
   }
 }
 
 }  // namespace
 
 void check_versions(const Audit& audit) {
-  check_unique_contents(audit);
-  check_grouping(audit);
-  for (const Episode& episode : audit.episodes) {
-    check_episode_version(audit, episode);
-  }
-}
-
-void check_durability(const Audit& audit) {
-  std::multiset<std::string> recorded_ids;
-  for (const EpisodeRecord& record : audit.run.episodes) {
-    recorded_ids.insert(record.event_ids.begin(), record.event_ids.end());
-  }
-  for (const auto& [id, event] : audit.run.events) {
-    if (!recorded_ids.contains(id) && may_be_unknown(audit.run, event)) {
-      audit.findings.add_exception(Promise::p7,
-                                   "both detectors stopped before anyone heard the event");
-      continue;
+  check_commits(audit);
+  for (auto first = audit.sheds.begin(); first != audit.sheds.end(); ++first) {
+    check_recorded_version(audit, *first);
+    for (auto second = first; first->table != nullptr && second != audit.sheds.end() &&
+                              second->loss->time - first->loss->time <= overlap_window;
+         ++second) {
+      check_shared_version(audit, *first, *second);
     }
-    audit.findings.check(Promise::p7, recorded_ids.count(id) == 1,
-                         "{} event {} is in {} episodes of the final history",
-                         audit.run.acknowledgements.contains(id) ? "acknowledged" : "detected", id,
-                         recorded_ids.count(id));
-  }
-  for (const Episode& episode : audit.episodes) {
-    check_recorded_trips(audit, episode);
   }
 }
 

@@ -4,9 +4,9 @@
 
 #include <fstream>
 
+#include "base/scheduling.hpp"
 #include "sim/runner/console_output.hpp"
 #include "sim/runner/process.hpp"
-#include "transport/scheduling.hpp"
 
 namespace ras::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include <CLI/CLI.hpp>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "sim/cli/demo_scenario.hpp"
 #include "sim/emulator/emulator.hpp"
 #include "sim/equipment/equipment.hpp"
@@ -67,6 +67,7 @@ class CommandLine {
         load_scenario(arguments_.scenario.empty() ? choose_demo_scenario()
                                                   : std::filesystem::path(arguments_.scenario));
     scenario.seed = arguments_.seed.value_or(scenario.seed);
+    timing::configure(scenario.timing);
     return scenario;
   }
 
@@ -108,7 +109,7 @@ class CommandLine {
 
   int audit_records(const LoadReport& load = {}) const {
     const std::filesystem::path directory = arguments_.output_directory;
-    const AuditResult audit = audit_run(directory, read_expectations(directory));
+    const AuditResult audit = audit_run(directory);
     write_html_report(directory);
     print_line("{}", audit.text);
     return static_cast<int>(choose_exit_status(audit, load));

@@ -16,8 +16,6 @@ class ControllerProcess final : public Process {
 
   /// Null while the process is down.
   const Controller* get_controller() const { return controller_.get(); }
-  /// Whether its disk has been rolled back, and it has not completed a recovery since.
-  bool may_lack_commits() const { return may_lack_commits_; }
 
  private:
   void start_program(DiskContent disk) override;
@@ -25,17 +23,14 @@ class ControllerProcess final : public Process {
   void handle_message(const ReceivedMessage& message, std::size_t plane) override;
   void handle_timer() override;
   Duration get_deadline() const override { return controller_->get_deadline(); }
-  TimePoint get_program_time() const override { return controller_->get_time(read_monotonic()); }
 
   void execute_output();
-  void record_alarm(const Alarm& alarm);
   void record_feed(const FeedContent& content);
   void write_to_disk(const raft::WriteRequest& request);
 
   std::unique_ptr<Controller> controller_;
   raft::StoredState disk_;
   raft::StoredState old_disk_;
-  bool may_lack_commits_ = false;
   std::uint64_t request_count_ = 0;
 };
 

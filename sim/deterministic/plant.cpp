@@ -2,19 +2,21 @@
 
 #include <utility>
 
+#include "base/time_units.hpp"
 #include "grid/measurement_points.hpp"
-#include "sim/deterministic/checkers.hpp"
 #include "sim/deterministic/field_process.hpp"
 #include "sim/deterministic/world.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
 
-/// Feeders and relays publish at every second and every fourth of these periods.
+/// Feeders publish at every second of these periods.
 constexpr Duration publication_period = 250ms;
 constexpr Duration max_lan_delay = 500us;
 constexpr Duration max_breaker_time = 50ms;
-constexpr double light_load_scale = 0.92;
+constexpr Duration sample_period = 100ms;
+/// Every working relay has published a trip by then.
+constexpr Duration max_relay_delay = 10ms;
 
 FieldProcess& get_field_process(World& world, NodeId node) {
   return static_cast<FieldProcess&>(world.get_process(node));
@@ -24,7 +26,11 @@ FieldProcess& get_field_process(World& world, NodeId node) {
 
 Plant::Plant(World& world)
     : world_(world),
-      grid_(world.model, {world.random.draw_bits()}, simulation_start),
+      grid_(world.model, {world.scenario.seed, world.scenario.load_drift_percent_per_s},
+            simulation_start),
+      relays_(world, grid_),
+      outcomes_(world.model, grid_,
+                [this](const nlohmann::json& record) { episodes_.push_back(record); }),
       breaker_time_(world.random.draw_one_of({max_lan_delay, max_breaker_time})),
       all_points_(list_substation_points(world.model)),
       station_points_(all_points_) {
@@ -35,6 +41,8 @@ Plant::Plant(World& world)
   }
   world.scheduler.schedule_after(world.random.draw_duration(0ms, publication_period),
                                  [this] { publish_measurements(); });
+  record_sample();
+  publish_low_frequency();
 }
 
 void Plant::publish_points(NodeId node, std::span<const PointId> points) {
@@ -46,137 +54,161 @@ void Plant::publish_points(NodeId node, std::span<const PointId> points) {
   get_field_process(world_, node).receive_samples(std::move(samples));
 }
 
-void Plant::publish_relay_sample(const PointSample& sample) {
-  const std::uint32_t site = world_.model.contingencies[sample.point.index].detector_site;
-  for (const std::uint32_t detector : {2 * site, 2 * site + 1}) {
-    world_.scheduler.schedule_after(max_lan_delay, [this, detector, sample] {
-      get_field_process(world_, {Role::detector, detector}).receive_samples({sample});
-    });
-  }
-}
-
 void Plant::publish_measurements() {
   grid_.advance_to(world_.get_time());
   ++publication_count_;
   const auto& points = publication_count_ % 2 == 0 ? all_points_ : station_points_;
-  for (SubstationId substation = 0; substation < points.size(); ++substation) {
+  // Meters that are scanned slowly report only once in each period.
+  const bool is_scan_due =
+      timing::telemetry_period <= 1s ||
+      publication_count_ % (timing::telemetry_period / (2 * publication_period) * 2) == 0;
+  for (SubstationId substation = 0; is_scan_due && substation < points.size(); ++substation) {
     world_.scheduler.schedule_after(publication_phases_[substation], [this, substation, &points] {
       grid_.advance_to(world_.get_time());
-      world_.trace.frequency_drop_hz.set_value(
-          world_.get_time(), world_.model.frequency.nominal_hz - grid_.get_frequency_hz());
       publish_points({Role::substation, substation}, points[substation]);
     });
-  }
-  for (ContingencyId contingency = publication_count_ % 4;
-       contingency < world_.model.contingencies.size(); contingency += 4) {
-    publish_relay_sample(grid_.measure_point({PointKind::contingency, contingency}));
   }
   world_.scheduler.schedule_after(publication_period, [this] { publish_measurements(); });
 }
 
-void Plant::trip_element(ContingencyId contingency) {
+void Plant::trip_element(ContingencyId contingency, TripMode mode) {
   grid_.advance_to(world_.get_time());
-  std::vector<double> generator_mw = grid_.get_flows().generator_output_mw;
-  std::vector<double> feeder_mw(world_.model.feeders.size());
-  for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
-    feeder_mw[feeder] = grid_.get_feeder_load_mw(feeder);
-  }
-  const double min_frequency_hz = grid_.predict_min_frequency_hz();
-  if (!grid_.trip_element(contingency)) {
+  if (!grid_.is_element_in_service(contingency)) {
     return;
   }
-  grid_.reset_min_frequency();
-  const PointSample sample = grid_.measure_point({PointKind::contingency, contingency});
-  auto& detections = world_.trace.detections;
-  detections.push_back({{contingency, sample.operation_count},
-                        world_.get_time(),
-                        state_,
-                        std::move(generator_mw),
-                        std::move(feeder_mw),
-                        min_frequency_hz});
-  world_.log("EVENT {}, with {} feeders open", to_string(detections.back().id),
-             state_.open_feeders.count());
-  state_.lost_elements.insert(contingency);
-  publish_relay_sample(sample);
-  world_.scheduler.schedule_after(shed_completion_time,
-                                  [this, index = detections.size() - 1] { record_outcome(index); });
+  world_.log("LOSS of element {}, with {} feeders open", contingency, open_feeders_.size());
+  const TimePoint now = world_.get_time();
+  ElementCondition& condition = relays_.edit_condition(contingency);
+  condition.trips_at = now;
+  condition.mode = mode;
+  const VirtualRelays& relays = relays_.get_relays(contingency);
+  if (const auto power_mw = relays.find_lost_power_mw(now)) {
+    const auto terminals = get_terminals(world_.model, world_.model.contingencies[contingency]);
+    outcomes_.add_loss(std::to_string(losses_.size()), now);
+    losses_.push_back({now, contingency, *power_mw, list_seeing_sites(terminals, mode)});
+    world_.scheduler.schedule_after(max_relay_delay, [this, &relays, index = losses_.size() - 1] {
+      Loss& loss = losses_[index];
+      loss.time = relays.get_last_trip().detected_at.value_or(loss.time);
+      loss.voted_at = relays.get_last_trip().voted_at.value_or(loss.time);
+    });
+  }
+  grid_.trip_element(contingency);
 }
 
-void Plant::record_outcome(std::size_t detection_index) {
+void Plant::name_loss(const EventId& event, TimePoint detected_at) {
+  if (!reported_events_.emplace(event, detected_at).second) {
+    return;
+  }
+  // A detector's clock can be wrong, or its report late.
+  const auto get_distance = [&](const Loss& loss) {
+    return loss.contingency != event.contingency
+               ? Duration::max()
+               : std::min(std::chrono::abs(detected_at - loss.time), world_.get_time() - loss.time);
+  };
+  const auto loss = std::ranges::min_element(losses_, {}, get_distance);
+  if (loss != losses_.end() && loss->contingency == event.contingency &&
+      (loss->reported_ids.empty() || get_distance(*loss) <= 2s) &&
+      std::ranges::count(loss->reported_ids, to_string(event)) == 0) {
+    loss->reported_ids.push_back(to_string(event));
+  }
+}
+
+// As a real transducer does, near the first under-frequency stage.
+void Plant::publish_low_frequency() {
+  constexpr double margin_hz = 0.3;
+  const bool is_low =
+      grid_.get_frequency_hz() < world_.model.frequency.get_first_stage_hz() + margin_hz;
+  if (std::exchange(was_frequency_low_, is_low) || is_low) {
+    grid_.advance_to(world_.get_time());
+    for (SubstationId substation = 0; substation < station_points_.size(); ++substation) {
+      publish_points({Role::substation, substation}, station_points_[substation]);
+    }
+  }
+  world_.scheduler.schedule_after(40ms, [this] { publish_low_frequency(); });
+}
+
+void Plant::record_sample() {
   grid_.advance_to(world_.get_time());
-  DetectionTrace& detection = world_.trace.detections[detection_index];
-  detection.state_after = state_;
-  detection.max_loading_percent = grid_.get_max_loading_percent();
-  detection.min_frequency_hz =
-      std::min(grid_.get_min_frequency_hz(), grid_.predict_min_frequency_hz());
+  outcomes_.close_episode(world_.get_time());
+  world_.add_record("frequency", outcomes_.make_sample(world_.get_time()));
+  world_.scheduler.schedule_after(sample_period, [this] { record_sample(); });
+}
+
+void Plant::finish_records() {
+  outcomes_.close_episode();
+  for (std::uint32_t unused_sequence = 0; Loss & loss : losses_) {
+    loss.event_id = loss.reported_ids.empty()
+                        ? to_string(EventId{loss.contingency, --unused_sequence})
+                        : loss.reported_ids.front();
+    world_.add_record("detections", {{"time_us", to_microseconds(loss.time)},
+                                     {"event_id", loss.event_id},
+                                     {"reported_ids", loss.reported_ids},
+                                     {"contingency", loss.contingency},
+                                     {"power_mw", loss.power_mw},
+                                     {"vote_time_us", to_microseconds(loss.voted_at)},
+                                     {"detector_sites", loss.detector_sites}});
+  }
+  for (nlohmann::json& episode : episodes_) {
+    for (nlohmann::json& id : episode.at("event_ids")) {
+      id = losses_[std::stoul(id.get<std::string>())].event_id;
+    }
+    world_.add_record("physics", std::move(episode));
+  }
 }
 
 void Plant::restore_elements() {
   grid_.advance_to(world_.get_time());
-  for (const ContingencyId contingency : std::exchange(state_.lost_elements, {})) {
-    world_.log("element {} returns", contingency);
-    grid_.restore_element(contingency);
-    world_.trace.element_returned_at.set_value(world_.get_time(), world_.get_time());
-    publish_relay_sample(grid_.measure_point({PointKind::contingency, contingency}));
+  outcomes_.interrupt_episode(world_.get_time());
+  for (ContingencyId contingency = 0; contingency < world_.model.contingencies.size();
+       ++contingency) {
+    if (grid_.restore_element(contingency)) {
+      relays_.edit_condition(contingency).trips_at = no_deadline;
+    }
   }
 }
 
-void Plant::step_load() {
-  grid_.advance_to(world_.get_time());
-  is_load_light_ = !is_load_light_;
-  world_.log("the load steps {}", is_load_light_ ? "down" : "up");
-  grid_.step_load(100 * ((is_load_light_ ? light_load_scale : 1 / light_load_scale) - 1));
-  world_.trace.load_stepped_at.set_value(world_.get_time(), world_.get_time());
+void Plant::close_feeders() {
+  while (has_open_feeder()) {
+    move_breaker(*open_feeders_.begin(), true);
+  }
 }
 
-void Plant::send_false_signal(ContingencyId contingency) {
+void Plant::step_load(double percent) {
   grid_.advance_to(world_.get_time());
-  const PointSample sample = grid_.measure_point({PointKind::contingency, contingency});
-  // With no flow, only the count shows the contact to be false, and a detector that has just
-  // started has none to compare it with: it receives exactly what a real trip would send.
-  const std::uint32_t site = world_.model.contingencies[contingency].detector_site;
-  const auto is_starting = [&](std::uint32_t detector) {
-    return world_.trace.get_node({Role::detector, detector})
-               .started_at.get_value(world_.get_time()) >
-           world_.get_time() - 4 * publication_period - max_lan_delay;
-  };
-  if (std::abs(sample.value) <= 1 && (is_starting(2 * site) || is_starting(2 * site + 1))) {
-    return;
-  }
-  PointSample false_sample = sample;
-  false_sample.is_closed = false;
-  false_sample.measured_at = sample.is_closed ? world_.get_time() : sample.measured_at;
-  // A counter that follows the contact leaves the flow as the only true input.
-  false_sample.operation_count += sample.is_closed && std::abs(sample.value) > 1 ? 1 : 0;
-  publish_relay_sample(false_sample);
-  publish_relay_sample(sample);
+  outcomes_.interrupt_episode(world_.get_time());
+  grid_.step_load(percent);
 }
 
 void Plant::execute_command(const BreakerCommand& command) {
-  auto& commands = world_.trace.commands;
-  commands.push_back({world_.get_time(), command});
-  if (world_.is_verbose) {
-    world_.log("substation:{} commands {}", world_.model.get_feeder_substation(command.feeder),
-               describe_command(commands.back()));
-  }
-  world_.scheduler.schedule_after(breaker_time_,
-                                  [this, index = commands.size() - 1] { move_breaker(index); });
+  nlohmann::json record = describe_command(command, world_.get_time());
+  world_.scheduler.schedule_after(breaker_time_, [=, this]() mutable {
+    const FeederId feeder = command.feeder;
+    const bool is_trip = command.action == BreakerAction::trip;
+    grid_.advance_to(world_.get_time());
+    record["substation"] = world_.model.get_feeder_substation(feeder);
+    record["zone"] = world_.model.get_feeder_zone(feeder);
+    record["moved_us"] = to_microseconds(world_.get_time());
+    record["load_mw"] = grid_.get_feeder_load_mw(feeder);
+    record["operated"] =
+        !(is_trip && jammed_feeders_.contains(feeder)) && move_breaker(feeder, !is_trip);
+    world_.add_record("breakers", std::move(record));
+  });
 }
 
-void Plant::move_breaker(std::size_t command_index) {
-  CommandTrace& trace = world_.trace.commands[command_index];
-  const FeederId feeder = trace.command.feeder;
-  const bool is_trip = trace.command.action == BreakerAction::trip;
-  grid_.advance_to(world_.get_time());
-  trace.load_mw = grid_.get_feeder_load_mw(feeder);
-  if ((is_trip && jammed_feeders_[feeder]) || !grid_.set_feeder_closed(feeder, !is_trip)) {
-    return;
+bool Plant::move_breaker(FeederId feeder, bool is_closed) {
+  if (grid_.is_feeder_closed(feeder) == is_closed) {
+    return false;
   }
-  trace.has_operated = true;
-  state_.open_feeders[feeder] = is_trip;
-  world_.trace.open_feeders.set_value(world_.get_time(), state_.open_feeders);
+  if (is_closed) {
+    open_feeders_.erase(feeder);
+  } else {
+    open_feeders_.insert(feeder);
+    outcomes_.add_feeder_opening(feeder);
+  }
+  grid_.set_feeder_closed(feeder, is_closed);
   publish_points({Role::substation, world_.model.get_feeder_substation(feeder)},
                  std::array{PointId{PointKind::feeder, feeder}});
+  return true;
 }
 
 }  // namespace ras::sim::deterministic

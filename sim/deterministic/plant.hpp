@@ -1,7 +1,10 @@
 #pragma once
 
-#include "sim/deterministic/trace.hpp"
-#include "sim/physics/grid_simulation.hpp"
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "sim/deterministic/relay_driver.hpp"
+#include "sim/equipment/outcome_recorder.hpp"
 
 namespace ras::sim::deterministic {
 
@@ -15,26 +18,51 @@ class Plant {
   explicit Plant(World& world);
 
   /// No effect on an element that is out of service.
-  void trip_element(ContingencyId contingency);
+  void trip_element(ContingencyId contingency, TripMode mode);
   void restore_elements();
-  /// Alternates every load between its nominal value and 8% less.
-  void step_load();
-  /// The relay's contact reads open once, while its element still carries power.
-  void send_false_signal(ContingencyId contingency);
-  void set_jammed_feeders(const FeederSet& feeders) { jammed_feeders_ = feeders; }
+  /// At the switchgear, without the scheme.
+  void close_feeders();
+  void step_load(double percent);
+  void set_jammed_feeders(const std::set<FeederId>& feeders) { jammed_feeders_ = feeders; }
   void execute_command(const BreakerCommand& command);
 
-  const GridState& get_state() const { return state_; }
+  /// Gives the scheme's ID to the loss that a detector reports, unless it has one.
+  void name_loss(const EventId& event, TimePoint detected_at);
+  /// Adds the records that have event IDs.
+  void finish_records();
+
+  const GridSimulation& get_grid() const { return grid_; }
+  RelayDriver& get_relays() { return relays_; }
+  bool is_overfrequency_pending() const { return outcomes_.is_overfrequency_pending(); }
+  bool has_open_feeder() const { return !open_feeders_.empty(); }
 
  private:
+  struct Loss {
+    TimePoint time{};
+    ContingencyId contingency = 0;
+    double power_mw = 0;
+    std::vector<std::uint32_t> detector_sites;
+    TimePoint voted_at = time;
+    /// The IDs under which detectors have reported it.
+    std::vector<std::string> reported_ids;
+    std::string event_id;
+  };
+
   void publish_measurements();
   void publish_points(NodeId node, std::span<const PointId> points);
-  void publish_relay_sample(const PointSample& sample);
-  void move_breaker(std::size_t command_index);
-  void record_outcome(std::size_t detection_index);
+  /// Returns whether it moved.
+  bool move_breaker(FeederId feeder, bool is_closed);
+  void publish_low_frequency();
+  void record_sample();
 
   World& world_;
   GridSimulation grid_;
+  RelayDriver relays_;
+  /// Their event IDs are indices into losses_.
+  std::vector<nlohmann::json> episodes_;
+  OutcomeRecorder outcomes_;
+  std::vector<Loss> losses_;
+  std::set<std::pair<EventId, TimePoint>> reported_events_;
   /// From a command to the movement of the breaker.
   Duration breaker_time_;
   /// By substation: every point, and those that are not feeders.
@@ -43,9 +71,9 @@ class Plant {
   /// By substation. In half of the runs the substations measure at different instants.
   std::vector<Duration> publication_phases_;
   std::uint64_t publication_count_ = 0;
-  bool is_load_light_ = false;
-  GridState state_;
-  FeederSet jammed_feeders_;
+  bool was_frequency_low_ = false;
+  std::set<FeederId> open_feeders_;
+  std::set<FeederId> jammed_feeders_;
 };
 
 }  // namespace ras::sim::deterministic

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/time_units.hpp"
 #include "sim/deterministic/world.hpp"
 
 namespace ras::sim::deterministic {
@@ -9,7 +10,7 @@ namespace {
 
 /// Healthy clocks differ by less than 1 ms.
 constexpr Duration max_wall_clock_bias = 400us;
-constexpr Duration max_estimate_error = 85ms;
+
 constexpr Duration timer_latency = 50us;
 /// The socket buffers of a paused process.
 constexpr std::size_t max_deferred_message_count = 600;
@@ -19,11 +20,9 @@ constexpr std::size_t max_deferred_message_count = 600;
 Process::Process(World& world, NodeId id)
     : world_(world),
       id_(id),
-      trace_(world.trace.nodes[world.trace.numbering.get_index(id)]),
+
       monotonic_offset_(world.random.draw_duration(10s, 1000s)),
-      wall_clock_bias_(world.random.draw_duration(-max_wall_clock_bias, max_wall_clock_bias)) {
-  trace_.role = id.role;
-}
+      wall_clock_bias_(world.random.draw_duration(-max_wall_clock_bias, max_wall_clock_bias)) {}
 
 Duration Process::read_monotonic() const {
   return world_.get_time() - simulation_start + monotonic_offset_;
@@ -37,19 +36,8 @@ void Process::start(DiskContent disk) {
   if (is_running_) {
     return;
   }
-  world_.log("{} starts, disk {}, clock error {} ms", to_string(id_),
-             std::array{"intact", "old", "empty"}[static_cast<std::size_t>(disk)],
-             wall_clock_error_ / 1ms);
-  const TimePoint now = world_.get_time();
   is_running_ = true;
-  start_clock_error_ = wall_clock_error_;
-  trace_.is_active.set_value(now, true);
-  trace_.started_at.set_value(now, now);
-  trace_.has_degraded_alarm.set_value(now, false);
-  trace_.alarms.set_value(now, {});
-  if (disk != DiskContent::intact) {
-    trace_.disk_lost_at.set_value(now, now);
-  }
+  world_.availability.record_node(id_, true, world_.get_time());
   start_program(disk);
   update_timer();
 }
@@ -58,7 +46,7 @@ void Process::kill() {
   if (!is_running_) {
     return;
   }
-  world_.log("{} is killed", to_string(id_));
+
   for (const Action& apply_write : std::exchange(pending_writes_, {})) {
     if (world_.random.draw_chance(0.5)) {
       apply_write();
@@ -71,16 +59,29 @@ void Process::kill() {
   deferred_messages_.clear();
   timer_at_ = no_deadline;
   disk_idle_at_ = {};
-  trace_.is_active.set_value(world_.get_time(), false);
+  world_.availability.record_node(id_, false, world_.get_time());
+  for (const auto& [name, subject] : std::exchange(active_alarms_, {})) {
+    record_alarm(name, false, subject);
+  }
+}
+
+void Process::apply(const action::Restart& restart) {
+  kill();
+  start(restart.disk);
+}
+
+void Process::apply(const action::Heal& /*heal*/) {
+  sync_time_ = normal_sync_time;
+  is_disk_full_ = false;
 }
 
 void Process::set_paused(bool is_paused) {
   if (!is_running_ || is_paused_ == is_paused) {
     return;
   }
-  world_.log("{} {}", to_string(id_), is_paused ? "pauses" : "resumes");
+
   is_paused_ = is_paused;
-  trace_.is_active.set_value(world_.get_time(), !is_paused);
+  world_.availability.record_node(id_, !is_paused, world_.get_time());
   const auto run_deferred_inputs = [&] {
     std::ranges::for_each(std::exchange(deferred_local_inputs_, {}), &Action::operator());
   };
@@ -94,26 +95,36 @@ void Process::set_paused(bool is_paused) {
   run_deferred_inputs();
 }
 
-void Process::set_wall_clock_error(Duration error) {
-  world_.log("{} has a wall clock error of {} ms", to_string(id_), error / 1ms);
-  wall_clock_error_ = error;
-}
-
 void Process::stall_disk(Duration duration) {
   disk_idle_at_ = std::max(disk_idle_at_, world_.get_time() + duration);
+}
+
+void Process::record_alarm(std::string_view name, bool is_active, const std::string& subject,
+                           const std::string& detail) {
+  if (is_active) {
+    active_alarms_.emplace(name, subject);
+  } else {
+    active_alarms_.erase({std::string(name), subject});
+  }
+  world_.add_record("alarms", {{"node", to_string(id_)},
+                               {"alarm", name},
+                               {"active", is_active},
+                               {"detail", subject.empty() ? detail : subject + ": " + detail}});
 }
 
 void Process::receive_message(const SharedMessage& message, std::size_t plane) {
   if (is_paused_ && deferred_messages_.size() < max_deferred_message_count) {
     deferred_messages_.emplace_back(message, plane);
   } else if (is_active()) {
-    if (const auto* const notice = std::get_if<EventNotice>(&message->message)) {
-      if (world_.is_verbose) {
-        world_.log("{} hears {} from {}: {} earlier events, bitmap of {} bytes, version {}",
-                   to_string(id_), to_string(notice->event.id), to_string(message->sender),
-                   notice->episode.size(), notice->targets.bits.size(), notice->targets.version);
-      }
-      record_copies(*notice, message->sender, world_.get_time(), trace_.received_copies);
+    if (const auto* const notice = std::get_if<EventNotice>(&message->message);
+        notice != nullptr && world_.is_verbose) {
+      const EventRecord& event = notice->event;
+      world_.log(
+          "{} hears {} from {}: detected at {:.4f} s, version {}, hold {:.1f} ms, {} "
+          "earlier events, bitmap of version {}",
+          to_string(id_), to_string(event.id), to_string(message->sender),
+          to_seconds(event.detected_at - world_.start_time), event.table.version,
+          to_milliseconds(event.hold), notice->episode.size(), notice->targets.version);
     }
     handle_message(*message, plane);
   }
@@ -154,7 +165,6 @@ void Process::start_write(Action apply_write, std::function<void(bool)> handle_r
 }
 
 void Process::update_timer() {
-  record_clock_quality();
   const TimePoint due_at =
       world_.get_time() + std::max(get_deadline() - read_monotonic(), 0us) + timer_latency;
   if (due_at >= timer_at_) {
@@ -174,28 +184,6 @@ void Process::run_timer() {
     handle_timer();
   } else {
     update_timer();
-  }
-}
-
-void Process::record_clock_quality() {
-  // A node that started on a right clock gets no allowance, so following a step is a violation.
-  ClockQuality quality = ClockQuality::exact;
-  if (start_clock_error_ != 0us) {
-    const Duration error = get_program_time() - world_.get_time() - wall_clock_bias_;
-    if (error == 0us && wall_clock_error_ == 0us) {
-      start_clock_error_ = 0us;
-    } else {
-      // Round trips cannot expose a small error, so a node may keep one without knowing it.
-      const bool is_corrected = error != start_clock_error_;
-      quality = is_corrected && std::chrono::abs(error) <= max_estimate_error
-                    ? ClockQuality::estimated
-                    : ClockQuality::wrong;
-    }
-  }
-  if (std::exchange(clock_quality_, quality) != quality) {
-    world_.log("{} has a time error of {} us", to_string(id_),
-               (get_program_time() - world_.get_time()).count());
-    trace_.clock_quality.set_value(world_.get_time(), quality);
   }
 }
 

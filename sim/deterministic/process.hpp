@@ -1,12 +1,13 @@
 #pragma once
 
-#include "protocol/node_clock.hpp"
+#include "scheme/protocol/node_clock.hpp"
 #include "sim/deterministic/network.hpp"
 #include "sim/deterministic/scheduler.hpp"
+#include "sim/scenario/step.hpp"
 
 namespace ras::sim::deterministic {
 
-enum class DiskContent : std::uint8_t { intact, old, empty };
+using DiskContent = action::Restart::Disk;
 
 /// A daemon's shell and its host: life cycle, clocks, timer and disk. A subclass holds the
 /// production state machine.
@@ -25,28 +26,32 @@ class Process {
   void start(DiskContent disk = DiskContent::intact);
   /// Each write in progress is lost or complete, at random: the stores replace content atomically.
   void kill();
-  void set_paused(bool is_paused);
-  /// Steps the wall clock to true time plus the error.
-  void set_wall_clock_error(Duration error);
-  void set_sync_time(Duration time) { sync_time_ = time; }
+
   /// No write that starts within the duration completes before its end.
   void stall_disk(Duration duration);
-  void set_disk_full(bool is_full) { is_disk_full_ = is_full; }
-  /// Copies the disk, for DiskContent::old.
-  virtual void back_up_disk() = 0;
+
+  void apply(const action::Kill& /*kill*/) { kill(); }
+  void apply(const action::PowerLoss& /*power_loss*/) { kill(); }
+  void apply(const action::Restart& restart);
+  void apply(const action::Pause& /*pause*/) { set_paused(true); }
+  void apply(const action::Resume& /*resume*/) { set_paused(false); }
+  void apply(const action::SkewClock& skew) { wall_clock_error_ = skew.offset; }
+  void apply(const action::SlowDisk& slow_disk) { sync_time_ = slow_disk.sync_time; }
+  void apply(const action::FillDisk& /*fill_disk*/) { is_disk_full_ = true; }
+  void apply(const action::Heal& heal);
+  void apply(const action::SnapshotDisk& /*snapshot*/) { back_up_disk(); }
 
   void receive_message(const SharedMessage& message, std::size_t plane);
 
-  static constexpr Duration normal_sync_time = 3ms;
-
  protected:
+  /// Copies the disk, for DiskContent::old.
+  virtual void back_up_disk() = 0;
   virtual void start_program(DiskContent disk) = 0;
   virtual void stop_program() = 0;
   virtual void handle_message(const ReceivedMessage& message, std::size_t plane) = 0;
   virtual void handle_timer() = 0;
   /// On the monotonic clock.
   virtual Duration get_deadline() const = 0;
-  virtual TimePoint get_program_time() const = 0;
 
   Duration read_monotonic() const;
   ClockReading read_clocks() const;
@@ -58,14 +63,17 @@ class Process {
   void start_write(Action apply_write, std::function<void(bool)> handle_result);
   /// Call after each input.
   void update_timer();
+  void record_alarm(std::string_view name, bool is_active, const std::string& subject = "",
+                    const std::string& detail = "");
 
   World& world_;
   const NodeId id_;
-  NodeTrace& trace_;
 
  private:
+  static constexpr Duration normal_sync_time = 3ms;
+
+  void set_paused(bool is_paused);
   void run_timer();
-  void record_clock_quality();
 
   bool is_running_ = false;
   bool is_paused_ = false;
@@ -73,14 +81,13 @@ class Process {
   std::vector<Action> deferred_local_inputs_;
   std::vector<std::pair<SharedMessage, std::size_t>> deferred_messages_;
   TimePoint timer_at_ = no_deadline;
+  /// By name and subject. They end with the process.
+  std::set<std::pair<std::string, std::string>> active_alarms_;
 
   const Duration monotonic_offset_;
   /// The error of a healthy clock.
   const Duration wall_clock_bias_;
   Duration wall_clock_error_{};
-  /// The wall clock's error at the start, until the program's time is exact.
-  Duration start_clock_error_{};
-  ClockQuality clock_quality_ = ClockQuality::wrong;
 
   Duration sync_time_ = normal_sync_time;
   bool is_disk_full_ = false;

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <cstdint>
 
-#include "common/time.hpp"
+#include "base/time.hpp"
 
 namespace ras::sim::deterministic {
 

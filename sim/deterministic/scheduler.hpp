@@ -4,7 +4,7 @@
 #include <queue>
 #include <vector>
 
-#include "common/time.hpp"
+#include "base/time.hpp"
 
 namespace ras::sim::deterministic {
 
@@ -13,15 +13,10 @@ using Action = std::function<void()>;
 /// A multiple of the table period, so that a log's times show the position in the slot.
 inline constexpr TimePoint simulation_start{1'800'000'000s};
 
-inline double to_run_seconds(TimePoint time) {
-  return std::chrono::duration<double>(time - simulation_start).count();
-}
-
 /// Virtual time. Actions that are due at the same time run in the order of scheduling.
 class Scheduler {
  public:
   TimePoint get_time() const { return now_; }
-  std::uint64_t get_action_count() const { return sequence_; }
 
   /// A time in the past means now.
   void schedule_at(TimePoint time, Action action);

@@ -1,21 +1,26 @@
 #pragma once
 
-#include "sim/deterministic/checkers.hpp"
-#include "sim/deterministic/fault_profile.hpp"
+#include "sim/audit/findings.hpp"
+#include "sim/scenario/scenario.hpp"
 
 namespace ras::sim::deterministic {
 
-struct SeedResult {
-  Findings findings;
-  std::uint64_t episode_count = 0;
-  std::uint64_t event_count = 0;
-  std::uint64_t fault_count = 0;
+/// See docs/reference/records.md. A key is a file's name without ".jsonl", "run" or "tables".
+using Records = std::map<std::string, std::vector<nlohmann::json>>;
+
+struct SimulatedRun {
+  GridModel grid;
+  Records records;
+  audit::Findings findings;
   Duration virtual_time{};
-  /// The number of scheduled actions, which nearly any divergence of a replay would change.
-  std::uint64_t action_count = 0;
 };
 
-/// Runs the whole scheme under the seed's faults, and checks every promise.
-SeedResult simulate_seed(std::uint64_t seed, FaultMix mix, bool is_verbose = false);
+/// Plays the scenario on the whole scheme in virtual time, ends it with a power loss on every
+/// controller, and checks every promise. Throws InputError for a step that is not simulated.
+/// The scenario's timing settings must be those of the process.
+SimulatedRun simulate_scenario(const Scenario& scenario, bool is_verbose = false);
+
+/// Writes the files that `ras-sim run` would, and returns the text of their audit.
+std::string write_records(const SimulatedRun& run, const std::filesystem::path& output_directory);
 
 }  // namespace ras::sim::deterministic

@@ -2,50 +2,72 @@
 
 #include <fmt/core.h>
 
-#include "history/committed_table.hpp"
-#include "provisioning/node_setup.hpp"
-#include "sim/deterministic/network.hpp"
+#include "admin/provisioning/node_setup.hpp"
+#include "arming/settings.hpp"
+#include "controller/state/committed_table.hpp"
 #include "sim/deterministic/plant.hpp"
 #include "sim/deterministic/process.hpp"
+#include "sim/deterministic/random.hpp"
+#include "sim/deterministic/simulation.hpp"
+#include "sim/runner/availability.hpp"
+#include "sim/runner/step_schedule.hpp"
 
 namespace ras::sim::deterministic {
 
-/// Everything in one run. Its course depends only on the seed.
+/// Everything in one run. Its course depends only on the scenario, which must outlive it.
 class World {
  public:
-  /// With is_verbose, every step of interest is printed to stdout.
-  World(std::uint64_t seed, bool is_verbose);
+  /// With is_verbose, every record and every step of interest is printed to stdout.
+  World(const Scenario& played_scenario, bool prints_steps);
   World(const World&) = delete;
   World& operator=(const World&) = delete;
 
   TimePoint get_time() const { return scheduler.get_time(); }
-  Process& get_process(NodeId node) { return *processes[trace.numbering.get_index(node)]; }
-  /// Adds a table to the trace, unless it is there.
-  TableTrace& record_table(const StoredTable& table);
+  Process& get_process(NodeId node) { return *processes[plan.get_node_number(node)]; }
+  /// time_us is the current time, unless the record has it.
+  void add_record(const std::string& kind, nlohmann::json record);
+  /// Of an event, or with a feeder of one of its trips. Only the first is recorded.
+  void record_acknowledgement(const EventId& event, std::optional<FeederId> feeder);
 
   template <typename... Arguments>
   void log(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
     if (is_verbose) {
-      fmt::print("{:11.6f} {}\n", to_run_seconds(get_time()),
-                 fmt::format(format, std::forward<Arguments>(arguments)...));
+      print_log_line(fmt::format(format, std::forward<Arguments>(arguments)...));
     }
   }
 
+  const Scenario& scenario;
   const bool is_verbose;
   Random random;
   Scheduler scheduler;
-  Trace trace;
+  /// Scenario time 0, once the substations are armed.
+  TimePoint start_time = simulation_start;
+  StepSchedule steps;
 
   // What provisioning gives the nodes.
+  const std::shared_ptr<const GridModel> shared_model;
   const GridModel& model;
+  const AddressPlan plan;
   const SchemeLayout layout;
   const Settings initial_settings;
   const TablePointer provisioned_default;
 
+  Records records;
+  AvailabilityHistory availability;
+  std::map<Version, TablePointer> committed_tables;
+  /// The most recent one.
+  std::uint32_t leader = 0;
+  std::set<NodeId> armed_nodes;
+
   Network network;
   Plant plant;
-  /// By NodeIndex.
+  /// By node number.
   std::vector<std::unique_ptr<Process>> processes;
+
+ private:
+  void print_log_line(std::string_view text) const;
+
+  std::set<std::pair<EventId, std::optional<FeederId>>> acknowledged_items_;
 };
 
 }  // namespace ras::sim::deterministic

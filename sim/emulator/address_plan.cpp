@@ -4,9 +4,9 @@
 #include <fstream>
 #include <random>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
+#include "net/transport/udp_socket.hpp"
 #include "sim/emulator/control_protocol.hpp"
-#include "transport/udp_socket.hpp"
 
 namespace ras::sim {
 namespace {

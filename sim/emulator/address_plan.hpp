@@ -1,7 +1,7 @@
 #pragma once
 
-#include "common/file_descriptor.hpp"
-#include "transport/wan_config.hpp"
+#include "base/file_descriptor.hpp"
+#include "net/transport/wan_config.hpp"
 
 namespace ras::sim {
 

@@ -2,9 +2,9 @@
 
 #include <deque>
 
+#include "net/transport/event_loop.hpp"
 #include "sim/emulator/shard.hpp"
 #include "sim/emulator/trunk.hpp"
-#include "transport/event_loop.hpp"
 
 namespace ras::sim {
 

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "transport/scheduling.hpp"
+#include "base/scheduling.hpp"
 
 namespace ras::sim {
 

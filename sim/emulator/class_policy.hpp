@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/routing.hpp"
+#include "scheme/protocol/routing.hpp"
 #include "sim/emulator/address_plan.hpp"
 #include "sim/emulator/placement.hpp"
 

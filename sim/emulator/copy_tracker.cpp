@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "common/files.hpp"
-#include "protocol/envelope.hpp"
-#include "protocol/frame.hpp"
+#include "base/files.hpp"
+#include "scheme/protocol/envelope.hpp"
+#include "scheme/protocol/frame.hpp"
 
 namespace ras::sim {
 
@@ -14,7 +14,8 @@ PayloadKeys::PayloadKeys(ByteView payload) {
     Message buffer;
     if (const EventNotice* const notice = peek_event_notice(payload, buffer)) {
       const EventId& id = notice->event.id;
-      event = std::size_t{id.contingency} << 32 | id.operation_count;
+      event = std::size_t{id.contingency} << 32 | id.sequence;
+      event_id = id;
       has_bitmap = !notice->targets.bits.empty();
     }
     payload = split_frame(payload, Role::substation).value().get_body();

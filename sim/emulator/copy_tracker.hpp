@@ -15,6 +15,7 @@ struct PayloadKeys {
   std::size_t message = 0;
   /// Equal for the notices of one event; absent for any other message.
   std::optional<std::size_t> event;
+  EventId event_id;
   bool has_bitmap = false;
 };
 

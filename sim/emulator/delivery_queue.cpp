@@ -67,14 +67,20 @@ void DeliveryQueue::add_copy(const std::shared_ptr<const Packet>& packet,
     counters_.partitioned.add();
     return;
   }
-  if (model.is_lost(path, std::chrono::floor<Duration>(packet->departure), draw_fraction())) {
-    counters_.lost.add();
-    return;
-  }
+  const bool is_lost =
+      model.is_lost(path, std::chrono::floor<Duration>(packet->departure), draw_fraction());
   const LinkTime link_time = get_downlink_time(*packet, destination);
   const int copy_count = draw_fraction() * 100 < model.get_settings().duplicate_percent ? 2 : 1;
   for (int copy = 0; copy < copy_count; ++copy) {
     const LinkTime arrival = packet->departure + model.get_packet_delay(path, draw_fraction());
+    if (keys && keys->event) {
+      drops_.add_copy(keys->event_id, keys->has_bitmap, path,
+                      TimePoint(std::chrono::floor<Duration>(arrival)), is_lost);
+    }
+    if (is_lost) {
+      counters_.lost.add();
+      return;
+    }
     Delivery delivery{.due = arrival + link_time, .destination = destination, .packet = packet};
     if (keys) {
       delivery.kind = classify_delivery(delivery, *keys);

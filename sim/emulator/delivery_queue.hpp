@@ -5,6 +5,7 @@
 #include "sim/emulator/copy_tracker.hpp"
 #include "sim/emulator/counters.hpp"
 #include "sim/emulator/delivery_calendar.hpp"
+#include "sim/emulator/drop_log.hpp"
 
 namespace ras::sim {
 
@@ -30,6 +31,8 @@ class DeliveryQueue {
 
   /// When a delivery of the kind is next due; LinkTime::max() if none is in flight.
   LinkTime get_deadline(CopyKind kind = CopyKind::first) const;
+  /// Its times are on the link clock.
+  DropLog& get_drop_log() { return drops_; }
 
  private:
   /// The protection deliveries of one CopyKind.
@@ -58,6 +61,7 @@ class DeliveryQueue {
   DeliveryCalendar calendar_;
   CopyTracker messages_;
   CopyTracker events_;
+  DropLog drops_;
   std::array<Lane, 3> lanes_;
 };
 

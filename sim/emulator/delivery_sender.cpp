@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "field/daemon/path_supervision.hpp"
 #include "sim/emulator/shared_network.hpp"
 
 namespace ras::sim {
@@ -72,7 +73,10 @@ void DeliverySender::send_deliveries(std::vector<Delivery>& deliveries) {
   counters_.delivered.add(deliveries.size());
   const LinkTime now = read_link_clock();
   for (const Delivery& delivery : deliveries) {
-    counters_.record_lateness(std::chrono::floor<Duration>(now - delivery.due));
+    // A probe has no deadline, and travels among the repeats at a low priority.
+    if (!is_path_probe(delivery.packet->payload)) {
+      counters_.record_lateness(std::chrono::floor<Duration>(now - delivery.due));
+    }
   }
   deliveries.clear();
 }

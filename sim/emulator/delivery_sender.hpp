@@ -1,7 +1,7 @@
 #pragma once
 
+#include "net/transport/udp_socket.hpp"
 #include "sim/emulator/delivery_queue.hpp"
-#include "transport/udp_socket.hpp"
 
 namespace ras::sim {
 

@@ -2,9 +2,9 @@
 
 #include <csignal>
 
-#include "common/codec.hpp"
-#include "common/errors.hpp"
-#include "common/files.hpp"
+#include "base/codec.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
 #include "sim/emulator/emulator_server.hpp"
 
 namespace ras::sim {

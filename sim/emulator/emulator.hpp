@@ -13,8 +13,10 @@ struct EmulatorConfig {
   NetworkSettings settings;
   std::uint64_t seed = 1;
   HostMap hosts;
+  /// Where to append the records of a DropLog on exit; empty for nowhere.
+  std::string drop_file;
 
-  RAS_FIELDS(plan, settings, seed, hosts)
+  RAS_FIELDS(plan, settings, seed, hosts, drop_file)
 };
 
 void write_emulator_config(const std::filesystem::path& config_file, const EmulatorConfig& config);

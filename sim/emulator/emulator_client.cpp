@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "common/codec.hpp"
+#include "base/codec.hpp"
 #include "sim/emulator/control_protocol.hpp"
 
 namespace ras::sim {

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "common/codec.hpp"
-#include "transport/scheduling.hpp"
+#include "base/codec.hpp"
+#include "base/scheduling.hpp"
 
 namespace ras::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "transport/endpoint.hpp"
+#include "net/transport/endpoint.hpp"
 
 namespace ras::sim {
 

@@ -39,8 +39,12 @@ Duration NetworkModel::get_min_delay() const {
 }
 
 Duration NetworkModel::get_delay(const Path& path) const {
-  return from_milliseconds(std::lerp(config_.settings.min_delay_ms, config_.settings.max_delay_ms,
-                                     to_fraction(hash_path(path))));
+  const NetworkSettings& settings = config_.settings;
+  const std::uint64_t pair_hash = hash_path({path.source, path.destination});
+  const bool is_extreme = 100 * to_fraction(mix_bits(pair_hash)) < settings.extreme_delay_percent;
+  const double fraction =
+      is_extreme ? std::round(to_fraction(pair_hash)) : to_fraction(hash_path(path));
+  return from_milliseconds(std::lerp(settings.min_delay_ms, settings.max_delay_ms, fraction));
 }
 
 Duration NetworkModel::get_packet_delay(const Path& path, double jitter_fraction) const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/fields.hpp"
+#include "base/fields.hpp"
 
 namespace ras::sim {
 
@@ -19,10 +19,12 @@ struct NetworkSettings {
   /// The access link of each substation and of each detector.
   double substation_link_mbit_s = 10;
   double controller_link_mbit_s = 1000;
+  /// The share of the pairs of nodes whose delay is the least or the greatest, on both planes.
+  double extreme_delay_percent = 0;
 
   bool operator==(const NetworkSettings&) const = default;
   RAS_FIELDS(min_delay_ms, max_delay_ms, jitter_ms, loss_percent, loss_burst_ms, duplicate_percent,
-             multicast, substation_link_mbit_s, controller_link_mbit_s)
+             multicast, substation_link_mbit_s, controller_link_mbit_s, extreme_delay_percent)
 };
 
 }  // namespace ras::sim

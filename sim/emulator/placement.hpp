@@ -2,12 +2,13 @@
 
 #include <cstdint>
 
-#include "transport/scheduling.hpp"
+#include "base/scheduling.hpp"
 
 namespace ras::sim {
 
 // Real-time priorities of the test bed, on the scale of transport/scheduling.hpp. The network and
 // the equipment are hardware in the field, so other work on the host must not delay them.
+inline constexpr int stall_probe_priority = 22;
 inline constexpr int relay_priority = 21;
 inline constexpr int protection_ingress_priority = 20;
 /// A shard takes turns with the nodes on its core. When the core is behind, later copies then reach

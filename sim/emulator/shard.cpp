@@ -1,10 +1,12 @@
 #include "sim/emulator/shard.hpp"
 
 #include <algorithm>
+#include <fstream>
 #include <functional>
+#include <nlohmann/json.hpp>
 
+#include "base/scheduling.hpp"
 #include "sim/emulator/placement.hpp"
-#include "transport/scheduling.hpp"
 
 namespace ras::sim {
 namespace {
@@ -24,6 +26,7 @@ Shard::Shard(SharedNetwork& network, const ClassPolicy& policy, std::size_t inde
     : policy_(policy),
       plan_(network.config.plan),
       index_(index),
+      drop_file_(network.config.drop_file),
       queue_(policy.traffic_class, network.downlinks, counters_,
              network.config.seed << 16 ^ index << 2 ^
                  static_cast<std::uint64_t>(policy.traffic_class)) {
@@ -64,6 +67,12 @@ Shard::~Shard() {
   has_work_.notify_one();
   repeat_deadline_changed_.notify_all();
   std::ranges::for_each(threads_, &std::thread::join);
+  const Duration clock_offset =
+      read_wall_clock().time_since_epoch() - std::chrono::floor<Duration>(read_link_clock());
+  std::ofstream file(drop_file_, std::ios::app);
+  for (const nlohmann::json& record : queue_.get_drop_log().take_records(plan_, clock_offset)) {
+    file << record << '\n';
+  }
 }
 
 std::span<const std::uint32_t> Shard::find_members(const Packet& packet) const {

@@ -4,7 +4,7 @@
 #include <map>
 #include <thread>
 
-#include "common/realtime_sync.hpp"
+#include "base/realtime_sync.hpp"
 #include "sim/emulator/class_policy.hpp"
 #include "sim/emulator/delivery_sender.hpp"
 #include "sim/emulator/shared_network.hpp"
@@ -55,6 +55,7 @@ class Shard {
   const ClassPolicy policy_;
   const AddressPlan& plan_;
   const std::size_t index_;
+  const std::string drop_file_;
   std::array<std::map<Destination, std::vector<std::uint32_t>>, plane_count> members_;
   Counters counters_;
   Counters first_copy_counters_;

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "protocol/routing.hpp"
+#include "scheme/protocol/routing.hpp"
 
 namespace ras::sim {
 

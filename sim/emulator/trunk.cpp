@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/files.hpp"
+#include "base/files.hpp"
 #include "sim/emulator/trunk_batch.hpp"
 
 namespace ras::sim {

@@ -3,11 +3,11 @@
 #include <functional>
 #include <thread>
 
+#include "net/transport/event_loop.hpp"
+#include "net/transport/udp_socket.hpp"
 #include "sim/emulator/class_policy.hpp"
 #include "sim/emulator/delivery_queue.hpp"
 #include "sim/emulator/shared_network.hpp"
-#include "transport/event_loop.hpp"
-#include "transport/udp_socket.hpp"
 
 namespace ras::sim {
 

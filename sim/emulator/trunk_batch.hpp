@@ -2,7 +2,7 @@
 
 // The datagram in which one host's emulator forwards packets to another's.
 
-#include "common/codec.hpp"
+#include "base/codec.hpp"
 #include "sim/emulator/address_plan.hpp"
 
 namespace ras::sim {

@@ -1,1 +1,1 @@
-ras_add_library(ras_equipment ras_emulator ras_goose ras_physics ras_provisioning)
+ras_add_library(ras_equipment ras_emulator ras_goose ras_physics ras_provisioning ras_relays)

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "goose/command_data_set.hpp"
+#include "net/goose/command_data_set.hpp"
+#include "sim/equipment/outcome_recorder.hpp"
 
 namespace ras::sim {
 
@@ -58,21 +59,11 @@ BreakerPanel::HandledCommand BreakerPanel::apply_command(const BreakerCommand& c
 
 void BreakerPanel::write_records() {
   for (const HandledCommand& handled : handled_) {
-    const BreakerCommand& command = handled.command;
-    const bool is_trip = command.action == BreakerAction::trip;
-    nlohmann::ordered_json record = {{"time_us", handled.received_at.time_since_epoch().count()},
-                                     {"feeder", command.feeder},
-                                     {"substation", substation_},
-                                     {"zone", shared_.get_substations()[substation_].zone},
-                                     {"command", is_trip ? "trip" : "close"},
-                                     {"operated", handled.has_operated},
-                                     {"load_mw", handled.load_mw}};
-    if (is_trip) {
-      record["event_id"] =
-          command.event ? nlohmann::ordered_json(to_string(*command.event)) : nullptr;
-      record["version"] = command.version;
-      record["cause"] = to_string(command.cause);
-    }
+    nlohmann::json record = describe_command(handled.command, handled.received_at);
+    record["substation"] = substation_;
+    record["zone"] = shared_.get_substations()[substation_].zone;
+    record["operated"] = handled.has_operated;
+    record["load_mw"] = handled.load_mw;
     if (handled.is_test) {
       record["test"] = true;
     }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "goose/data_set.hpp"
-#include "goose/message_order.hpp"
-#include "goose/port.hpp"
+#include "net/goose/data_set.hpp"
+#include "net/goose/message_order.hpp"
+#include "net/goose/port.hpp"
 #include "sim/equipment/record_file.hpp"
 #include "sim/equipment/shared_grid.hpp"
 

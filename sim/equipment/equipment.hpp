@@ -8,7 +8,7 @@
 
 #include <filesystem>
 
-#include "common/ids.hpp"
+#include "base/ids.hpp"
 
 namespace ras::sim {
 

@@ -1,11 +1,11 @@
 #include "sim/equipment/equipment_config.hpp"
 
-#include "common/codec.hpp"
-#include "common/errors.hpp"
-#include "common/files.hpp"
-#include "config/file_names.hpp"
-#include "goose/station_lan_file.hpp"
-#include "provisioning/deployment_directory.hpp"
+#include "admin/config/file_names.hpp"
+#include "admin/provisioning/deployment_directory.hpp"
+#include "base/codec.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
+#include "net/goose/station_lan_file.hpp"
 
 namespace ras::sim {
 
@@ -18,6 +18,7 @@ EquipmentConfig load_equipment_config(const std::filesystem::path& path) {
   if (!config) {
     throw InputError("{}: not an equipment configuration", path.string());
   }
+  timing::configure(config->timing);
   return std::move(*config);
 }
 

@@ -2,7 +2,8 @@
 
 #include <filesystem>
 
-#include "config/station_lan_config.hpp"
+#include "net/goose/station_lan_config.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras::sim {
 
@@ -22,13 +23,14 @@ struct EquipmentConfig {
   std::string shared_memory_path;
   /// The origin of the load drift, which replicas of the grid share. By default the start.
   std::optional<TimePoint> started_at;
+  timing::Settings timing;
 
   RAS_FIELDS(grid_file, deployment_directory, record_directory, seed, load_drift_percent_per_s,
-             telemetry_per_s, telemetry_skew, shared_memory_path, started_at)
+             telemetry_per_s, telemetry_skew, shared_memory_path, started_at, timing)
 };
 
 void save_equipment_config(const std::filesystem::path& path, const EquipmentConfig& config);
-/// Throws InputError.
+/// Calls timing::configure. Throws InputError.
 EquipmentConfig load_equipment_config(const std::filesystem::path& path);
 
 /// Returns the node's own configuration, with the link reversed to be the equipment's.

@@ -5,14 +5,14 @@
 #include <numeric>
 #include <thread>
 
-#include "common/files.hpp"
+#include "base/files.hpp"
+#include "grid/detector_sites.hpp"
 #include "sim/equipment/record_file.hpp"
 #include "sim/equipment/telemetry_rates.hpp"
 
 namespace ras::sim {
 namespace {
 
-constexpr Duration false_signal_duration = 2s;
 constexpr Duration grid_step_timeout = 10s;
 
 }  // namespace
@@ -31,12 +31,14 @@ void EquipmentControl::write_config(const std::filesystem::path& config_file) co
   save_equipment_config(config_file, config_);
 }
 
-std::optional<EventId> EquipmentControl::trip_element(ContingencyId contingency, TimePoint time) {
+std::optional<EventId> EquipmentControl::trip_element(ContingencyId contingency, TimePoint time,
+                                                      TripMode mode) {
   if (!is_element_in_service(contingency)) {
     return std::nullopt;
   }
   SharedElement& element = shared_.get_elements()[contingency];
-  const EventId event{contingency, ++element.operation_count};
+  const EventId event{contingency, ++element.trip_count};
+  element.mode = mode;
   element.trips_at = time;
   notify_relay(contingency);
   return event;
@@ -46,14 +48,25 @@ void EquipmentControl::restore_elements() {
   // The grid must see a trip before it is undone.
   const TimePoint now = read_wall_clock();
   wait_for_grid_step();
+  std::vector<ContingencyId> restored;
   for (ContingencyId contingency = 0; contingency < model_.contingencies.size(); ++contingency) {
     SharedElement& element = shared_.get_elements()[contingency];
     if (element.trips_at.load() <= now) {
       element.trips_at = no_deadline;
-      notify_relay(contingency);
+      restored.push_back(contingency);
     }
   }
   wait_for_grid_step();
+  for (const ContingencyId contingency : restored) {
+    notify_relay(contingency);
+  }
+}
+
+void EquipmentControl::close_feeders() {
+  for (const FeederId feeder : list_open_feeders()) {
+    shared_.get_feeders()[feeder].moved_at = read_wall_clock();
+    shared_.get_feeders()[feeder].is_closed = true;
+  }
 }
 
 void EquipmentControl::step_load(double percent) {
@@ -83,6 +96,27 @@ void EquipmentControl::start_false_signal(ContingencyId contingency, FalseSignal
   element.false_signal = kind;
   element.false_signal_ends_at = read_wall_clock() + false_signal_duration;
   notify_relay(contingency);
+}
+
+void EquipmentControl::fail_relay(ContingencyId contingency, std::uint32_t relay,
+                                  RelayFailure kind) {
+  if (shared_.get_elements()[contingency].failures.at(relay).exchange(kind) != kind) {
+    notify_relay(contingency);
+  }
+}
+
+void EquipmentControl::heal_relays() {
+  for (ContingencyId contingency = 0; contingency < model_.contingencies.size(); ++contingency) {
+    for (std::uint32_t relay = 0; relay < relays_per_element; ++relay) {
+      fail_relay(contingency, relay, RelayFailure::none);
+    }
+  }
+}
+
+bool EquipmentControl::test_breaker(ContingencyId contingency) {
+  shared_.get_elements()[contingency].tested_at = read_wall_clock();
+  notify_relay(contingency);
+  return !is_element_in_service(contingency);
 }
 
 void EquipmentControl::corrupt_telemetry(double percent, Corruption kind) {
@@ -129,7 +163,9 @@ std::uint64_t EquipmentControl::count_sent_messages() const {
 }
 
 void EquipmentControl::notify_relay(ContingencyId contingency) const {
-  shared_.get_site_signals()[model_.contingencies[contingency].detector_site].notify_change();
+  for (const std::uint32_t site : list_contingency_sites(model_.contingencies[contingency])) {
+    shared_.get_site_signals()[site].notify_change();
+  }
 }
 
 void EquipmentControl::wait_for_grid_step() const {

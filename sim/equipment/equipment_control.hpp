@@ -21,13 +21,16 @@ class EquipmentControl {
 
   /// Schedules the trip for a wall clock time, and returns its event; nullopt if the element is
   /// out of service or already scheduled.
-  std::optional<EventId> trip_element(ContingencyId contingency, TimePoint time);
+  std::optional<EventId> trip_element(ContingencyId contingency, TimePoint time,
+                                      TripMode mode = TripMode::both_ends);
   /// Counts a trip and its restoration that were over before these processes started.
   void count_past_operation(ContingencyId contingency) {
-    ++shared_.get_elements()[contingency].operation_count;
+    ++shared_.get_elements()[contingency].trip_count;
   }
   /// Returns every tripped element to service, but recloses no feeder. Blocks for about 40 ms.
   void restore_elements();
+  /// At the switchgear, without the scheme.
+  void close_feeders();
   /// Blocks for about 20 ms.
   void step_load(double percent);
   /// Replaces the set of breakers that ignore trip commands.
@@ -36,6 +39,11 @@ class EquipmentControl {
   std::vector<FeederId> jam_random_breakers(double percent);
   /// Lasts for 2 s.
   void start_false_signal(ContingencyId contingency, FalseSignal kind);
+  /// Lasts until heal_relays.
+  void fail_relay(ContingencyId contingency, std::uint32_t relay, RelayFailure kind);
+  void heal_relays();
+  /// Closes the breaker for 1 s, with no power. Returns false if the element is in service.
+  bool test_breaker(ContingencyId contingency);
   /// Replaces the set of corrupt points with a random share of the substations' points.
   void corrupt_telemetry(double percent, Corruption kind);
   void set_telemetry(double telemetry_per_s);

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "common/time_units.hpp"
+#include "base/scheduling.hpp"
+#include "base/time_units.hpp"
 #include "sim/emulator/placement.hpp"
 #include "sim/equipment/breaker_panel.hpp"
 #include "sim/equipment/equipment.hpp"
 #include "sim/equipment/equipment_config.hpp"
 #include "sim/equipment/measurement_block.hpp"
 #include "sim/equipment/process_control.hpp"
-#include "transport/scheduling.hpp"
 
 namespace ras::sim {
 namespace {
@@ -99,8 +99,12 @@ class FeederBay {
 
   double get_rate_per_s(const Meter& meter) const {
     const PointId first_point = meter.block.get_points().front().point;
+    // A telemetry period of over a second stands for a scan of every meter at that period.
+    const auto limit_to_scan = [](double rate_per_s) {
+      return timing::telemetry_period > 1s ? 1 / to_seconds(timing::telemetry_period) : rate_per_s;
+    };
     if (first_point.kind == PointKind::feeder) {
-      return shared_.get_feeders()[first_point.index].messages_per_s;
+      return limit_to_scan(shared_.get_feeders()[first_point.index].messages_per_s);
     }
     const double threshold_hz = shared_.get_header().first_stage_hz + underfrequency_margin_hz;
     const bool is_frequency_low =
@@ -108,7 +112,7 @@ class FeederBay {
           return mapping.point.kind == PointKind::frequency &&
                  shared_.get_point(mapping.point).value < threshold_hz;
         });
-    return is_frequency_low ? underfrequency_messages_per_s : station_messages_per_s;
+    return is_frequency_low ? underfrequency_messages_per_s : limit_to_scan(station_messages_per_s);
   }
 
   PointSample read_point(PointId point, TimePoint now) const {

@@ -5,16 +5,15 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "common/errors.hpp"
+#include "base/background_worker.hpp"
+#include "base/errors.hpp"
 #include "grid/grid_file.hpp"
-#include "protocol/timing.hpp"
 #include "sim/emulator/placement.hpp"
 #include "sim/equipment/equipment.hpp"
 #include "sim/equipment/equipment_config.hpp"
+#include "sim/equipment/outcome_recorder.hpp"
 #include "sim/equipment/process_control.hpp"
 #include "sim/equipment/record_file.hpp"
-#include "sim/physics/grid_simulation.hpp"
-#include "transport/background_worker.hpp"
 
 namespace ras::sim {
 namespace {
@@ -23,15 +22,6 @@ constexpr Duration step_interval = 10ms;
 /// Without a change of topology, flows are published, and a time series line written, this often.
 constexpr Duration flow_interval = 100ms;
 constexpr std::size_t max_queued_line_count = 10'000;
-/// Every breaker that was commanded on time has moved by this long after the trip.
-constexpr Duration shed_time = 200ms;
-
-/// When the first table that can cover an event takes effect: the end of its episode in a healthy
-/// scheme. The record must not depend on the system under test, so it uses this nominal time.
-TimePoint compute_episode_end(TimePoint last_trip_at) {
-  const TimePoint earliest = last_trip_at + timing::settling_time + timing::snapshot_lead;
-  return earliest - earliest.time_since_epoch() % timing::table_period + timing::table_period;
-}
 
 class GridProcess {
  public:
@@ -41,7 +31,11 @@ class GridProcess {
         simulation_(model_, {config.seed, config.load_drift_percent_per_s},
                     config.started_at.value_or(read_wall_clock())),
         episodes_(config.record_directory, record_names::physics),
-        time_series_(config.record_directory, record_names::frequency) {}
+        time_series_(config.record_directory, record_names::frequency),
+        outcomes_(model_, simulation_, [this](const nlohmann::json& record) {
+          episodes_.add_record(record);
+          episodes_.flush_records();
+        }) {}
 
   void run_step(TimePoint now) {
     const std::vector<Change> changes = collect_changes(now);
@@ -51,9 +45,7 @@ class GridProcess {
     }
     simulation_.advance_to(now);
     const bool has_load_stepped = apply_load_step(now);
-    if (episode_ && now >= episode_->ends_at) {
-      close_episode();
-    }
+    outcomes_.close_episode(now);
     publish_points(PointKind::frequency);
     const bool is_flow_due = now >= next_flows_at_;
     if (is_flow_due || has_load_stepped || !changes.empty()) {
@@ -70,20 +62,7 @@ class GridProcess {
     ++shared_.get_header().step_count;
   }
 
-  void close_episode() {
-    if (!episode_) {
-      return;
-    }
-    episodes_.add_record({{"event_ids", episode_->event_ids},
-                          {"min_frequency_hz", std::min(simulation_.get_min_frequency_hz(),
-                                                        simulation_.predict_min_frequency_hz())},
-                          {"max_loading_percent", simulation_.get_max_loading_percent()},
-                          {"max_loading_without_shed_percent",
-                           simulation_.compute_max_loading_without_shed_percent()},
-                          {"shed_mw", episode_->shed_mw}});
-    episodes_.flush_records();
-    episode_.reset();
-  }
+  void close_episode() { outcomes_.close_episode(); }
 
  private:
   struct Change {
@@ -91,22 +70,6 @@ class GridProcess {
     PointId point;
     bool is_closed = false;
   };
-  struct Episode {
-    std::vector<std::string> event_ids;
-    double shed_mw = 0;
-    TimePoint last_trip_at{};
-    TimePoint ends_at{};
-  };
-
-  /// Ends the episode before a change of the grid that is not its own. During the shed it ends
-  /// after the change instead: the nadir of a partial shed would be one that never occurs.
-  void interrupt_episode(TimePoint time) {
-    if (episode_ && time < episode_->last_trip_at + shed_time) {
-      episode_->ends_at = episode_->last_trip_at + shed_time;
-    } else {
-      close_episode();
-    }
-  }
 
   /// In time order, so that the frequency sees each breaker at its own instant.
   std::vector<Change> collect_changes(TimePoint now) const {
@@ -132,22 +95,16 @@ class GridProcess {
   void apply_change(const Change& change) {
     const std::uint32_t index = change.point.index;
     if (change.point.kind == PointKind::feeder) {
-      if (episode_ && !change.is_closed) {
-        episode_->shed_mw += simulation_.get_feeder_load_mw(index);
+      if (!change.is_closed) {
+        outcomes_.add_feeder_opening(index);
       }
       simulation_.set_feeder_closed(index, change.is_closed);
     } else if (change.is_closed) {
-      interrupt_episode(change.time);
+      outcomes_.interrupt_episode(change.time);
       simulation_.restore_element(index);
     } else {
-      if (!episode_) {
-        episode_ = Episode{};
-        simulation_.reset_min_frequency();
-      }
-      episode_->event_ids.push_back(
-          to_string(EventId{index, shared_.get_elements()[index].operation_count}));
-      episode_->last_trip_at = change.time;
-      episode_->ends_at = compute_episode_end(change.time);
+      outcomes_.add_loss(to_string(EventId{index, shared_.get_elements()[index].trip_count}),
+                         change.time);
       simulation_.trip_element(index);
     }
   }
@@ -157,7 +114,7 @@ class GridProcess {
     if (load_scale == load_scale_) {
       return false;
     }
-    interrupt_episode(now);
+    outcomes_.interrupt_episode(now);
     simulation_.step_load(100 * (load_scale / load_scale_ - 1));
     load_scale_ = load_scale;
     return true;
@@ -173,10 +130,7 @@ class GridProcess {
   }
 
   void record_time_series(TimePoint now) {
-    const nlohmann::ordered_json record = {
-        {"time_us", now.time_since_epoch().count()},
-        {"frequency_hz", simulation_.get_frequency_hz()},
-        {"max_loading_percent", simulation_.get_max_loading_percent()}};
+    const nlohmann::json record = outcomes_.make_sample(now);
     // A write that waits for the disk must not freeze the flows. A failure ends the process.
     RAS_CHECK(time_series_writer_.try_submit([this, record] {
       time_series_.add_record(record);
@@ -190,7 +144,7 @@ class GridProcess {
   GridSimulation simulation_;
   RecordFile episodes_;
   RecordFile time_series_;
-  std::optional<Episode> episode_;
+  OutcomeRecorder outcomes_;
   double load_scale_ = 1;
   TimePoint next_flows_at_{};
   BackgroundWorker time_series_writer_{max_queued_line_count};

@@ -3,10 +3,11 @@
 #include <cmath>
 #include <limits>
 
+#include "scheme/protocol/timing.hpp"
+
 namespace ras::sim {
 namespace {
 
-constexpr goose::Publisher::Options publisher_options{.min_interval = 4ms, .max_interval = 1s};
 /// Half-widths of uniform noise. A class 0.2 transducer repeats to about 0.1%.
 constexpr double relative_power_noise = 0.001;
 constexpr double absolute_power_noise_mw = 0.001;
@@ -19,7 +20,8 @@ constexpr double spike_factor = 10;
 MeasurementBlock::MeasurementBlock(const Subscription& subscription, std::uint64_t seed)
     : points_(subscription.points),
       members_(subscription.member_count),
-      publisher_(subscription.block, subscription.member_count, publisher_options),
+      publisher_(subscription.block, subscription.member_count,
+                 {.min_interval = 4ms, .max_interval = timing::scale_to_telemetry(1s)}),
       random_(seed + std::hash<std::string>{}(subscription.block.reference)) {}
 
 void MeasurementBlock::set_reading(std::size_t index, const PointSample& reading,
@@ -38,9 +40,6 @@ void MeasurementBlock::set_reading(std::size_t index, const PointSample& reading
   }
   if (mapping.time) {
     members_[*mapping.time] = reading.measured_at;
-  }
-  if (mapping.operation_count) {
-    members_[*mapping.operation_count] = std::uint64_t{reading.operation_count};
   }
 }
 

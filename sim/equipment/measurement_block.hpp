@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "goose/publisher.hpp"
+#include "net/goose/publisher.hpp"
 #include "sim/equipment/shared_grid.hpp"
 
 namespace ras::sim {

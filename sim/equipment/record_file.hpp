@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 
-#include "common/file_descriptor.hpp"
+#include "base/file_descriptor.hpp"
 
 namespace ras::sim {
 

@@ -7,8 +7,9 @@
 
 #include <algorithm>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "sim/equipment/process_control.hpp"
+#include "sim/relays/terminal.hpp"
 
 namespace ras::sim {
 namespace {
@@ -34,6 +35,12 @@ void describe_grid(const GridModel& model, SharedHeader& header) {
 }
 
 }  // namespace
+
+ElementCondition SharedElement::load_condition() const {
+  ElementCondition condition{trips_at, mode, tested_at, false_signal_ends_at, false_signal};
+  std::ranges::copy(failures, condition.failures.begin());
+  return condition;
+}
 
 void ChangeSignal::notify_change() {
   ++count_;
@@ -77,6 +84,9 @@ SharedGrid::SharedGrid(const GridModel& model)
   });
   for (std::size_t index = 0; index < substations_.size(); ++index) {
     substations_[index].zone = model.substations[index].zone;
+  }
+  for (std::size_t index = 0; index < elements_.size(); ++index) {
+    elements_[index].terminals = get_terminals(model, model.contingencies[index]);
   }
 }
 

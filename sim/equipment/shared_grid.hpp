@@ -7,14 +7,14 @@
 #include <filesystem>
 #include <span>
 
-#include "common/file_descriptor.hpp"
-#include "common/points.hpp"
+#include "base/file_descriptor.hpp"
+#include "base/points.hpp"
 #include "grid/grid_model.hpp"
+#include "sim/relays/element_condition.hpp"
 
 namespace ras::sim {
 
 enum class Corruption : std::uint8_t { none, frozen, spike, nan };
-enum class FalseSignal : std::uint8_t { contact, chatter };
 
 struct SharedPoint {
   /// Grid process: the true reading.
@@ -33,14 +33,23 @@ struct SharedFeeder {
   std::atomic<double> messages_per_s = 0;
 };
 
-/// A monitored element, written by EquipmentControl.
+/// A monitored element: the members of ElementCondition, written by EquipmentControl.
 struct SharedElement {
-  /// The element is out of service from this time on; operation_count is stored first.
+  ElementTerminals terminals;
+  /// trip_count and mode are stored first.
   std::atomic<TimePoint> trips_at = no_deadline;
-  std::atomic<std::uint32_t> operation_count = 0;
+  std::atomic<std::uint32_t> trip_count = 0;
+  std::atomic<TripMode> mode = TripMode::both_ends;
+  std::atomic<TimePoint> tested_at{};
   /// false_signal is stored first.
   std::atomic<TimePoint> false_signal_ends_at{};
   std::atomic<FalseSignal> false_signal = FalseSignal::contact;
+  std::array<std::atomic<RelayFailure>, relays_per_element> failures{};
+  /// The relay process that is first: when a relay indicated the last trip, and when enough had.
+  std::atomic<TimePoint> detected_at{};
+  std::atomic<TimePoint> voted_at{};
+
+  ElementCondition load_condition() const;
 };
 
 struct SharedSubstation {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "common/codec.hpp"
+#include "base/codec.hpp"
 
 namespace ras::sim {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <thread>
 
+#include "net/transport/udp_socket.hpp"
 #include "sim/emulator/emulator.hpp"
 #include "sim/equipment/shared_grid.hpp"
-#include "transport/udp_socket.hpp"
 
 namespace ras::sim {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/time_units.hpp"
+#include "base/time_units.hpp"
 
 namespace ras::sim {
 namespace {

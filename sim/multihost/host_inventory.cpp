@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "common/errors.hpp"
-#include "common/files.hpp"
-#include "protocol/digest.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
+#include "scheme/protocol/digest.hpp"
 
 namespace ras::sim {
 namespace {

@@ -1,14 +1,14 @@
 #pragma once
 
-// The file that assigns a run's nodes to hosts; docs/multi-host.md describes it.
+// The file that assigns a run's nodes to hosts; docs/reference/scenarios.md describes it.
 
 #include <filesystem>
 
+#include "base/toml_file/toml_file.hpp"
 #include "grid/grid_model.hpp"
-#include "protocol/keys.hpp"
+#include "scheme/protocol/keys.hpp"
 #include "sim/emulator/address_plan.hpp"
 #include "sim/emulator/host_map.hpp"
-#include "toml_file/toml_file.hpp"
 
 namespace ras::sim {
 

@@ -1,6 +1,6 @@
 #include "sim/multihost/host_run.hpp"
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "sim/multihost/breaker_exchange.hpp"
 #include "sim/multihost/host_inventory.hpp"
 #include "sim/runner/console_output.hpp"

@@ -1,7 +1,7 @@
 #include "sim/multihost/merge_run.hpp"
 
-#include "common/errors.hpp"
-#include "common/files.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
 #include "sim/multihost/delivered_load.hpp"
 #include "sim/multihost/host_faults.hpp"
 #include "sim/runner/read_back.hpp"
@@ -78,7 +78,7 @@ const Part& find_most_complete(const std::vector<Part>& parts, const char* name)
 
 void merge_records(const std::vector<Part>& parts, const fs::path& output) {
   for (const char* name : {"acknowledgements.jsonl", "alarms.jsonl", record_names::breakers,
-                           "log.jsonl", "reports.jsonl", "versions.jsonl"}) {
+                           "drops.jsonl", "log.jsonl", "reports.jsonl", "versions.jsonl"}) {
     write_records(output, name, collect_records(parts, name));
   }
   // A relay that starts again reports an element that is still open once more.

@@ -1,11 +1,12 @@
 #!/usr/bin/python3
 """Plants each bug of mutations.toml alone in a scratch copy, and runs ras-simulate on it.
 
-Prints a Markdown table of the violations. The exit status is 1 if a bug goes undetected, or if the
-unchanged copy fails.
+Prints a Markdown table of the violations. The exit status is 1 if a bug goes undetected.
+A bug is detected only by a directed scenario or a seed that the unchanged copy passes.
 """
 
 import argparse
+import functools
 import os
 import re
 import shutil
@@ -17,7 +18,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-RULE_ROW = re.compile(r"^(P\d [a-z ]+?) +(\d+) +\d+ +([1-9]\d*)$", re.MULTILINE)
+VIOLATION = re.compile(r"^seed (\d+): ([^:\n]+)", re.MULTILINE)
+FAILED_SCENARIO = re.compile(r"^FAILED \S+\[(\w+)\]", re.MULTILINE)
+BATCH_SIZE = 16
 
 
 @dataclass(frozen=True)
@@ -74,29 +77,48 @@ def build_mutation(directory: Path, substitutions: list[Substitution], thread_co
     return directory / "build/bin/ras-simulate"
 
 
-def find_violations(simulator: Path, seed_count: int, thread_count: int) -> str:
-    """Returns the violations as text, which is empty if there are none."""
+@functools.cache
+def run_batch(simulator: Path, first_seed: int, thread_count: int) -> dict[int, set[str]]:
+    """Maps each seed that fails to the promises that it violates, or to "crash"."""
+    options = [f"--first-seed={first_seed}", f"--seeds={BATCH_SIZE}", f"--threads={thread_count}"]
     result = subprocess.run(
-        [
-            simulator,
-            "--mix=focused",
-            f"--seeds={seed_count}",
-            f"--threads={thread_count}",
-        ],
+        [simulator, "--mix=focused", *options], capture_output=True, text=True, check=False
+    )
+    failures: dict[int, set[str]] = {}
+    for seed, rule in VIOLATION.findall(result.stdout):
+        failures.setdefault(int(seed), set()).add(rule.split()[0])
+    if result.returncode != 0 and not failures:
+        sys.exit(f"ras-simulate exited with status {result.returncode}:\n{result.stderr}")
+    return failures
+
+
+@functools.cache
+def list_failed_scenarios(simulator: Path, thread_count: int) -> set[str]:
+    """Plays the directed scenarios."""
+    tests = REPOSITORY / "tests/deterministic/test_directed_scenarios.py"
+    result = subprocess.run(
+        [sys.executable, "-m", "pytest", "-q", f"-n{thread_count}", tests],
+        env=os.environ | {"RAS_BIN_DIRECTORY": str(simulator.parent)},
         capture_output=True,
         text=True,
         check=False,
     )
-    if crash := re.search(r"seed \d+: crash", result.stdout):
-        return f"{crash[0]}, {result.stderr.strip().rpartition('broken: ')[2]}"
-    if result.returncode not in (0, 1):
-        sys.exit(f"ras-simulate exited with status {result.returncode}:\n{result.stderr}")
-    rules = [
-        f"{rule} {violated}/{checked}"
-        for rule, checked, violated in RULE_ROW.findall(result.stdout)
-    ]
-    failed = re.search(r"(\d+) seeds failed", result.stdout)
-    return f"{failed[1]} seeds: {', '.join(rules)}" if failed else ""
+    return set(FAILED_SCENARIO.findall(result.stdout))
+
+
+def find_violations(simulator: Path, unchanged: Path, seed_count: int, thread_count: int) -> str:
+    """Describes the first scenario or batch of seeds that detects the bug; empty if none does."""
+    failed_names = list_failed_scenarios(simulator, thread_count)
+    if names := failed_names - list_failed_scenarios(unchanged, thread_count):
+        return min(names)
+    for first_seed in range(1, seed_count + 1, BATCH_SIZE):
+        failures = run_batch(simulator, first_seed, thread_count)
+        if failures and (
+            seeds := set(failures) - set(run_batch(unchanged, first_seed, thread_count))
+        ):
+            promises = sorted({promise for seed in seeds for promise in failures[seed]})
+            return f"seed {min(seeds)}: {', '.join(promises)}"
+    return ""
 
 
 def main() -> int:
@@ -112,21 +134,28 @@ def main() -> int:
     if unknown_names := set(arguments.names) - set(mutations):
         parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
 
-    print(f"| mutation | violated/checked in {arguments.seeds} seeds |\n| --- | --- |")
+    print("| mutation | first scenario or seed that fails |\n| --- | --- |")
     has_passed = True
     with tempfile.TemporaryDirectory(prefix="ras-mutations-") as directory:
         # With these, ccache can reuse its objects in any scratch directory.
         os.environ.update(CCACHE_BASEDIR=directory, CCACHE_NOHASHDIR="1")
         create_scratch_copy(Path(directory))
+        output_directory = arguments.output_directory or Path(directory) / "simulators"
+        output_directory.mkdir(parents=True, exist_ok=True)
         for name in ["unchanged", *(arguments.names or mutations)]:
             simulator = build_mutation(Path(directory), mutations.get(name, []), arguments.threads)
-            if arguments.output_directory:
-                arguments.output_directory.mkdir(parents=True, exist_ok=True)
-                run_quietly(["strip", "-o", str(arguments.output_directory / name), str(simulator)])
-                continue
-            violations = find_violations(simulator, arguments.seeds, arguments.threads)
-            has_passed &= bool(violations) == (name in mutations)
-            print(f"| {name} | {violations or 'no violation'} |", flush=True)
+            (output_directory / name).mkdir(exist_ok=True)
+            stripped = output_directory / name / simulator.name
+            run_quietly(["strip", "-o", str(stripped), str(simulator)])
+            if name in mutations and not arguments.output_directory:
+                violations = find_violations(
+                    stripped,
+                    output_directory / "unchanged" / simulator.name,
+                    arguments.seeds,
+                    arguments.threads,
+                )
+                has_passed &= bool(violations)
+                print(f"| {name} | {violations or 'no violation'} |", flush=True)
     return 0 if has_passed else 1
 
 

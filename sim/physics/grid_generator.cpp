@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/power_flow.hpp"
 #include "grid/scheme_design.hpp"
@@ -218,6 +218,7 @@ GridModel generate_grid(const GridSize& size, std::uint64_t seed) {
       random);
   add_generation(layout, random);
   add_contingencies(layout, counts);
+  add_groups(layout);
   rate_branches(layout, random);
   validate_grid(layout.model);
   return std::move(layout.model);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Generates Bivarra, a synthetic grid that depends on load shedding. See docs/grids.md.
+// Generates Bivarra, a synthetic grid that depends on load shedding. See docs/reference/grids.md.
 
 #include "grid/grid_model.hpp"
 

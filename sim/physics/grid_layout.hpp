@@ -64,4 +64,7 @@ void build_network(GridLayout& layout, std::uint32_t corridor_count, Random& ran
 /// outage nor a shed does.
 void rate_branches(GridLayout& layout, Random& random);
 
+/// Adds a bipole, tower lines, a busbar and a right of way, where their elements are contingencies.
+void add_groups(GridLayout& layout);
+
 }  // namespace ras::sim

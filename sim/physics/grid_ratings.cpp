@@ -15,6 +15,10 @@ constexpr double envelope_margin = 1.5;
 constexpr double min_backbone_share = 0.1;
 constexpr double min_mesh_share = 0.4;
 constexpr int shed_order_count = 12;
+/// With fewer zones than this, a corridor carries so much of the load that the relief for three
+/// lines would exceed the safe surplus. Its overload shrinks in proportion.
+constexpr double full_overload_zone_count = 12;
+constexpr double min_overload_scale = 0.25;
 
 /// The largest flow of each branch over the included states.
 struct FlowEnvelope {
@@ -96,12 +100,15 @@ void rate_corridors(GridLayout& layout, const PowerFlow& base, const FlowSolutio
     return std::max(min_corridor_margin * std::abs(base_flows.branch_flow_mw[branch]),
                     1.05 * envelope.flow_mw[branch]);
   };
+  const double overload_scale = std::clamp(
+      static_cast<double>(layout.zones.size()) / full_overload_zone_count, min_overload_scale, 1.0);
   for (const Corridor& corridor : layout.corridors) {
     const auto [first, second] = corridor.circuits;
     const double single_circuit_mw = std::abs(base_flows.branch_flow_mw[second]) *
                                      (1 + (*base.compute_lodf_column(first))[second]);
-    const double rating_mw =
-        std::max(compute_min_rating_mw(first), single_circuit_mw * random.draw_uniform(0.82, 0.92));
+    const double rating_mw = std::max(
+        compute_min_rating_mw(first),
+        single_circuit_mw * std::lerp(1.0, random.draw_uniform(0.82, 0.92), overload_scale));
     layout.model.branches[first].emergency_rating_mw = rating_mw;
     layout.model.branches[second].emergency_rating_mw = rating_mw;
     layout.model.branches[corridor.transformer].emergency_rating_mw =

@@ -6,19 +6,48 @@
 #include <numeric>
 #include <random>
 
-#include "common/time_units.hpp"
+#include "base/time_units.hpp"
 
 namespace ras::sim {
 namespace {
 
 /// Loads move in steps of this period, which bounds the number of power flows.
 constexpr Duration drift_period = 100ms;
+constexpr Duration restoration_overlap = 500ms;
+/// A feeder that closes above this frequency is no planned restoration, so dispatch does not
+/// follow.
+constexpr double max_restoration_pu = 1.01;
 constexpr Duration frequency_step = 20ms;
 /// The share of a feeder's drift that is common to its zone.
 constexpr double zone_drift_share = 0.6;
 
 double sum(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end());
+}
+
+/// Lowers the outputs by total_mw in proportion to the weights, none below its minimum. Returns the
+/// part of total_mw that remains.
+double lower_outputs(double total_mw, const std::vector<double>& weights,
+                     const std::vector<double>& min_mw, std::vector<double>& output_mw) {
+  constexpr double tolerance_mw = 1e-6;
+  // Each round but the last takes at least one more unit to its minimum.
+  while (total_mw > tolerance_mw) {
+    double free_weight = 0;
+    for (std::size_t index = 0; index < output_mw.size(); ++index) {
+      free_weight += output_mw[index] > min_mw[index] ? weights[index] : 0;
+    }
+    if (free_weight == 0) {
+      break;
+    }
+    const double mw_per_weight = total_mw / free_weight;
+    for (std::size_t index = 0; index < output_mw.size(); ++index) {
+      if (const double before_mw = output_mw[index]; before_mw > min_mw[index]) {
+        output_mw[index] = std::max(min_mw[index], before_mw - mw_per_weight * weights[index]);
+        total_mw -= before_mw - output_mw[index];
+      }
+    }
+  }
+  return total_mw;
 }
 
 }  // namespace
@@ -32,9 +61,10 @@ GridSimulation::GridSimulation(const GridModel& model, const SimulationOptions& 
       now_(start),
       drift_rad_per_s_(options.load_drift_percent_per_s / 100 / max_drift),
       demand_mw_(model.feeders.size()),
-      setpoint_mw_(model.generators.size()),
+      full_load_setpoint_mw_(model.generators.size()),
       is_feeder_closed_(model.feeders.size(), true),
-      element_breakers_(model.contingencies.size(), {0, start}) {
+      is_feeder_dispatched_(is_feeder_closed_),
+      element_moved_at_(model.contingencies.size(), start) {
   std::mt19937_64 engine(options.seed);
   const auto draw_phasor = [&](double amplitude) {
     return std::polar(amplitude, std::uniform_real_distribution(0.0, 2 * std::numbers::pi)(engine));
@@ -60,12 +90,37 @@ void GridSimulation::update_demand() {
     nominal_mw += model_->feeders[feeder].load_mw;
   }
   const double dispatch_scale = nominal_mw > 0 ? sum(demand_mw_) / nominal_mw : 1;
-  for (std::size_t index = 0; index < setpoint_mw_.size(); ++index) {
+  for (std::size_t index = 0; index < model_->generators.size(); ++index) {
     const Generator& generator = model_->generators[index];
-    setpoint_mw_[index] = generator.output_mw * (generator.is_interconnector ? 1 : dispatch_scale);
+    full_load_setpoint_mw_[index] =
+        generator.output_mw * (generator.is_interconnector ? 1 : dispatch_scale);
   }
-  setpoint_mw_ = intact_power_flow_.solve(demand_mw_, setpoint_mw_).generator_output_mw;
+  full_load_setpoint_mw_ =
+      intact_power_flow_.solve(demand_mw_, full_load_setpoint_mw_).generator_output_mw;
   demand_updated_at_ = now_;
+  update_dispatch();
+}
+
+void GridSimulation::update_dispatch() {
+  double surplus_mw = 0;
+  for (FeederId feeder = 0; feeder < demand_mw_.size(); ++feeder) {
+    surplus_mw += is_feeder_dispatched_[feeder] ? 0 : demand_mw_[feeder];
+  }
+  // A link or unit that runs has a minimum output. A step to 0 would be a real loss.
+  constexpr double min_output_share = 0.1;
+  std::vector<double> min_mw;
+  std::vector<double> participations;
+  std::vector<double> imports_mw;
+  for (const Generator& unit : model_->generators) {
+    min_mw.push_back(std::max(compute_downward_reserve_mw(model_->frequency, unit),
+                              min_output_share * unit.output_mw));
+    participations.push_back(unit.participation);
+    imports_mw.push_back(unit.is_interconnector ? unit.output_mw : 0);
+  }
+  setpoint_mw_ = full_load_setpoint_mw_;
+  for (const auto* const weights : {&participations, &imports_mw, &full_load_setpoint_mw_}) {
+    surplus_mw = lower_outputs(surplus_mw, *weights, min_mw, setpoint_mw_);
+  }
   discard_solutions();
 }
 
@@ -81,8 +136,9 @@ void GridSimulation::advance_to(TimePoint now) {
     const Duration step = is_at_rest ? now - now_ : std::min(now - now_, frequency_step);
     if (!is_at_rest) {
       frequency_ = advance_frequency(get_response(), frequency_, deficit_mw_, step);
-      deficit_mw_ *= std::exp(-to_seconds(step) / model_->frequency.agc_time_constant_s);
-      max_drop_hz_ = std::max(max_drop_hz_, frequency_.drop_hz);
+      deficit_mw_ = std::lerp(std::min(unreplaceable_mw_, std::max(0.0, deficit_mw_)), deficit_mw_,
+                              std::exp(-to_seconds(step) / model_->frequency.agc_time_constant_s));
+      extremes_.add_drop(frequency_.drop_hz);
     }
     now_ += step;
   }
@@ -98,12 +154,13 @@ bool GridSimulation::set_element_in_service(ContingencyId contingency, bool is_i
   Topology topology = power_flow_.get_topology();
   topology.set_in_service(model_->contingencies[contingency], is_in_service);
   power_flow_ = power_flow_.with_topology(std::move(topology));
-  element_breakers_[contingency].moved_at = now_;
+  element_moved_at_[contingency] = now_;
   discard_solutions();
   return true;
 }
 
 bool GridSimulation::trip_element(ContingencyId contingency) {
+  restored_at_ = TimePoint::min();
   const double surplus_before_mw = compute_main_island_surplus_mw();
   // A unit also takes with it its share of the imbalance that dispatch has already replaced.
   const double redispatch_mw =
@@ -111,7 +168,6 @@ bool GridSimulation::trip_element(ContingencyId contingency) {
   if (!set_element_in_service(contingency, false)) {
     return false;
   }
-  ++element_breakers_[contingency].operation_count;
   deficit_mw_ += surplus_before_mw - compute_main_island_surplus_mw() + redispatch_mw;
   return true;
 }
@@ -122,7 +178,10 @@ bool GridSimulation::restore_element(ContingencyId contingency) {
   }
   if (power_flow_.get_topology() == intact_power_flow_.get_topology()) {
     frequency_ = {};
+    restored_at_ = now_;
     deficit_mw_ = 0;
+    is_feeder_dispatched_ = is_feeder_closed_;
+    update_dispatch();
   }
   return true;
 }
@@ -131,8 +190,18 @@ bool GridSimulation::set_feeder_closed(FeederId feeder, bool is_closed) {
   if (is_feeder_closed_[feeder] == is_closed) {
     return false;
   }
-  if (!is_closed && power_flow_.get_island(model_->feeders[feeder].bus) == 0) {
-    deficit_mw_ -= demand_mw_[feeder];
+  // A restoration stands for minutes, so a trip that was on its way then is part of it.
+  const bool is_disturbance =
+      is_closed ? get_frequency_hz() > max_restoration_pu * model_->frequency.nominal_hz &&
+                      is_feeder_dispatched_[feeder]
+                : now_ >= restored_at_ + restoration_overlap;
+  if (is_disturbance) {
+    const double load_mw =
+        power_flow_.get_island(model_->feeders[feeder].bus) == 0 ? demand_mw_[feeder] : 0;
+    deficit_mw_ += is_closed ? load_mw : -load_mw;
+  } else if (is_feeder_dispatched_[feeder] != is_closed) {
+    is_feeder_dispatched_[feeder] = is_closed;
+    update_dispatch();
   }
   is_feeder_closed_[feeder] = is_closed;
   // The response keeps its load damping until the next drift step, so that a shed of many feeders
@@ -188,17 +257,35 @@ double GridSimulation::compute_participation_share(ContingencyId contingency) co
   return is_main_island_unit ? power_flow_.get_slack_share(lost.element) : 0;
 }
 
+std::vector<double> GridSimulation::compute_outputs_mw(double added_mw,
+                                                       std::vector<double>& load_mw) const {
+  std::vector<double> output_mw = setpoint_mw_;
+  for (std::size_t index = 0; index < output_mw.size(); ++index) {
+    if (power_flow_.get_island(model_->generators[index].bus) == 0) {
+      output_mw[index] += added_mw * power_flow_.get_slack_share(index);
+    }
+  }
+  power_flow_.limit_governors(setpoint_mw_, output_mw, load_mw);
+  return output_mw;
+}
+
 const FrequencyResponse& GridSimulation::get_response() const {
   if (!response_) {
-    response_ =
-        compute_frequency_response(*model_, power_flow_.get_topology(), sum(get_connected_loads()));
+    // The governors act from the dispatch, which includes what generation control has replaced.
+    std::vector<double> load_mw = get_connected_loads();
+    const double connected_mw = sum(load_mw);
+    const double imbalance_mw = -compute_main_island_surplus_mw();
+    compute_outputs_mw(imbalance_mw, load_mw);
+    unreplaceable_mw_ = connected_mw - sum(load_mw);
+    response_ = compute_frequency_response(*model_, power_flow_.get_topology(), connected_mw,
+                                           compute_outputs_mw(imbalance_mw - deficit_mw_, load_mw));
   }
   return *response_;
 }
 
 const FlowSolution& GridSimulation::get_flows() const {
   if (!flows_) {
-    flows_ = power_flow_.solve(get_connected_loads(), setpoint_mw_);
+    flows_ = power_flow_.solve_disturbed(get_connected_loads(), setpoint_mw_);
   }
   return *flows_;
 }
@@ -229,8 +316,7 @@ PointSample GridSimulation::measure_point(PointId point) const {
     case PointKind::contingency: {
       const Contingency& contingency = model_->contingencies[point.index];
       read_element(contingency.kind == ContingencyKind::line, contingency.element);
-      sample.operation_count = element_breakers_[point.index].operation_count;
-      sample.measured_at = element_breakers_[point.index].moved_at;
+      sample.measured_at = element_moved_at_[point.index];
       break;
     }
   }
@@ -242,8 +328,8 @@ double GridSimulation::get_max_loading_percent() const {
 }
 
 double GridSimulation::compute_max_loading_without_shed_percent() const {
-  return compute_max_loading_percent(*model_,
-                                     power_flow_.solve(demand_mw_, setpoint_mw_).branch_flow_mw);
+  return compute_max_loading_percent(
+      *model_, power_flow_.solve_disturbed(demand_mw_, setpoint_mw_).branch_flow_mw);
 }
 
 double GridSimulation::get_frequency_hz() const {
@@ -251,12 +337,21 @@ double GridSimulation::get_frequency_hz() const {
 }
 
 double GridSimulation::get_min_frequency_hz() const {
-  return model_->frequency.nominal_hz - max_drop_hz_;
+  return model_->frequency.nominal_hz - extremes_.max_drop_hz;
+}
+
+double GridSimulation::get_max_frequency_hz() const {
+  return model_->frequency.nominal_hz + extremes_.max_rise_hz;
 }
 
 double GridSimulation::predict_min_frequency_hz() const {
   return model_->frequency.nominal_hz -
-         predict_max_drop_hz(get_response(), frequency_, deficit_mw_);
+         predict_extremes(get_response(), frequency_, deficit_mw_).max_drop_hz;
+}
+
+double GridSimulation::predict_max_frequency_hz() const {
+  return model_->frequency.nominal_hz +
+         predict_extremes(get_response(), frequency_, deficit_mw_).max_rise_hz;
 }
 
 }  // namespace ras::sim

@@ -2,10 +2,15 @@
 
 // The physical grid on supplied time, with no clock or I/O.
 //
-// Only the trip of an element and the opening of a feeder disturb the frequency. Drift, load steps
-// and restoration stand for changes that take minutes and that dispatch follows.
+// Only the trip of an element, the opening of a feeder and a reclose at a high frequency disturb
+// the frequency. Drift, load steps and restoration stand for changes that take minutes and that
+// dispatch follows.
+//
+// If supply returns before the shed load does, dispatch lowers the governed units, but leaves each
+// the output that its governor removes at nominal + 3%. It then curtails imports, and then any
+// unit.
 
-#include "common/points.hpp"
+#include "base/points.hpp"
 #include "grid/frequency_response.hpp"
 
 namespace ras::sim {
@@ -43,31 +48,29 @@ class GridSimulation {
   double get_frequency_hz() const;
   /// Solved on first use after a change.
   const FlowSolution& get_flows() const;
-  /// The true reading of any point now. A contingency point has its operation count, and the time
-  /// at which its contact last moved.
+  /// The true reading of any point now. A contingency point has the time of its last switching.
   PointSample measure_point(PointId point) const;
 
   double get_max_loading_percent() const;
   /// The same topology with every feeder closed.
   double compute_max_loading_without_shed_percent() const;
-  /// The lowest frequency since the last reset_min_frequency.
+  /// The lowest and the highest frequency since the last reset_min_frequency.
   double get_min_frequency_hz() const;
-  void reset_min_frequency() { max_drop_hz_ = frequency_.drop_hz; }
+  double get_max_frequency_hz() const;
+  void reset_min_frequency() { extremes_ = {frequency_.drop_hz, -frequency_.drop_hz}; }
   /// The lowest frequency from now on if nothing else happens. It leaves out automatic generation
   /// control, and so overstates the drop by up to a tenth.
   double predict_min_frequency_hz() const;
+  double predict_max_frequency_hz() const;
 
  private:
-  struct Breaker {
-    std::uint32_t operation_count = 0;
-    TimePoint moved_at{};
-  };
   struct Drift {
     double amplitude = 0;
     double phase_rad = 0;
   };
 
   void update_demand();
+  void update_dispatch();
   void discard_solutions();
   bool set_element_in_service(ContingencyId contingency, bool is_in_service);
   std::vector<double> get_connected_loads() const;
@@ -75,28 +78,38 @@ class GridSimulation {
   double compute_main_island_surplus_mw() const;
   /// The share of the main island's imbalance that the element carries; 0 for a line.
   double compute_participation_share(ContingencyId contingency) const;
+  /// The units' outputs once the main island's have added added_mw, each up to its capacity. What
+  /// they cannot add comes off load_mw.
+  std::vector<double> compute_outputs_mw(double added_mw, std::vector<double>& load_mw) const;
   const FrequencyResponse& get_response() const;
 
   const GridModel* model_;
-  /// Dispatch is scheduled for the grid with every element in service and every feeder closed.
+  /// Dispatch is scheduled for the grid with every element in service.
   PowerFlow intact_power_flow_;
   PowerFlow power_flow_;
   TimePoint start_;
   TimePoint now_;
   TimePoint demand_updated_at_;
+  TimePoint restored_at_ = TimePoint::min();
   double drift_rad_per_s_;
   double load_scale_ = 1;
   std::vector<Drift> drifts_;
   std::vector<double> demand_mw_;
+  /// With every feeder closed.
+  std::vector<double> full_load_setpoint_mw_;
   std::vector<double> setpoint_mw_;
   std::vector<bool> is_feeder_closed_;
-  std::vector<Breaker> element_breakers_;
+  /// False for a feeder that has been open since the last restoration.
+  std::vector<bool> is_feeder_dispatched_;
+  std::vector<TimePoint> element_moved_at_;
   FrequencyState frequency_;
   /// The deficit that automatic generation control has not yet replaced.
   double deficit_mw_ = 0;
-  double max_drop_hz_ = 0;
+  FrequencyExtremes extremes_;
   mutable std::optional<FlowSolution> flows_;
   mutable std::optional<FrequencyResponse> response_;
+  /// The deficit beyond the capacity of all units; computed with response_.
+  mutable double unreplaceable_mw_ = 0;
 };
 
 }  // namespace ras::sim

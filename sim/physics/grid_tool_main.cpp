@@ -2,9 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "grid/grid_file.hpp"
-#include "grid/matpower_import.hpp"
+#include "grid/import/import_flags.hpp"
 #include "sim/physics/grid_generator.hpp"
 
 int main(int argc, char** argv) {
@@ -21,14 +21,18 @@ int main(int argc, char** argv) {
   app.add_option("--zones", size.zone_count);
   app.add_option("--feeders", size.feeder_count);
   app.add_option("--contingencies", size.contingency_count);
+  ras::CaseOverrides overrides;
+  for (CLI::Option* option : ras::add_import_flags(app, overrides)->get_options()) {
+    option->needs(case_option);
+  }
   CLI11_PARSE(app, argc, argv);
 
   try {
     const ras::ImportedGrid grid =
-        case_path.empty()
-            ? ras::ImportedGrid{ras::sim::generate_grid(size, seed), {}}
-            : ras::import_matpower_case(case_path, {size.feeder_count, size.contingency_count,
-                                                    size.zone_count, is_stressed});
+        case_path.empty() ? ras::ImportedGrid{ras::sim::generate_grid(size, seed), {}}
+                          : ras::import_matpower_case(
+                                case_path, {size.feeder_count, size.contingency_count,
+                                            size.zone_count, is_stressed, false, overrides});
     for (const std::string& note : grid.notes) {
       fmt::print(stderr, "{}\n", note);
     }

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "common/files.hpp"
+#include "base/files.hpp"
 #include "grid/grid_file.hpp"
 #include "sim/audit/json_records.hpp"
 #include "sim/report/svg_chart.hpp"

@@ -71,4 +71,25 @@ std::optional<Duration> AvailabilityHistory::find_floor(std::uint32_t detector_s
   return floor;
 }
 
+std::optional<ClockDelays> AvailabilityHistory::find_clock_delays(NodeId node,
+                                                                  TimePoint time) const {
+  const AddressPlan& plan = networks_.begin()->second.get_plan();
+  std::optional<ClockDelays> delays;
+  for (std::uint32_t index = 0; index < plan.controller_count; ++index) {
+    const NodeId controller{Role::controller, index};
+    const bool is_detector = node.role == Role::detector;
+    const std::uint32_t source = plan.get_node_number(is_detector ? controller : node);
+    const std::uint32_t destination = plan.get_node_number(is_detector ? node : controller);
+    for (std::size_t plane = 0; plane < plane_count; ++plane) {
+      const auto forward = find_lasting_delay({source, destination, plane}, time);
+      const auto reverse = find_lasting_delay({destination, source, plane}, time);
+      if (forward && reverse && is_up_throughout(controller, time, time)) {
+        const ClockDelays known = delays.value_or(ClockDelays{*forward, *reverse});
+        delays = {std::min(known.min_forward, *forward), std::max(known.max_reverse, *reverse)};
+      }
+    }
+  }
+  return delays;
+}
+
 }  // namespace ras::sim

@@ -6,6 +6,13 @@
 
 namespace ras::sim {
 
+/// The delays between a node and the controllers. Forward is away from a substation, and towards a
+/// detector. A longer forward delay looks like a clock error that would make a held trip late.
+struct ClockDelays {
+  Duration min_forward{};
+  Duration max_reverse{};
+};
+
 /// The ground truth of which nodes ran and which paths were open at each time of a run.
 class AvailabilityHistory {
  public:
@@ -21,6 +28,8 @@ class AvailabilityHistory {
   /// copy to be sent and to arrive.
   std::optional<Duration> find_floor(std::uint32_t detector_site, SubstationId substation,
                                      TimePoint detected_at) const;
+  /// Nullopt if no running controller has a path in both directions.
+  std::optional<ClockDelays> find_clock_delays(NodeId node, TimePoint time) const;
 
  private:
   std::optional<Duration> find_lasting_delay(const Path& path, TimePoint sent_at) const;

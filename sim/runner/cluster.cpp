@@ -5,7 +5,7 @@
 #include <csignal>
 #include <ranges>
 
-#include "protocol/timing.hpp"
+#include "scheme/protocol/timing.hpp"
 #include "sim/runner/console_output.hpp"
 
 namespace ras::sim {
@@ -125,9 +125,8 @@ void Cluster::wait_until_armed() {
       "a table from the controllers");
   // A large table can take longer to fetch than the next one takes to arrive.
   const Version first_version = last_push_->version;
-  require_start_up(
-      [&] { return tables_.has_table_since(first_version) && tables_.has_table(default_version); },
-      "the download of a table");
+  require_start_up([&] { return tables_.has_table_since(first_version); },
+                   "the download of a table");
   if (last_push_->activation_time + start_offset < read_wall_clock()) {
     const Version active_version = last_push_->version;
     require_start_up([&] { return last_push_->version > active_version; }, "the next table");

@@ -1,6 +1,6 @@
 #include "sim/runner/cluster_monitor.hpp"
 
-#include "common/time_units.hpp"
+#include "base/time_units.hpp"
 
 namespace ras::sim {
 

@@ -4,7 +4,7 @@
 
 #include <cstdio>
 
-#include "common/time_units.hpp"
+#include "base/time_units.hpp"
 
 namespace ras::sim {
 

@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 
 namespace ras::sim {
 namespace {

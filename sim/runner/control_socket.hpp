@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "common/file_descriptor.hpp"
+#include "base/file_descriptor.hpp"
 
 namespace ras::sim {
 

@@ -1,11 +1,11 @@
 #include "sim/runner/deployment.hpp"
 
-#include "common/errors.hpp"
-#include "config/file_names.hpp"
-#include "goose/standard_mapping.hpp"
+#include "admin/config/file_names.hpp"
+#include "base/errors.hpp"
 #include "grid/grid_file.hpp"
-#include "grid/matpower_import.hpp"
+#include "grid/import/matpower_import.hpp"
 #include "grid/measurement_points.hpp"
+#include "net/goose/standard_mapping.hpp"
 #include "sim/emulator/placement.hpp"
 #include "sim/equipment/record_file.hpp"
 #include "sim/runner/console_output.hpp"
@@ -20,11 +20,12 @@ constexpr std::uint16_t first_api_port = equipment_lan_port + 1;
 
 GridModel import_grid(const Scenario& scenario) {
   const GridSize& size = scenario.grid_size;
-  ImportedGrid imported =
-      import_matpower_case(*scenario.case_path, {.feeder_count = size.feeder_count,
-                                                 .contingency_count = size.contingency_count,
-                                                 .zone_count = size.zone_count,
-                                                 .is_stressed = true});
+  ImportedGrid imported = import_matpower_case(
+      *scenario.case_path, {.feeder_count = size.feeder_count,
+                            .contingency_count = size.contingency_count,
+                            .zone_count = size.zone_count,
+                            .is_stressed = scenario.is_case_stressed,
+                            .overrides = {.nominal_hz = scenario.case_nominal_hz}});
   for (const std::string& note : imported.notes) {
     print_line("{}: {}", scenario.case_path->filename().string(), note);
   }
@@ -90,7 +91,8 @@ Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
                      find_installed_file("ras-substation")},
       own_program_(find_installed_file("ras-sim")),
       emulator_{make_address_plan(grid, scenario.controller_count, ports_.get_base_port()),
-                scenario.network, scenario.seed, part_ ? part_->hosts : HostMap{}} {
+                scenario.network, scenario.seed, part_ ? part_->hosts : HostMap{},
+                output.get_path() / "drops.jsonl"} {
   std::filesystem::create_directory(get_test_bed_path(""));
   print_line("Provisioning {} controllers, {} detectors and {} substations ({} feeders, seed {})",
              scenario.controller_count, get_plan().detector_count, grid.substations.size(),
@@ -103,7 +105,7 @@ Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
 DeploymentPlan Deployment::make_deployment_plan() const {
   const auto unicast_rate = scenario_.find_unicast_rate_mbit_s();
   const auto substation_points = list_substation_points(grid_);
-  DeploymentPlan deployment;
+  DeploymentPlan deployment{.timing = scenario_.timing};
   for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
     const NodeId node = get_plan().get_node(number);
     deployment.nodes.push_back({node, get_plan().make_wan_config(node, !unicast_rate)});
@@ -156,7 +158,8 @@ EquipmentConfig Deployment::make_equipment_config() const {
           .load_drift_percent_per_s = scenario_.load_drift_percent_per_s,
           .telemetry_per_s = scenario_.telemetry_per_s,
           .telemetry_skew = scenario_.telemetry_skew,
-          .started_at = part_ ? std::optional(part_->grid_started_at) : std::nullopt};
+          .started_at = part_ ? std::optional(part_->grid_started_at) : std::nullopt,
+          .timing = scenario_.timing};
 }
 
 std::filesystem::path Deployment::get_data_path(NodeId node) const {

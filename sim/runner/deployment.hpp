@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "api_client/api_client.hpp"
-#include "provisioning/provisioning.hpp"
+#include "admin/client/api_client.hpp"
+#include "admin/provisioning/provisioning.hpp"
 #include "sim/emulator/emulator.hpp"
 #include "sim/equipment/equipment_config.hpp"
 #include "sim/runner/output_directory.hpp"

@@ -99,18 +99,21 @@ json handle_request(const std::string& request, Cluster& cluster, StepPlayer& pl
   }
 }
 
-/// A value that is not TOML is a string, so that select=largest needs no quotes.
+/// A value that is not TOML is a string, so that select=largest needs no quotes. So is nan,
+/// which is a kind of corrupt_telemetry and never a valid number.
 std::string format_assignment(const std::string& assignment) {
   const std::size_t separator = assignment.find('=');
   if (separator == std::string::npos) {
     throw InputError("'{}' is not KEY=VALUE", assignment);
   }
+  const std::string value = assignment.substr(separator + 1);
+  std::string quoted =
+      fmt::format("{} = {}", quote_toml(assignment.substr(0, separator)), quote_toml(value));
   try {
     std::ignore = toml::parse(assignment);
-    return assignment;
+    return value == "nan" ? quoted : assignment;
   } catch (const toml::parse_error&) {
-    return fmt::format("{} = {}", quote_toml(assignment.substr(0, separator)),
-                       quote_toml(assignment.substr(separator + 1)));
+    return quoted;
   }
 }
 

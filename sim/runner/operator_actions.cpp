@@ -1,6 +1,6 @@
 #include "sim/runner/operator_actions.hpp"
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "sim/runner/console_output.hpp"
 
 namespace ras::sim {
@@ -43,14 +43,7 @@ json OperatorActions::make_changes(const action::SetSettings& change, const json
   }
   if (change.priorities) {
     auto priorities = settings.at("zone_priorities").get<std::vector<std::uint32_t>>();
-    if (*change.priorities == action::SetSettings::Priorities::shuffle) {
-      std::ranges::shuffle(priorities, random_);
-    } else {
-      const auto [lowest, highest] = std::ranges::minmax(priorities);
-      for (std::uint32_t& priority : priorities) {
-        priority = lowest + highest - priority;
-      }
-    }
+    change.reorder_priorities(priorities, random_);
     changes["zone_priorities"] = priorities;
   }
   if (!change.protected_feeders.empty()) {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "api_client/api_client.hpp"
+#include "admin/client/api_client.hpp"
 
 namespace ras::sim {
 

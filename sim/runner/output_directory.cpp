@@ -6,7 +6,7 @@
 #include <array>
 #include <fstream>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 
 namespace ras::sim {
 namespace {
@@ -20,6 +20,7 @@ constexpr std::array record_names = {"acknowledgements.jsonl",
                                      "alarms.jsonl",
                                      "breakers.jsonl",
                                      "detections.jsonl",
+                                     "drops.jsonl",
                                      "episodes.jsonl",
                                      "feeders.jsonl",
                                      "frequency.jsonl",

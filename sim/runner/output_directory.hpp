@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "common/file_descriptor.hpp"
+#include "base/file_descriptor.hpp"
 
 namespace ras::sim {
 

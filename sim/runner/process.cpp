@@ -12,8 +12,8 @@
 #include <csignal>
 #include <cstring>
 
-#include "common/file_descriptor.hpp"
-#include "transport/scheduling.hpp"
+#include "base/file_descriptor.hpp"
+#include "base/scheduling.hpp"
 
 namespace ras::sim {
 namespace {

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "sim/runner/console_output.hpp"
+#include "sim/runner/event_labels.hpp"
 
 namespace ras::sim {
 namespace {
@@ -145,17 +146,46 @@ void read_back_history(Cluster& cluster, StepPlayer& player) {
   }
 }
 
+std::vector<json> list_paths(const json& detection, const GridModel& grid,
+                             const AvailabilityHistory& availability) {
+  const std::vector<std::uint32_t> sites = detection.at("detector_sites");
+  const TimePoint time(Duration(detection.at("time_us").get<std::int64_t>()));
+  const auto choose_delays = [&](const ClockDelays& known, NodeId node) {
+    return std::ranges::max(
+        known, availability.find_clock_delays(node, time).value_or(known), {},
+        [](const ClockDelays& delays) { return delays.min_forward - delays.max_reverse; });
+  };
+  ClockDelays detector_delays;
+  for (const std::uint32_t site : sites) {
+    for (const std::uint32_t side : {0, 1}) {
+      detector_delays = choose_delays(detector_delays, {Role::detector, 2 * site + side});
+    }
+  }
+  std::vector<json> paths;
+  for (SubstationId substation = 0; substation < grid.substations.size(); ++substation) {
+    std::optional<Duration> floor;
+    for (const std::uint32_t site : sites) {
+      if (const auto delay = availability.find_floor(site, substation, time)) {
+        floor = std::min(*delay, floor.value_or(*delay));
+      }
+    }
+    paths.push_back({{"event_id", detection.at("event_id")},
+                     {"substation", substation},
+                     {"floor_us", floor ? json(floor->count()) : json()},
+                     {"detected_us", detection.at("time_us")}});
+    const ClockDelays delays = choose_delays(detector_delays, {Role::substation, substation});
+    paths.back()["clock_delays_us"] = {delays.min_forward.count(), delays.max_reverse.count()};
+  }
+  return paths;
+}
+
 void write_paths(const std::filesystem::path& directory, const GridModel& grid,
                  const AvailabilityHistory& availability) {
+  unify_event_ids(directory);
   RecordFile file(directory, "paths.jsonl");
   for (const json& detection : read_records(directory, record_names::detections)) {
-    const std::uint32_t site = grid.contingencies.at(detection.at("contingency")).detector_site;
-    const TimePoint time(Duration(detection.at("time_us").get<std::int64_t>()));
-    for (SubstationId substation = 0; substation < grid.substations.size(); ++substation) {
-      const auto floor = availability.find_floor(site, substation, time);
-      file.add_record({{"event_id", detection.at("event_id")},
-                       {"substation", substation},
-                       {"floor_us", floor ? json(floor->count()) : json()}});
+    for (const json& path : list_paths(detection, grid, availability)) {
+      file.add_record(path);
     }
     file.flush_records();
   }

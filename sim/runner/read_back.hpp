@@ -11,6 +11,9 @@ std::vector<nlohmann::json> read_records(const std::filesystem::path& directory,
 /// that are marked automatic, and writes episodes.jsonl and tables/ from what they have stored.
 void read_back_history(Cluster& cluster, StepPlayer& player);
 
+/// The lines of paths.jsonl for one of detections.jsonl.
+std::vector<nlohmann::json> list_paths(const nlohmann::json& detection, const GridModel& grid,
+                                       const AvailabilityHistory& availability);
 /// Writes paths.jsonl for the events in detections.jsonl.
 void write_paths(const std::filesystem::path& directory, const GridModel& grid,
                  const AvailabilityHistory& availability);

@@ -16,6 +16,21 @@ json describe_network(const NetworkSettings& network) {
           {"controller_link_mbit_s", network.controller_link_mbit_s}};
 }
 
+/// The settings that the audit judges by, where the scenario has changed them.
+json describe_timing(const timing::Settings& settings) {
+  using timing::Settings;
+  json limits = json::object();
+  for (const auto& [key, member] : {std::pair{"max_delay_us", &Settings::max_delay},
+                                    {"trip_deadline_us", &Settings::trip_deadline},
+                                    {"table_life_us", &Settings::table_life},
+                                    {"telemetry_period_us", &Settings::telemetry_period}}) {
+    if (settings.*member != Settings().*member) {
+      limits[key] = (settings.*member).count();
+    }
+  }
+  return limits;
+}
+
 json describe_expectations(const Expectations& expectations) {
   json limits = json::object();
   for (const auto& [key, limit] :
@@ -55,6 +70,7 @@ json describe_run(const Scenario& scenario, const LoadReport& load) {
           {"seed", scenario.seed},
           {"controllers", scenario.controller_count},
           {"network", describe_network(scenario.network)},
+          {"timing", describe_timing(scenario.timing)},
           {"expect", describe_expectations(scenario.expectations)},
           {"telemetry_received_per_s", load.telemetry_received_per_s},
           {"test_bed_faults", faults},

@@ -1,6 +1,6 @@
 #include "sim/runner/scenario_run.hpp"
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "sim/report/html_report.hpp"
 #include "sim/runner/console_output.hpp"
 #include "sim/runner/read_back.hpp"
@@ -35,6 +35,18 @@ void play_steps(const Scenario& scenario, Cluster& cluster, StepPlayer& player) 
   }
 }
 
+/// The core of each node that is pinned to one.
+json list_node_cores(const Deployment& deployment) {
+  json cores = json::object();
+  for (std::uint32_t number = 0; number < deployment.get_plan().get_node_count(); ++number) {
+    const NodeId node = deployment.get_plan().get_node(number);
+    if (const auto core = deployment.make_node_command(node).core) {
+      cores[to_string(node)] = *core;
+    }
+  }
+  return cores;
+}
+
 /// Writes every record. No process is left when it returns.
 LoadReport run_cluster(const Deployment& deployment, TimePoint command_time) {
   Cluster cluster(deployment);
@@ -45,12 +57,13 @@ LoadReport run_cluster(const Deployment& deployment, TimePoint command_time) {
   print_line("Armed {:.1f} s after the command", armed_after_s);
   play_steps(deployment.get_scenario(), cluster, player);
   const TimePoint end_time = read_wall_clock();
-  stall_meter.write_records(deployment.get_output().get_path());
+  stall_meter.stop_probes();
   LoadReport load = player.get_load_meter().make_report();
 
   print_line("Reading the history back from the controllers");
   read_back_history(cluster, player);
   cluster.stop_processes();
+  stall_meter.write_records(deployment.get_output().get_path());
   write_paths(deployment.get_output().get_path(), deployment.get_grid(),
               cluster.get_availability());
 
@@ -59,6 +72,7 @@ LoadReport run_cluster(const Deployment& deployment, TimePoint command_time) {
               {"end_time_us", to_microseconds(end_time)},
               {"armed_after_s", armed_after_s},
               {"process_count", cluster.get_process_count()},
+              {"node_cores", list_node_cores(deployment)},
               {"failures", cluster.get_failures()}});
   write_run_description(deployment.get_output().get_path(), run);
   return load;
@@ -70,10 +84,7 @@ ExitStatus choose_exit_status(const AuditResult& audit, const LoadReport& load) 
   if (audit.has_passed) {
     return load.shortfalls.empty() ? ExitStatus::passed : ExitStatus::test_bed_failed;
   }
-  const bool is_overloaded = load.lateness || !load.shortfalls.empty();
-  return audit.is_explained_by_stalls || (is_overloaded && audit.has_only_timing_violations)
-             ? ExitStatus::test_bed_failed
-             : ExitStatus::promise_violated;
+  return audit.is_explained_by_stalls ? ExitStatus::test_bed_failed : ExitStatus::promise_violated;
 }
 
 ExitStatus run_scenario(const Scenario& scenario, const std::filesystem::path& output_directory) {
@@ -82,7 +93,7 @@ ExitStatus run_scenario(const Scenario& scenario, const std::filesystem::path& o
   const OutputDirectory output(output_directory);
   try {
     const LoadReport load = run_cluster(Deployment(scenario, grid, output), command_time);
-    const AuditResult audit = audit_run(output.get_path(), scenario.expectations);
+    const AuditResult audit = audit_run(output.get_path());
     print_line("\n{}", audit.text);
     print_line("Report: {}", write_html_report(output.get_path()).string());
     return choose_exit_status(audit, load);

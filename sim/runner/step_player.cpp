@@ -1,8 +1,8 @@
 #include "sim/runner/step_player.hpp"
 
+#include "base/scheduling.hpp"
 #include "sim/emulator/placement.hpp"
 #include "sim/runner/console_output.hpp"
-#include "transport/scheduling.hpp"
 
 namespace ras::sim {
 namespace {
@@ -14,14 +14,6 @@ constexpr Duration trip_settling_time = 2s;
 /// Comparing every pair of entries takes up to 35 ms on a large case, so it precedes the step.
 constexpr Duration selection_lead = 100ms;
 constexpr std::size_t max_printed_list_size = 10;
-
-json list_node_names(const std::vector<NodeId>& nodes) {
-  json names = json::array();
-  for (const NodeId node : nodes) {
-    names.push_back(to_string(node));
-  }
-  return names;
-}
 
 std::string describe_step(const json& record) {
   std::string text = record.at("action");
@@ -44,7 +36,14 @@ StepPlayer::StepPlayer(Cluster& cluster)
       resolver_(cluster.get_deployment().get_grid(),
                 cluster.get_deployment().get_scenario().controller_count,
                 cluster.get_deployment().get_scenario().seed),
-      trip_planner_(cluster),
+      trip_planner_(cluster.get_deployment().get_grid(), cluster.get_deployment().get_scenario().seed,
+ {[&]() -> auto& { return cluster.get_tables().get_active_table(read_wall_clock());
+}  // namespace ras::sim
+, [&]() -> auto& {
+  return cluster.get_tables().get_first_table();
+}
+, [&](ContingencyId id) { return cluster.get_equipment().is_element_in_service(id); }
+}),
       load_meter_(cluster),
       operator_actions_(cluster),
       steps_(cluster.get_deployment().get_output().get_path(), "steps.jsonl") {
@@ -67,9 +66,7 @@ void StepPlayer::run_once(TimePoint deadline) {
     execute_step(*step);
   }
   if (const auto step = schedule_.take_expired_step(read_wall_clock())) {
-    cluster_.add_failure(fmt::format("{}: no {} came within {} s", step->location,
-                                     step->keys.at("align").get<std::string>(),
-                                     alignment_timeout / 1s));
+    cluster_.add_failure(describe_expired_step(*step));
   }
   cluster_.run_once(std::min({deadline, prepare_next_step(read_wall_clock()),
                               operator_actions_.handle_timers(read_wall_clock())}));
@@ -123,7 +120,8 @@ void StepPlayer::apply(const action::Trip& trip, Execution& execution) {
   const TimePoint now = read_wall_clock();
   for (std::size_t index = 0; index < contingencies.size(); ++index) {
     const TimePoint time = now + (index < trip.offsets.size() ? trip.offsets[index] : 0s);
-    if (const auto event = cluster_.get_equipment().trip_element(contingencies[index], time)) {
+    if (const auto event =
+            cluster_.get_equipment().trip_element(contingencies[index], time, trip.mode)) {
       execution.record["event_ids"].push_back(to_string(*event));
       last_trip_time_ = std::max(last_trip_time_, time);
     } else {
@@ -136,6 +134,11 @@ void StepPlayer::apply(const action::Trip& trip, Execution& execution) {
 void StepPlayer::apply(const action::Restore& /*restore*/, Execution& /*execution*/) {
   cluster_.get_equipment().restore_elements();
   operator_actions_.start_restoration();
+}
+
+void StepPlayer::apply(const action::CloseByHand& /*close*/, Execution& /*execution*/) {
+  cluster_.get_equipment().restore_elements();
+  cluster_.get_equipment().close_feeders();
 }
 
 void StepPlayer::apply(const action::SetSettings& change, Execution& /*execution*/) {
@@ -165,6 +168,7 @@ void StepPlayer::apply(const action::Heal& /*heal*/, Execution& /*execution*/) {
   has_partition_ = false;
   record_network();
   cluster_.get_nodes().heal_disks();
+  cluster_.get_equipment().heal_relays();
 }
 
 void StepPlayer::apply(const action::SetNetwork& change, Execution& /*execution*/) {
@@ -190,6 +194,21 @@ void StepPlayer::apply(const action::JamBreakers& jam, Execution& execution) {
 void StepPlayer::apply(const action::FalseSignal& signal, Execution& /*execution*/) {
   for (const ContingencyId contingency : signal.contingencies) {
     cluster_.get_equipment().start_false_signal(contingency, signal.kind);
+  }
+}
+
+void StepPlayer::apply(const action::FailRelay& failure, Execution& /*execution*/) {
+  for (const ContingencyId contingency : failure.contingencies) {
+    cluster_.get_equipment().fail_relay(contingency, failure.relay, failure.kind);
+  }
+}
+
+void StepPlayer::apply(const action::TestBreaker& test, Execution& /*execution*/) {
+  for (const ContingencyId contingency : test.contingencies) {
+    if (!cluster_.get_equipment().test_breaker(contingency)) {
+      print_line("warning: contingency {} is in service, so its breaker is not tested",
+                 contingency);
+    }
   }
 }
 

@@ -46,6 +46,7 @@ class StepPlayer {
 
   void apply(const action::Trip& trip, Execution& execution);
   void apply(const action::Restore& restore, Execution& execution);
+  void apply(const action::CloseByHand& close, Execution& execution);
   void apply(const action::SetSettings& change, Execution& execution);
   void apply(const action::StepLoad& load, Execution& execution);
   void apply(const action::Partition& partition, Execution& execution);
@@ -54,6 +55,8 @@ class StepPlayer {
   void apply(const action::SetTelemetry& telemetry, Execution& execution);
   void apply(const action::JamBreakers& jam, Execution& execution);
   void apply(const action::FalseSignal& signal, Execution& execution);
+  void apply(const action::FailRelay& failure, Execution& execution);
+  void apply(const action::TestBreaker& test, Execution& execution);
   void apply(const action::CorruptTelemetry& corruption, Execution& execution);
   void apply(const action::ReplayPackets& replay, Execution& execution);
   /// Every other action applies to each of the step's nodes.

@@ -1,6 +1,8 @@
 #include "sim/runner/step_schedule.hpp"
 
-#include "protocol/timing.hpp"
+#include <fmt/format.h>
+
+#include "scheme/protocol/timing.hpp"
 
 namespace ras::sim {
 
@@ -8,7 +10,9 @@ void StepSchedule::Entry::align_to(const TablePush& push) {
   if (due_at) {
     return;
   }
-  TimePoint instant = std::max(push.activation_time, push.pushed_at);
+  // activation_time is on the controllers' clock, which may be wrong.
+  TimePoint instant =
+      std::clamp(push.activation_time, push.pushed_at, push.pushed_at + timing::table_period);
   if (step.alignment == Alignment::table_push) {
     // A push is not announced, so a step that precedes one is timed from the push before it.
     instant = push.pushed_at + (step.alignment_offset < 0s ? timing::table_period : 0s);
@@ -31,6 +35,15 @@ void StepSchedule::add_push(const TablePush& push) {
   last_push_ = push;
   for (Entry& entry : entries_) {
     entry.align_to(push);
+  }
+}
+
+void StepSchedule::postpone_steps(Duration delay) {
+  for (Entry& entry : entries_) {
+    entry.earliest += delay;
+    if (entry.due_at) {
+      *entry.due_at += delay;
+    }
   }
 }
 
@@ -74,6 +87,11 @@ std::vector<const Step*> StepSchedule::get_upcoming_steps() const {
     steps.push_back(step);
   }
   return steps;
+}
+
+std::string describe_expired_step(const Step& step) {
+  return fmt::format("{}: no {} came within {} s", step.location,
+                     step.keys.at("align").get<std::string>(), alignment_timeout / 1s);
 }
 
 }  // namespace ras::sim

@@ -19,6 +19,7 @@ class StepSchedule {
   void add_step(Step step, TimePoint earliest);
   /// Fixes the time of each aligned step that this push is the first to satisfy.
   void add_push(const TablePush& push);
+  void postpone_steps(Duration delay);
 
   /// Removes the earliest step that is due.
   std::optional<Step> take_due_step(TimePoint now);
@@ -48,5 +49,8 @@ class StepSchedule {
   std::list<Entry> entries_;
   std::optional<TablePush> last_push_;
 };
+
+/// The failure of a run in which take_expired_step has returned the step.
+std::string describe_expired_step(const Step& step);
 
 }  // namespace ras::sim

@@ -1,8 +1,8 @@
 #include "sim/runner/stream_recorder.hpp"
 
-#include "common/time_units.hpp"
-#include "transport/background_worker.hpp"
-#include "transport/scheduling.hpp"
+#include "base/background_worker.hpp"
+#include "base/scheduling.hpp"
+#include "base/time_units.hpp"
 
 namespace ras::sim {
 namespace {

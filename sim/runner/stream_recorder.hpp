@@ -4,7 +4,7 @@
 #include <mutex>
 #include <thread>
 
-#include "api_client/api_client.hpp"
+#include "admin/client/api_client.hpp"
 #include "sim/equipment/record_file.hpp"
 #include "sim/runner/task_queue.hpp"
 

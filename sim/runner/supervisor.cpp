@@ -5,8 +5,8 @@
 #include <csignal>
 #include <utility>
 
-#include "common/errors.hpp"
-#include "common/files.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
 
 namespace ras::sim {
 namespace {

@@ -5,9 +5,9 @@
 #include <map>
 #include <memory>
 
+#include "base/background_worker.hpp"
 #include "sim/runner/process.hpp"
 #include "sim/runner/task_queue.hpp"
-#include "transport/background_worker.hpp"
 
 namespace ras::sim {
 

@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "arming/table_json.hpp"
-#include "protocol/timing.hpp"
+#include "arming/reporting/table_json.hpp"
+#include "scheme/protocol/timing.hpp"
 #include "sim/runner/output_directory.hpp"
-#include "table/entry.hpp"
 
 namespace ras::sim {
 namespace {
@@ -13,14 +12,6 @@ namespace {
 constexpr std::size_t max_queued_fetch_count = 4;
 constexpr int max_attempt_count = 5;
 constexpr Duration retry_interval = 100ms;
-
-std::shared_ptr<const FetchedTable> decode_table(const nlohmann::json& json) {
-  auto fetched = std::make_shared<FetchedTable>(convert_table_from_json(json));
-  for (ContingencyId id = 0; id < fetched->table.common.contingencies.size(); ++id) {
-    fetched->entries.push_back(get_entry(fetched->table, std::array{id}));
-  }
-  return fetched;
-}
 
 }  // namespace
 
@@ -37,7 +28,8 @@ std::filesystem::path TableArchive::get_path(Version version) const {
 
 std::optional<nlohmann::json> TableArchive::download_table(Version version) const {
   for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
-    if (const auto body = api_.fetch_body(fmt::format("/api/v1/tables/{}", version))) {
+    if (const auto body =
+            api_.fetch_body(fmt::format("/api/v1/tables/{}?allow_stale=true", version))) {
       write_text_file(get_path(version), *body);
       return nlohmann::json::parse(*body);
     }
@@ -50,8 +42,11 @@ std::optional<nlohmann::json> TableArchive::fetch_table(Version version,
                                                         TimePoint activation_time) {
   auto json = download_table(version);
   if (json) {
-    tasks_.post([this, version, entry = Entry{decode_table(*json), activation_time}] {
+    tasks_.post([this, version,
+                 entry = Entry{std::make_shared<FetchedTable>(convert_table_from_json(*json)),
+                               activation_time}] {
       tables_[version] = entry;
+      first_table_ = first_table_ ? first_table_ : entry.table;
     });
   }
   return json;
@@ -60,7 +55,7 @@ std::optional<nlohmann::json> TableArchive::fetch_table(Version version,
 void TableArchive::fetch_pushed_table(const TablePush& push) {
   try {
     const auto json = fetch_table(push.version, push.activation_time);
-    if (json && json->at("default_digest") != default_digest_ && fetch_table(default_version, {})) {
+    if (json && json->at("default_digest") != default_digest_ && download_table(default_version)) {
       default_digest_ = json->at("default_digest");
       // A change of settings replaces the default, but earlier trips may have used this one.
       std::filesystem::copy_file(get_path(default_version),
@@ -80,7 +75,7 @@ void TableArchive::add_push(const TablePush& push) {
 void TableArchive::remove_expired_tables(TimePoint now) {
   std::erase_if(tables_, [&](const auto& item) {
     const auto& [version, entry] = item;
-    if (version == default_version || now < entry.activation_time + timing::table_life) {
+    if (now < entry.activation_time + timing::table_life) {
       return false;
     }
     if (last_event_time_ < entry.activation_time - timing::table_period) {
@@ -91,7 +86,7 @@ void TableArchive::remove_expired_tables(TimePoint now) {
 }
 
 const FetchedTable& TableArchive::get_active_table(TimePoint now) const {
-  const FetchedTable* active = &get_default_table();
+  const FetchedTable* active = first_table_.get();
   for (const auto& [version, entry] : tables_) {
     const Duration active_time = now - entry.activation_time;
     if (active_time >= 0s && active_time + timing::snapshot_lead <= timing::table_life) {
@@ -106,7 +101,7 @@ std::vector<Version> TableArchive::keep_only(const std::set<Version>& versions) 
   std::set<std::filesystem::path> kept_paths;
   std::vector<Version> missing_versions;
   for (const Version version : versions) {
-    kept_paths.insert(get_path(version));
+    kept_paths.insert({get_path(version - 1), get_path(version), get_path(version + 1)});
     if (!std::filesystem::exists(get_path(version)) && !download_table(version)) {
       missing_versions.push_back(version);
     }

@@ -2,18 +2,13 @@
 
 #include <memory>
 
+#include "base/background_worker.hpp"
 #include "sim/runner/operator_api.hpp"
 #include "sim/runner/step_schedule.hpp"
 #include "sim/runner/task_queue.hpp"
-#include "table/arming_table.hpp"
-#include "transport/background_worker.hpp"
+#include "sim/runner/trip_planner.hpp"
 
 namespace ras::sim {
-
-struct FetchedTable {
-  ArmingTable table;
-  SingleEntries entries;
-};
 
 /// Fetches each version when it is pushed, since no controller may be running when a step or the
 /// audit needs it, and stores it in tables/. Use it from the thread that runs the task queue.
@@ -22,19 +17,18 @@ class TableArchive {
   TableArchive(const OperatorApi& api, std::filesystem::path directory, TaskQueue& tasks);
 
   void add_push(const TablePush& push);
-  /// Keeps on disk every version that an event at this time could pin.
+  /// Keeps on disk every version that an event at this time could name.
   void add_event_time(TimePoint time) { last_event_time_ = std::max(last_event_time_, time); }
 
   bool has_table_since(Version version) const {
     return tables_.lower_bound(version) != tables_.end();
   }
-  bool has_table(Version version) const { return tables_.contains(version); }
-  /// The table that the field nodes use now: the local default if no version is fresh.
+  /// The newest one that is active and fresh, and otherwise the first of the run.
   const FetchedTable& get_active_table(TimePoint now) const;
-  const FetchedTable& get_default_table() const { return *tables_.at(default_version).table; }
+  const FetchedTable& get_first_table() const { return *first_table_; }
 
-  /// Leaves exactly these versions and the local defaults in tables/, and returns the ones that no
-  /// controller has. It blocks, and no push may follow.
+  /// Leaves exactly these versions, their neighbours and the local defaults in tables/, and returns
+  /// the ones that no controller has. It blocks, and no push may follow.
   std::vector<Version> keep_only(const std::set<Version>& versions);
 
  private:
@@ -53,6 +47,7 @@ class TableArchive {
   const std::filesystem::path directory_;
   TaskQueue& tasks_;
   std::map<Version, Entry> tables_;
+  std::shared_ptr<const FetchedTable> first_table_;
   TimePoint last_event_time_{};
   /// Identifies the local default that was fetched last. Only the worker uses it.
   std::optional<nlohmann::json> default_digest_;

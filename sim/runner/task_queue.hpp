@@ -4,7 +4,7 @@
 #include <mutex>
 #include <vector>
 
-#include "transport/event_loop.hpp"
+#include "net/transport/event_loop.hpp"
 
 namespace ras::sim {
 

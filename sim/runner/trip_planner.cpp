@@ -1,12 +1,15 @@
 #include "sim/runner/trip_planner.hpp"
 
+#include "scheme/table/entry.hpp"
 #include "sim/runner/console_output.hpp"
-#include "table/entry.hpp"
 
 namespace ras::sim {
 
-TripPlanner::TripPlanner(Cluster& cluster)
-    : cluster_(cluster), random_(cluster.get_deployment().get_scenario().seed) {}
+FetchedTable::FetchedTable(ArmingTable content) : table(std::move(content)) {
+  for (ContingencyId id = 0; id < table.common.contingencies.size(); ++id) {
+    entries.push_back(get_entry(table, std::array{id}));
+  }
+}
 
 std::vector<ContingencyId> TripPlanner::choose_contingencies(const action::Trip& trip,
                                                              bool is_restored) {
@@ -20,22 +23,21 @@ std::vector<ContingencyId> TripPlanner::choose_contingencies(const action::Trip&
       reservation_->count == trip.count) {
     return reservation_->contingencies;
   }
-  const TableArchive& tables = cluster_.get_tables();
-  const SingleEntries& entries = tables.get_active_table(read_wall_clock()).entries;
+  const SingleEntries& entries = inputs_.get_active_table().entries;
   std::set<ContingencyId> excluded;
   for (ContingencyId id = 0; id < entries.size() && !is_restored; ++id) {
-    if (!cluster_.get_equipment().is_element_in_service(id)) {
+    if (!inputs_.is_in_service(id)) {
       excluded.insert(id);
     }
   }
   auto choice = select_contingencies(trip.selection, trip.count, entries, excluded, random_);
   if (choice.size() < trip.count) {
-    // At light load few elements need a shed. The default is computed for every load.
-    print_line("warning: the active table has {} non-empty entries; the default supplies the rest",
+    // At light load few elements need a shed.
+    print_line("warning: the active table has {} non-empty entries; the first supplies the rest",
                choice.size());
     excluded.insert(choice.begin(), choice.end());
     std::ranges::copy(select_contingencies(trip.selection, trip.count - choice.size(),
-                                           tables.get_default_table().entries, excluded, random_),
+                                           inputs_.get_first_table().entries, excluded, random_),
                       std::back_inserter(choice));
   }
   return choice;
@@ -61,16 +63,15 @@ std::set<SubstationId> TripPlanner::find_target_substations(
       continue;
     }
     reserve_contingencies(*trip, is_restored);
-    const TableArchive& tables = cluster_.get_tables();
     std::vector<FeederId> feeders =
-        get_entry(tables.get_active_table(read_wall_clock()).table, reservation_->contingencies);
+        get_entry(inputs_.get_active_table().table, reservation_->contingencies);
     if (feeders.empty()) {
       // The active table has the elements out of service.
-      feeders = get_entry(tables.get_default_table().table, reservation_->contingencies);
+      feeders = get_entry(inputs_.get_first_table().table, reservation_->contingencies);
     }
     std::set<SubstationId> substations;
     for (const FeederId feeder : feeders) {
-      substations.insert(cluster_.get_deployment().get_grid().get_feeder_substation(feeder));
+      substations.insert(grid_.get_feeder_substation(feeder));
     }
     return substations;
   }

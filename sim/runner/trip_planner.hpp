@@ -1,13 +1,31 @@
 #pragma once
 
-#include "sim/runner/cluster.hpp"
+#include <functional>
+
+#include "scheme/table/arming_table.hpp"
+#include "sim/scenario/step.hpp"
 
 namespace ras::sim {
+
+struct FetchedTable {
+  explicit FetchedTable(ArmingTable content);
+
+  ArmingTable table;
+  SingleEntries entries;
+};
 
 /// Decides which elements each trip step takes out.
 class TripPlanner {
  public:
-  explicit TripPlanner(Cluster& cluster);
+  struct Inputs {
+    std::function<const FetchedTable&()> get_active_table;
+    /// That of the intact grid at its nominal load.
+    std::function<const FetchedTable&()> get_first_table;
+    std::function<bool(ContingencyId)> is_in_service;
+  };
+
+  TripPlanner(const GridModel& grid, std::uint64_t seed, Inputs inputs)
+      : grid_(grid), inputs_(std::move(inputs)), random_(seed) {}
 
   /// The elements of a trip step that runs now.
   std::vector<ContingencyId> take_contingencies(const action::Trip& trip);
@@ -20,7 +38,8 @@ class TripPlanner {
  private:
   std::vector<ContingencyId> choose_contingencies(const action::Trip& trip, bool is_restored);
 
-  Cluster& cluster_;
+  const GridModel& grid_;
+  Inputs inputs_;
   std::mt19937_64 random_;
   std::vector<ContingencyId> previous_choice_;
   struct Reservation {

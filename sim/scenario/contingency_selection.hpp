@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "common/ids.hpp"
+#include "base/ids.hpp"
 
 namespace ras::sim {
 

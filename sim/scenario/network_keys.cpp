@@ -14,6 +14,7 @@ struct NumberKey {
 
 constexpr auto number_keys = std::to_array<NumberKey>({
     {"jitter_ms", &NetworkSettings::jitter_ms, 0, max_delay_ms},
+    {"extreme_delay_percent", &NetworkSettings::extreme_delay_percent, 0, 100},
     {"loss_percent", &NetworkSettings::loss_percent, 0, 100},
     {"loss_burst_ms", &NetworkSettings::loss_burst_ms, 0, max_delay_ms},
     {"duplicate_percent", &NetworkSettings::duplicate_percent, 0, 100},

@@ -68,6 +68,12 @@ std::optional<NodeSelector> parse_node_selector(std::string_view text) {
   return selector;
 }
 
+std::vector<std::string> list_node_names(const std::vector<NodeId>& nodes) {
+  std::vector<std::string> names(nodes.size());
+  std::ranges::transform(nodes, names.begin(), [](NodeId node) { return to_string(node); });
+  return names;
+}
+
 std::vector<std::uint32_t> choose_share(std::size_t count, double percent, std::uint64_t seed) {
   std::vector<std::uint32_t> indices(count);
   std::iota(indices.begin(), indices.end(), 0);

@@ -62,6 +62,9 @@ class NodeResolver {
   std::uint64_t seed_;
 };
 
+/// The value of `nodes` in steps.jsonl.
+std::vector<std::string> list_node_names(const std::vector<NodeId>& nodes);
+
 /// A seeded choice of `percent` of the indices below `count`, sorted; at least one unless percent
 /// or count is 0. With the same seed and count, a larger share contains every smaller one.
 std::vector<std::uint32_t> choose_share(std::size_t count, double percent, std::uint64_t seed);

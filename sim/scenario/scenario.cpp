@@ -1,6 +1,8 @@
 #include "sim/scenario/scenario.hpp"
 
-#include "config/scheme_file.hpp"
+#include "admin/config/scheme_file.hpp"
+#include "admin/config/timing_keys.hpp"
+#include "grid/import/matpower_import.hpp"
 #include "sim/scenario/step_parser.hpp"
 
 namespace ras::sim {
@@ -14,8 +16,8 @@ void read_count(const TomlValue& table, std::string_view key, Integer max, Integ
 }
 
 void parse_grid_table(const TomlValue& table, Scenario& scenario) {
-  table.check_keys(
-      {"substations", "zones", "feeders", "contingencies", "load_drift_percent_per_s", "case"});
+  table.check_keys({"substations", "zones", "feeders", "contingencies", "load_drift_percent_per_s",
+                    "case", "stressed", "nominal_hz"});
   scenario.grid_location = table.get_location();
   read_count(table, "substations", 30'000U, scenario.grid_size.substation_count);
   read_count(table, "zones", 1'000U, scenario.grid_size.zone_count);
@@ -31,13 +33,31 @@ void parse_grid_table(const TomlValue& table, Scenario& scenario) {
           fmt::format("names {}, which is not a file", scenario.case_path->string()));
     }
   }
+  const auto find_case_key = [&](std::string_view key) {
+    auto value = table.find(key);
+    if (value && !scenario.case_path) {
+      value->throw_error("applies only with case");
+    }
+    return value;
+  };
+  if (const auto stressed = find_case_key("stressed")) {
+    scenario.is_case_stressed = stressed->as_bool();
+  }
+  if (const auto nominal = find_case_key("nominal_hz")) {
+    scenario.case_nominal_hz =
+        nominal->as_number(CaseOverrides::min_nominal_hz, CaseOverrides::max_nominal_hz);
+  }
 }
 
 void parse_system_table(const TomlValue& table, Scenario& scenario) {
-  table.check_keys({"controllers", "telemetry_per_s", "telemetry_skew"});
+  scenario.timing = parse_timing_keys(table, {"controllers", "telemetry_per_s", "telemetry_skew"});
   read_count(table, "controllers", max_controller_count, scenario.controller_count);
   if (const auto rate = table.find("telemetry_per_s")) {
     scenario.telemetry_per_s = parse_telemetry_rate(*rate);
+  }
+  if (scenario.timing.telemetry_period > 1s) {
+    scenario.telemetry_per_s = scenario.grid_size.feeder_count *
+                               static_cast<double>(1.0s / scenario.timing.telemetry_period);
   }
   if (const auto skew = table.find("telemetry_skew")) {
     scenario.telemetry_skew = skew->as_number(0, 10);
@@ -99,11 +119,7 @@ void parse_steps(const TomlValue& root, Scenario& scenario) {
   check_step_order(scenario.steps);
 }
 
-}  // namespace
-
-Scenario load_scenario(const std::filesystem::path& path) {
-  const TomlFile file(path);
-  const TomlValue root = file.get_root();
+Scenario parse_root(const TomlValue& root, const std::filesystem::path& path) {
   root.check_keys({"duration_s", "seed", "grid", "system", "network", "expect", "step"});
 
   Scenario scenario;
@@ -130,6 +146,17 @@ Scenario load_scenario(const std::filesystem::path& path) {
   }
   parse_steps(root, scenario);
   return scenario;
+}
+
+}  // namespace
+
+Scenario load_scenario(const std::filesystem::path& path) {
+  return parse_root(TomlFile(path).get_root(), path);
+}
+
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path) {
+  const toml::table root = toml::parse(text, path.string());
+  return parse_root({root, "the file"}, path);
 }
 
 bool Scenario::has_multicast_throughout() const {
@@ -186,6 +213,10 @@ void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t contr
     }
   } else if (const auto* signal = std::get_if<action::FalseSignal>(&step.action)) {
     check_ids("contingencies", signal->contingencies, grid.contingencies.size());
+  } else if (const auto* failure = std::get_if<action::FailRelay>(&step.action)) {
+    check_ids("contingencies", failure->contingencies, grid.contingencies.size());
+  } else if (const auto* test = std::get_if<action::TestBreaker>(&step.action)) {
+    check_ids("contingencies", test->contingencies, grid.contingencies.size());
   } else if (const auto* jam = std::get_if<action::JamBreakers>(&step.action)) {
     check_ids("feeders", jam->feeders, grid.feeders.size());
   } else if (const auto* change = std::get_if<action::SetSettings>(&step.action)) {

@@ -1,9 +1,10 @@
 #pragma once
 
-// A scenario file; docs/scenarios.md is the reference.
+// A scenario file; docs/reference/scenarios.md is the reference.
 
 #include <filesystem>
 
+#include "scheme/protocol/timing.hpp"
 #include "sim/audit/audit.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "sim/scenario/step.hpp"
@@ -19,12 +20,16 @@ struct Scenario {
   double load_drift_percent_per_s = 0.2;
   /// A MATPOWER case that replaces the generated grid.
   std::optional<std::filesystem::path> case_path;
+  /// False imports the case as an operator would.
+  bool is_case_stressed = true;
+  double case_nominal_hz = 50;
   /// "FILE:LINE" of the [grid] table, for errors.
   std::string grid_location;
 
   std::uint32_t controller_count = 5;
   double telemetry_per_s = 60'000;
   double telemetry_skew = 0;
+  timing::Settings timing;
 
   NetworkSettings network;
   Expectations expectations;
@@ -42,6 +47,8 @@ struct Scenario {
 
 /// Throws InputError, naming the file, line and key.
 Scenario load_scenario(const std::filesystem::path& path);
+/// The same for the text that a file of this path would have.
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path = "scenario");
 
 /// Throws InputError if the step names a node, zone, contingency or feeder that does not exist.
 void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t controller_count);

@@ -1,12 +1,12 @@
 #pragma once
 
-// One step of a scenario; docs/scenarios.md describes each action.
+// One step of a scenario; docs/reference/scenarios.md describes each action.
 
 #include <nlohmann/json.hpp>
 #include <variant>
 
-#include "common/time.hpp"
-#include "protocol/routing.hpp"
+#include "base/time.hpp"
+#include "scheme/protocol/routing.hpp"
 #include "sim/emulator/network_settings.hpp"
 #include "sim/equipment/shared_grid.hpp"
 #include "sim/scenario/contingency_selection.hpp"
@@ -22,9 +22,11 @@ struct Trip {
   std::size_t count = 1;
   /// Empty if every element trips at once.
   std::vector<Duration> offsets;
+  TripMode mode = TripMode::both_ends;
 };
 
 struct Restore {};
+struct CloseByHand {};
 
 struct SetSettings {
   enum class Priorities : std::uint8_t { reverse, shuffle };
@@ -32,6 +34,9 @@ struct SetSettings {
   std::optional<Priorities> priorities;
   /// In addition to those that are protected already.
   std::vector<FeederId> protected_feeders;
+
+  void reorder_priorities(std::vector<std::uint32_t>& zone_priorities,
+                          std::mt19937_64& random) const;
 };
 
 struct StepLoad {
@@ -99,6 +104,16 @@ struct FalseSignal {
   sim::FalseSignal kind = sim::FalseSignal::contact;
 };
 
+struct FailRelay {
+  std::vector<ContingencyId> contingencies;
+  std::uint32_t relay = 0;
+  RelayFailure kind = RelayFailure::false_trip;
+};
+
+struct TestBreaker {
+  std::vector<ContingencyId> contingencies;
+};
+
 struct CorruptTelemetry {
   double percent = 0;
   Corruption kind = Corruption::frozen;
@@ -115,7 +130,8 @@ using Action = std::variant<action::Trip, action::Restore, action::SetSettings, 
                             action::SlowDisk, action::FillDisk, action::SnapshotDisk,
                             action::Restart, action::Partition, action::Heal, action::SetNetwork,
                             action::SetTelemetry, action::SkewClock, action::JamBreakers,
-                            action::FalseSignal, action::CorruptTelemetry, action::ReplayPackets>;
+                            action::FalseSignal, action::CorruptTelemetry, action::ReplayPackets,
+                            action::FailRelay, action::TestBreaker, action::CloseByHand>;
 
 enum class Alignment : std::uint8_t { none, table_switch, table_push };
 

@@ -88,6 +88,14 @@ Action parse_trip(const TomlValue& table) {
   for (const TomlValue& offset : table.find_array("offsets_ms")) {
     trip.offsets.push_back(parse_milliseconds(offset, 0, max_offset_ms));
   }
+  if (const auto mode = table.find("mode")) {
+    using enum TripMode;
+    trip.mode = parse_choice<TripMode>(*mode, {{"both_ends", both_ends},
+                                               {"from_end", from_end},
+                                               {"to_end", to_end},
+                                               {"blocked", blocked},
+                                               {"failed_reclose", failed_reclose}});
+  }
   return trip;
 }
 
@@ -160,6 +168,26 @@ Action parse_false_signal(const TomlValue& table) {
            : contact};
 }
 
+Action parse_fail_relay(const TomlValue& table) {
+  action::FailRelay failure{parse_ids(table.get("contingencies"))};
+  if (const auto relay = table.find("relay")) {
+    failure.relay = relay->as_integer<std::uint32_t>(0, relays_per_element - 1);
+  }
+  if (const auto kind = table.find("kind")) {
+    using enum RelayFailure;
+    failure.kind = parse_choice<RelayFailure>(*kind, {{"false_trip", false_trip},
+                                                      {"stuck", stuck},
+                                                      {"silent", silent},
+                                                      {"counter_reset", counter_reset},
+                                                      {"wrong_clock", wrong_clock}});
+  }
+  return failure;
+}
+
+Action parse_test_breaker(const TomlValue& table) {
+  return action::TestBreaker{parse_ids(table.get("contingencies"))};
+}
+
 Action parse_corrupt_telemetry(const TomlValue& table) {
   using Kind = Corruption;
   const auto kind = table.find("kind");
@@ -203,7 +231,7 @@ struct ActionSyntax {
 
 ActionSyntax find_syntax(const TomlValue& name) {
   return parse_choice<ActionSyntax>(
-      name, {{"trip", {{"contingencies", "select", "count", "offsets_ms"}, parse_trip}},
+      name, {{"trip", {{"contingencies", "select", "count", "offsets_ms", "mode"}, parse_trip}},
              {"restore", {{}, make_action<action::Restore>}},
              {"set_settings",
               {{"gain_scale", "zone_priorities", "protected_feeders"}, parse_set_settings}},
@@ -223,6 +251,9 @@ ActionSyntax find_syntax(const TomlValue& name) {
              {"skew_clock", {{"nodes"}, parse_skew_clock}},
              {"jam_breakers", {{"percent", "feeders"}, parse_jam_breakers}},
              {"false_signal", {{"contingencies", "kind"}, parse_false_signal}},
+             {"fail_relay", {{"contingencies", "relay", "kind"}, parse_fail_relay}},
+             {"test_breaker", {{"contingencies"}, parse_test_breaker}},
+             {"close_by_hand", {{}, make_action<action::CloseByHand>}},
              {"corrupt_telemetry", {{"percent", "kind"}, parse_corrupt_telemetry}},
              {"replay_packets", {{"age_s"}, parse_replay_packets}}});
 }
@@ -274,6 +305,18 @@ double parse_telemetry_rate(const TomlValue& value) {
 
 Duration parse_seconds(const TomlValue& value) {
   return Duration(std::llround(1e6 * value.as_number(0, max_duration_s)));
+}
+
+void action::SetSettings::reorder_priorities(std::vector<std::uint32_t>& zone_priorities,
+                                             std::mt19937_64& random) const {
+  if (priorities == Priorities::shuffle) {
+    std::ranges::shuffle(zone_priorities, random);
+  } else if (priorities == Priorities::reverse) {
+    const auto [lowest, highest] = std::ranges::minmax(zone_priorities);
+    for (std::uint32_t& priority : zone_priorities) {
+      priority = lowest + highest - priority;
+    }
+  }
 }
 
 bool Step::has_selector(NodeSelector::Kind kind) const {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/toml_file/toml_file.hpp"
 #include "sim/scenario/step.hpp"
-#include "toml_file/toml_file.hpp"
 
 namespace ras::sim {
 

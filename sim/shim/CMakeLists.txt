@@ -1,4 +1,4 @@
-ras_add_library(ras_shim ras_common)
+ras_add_library(ras_shim ras_base)
 
 # The preloaded library. FaultControl finds it at ../lib/ras relative to the running program.
 add_library(ras_shim_preload MODULE preload/clock_hooks.cpp preload/disk_hooks.cpp

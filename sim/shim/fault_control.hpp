@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "common/time.hpp"
+#include "base/time.hpp"
 #include "sim/shim/fault_state.hpp"
 #include "sim/shim/undo_log.hpp"
 

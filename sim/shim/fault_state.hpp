@@ -6,7 +6,7 @@
 #include <atomic>
 #include <filesystem>
 
-#include "common/file_descriptor.hpp"
+#include "base/file_descriptor.hpp"
 
 namespace ras::sim {
 

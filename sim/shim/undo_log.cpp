@@ -8,7 +8,7 @@
 #include <set>
 #include <vector>
 
-#include "common/file_descriptor.hpp"
+#include "base/file_descriptor.hpp"
 #include "sim/shim/partial_write.hpp"
 
 // The log directory holds content-INODE for each file with unsynced writes, and names-INODE/ for

@@ -6,15 +6,18 @@
 
 #include <stop_token>
 
-#include "arming/grid_snapshot.hpp"
+#include "arming/ac/ac_corrections.hpp"
+#include "arming/estimation/grid_snapshot.hpp"
+#include "arming/reporting/table_details.hpp"
 #include "arming/settings.hpp"
-#include "arming/table_details.hpp"
 
 namespace ras {
 
 struct ComputeOptions {
   /// The local default, whose shed at degraded substations is credited. May be null.
-  const ArmingTable* default_table = nullptr;
+  const ComputedTable* default_table = nullptr;
+  /// By contingency, or empty: available feeders with which its single entry starts.
+  std::span<const std::vector<FeederId>> initial_entries;
   /// 1 runs on the calling thread alone.
   std::size_t thread_count = 1;
   /// False computes the single entries only, at a fraction of the cost: enough for a follower's
@@ -23,15 +26,19 @@ struct ComputeOptions {
   /// Once its stop is requested, the combinations that would take a linear program or a search for
   /// triples are alarmed instead. The table stays sound, and is finished in a fraction of the time.
   std::stop_token overdue_token;
+  /// May be null.
+  const AcCorrections* ac_corrections = nullptr;
+  /// If not null, the balance list keeps the order of this table's. Events that are open against
+  /// both tables then reach the same feeders in each.
+  const ArmingTable* previous_table = nullptr;
+
+  std::span<const double> get_ac_limits_mw() const {
+    return ac_corrections == nullptr ? std::span<const double>{} : ac_corrections->branch_limits_mw;
+  }
 };
 
 /// The settings must be valid for the model.
 ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
                             const Settings& settings, const ComputeOptions& options = {});
-
-/// The local default: one table for every load from light to peak. Its details are for nominal
-/// load. It takes about twice as long as compute_table.
-ComputedTable compute_default_table(const GridModel& model, const Settings& settings,
-                                    std::size_t thread_count = 1);
 
 }  // namespace ras

@@ -1,11 +1,12 @@
 #include "arming/settings.hpp"
 
 #include <charconv>
+#include <limits>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "arming/sort_unique.hpp"
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 
 namespace ras {
 namespace {
@@ -19,14 +20,19 @@ struct ScalarField {
   double maximum;
 };
 
-constexpr std::array<ScalarField, 6> scalar_fields = {{
+constexpr std::array<ScalarField, 8> scalar_fields = {{
     {"gain_scale", &Settings::gain_scale, min_gain, max_gain},
     {"branch_margin_percent", &Settings::branch_margin_percent, 0.1, 20},
     {"balance_margin_percent", &Settings::balance_margin_percent, 0, 100},
     {"priority_weight_percent", &Settings::priority_weight_percent, 1, 400},
     {"light_load_percent", &Settings::light_load_percent, 20, 100},
     {"peak_load_percent", &Settings::peak_load_percent, 100, 150},
+    {"min_relief_percent", &Settings::min_relief_percent, 0.1, 100},
+    {"overfrequency_reclose_s", &Settings::overfrequency_reclose_s, 0, 60},
 }};
+
+using Caps = std::map<std::uint32_t, double>;
+constexpr double max_cap_mw = 1e7;
 
 void check_range(std::string_view name, double value, double minimum, double maximum) {
   if (!(value >= minimum && value <= maximum)) {
@@ -51,6 +57,23 @@ void check_feeders(const GridModel& model, std::string_view name,
       throw InputError("{}: feeder {} is not in ascending order", name, ids[index]);
     }
   }
+}
+
+void check_caps(std::string_view name, const Caps& caps_mw, std::size_t size) {
+  for (const auto& [index, cap_mw] : caps_mw) {
+    if (index >= size) {
+      throw InputError("{}: index {} is not below {}", name, index, size);
+    }
+    check_range(fmt::format("{}[{}]", name, index), cap_mw, 0, max_cap_mw);
+  }
+}
+
+Json convert_caps_to_json(const Caps& caps_mw, std::size_t size) {
+  Json elements = Json::array_t(size);
+  for (const auto& [index, cap_mw] : caps_mw) {
+    elements.at(index) = cap_mw;
+  }
+  return elements;
 }
 
 [[noreturn]] void throw_type_error(std::string_view name, const Json& value,
@@ -83,6 +106,13 @@ void parse_value(std::string_view name, const Json& value, ContingencyMode& out)
   out = static_cast<ContingencyMode>(mode - contingency_mode_names.begin());
 }
 
+void parse_value(std::string_view name, const Json& value, std::optional<double>& out) {
+  if (!value.is_null() && !value.is_number()) {
+    throw_type_error(name, value, "a number, or null for no cap");
+  }
+  out = value.is_null() ? std::nullopt : std::optional(value.get<double>());
+}
+
 template <typename Element>
 void parse_array(std::string_view name, const Json& value, std::vector<Element>& out) {
   if (!value.is_array()) {
@@ -110,12 +140,28 @@ void patch_array(std::string_view name, const Json& value, std::vector<Element>&
   }
 }
 
+void patch_caps(std::string_view name, const Json& value, std::size_t size, Caps& caps_mw) {
+  std::vector<std::optional<double>> elements(size);
+  for (const auto& [index, cap_mw] : caps_mw) {
+    elements.at(index) = cap_mw;
+  }
+  patch_array(name, value, elements);
+  check_size(name, elements.size(), size);
+  caps_mw.clear();
+  for (std::uint32_t index = 0; index < size; ++index) {
+    if (const std::optional<double>& cap_mw = elements[index]) {
+      caps_mw[index] = *cap_mw;
+    }
+  }
+}
+
 void parse_feeder_set(std::string_view name, const Json& value, std::vector<FeederId>& out) {
   parse_array(name, value, out);
   sort_unique(out);
 }
 
-void patch_field(const std::string& name, const Json& value, Settings& settings) {
+void patch_field(const GridModel& model, const std::string& name, const Json& value,
+                 Settings& settings) {
   const auto* scalar = std::ranges::find(scalar_fields, name, &ScalarField::name);
   if (scalar != scalar_fields.end()) {
     parse_value(name, value, settings.*scalar->member);
@@ -125,6 +171,10 @@ void patch_field(const std::string& name, const Json& value, Settings& settings)
     patch_array(name, value, settings.gains);
   } else if (name == "modes") {
     patch_array(name, value, settings.modes);
+  } else if (name == "contingency_caps_mw") {
+    patch_caps(name, value, model.contingencies.size(), settings.contingency_caps_mw);
+  } else if (name == "zone_caps_mw") {
+    patch_caps(name, value, model.zones.size(), settings.zone_caps_mw);
   } else if (name == "protected_feeders") {
     parse_feeder_set(name, value, settings.protected_feeders);
   } else if (name == "inhibited_feeders") {
@@ -155,13 +205,16 @@ void validate_settings(const GridModel& model, const Settings& settings) {
   check_size("gains", settings.gains.size(), model.contingencies.size());
   check_size("modes", settings.modes.size(), model.contingencies.size());
   for (std::size_t index = 0; index < settings.gains.size(); ++index) {
-    check_range(fmt::format("gains[{}]", index), settings.gains[index], min_gain, max_gain);
+    check_range(fmt::format("gains[{}] ({})", index, model.contingencies[index].name),
+                settings.gains[index], min_gain, max_gain);
     check_range(fmt::format("modes[{}]", index), static_cast<int>(settings.modes[index]), 0,
                 contingency_mode_names.size() - 1);
   }
   for (const ScalarField& field : scalar_fields) {
     check_range(field.name, settings.*field.member, field.minimum, field.maximum);
   }
+  check_caps("contingency_caps_mw", settings.contingency_caps_mw, model.contingencies.size());
+  check_caps("zone_caps_mw", settings.zone_caps_mw, model.zones.size());
   check_feeders(model, "protected_feeders", settings.protected_feeders);
   check_feeders(model, "inhibited_feeders", settings.inhibited_feeders);
 }
@@ -172,6 +225,10 @@ Json convert_settings_to_json(const Settings& settings) {
                    {"modes", Json::array()},
                    {"protected_feeders", settings.protected_feeders},
                    {"inhibited_feeders", settings.inhibited_feeders}};
+  document["contingency_caps_mw"] =
+      convert_caps_to_json(settings.contingency_caps_mw, settings.gains.size());
+  document["zone_caps_mw"] =
+      convert_caps_to_json(settings.zone_caps_mw, settings.zone_priorities.size());
   for (const ContingencyMode mode : settings.modes) {
     document["modes"].push_back(contingency_mode_names.at(static_cast<std::size_t>(mode)));
   }
@@ -186,10 +243,16 @@ Settings apply_settings_patch(const GridModel& model, Settings settings, const J
     throw_type_error("settings", patch, "an object");
   }
   for (const auto& [name, value] : patch.items()) {
-    patch_field(name, value, settings);
+    patch_field(model, name, value, settings);
   }
   validate_settings(model, settings);
   return settings;
+}
+
+double get_contingency_cap_mw(const Settings& settings, ContingencyId id) {
+  const auto cap = settings.contingency_caps_mw.find(id);
+  return cap == settings.contingency_caps_mw.end() ? std::numeric_limits<double>::infinity()
+                                                   : cap->second;
 }
 
 }  // namespace ras

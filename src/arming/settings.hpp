@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 
 #include "grid/grid_model.hpp"
@@ -36,11 +37,20 @@ struct Settings {
   /// The range of load, relative to nominal, for which the local default is computed.
   double light_load_percent = 70;
   double peak_load_percent = 110;
+  /// A feeder is armed for a branch only if it relieves it by this share of its load.
+  double min_relief_percent = 5;
+  /// The most load that an event of a contingency may shed, for those that have a cap.
+  std::map<ContingencyId, double> contingency_caps_mw;
+  /// The most load that a zone may lose, for those that have a cap.
+  std::map<ZoneId, double> zone_caps_mw;
+  /// For how long after its trip an over-frequency can reclose a feeder; 0 for never.
+  double overfrequency_reclose_s = 20;
 
   bool operator==(const Settings&) const = default;
   RAS_FIELDS(zone_priorities, gains, gain_scale, modes, protected_feeders, inhibited_feeders,
              branch_margin_percent, balance_margin_percent, priority_weight_percent,
-             light_load_percent, peak_load_percent)
+             light_load_percent, peak_load_percent, min_relief_percent, contingency_caps_mw,
+             zone_caps_mw, overfrequency_reclose_s)
 };
 
 /// Zones in the order of their IDs, every gain 1, everything armed, and the model's protected
@@ -50,13 +60,17 @@ Settings make_default_settings(const GridModel& model);
 /// Throws InputError, naming the field, index and value.
 void validate_settings(const GridModel& model, const Settings& settings);
 
-/// An object with one member for each field; modes are "armed", "disarmed" or "test".
+/// An object with one member for each field; modes are "armed", "disarmed" or "test". Caps are
+/// arrays, with null for no cap.
 nlohmann::json convert_settings_to_json(const Settings& settings);
 
-/// Returns settings with the members of patch replaced, and validated. zone_priorities, gains and
-/// modes take a whole array, or an object of single elements such as {"17": 1.2}. Throws
-/// InputError, naming the field, for an unknown member or an invalid value.
+/// Returns settings with the members of patch replaced, and validated. zone_priorities, gains,
+/// modes and the caps take a whole array, or an object of single elements such as {"17": 1.2}.
+/// Throws InputError, naming the field, for an unknown member or an invalid value.
 Settings apply_settings_patch(const GridModel& model, Settings settings,
                               const nlohmann::json& patch);
+
+/// Infinite if the contingency has no cap.
+double get_contingency_cap_mw(const Settings& settings, ContingencyId id);
 
 }  // namespace ras

@@ -5,22 +5,25 @@
 
 #include <functional>
 
-#include "controller/alarm.hpp"
-#include "history/replicated_state.hpp"
+#include "controller/alarms/alarm.hpp"
+#include "controller/state/replicated_state.hpp"
 #include "raft/types.hpp"
 
 namespace ras {
+
+struct AcFindings;
 
 /// At most one computation of each kind is outstanding. Kinds must not wait for each other.
 enum class ComputationKind : std::uint8_t {
   table,
   local_default,
+  ac_check,
   makeup,
   entry_review,
   snapshot_encoding,
   snapshot_decoding
 };
-inline constexpr std::size_t computation_kind_count = 6;
+inline constexpr std::size_t computation_kind_count = 7;
 
 struct ComputationResult {
   ComputationKind kind = ComputationKind::table;
@@ -35,12 +38,13 @@ struct ComputationResult {
   Bytes encoded_snapshot;
   /// Absent if the format is unknown.
   std::optional<SnapshotContent> decoded_snapshot;
+  std::shared_ptr<const AcFindings> ac_findings;
 };
 
 struct Computation {
   ComputationKind kind = ComputationKind::table;
   /// A function of immutable inputs and at most a stop token, so any thread may call it. The result
-  /// does not depend on thread_count. The controller's grid model must still exist.
+  /// does not depend on thread_count. The controller keeps its grid models until then.
   std::function<ComputationResult(std::size_t thread_count)> run;
 };
 

@@ -5,14 +5,15 @@
 #include <algorithm>
 #include <utility>
 
-#include "arming/telemetry_store.hpp"
+#include "arming/estimation/telemetry_store.hpp"
 #include "controller/computation.hpp"
 #include "controller/feed_item.hpp"
 #include "controller/peer_message.hpp"
-#include "history/replicated_state.hpp"
-#include "protocol/node_clock.hpp"
-#include "protocol/routing.hpp"
+#include "controller/state/replicated_state.hpp"
 #include "raft/node.hpp"
+#include "scheme/protocol/node_clock.hpp"
+#include "scheme/protocol/routing.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 
@@ -31,6 +32,7 @@ struct Outbox {
 
 struct ControllerContext {
   std::uint32_t index = 0;
+  /// The one in force. A part that keeps anything from it needs a call in Controller::adopt_model.
   const GridModel& model;
   const ReplicatedState& state;
   const TelemetryStore& telemetry;
@@ -53,14 +55,12 @@ struct ControllerContext {
   bool is_shown_closed(FeederId feeder, TimePoint since) const {
     return is_breaker_shown(feeder, true, since);
   }
-  /// Every substation sends telemetry at least four times a second.
-  static constexpr Duration silence_time = 600ms;
   bool is_silent(SubstationId substation, TimePoint now) const {
-    return telemetry.get_last_heard(substation) < now - silence_time;
+    return telemetry.get_last_heard(substation) < now - get_max_telemetry_gap();
   }
   /// Silent but for repeats of its old samples, which do not show that it runs.
   bool is_unmeasured(SubstationId substation, TimePoint now) const {
-    return telemetry.get_last_updated(substation) < now - silence_time;
+    return telemetry.get_last_updated(substation) < now - get_max_telemetry_gap();
   }
 };
 

@@ -2,8 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
+#include "base/reconstruct.hpp"
+#include "controller/alarms/protection_state.hpp"
+#include "controller/alarms/underfrequency_sheds.hpp"
 #include "controller/ticks.hpp"
-#include "protocol/timing.hpp"
+#include "grid/retirement.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
@@ -13,23 +19,53 @@ constexpr Duration alarm_grace = 10s;
 /// An election that succeeds within this time is no alarm.
 constexpr Duration election_grace = 3s;
 constexpr Duration rate_window = 1s;
+constexpr std::size_t field_time_request_count = 16;
+/// Prime, so that one round of time requests spans the zones and the rounds reach every node.
+constexpr std::uint64_t node_stride = 104'729;
+
+std::vector<FeederId> list_shed_feeders(const ControllerContext& context,
+                                        const ControllerView& view) {
+  std::set<FeederId> feeders;
+  for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
+    // The ledger also has the targets whose breakers have not opened.
+    const PointRecord& point = context.get_feeder_point(feeder);
+    if (entry.is_shed() && (!entry.expected_trip || !point.is_closed ||
+                            context.is_silent(point.substation, view.status.time))) {
+      feeders.insert(feeders.end(), feeder);
+    }
+  }
+  // Without a quorum, no trip reaches the ledger. A feeder that has tripped for an event after the
+  // newest table's snapshot cannot have been restored yet.
+  const TablePointer table = view.history->find_newest_table();
+  for (const auto& [id, event] : view.tracked_events) {
+    if (id.is_test || (table && is_covered(table->image.id, event->record))) {
+      continue;
+    }
+    for (const auto& [feeder, progress] : event->targets) {
+      if (progress.status == TargetStatus::tripped) {
+        feeders.insert(feeder);
+      }
+    }
+  }
+  return {feeders.begin(), feeders.end()};
+}
 
 }  // namespace
 
 Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration monotonic,
                        TimePoint wall)
-    : model_(std::move(setup.model)),
+    : provisioned_model_(std::move(setup.model)),
       controller_count_(setup.consensus.peer_count),
       started_at_(monotonic),
-      clock_(controller_count_, monotonic, wall),
-      time_check_(2 * model_->detector_sites.size(), model_->substations.size()),
+      clock_(Role::controller, controller_count_, {monotonic, wall}),
       raft_(setup.consensus, std::move(stored), TimePoint(monotonic)),
       state_(*model_, std::move(setup.initial_settings), std::move(setup.provisioned_default),
              setup.retention),
       telemetry_(*model_),
       context_{setup.consensus.self, *model_, state_, telemetry_, consensus_, clock_, outbox_},
-      distributor_(context_, registry_, std::move(setup.sign_fragments)),
       field_monitor_(context_, wall),
+      distributor_(context_, registry_, std::move(setup.sign_fragments)),
+      rollout_(context_, setup.is_multicast),
       leader_known_at_(monotonic),
       rate_measured_at_(monotonic) {
   view_.status.controller = context_.index;
@@ -40,6 +76,7 @@ void Controller::count_drops(DropCause cause, std::uint32_t count) {
 }
 
 void Controller::handle_computation_result(ComputationResult result, Duration monotonic) {
+  --outstanding_computation_count_;
   switch (result.kind) {
     case ComputationKind::makeup:
       return makeup_planner_.handle_result(std::move(result), get_time(monotonic));
@@ -60,9 +97,51 @@ void Controller::observe_wall_clock(Duration monotonic, TimePoint wall) {
   clock_.observe_wall_clock(monotonic, wall);
 }
 
-void Controller::set_key_epochs(Bytes key_epochs) {
-  view_.status.key_epochs = std::move(key_epochs);
+void Controller::set_provisioning(KeyRing keys, std::uint64_t model_revision) {
+  keys_ = std::move(keys);
+  provisioned_revision_ = model_revision;
+  view_.status.key_epochs = list_key_epochs(keys_);
   distributor_.discard_signatures();
+  review_provisioning({Role::controller, context_.index});
+}
+
+void Controller::adopt_model() {
+  const auto& current = state_.get_history().models.back()->grid;
+  if (current == model_) {
+    return;
+  }
+  replaced_models_.push_back(std::exchange(model_, current));
+  reconstruct_object(context_,
+                     {context_.index, *model_, state_, telemetry_, consensus_, clock_, outbox_});
+  state_.get_decoded_tables() = {};
+  details_cache_ = {};
+  telemetry_.adopt_model(*model_);
+  field_monitor_.adopt_model();
+  makeup_planner_.adopt_model();
+  restorations_.adopt_model();
+  scheduler_.adopt_model(*replaced_models_.back());
+  rollout_.adopt_model();
+  review_provisioning({Role::controller, context_.index});
+  for (const NodeId node : list_active_field_nodes(*model_)) {
+    review_provisioning(node);
+  }
+  field_views_.reset();
+  alarm_updates_.reset();
+}
+
+void Controller::review_provisioning(NodeId node) {
+  if (node.role == Role::controller) {
+    view_.status.pending_step = rollout_.get_pending_step(node, {provisioned_revision_});
+    scheduler_.set_event_sources(make_event_sources(state_.get_history(), keys_));
+    return;
+  }
+  NodeHealth& health = field_monitor_.get_node(node);
+  const ProvisionedModel& provisioned = health.heartbeat.provisioned_model;
+  health.pending_step = rollout_.get_pending_step(node, provisioned);
+  if (node.role == Role::substation) {
+    telemetry_.set_equipment_state(node.index,
+                                   rollout_.get_equipment_state(node.index, provisioned));
+  }
 }
 
 ControllerOutput Controller::take_output(Duration monotonic) {
@@ -87,13 +166,17 @@ ControllerOutput Controller::take_output(Duration monotonic) {
   output.feed = std::exchange(outbox_.feed, {});
   output.messages = std::exchange(outbox_.messages, {});
   output.computations = std::exchange(outbox_.computations, {});
-  output.answers = broker_.take_answers();
+  outstanding_computation_count_ += output.computations.size();
+  if (outstanding_computation_count_ == 0) {
+    replaced_models_.clear();
+  }
+  output.answers = forwarder_.take_answers();
   return output;
 }
 
 bool Controller::is_busy() const {
-  return is_tick_requested_ || tracker_.is_busy() || intake_.is_busy() || dispatcher_.is_busy() ||
-         distributor_.is_busy();
+  return is_tick_requested_ || tracker_.is_busy() || trip_recorder_.is_busy() ||
+         dispatcher_.is_busy() || distributor_.is_busy();
 }
 
 Duration Controller::get_deadline() const {
@@ -119,8 +202,8 @@ void Controller::run_report_tick(Duration monotonic) {
 void Controller::run_fast_tick(TimePoint now, ControllerOutput& output) {
   is_tick_requested_ = false;
   run_report_tick(clock_.get_monotonic(now));
-  intake_.advance(now);
-  broker_.advance(now);
+  trip_recorder_.advance(now);
+  forwarder_.advance(now);
   dispatcher_.advance(now);
   if (const auto pushed = distributor_.advance(now)) {
     output.milestones.emplace_back(*pushed);
@@ -128,11 +211,11 @@ void Controller::run_fast_tick(TimePoint now, ControllerOutput& output) {
 }
 
 void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
-  advance_time_check(monotonic);
   const TimePoint now = get_time(monotonic);
   if (time_requests_.try_acquire(now) || !clock_.is_confirmed()) {
     request_time(monotonic);
   }
+  update_unapplied_tables();
   registry_.advance(now);
   coverage_.advance(now);
   if (coverage_.should_resign_leadership(now) ||
@@ -142,6 +225,7 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   scheduler_.advance(coverage_.is_sufficient() && clock_.is_confirmed(), now);
   field_monitor_.advance(now);
   makeup_planner_.advance(now);
+  command_tracker_.advance(now);
   reconciler_.advance(now);
   const bool has_deviation_changed = consensus_.is_caught_up && table_monitor_.advance(now);
   if (alarm_updates_.try_acquire(now) || has_deviation_changed) {
@@ -160,17 +244,18 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   }
 }
 
-void Controller::advance_time_check(Duration monotonic) {
-  const TimePoint before = get_time(monotonic);
-  time_check_.advance(monotonic, clock_, outbox_.messages);
-  handle_time_step(get_time(monotonic) - before);
-}
-
 void Controller::request_time(Duration monotonic) {
   const TimePoint now = get_time(monotonic);
-  // A controller's own clock is one of those whose majority decides.
-  if (time_check_.has_ended()) {
-    handle_time_reply(context_.index, clock_.make_reply(monotonic, monotonic), monotonic);
+  const std::size_t detector_count = 2 * model_->detector_sites.size();
+  const std::size_t node_count = detector_count + model_->substations.size();
+  for (std::size_t count = 0; count < std::min(node_count, field_time_request_count); ++count) {
+    const std::size_t index = time_request_count_++ * node_stride % node_count;
+    const bool is_detector = index < detector_count;
+    const NodeId node{is_detector ? Role::detector : Role::substation,
+                      static_cast<std::uint32_t>(is_detector ? index : index - detector_count)};
+    if (!is_retired(*model_, node)) {
+      outbox_.messages.push_back({Destination::to_node(node), Heartbeat{now, monotonic}});
+    }
   }
   if (controller_count_ > 1) {
     outbox_.messages.push_back({Destination::to_controllers(), Heartbeat{now, monotonic}});
@@ -193,12 +278,18 @@ void Controller::update_alarms(Duration monotonic) {
     add_consensus_alarms(consensus_, controller_count_,
                          monotonic >= leader_known_at_ + election_grace, alarms);
     add_field_alarms(*model_, field_monitor_.get_health(), now, alarms);
+    meter_balance_.add_alarms(context_.model, telemetry_, now, alarms);
     if (!is_armed(now)) {
       add_alarm(alarms, alarm_names::table_stale, "", "no committed version is within its life");
     }
   }
   if (consensus_.has_disk_fault) {
     add_alarm(alarms, alarm_names::disk_failure, "", "a write of the log failed or is overdue");
+  }
+  if (!mistimed_nodes_.empty()) {
+    std::vector<ElementId> nodes;
+    std::ranges::transform(mistimed_nodes_, std::back_inserter(nodes), to_element);
+    add_alarm(alarms, alarm_names::timing_mismatch, "", list_first_names(*model_, nodes), nodes);
   }
   if (clock_.is_suspect()) {
     add_alarm(alarms, alarm_names::clock_suspect, "",
@@ -209,22 +300,30 @@ void Controller::update_alarms(Duration monotonic) {
   }
   if (const auto& deviation = table_monitor_.get_deviation()) {
     add_alarm(alarms, alarm_names::table_outdated, "", *deviation);
+    alarms.back().is_notice = !table_monitor_.is_deviation_persistent(now);
   }
-  if (coverage_.is_mostly_silent()) {
-    add_alarm(alarms, arming_alarm_names[static_cast<std::size_t>(ArmingAlarmKind::shortfall)], "",
-              fmt::format("only {} of {} substations are heard, so no table is computed",
-                          coverage_.get_heard_substation_count(), model_->substations.size()));
+  if (coverage_.is_mostly_silent() && monotonic >= started_at_ + alarm_grace) {
+    add_alarm(
+        alarms, arming_alarm_names[static_cast<std::size_t>(ArmingAlarmKind::shortfall)], "",
+        fmt::format("only {} of {} substations are heard, so no table is computed",
+                    coverage_.get_heard_substation_count(), count_active_substations(*model_)));
   }
   if (const TableDetails* const details = scheduler_.get_newest_details()) {
+    if (monotonic >= started_at_ + alarm_grace) {
+      add_import_alarm(*model_, field_monitor_.get_health(), *details, alarms);
+    }
     for (const ArmingAlarm& alarm : details->alarms) {
       add_alarm(alarms, arming_alarm_names.at(static_cast<std::size_t>(alarm.kind)), "",
-                fmt::format("{} in all: {}", alarm.count, alarm.detail));
+                fmt::format("{} in all: {}", alarm.count, alarm.detail), alarm.elements);
     }
   }
   if (consensus_.is_caught_up) {
     episode_alarms_.add_alarms(context_, registry_, now, alarms);
+    add_underfrequency_alarm(context_, alarms);
+    add_command_alarms(context_, alarms);
+    rollout_.add_alarms(field_monitor_.get_health(), view_.status.pending_step, alarms);
   }
-  alarm_board_.update(alarms, now);
+  alarm_manager_.update(std::move(alarms), now, monotonic);
 }
 
 std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) {
@@ -232,19 +331,26 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   ControllerStatus& status = view_.status;
   status.time = now;
   status.consensus = consensus_;
+  status.is_stale = !consensus_.leader;
   status.is_armed = is_armed(now);
   status.is_episode_open = registry_.is_episode_open(now);
   status.table_computation_time = scheduler_.get_computation_time();
-  if (std::exchange(view_revision_, state_.get_revision()) != state_.get_revision()) {
+  const bool has_state_changed =
+      std::exchange(view_revision_, state_.get_revision()) != state_.get_revision();
+  if (has_state_changed) {
     view_.history = std::make_shared<const History>(state_.get_history());
-    view_.shed_feeders =
-        std::make_shared<const std::vector<FeederId>>(state_.get_ledger().get_shed_feeders());
   }
-  if (field_views_.try_acquire(now)) {
+  const auto previous_events = std::exchange(view_.tracked_events, tracker_.get_views());
+  const bool is_field_due = field_views_.try_acquire(now);
+  if (has_state_changed || is_field_due || previous_events != view_.tracked_events) {
+    view_.shed_feeders =
+        std::make_shared<const std::vector<FeederId>>(list_shed_feeders(context_, view_));
+  }
+  if (is_field_due) {
     view_.field = std::make_shared<const FieldHealth>(field_monitor_.get_health());
   }
-  view_.alarms = alarm_board_.get_alarms();
-  view_.tracked_events = tracker_.get_views();
+  view_.alarms = alarm_manager_.get_alarms();
+  view_.grid_snapshot = scheduler_.get_latest_snapshot();
   return std::make_shared<const ControllerView>(view_);
 }
 

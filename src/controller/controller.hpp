@@ -9,35 +9,39 @@
 // time without a leader, without a disk and during recovery. Everything that changes the field or
 // is acknowledged (a table, an order, a trip record) goes through the replicated log first.
 
-#include "controller/alarm_board.hpp"
-#include "controller/alarm_conditions.hpp"
-#include "controller/confirmation_intake.hpp"
-#include "controller/episode_alarms.hpp"
-#include "controller/field_monitor.hpp"
-#include "controller/ledger_reconciler.hpp"
-#include "controller/makeup_planner.hpp"
-#include "controller/order_dispatcher.hpp"
-#include "controller/request_broker.hpp"
-#include "controller/table_distributor.hpp"
-#include "controller/table_monitor.hpp"
-#include "controller/table_scheduler.hpp"
-#include "controller/target_tracker.hpp"
-#include "controller/telemetry_coverage.hpp"
-#include "controller/time_check.hpp"
-#include "protocol/envelope.hpp"
-#include "protocol/node_clock.hpp"
+#include "controller/alarms/alarm_conditions.hpp"
+#include "controller/alarms/alarm_manager.hpp"
+#include "controller/alarms/episode_alarms.hpp"
+#include "controller/alarms/field_monitor.hpp"
+#include "controller/alarms/meter_balance.hpp"
+#include "controller/backup_shed/makeup_planner.hpp"
+#include "controller/commands/command_tracker.hpp"
+#include "controller/commands/order_dispatcher.hpp"
+#include "controller/commands/request_forwarder.hpp"
+#include "controller/model/model_rollout.hpp"
+#include "controller/tables/table_distributor.hpp"
+#include "controller/tables/table_monitor.hpp"
+#include "controller/tables/table_scheduler.hpp"
+#include "controller/tables/telemetry_coverage.hpp"
+#include "controller/tracking/ledger_reconciler.hpp"
+#include "controller/tracking/target_tracker.hpp"
+#include "controller/tracking/trip_recorder.hpp"
+#include "scheme/protocol/envelope.hpp"
+#include "scheme/protocol/node_clock.hpp"
 
 namespace ras {
 
 struct ControllerSetup {
   /// Gives the controller's index and the number of controllers.
   raft::Config consensus;
+  /// Revision 0.
   std::shared_ptr<const GridModel> model;
   Settings initial_settings;
   /// From make_provisioned_table.
   TablePointer provisioned_default;
   FragmentSigner sign_fragments;
   RetentionLimits retention;
+  bool is_multicast = true;
 };
 
 /// A version is durable in this controller's log. It may yet fail to commit.
@@ -87,32 +91,32 @@ class Controller {
   /// Call about once a second.
   void observe_wall_clock(Duration monotonic, TimePoint wall);
   /// Call at the start, and after the keys behind ControllerSetup::sign_fragments have changed.
-  void set_key_epochs(Bytes key_epochs);
+  /// model_revision is the one for which the host has every node's key and address.
+  void set_provisioning(KeyRing keys, std::uint64_t model_revision);
 
   ControllerOutput take_output(Duration monotonic);
   Duration get_deadline() const;
 
+  /// Once is_read_confirmed, take_view shows everything that was committed before this call.
+  raft::ReadId request_read() { return raft_.request_read(); }
+  bool is_read_confirmed(raft::ReadId read) const {
+    return consensus_.is_caught_up && consensus_.confirmed_read >= read;
+  }
   TimePoint get_time(Duration monotonic) const { return clock_.get_time(monotonic); }
   const raft::Status& get_consensus_status() const { return consensus_; }
   const ReplicatedState& get_state() const { return state_; }
   const TelemetryStore& get_telemetry() const { return telemetry_; }
   /// Copies only what has changed since the last view.
   std::shared_ptr<const ControllerView> take_view(Duration monotonic);
-  /// The grid as this controller last saw it for a table; null before the first.
-  std::shared_ptr<const GridSnapshot> get_grid_snapshot() const {
-    return scheduler_.get_latest_snapshot();
-  }
 
  private:
   // Messages; in controller_messages.cpp. Each returns the cause if it drops the message.
   using Verdict = std::optional<DropCause>;
-  /// A detector's copy as the substations correct it.
-  EventRecord correct_copy(const EventRecord& copy) const;
-  Verdict handle_notice(NodeId sender, EventNotice notice, TimePoint now);
+  void handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic);
+  Verdict handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
   Verdict handle_confirmation(NodeId sender, const Confirmation& confirmation, TimePoint now);
   Verdict handle_heartbeat(NodeId sender, const Heartbeat& heartbeat, std::size_t plane,
                            TimePoint now);
-  void handle_time_reply(std::uint32_t controller, const TimeReply& reply, Duration monotonic);
   void handle_peer_message(const raft::PeerBytes& received, TimePoint now);
   void override_recovery(OperatorRequest request);
 
@@ -123,54 +127,67 @@ class Controller {
   void start_snapshot_encoding(raft::LogIndex index);
   void start_snapshot_decoding();
   void handle_decoded_snapshot(ComputationResult result, TimePoint now);
+  /// Gives the tracker the tables of a log that cannot be applied yet.
+  void update_unapplied_tables();
   void apply_entries(TimePoint now);
   void apply_entry(const raft::Entry& entry, TimePoint now);
   void publish_changes(const StateChanges& changes);
 
   // Timers and views; in controller.cpp.
+  /// Moves every part to the state's grid model, if that has changed.
+  void adopt_model();
+  void review_provisioning(NodeId node);
   bool is_busy() const;
   void run_report_tick(Duration monotonic);
   void run_fast_tick(TimePoint now, ControllerOutput& output);
   void run_slow_tick(Duration monotonic, ControllerOutput& output);
-  void advance_time_check(Duration monotonic);
   void request_time(Duration monotonic);
-  void handle_time_step(Duration step);
   void update_alarms(Duration monotonic);
   bool is_armed(TimePoint now) const;
 
-  const std::shared_ptr<const GridModel> model_;
+  const std::shared_ptr<const GridModel> provisioned_model_;
+  std::shared_ptr<const GridModel> model_ = provisioned_model_;
+  /// Those that an outstanding computation may refer to.
+  std::vector<std::shared_ptr<const GridModel>> replaced_models_;
+  std::size_t outstanding_computation_count_ = 0;
   const std::uint32_t controller_count_;
   const Duration started_at_;
   NodeClock clock_;
-  TimeCheck time_check_;
   raft::Node raft_;
   raft::Status consensus_;
   /// The newest snapshot to install, until it has been decoded.
   std::optional<raft::Snapshot> uninstalled_snapshot_;
+  /// The last entry that update_unapplied_tables has read.
+  raft::LogPosition scanned_position_;
   bool is_encoding_snapshot_ = false;
   /// Committed. Empty between calls, except behind a snapshot, or while the log is replayed.
   std::deque<raft::Entry> unapplied_entries_;
   ReplicatedState state_;
   TelemetryStore telemetry_;
   Outbox outbox_;
-  const ControllerContext context_;
+  ControllerContext context_;
 
   EventRegistry registry_{context_};
   TargetTracker tracker_{context_, registry_};
-  ConfirmationIntake intake_{context_, registry_};
-  MakeupPlanner makeup_planner_{context_, registry_};
+  TripRecorder trip_recorder_{context_, registry_};
   LedgerReconciler reconciler_{context_, registry_};
   DetailsCache details_cache_;
-  RestorationPlanner restorations_{context_, registry_, details_cache_};
+  MakeupPlanner makeup_planner_{context_, registry_, details_cache_};
+  FieldMonitor field_monitor_;
+  RestorationPlanner restorations_{context_, registry_, field_monitor_, details_cache_};
   OrderDispatcher dispatcher_{context_, registry_, restorations_};
   TelemetryCoverage coverage_{context_};
   TableScheduler scheduler_{context_, registry_, restorations_, details_cache_};
   TableMonitor table_monitor_{context_, registry_, details_cache_};
   TableDistributor distributor_;
-  FieldMonitor field_monitor_;
-  RequestBroker broker_{context_, registry_};
+  CommandTracker command_tracker_{context_, registry_, field_monitor_, details_cache_};
+  RequestForwarder forwarder_{context_, registry_};
   EpisodeAlarms episode_alarms_;
-  AlarmBoard alarm_board_{context_};
+  MeterBalance meter_balance_;
+  AlarmManager alarm_manager_{context_};
+  ModelRollout rollout_;
+  KeyRing keys_;
+  std::uint64_t provisioned_revision_ = 0;
 
   Duration report_tick_at_{};
   Duration fast_tick_at_{};
@@ -180,6 +197,9 @@ class Controller {
   /// When a leader was last known, on the monotonic clock.
   Duration leader_known_at_;
   RateLimit time_requests_{1s};
+  std::uint64_t time_request_count_ = 0;
+  /// The nodes whose latest heartbeat had other timing settings.
+  std::set<NodeId> mistimed_nodes_;
   RateLimit alarm_updates_{250ms};
   RateLimit field_views_{500ms};
   bool was_armed_ = false;

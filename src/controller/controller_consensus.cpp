@@ -1,6 +1,6 @@
 // Controller: the replicated log.
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "controller/controller.hpp"
 
 namespace ras {
@@ -8,6 +8,8 @@ namespace {
 
 /// The replay of a whole log after a start takes up to a second, during which reports are due.
 constexpr std::size_t max_replayed_entries_per_call = 4;
+/// Spans the tables that are within their life, and the trips of a few events between them.
+constexpr std::size_t max_scanned_entry_count = 64;
 
 }  // namespace
 
@@ -32,7 +34,7 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
     consensus_.is_ready_leader = false;
   }
   if (consensus_.term != before.term || consensus_.is_ready_leader != before.is_ready_leader) {
-    intake_.restart_submissions();
+    trip_recorder_.restart_submissions();
   }
   if (consensus_.role == raft::NodeRole::leader &&
       (before.role != raft::NodeRole::leader || consensus_.term != before.term)) {
@@ -107,7 +109,21 @@ void Controller::handle_decoded_snapshot(ComputationResult result, TimePoint now
   }
   uninstalled_snapshot_.reset();
   state_.install_snapshot(std::move(*result.decoded_snapshot));
+  adopt_model();
+  registry_.adopt_stored_ids(now);
   apply_entries(now);
+}
+
+void Controller::update_unapplied_tables() {
+  for (const raft::Entry& entry : raft_.list_unapplied_entries(max_scanned_entry_count)) {
+    if (entry.position > scanned_position_) {
+      scanned_position_ = entry.position;
+      LogCommand command = decode_log_command(*entry.payload);
+      if (auto* const commit = std::get_if<CommitTable>(&command)) {
+        tracker_.add_unapplied_table(std::move(commit->table));
+      }
+    }
+  }
 }
 
 void Controller::apply_entries(TimePoint now) {
@@ -116,27 +132,28 @@ void Controller::apply_entries(TimePoint now) {
     apply_entry(unapplied_entries_.front(), now);
     unapplied_entries_.pop_front();
   }
-  intake_.acknowledge_committed();
+  trip_recorder_.acknowledge_committed();
   is_tick_requested_ = true;
 }
 
 void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
   const StateChanges changes = state_.apply_command(decode_log_command(*entry.payload));
+  adopt_model();
   for (const EventRecord& event : changes.events) {
     registry_.add_committed(event, now);
+    alarm_updates_.reset();
   }
   for (const TripRecord& trip : changes.trips) {
     tracker_.add_committed_trip(trip, now);
   }
-  if (changes.makeup) {
+  if (changes.makeup && changes.makeup->event) {
     tracker_.add_makeup(*changes.makeup, now);
   }
-  tracker_.withdraw_makeup(changes.withdrawn_feeders);
   if (changes.answer) {
-    broker_.handle_answer({changes.answer->first, changes.answer->second});
+    forwarder_.handle_answer({changes.answer->first, changes.answer->second});
     update_alarms(clock_.get_monotonic(now));
   }
-  if (changes.makeup || changes.answer || !changes.withdrawn_feeders.empty()) {
+  if (changes.makeup || changes.answer) {
     dispatcher_.expedite();
   }
   // A replay of the log after a start is no news.

@@ -1,10 +1,12 @@
 // Controller: messages from the field, from peers and from operators.
 
-#include "common/errors.hpp"
+#include <ranges>
+
+#include "base/errors.hpp"
+#include "controller/commands/request_decision.hpp"
 #include "controller/controller.hpp"
-#include "controller/request_decision.hpp"
 #include "controller/sender_checks.hpp"
-#include "protocol/record_correction.hpp"
+#include "scheme/protocol/event_time.hpp"
 
 namespace ras {
 
@@ -26,10 +28,8 @@ void Controller::handle_message(const ReceivedMessage& received, std::size_t pla
     verdict = handle_heartbeat(sender, *heartbeat, plane, now);
   } else if (const auto* const request = std::get_if<TableRequest>(&message)) {
     distributor_.answer_request(sender, *request);
-  } else if (const auto* const reply = std::get_if<TimeReply>(&message); reply && is_peer) {
-    handle_time_reply(sender.index, *reply, monotonic);
-  } else if (reply != nullptr) {
-    time_check_.handle_reply(sender, *reply, monotonic);
+  } else if (const auto* const reply = std::get_if<TimeReply>(&message)) {
+    handle_time_reply(sender, *reply, monotonic);
   } else if (const auto* const packet = std::get_if<PeerPacket>(&message); packet && is_peer) {
     if (!raft_.handle_packet(sender.index, packet->payload, TimePoint(monotonic))) {
       verdict = DropCause::malformed;
@@ -56,34 +56,42 @@ void Controller::handle_samples(NodeId sender, std::span<const PointSample> samp
   }
 }
 
-EventRecord Controller::correct_copy(const EventRecord& copy) const {
-  EventRecord record = copy;
-  for (const auto& [id, received_at] : field_monitor_.get_delivered_tables()) {
-    const TablePointer table = state_.get_history().find_table(id);
-    if (table && received_at <= copy.detected_at) {
-      record = correct_record(record, id, table->image.header);
-    }
+void Controller::handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic) {
+  const bool was_confirmed = clock_.is_confirmed();
+  const Duration step = clock_.handle_reply(sender, reply, monotonic);
+  if (step > timing::trip_deadline) {
+    telemetry_.advance_switching_times(step);
   }
-  return record;
+  if (step != 0us) {
+    field_monitor_.shift_times(step);
+  }
+  // Samples that are now in the future would make every new one seem out of order.
+  if (step < -timing::table_period) {
+    telemetry_ = TelemetryStore(*model_);
+  }
+  if (clock_.is_confirmed() != was_confirmed || std::chrono::abs(step) > max_dating_error) {
+    registry_.discard_misdated_events(step);
+  }
 }
 
-Controller::Verdict Controller::handle_notice(NodeId sender, EventNotice notice, TimePoint now) {
+Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& notice,
+                                              TimePoint now) {
   if (!may_send(*model_, sender, notice)) {
     return DropCause::unauthorized;
   }
-  if (now >= notice.event.detected_at + EventRegistry::horizon) {
+  // A report that may be misdated is left to its detector's confirmation.
+  const auto is_date_credible = [&](const EventRecord& report) {
+    const Duration age = now - report.detected_at;
+    return !clock_.is_confirmed() ||
+           (age >= -max_dating_error && (age <= max_dating_error || !report.clock_correction));
+  };
+  if (now >= notice.event.detected_at + EventRegistry::horizon || !is_date_credible(notice.event)) {
     return DropCause::expired;
   }
-  // Substations that missed the episode's earlier events now wait briefly for their exclusions.
-  if (!registry_.get_events().contains(notice.event.id)) {
-    dispatcher_.expedite();
+  for (const EventRecord& earlier : notice.episode | std::views::filter(is_date_credible)) {
+    registry_.add_report(earlier, now);
   }
-  for (EventRecord& earlier : notice.episode) {
-    earlier = correct_copy(earlier);
-    registry_.add_trusted_copy(earlier, now);
-  }
-  notice.event = correct_copy(notice.event);
-  registry_.add_trusted_copy(notice.event, now);
+  registry_.add_report(notice.event, now);
   tracker_.add_notice(notice, now);
   return std::nullopt;
 }
@@ -93,31 +101,43 @@ Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirm
   if (!may_send(*model_, sender, confirmation)) {
     return DropCause::unauthorized;
   }
+  const auto is_current = [&](TimePoint time) {
+    return std::chrono::abs(now - time) <= max_dating_error;
+  };
+  // The sender repeats it, with corrected times once its own time has been corrected. Old events
+  // wait for this controller's time too.
+  if (!is_current(confirmation.sent_at) ||
+      !(clock_.is_confirmed() ||
+        std::ranges::all_of(confirmation.events, is_current, &EventRecord::detected_at))) {
+    return DropCause::expired;
+  }
   for (const EventRecord& event : confirmation.events) {
     if (sender.role == Role::detector) {
-      registry_.add_trusted_copy(correct_copy(event), now);
+      registry_.add_report(event, now);
     } else {
-      const bool has_table_trip = std::ranges::any_of(confirmation.trips, [&](const auto& trip) {
-        return trip.event == event.id && trip.cause == TripCause::table;
-      });
-      registry_.add_witness(sender.index, event, has_table_trip, now);
+      registry_.add_witness(sender.index, event, now);
     }
   }
-  for (const TripRecord& trip : confirmation.trips) {
+  for (const TripRecord& trip : registry_.resolve_ids(confirmation).trips) {
     tracker_.add_confirmed_trip(trip, now);
   }
-  intake_.add_confirmation(sender, confirmation, now);
+  trip_recorder_.add_confirmation(sender, confirmation, now);
   is_tick_requested_ = true;
   return std::nullopt;
 }
 
 Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat,
                                                  std::size_t plane, TimePoint now) {
+  if (heartbeat.timing_digest == timing::compute_settings_digest()) {
+    mistimed_nodes_.erase(sender);
+  } else {
+    mistimed_nodes_.insert(sender);
+  }
   // Also for a heartbeat that looks old: its sender's clock may be what is wrong.
-  if (heartbeat.time_request && time_check_.has_ended()) {
+  if (heartbeat.time_request && (clock_.is_confirmed() || sender.role == Role::controller)) {
     outbox_.messages.push_back(
         {Destination::to_node(sender),
-         clock_.make_reply(*heartbeat.time_request, clock_.get_monotonic(now)),
+         clock_.make_reply(*heartbeat.time_request, clock_.get_monotonic(now), plane),
          plane == 0 ? Planes::a : Planes::b});
   }
   if (sender.role == Role::controller ||
@@ -125,27 +145,17 @@ Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat&
     return std::nullopt;
   }
   scheduler_.reserve_version(heartbeat.newest_table.version);
+  registry_.add_field_table(heartbeat.newest_table);
+  review_provisioning(sender);
   if (sender.role == Role::substation) {
     const NodeHealth& health = field_monitor_.get_health().substations[sender.index];
-    // One that is degraded only because no version was active will get the next one. That
-    // version must arm it, and must not count on its local default.
-    telemetry_.set_degraded(sender.index, health.has_alarm(FieldAlarm::degraded) &&
-                                              is_armed(std::min(now, heartbeat.sent_at)));
+    // One that is degraded only because no version has reached the field will get the next one.
+    // That version must arm it, and must not count on its local default.
+    telemetry_.set_degraded(sender.index,
+                            health.has_alarm(FieldAlarm::degraded) &&
+                                registry_.has_usable_field_table(std::min(now, heartbeat.sent_at)));
   }
   return std::nullopt;
-}
-
-void Controller::handle_time_reply(std::uint32_t controller, const TimeReply& reply,
-                                   Duration monotonic) {
-  const TimePoint before = get_time(monotonic);
-  clock_.handle_reply(controller, reply, monotonic);
-  handle_time_step(get_time(monotonic) - before);
-}
-
-void Controller::handle_time_step(Duration step) {
-  if (step != Duration{}) {
-    field_monitor_.shift_times(step);
-  }
 }
 
 void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint now) {
@@ -153,62 +163,65 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
   if (!message) {
     count_drops(DropCause::malformed);
   } else if (auto* const request = std::get_if<OperatorRequest>(&*message)) {
-    broker_.handle_forwarded_request(received.peer, std::move(*request));
+    forwarder_.handle_forwarded_request(received.peer, std::move(*request));
     is_tick_requested_ = true;
   } else if (const auto* const answer = std::get_if<RequestAnswer>(&*message)) {
-    broker_.handle_answer(*answer);
+    forwarder_.handle_answer(*answer);
   } else if (const auto* const report = std::get_if<CoverageReport>(&*message)) {
     coverage_.handle_report(received.peer, *report, now);
+  } else if (auto* const removal = std::get_if<RemoveAcknowledgement>(&*message)) {
+    outbox_.proposals.emplace_back(std::move(*removal));
   } else if (const auto* const relay = std::get_if<TripRelay>(&*message)) {
     tracker_.add_relayed_trips(*relay);
-  } else {
+  } else if (consensus_.is_ready_leader) {
+    // No other controller is sure to have the grid model that the sender has.
     auto& forwarded = std::get<RecordTrips>(*message);
-    // The leader's own record of an event takes precedence.
     for (const EventRecord& event : forwarded.events) {
-      registry_.add_trusted_copy(event, now);
+      if (std::ranges::count(forwarded.unverified_events, event.id) > 0) {
+        registry_.add_unverified(event, now);
+      } else {
+        registry_.add_report(event, now);
+      }
     }
-    std::erase_if(forwarded.events, [&](const EventRecord& event) {
-      const auto known = registry_.get_events().find(event.id);
-      return known == registry_.get_events().end() || known->second.record != event;
-    });
-    outbox_.proposals.emplace_back(std::move(forwarded));
+    trip_recorder_.propose_forwarded(std::move(forwarded));
+    is_tick_requested_ = true;
   }
 }
 
 void Controller::submit_request(OperatorRequest request, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
-  request.attribution.time = now;
+  request.attribution.time = forwarder_.get_earliest_send_time(now);
   try {
     validate_request(*model_, request);
   } catch (const InputError& error) {
-    broker_.add_answer({request.request_id, {CommandStatus::invalid, error.what()}});
+    forwarder_.add_answer({request.request_id, {CommandStatus::invalid, error.what()}});
     return;
   }
   const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&request.command);
   const bool is_repeat = state_.get_history().find_action(request.request_id) != nullptr;
-  if (!is_repeat && acknowledgement && !alarm_board_.is_active(acknowledgement->alarm_key)) {
-    broker_.add_answer({request.request_id,
-                        {CommandStatus::invalid,
-                         fmt::format("alarm {} is not active", acknowledgement->alarm_key)}});
+  if (!is_repeat && acknowledgement && !alarm_manager_.is_active(acknowledgement->alarm_key)) {
+    forwarder_.add_answer({request.request_id,
+                           {CommandStatus::invalid,
+                            fmt::format("alarm {} is not active", acknowledgement->alarm_key)}});
   } else if (!is_repeat && std::holds_alternative<OverrideRecovery>(request.command)) {
     override_recovery(std::move(request));
   } else {
-    broker_.submit_request(std::move(request), now);
+    forwarder_.submit_request(std::move(request), now);
     is_tick_requested_ = true;
   }
 }
 
 void Controller::override_recovery(OperatorRequest request) {
-  if (consensus_.role != raft::NodeRole::recovering) {
-    broker_.add_answer(
+  if (consensus_.role != raft::NodeRole::recovering && consensus_.leader) {
+    forwarder_.add_answer(
         {request.request_id,
          {CommandStatus::refused, fmt::format("controller {} is not recovering", context_.index)}});
     return;
   }
   raft_.force_recovery();
   request.command = OverrideRecovery{context_.index};
-  broker_.add_answer({request.request_id, {}});
-  broker_.record_request(std::move(request));
+  forwarder_.add_answer({request.request_id, {}});
+  forwarder_.record_request(std::move(request));
 }
 
 }  // namespace ras

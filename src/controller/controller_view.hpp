@@ -2,11 +2,16 @@
 
 // An immutable picture of one controller, for other threads to read.
 
+#include "arming/estimation/grid_snapshot.hpp"
 #include "controller/feed_item.hpp"
-#include "history/history.hpp"
+#include "controller/state/history.hpp"
 #include "raft/node.hpp"
 
 namespace ras {
+
+/// What a node needs, after its directory has been copied, to match the grid model in force.
+enum class PendingStep : std::uint8_t { none, reload, restart };
+inline constexpr std::array<std::string_view, 3> pending_step_names = {"none", "reload", "restart"};
 
 struct ControllerStatus {
   std::uint32_t controller = 0;
@@ -14,6 +19,8 @@ struct ControllerStatus {
   TimePoint time{};
   /// Until consensus.is_caught_up, the history may be incomplete and must not be served.
   raft::Status consensus;
+  /// The peers may have committed more: there is no leader, or a read was not confirmed.
+  bool is_stale = false;
   /// Caught up, with an active table within its life.
   bool is_armed = false;
   /// Some known event is not covered by the active table, so a restoration is refused.
@@ -27,6 +34,17 @@ struct ControllerStatus {
   std::uint64_t send_failure_count = 0;
   /// From list_key_epochs.
   Bytes key_epochs;
+  PendingStep pending_step = PendingStep::none;
+
+  bool is_current() const { return consensus.is_caught_up && !is_stale; }
+};
+
+/// One element at one detector.
+struct ElementHealth {
+  ElementStatus status;
+  /// What the element's substation measures, once that has contradicted the relays for a while.
+  std::optional<float> contradicting_mw;
+  TimePoint contradicted_since = no_deadline;
 };
 
 /// A substation or detector, as its heartbeats describe it.
@@ -37,6 +55,10 @@ struct NodeHealth {
   bool is_silent = true;
   /// The latest one. newest_table gives the rollout of a version.
   Heartbeat heartbeat;
+  /// Of a detector. alarms/detection_health.hpp gives the state of each contingency.
+  std::map<ContingencyId, ElementHealth> elements;
+  bool is_retired = false;
+  PendingStep pending_step = PendingStep::none;
 
   bool has_alarm(FieldAlarm alarm) const {
     return (heartbeat.alarm_mask >> static_cast<unsigned>(alarm) & 1U) != 0;
@@ -60,6 +82,8 @@ struct TrackedEvent {
   EventRecord record;
   TimePoint heard_at{};
   std::map<FeederId, TargetProgress> targets;
+  /// The load of the trips that substations have confirmed, committed or not.
+  double confirmed_mw = 0;
 };
 
 struct ControllerView {
@@ -72,6 +96,8 @@ struct ControllerView {
   /// The feeders that the scheme has opened and no restoration has closed, in ascending order.
   std::shared_ptr<const std::vector<FeederId>> shed_feeders;
   std::map<EventId, std::shared_ptr<const TrackedEvent>> tracked_events;
+  /// The grid as this controller last saw it for a table; null before the first.
+  std::shared_ptr<const GridSnapshot> grid_snapshot;
 };
 
 }  // namespace ras

@@ -4,7 +4,7 @@
 #include <memory>
 #include <mutex>
 
-#include "common/realtime_sync.hpp"
+#include "base/realtime_sync.hpp"
 #include "controller/feed_item.hpp"
 
 namespace ras {

@@ -2,8 +2,8 @@
 
 // What a controller tells its operator clients as it happens.
 
-#include "controller/alarm.hpp"
-#include "protocol/messages.hpp"
+#include "controller/alarms/alarm.hpp"
+#include "scheme/protocol/messages.hpp"
 
 namespace ras {
 

@@ -1,6 +1,6 @@
 #include "controller/peer_message.hpp"
 
-#include "common/codec.hpp"
+#include "base/codec.hpp"
 
 namespace ras {
 

@@ -3,7 +3,7 @@
 // Messages between controllers, outside the log. They may be lost, so a sender repeats what it
 // needs.
 
-#include "history/log_command.hpp"
+#include "controller/state/log_command.hpp"
 
 namespace ras {
 
@@ -32,8 +32,8 @@ struct TripRelay {
 
 /// A follower forwards OperatorRequests, and the RecordTrips that the leader seems not to have
 /// received itself. The index of an alternative is its wire type: append only.
-using PeerMessage =
-    std::variant<OperatorRequest, RequestAnswer, RecordTrips, CoverageReport, TripRelay>;
+using PeerMessage = std::variant<OperatorRequest, RequestAnswer, RecordTrips, CoverageReport,
+                                 TripRelay, RemoveAcknowledgement>;
 
 Bytes encode_peer_message(const PeerMessage& message);
 std::optional<PeerMessage> decode_peer_message(ByteView bytes);

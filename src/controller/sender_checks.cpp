@@ -3,24 +3,21 @@
 #include <algorithm>
 #include <cmath>
 
+#include "grid/detector_sites.hpp"
 #include "grid/measurement_points.hpp"
-#include "protocol/episode.hpp"
 
 namespace ras {
 namespace {
-
-bool owns_contingency(const GridModel& model, NodeId sender, ContingencyId contingency) {
-  return sender.role == Role::detector && contingency < model.contingencies.size() &&
-         model.contingencies[contingency].detector_site == sender.index / 2;
-}
 
 bool owns_point(const GridModel& model, NodeId sender, PointId point) {
   return sender.role == Role::substation && find_point_substation(model, point) == sender.index;
 }
 
 bool are_events_valid(const GridModel& model, std::span<const EventRecord> events) {
+  const auto is_known = [&](ContingencyId id) { return id < model.contingencies.size(); };
   return std::ranges::all_of(events, [&](const EventRecord& event) {
-    return has_known_contingencies(event, model.contingencies.size());
+    return is_known(event.id.contingency) &&
+           std::ranges::all_of(event.stored_standing_contingencies, is_known);
   });
 }
 
@@ -32,7 +29,7 @@ bool is_field_node(const GridModel& model, NodeId node) {
 }
 
 bool may_send(const GridModel& model, NodeId sender, const EventNotice& notice) {
-  return owns_contingency(model, sender, notice.event.id.contingency) &&
+  return is_watched_by(model, notice.event.id.contingency, sender) &&
          are_events_valid(model, {&notice.event, 1}) && are_events_valid(model, notice.episode);
 }
 
@@ -40,7 +37,7 @@ bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirm
   if (sender.role == Role::detector) {
     return confirmation.trips.empty() && are_events_valid(model, confirmation.events) &&
            std::ranges::all_of(confirmation.events, [&](const EventRecord& event) {
-             return owns_contingency(model, sender, event.id.contingency);
+             return is_watched_by(model, event.id.contingency, sender);
            });
   }
   return !confirmation.trips.empty() && are_events_valid(model, confirmation.events) &&
@@ -54,7 +51,7 @@ bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirm
 bool may_send(const GridModel& model, const TelemetryStore& telemetry, NodeId sender,
               const PointSample& sample) {
   if (sample.point.kind == PointKind::contingency) {
-    return owns_contingency(model, sender, sample.point.index);
+    return is_watched_by(model, sample.point.index, sender);
   }
   // The record is about to be updated, whereas the model would cost two more cache misses.
   const PointRecord* const point = telemetry.find_point(sample.point);

@@ -3,9 +3,9 @@
 // Whether an authenticated sender owns what its message names, and whether the IDs exist. They
 // confine a stolen key to its own node's data.
 
-#include "arming/telemetry_store.hpp"
+#include "arming/estimation/telemetry_store.hpp"
 #include "grid/grid_model.hpp"
-#include "protocol/messages.hpp"
+#include "scheme/protocol/messages.hpp"
 
 namespace ras {
 

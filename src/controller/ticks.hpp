@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/time.hpp"
+#include "base/time.hpp"
 
 namespace ras::ticks {
 

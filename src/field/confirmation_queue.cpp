@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "scheme/protocol/event_time.hpp"
+
 namespace ras {
 namespace {
 
@@ -34,6 +36,23 @@ void ConfirmationQueue::add_trip(const TripRecord& trip, const std::optional<Eve
   add_item({event, trip}, send_at);
 }
 
+void ConfirmationQueue::restore_item(const Item& item, TimePoint send_at) {
+  add_item({item.event, item.trip, true}, send_at);
+}
+
+void ConfirmationQueue::shift_times(Duration step) {
+  for (Item& item : items_) {
+    if (item.is_restored) {
+      continue;
+    }
+    if (item.trip) {
+      shift_trip_times(*item.trip, item.event, step);
+    } else {
+      shift_event_time(*item.event, step);
+    }
+  }
+}
+
 void ConfirmationQueue::add_item(const Item& item, TimePoint send_at) {
   send_at_ = std::min(get_deadline(), send_at);
   send_count_ = 0;
@@ -57,7 +76,7 @@ void ConfirmationQueue::handle_timer(TimePoint now, std::vector<OutgoingMessage>
   // The newest items go first: they are the ones with a report deadline.
   auto item = items_.rbegin();
   for (std::size_t count = 0; count < max_messages_per_retry && item != items_.rend(); ++count) {
-    Confirmation confirmation;
+    Confirmation confirmation{.sent_at = now};
     for (; item != items_.rend() && confirmation.trips.size() < max_trips_per_message &&
            confirmation.events.size() < max_events_per_message;
          ++item) {

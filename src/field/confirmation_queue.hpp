@@ -1,28 +1,34 @@
 #pragma once
 
-#include "protocol/routing.hpp"
+#include "scheme/protocol/routing.hpp"
 
 namespace ras {
 
 /// Events and trips that no controller has acknowledged yet. They are resent with backoff.
 class ConfirmationQueue {
  public:
+  struct Item {
+    std::optional<EventRecord> event;
+    std::optional<TripRecord> trip;
+    /// It comes from the journal, so this run's clock did not date it.
+    bool is_restored = false;
+
+    RAS_FIELDS(event, trip)
+  };
+
   /// Replaces an earlier record of the same event.
   void add_event(const EventRecord& event, TimePoint send_at);
   /// Replaces an earlier outcome of the same command. event is the record that the trip names.
   void add_trip(const TripRecord& trip, const std::optional<EventRecord>& event, TimePoint send_at);
+  void restore_item(const Item& item, TimePoint send_at);
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
 
   void handle_timer(TimePoint now, std::vector<OutgoingMessage>& messages);
   TimePoint get_deadline() const { return items_.empty() ? no_deadline : send_at_; }
   void restart_timer(TimePoint now) { send_at_ = now; }
+  /// Call after the node's time has stepped by more than max_dating_error.
+  void shift_times(Duration step);
 
-  struct Item {
-    std::optional<EventRecord> event;
-    std::optional<TripRecord> trip;
-
-    RAS_FIELDS(event, trip)
-  };
   const std::vector<Item>& get_items() const { return items_; }
 
  private:

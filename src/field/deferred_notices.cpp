@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/timing.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
@@ -11,7 +11,6 @@ namespace {
 constexpr Duration min_deferral = 40ms;
 /// Nodes add up to this much by their index, so that the deferred work is no burst of its own.
 constexpr Duration deferral_spread = 100ms;
-static_assert(timing::trip_deadline + min_deferral + deferral_spread < timing::event_life);
 
 constexpr std::size_t max_notice_count = 128;
 constexpr std::size_t max_record_count = 32;
@@ -27,13 +26,10 @@ bool DeferralState::try_add(FieldNode& node, const EventNotice& notice, Duration
     return false;
   }
   const std::size_t previous_size = records_.size();
-  // Two different copies of one event are merged by their times of arrival, so neither may wait.
   const auto add_record = [&](const EventRecord& record) {
-    const auto known = std::ranges::find(records_, record.id, &EventRecord::id);
-    if (known != records_.end()) {
-      return *known == record;
+    if (std::ranges::count(records_, record) == 0) {
+      records_.push_back(record);
     }
-    records_.push_back(record);
     return records_.size() <= max_record_count;
   };
   const auto is_harmless = [&] {

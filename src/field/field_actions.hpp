@@ -1,7 +1,7 @@
 #pragma once
 
 #include "field/table_decoding.hpp"
-#include "protocol/routing.hpp"
+#include "scheme/protocol/routing.hpp"
 
 namespace ras {
 
@@ -22,24 +22,27 @@ struct FileWrite {
 /// What a detector or substation asks its shell to do, most urgent first.
 struct FieldActions {
   std::vector<BreakerCommand> commands;
-  /// Commands that have expired. Publish them, so that each withdraws its feeder's live command.
-  std::vector<BreakerCommand> withdrawals;
   std::vector<OutgoingMessage> messages;
   std::vector<FileWrite> writes;
   /// Call decode_table on each, then FieldNode::handle_decoded_table.
   std::vector<TableDecoding> decodings;
   std::vector<AlarmChange> alarms;
+  /// The losses that a detector has reported, for its log.
+  std::vector<EventId> losses;
   /// Set once, when the node first holds an active table.
   bool has_become_armed = false;
+  /// FieldNode::get_event_sources has changed.
+  bool has_new_event_sources = false;
 
   void clear() {
     commands.clear();
-    withdrawals.clear();
     messages.clear();
     writes.clear();
     decodings.clear();
     alarms.clear();
+    losses.clear();
     has_become_armed = false;
+    has_new_event_sources = false;
   }
 };
 

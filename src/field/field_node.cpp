@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/record_correction.hpp"
-#include "protocol/timing.hpp"
+#include "scheme/protocol/event_time.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
+/// A sample that is stamped within this time of the wall clock is taken to be on that clock.
+constexpr Duration max_wall_sample_age = 2s;
 constexpr Duration heartbeat_interval = 1s;
 /// Until the controllers have confirmed the time, a request is repeated at this interval.
 constexpr Duration first_heartbeat_interval = 250ms;
@@ -16,10 +18,7 @@ constexpr std::uint32_t heartbeats_per_time_request = 8;
 constexpr Duration first_table_timeout = 2s;
 /// Keeps a Telemetry message within one datagram.
 constexpr std::size_t max_samples_per_message = 36;
-/// A detector that has missed tables joins its event to an episode that they have covered, so the
-/// log outlasts a long partition.
-constexpr Duration event_retention = 10min;
-/// Bounds the log while no table covers anything.
+/// Bounds the log while no table arrives.
 constexpr std::size_t max_event_count = 2048;
 
 }  // namespace
@@ -28,10 +27,10 @@ FieldNode::FieldNode(NodeId self, SchemeLayout layout, std::optional<ZoneId> zon
                      const ClockReading& clocks)
     : self_(self),
       layout_(std::move(layout)),
-      clock_(layout_.controller_count, clocks.monotonic, clocks.wall),
+      clock_(self.role, layout_.controller_count, clocks),
       table_receiver_(self, layout_.controller_count, layout_.detector_count, zone, clocks.wall),
       zone_(zone),
-      started_at_(clocks.monotonic),
+      first_table_deadline_(clocks.monotonic + timing::scale_to_network(first_table_timeout)),
       heartbeat_at_(clocks.wall),
       status_change_at_(clocks.wall),
       heartbeat_count_(self.index) {}
@@ -42,6 +41,7 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
   if (const auto* const notice = std::get_if<EventNotice>(&message)) {
     handle_notice(received.sender, *notice, now);
   } else if (const auto* const fragment = std::get_if<TableFragment>(&message)) {
+    table_receiver_.observe_sender(received.sender, fragment->manifest.table);
     handle_fragment(*fragment, now);
   } else if (const auto* const reply = std::get_if<TimeReply>(&message)) {
     handle_time_reply(received.sender, *reply, monotonic);
@@ -62,49 +62,60 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
 void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoint now) {
   const auto& sites = layout_.contingency_sites;
   const auto is_invalid = [&](const EventRecord& event) {
-    return !has_known_contingencies(event, sites.size());
+    return event.id.contingency >= sites.size() || !event.stored_standing_contingencies.empty();
   };
   if (is_invalid(notice.event) || std::ranges::any_of(notice.episode, is_invalid) ||
-      (sender.role == Role::detector && sites[notice.event.id.contingency] != sender.index / 2)) {
+      (sender.role == Role::detector &&
+       !layout_.is_watched_by(notice.event.id.contingency, sender.index / 2))) {
     count_drop(DropCause::unauthorized);
     return;
   }
-  if (now > notice.event.detected_at + timing::event_life) {
+  if (std::chrono::abs(now - notice.event.detected_at) > timing::event_life) {
     count_drop(DropCause::expired);
-  }
-  if (!notice.event.id.is_test) {
     // If it is this node's time that is wrong, a round trip corrects it within the event's life.
-    if (std::chrono::abs(now - notice.event.detected_at) > timing::event_life &&
-        events_.find(notice.event.id) == nullptr && !is_covered(covered_counts_, notice.event.id)) {
+    if (!notice.event.id.is_test && events_.find_loss(notice.event) == nullptr &&
+        !is_covered(covered_counts_, notice.event.id)) {
       is_time_request_due_ = true;
       heartbeat_at_ = now;
     }
+  }
+  // In the log it would become live, or count as an open event, once its date had come.
+  if (clock_.is_in_future(notice.event.detected_at, now)) {
+    return;
+  }
+  if (!notice.event.id.is_test) {
     for (const EventRecord& event : notice.episode) {
-      events_.add_received(correct_copy(event), now);
+      events_.add_report(event, now);
     }
-    events_.add_received(correct_copy(notice.event), now);
+    events_.add_report(notice.event, now);
   }
   process_notice(notice, now);
   if (events_.get_events().size() > max_event_count) {
-    events_.erase_episodes_before(now - timing::table_retention);
+    erase_distant_events(now);
   }
 }
 
 bool FieldNode::has_new_record(const EventNotice& notice, TimePoint now) const {
-  const auto is_new = [&](const EventRecord& event) {
-    return events_.would_change(correct_copy(event), now);
-  };
+  const auto is_new = [&](const EventRecord& event) { return events_.would_change(event, now); };
   return is_new(notice.event) || std::ranges::any_of(notice.episode, is_new);
 }
 
-bool FieldNode::is_redundant(const EventNotice& notice, Duration monotonic) const {
+bool FieldNode::drop_if_redundant(const EventNotice& notice, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
-  return now <= notice.event.detected_at + timing::event_life && !has_new_record(notice, now);
+  if (!notice.event.id.is_test && has_new_record(notice, now)) {
+    return false;
+  }
+  if (now > notice.event.detected_at + timing::event_life) {
+    count_drop(DropCause::expired);
+    return true;
+  }
+  return !needs_notice(notice);
 }
 
-bool FieldNode::is_expired_copy(const EventNotice& notice, Duration monotonic) const {
-  const TimePoint now = get_time(monotonic);
-  return now > notice.event.detected_at + timing::event_life && !has_new_record(notice, now);
+void FieldNode::erase_distant_events(TimePoint time) {
+  events_.erase_events([&](const EventRecord& event) {
+    return std::chrono::abs(event.detected_at - time) > 2 * timing::table_retention;
+  });
 }
 
 void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
@@ -123,44 +134,44 @@ void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
 
 void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
-  std::optional<HeldTable>& table = decoding.table;
+  std::optional<CachedTable>& table = decoding.table;
   if (!table) {
     count_drop(DropCause::malformed);
     return;
   }
   if (table->id.version == default_version) {
     set_default_table(table->id);
+    adopt_event_sources(table->header);
   } else {
     for (const auto& [contingency, count] : table->header.covered_counts) {
       covered_counts_[contingency] = std::max(covered_counts_[contingency], count);
     }
     table_receiver_.request_table(table->header.default_table, now);
-    events_.erase_episodes_before(table->header.covered_until - event_retention);
     table->received_at = now;
-    // An earlier run of this process may have acknowledged an older table without a dispute.
-    if (table->id.snapshot_time > get_start_time()) {
-      const TableHeader& header = table->header;
-      table->open_since =
-          std::max(events_.find_open_since(header.covered_until, header.covered_counts),
-                   get_restoration(table->id, header).covered_until);
-    }
     tables_.add(std::move(*table));
+    erase_distant_events(tables_.find_newest()->id.snapshot_time);
   }
   process_table(*decoding.image, std::move(decoding.fragments), now);
   update_status(now);
 }
 
 void FieldNode::handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic) {
-  const TimePoint previous_time = get_time(monotonic);
-  if (sender.role == Role::controller) {
-    clock_.handle_reply(sender.index, reply, monotonic);
-  } else {
-    clock_.handle_detector_reply(reply, monotonic);
-  }
+  const bool was_checked = clock_.is_checked();
+  const bool was_confirmed = clock_.is_confirmed();
+  const Duration step = clock_.handle_reply(sender, reply, monotonic);
   const TimePoint now = get_time(monotonic);
-  if (now != previous_time) {
+  if (step != 0us || clock_.is_checked() != was_checked) {
     heartbeat_at_ = now + first_heartbeat_interval;
     tables_.limit_receipt_times(now);
+    events_.erase_events(
+        [&](const EventRecord& event) { return clock_.is_in_future(event.detected_at, now); });
+    // The tables would seem younger by the step.
+    if (was_confirmed && step < -timing::event_life) {
+      discard_tables();
+    }
+    if (std::chrono::abs(step) > max_dating_error) {
+      shift_record_times(step);
+    }
     table_receiver_.restart_timers(now);
     confirmations_.restart_timer(now);
     restart_role_timers(now);
@@ -172,12 +183,24 @@ void FieldNode::handle_time_reply(NodeId sender, const TimeReply& reply, Duratio
 void FieldNode::handle_samples(std::span<const PointSample> samples, Duration age,
                                Duration monotonic) {
   const TimePoint now = get_time(monotonic);
+  // The scheme's time does not follow a step of the wall clocks, but the station's devices do.
+  std::vector<PointSample> converted;
+  if (std::chrono::abs(wall_lag_) > 2 * max_wall_sample_age) {
+    converted.assign(samples.begin(), samples.end());
+    for (PointSample& sample : converted) {
+      if (std::chrono::abs(sample.measured_at + wall_lag_ - now) < max_wall_sample_age) {
+        sample.measured_at += std::chrono::round<std::chrono::milliseconds>(wall_lag_);
+      }
+    }
+    samples = converted;
+  }
   process_samples(samples, now - age, now);
 }
 
 void FieldNode::handle_timer(const ClockReading& clocks) {
   clock_.observe_wall_clock(clocks.monotonic, clocks.wall);
   const TimePoint now = get_time(clocks.monotonic);
+  wall_lag_ = now - clocks.wall;
   process_timer(now);
   confirmations_.handle_timer(now, actions_.messages);
   send_table_requests(now);
@@ -190,10 +213,14 @@ void FieldNode::handle_timer(const ClockReading& clocks) {
 void FieldNode::send_table_requests(TimePoint now) {
   const std::size_t first_index = actions_.messages.size();
   table_receiver_.handle_timer(now, actions_.messages);
-  if (!clock_.is_confirmed() && first_index < actions_.messages.size()) {
-    std::get<TableRequest>(actions_.messages.back().message).time_request =
-        clock_.get_monotonic(now);
+  if (first_index == actions_.messages.size()) {
+    return;
   }
+  auto& request = std::get<TableRequest>(actions_.messages.back().message);
+  if (!clock_.is_confirmed()) {
+    request.time_request = clock_.get_monotonic(now);
+  }
+  complete_request(request);
 }
 
 Duration FieldNode::get_deadline() const {
@@ -202,23 +229,31 @@ Duration FieldNode::get_deadline() const {
                 confirmations_.get_deadline(), get_role_deadline()}));
 }
 
-TimePoint FieldNode::get_fresh_until() const {
-  const HeldTable* const newest = tables_.find_newest();
-  return newest != nullptr ? newest->id.snapshot_time + timing::table_life
-                           : get_start_time() + first_table_timeout;
+bool FieldNode::is_degraded(TimePoint time) const {
+  return tables_.find_usable(time) == nullptr && clock_.get_monotonic(time) > first_table_deadline_;
+}
+
+void FieldNode::declare_degraded() {
+  first_table_deadline_ = Duration::min();
+  set_alarm(FieldAlarm::degraded, true);
 }
 
 void FieldNode::update_status(TimePoint now) {
+  // A table from the future is of unknown age, and so are the versions before it.
+  if (tables_.find_newest() != nullptr &&
+      clock_.is_in_future(tables_.find_newest()->id.snapshot_time, now)) {
+    discard_tables();
+  }
   set_alarm(FieldAlarm::clock_suspect, clock_.is_suspect());
   set_alarm(FieldAlarm::degraded, is_degraded(now));
-  status_change_at_ = is_degraded(now) ? no_deadline : get_fresh_until() + 1us;
-  const HeldTable* const newest = tables_.find_newest();
-  if (is_armed_ || newest == nullptr || is_degraded(now)) {
+  if (const CachedTable* const usable = tables_.find_usable(now)) {
+    actions_.has_become_armed |= !std::exchange(is_armed_, true);
+    status_change_at_ = usable->id.snapshot_time + timing::table_life + 1us;
     return;
   }
-  if (tables_.find_active(now) != nullptr) {
-    is_armed_ = actions_.has_become_armed = true;
-  } else {
+  status_change_at_ = is_degraded(now) ? no_deadline : get_time(first_table_deadline_) + 1us;
+  if (const CachedTable* const newest = tables_.find_newest();
+      newest != nullptr && newest->header.activation_time > now) {
     status_change_at_ = std::min(status_change_at_, newest->header.activation_time);
   }
 }
@@ -235,6 +270,20 @@ void FieldNode::set_alarm(FieldAlarm alarm, bool is_active) {
 void FieldNode::set_default_table(const TableId& table) {
   default_table_ = table;
   table_receiver_.set_default_table(table);
+}
+
+void FieldNode::adopt_event_sources(const TableHeader& local_default) {
+  const auto& sources = local_default.event_sources;
+  // A stored default can be of an earlier model than the node's files.
+  if (!sources || sources == event_sources_ ||
+      sources->contingency_sites.size() < layout_.contingency_sites.size()) {
+    return;
+  }
+  event_sources_ = *sources;
+  layout_.contingency_sites = sources->contingency_sites;
+  layout_.remote_sites = sources->remote_sites;
+  layout_.retired_sites = sources->retired_sites;
+  actions_.has_new_event_sources = true;
 }
 
 void FieldNode::send_telemetry(std::span<const PointSample> samples, bool is_urgent) {
@@ -254,19 +303,24 @@ void FieldNode::send_heartbeat(TimePoint now) {
                       .default_table = default_table_,
                       .alarm_mask = alarm_mask_,
                       .drop_counts = drop_counts_,
-                      .key_epochs = key_epochs_};
-  if (const HeldTable* const newest = tables_.find_newest()) {
+                      .key_epochs = key_epochs_,
+                      .failed_paths = failed_paths_,
+                      .provisioned_model = provisioned_model_};
+  if (const CachedTable* const newest = tables_.find_newest()) {
     heartbeat.newest_table = newest->id;
     heartbeat.newest_table_received_at = newest->received_at;
-    heartbeat.disputes_newest_table = newest->is_disputed();
   }
-  const Duration monotonic = clock_.get_monotonic(now);
-  if (++heartbeat_count_ % heartbeats_per_time_request == 0 ||
-      std::exchange(is_time_request_due_, false) || !clock_.is_confirmed() || clock_.is_suspect()) {
-    heartbeat.time_request = monotonic;
+  const Duration uptime = now - clock_.get_start_time();
+  // The first round trips are repeated, since a node that is starting answers slowly.
+  // A detector always asks, since its max_clock_lead limits the hold at every substation.
+  if (++heartbeat_count_ % heartbeats_per_time_request == 0 || self_.role == Role::detector ||
+      uptime < 2 * first_table_timeout || std::exchange(is_time_request_due_, false) ||
+      !clock_.is_confirmed() || clock_.is_suspect()) {
+    heartbeat.time_request = clock_.get_monotonic(now);
   }
+  complete_heartbeat(heartbeat);
   actions_.messages.push_back({Destination::to_controllers(), heartbeat});
-  const bool is_starting = !clock_.is_confirmed() && monotonic < started_at_ + first_table_timeout;
+  const bool is_starting = !clock_.is_confirmed() && uptime < first_table_timeout;
   heartbeat_at_ = now + (is_starting ? first_heartbeat_interval : heartbeat_interval);
 }
 

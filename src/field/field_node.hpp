@@ -1,13 +1,13 @@
 #pragma once
 
-#include "config/node_config.hpp"
+#include "admin/config/node_config.hpp"
 #include "field/confirmation_queue.hpp"
 #include "field/field_actions.hpp"
 #include "field/table_receiver.hpp"
 #include "field/table_store.hpp"
-#include "protocol/envelope.hpp"
-#include "protocol/episode.hpp"
-#include "protocol/node_clock.hpp"
+#include "scheme/protocol/envelope.hpp"
+#include "scheme/protocol/episode.hpp"
+#include "scheme/protocol/node_clock.hpp"
 
 namespace ras {
 
@@ -25,6 +25,9 @@ class FieldNode {
   void handle_message(const ReceivedMessage& received, Duration monotonic);
   /// One station LAN message, which the kernel received age ago.
   void handle_samples(std::span<const PointSample> samples, Duration age, Duration monotonic);
+  /// The same for its relay inputs, which only a detector has.
+  virtual void handle_relay_message(const RelayMessage& /*message*/, Duration /*age*/,
+                                    Duration /*monotonic*/) {}
   void handle_timer(const ClockReading& clocks);
   /// Results arrive in the order of the writes.
   virtual void handle_write_result(StoredFile /*file*/, bool /*is_durable*/,
@@ -34,10 +37,9 @@ class FieldNode {
   void defer_table_decoding() { is_decoding_deferred_ = true; }
   void handle_decoded_table(TableDecoding decoding, Duration monotonic);
 
-  /// Whether the notice would change nothing, so that its signature need not be checked.
-  virtual bool is_redundant(const EventNotice& notice, Duration monotonic) const;
-  /// Whether the notice has expired and would change nothing. The shell then only counts it.
-  bool is_expired_copy(const EventNotice& notice, Duration monotonic) const;
+  /// Returns whether the notice would change nothing, so that its signature need not be checked.
+  /// One that has also expired is counted.
+  bool drop_if_redundant(const EventNotice& notice, Duration monotonic);
   /// Whether no subset of the records, which are not empty, would make the node act. It changes no
   /// state, so the records need not be authentic.
   virtual bool is_unaffected_by(std::span<const EventRecord> /*unverified*/) { return false; }
@@ -45,12 +47,16 @@ class FieldNode {
   void set_alarm(FieldAlarm alarm, bool is_active);
   /// Sets Heartbeat::key_epochs, from which operators follow a rotation.
   void set_key_epochs(Bytes epochs) { key_epochs_ = std::move(epochs); }
+  void set_failed_paths(std::vector<std::uint32_t> paths) { failed_paths_ = std::move(paths); }
+  void set_provisioned_model(const ProvisionedModel& model) { provisioned_model_ = model; }
 
   NodeId get_id() const { return self_; }
   FieldActions& get_actions() { return actions_; }
   /// On the monotonic clock.
   Duration get_deadline() const;
   TimePoint get_time(Duration monotonic) const { return clock_.get_time(monotonic); }
+  /// Those of the local default; empty until the grid model has been changed.
+  const EventSources& get_event_sources() const { return event_sources_; }
   const DropCounts& get_drop_counts() const { return drop_counts_; }
 
  protected:
@@ -58,14 +64,17 @@ class FieldNode {
   FieldNode(NodeId self, SchemeLayout layout, std::optional<ZoneId> zone,
             const ClockReading& clocks);
 
-  /// The form in which a received record enters the event log.
-  virtual EventRecord correct_copy(const EventRecord& copy) const { return copy; }
+  /// Whether a live notice has a use for this role, although its reports are known.
+  virtual bool needs_notice(const EventNotice& /*notice*/) const { return false; }
   /// Called once the notice's real events are in the event log.
   virtual void process_notice(const EventNotice& notice, TimePoint now) = 0;
   /// Called for the message types that only one role handles. Returns false for any other.
   virtual bool process_message(const ReceivedMessage& received, TimePoint now) = 0;
-  virtual void process_samples(std::span<const PointSample> samples, TimePoint received_at,
-                               TimePoint now) = 0;
+  virtual void process_samples(std::span<const PointSample> /*samples*/, TimePoint /*received_at*/,
+                               TimePoint /*now*/) {}
+  /// Adds what only one role reports.
+  virtual void complete_request(TableRequest& /*request*/) const {}
+  virtual void complete_heartbeat(Heartbeat& /*heartbeat*/) {}
   /// Called once a version is in the store, or when a newer local default is complete.
   virtual void process_table(const TableImage& image, std::vector<TableFragment> fragments,
                              TimePoint now) = 0;
@@ -73,21 +82,26 @@ class FieldNode {
   virtual TimePoint get_role_deadline() const = 0;
   /// Called after the node's time has jumped.
   virtual void restart_role_timers(TimePoint now) = 0;
+  /// Called before that if the step exceeds max_dating_error.
+  virtual void shift_record_times(Duration step) { confirmations_.shift_times(step); }
+  virtual void discard_tables() { tables_ = {}; }
 
-  /// Whether the newest table is past its life at the time. A node that has just started is not
-  /// degraded while it fetches its first.
-  bool is_degraded(TimePoint time) const { return time > get_fresh_until(); }
-  TimePoint get_start_time() const { return get_time(started_at_); }
+  /// Whether no active table is within its life. A node that has just started is not degraded while
+  /// it fetches its first.
+  bool is_degraded(TimePoint time) const;
+  /// Raises FieldAlarm::degraded at once, even if the node has just started.
+  void declare_degraded();
   void set_default_table(const TableId& table);
+  void adopt_event_sources(const TableHeader& local_default);
   void send_telemetry(std::span<const PointSample> samples, bool is_urgent);
   void send_heartbeat(TimePoint now);
 
   const NodeId self_;
-  const SchemeLayout layout_;
+  SchemeLayout layout_;
   NodeClock clock_;
   TableStore tables_;
   TableReceiver table_receiver_;
-  EventLog events_;
+  EventLog events_{[this](TimePoint time) { return tables_.find_substitute(time); }};
   /// The highest operation counts that any table has covered.
   OperationCounts covered_counts_;
   ConfirmationQueue confirmations_;
@@ -96,23 +110,29 @@ class FieldNode {
  private:
   bool has_new_record(const EventNotice& notice, TimePoint now) const;
   void handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
+  void erase_distant_events(TimePoint time);
   void handle_fragment(const TableFragment& fragment, TimePoint now);
   void handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic);
   void send_table_requests(TimePoint now);
   void update_status(TimePoint now);
-  TimePoint get_fresh_until() const;
 
   std::optional<ZoneId> zone_;
-  Duration started_at_;
+  /// On the monotonic clock.
+  Duration first_table_deadline_;
   TableId default_table_;
   TimePoint heartbeat_at_;
   /// When the node next becomes armed or degraded.
   TimePoint status_change_at_;
   std::uint32_t heartbeat_count_;
   std::uint32_t telemetry_count_ = 0;
+  /// The scheme's time minus the wall clock.
+  Duration wall_lag_{};
   std::uint32_t alarm_mask_ = 0;
   DropCounts drop_counts_{};
   Bytes key_epochs_;
+  std::vector<std::uint32_t> failed_paths_;
+  ProvisionedModel provisioned_model_;
+  EventSources event_sources_;
   bool is_time_request_due_ = false;
   bool is_armed_ = false;
   bool is_decoding_deferred_ = false;

@@ -20,7 +20,7 @@ std::optional<TableImage> join_fragments(const std::vector<TableFragment>& fragm
 
 void TableDecoding::decode_table() {
   image = join_fragments(fragments);
-  table = image ? decode_held_table(*image, zone, {}) : std::nullopt;
+  table = image ? decode_cached_table(*image, zone, {}) : std::nullopt;
 }
 
 }  // namespace ras

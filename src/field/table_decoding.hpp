@@ -13,7 +13,7 @@ struct TableDecoding {
 
   // The results of decode_table; absent if the table is malformed.
   std::optional<TableImage> image;
-  std::optional<HeldTable> table;
+  std::optional<CachedTable> table;
 
   void decode_table();
 };

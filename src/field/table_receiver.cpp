@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/timing.hpp"
+#include "scheme/protocol/table_fragments.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
@@ -14,7 +15,9 @@ constexpr Duration slow_request_interval = 600ms;
 constexpr std::uint32_t fast_discovery_count = 6;
 constexpr std::uint32_t max_request_count = 20;
 /// A push has normally arrived in full by this long after the table's snapshot.
-constexpr Duration push_duration = 800ms;
+Duration get_push_duration() {
+  return timing::table_period * 2 / 5;
+}
 constexpr std::size_t max_assembly_count = 6;
 // These two keep a request within one datagram, and an answer within a slow link's queue.
 constexpr std::size_t max_requested_sections = 24;
@@ -37,9 +40,7 @@ bool TableReceiver::is_needed(const TableId& table) const {
     return table > default_table_;
   }
   return complete_tables_.empty() ||
-         (!complete_tables_.contains(table) &&
-          table.snapshot_time >=
-              complete_tables_.rbegin()->snapshot_time - timing::table_retention);
+         (!complete_tables_.contains(table) && is_retained(table, *complete_tables_.rbegin()));
 }
 
 TableReceiver::Assembly* TableReceiver::find_or_add_assembly(const TableId& table,
@@ -62,8 +63,9 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   // A push starts with the zones' sections, and an answer to a discovery with the common one. If
   // every node asked for the rest of a late push, the sources would send it again to each.
   const Duration min_wait = (fragment.section == 0 ? 0ms : timing::push_pacing) + 20ms;
-  Assembly* const assembly = find_or_add_assembly(
-      table, std::clamp(table.snapshot_time + push_duration, now + min_wait, now + push_duration));
+  Assembly* const assembly =
+      find_or_add_assembly(table, std::clamp(table.snapshot_time + get_push_duration(),
+                                             now + min_wait, now + get_push_duration()));
   if (assembly == nullptr ||
       !assembly->sections[fragment.section].try_emplace(fragment.index, fragment).second) {
     return std::nullopt;
@@ -87,16 +89,22 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   return fragments;
 }
 
+void TableReceiver::observe_sender(NodeId sender, const TableId& table) {
+  if (self_.role == Role::detector && sender.role == Role::controller && is_needed(table) &&
+      !std::exchange(has_source_answered_, true)) {
+    source_index_ = 2 * sender.index;
+  }
+}
+
 void TableReceiver::record_completion(const TableId& table, TimePoint now) {
   if (table.version == default_version) {
     default_table_ = table;
   } else {
     complete_tables_.insert(table);
-    const TimePoint newest = complete_tables_.rbegin()->snapshot_time;
-    complete_tables_.erase(complete_tables_.begin(),
-                           complete_tables_.lower_bound({newest - timing::table_retention}));
-    const Duration until_next_push = timing::table_period + push_duration;
-    discover_at_ = std::clamp(newest + until_next_push, now, now + until_next_push);
+    const TableId newest = *complete_tables_.rbegin();
+    std::erase_if(complete_tables_, [&](const TableId& id) { return !is_retained(id, newest); });
+    const Duration until_next_push = timing::table_period + get_push_duration();
+    discover_at_ = std::clamp(newest.snapshot_time + until_next_push, now, now + until_next_push);
     discovery_count_ = 0;
   }
   std::erase_if(assemblies_, [&](const auto& assembly) { return !is_needed(assembly.first); });
@@ -151,12 +159,13 @@ void TableReceiver::handle_timer(TimePoint now, std::vector<OutgoingMessage>& me
   if (now < get_deadline()) {
     return;
   }
-  const Destination source = Destination::to_node(select_source());
+  const NodeId source_node = select_source();
+  const Destination source = Destination::to_node(source_node);
   for (auto& [table, assembly] : assemblies_) {
     if (now >= assembly.request_at) {
       messages.push_back(
           {source, TableRequest{now, table, find_missing(assembly, max_requested_sections)}});
-      assembly.request_at = now + request_timeout;
+      assembly.request_at = now + timing::scale_to_network(request_timeout);
       ++assembly.request_count;
     }
   }
@@ -165,9 +174,17 @@ void TableReceiver::handle_timer(TimePoint now, std::vector<OutgoingMessage>& me
   });
   if (now >= discover_at_) {
     const TableId newest = complete_tables_.empty() ? TableId{} : *complete_tables_.rbegin();
+    for (std::uint32_t index = 0; self_.role == Role::detector && index < controller_count_;
+         ++index) {
+      if (const NodeId controller{Role::controller, index}; controller != source_node) {
+        messages.push_back({Destination::to_node(controller), TableRequest{now, newest}});
+      }
+    }
+    // This one is last, because the node adds its time request to the last message.
     messages.push_back({source, TableRequest{now, newest}});
-    discover_at_ =
-        now + (++discovery_count_ < fast_discovery_count ? request_timeout : slow_request_interval);
+    discover_at_ = now + timing::scale_to_network(++discovery_count_ < fast_discovery_count
+                                                      ? request_timeout
+                                                      : slow_request_interval);
   }
 }
 

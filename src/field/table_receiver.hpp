@@ -2,14 +2,15 @@
 
 #include <set>
 
-#include "protocol/routing.hpp"
+#include "scheme/protocol/routing.hpp"
 
 namespace ras {
 
 /// Assembles tables from verified fragments, and fetches what the push did not deliver.
 ///
 /// Requests rotate over the controllers and the detectors and stay with a source that answers, so
-/// a node that can hear events can also get tables.
+/// a node that can hear events can also get tables. A substation that lacks a table relies on the
+/// detectors' bitmaps, so a detector asks all controllers at once which of them has it.
 class TableReceiver {
  public:
   /// With a zone, only the common section and that zone's are assembled; without, all sections.
@@ -19,6 +20,8 @@ class TableReceiver {
   /// Returns the table's fragments in section order when this one completes it.
   std::optional<std::vector<TableFragment>> add_fragment(const TableFragment& fragment,
                                                          TimePoint now);
+  /// Call before add_fragment. sender is not authenticated, and only selects whom to ask next.
+  void observe_sender(NodeId sender, const TableId& table);
   /// Fetches the table at once, unless it is held or too old.
   void request_table(const TableId& table, TimePoint now);
   /// Only a local default newer than this one is accepted.

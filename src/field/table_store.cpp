@@ -2,8 +2,9 @@
 
 #include <ranges>
 
-#include "protocol/timing.hpp"
-#include "table/table_codec.hpp"
+#include "scheme/protocol/episode.hpp"
+#include "scheme/protocol/table_image.hpp"
+#include "scheme/table/default_codec.hpp"
 
 namespace ras {
 
@@ -24,20 +25,28 @@ std::optional<ArmingTable> decode_zone_table(const TableImage& image, ZoneId zon
 
 }  // namespace
 
-std::optional<HeldTable> decode_held_table(const TableImage& image, std::optional<ZoneId> zone,
-                                           TimePoint now) {
+std::optional<CachedTable> decode_cached_table(const TableImage& image, std::optional<ZoneId> zone,
+                                               TimePoint now) {
+  if (image.id.version == default_version && decode_default_common(image.common)) {
+    return CachedTable{image.id, image.header};
+  }
   auto content = zone ? decode_zone_table(image, *zone) : decode_arming_table(image);
   if (!content) {
     return std::nullopt;
   }
-  return HeldTable{image.id, image.header, std::move(*content), now, image.header.covered_until};
+  return CachedTable{image.id, image.header, std::move(*content), now};
 }
 
-void TableStore::add(HeldTable table) {
+void TableStore::add(CachedTable table) {
   const TableId id = table.id;
+  const TableId previous = tables_.empty() ? id : tables_.rbegin()->first;
   tables_.insert_or_assign(id, std::move(table));
-  const TableId oldest{tables_.rbegin()->first.snapshot_time - timing::table_retention};
-  tables_.erase(tables_.begin(), tables_.lower_bound(oldest));
+  const TableId newest = tables_.rbegin()->first;
+  // A live event on the previous table still needs the tables that its carried events have used.
+  std::erase_if(tables_, [&](const auto& entry) {
+    return !is_retained(entry.first,
+                        entry.first.snapshot_time > newest.snapshot_time ? newest : previous);
+  });
 }
 
 void TableStore::limit_receipt_times(TimePoint now) {
@@ -46,22 +55,45 @@ void TableStore::limit_receipt_times(TimePoint now) {
   }
 }
 
-const HeldTable* TableStore::find(const TableId& table) const {
+const CachedTable* TableStore::find(const TableId& table) const {
   const auto held = tables_.find(table);
   return held == tables_.end() ? nullptr : &held->second;
 }
 
-const HeldTable* TableStore::find_newest() const {
+TableFinder TableStore::make_table_finder() const {
+  return [this](const TableId& id) {
+    const CachedTable* const held = find(id);
+    return held != nullptr ? &held->content : nullptr;
+  };
+}
+
+const CachedTable* TableStore::find_newest() const {
   return tables_.empty() ? nullptr : &tables_.rbegin()->second;
 }
 
-const HeldTable* TableStore::find_active(TimePoint time) const {
-  for (const HeldTable& table : tables_ | std::views::values | std::views::reverse) {
+const CachedTable* TableStore::find_active(TimePoint time) const {
+  for (const CachedTable& table : tables_ | std::views::values | std::views::reverse) {
     if (table.header.activation_time <= time) {
       return &table;
     }
   }
   return nullptr;
+}
+
+const CachedTable* TableStore::find_usable(TimePoint time) const {
+  const CachedTable* const active = find_active(time);
+  return active != nullptr && is_within_life(active->id, time) ? active : nullptr;
+}
+
+TableId TableStore::find_substitute(TimePoint detected_at) const {
+  for (const auto& [id, table] : tables_ | std::views::reverse) {
+    if (std::max(table.header.activation_time, table.received_at) <= detected_at &&
+        is_within_life(id, detected_at)) {
+      return id;
+    }
+  }
+  const CachedTable* const usable = find_usable(detected_at);
+  return usable != nullptr ? usable->id : TableId{};
 }
 
 }  // namespace ras

@@ -1,45 +1,47 @@
 #pragma once
 
-#include "protocol/table_fragments.hpp"
-#include "table/arming_table.hpp"
+#include "scheme/protocol/episode_entry.hpp"
+#include "scheme/protocol/table_fragments.hpp"
 
 namespace ras {
 
 /// A table as a field node holds it. On a substation, content has its own zone only.
-struct HeldTable {
+struct CachedTable {
   TableId id;
   TableHeader header;
   ArmingTable content;
   TimePoint received_at{};
-  /// EventRecord::open_since of the events that pin this table. It is fixed at the receipt, since
-  /// the node's acknowledgement tells the leader whether it differs from the header's.
-  TimePoint open_since{};
-
-  bool is_disputed() const { return open_since != header.covered_until; }
 };
 
-/// Decodes one zone's section, or all of them. Returns nullopt if a section is malformed.
-std::optional<HeldTable> decode_held_table(const TableImage& image, std::optional<ZoneId> zone,
-                                           TimePoint now);
+/// Decodes one zone's section, or all of them. Returns nullopt if a section is malformed. The
+/// content of a local default is left empty: only DefaultEngine reads it.
+std::optional<CachedTable> decode_cached_table(const TableImage& image, std::optional<ZoneId> zone,
+                                               TimePoint now);
 
 /// The committed versions that an episode can still use.
 class TableStore {
  public:
-  void add(HeldTable table);
+  void add(CachedTable table);
   /// Call after the node's time has moved back: no table was received later than now.
   void limit_receipt_times(TimePoint now);
 
   /// Oldest first.
-  const std::map<TableId, HeldTable>& get_tables() const { return tables_; }
+  const std::map<TableId, CachedTable>& get_tables() const { return tables_; }
+  TableFinder make_table_finder() const;
 
   // Each of these returns nullptr if there is no such table.
-  const HeldTable* find(const TableId& table) const;
-  const HeldTable* find_newest() const;
+  const CachedTable* find(const TableId& table) const;
+  const CachedTable* find_newest() const;
   /// The newest table whose activation time has passed, however old it is.
-  const HeldTable* find_active(TimePoint time) const;
+  const CachedTable* find_active(TimePoint time) const;
+  /// The active table, if it is within its life.
+  const CachedTable* find_usable(TimePoint time) const;
+  /// The table for a report that names none; version 0 if there is none. One that arrived after the
+  /// detection is the last resort, so that the choice does not change while the event is live.
+  TableId find_substitute(TimePoint detected_at) const;
 
  private:
-  std::map<TableId, HeldTable> tables_;
+  std::map<TableId, CachedTable> tables_;
 };
 
 }  // namespace ras

@@ -1,2 +1,3 @@
-ras_add_library(ras_grid ras_common)
-target_link_libraries(ras_grid PRIVATE Eigen3::Eigen)
+ras_add_library(ras_grid ras_base ras_csv)
+ras_add_sources(ras_grid ac change import)
+target_link_libraries(ras_grid PRIVATE Eigen3::Eigen ${KLU_LIBRARY})

@@ -1,50 +1,122 @@
 #include "grid/frequency_response.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace ras {
 namespace {
 
 constexpr Duration integration_step = 50ms;
-/// Every nadir of a realistic grid is reached within this time.
-constexpr Duration nadir_horizon = 30s;
+/// Governors at their limits leave a slow approach to the final value, which is followed this far.
+constexpr Duration settling_horizon = 300s;
+/// The fast modes decay first, so a prediction's step grows to its elapsed time divided by this.
+constexpr int step_divisor = 32;
 /// Keeps the equations solvable when the last synchronous unit has tripped.
 constexpr double min_inertia_mw_s = 1e-3;
+constexpr double min_deviation_hz = 1e-6;
+constexpr double unlimited_hz = 1e6;
+
+double compute_governor_input_hz(const FrequencyResponse& response, const FrequencyState& state) {
+  return response.governor_fast_fraction * state.drop_hz +
+         (1 - response.governor_fast_fraction) * state.lagged_drop_hz;
+}
+
+double compute_governor_gain_mw_per_hz(const FrequencyResponse& response, double input_hz) {
+  const GovernorCurve& curve =
+      input_hz > 0 ? response.raising_governors : response.lowering_governors;
+  return response.governor_scale * curve.compute_mean_gain_mw_per_hz(std::abs(input_hz));
+}
 
 /// One step of the trapezoidal rule, which is stable for any inertia.
 FrequencyState integrate_step(const FrequencyResponse& response, const FrequencyState& state,
                               double deficit_mw, Duration step) {
   const double half_step_s = std::chrono::duration<double>(step).count() / 2;
+  const double governor_gain =
+      compute_governor_gain_mw_per_hz(response, compute_governor_input_hz(response, state) +
+                                                    std::copysign(min_deviation_hz, deficit_mw));
   const double fast_gain =
-      response.governor_fast_fraction * response.governor_mw_per_hz + response.damping_mw_per_hz;
-  const double lagged_gain = (1 - response.governor_fast_fraction) * response.governor_mw_per_hz;
+      response.governor_fast_fraction * governor_gain + response.damping_mw_per_hz;
+  const double lagged_gain = (1 - response.governor_fast_fraction) * governor_gain;
   const double lag = half_step_s / (response.governor_time_constant_s + half_step_s);
   const double inertia = response.inertia_mw_s_per_hz / half_step_s;
   const double mean_drop_hz =
-      (inertia * state.drop_hz + deficit_mw - (1 - lag) * state.lagged_governor_mw) /
+      (inertia * state.drop_hz + deficit_mw - (1 - lag) * lagged_gain * state.lagged_drop_hz) /
       (inertia + fast_gain + lag * lagged_gain);
-  const double mean_governor_mw =
-      (1 - lag) * state.lagged_governor_mw + lag * lagged_gain * mean_drop_hz;
-  return {2 * mean_drop_hz - state.drop_hz, 2 * mean_governor_mw - state.lagged_governor_mw};
+  const double mean_lagged_hz = (1 - lag) * state.lagged_drop_hz + lag * mean_drop_hz;
+  return {2 * mean_drop_hz - state.drop_hz, 2 * mean_lagged_hz - state.lagged_drop_hz};
+}
+
+/// The largest power from 0 to max_mw for which is_safe holds, or 0.
+double find_max_safe_mw(double max_mw, const auto& is_safe) {
+  constexpr int bisection_count = 22;
+  double safe_mw = 0;
+  for (int step = 1; step <= bisection_count; ++step) {
+    const double power_mw = safe_mw + std::ldexp(max_mw, -step);
+    safe_mw = is_safe(power_mw) ? power_mw : safe_mw;
+  }
+  return safe_mw;
+}
+
+/// The deficit that holds the frequency at drop_hz.
+double compute_steady_deficit_mw(const FrequencyResponse& response, double drop_hz) {
+  return infer_deficit_mw(response, {drop_hz, drop_hz}, 0);
 }
 
 }  // namespace
 
+GovernorCurve::GovernorCurve(std::vector<Unit> units) {
+  std::ranges::sort(units, {}, &Unit::limit_hz);
+  Segment segment;
+  for (const Unit& unit : units) {
+    segment.gain_mw_per_hz += unit.gain_mw_per_hz;
+  }
+  for (const Unit& unit : units) {
+    if (unit.limit_hz > segment.end_hz) {
+      segment.end_hz = unit.limit_hz;
+      segments_.push_back(segment);
+    }
+    segment.limited_mw += unit.gain_mw_per_hz * unit.limit_hz;
+    segment.gain_mw_per_hz -= unit.gain_mw_per_hz;
+  }
+  segments_.push_back({std::numeric_limits<double>::infinity(), segment.limited_mw, 0});
+}
+
+double GovernorCurve::compute_mean_gain_mw_per_hz(double deviation_hz) const {
+  deviation_hz = std::max(deviation_hz, min_deviation_hz);
+  const auto segment = std::ranges::lower_bound(segments_, deviation_hz, {}, &Segment::end_hz);
+  return segment == segments_.end() ? 0
+                                    : segment->gain_mw_per_hz + segment->limited_mw / deviation_hz;
+}
+
 FrequencyResponse compute_frequency_response(const GridModel& model, const Topology& topology,
-                                             double load_mw) {
+                                             double load_mw,
+                                             std::span<const double> generator_output_mw) {
+  const FrequencyModel& frequency = model.frequency;
   double inertia_mw_s = 0;
-  double governed_mw = 0;
+  std::vector<GovernorCurve::Unit> raising_units;
+  std::vector<GovernorCurve::Unit> lowering_units;
   for (std::size_t index = 0; index < model.generators.size(); ++index) {
-    if (topology.generators[index]) {
-      const Generator& generator = model.generators[index];
-      inertia_mw_s += generator.inertia_mw_s;
-      governed_mw += generator.participation > 0 ? generator.capacity_mw : 0;
+    const Generator& generator = model.generators[index];
+    if (!topology.generators[index]) {
+      continue;
+    }
+    inertia_mw_s += generator.inertia_mw_s;
+    const double gain = generator.capacity_mw / (frequency.droop_pu * frequency.nominal_hz);
+    if (generator.participation <= 0 || gain <= 0) {
+      continue;
+    }
+    raising_units.push_back({gain, unlimited_hz});
+    lowering_units.push_back({gain, unlimited_hz});
+    if (!generator_output_mw.empty()) {
+      const double output_mw = generator_output_mw[index];
+      raising_units.back().limit_hz = std::max(0.0, generator.capacity_mw - output_mw) / gain;
+      lowering_units.back().limit_hz = std::max(0.0, output_mw) / gain;
     }
   }
-  const FrequencyModel& frequency = model.frequency;
   return {
       .inertia_mw_s_per_hz = 2 * std::max(inertia_mw_s, min_inertia_mw_s) / frequency.nominal_hz,
-      .governor_mw_per_hz = governed_mw / (frequency.droop_pu * frequency.nominal_hz),
+      .raising_governors = GovernorCurve(std::move(raising_units)),
+      .lowering_governors = GovernorCurve(std::move(lowering_units)),
       .damping_mw_per_hz =
           frequency.load_damping_pu * std::max(load_mw, 0.0) / frequency.nominal_hz,
       .governor_fast_fraction = frequency.governor_fast_fraction,
@@ -59,40 +131,54 @@ FrequencyState advance_frequency(const FrequencyResponse& response, FrequencySta
   return state;
 }
 
-double predict_max_drop_hz(const FrequencyResponse& response, FrequencyState state,
-                           double deficit_mw) {
-  double max_drop_hz = state.drop_hz;
-  for (Duration time = 0s; time < nadir_horizon; time += integration_step) {
-    state = integrate_step(response, state, deficit_mw, integration_step);
-    max_drop_hz = std::max(max_drop_hz, state.drop_hz);
-  }
-  return max_drop_hz;
+double infer_deficit_mw(const FrequencyResponse& response, const FrequencyState& state,
+                        double drop_rate_hz_per_s) {
+  const double input_hz = compute_governor_input_hz(response, state);
+  return response.inertia_mw_s_per_hz * drop_rate_hz_per_s +
+         compute_governor_gain_mw_per_hz(response, input_hz) * input_hz +
+         response.damping_mw_per_hz * state.drop_hz;
 }
 
-double compute_max_drop_hz(const FrequencyResponse& response, double loss_mw, double shed_mw,
-                           Duration shed_delay) {
-  return predict_max_drop_hz(response, advance_frequency(response, {}, loss_mw, shed_delay),
-                             loss_mw - shed_mw);
+FrequencyExtremes predict_extremes(const FrequencyResponse& response, FrequencyState state,
+                                   double deficit_mw) {
+  FrequencyExtremes extremes{state.drop_hz, -state.drop_hz};
+  for (Duration time = 0s; time < settling_horizon;) {
+    const Duration step = std::max(integration_step, time / step_divisor);
+    state = integrate_step(response, state, deficit_mw, step);
+    extremes.add_drop(state.drop_hz);
+    time += step;
+  }
+  return extremes;
+}
+
+FrequencyExtremes compute_extremes(const FrequencyResponse& response, double loss_mw,
+                                   double shed_mw, Duration shed_delay) {
+  FrequencyExtremes extremes = predict_extremes(
+      response, advance_frequency(response, {}, loss_mw, shed_delay), loss_mw - shed_mw);
+  extremes.add_drop(0);
+  return extremes;
 }
 
 double compute_max_loss_mw(const FrequencyResponse& response, double max_drop_hz) {
-  return max_drop_hz / predict_max_drop_hz(response, {}, 1);
+  return find_max_safe_mw(compute_steady_deficit_mw(response, max_drop_hz), [&](double loss_mw) {
+    return predict_extremes(response, {}, loss_mw).max_drop_hz <= max_drop_hz;
+  });
+}
+
+double compute_max_surplus_mw(const FrequencyResponse& response, double max_rise_hz,
+                              const FrequencyState& state, double deficit_mw) {
+  const double max_mw = deficit_mw - compute_steady_deficit_mw(response, -max_rise_hz);
+  return find_max_safe_mw(std::max(0.0, max_mw), [&](double shed_mw) {
+    return predict_extremes(response, state, deficit_mw - shed_mw).max_rise_hz <= max_rise_hz;
+  });
 }
 
 double compute_min_shed_mw(const FrequencyResponse& response, double loss_mw, Duration shed_delay,
                            double max_drop_hz) {
-  constexpr int bisection_count = 24;
-  if (loss_mw <= compute_max_loss_mw(response, max_drop_hz)) {
-    return 0;
-  }
-  double insufficient_mw = 0;
-  double sufficient_mw = loss_mw;
-  for (int iteration = 0; iteration < bisection_count; ++iteration) {
-    const double shed_mw = (insufficient_mw + sufficient_mw) / 2;
-    const double drop_hz = compute_max_drop_hz(response, loss_mw, shed_mw, shed_delay);
-    (drop_hz <= max_drop_hz ? sufficient_mw : insufficient_mw) = shed_mw;
-  }
-  return sufficient_mw;
+  const auto is_safe = [&](double unshed_mw) {
+    return compute_max_drop_hz(response, loss_mw, loss_mw - unshed_mw, shed_delay) <= max_drop_hz;
+  };
+  return is_safe(loss_mw) ? 0 : loss_mw - find_max_safe_mw(loss_mw, is_safe);
 }
 
 }  // namespace ras

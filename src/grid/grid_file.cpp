@@ -4,8 +4,10 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "common/errors.hpp"
-#include "common/files.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
+#include "grid/ac_data.hpp"
+#include "grid/retirement.hpp"
 
 namespace ras {
 namespace {
@@ -15,7 +17,9 @@ using Json = nlohmann::json;
 constexpr std::uint32_t format_version = 1;
 
 // One list of fields serves reading and writing.
-#define RAS_VISIT(field) visit(#field, value.field)
+#define RAS_VISIT(field) visit(#field, value.field, true)
+// A field that may be missing, and is not written while it is empty or false.
+#define RAS_VISIT_OPTIONAL(field) visit(#field, value.field, false)
 
 void visit_fields(FrequencyModel& value, auto visit) {
   RAS_VISIT(nominal_hz), RAS_VISIT(security_limit_hz), RAS_VISIT(underfrequency_stages_hz);
@@ -26,38 +30,60 @@ void visit_fields(Zone& value, auto visit) {
   RAS_VISIT(name);
 }
 void visit_fields(Substation& value, auto visit) {
-  RAS_VISIT(name), RAS_VISIT(zone);
+  RAS_VISIT(name), RAS_VISIT(zone), RAS_VISIT_OPTIONAL(is_retired);
 }
 void visit_fields(Bus& value, auto visit) {
   RAS_VISIT(substation);
 }
 void visit_fields(Branch& value, auto visit) {
   RAS_VISIT(from_bus), RAS_VISIT(to_bus), RAS_VISIT(reactance_pu), RAS_VISIT(phase_shift_rad);
-  RAS_VISIT(emergency_rating_mw), RAS_VISIT(is_in_service);
+  RAS_VISIT(emergency_rating_mw), RAS_VISIT(is_in_service), RAS_VISIT_OPTIONAL(is_retired);
 }
 void visit_fields(Generator& value, auto visit) {
   RAS_VISIT(bus), RAS_VISIT(output_mw), RAS_VISIT(capacity_mw), RAS_VISIT(participation);
   RAS_VISIT(inertia_mw_s), RAS_VISIT(is_interconnector), RAS_VISIT(is_in_service);
+  RAS_VISIT_OPTIONAL(is_retired);
 }
 void visit_fields(Feeder& value, auto visit) {
   RAS_VISIT(name), RAS_VISIT(bus), RAS_VISIT(load_mw), RAS_VISIT(is_protected);
-  RAS_VISIT(underfrequency_stage);
+  RAS_VISIT(underfrequency_stage), RAS_VISIT_OPTIONAL(is_retired);
 }
 void visit_fields(Contingency& value, auto visit) {
   RAS_VISIT(name), RAS_VISIT(kind), RAS_VISIT(element), RAS_VISIT(detector_site);
+  RAS_VISIT_OPTIONAL(remote_detector_site), RAS_VISIT_OPTIONAL(is_retired);
+}
+void visit_fields(ContingencyGroup& value, auto visit) {
+  RAS_VISIT(name), RAS_VISIT(contingencies);
+}
+void visit_fields(AcBus& value, auto visit) {
+  RAS_VISIT(load_mw), RAS_VISIT(load_mvar), RAS_VISIT(shunt_mw), RAS_VISIT(shunt_mvar);
+}
+void visit_fields(AcBranch& value, auto visit) {
+  RAS_VISIT(resistance_pu), RAS_VISIT(charging_pu), RAS_VISIT(tap_ratio);
+}
+void visit_fields(AcGenerator& value, auto visit) {
+  RAS_VISIT(voltage_pu), RAS_VISIT(min_mvar), RAS_VISIT(max_mvar);
+}
+void visit_fields(AcData& value, auto visit) {
+  RAS_VISIT(min_voltage_pu), RAS_VISIT(buses), RAS_VISIT(branches), RAS_VISIT(generators);
 }
 void visit_fields(GridModel& value, auto visit) {
   RAS_VISIT(base_mva), RAS_VISIT(frequency), RAS_VISIT(zones), RAS_VISIT(substations);
   RAS_VISIT(buses), RAS_VISIT(branches), RAS_VISIT(generators), RAS_VISIT(feeders);
   RAS_VISIT(contingencies), RAS_VISIT(detector_sites);
+  RAS_VISIT_OPTIONAL(groups), RAS_VISIT_OPTIONAL(ac), RAS_VISIT_OPTIONAL(retired_detector_sites);
 }
 
 #undef RAS_VISIT
+#undef RAS_VISIT_OPTIONAL
 
 template <typename T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_same_v<T, std::string>;
 template <typename T>
 concept List = std::is_same_v<T, std::vector<typename T::value_type>>;
+template <typename T>
+concept Optional = std::is_same_v<T, std::optional<typename T::value_type>>;
+using AcPointer = std::shared_ptr<const AcData>;
 
 template <typename T>
 Json write_value(T& value) {
@@ -65,8 +91,14 @@ Json write_value(T& value) {
     return value;
   } else if constexpr (std::is_same_v<T, ContingencyKind>) {
     return contingency_kind_names[static_cast<std::size_t>(value)];
-  } else if constexpr (std::is_same_v<T, std::optional<std::uint32_t>>) {
+  } else if constexpr (Optional<T>) {
     return value ? Json(*value) : Json();
+  } else if constexpr (std::is_same_v<T, AcPointer>) {
+    if (!value) {
+      return {};
+    }
+    AcData visited = *value;
+    return write_value(visited);
   } else if constexpr (List<T>) {
     Json array = Json::array();
     for (auto& element : value) {
@@ -75,7 +107,11 @@ Json write_value(T& value) {
     return array;
   } else {
     Json object;
-    visit_fields(value, [&](const char* name, auto& field) { object[name] = write_value(field); });
+    visit_fields(value, [&](const char* name, auto& field, bool is_required) {
+      if (Json member = write_value(field); is_required || !(member.empty() || member == false)) {
+        object[name] = std::move(member);
+      }
+    });
     return object;
   }
 }
@@ -106,9 +142,15 @@ void read_value(const Json& json, const std::string& path, T& value) {
     require_type(name != contingency_kind_names.end(), path,
                  R"("line", "interconnector" or "generator")");
     value = static_cast<ContingencyKind>(name - contingency_kind_names.begin());
-  } else if constexpr (std::is_same_v<T, std::optional<std::uint32_t>>) {
+  } else if constexpr (Optional<T>) {
     if (!json.is_null()) {
       read_value(json, path, value.emplace());
+    }
+  } else if constexpr (std::is_same_v<T, AcPointer>) {
+    if (!json.is_null()) {
+      const auto data = std::make_shared<AcData>();
+      read_value(json, path, *data);
+      value = data;
     }
   } else if constexpr (List<T>) {
     require_type(json.is_array(), path, "an array");
@@ -118,37 +160,50 @@ void read_value(const Json& json, const std::string& path, T& value) {
     }
   } else {
     require_type(json.is_object(), path, "an object");
-    visit_fields(value, [&](const char* name, auto& field) {
+    visit_fields(value, [&](const char* name, auto& field, bool is_required) {
       const std::string field_path = path.empty() ? name : path + "." + name;
-      require_type(json.contains(name), field_path, "present");
-      read_value(json[name], field_path, field);
+      if (json.contains(name)) {
+        read_value(json[name], field_path, field);
+      } else {
+        require_type(!is_required, field_path, "present");
+      }
     });
   }
 }
 
 }  // namespace
 
-std::string format_grid(const GridModel& model) {
+Json convert_grid_to_json(const GridModel& model) {
   GridModel visited = model;
   Json json = write_value(visited);
   json["format_version"] = format_version;
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  return json;
 }
 
-GridModel parse_grid(std::string_view text, std::string_view source_name) {
+std::string format_grid(const GridModel& model) {
+  return convert_grid_to_json(model).dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+GridModel convert_json_to_grid(const Json& json, std::string_view source_name) {
   try {
-    const Json json = Json::parse(text);
     if (!json.contains("format_version") || json["format_version"] != format_version) {
       throw InputError("format_version must be {}", format_version);
     }
     GridModel model;
     read_value(json, "", model);
     validate_grid(model);
+    apply_retirements(model);
     return model;
-  } catch (const Json::exception& error) {
-    throw InputError("{}: not a JSON grid file: {}", source_name, error.what());
   } catch (const InputError& error) {
     throw InputError("{}: {}", source_name, error.what());
+  }
+}
+
+GridModel parse_grid(std::string_view text, std::string_view source_name) {
+  try {
+    return convert_json_to_grid(Json::parse(text), source_name);
+  } catch (const Json::exception& error) {
+    throw InputError("{}: not a JSON grid file: {}", source_name, error.what());
   }
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "common/ids.hpp"
+#include "base/ids.hpp"
 
 namespace ras {
 
@@ -13,15 +14,22 @@ using BusIndex = std::uint32_t;
 
 struct Zone {
   std::string name;
+
+  RAS_FIELDS(name)
 };
 
 struct Substation {
   std::string name;
   ZoneId zone = 0;
+  bool is_retired = false;
+
+  RAS_FIELDS(name, zone, is_retired)
 };
 
 struct Bus {
   SubstationId substation = 0;
+
+  RAS_FIELDS(substation)
 };
 
 struct Branch {
@@ -33,6 +41,10 @@ struct Branch {
   /// 0 for an unrated branch.
   double emergency_rating_mw = 0;
   bool is_in_service = true;
+  bool is_retired = false;
+
+  RAS_FIELDS(from_bus, to_bus, reactance_pu, phase_shift_rad, emergency_rating_mw, is_in_service,
+             is_retired)
 };
 
 /// A generating unit, or an interconnector, which imports a fixed amount and has no governor.
@@ -45,6 +57,10 @@ struct Generator {
   double inertia_mw_s = 0;
   bool is_interconnector = false;
   bool is_in_service = true;
+  bool is_retired = false;
+
+  RAS_FIELDS(bus, output_mw, capacity_mw, participation, inertia_mw_s, is_interconnector,
+             is_in_service, is_retired)
 };
 
 /// All load is on feeders.
@@ -56,6 +72,9 @@ struct Feeder {
   bool is_protected = false;
   /// Index into FrequencyModel::underfrequency_stages_hz.
   std::optional<std::uint32_t> underfrequency_stage;
+  bool is_retired = false;
+
+  RAS_FIELDS(name, bus, load_mw, is_protected, underfrequency_stage, is_retired)
 };
 
 enum class ContingencyKind : std::uint8_t { line, interconnector, generator };
@@ -69,6 +88,22 @@ struct Contingency {
   std::uint32_t element = 0;
   /// Index into GridModel::detector_sites.
   std::uint32_t detector_site = 0;
+  /// A line only: the site that watches its other end. Index into GridModel::detector_sites.
+  std::optional<std::uint32_t> remote_detector_site;
+  bool is_retired = false;
+
+  RAS_FIELDS(name, kind, element, detector_site, remote_detector_site, is_retired)
+};
+
+/// Contingencies that one fault can cause together, such as the circuits of a tower line.
+struct ContingencyGroup {
+  static constexpr std::size_t max_size = 8;
+
+  std::string name;
+  /// Two to max_size, all different.
+  std::vector<ContingencyId> contingencies;
+
+  RAS_FIELDS(name, contingencies)
 };
 
 /// Parameters of the equations in grid/frequency_response.hpp.
@@ -91,9 +126,15 @@ struct FrequencyModel {
   double get_first_stage_hz() const {
     return underfrequency_stages_hz.empty() ? security_limit_hz : underfrequency_stages_hz.front();
   }
+  RAS_FIELDS(nominal_hz, security_limit_hz, underfrequency_stages_hz, droop_pu,
+             governor_fast_fraction, governor_time_constant_s, load_damping_pu, agc_time_constant_s)
 };
 
-/// The static description of a grid. Every ID is an index into its vector.
+/// Defined in grid/ac_data.hpp.
+struct AcData;
+
+/// The description of a grid. Every ID is an index into its vector, and is never reused: an
+/// element that leaves the grid stays as retired (grid/retirement.hpp).
 struct GridModel {
   double base_mva = 100;
   FrequencyModel frequency;
@@ -106,6 +147,11 @@ struct GridModel {
   std::vector<Contingency> contingencies;
   /// The substation of each detector site.
   std::vector<SubstationId> detector_sites;
+  std::vector<ContingencyGroup> groups;
+  /// Null if the grid has a DC model only.
+  std::shared_ptr<const AcData> ac;
+  /// Indices into detector_sites, in ascending order.
+  std::vector<std::uint32_t> retired_detector_sites;
 
   SubstationId get_feeder_substation(FeederId feeder) const {
     return buses[feeders[feeder].bus].substation;
@@ -113,6 +159,9 @@ struct GridModel {
   ZoneId get_feeder_zone(FeederId feeder) const {
     return substations[get_feeder_substation(feeder)].zone;
   }
+  /// Without ac.
+  RAS_FIELDS(base_mva, frequency, zones, substations, buses, branches, generators, feeders,
+             contingencies, detector_sites, groups, retired_detector_sites)
 };
 
 }  // namespace ras

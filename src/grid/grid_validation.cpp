@@ -2,7 +2,8 @@
 #include <cmath>
 #include <set>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
+#include "grid/ac_data.hpp"
 #include "grid/grid_file.hpp"
 
 namespace ras {
@@ -107,17 +108,69 @@ void validate_contingencies(const GridModel& model) {
   check_elements("detector_sites", model.detector_sites, [&](const auto& checker, auto site) {
     checker.check_index("substation", site, model.substations.size());
   });
+  check_elements("retired_detector_sites", model.retired_detector_sites,
+                 [&](const auto& checker, auto site) {
+                   checker.check_index("site", site, model.detector_sites.size());
+                 });
   std::set<std::pair<bool, std::uint32_t>> monitored;
   check_elements("contingencies", model.contingencies, [&](const auto& checker, const auto& item) {
     const bool is_line = item.kind == ContingencyKind::line;
     checker.check_index("element", item.element,
                         is_line ? model.branches.size() : model.generators.size());
     checker.check_index("detector_site", item.detector_site, model.detector_sites.size());
+    if (const auto remote_site = item.remote_detector_site) {
+      checker.check_index("remote_detector_site", *remote_site, model.detector_sites.size());
+      checker.require(is_line && remote_site != item.detector_site, "remote_detector_site",
+                      *remote_site, "the second site of a line");
+    }
     checker.require(monitored.emplace(is_line, item.element).second, "element", item.element,
                     "monitored by one contingency only");
     checker.require(is_line || model.generators[item.element].is_interconnector ==
                                    (item.kind == ContingencyKind::interconnector),
                     "element", item.element, "of the contingency's kind");
+  });
+}
+
+void validate_groups(const GridModel& model) {
+  check_elements("groups", model.groups, [&](const auto& checker, const ContingencyGroup& group) {
+    const std::size_t size = group.contingencies.size();
+    checker.require(size >= 2 && size <= ContingencyGroup::max_size, "the size of contingencies",
+                    double(size), fmt::format("2 to {}", ContingencyGroup::max_size));
+    std::set<ContingencyId> members;
+    for (const ContingencyId id : group.contingencies) {
+      checker.check_index("a member of contingencies", id, model.contingencies.size());
+      checker.require(members.insert(id).second, "a member of contingencies", id, "listed once");
+    }
+  });
+}
+
+void validate_ac_data(const GridModel& model, const AcData& data) {
+  const ElementChecker ac_checker("ac");
+  const auto check_size = [&](std::string_view list, std::size_t size, std::size_t expected) {
+    ac_checker.require(size == expected, fmt::format("the size of {}", list), double(size),
+                       fmt::format("{}, that of the grid's {}", expected, list));
+  };
+  check_size("buses", data.buses.size(), model.buses.size());
+  check_size("branches", data.branches.size(), model.branches.size());
+  check_size("generators", data.generators.size(), model.generators.size());
+  ac_checker.require(data.min_voltage_pu > 0 && data.min_voltage_pu < 1, "min_voltage_pu",
+                     data.min_voltage_pu, "above 0 and below 1");
+  check_elements("ac.buses", data.buses, [](const auto& checker, const AcBus& bus) {
+    checker.check_finite("load_mw", bus.load_mw);
+    checker.check_finite("load_mvar", bus.load_mvar);
+    checker.check_finite("shunt_mw", bus.shunt_mw);
+    checker.check_finite("shunt_mvar", bus.shunt_mvar);
+  });
+  check_elements("ac.branches", data.branches, [](const auto& checker, const AcBranch& branch) {
+    checker.check_finite("resistance_pu", branch.resistance_pu);
+    checker.check_finite("charging_pu", branch.charging_pu);
+    checker.check_positive("tap_ratio", branch.tap_ratio);
+  });
+  check_elements("ac.generators", data.generators, [](const auto& checker, const auto& unit) {
+    checker.check_non_negative("voltage_pu", unit.voltage_pu);
+    checker.check_finite("min_mvar", unit.min_mvar);
+    checker.check_finite("max_mvar", unit.max_mvar);
+    checker.require(unit.max_mvar >= unit.min_mvar, "max_mvar", unit.max_mvar, "at least min_mvar");
   });
 }
 
@@ -134,6 +187,10 @@ void validate_grid(const GridModel& model) {
   });
   validate_equipment(model);
   validate_contingencies(model);
+  validate_groups(model);
+  if (model.ac) {
+    validate_ac_data(model, *model.ac);
+  }
 }
 
 }  // namespace ras

@@ -1,5 +1,7 @@
 #include "grid/measurement_points.hpp"
 
+#include "grid/retirement.hpp"
+
 namespace ras {
 namespace {
 
@@ -48,16 +50,10 @@ std::vector<std::vector<PointId>> list_substation_points(const GridModel& model)
   for (const PointKind kind : {PointKind::feeder, PointKind::generator, PointKind::branch_from,
                                PointKind::branch_to, PointKind::frequency}) {
     for (PointId point{kind, 0}; point.index < count_points(model, kind); ++point.index) {
-      points[*find_point_substation(model, point)].push_back(point);
+      if (!is_retired(model, point)) {
+        points[*find_point_substation(model, point)].push_back(point);
+      }
     }
-  }
-  return points;
-}
-
-std::vector<std::vector<PointId>> list_detector_site_points(const GridModel& model) {
-  std::vector<std::vector<PointId>> points(model.detector_sites.size());
-  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-    points[model.contingencies[id].detector_site].push_back({PointKind::contingency, id});
   }
   return points;
 }

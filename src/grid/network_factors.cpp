@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/errors.hpp"
-#include "common/vectorized.hpp"
+#include "base/errors.hpp"
+#include "base/vectorized.hpp"
 
 namespace ras {
 

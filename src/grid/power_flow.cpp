@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "grid/network_factors.hpp"
 
 namespace ras {
@@ -11,6 +12,7 @@ namespace {
 
 /// A branch that carries this close to all of a transfer across its own ends has no parallel path.
 constexpr double bridge_tolerance = 1e-7;
+constexpr double capacity_tolerance_mw = 1e-6;
 
 }  // namespace
 
@@ -24,7 +26,8 @@ Topology::Topology(const GridModel& model) {
 }
 
 bool Topology::is_in_service(const Contingency& contingency) const {
-  return (contingency.kind == ContingencyKind::line ? branches : generators)[contingency.element];
+  return !contingency.is_retired &&
+         (contingency.kind == ContingencyKind::line ? branches : generators)[contingency.element];
 }
 
 void Topology::set_in_service(const Contingency& contingency, bool is_in_service) {
@@ -141,6 +144,68 @@ FlowSolution PowerFlow::solve(std::span<const double> feeder_load_mw,
   std::ranges::transform(solution.branch_flow_mw, shift_mw, solution.branch_flow_mw.begin(),
                          std::minus{});
   return solution;
+}
+
+FlowSolution PowerFlow::solve_disturbed(std::span<const double> feeder_load_mw,
+                                        std::span<const double> dispatch_mw) const {
+  FlowSolution solution = solve(feeder_load_mw, dispatch_mw);
+  std::vector<double> load_mw(feeder_load_mw.begin(), feeder_load_mw.end());
+  if (limit_governors(dispatch_mw, solution.generator_output_mw, load_mw)) {
+    return solve(load_mw, solution.generator_output_mw);
+  }
+  return solution;
+}
+
+bool PowerFlow::limit_governors(std::span<const double> dispatch_mw, std::vector<double>& output_mw,
+                                std::vector<double>& feeder_load_mw) const {
+  const std::vector<Generator>& units = model_->generators;
+  std::vector<double> excess_mw(get_island_count());
+  std::vector<bool> is_limited(units.size());
+  // Each round but the last limits at least one more unit.
+  for (bool has_changed = false;; has_changed = true) {
+    bool has_excess = false;
+    std::vector<double> free_shares(excess_mw.size());
+    for (std::size_t index = 0; index < units.size(); ++index) {
+      const std::uint32_t island = get_island(units[index].bus);
+      const double limit_mw = std::max(units[index].capacity_mw, dispatch_mw[index]);
+      if (output_mw[index] > limit_mw + capacity_tolerance_mw && get_slack_share(index) > 0) {
+        excess_mw[island] += std::exchange(output_mw[index], limit_mw) - limit_mw;
+        is_limited[index] = has_excess = true;
+      }
+      free_shares[island] += is_limited[index] ? 0 : get_slack_share(index);
+    }
+    if (!has_excess) {
+      reduce_loads(excess_mw, feeder_load_mw);
+      return has_changed;
+    }
+    const std::vector<double> moved_mw = excess_mw;
+    for (std::size_t index = 0; index < units.size(); ++index) {
+      const std::uint32_t island = get_island(units[index].bus);
+      if (!is_limited[index] && free_shares[island] > 0) {
+        output_mw[index] += moved_mw[island] * get_slack_share(index) / free_shares[island];
+        excess_mw[island] = 0;
+      }
+    }
+  }
+}
+
+void PowerFlow::reduce_loads(const std::vector<double>& island_deficit_mw,
+                             std::vector<double>& feeder_load_mw) const {
+  if (std::ranges::max(island_deficit_mw) == 0) {
+    return;
+  }
+  std::vector<double> island_load_mw(island_deficit_mw.size());
+  for (FeederId feeder = 0; feeder < feeder_load_mw.size(); ++feeder) {
+    island_load_mw[get_island(model_->feeders[feeder].bus)] +=
+        std::max(0.0, feeder_load_mw[feeder]);
+  }
+  for (FeederId feeder = 0; feeder < feeder_load_mw.size(); ++feeder) {
+    if (const std::uint32_t island = get_island(model_->feeders[feeder].bus);
+        feeder_load_mw[feeder] > 0) {
+      feeder_load_mw[feeder] *=
+          std::max(0.0, 1 - island_deficit_mw[island] / island_load_mw[island]);
+    }
+  }
 }
 
 std::vector<double> PowerFlow::compute_flow_changes(

@@ -6,6 +6,7 @@
 //
 // Each island's imbalance is shared among its generators in service, in proportion to their
 // participation. An island with no participating generator is de-energized and carries no flow.
+// That is linear. solve_disturbed also stops each unit at its capacity.
 
 #include <memory>
 #include <optional>
@@ -26,6 +27,7 @@ struct Topology {
   /// The model's own statuses.
   explicit Topology(const GridModel& model);
 
+  /// False for a retired contingency, whatever the state of its element.
   bool is_in_service(const Contingency& contingency) const;
   void set_in_service(const Contingency& contingency, bool is_in_service);
 
@@ -54,6 +56,16 @@ class PowerFlow {
   FlowSolution solve(std::span<const double> feeder_load_mw,
                      std::span<const double> generator_setpoint_mw) const;
 
+  /// The same after a loss or a shed, from the balanced dispatch before it. No governor takes its
+  /// unit above its capacity.
+  FlowSolution solve_disturbed(std::span<const double> feeder_load_mw,
+                               std::span<const double> dispatch_mw) const;
+  /// Moves the output above each unit's capacity, or above its dispatch if that is higher, to the
+  /// other units of its island. What none can supply comes off the island's loads in proportion, as
+  /// the frequency falls. Returns whether anything has changed.
+  bool limit_governors(std::span<const double> dispatch_mw, std::vector<double>& output_mw,
+                       std::vector<double>& feeder_load_mw) const;
+
   /// The change of each branch's flow when each bus's injection changes, the slack included.
   std::vector<double> compute_flow_changes(std::span<const double> bus_injection_mw) const;
   /// For each branch, the change of flow for 1 MW injected (or shed) at the bus.
@@ -80,6 +92,8 @@ class PowerFlow {
             std::shared_ptr<const NetworkFactors> network);
   /// Adds the slack's response to the injections and returns each generator's share of it.
   std::vector<double> balance_injections(std::vector<double>& bus_injection_mw) const;
+  void reduce_loads(const std::vector<double>& island_deficit_mw,
+                    std::vector<double>& feeder_load_mw) const;
   std::vector<double> compute_flows(const std::vector<double>& balanced_injection_mw) const;
 
   const GridModel* model_;

@@ -11,11 +11,11 @@ namespace {
 
 constexpr double large_shed_share = 1.0 / 6;
 
-std::uint32_t find_or_add_site(GridModel& model, const std::vector<SubstationId>& ends) {
-  const auto site = static_cast<std::uint32_t>(
-      std::ranges::find_first_of(model.detector_sites, ends) - model.detector_sites.begin());
+std::uint32_t find_or_add_site(GridModel& model, SubstationId substation) {
+  const auto site = static_cast<std::uint32_t>(std::ranges::find(model.detector_sites, substation) -
+                                               model.detector_sites.begin());
   if (site == model.detector_sites.size()) {
-    model.detector_sites.push_back(ends.front());
+    model.detector_sites.push_back(substation);
   }
   return site;
 }
@@ -36,7 +36,11 @@ void add_contingency(GridModel& model, ContingencyKind kind, std::uint32_t eleme
         fmt::format("{} {} at {}", kind == ContingencyKind::generator ? "Unit" : "Interconnector",
                     element, model.substations[ends[0]].name);
   }
-  model.contingencies.push_back({std::move(name), kind, element, find_or_add_site(model, ends)});
+  model.contingencies.push_back(
+      {std::move(name), kind, element, find_or_add_site(model, ends.front())});
+  if (ends.back() != ends.front()) {
+    model.contingencies.back().remote_detector_site = find_or_add_site(model, ends.back());
+  }
 }
 
 bool is_sheddable(const Feeder& feeder) {

@@ -7,7 +7,7 @@
 namespace ras {
 
 /// Appends a contingency for the branch or generator, with a detector site at its substation. A
-/// branch uses a site at either end, and otherwise gets a new one at its from end.
+/// branch has its site at its from end, and its remote site at its to end.
 void add_contingency(GridModel& model, ContingencyKind kind, std::uint32_t element);
 
 /// Whether the feeder consumes power and is not protected.

@@ -1,1 +1,1 @@
-ras_add_library(ras_raft ras_common)
+ras_add_library(ras_raft ras_base)

@@ -1,6 +1,6 @@
 #include "raft/consensus.hpp"
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 
 namespace ras::raft {
 namespace {
@@ -8,7 +8,8 @@ namespace {
 constexpr Duration heartbeat_period = 100ms;
 /// Between two followers of a live leader.
 constexpr Duration idle_status_period = 200ms;
-constexpr Duration reachability_timeout = 1500ms;
+/// A peer is reported as unreachable this long after the contact was lost.
+constexpr Duration reachability_grace = 900ms;
 
 }  // namespace
 
@@ -19,7 +20,7 @@ Consensus::Consensus(const Config& config, StoredState stored)
 }
 
 void Consensus::handle_peer_start(PeerId peer) {
-  peers_[peer] = {};
+  peers_[peer] = {.started_at = now_};
   ++restart_count_;
   ++round_;
   if (subscription_ && subscription_->source == peer) {
@@ -69,12 +70,14 @@ void Consensus::advance(Duration now) {
   }
   if (role_ == NodeRole::leader) {
     advance_leader_commit();
+    advance_exclusion();
     check_leadership();
   }
   if (role_ == NodeRole::follower) {
     advance_follower();
     advance_follower_commit();
   }
+  advance_reads();
   update_transfers();
 }
 
@@ -90,7 +93,10 @@ PeerStatus Consensus::make_status(PeerId peer) const {
                     .is_vote_durable = has_vote && log_.is_hard_state_durable(),
                     .restart_count = restart_count_,
                     .round = round_,
-                    .echoed_round = peers_[peer].status.round};
+                    .echoed_round = peers_[peer].status.round,
+                    .read = sent_read_,
+                    .echoed_read = peers_[peer].status.read,
+                    .has_slow_disk = log_.has_slow_disk()};
   if (role_ == NodeRole::leader && has_committed_in_term()) {
     status.commit_index = log_.get_commit_index();
   }
@@ -112,11 +118,15 @@ Duration Consensus::get_status_period(PeerId peer) const {
 Duration Consensus::get_deadline() const {
   // The other timeouts are checked at least once each heartbeat period.
   Duration deadline = log_.get_deadline();
+  if (sent_read_ < requested_read_) {
+    deadline = std::min(deadline, next_read_at_);
+  }
   if (election_deadline_ && *election_deadline_ > now_) {
     deadline = std::min(deadline, *election_deadline_);
   }
   if (subscription_ && is_heard(peers_[subscription_->source])) {
-    deadline = std::min(deadline, *peers_[subscription_->source].heard_at + contact_timeout);
+    deadline =
+        std::min(deadline, *peers_[subscription_->source].heard_at + config_.contact_timeout);
   }
   return deadline;
 }
@@ -131,9 +141,10 @@ Status Consensus::get_status() const {
       .is_caught_up = catch_up_index_ && log_.get_applied_index() >= *catch_up_index_,
       .has_disk_fault = log_.has_disk_fault(now_),
       .last_index = log_.get_last().index,
-      .commit_index = log_.get_commit_index()};
+      .commit_index = log_.get_commit_index(),
+      .confirmed_read = confirmed_read_};
   for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
-    if (peer == config_.self || is_heard(peers_[peer], reachability_timeout)) {
+    if (peer == config_.self || is_heard(peers_[peer], reachability_grace)) {
       status.reachable_mask |= 1U << peer;
     }
   }

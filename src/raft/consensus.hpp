@@ -14,6 +14,15 @@
 //    answers the recovery first and joins the majority afterwards. That peer's restart_count has
 //    changed by then. A node starts a new round whenever any restart_count changes, and counts
 //    only statuses that echo its current round, so the forgotten promise no longer counts.
+//
+// A peer that is down may hold the only other copy of a forgotten promise, so a recovery must wait
+// for it, unless it is known to have been in no recent majority:
+//  - Exclusion. The leader excludes one absent peer through the log, in the phases none, pending,
+//    established, pending, none. It appends each once the one before has committed. A majority
+//    keeps its size, but counts the peer only in the phase none. So every majority that counts the
+//    peer again follows an entry that a majority without it holds, and a recovery whose best log
+//    says established can leave the peer out. A first pending entry may also be withdrawn before it
+//    commits, since no established one can have followed it.
 
 #include <algorithm>
 #include <random>
@@ -21,10 +30,6 @@
 #include "raft/log.hpp"
 
 namespace ras::raft {
-
-/// A peer is out of contact after this long without a status. It bounds the detection of a dead
-/// leader, and a leader's time without a majority.
-inline constexpr Duration contact_timeout = 600ms;
 
 class Consensus {
  public:
@@ -34,6 +39,7 @@ class Consensus {
   void handle_status(PeerId peer, const PeerStatus& status, Duration now);
   void handle_segment(PeerId peer, LogSegment segment);
   std::optional<LogPosition> propose(Bytes payload);
+  ReadId request_read() { return requested_read_ = sent_read_ + 1; }
   void force_recovery() { is_recovery_forced_ = true; }
   void resign_leadership();
 
@@ -62,6 +68,7 @@ class Consensus {
     PeerStatus status;
     std::optional<Duration> heard_at;
     std::optional<Transfer> transfer;
+    Duration started_at{};
   };
 
   /// The log that a recovering node adopts.
@@ -79,8 +86,8 @@ class Consensus {
 
   Term get_term() const { return log_.get_hard_state().term; }
   std::uint32_t get_majority() const { return config_.peer_count / 2 + 1; }
-  bool is_heard(const Peer& peer, Duration timeout = contact_timeout) const {
-    return peer.heard_at && now_ < *peer.heard_at + timeout;
+  bool is_heard(const Peer& peer, Duration grace = {}) const {
+    return peer.heard_at && now_ < *peer.heard_at + config_.contact_timeout + grace;
   }
   bool is_connected(const Peer& peer) const {
     return is_heard(peer) && peer.status.hears_recipient;
@@ -95,6 +102,18 @@ class Consensus {
   template <typename Predicate>
   std::uint32_t count_peers(Predicate predicate) const {
     return static_cast<std::uint32_t>(std::ranges::count_if(peers_, predicate));
+  }
+  /// Whether a majority, without the excluded peer, satisfies the predicate.
+  template <typename Predicate>
+  bool has_majority(Predicate predicate, bool counts_self = true) const {
+    std::uint32_t count = 0;
+    for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
+      count += !is_excluded(peer) && (peer == config_.self ? counts_self : predicate(peers_[peer]));
+    }
+    return count >= get_majority();
+  }
+  bool is_excluded(PeerId peer) const {
+    return log_.get_last().exclusion.excludes(peer) && !is_recovery_forced_;
   }
   void observe_term(Term term);
 
@@ -111,8 +130,11 @@ class Consensus {
   /// The leader, or else the live candidate that has this node's vote.
   std::optional<PeerId> find_supported_peer() const;
   bool has_pre_vote_majority() const;
-  /// Whether the peers with working disks are a majority without this node.
-  bool has_healthy_majority() const;
+  /// Whether the peers with working disks are a majority, with or without this node.
+  bool has_healthy_majority(bool counts_self) const;
+  /// Followers campaign in order of fitness, this far apart: more than a round trip, so that each
+  /// hears of its predecessor's campaign and no vote is split.
+  Duration get_campaign_spacing() const { return config_.contact_timeout / 3; }
   Duration draw_campaign_delay();
   Duration draw_duration(Duration limit);
 
@@ -122,6 +144,8 @@ class Consensus {
   void advance_leader_commit();
   void advance_follower_commit();
   bool has_committed_in_term() const;
+  void advance_exclusion();
+  void advance_reads();
 
   Config config_;
   std::mt19937_64 random_;
@@ -136,6 +160,15 @@ class Consensus {
   bool is_recovery_forced_ = false;
   /// A commit index that some leader had after this node's recovery.
   std::optional<LogIndex> catch_up_index_;
+
+  ReadId requested_read_ = 0;
+  ReadId sent_read_ = 0;
+  /// Reads that arrive before this time share one ID, so that no load floods the peers.
+  Duration next_read_at_{};
+  /// The read that awaits the commit of read_index_, and the latest that no longer does.
+  ReadId indexed_read_ = 0;
+  LogIndex read_index_ = 0;
+  ReadId confirmed_read_ = 0;
 
   /// A follower's time to campaign, or the end of a candidate's first timeout.
   std::optional<Duration> election_deadline_;

@@ -3,13 +3,8 @@
 namespace ras::raft {
 namespace {
 
-/// Followers campaign in order of fitness, this far apart: more than a round trip, so that each
-/// hears of its predecessor's campaign and no vote is split.
-constexpr Duration campaign_spacing = 200ms;
 constexpr Duration campaign_jitter = 20ms;
-/// A candidate waits between one and two of these for a majority of votes.
-constexpr Duration vote_timeout = 400ms;
-/// It waits this much longer while those votes only await slow disks.
+/// A candidate waits this much longer while its votes only await slow disks.
 constexpr Duration vote_durability_timeout = 10s;
 constexpr Duration resignation_time = 4s;
 
@@ -50,10 +45,9 @@ void Consensus::grant_vote() {
 }
 
 bool Consensus::has_pre_vote_majority() const {
-  const std::uint32_t pre_vote_count = count_peers([&](const Peer& peer) {
+  return has_majority([&](const Peer& peer) {
     return is_voter(peer) && !peer.status.refuses_pre_vote && peer.status.last <= log_.get_last();
   });
-  return pre_vote_count + 1 >= get_majority();
 }
 
 Duration Consensus::draw_duration(Duration limit) {
@@ -71,7 +65,7 @@ Duration Consensus::draw_campaign_delay() {
       ++rank;
     }
   }
-  return rank * campaign_spacing + 1us + draw_duration(campaign_jitter);
+  return rank * get_campaign_spacing() + 1us + draw_duration(campaign_jitter);
 }
 
 void Consensus::advance_follower() {
@@ -83,11 +77,12 @@ void Consensus::advance_follower() {
   } else if (!election_deadline_) {
     // News of a term can overtake its candidate's own status, by way of a third node. Two nodes
     // that campaign on such news depose each other for ever.
-    const Duration earliest = term_adopted_at_ ? *term_adopted_at_ + campaign_spacing : now_;
+    const Duration earliest = term_adopted_at_ ? *term_adopted_at_ + get_campaign_spacing() : now_;
     election_deadline_ = std::max(now_, earliest) + draw_campaign_delay();
   } else if (now_ >= *election_deadline_) {
     log_.set_hard_state({get_term() + 1, config_.self});
     role_ = NodeRole::candidate;
+    const Duration vote_timeout = 2 * get_campaign_spacing();
     election_deadline_ = now_ + vote_timeout + draw_duration(vote_timeout);
   }
 }
@@ -96,20 +91,25 @@ void Consensus::advance_candidate() {
   const auto has_voted = [&](const Peer& peer) {
     return is_voter(peer) && peer.status.votes_for_recipient;
   };
-  const std::uint32_t durable_vote_count = count_peers([&](const Peer& peer) {
+  const bool has_durable_votes = has_majority([&](const Peer& peer) {
     return has_voted(peer) && peer.status.is_vote_durable && is_in_round(peer);
   });
-  if (log_.is_hard_state_durable() && durable_vote_count + 1 >= get_majority()) {
+  if (log_.is_hard_state_durable() && has_durable_votes) {
     role_ = NodeRole::leader;
     election_deadline_.reset();
     log_.append_entry(get_term(), {});
     return;
   }
-  // A candidate that lacks only its own disk must give way to one that can win. While the voters'
+  // A candidate that lacks only a faulty disk must give way to one that can win. While the other
   // disks are as slow, a new term would only add another write.
-  const bool lacks_only_own_disk = durable_vote_count + 1 >= get_majority();
-  const bool awaits_disks = count_peers(has_voted) + 1 >= get_majority() &&
-                            !(lacks_only_own_disk && has_healthy_majority());
+  const bool awaits_faulty_voter =
+      log_.is_hard_state_durable() && !has_majority([&](const Peer& peer) {
+        return has_voted(peer) && (peer.status.is_vote_durable || !peer.status.has_disk_fault);
+      });
+  const bool awaits_disks =
+      has_majority(has_voted) &&
+      !(has_durable_votes && log_.has_disk_fault(now_) && has_healthy_majority(false)) &&
+      !(awaits_faulty_voter && has_healthy_majority(true));
   if (find_leader() ||
       now_ >= *election_deadline_ + (awaits_disks ? vote_durability_timeout : 0s)) {
     role_ = NodeRole::follower;
@@ -117,10 +117,9 @@ void Consensus::advance_candidate() {
   }
 }
 
-bool Consensus::has_healthy_majority() const {
-  return count_peers([&](const Peer& peer) {
-           return is_voter(peer) && !peer.status.has_disk_fault;
-         }) >= get_majority();
+bool Consensus::has_healthy_majority(bool counts_self) const {
+  return has_majority(
+      [&](const Peer& peer) { return is_voter(peer) && !peer.status.has_disk_fault; }, counts_self);
 }
 
 void Consensus::resign_leadership() {
@@ -131,12 +130,17 @@ void Consensus::resign_leadership() {
 }
 
 void Consensus::check_leadership() {
-  const bool has_quorum =
-      count_peers([&](const Peer& peer) { return is_voter(peer); }) + 1 >= get_majority();
+  const bool has_quorum = has_majority([&](const Peer& peer) { return is_voter(peer); });
   // Followers commit without the leader's disk, so it resigns only if they can replace it. They
   // must have stored what it has not: in a stall of all disks its write is only the first overdue.
   const bool is_behind_followers = log_.get_durable_index() < log_.get_commit_index();
-  if (!has_quorum || (log_.has_disk_fault(now_) && is_behind_followers && has_healthy_majority())) {
+  // An election on disks that are nearly as slow would cost seconds, and gain nothing.
+  const bool has_fast_majority = has_majority(
+      [&](const Peer& peer) {
+        return is_voter(peer) && !peer.status.has_disk_fault && !peer.status.has_slow_disk;
+      },
+      false);
+  if (!has_quorum || (log_.has_disk_fault(now_) && is_behind_followers && has_fast_majority)) {
     role_ = NodeRole::follower;
   }
 }

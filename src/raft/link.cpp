@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "common/codec.hpp"
+#include "base/codec.hpp"
 
 namespace ras::raft {
 namespace {
 
-constexpr std::uint8_t wire_format_version = 1;
+constexpr std::uint8_t wire_format_version = 2;
 /// 16 fragments each millisecond are about 150 Mbit/s for each peer and plane, so a leader with
 /// four followers stays below a 1 Gbit/s link.
 constexpr std::size_t max_burst_fragment_count = 16;

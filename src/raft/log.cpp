@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 
 namespace ras::raft {
 namespace {
@@ -50,8 +50,9 @@ std::optional<LogPosition> Log::find_possible_match(LogPosition other) const {
   }
 }
 
-LogPosition Log::append_entry(Term term, Bytes payload) {
-  entries_.push_back({{term, get_last().index + 1}, share_bytes(std::move(payload))});
+LogPosition Log::append_entry(Term term, Bytes payload, std::optional<Exclusion> exclusion) {
+  entries_.push_back({{term, get_last().index + 1, exclusion.value_or(get_last().exclusion)},
+                      share_bytes(std::move(payload))});
   return get_last();
 }
 
@@ -69,7 +70,7 @@ LogSegment Log::make_segment(std::optional<LogIndex> previous_index) const {
        segment.entries.size() < max_segment_entries;
        ++index) {
     const Entry& entry = get_entry(index);
-    segment.entries.push_back({entry.position.term, *entry.payload});
+    segment.entries.push_back({entry.position.term, *entry.payload, entry.position.exclusion});
     size += entry.payload->size();
   }
   return segment;
@@ -92,7 +93,7 @@ std::optional<LogIndex> Log::merge_segment(LogSegment segment) {
     ++index;
     if (index >= get_base().index && find_term(index) != entry.term) {
       truncate_after(index - 1);
-      append_entry(entry.term, std::move(entry.payload));
+      append_entry(entry.term, std::move(entry.payload), entry.exclusion);
     }
   }
   return index;
@@ -168,6 +169,14 @@ bool Log::is_dirty() const {
          durable_index_ != get_last().index;
 }
 
+std::vector<Entry> Log::list_unapplied_entries(std::size_t max_count) const {
+  const LogIndex last = get_last().index;
+  std::vector<Entry> entries;
+  copy_payload_entries(std::max(applied_index_, last - std::min<LogIndex>(last, max_count)), last,
+                       entries);
+  return entries;
+}
+
 std::optional<WriteRequest> Log::take_write(Duration now) {
   if (pending_write_ || now < retry_at_ || !is_dirty()) {
     return std::nullopt;
@@ -192,10 +201,12 @@ void Log::handle_write_result(bool is_durable, Duration now) {
   RAS_CHECK(pending_write_, "write result {} with no outstanding write", is_durable);
   const PendingWrite write = *std::exchange(pending_write_, std::nullopt);
   was_last_write_faulty_ = !is_durable || now >= write.overdue_at;
+  was_last_write_slow_ = !is_durable || now >= write.overdue_at - write_timeout / 2;
   if (!is_durable) {
     retry_at_ = now + write_retry_delay;
     return;
   }
+  retry_at_ = {};
   copy_payload_entries(durable_index_, write.last_index, newly_durable_entries_);
   durable_hard_state_ = write.hard_state;
   durable_snapshot_index_ = write.snapshot_index;

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "common/time.hpp"
+#include "base/time.hpp"
 #include "raft/messages.hpp"
 
 namespace ras::raft {
@@ -19,12 +19,15 @@ class Log {
   bool is_hard_state_durable() const { return hard_state_ == durable_hard_state_; }
 
   LogPosition get_last() const { return entries_.empty() ? get_base() : entries_.back().position; }
+  /// The last of the entries that have a payload and have not been output as committed.
+  std::vector<Entry> list_unapplied_entries(std::size_t max_count) const;
   /// Returns nullopt for an index before the snapshot or after the last entry.
   std::optional<Term> find_term(LogIndex index) const;
   /// The last position that can be in a log that has `other`; nullopt if it precedes the snapshot.
   std::optional<LogPosition> find_possible_match(LogPosition other) const;
 
-  LogPosition append_entry(Term term, Bytes payload);
+  /// By default the entry keeps the last one's exclusion.
+  LogPosition append_entry(Term term, Bytes payload, std::optional<Exclusion> exclusion = {});
   /// The entries after previous_index, or the snapshot and the entries after it.
   LogSegment make_segment(std::optional<LogIndex> previous_index) const;
   /// Returns the index up to which this log now equals the sender's, or nullopt if it lacks
@@ -32,6 +35,9 @@ class Log {
   std::optional<LogIndex> merge_segment(LogSegment segment);
 
   LogIndex get_commit_index() const { return commit_index_; }
+  LogPosition get_committed() const {
+    return commit_index_ == get_base().index ? get_base() : get_entry(commit_index_).position;
+  }
   void advance_commit_index(LogIndex index);
   bool is_uncommitted_limit_reached() const;
   /// Fills snapshot_to_install, committed_entries, durable_entries and due_snapshot_index.
@@ -45,6 +51,10 @@ class Log {
   std::optional<WriteRequest> take_write(Duration now);
   void handle_write_result(bool is_durable, Duration now);
   bool has_disk_fault(Duration now) const;
+  /// Whether the last write that finished has failed.
+  bool has_write_failed() const { return retry_at_ != Duration{}; }
+  /// See PeerStatus::has_slow_disk.
+  bool has_slow_disk() const { return was_last_write_slow_; }
   /// When a failed write is due for a retry.
   Duration get_deadline() const;
 
@@ -75,6 +85,7 @@ class Log {
   LogIndex durable_index_ = 0;
   std::vector<Entry> newly_durable_entries_;
   std::optional<PendingWrite> pending_write_;
+  bool was_last_write_slow_ = false;
   bool was_last_write_faulty_ = false;
   Duration retry_at_{};
 };

@@ -39,18 +39,24 @@ struct PeerStatus {
   /// The sender's round, and the newest that it has heard from the recipient.
   std::uint64_t round = 0;
   std::uint64_t echoed_round = 0;
+  /// The sender's latest read, and the latest that it has heard from the recipient.
+  ReadId read = 0;
+  ReadId echoed_read = 0;
+  /// The last write has failed, or took over half of the time after which a write is faulty.
+  bool has_slow_disk = false;
 
   bool operator==(const PeerStatus&) const = default;
   RAS_FIELDS(term, role, last, commit_index, refuses_pre_vote, has_disk_fault, hears_recipient,
              votes_for_recipient, is_vote_durable, match_index, log_request, restart_count, round,
-             echoed_round)
+             echoed_round, read, echoed_read, has_slow_disk)
 };
 
 struct SegmentEntry {
   Term term = 0;
   Bytes payload;
+  Exclusion exclusion;
 
-  RAS_FIELDS(term, payload)
+  RAS_FIELDS(term, payload, exclusion)
 };
 
 /// Consecutive entries, in answer to a LogRequest. Segments arrive in order.

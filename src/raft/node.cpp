@@ -1,7 +1,7 @@
 #include "raft/node.hpp"
 
-#include "common/codec.hpp"
-#include "common/errors.hpp"
+#include "base/codec.hpp"
+#include "base/errors.hpp"
 #include "raft/consensus.hpp"
 #include "raft/link.hpp"
 
@@ -129,6 +129,11 @@ std::optional<LogPosition> Node::propose(Bytes payload) {
   return state_->consensus.propose(std::move(payload));
 }
 
+ReadId Node::request_read() {
+  state_->deadline = {};
+  return state_->consensus.request_read();
+}
+
 void Node::send_message(PeerId peer, Bytes message) {
   RAS_CHECK(peer < state_->config.peer_count && peer != state_->config.self &&
                 message.size() <= max_peer_message_size,
@@ -187,6 +192,10 @@ TimePoint Node::get_deadline() const {
     return no_deadline;
   }
   return state_->host_time + std::max(state_->deadline - state_->now, Duration::zero());
+}
+
+std::vector<Entry> Node::list_unapplied_entries(std::size_t max_count) const {
+  return state_->consensus.get_log().list_unapplied_entries(max_count);
 }
 
 Status Node::get_status() const {

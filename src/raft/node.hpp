@@ -6,7 +6,7 @@
 // no later than get_deadline. A step of `now` in either direction may cost an election, never
 // safety.
 
-#include "common/time.hpp"
+#include "base/time.hpp"
 #include "raft/types.hpp"
 
 namespace ras::raft {
@@ -19,7 +19,12 @@ struct Config {
   /// take_output requests a snapshot once the entries applied since the last one reach either.
   std::size_t snapshot_threshold_bytes = std::size_t{32} << 20;
   std::size_t snapshot_threshold_entries = 10'000;
+  /// A peer is out of contact after this long without a status. It bounds the detection of a dead
+  /// leader, and a leader's time without a majority. The election's timeouts are fractions of it.
+  Duration contact_timeout = 600ms;
 };
+
+using ReadId = std::uint64_t;
 
 enum class NodeRole : std::uint8_t { recovering, follower, candidate, leader };
 
@@ -37,6 +42,8 @@ struct Status {
   LogIndex commit_index = 0;
   /// Bit n is set if peer n was heard recently; the node's own bit is always set.
   std::uint32_t reachable_mask = 0;
+  /// This node has output every entry that was committed before request_read returned this ID.
+  ReadId confirmed_read = 0;
 };
 
 struct PeerBytes {
@@ -81,6 +88,9 @@ class Node {
   /// or if too much is uncommitted. The entry has committed only if committed_entries later has
   /// one at the same position; it is lost if an entry of a later term comes first.
   std::optional<LogPosition> propose(Bytes payload);
+  /// Starts a linearizable read: see Status::confirmed_read. It takes one round trip to the leader
+  /// and a majority, and no write. IDs ascend from 1.
+  ReadId request_read();
   /// Sends up to max_peer_message_size bytes to another peer, outside the log. The message is
   /// retransmitted for a few seconds. It may be lost or reordered, and arrives at most once at
   /// each start of the peer.
@@ -89,7 +99,8 @@ class Node {
   /// the log. No effect if the log has a later snapshot by now.
   void save_snapshot(LogIndex index, Bytes state);
   /// The operator's override: ends recovery with the best log among the peers that answer now.
-  /// It can lose committed entries if this disk is old. No effect in another role.
+  /// In another role it lets this node count an excluded peer until it next follows a leader.
+  /// It can lose committed entries if a disk is old.
   void force_recovery();
   /// A leader steps down, and for a few seconds campaigns only after every other peer's turn.
   void resign_leadership();
@@ -98,6 +109,8 @@ class Node {
   Output take_output(TimePoint now);
   TimePoint get_deadline() const;
   Status get_status() const;
+  /// Up to max_count of the latest entries that have not been output. They may never commit.
+  std::vector<Entry> list_unapplied_entries(std::size_t max_count) const;
 
  private:
   struct State;

@@ -10,16 +10,29 @@ constexpr Duration min_forced_recovery_time = 1500ms;
 
 bool Consensus::has_recovery_quorum() const {
   const auto has_answered = [&](const Peer& peer) { return is_heard(peer) && is_in_round(peer); };
-  const std::uint32_t answer_count = count_peers(has_answered);
-  const std::uint32_t recovered_count = count_peers([&](const Peer& peer) {
-    return has_answered(peer) && peer.status.role != NodeRole::recovering;
-  });
-  if (answer_count == config_.peer_count - 1 ||
-      recovered_count > config_.peer_count - get_majority()) {
+  LogPosition best = log_.get_last();
+  for (const Peer& peer : peers_) {
+    best = has_answered(peer) ? std::max(best, peer.status.last) : best;
+  }
+  std::uint32_t unanswered_count = 0;
+  std::uint32_t recovering_count = 1;
+  for (PeerId id = 0; id < config_.peer_count; ++id) {
+    const Peer& peer = peers_[id];
+    // An excluded peer that runs is still heard: after too many rollbacks its log may be the best.
+    const bool is_omitted = best.exclusion.phase == Exclusion::Phase::established &&
+                            best.exclusion.peer == id && !is_connected(peer) &&
+                            now_ >= config_.contact_timeout;
+    if (id != config_.self && !is_omitted) {
+      unanswered_count += !has_answered(peer);
+      recovering_count += has_answered(peer) && peer.status.role == NodeRole::recovering;
+    }
+  }
+  if (unanswered_count == 0 || unanswered_count + recovering_count < get_majority()) {
     return true;
   }
   return is_recovery_forced_ && now_ >= min_forced_recovery_time &&
-         answer_count == count_peers([&](const Peer& peer) { return is_connected(peer); });
+         count_peers(has_answered) ==
+             count_peers([&](const Peer& peer) { return is_connected(peer); });
 }
 
 void Consensus::advance_recovery() {
@@ -30,7 +43,10 @@ void Consensus::advance_recovery() {
       ++round_;
     }
   }
-  if (!recovery_target_ && has_recovery_quorum()) {
+  // A faulty disk prolongs the recovery, during which the host still needs the latest entries.
+  const bool awaits_faulty_disk =
+      recovery_target_ && log_.get_last() >= recovery_target_->position && log_.has_write_failed();
+  if ((!recovery_target_ || awaits_faulty_disk) && has_recovery_quorum()) {
     // The target is fixed, or a busy leader's log would stay ahead for ever.
     recovery_target_ = {config_.self, log_.get_last()};
     for (PeerId peer = 0; peer < config_.peer_count; ++peer) {

@@ -75,6 +75,9 @@ void Consensus::advance_leader_commit() {
     }
   }
   match_indices[config_.self] = log_.get_durable_index();
+  for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
+    match_indices[peer] = is_excluded(peer) ? 0 : match_indices[peer];
+  }
   std::ranges::sort(match_indices, std::greater());
   const LogIndex majority_index = match_indices[get_majority() - 1];
   // An entry of an earlier term can be on a majority and still be overwritten (Raft, figure 8).
@@ -92,6 +95,79 @@ void Consensus::advance_follower_commit() {
   // Entries after match_index may be left over from another leader.
   log_.advance_commit_index(std::min(leader_commit_index, subscription_->match_index));
   catch_up_index_ = catch_up_index_.value_or(leader_commit_index);
+  is_recovery_forced_ = false;
+}
+
+void Consensus::advance_exclusion() {
+  using enum Exclusion::Phase;
+  const Exclusion current = log_.get_last().exclusion;
+  const Exclusion committed = log_.get_committed().exclusion;
+  if (!has_committed_in_term()) {
+    return;
+  }
+  if (committed != current) {
+    // A faulty disk can keep the majority without the peer from storing the exclusion.
+    if (committed.phase == none && current.phase == pending && current.peer < config_.peer_count &&
+        is_voter(peers_[current.peer])) {
+      log_.append_entry(get_term(), {}, Exclusion{});
+    }
+    return;
+  }
+  Exclusion next = current;
+  if (current.phase == none) {
+    is_recovery_forced_ = false;
+    // With two peers absent, an exclusion would leave no majority if another failed on their
+    // return.
+    const auto voter_count = count_peers([&](const Peer& peer) {
+      return is_voter(peer) && is_heard(peer, -config_.contact_timeout / 2);
+    });
+    for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
+      if (voter_count + 2 == config_.peer_count &&
+          has_healthy_majority(!log_.has_disk_fault(now_)) && peer != config_.self &&
+          !is_heard(peers_[peer]) && now_ >= peers_[peer].started_at + config_.contact_timeout) {
+        next = {pending, static_cast<std::uint8_t>(peer)};
+      }
+    }
+  } else if (current.peer == config_.self || current.peer >= config_.peer_count ||
+             is_voter(peers_[current.peer])) {
+    next = current.phase == established ? Exclusion{pending, current.peer} : Exclusion{};
+  } else {
+    next.phase = established;
+  }
+  if (next != current) {
+    log_.append_entry(get_term(), {}, next);
+  }
+}
+
+void Consensus::advance_reads() {
+  constexpr Duration min_read_interval = 10ms;
+  if (sent_read_ < requested_read_ && now_ >= next_read_at_) {
+    sent_read_ = requested_read_;
+    next_read_at_ = now_ + min_read_interval;
+  }
+  const std::optional<PeerId> leader = find_leader();
+  if (confirmed_read_ == indexed_read_ && indexed_read_ < sent_read_ && leader &&
+      role_ != NodeRole::recovering) {
+    // A majority that was still in this term after a read began shows that no later leader had
+    // committed anything by then.
+    std::array<ReadId, max_peer_count> echoes{};
+    for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
+      echoes[peer] = is_voter(peers_[peer]) ? peers_[peer].status.echoed_read : 0;
+    }
+    echoes[config_.self] = sent_read_;
+    const ReadId leader_echo = echoes[*leader];
+    std::ranges::sort(echoes, std::greater());
+    const ReadId read = std::min(leader_echo, echoes[get_majority() - 1]);
+    const LogIndex index =
+        (*leader == config_.self ? make_status(*leader) : peers_[*leader].status).commit_index;
+    if (read > indexed_read_ && index != 0) {
+      indexed_read_ = read;
+      read_index_ = index;
+    }
+  }
+  if (confirmed_read_ < indexed_read_ && log_.get_commit_index() >= read_index_) {
+    confirmed_read_ = indexed_read_;
+  }
 }
 
 }  // namespace ras::raft

@@ -12,7 +12,7 @@
 #include <set>
 #include <utility>
 
-#include "common/time.hpp"
+#include "base/time.hpp"
 #include "raft/types.hpp"
 
 namespace ras::raft {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <optional>
 
-#include "common/bytes.hpp"
-#include "common/fields.hpp"
+#include "base/bytes.hpp"
+#include "base/fields.hpp"
 
 namespace ras::raft {
 
@@ -21,24 +21,41 @@ using SharedBytes = std::shared_ptr<const Bytes>;
 inline constexpr std::uint32_t max_peer_count = 7;
 inline constexpr std::size_t max_entry_size = std::size_t{16} << 20;
 inline constexpr std::size_t max_snapshot_size = std::size_t{512} << 20;
-inline constexpr std::size_t max_peer_message_size = std::size_t{1} << 20;
+inline constexpr std::size_t max_peer_message_size = std::size_t{4} << 20;
 
 inline SharedBytes share_bytes(Bytes bytes) {
   return std::make_shared<const Bytes>(std::move(bytes));
 }
 
+/// A peer that no majority may include, so that a recovery need not hear it: see consensus.hpp.
+struct Exclusion {
+  enum class Phase : std::uint8_t { none, pending, established };
+
+  Phase phase = Phase::none;
+  std::uint8_t peer = 0;
+
+  bool excludes(PeerId other) const { return phase != Phase::none && other == peer; }
+  bool operator==(const Exclusion&) const = default;
+  RAS_FIELDS(phase, peer)
+};
+
 /// Ordered as an election compares logs: by term, then by index.
 struct LogPosition {
   Term term = 0;
   LogIndex index = 0;
+  /// In effect for a log that ends here. It does not identify the position.
+  Exclusion exclusion;
 
-  auto operator<=>(const LogPosition&) const = default;
-  RAS_FIELDS(term, index)
+  std::strong_ordering operator<=>(const LogPosition& other) const {
+    return std::tie(term, index) <=> std::tie(other.term, other.index);
+  }
+  bool operator==(const LogPosition& other) const { return std::is_eq(*this <=> other); }
+  RAS_FIELDS(term, index, exclusion)
 };
 
 struct Entry {
   LogPosition position;
-  /// Empty for the no-op that a leader appends on election.
+  /// Empty for the no-op that a leader appends on election, or to change the exclusion.
   SharedBytes payload;
 };
 

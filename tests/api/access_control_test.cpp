@@ -1,10 +1,10 @@
-#include "api/access_control.hpp"
+#include "controller/api/access_control.hpp"
 
 #include <gmock/gmock.h>
 
-#include "accounts/secrets.hpp"
-#include "api/request.hpp"
-#include "provisioning/file_writer.hpp"
+#include "admin/accounts/secrets.hpp"
+#include "admin/provisioning/file_writer.hpp"
+#include "controller/api/request.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace ras::api {
@@ -62,6 +62,19 @@ TEST_F(Access, FailedLoginsBlockOneAddressForOneWindow) {
 TEST_F(Access, InvalidUsersFileLeavesThePreviousUsers) {
   FileWriter::write(path, "format = ");
   EXPECT_EQ(access->authenticate({secrets.token, {}}, now).role, UserRole::viewer);
+}
+
+TEST_F(Access, TicketYieldsItsSessionUntilItExpiresAndIsNoCookie) {
+  const std::string cookie = access->log_in("kim", secrets.password, "a", now);
+  const std::string ticket = access->issue_ticket(cookie, now);
+  EXPECT_EQ(AccessControl(path).redeem_ticket(ticket, now + 1min), cookie);
+  const auto is_refused = throws_status(http_status::unauthorized);
+  EXPECT_THAT([&] { access->redeem_ticket(ticket, now + AccessControl::ticket_life); }, is_refused);
+  for (const std::string& altered : {"lee" + ticket.substr(3), cookie, std::string("kim")}) {
+    EXPECT_THAT([&] { access->redeem_ticket(altered, now); }, is_refused);
+  }
+  const Credentials ticket_as_cookie{{}, ticket};
+  EXPECT_THAT([&] { access->authenticate(ticket_as_cookie, now); }, is_refused);
 }
 
 }  // namespace

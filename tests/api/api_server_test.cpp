@@ -3,7 +3,7 @@
 #include <future>
 #include <latch>
 
-#include "api_client/event_stream_parser.hpp"
+#include "admin/client/event_stream_parser.hpp"
 #include "tests/support/api_fixture.hpp"
 
 namespace ras {

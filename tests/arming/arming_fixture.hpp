@@ -5,9 +5,9 @@
 #include <ranges>
 
 #include "arming/compute_table.hpp"
-#include "arming/explain.hpp"
+#include "arming/reporting/explain.hpp"
+#include "scheme/table/entry.hpp"
 #include "sim/physics/grid_generator.hpp"
-#include "table/entry.hpp"
 
 namespace ras {
 
@@ -31,6 +31,16 @@ class ArmingTest : public testing::Test {
 
   static double get_entry_mw(const ComputedTable& computed, const Contingencies& ids) {
     return get_total_mw(computed.details, list_entry(computed, ids));
+  }
+
+  /// Multiplies the safe surplus by 5 and keeps the headroom, so that the frequency trims no entry.
+  void strengthen_frequency_response() {
+    model.frequency.droop_pu /= 5;
+    model.frequency.load_damping_pu *= 5;
+    for (Generator& unit : model.generators) {
+      unit.inertia_mw_s *= 5;
+    }
+    settings.balance_margin_percent = 80;
   }
 
   /// The line contingency with the largest entry.

@@ -1,6 +1,6 @@
 #include <numeric>
 
-#include "arming/operating_point.hpp"
+#include "arming/estimation/operating_point.hpp"
 #include "grid/frequency_response.hpp"
 #include "tests/arming/arming_fixture.hpp"
 

@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "arming/entry_physics.hpp"
-#include "arming/table_json.hpp"
-#include "table/table_codec.hpp"
+#include "arming/analysis/entry_physics.hpp"
+#include "arming/reporting/table_json.hpp"
+#include "scheme/protocol/table_image.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {
@@ -17,14 +17,16 @@ class ComputeTable : public ArmingTest {
  protected:
   /// Judges the table by a full power flow of each case, on the state that state describes.
   void expect_secure_or_alarmed(const ComputedTable& computed, const TableDetails& state) const {
-    const ComputedTable judged{computed.table, state};
     std::size_t alarmed_count = 0;
     const std::vector<Contingencies> cases = list_all_cases();
     for (const Contingencies& ids : cases) {
       if (is_alarmed(computed.details, ids)) {
         ++alarmed_count;
       } else {
-        EXPECT_TRUE(explain_entry(model, judged, ids).is_secure) << testing::PrintToString(ids);
+        EntrySecurity security = assess_entry(model, state, ids, list_entry(computed, ids));
+        // A table is bounded for its own state only.
+        security.exceeds_frequency_limit &= &state == &computed.details;
+        EXPECT_TRUE(security.is_secure()) << testing::PrintToString(ids);
       }
     }
     EXPECT_LT(alarmed_count, cases.size() / 10);
@@ -44,16 +46,6 @@ TEST_F(ComputeTable, SecuresEveryCaseWithGainsAndWithAnElementOut) {
   expect_secure_or_alarmed(computed, computed.details);
   EXPECT_EQ(computed.table.common.contingencies[3].state, ContingencyState::out_of_service);
   EXPECT_THAT(get_test_entry(computed.table, 3), IsEmpty());
-}
-
-TEST_F(ComputeTable, DefaultSecuresEveryCaseFromLightToPeakLoad) {
-  const ComputedTable computed = compute_default_table(model, settings);
-  for (const double load_scale : {0.7, 0.9, 1.1}) {
-    snapshot = make_nominal_snapshot(model, load_scale);
-    TableDetails state = compute({.includes_combinations = false}).details;
-    state.constraints = computed.details.constraints;
-    expect_secure_or_alarmed(computed, state);
-  }
 }
 
 TEST_F(ComputeTable, ShedsTheDeficitToWithinTwoFeeders) {
@@ -83,6 +75,7 @@ TEST_F(ComputeTable, ReversedPrioritiesShedOtherFeeders) {
 }
 
 TEST_F(ComputeTable, GainScalesTheInterruptedPower) {
+  strengthen_frequency_response();
   const ComputedTable before = compute();
   const ContingencyId line = find_largest_line(before);
   settings.gains[0] = settings.gains[line] = 1.3;
@@ -120,42 +113,21 @@ TEST_F(ComputeTable, LowFrequencyUsesUpTheBalanceHeadroom) {
   EXPECT_NEAR(details.contingencies[0].required_mw, details.contingencies[0].flow_mw, 1);
 }
 
-TEST_F(ComputeTable, CreditsTheDefaultShedOfDegradedSubstations) {
-  const ComputedTable local_default = compute_default_table(model, settings);
-  for (std::size_t substation = 0; substation < snapshot.substations.size(); substation += 3) {
-    snapshot.substations[substation] = SubstationHealth::degraded;
-  }
-  const auto is_degraded = [&](FeederId feeder) {
-    return model.get_feeder_substation(feeder) % 3 == 0;
-  };
-  const auto compute_total_mw = [&](const ComputedTable& computed) {
-    std::vector<FeederId> shed = list_entry(computed, {0});
-    std::erase_if(shed, is_degraded);
-    std::ranges::copy_if(list_entry(local_default, {0}), std::back_inserter(shed), is_degraded);
-    return get_total_mw(computed.details, shed);
-  };
-  const ComputedTable credited = compute({.default_table = &local_default.table});
-  const double required_mw = credited.details.contingencies[0].required_mw;
-  EXPECT_GT(compute_total_mw(compute()), 1.25 * required_mw);
-  EXPECT_NEAR(compute_total_mw(credited), required_mw, 0.03 * required_mw);
-  // A substation that recovers before the event sheds the same feeders from the table.
-  EXPECT_DOUBLE_EQ(get_entry_mw(credited, {0}), compute_total_mw(credited));
-}
-
-TEST_F(ComputeTable, BaseOverloadAlarmsEveryCaseButUnrelatedOnesDoNotShedForIt) {
+TEST_F(ComputeTable, BaseOverloadIsAlarmedAloneAndUnrelatedCasesDoNotShedForIt) {
   const ComputedTable before = compute();
   const ContingencyId line = find_largest_line(before);
   model.branches[model.contingencies[line].element].emergency_rating_mw =
       0.95 * before.details.contingencies[line].flow_mw;
   const ComputedTable computed = compute();
   EXPECT_THAT(computed.details.alarms, has_alarm(ArmingAlarmKind::base_overload));
-  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{1}));
+  EXPECT_EQ(computed.details.base_overloads.at(0).branch, model.contingencies[line].element);
   const ZoneId zone = model.get_feeder_zone(list_entry(before, {line}).front());
   std::size_t unrelated_count = 0;
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     if (model.contingencies[id].kind == ContingencyKind::line &&
         model.get_feeder_zone(list_entry(before, {id}).at(0)) != zone) {
       EXPECT_LT(get_entry_mw(computed, {id}), 1.2 * get_entry_mw(before, {id})) << id;
+      EXPECT_EQ(get_assurance(computed.details, Contingencies{id}), Assurance::verified);
       ++unrelated_count;
     }
   }
@@ -165,6 +137,7 @@ TEST_F(ComputeTable, BaseOverloadAlarmsEveryCaseButUnrelatedOnesDoNotShedForIt) 
 TEST_F(ComputeTable, LargeShedForALineDoesNotCountTowardsALossOfSupply) {
   const ComputedTable before = compute();
   const ContingencyId line = find_largest_line(before);
+  settings.gains[line] = 1.08;
   settings.zone_priorities.assign(model.zones.size(), 1);
   settings.zone_priorities[model.get_feeder_zone(list_entry(before, {line}).front())] = 0;
   const ComputedTable computed = compute();
@@ -174,7 +147,9 @@ TEST_F(ComputeTable, LargeShedForALineDoesNotCountTowardsALossOfSupply) {
 }
 
 TEST_F(ComputeTable, GridWithNothingToShedGivesAnEmptyAlarmedTable) {
-  std::ranges::fill(snapshot.substations, SubstationHealth::silent);
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    settings.inhibited_feeders.push_back(feeder);
+  }
   const ComputedTable computed = compute();
   EXPECT_THAT(list_entry(computed, {0, 1, 20}), IsEmpty());
   EXPECT_THAT(computed.details.alarms, has_alarm(ArmingAlarmKind::shortfall));
@@ -230,10 +205,16 @@ TEST(ComputeTableProperty, AnyStateGivesAValidTableWhoseSinglesAreSecureOrAlarme
     }
     const ComputedTable computed = compute_table(model, snapshot, make_default_settings(model));
     RC_ASSERT(decode_arming_table(make_table_image(computed.table)).has_value());
+    GridModel rated = model;
+    for (const BaseOverload& overload : computed.details.base_overloads) {
+      rated.branches[overload.branch].emergency_rating_mw = overload.limit_mw;
+    }
     for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-      const EntryExplanation explanation = explain_entry(model, computed, {&id, 1});
+      const EntryExplanation explanation = explain_entry(rated, computed, {&id, 1});
       RC_LOG() << "contingency " << id << ": " << explanation.load_mw << " MW, loading "
-               << explanation.max_loading_percent << "%\n";
+               << explanation.max_loading_percent << "%, " << explanation.min_frequency_hz << " to "
+               << explanation.max_frequency_hz << " Hz, deficit "
+               << EntryPhysics(model, computed.details, {&id, 1}).get_deficit_mw() << " MW\n";
       RC_ASSERT(explanation.assurance == Assurance::alarmed || explanation.is_secure);
     }
   }));

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "arming/drift_exposure.hpp"
+#include "arming/analysis/drift_exposure.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {
@@ -75,6 +75,7 @@ TEST_P(DriftMarginTest, EveryUnalarmedCaseIsSecureWithEveryZoneAtEitherExtreme) 
 }
 
 TEST_P(DriftMarginTest, EveryUnalarmedCaseIsSecureIfDriftAloneCanOverloadABranch) {
+  strengthen_frequency_response();
   const ComputedTable before = compute();
   const ContingencyId line = find_largest_line(before);
   model.branches[model.contingencies[line].element].emergency_rating_mw =
@@ -88,6 +89,7 @@ INSTANTIATE_TEST_SUITE_P(Drifts, DriftMarginTest, testing::Values(0.012F, 0.04F)
 class DriftOverloadTest : public ArmingTest {
  protected:
   DriftOverloadTest() {
+    strengthen_frequency_response();
     model.branches[model.contingencies[line].element].emergency_rating_mw =
         1.03 * before.details.contingencies[line].flow_mw;
     snapshot.zone_drifts.assign(model.zones.size(), 0.05F);
@@ -108,14 +110,16 @@ TEST_F(DriftOverloadTest, EveryEntryShedsForTheBranch) {
   }
 }
 
-TEST_F(DriftOverloadTest, EverySetIsAlarmedIfNoFeederRelievesTheBranch) {
+TEST_F(DriftOverloadTest, OnlyTheBranchIsAlarmedIfNoFeederRelievesIt) {
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
     if (model.get_feeder_zone(feeder) == zone) {
       settings.inhibited_feeders.push_back(feeder);
     }
   }
   const TableDetails details = compute().details;
-  EXPECT_TRUE(is_alarmed(details, {}));
+  EXPECT_FALSE(is_alarmed(details, {}));
+  ASSERT_EQ(details.base_overloads.size(), 1);
+  EXPECT_EQ(details.base_overloads[0].branch, model.contingencies[line].element);
   EXPECT_THAT(details.alarms, has_alarm(ArmingAlarmKind::base_overload));
 }
 

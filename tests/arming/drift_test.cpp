@@ -1,10 +1,10 @@
 #include <cmath>
 #include <functional>
 
-#include "arming/drift_meter.hpp"
-#include "arming/table_deviation.hpp"
+#include "arming/estimation/drift_meter.hpp"
+#include "arming/estimation/table_deviation.hpp"
 #include "arming_fixture.hpp"
-#include "common/time_units.hpp"
+#include "base/time_units.hpp"
 
 namespace ras {
 namespace {

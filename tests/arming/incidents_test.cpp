@@ -1,8 +1,9 @@
 // Failures of installed schemes that concern arming. Those about telemetry are in
 // telemetry_test.cpp.
 
-#include "arming/makeup.hpp"
-#include "common/codec.hpp"
+#include "arming/local_default/compute_default.hpp"
+#include "arming/optimization/makeup.hpp"
+#include "base/codec.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {
@@ -23,7 +24,7 @@ TEST_F(Incidents, FeederThatStartsToExportIsNeverArmed) {
       EXPECT_GT(snapshot.feeders[armed].mw, 0) << armed;
     }
   }
-  EXPECT_THAT(select_manual_shed(model, computed.details, 1e9), Not(Contains(feeder)));
+  EXPECT_THAT(list_shed_candidates(model, computed.details, snapshot), Not(Contains(feeder)));
 }
 
 // Great Britain, 2019: three losses within half a second.
@@ -45,9 +46,10 @@ TEST_F(Incidents, ShortfallIsAlarmedBeforehandWithASafeImportLimit) {
   EXPECT_GE(before.details.safe_import_limit_mw, before.details.import_mw);
 
   const std::vector<FeederId> sheddable =
-      select_manual_shed(model, before.details, 0.85 * required_mw);
+      select_by_priority(make_operating_point(model, snapshot).feeder_mw,
+                         list_shed_candidates(model, before.details, snapshot), 0.85 * required_mw);
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
-    if (!std::ranges::binary_search(sheddable, feeder)) {
+    if (std::ranges::count(sheddable, feeder) == 0) {
       settings.inhibited_feeders.push_back(feeder);
     }
   }

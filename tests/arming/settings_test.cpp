@@ -32,7 +32,7 @@ TEST_F(SettingsPatch, RefusesAnInvalidValueByName) {
       {R"({"gain": 1})", "gain: unknown setting"},
       {R"({"gain_scale": "1.3"})", R"(gain_scale: expected a number, got "1.3")"},
       {R"({"gain_scale": 0})", "gain_scale: 0 is not between 0.1 and 3"},
-      {R"({"gains": {"3": 9}})", "gains[3]: 9 is not between"},
+      {R"({"gains": {"3": 9}})", "gains[3] (Interconnector 13 at S18): 9 is not between"},
       {R"({"gains": {"24": 1}})", R"(gains: key "24" is not an index below 24)"},
       {R"({"gains": [1]})", "gains: has 1 elements, expected 24"},
       {R"({"zone_priorities": [0, 1, -2, 3]})", "zone_priorities[2]: expected an integer"},

@@ -2,9 +2,9 @@
 
 #include <numeric>
 
-#include "arming/covering_lp.hpp"
-#include "arming/entry_physics.hpp"
-#include "arming/outage_model.hpp"
+#include "arming/analysis/entry_physics.hpp"
+#include "arming/analysis/outage_model.hpp"
+#include "arming/optimization/covering_lp.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {
@@ -69,8 +69,7 @@ TEST_F(Compensation, MatchesAFullPowerFlowForEveryCase) {
   const OperatingPoint point = make_operating_point(model, computed.details);
   const PowerFlow power_flow(model, point.topology);
   const OutageModel outages(model, power_flow, point,
-                            {{1, power_flow.solve(point.feeder_mw, point.generator_mw)}}, settings,
-                            1);
+                            power_flow.solve(point.feeder_mw, point.generator_mw), settings, {});
   FlowVector flows;
   for (const Contingencies& ids : list_all_cases()) {
     const std::vector<FeederId> entry = list_entry(computed, ids);

@@ -1,7 +1,8 @@
 #include <bit>
 #include <random>
 
-#include "arming/telemetry_store.hpp"
+#include "arming/estimation/snapshot_estimation.hpp"
+#include "arming/estimation/telemetry_store.hpp"
 #include "grid/measurement_points.hpp"
 #include "sim/physics/grid_simulation.hpp"
 #include "tests/arming/arming_fixture.hpp"
@@ -22,11 +23,13 @@ class Telemetry : public ArmingTest {
     for (const TimePoint end = now + duration; now < end;) {
       now += 250ms;
       simulation.advance_to(now);
-      for (const auto& lists : {list_substation_points(model), list_detector_site_points(model)}) {
-        for (const PointId point : lists | std::views::join) {
-          if (PointSample sample = simulation.measure_point(point); !fault || fault(sample)) {
-            store.add_sample(sample, now);
-          }
+      auto lists = list_substation_points(model);
+      for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+        lists.push_back({{PointKind::contingency, id}});
+      }
+      for (const PointId point : lists | std::views::join) {
+        if (PointSample sample = simulation.measure_point(point); !fault || fault(sample)) {
+          store.add_sample(sample, now);
         }
       }
     }
@@ -51,7 +54,12 @@ class Telemetry : public ArmingTest {
 
   /// Feeder 0 is the first that a table arms.
   void expect_first_feeder_substituted(ArmingAlarmKind kind) const {
-    ASSERT_THAT(snapshot.alarms, testing::ElementsAre(ArmingAlarm{kind, 1, "feeder 0"}));
+    ASSERT_THAT(snapshot.alarms,
+                testing::ElementsAre(ArmingAlarm{kind, 1, "S0/F0", {{ElementKind::feeder, 0}}}));
+    expect_first_feeder_substituted();
+  }
+
+  void expect_first_feeder_substituted() const {
     EXPECT_FALSE(snapshot.feeders[0].is_trusted);
     EXPECT_NEAR(snapshot.feeders[0].mw / simulation.get_feeder_load_mw(0), 1, 0.04);
     EXPECT_THAT(list_entry(compute(), {0}), Not(testing::Contains(0)));
@@ -61,6 +69,39 @@ class Telemetry : public ArmingTest {
   sim::GridSimulation simulation{model, {}, now};
   TelemetryStore store{model};
 };
+
+TEST_F(Telemetry, FlowsShowWhetherASilentSubstationHasBeenReclosed) {
+  const auto switch_feeders = [&](bool is_closed) {
+    for (FeederId feeder = 0; model.get_feeder_substation(feeder) == 0; ++feeder) {
+      simulation.set_feeder_closed(feeder, is_closed);
+    }
+  };
+  switch_feeders(false);
+  run_for(1s);
+  for (const bool is_closed : {false, true}) {
+    switch_feeders(is_closed);
+    run_for(3s, silence(0));
+    infer_silent_recloses(model, snapshot);
+    EXPECT_EQ(snapshot.feeders[0].is_closed, is_closed);
+  }
+  expect_first_feeder_substituted();
+}
+
+TEST_F(Telemetry, SwitchingStaysInThePastWhenTheTimeIsSetBack) {
+  simulation.set_feeder_closed(0, false);
+  run_for(2s);
+  const PointSample sample = simulation.measure_point({PointKind::feeder, 0});
+  store.add_sample(sample, now - 37s);
+  EXPECT_LT(store.find_point(sample.point)->opened_at, now - 38s);
+}
+
+TEST_F(Telemetry, SwitchingStaysRecentWhenTheTimeIsSetForward) {
+  simulation.set_feeder_closed(0, false);
+  run_for(250ms);
+  store.advance_switching_times(1h);
+  EXPECT_EQ(store.find_point({PointKind::feeder, 0})->opened_at, now + 1h);
+  EXPECT_EQ(store.find_point({PointKind::feeder, 1})->opened_at, TimePoint());
+}
 
 TEST_F(Telemetry, HealthyGridRaisesNoAlarm) {
   run_for(8s);
@@ -150,9 +191,37 @@ TEST_F(Telemetry, RecentLossAtASilentSubstationLeavesNoHeadroom) {
       silence(model.buses[model.generators[model.contingencies[0].element].bus].substation);
   run_for(6s, silent);
   ASSERT_FALSE(snapshot.has_recent_loss);
+  const double loss_mw = simulation.measure_point({PointKind::contingency, 0}).value;
   simulation.trip_element(0);
   run_for(500ms, silent);
   EXPECT_TRUE(snapshot.has_recent_loss);
+  ASSERT_EQ(snapshot.recent_imbalances.size(), 1);
+  EXPECT_NEAR(snapshot.recent_imbalances[0].surplus_mw, -loss_mw, 0.05 * loss_mw);
+}
+
+TEST_F(Telemetry, SupplyIsNotTrustedUntilItIsMeasuredAfterAReclose) {
+  simulation.set_feeder_closed(0, false);
+  run_for(1s);
+  simulation.set_feeder_closed(0, true);
+  run_for(250ms, [](const PointSample& sample) {
+    return sample.point != PointId{PointKind::generator, 0};
+  });
+  EXPECT_FALSE(snapshot.generators[0].is_trusted);
+  run_for(250ms);
+  EXPECT_TRUE(snapshot.generators[0].is_trusted);
+}
+
+TEST_F(Telemetry, GovernedUnitIsEstimatedUntilItIsMeasuredAfterALossOfSupply) {
+  run_for(1s);
+  const float earlier_mw = snapshot.generators[0].mw;
+  simulation.trip_element(0);
+  run_for(750ms, [](const PointSample& sample) {
+    return sample.point != PointId{PointKind::generator, 0};
+  });
+  EXPECT_FALSE(snapshot.generators[0].is_trusted);
+  EXPECT_GT(snapshot.generators[0].mw, 1.1 * earlier_mw);
+  run_for(750ms);
+  EXPECT_TRUE(snapshot.generators[0].is_trusted);
 }
 
 TEST_F(Telemetry, ValueThatMissesALoadStepIsSubstitutedAtOnce) {
@@ -254,8 +323,9 @@ TEST_F(Telemetry, SilentAndDegradedSubstationsAndOpenFeedersAreNotArmed) {
   store.set_degraded(1, true);
   run_for(1s);
   run_for(2s, silence(0));
-  EXPECT_THAT(snapshot.alarms, testing::Contains(ArmingAlarm{ArmingAlarmKind::substation_silent, 1,
-                                                             "substation 0"}));
+  EXPECT_THAT(snapshot.alarms,
+              testing::Contains(ArmingAlarm{
+                  ArmingAlarmKind::substation_silent, 1, "S0", {{ElementKind::substation, 0}}}));
   for (const FeederId feeder : list_entry(compute(), {0, 1, 2})) {
     EXPECT_GT(model.get_feeder_substation(feeder), 1);
     EXPECT_NE(feeder, open_feeder);
@@ -270,7 +340,8 @@ TEST_F(Telemetry, MeterThatLagsARecloseIsSubstituted) {
     run_for(duration, on_first_feeder([](PointSample& sample) { sample.value = 0.001F; }));
   };
   reclose_with_no_load(500ms);
-  expect_first_feeder_substituted(ArmingAlarmKind::telemetry_late);
+  EXPECT_THAT(snapshot.alarms, testing::IsEmpty());
+  expect_first_feeder_substituted();
   run_for(250ms);
   EXPECT_TRUE(snapshot.feeders[0].is_trusted);
   reclose_with_no_load(2s);

@@ -1,4 +1,4 @@
-#include "arming/triple_search.hpp"
+#include "arming/analysis/triple_search.hpp"
 
 #include <numeric>
 #include <random>
@@ -13,6 +13,7 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
  protected:
   TripleSearchTest() : participants(model.contingencies.size()) {
     std::iota(participants.begin(), participants.end(), 0);
+    draw_singles();
     for (int list = 0; list < 6; ++list) {
       DraftConstraint& constraint = lists.emplace_back(DraftConstraint{draw_ranks(40)});
       constraint.thresholds.resize(constraint.ranks.size());
@@ -53,13 +54,21 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
     return common;
   }
 
-  std::vector<SingleEntry> draw_singles() {
-    std::vector<SingleEntry> singles;
-    singles.reserve(model.contingencies.size());
+  void draw_singles() {
     for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-      singles.push_back(compute_single_entry(outages, order, id, 0, draw_ranks(random() % 10)));
+      const SingleGoal goal{.credited_ranks = draw_ranks(random() % 10),
+                            .max_optional_relief_mw = order.available_mw};
+      draft.set_single(id, draft.get_common().contingencies[id],
+                       compute_single_entry(outages, order, id, {}, goal));
     }
-    return singles;
+  }
+
+  /// With odd seeds, every other unit has no reserve.
+  OutageOptions limit_governors() {
+    for (std::size_t unit = 0; GetParam() % 2 == 1 && unit < model.generators.size(); unit += 2) {
+      model.generators[unit].capacity_mw = model.generators[unit].output_mw;
+    }
+    return {.max_deficit_mw = 0.04 * std::reduce(point.feeder_mw.begin(), point.feeder_mw.end())};
   }
 
   float compute_loading(const Outage& outage, const Shed& shed) const {
@@ -69,8 +78,10 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
     order.list_shed_loads(shed.members, loads);
     float loading = 0;
     for (std::uint32_t index = 0; index < flows.size(); ++index) {
-      if (const std::uint32_t row = outages.get_row({index}); !outage.opens_row(row)) {
-        loading = std::max(loading, std::abs(flows[index]) + outage.compute_margin(row, loads));
+      if (!outage.opens_row(index)) {
+        loading = std::max(
+            loading, std::abs(flows[index]) +
+                         outage.compute_margin(index, loads, std::copysign(1.0F, flows[index])));
       }
     }
     return loading;
@@ -93,18 +104,15 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
     return loadings;
   }
 
-  LoadLevel solve_level(double scale) const {
-    const OperatingPoint scaled = make_operating_point(model, make_nominal_snapshot(model, scale));
-    return {scale, power_flow.solve(scaled.feeder_mw, scaled.generator_mw)};
-  }
-
   std::mt19937 random{GetParam()};
-  OperatingPoint point = make_operating_point(model, snapshot);
+  OperatingPoint point = make_operating_point(model, make_nominal_snapshot(model, 1.1));
   PowerFlow power_flow{model, point.topology};
-  OutageModel outages{model, power_flow, point, {solve_level(0.8), solve_level(1.1)}, settings, 1};
+  OutageModel outages{model,    power_flow,
+                      point,    power_flow.solve(point.feeder_mw, point.generator_mw),
+                      settings, limit_governors()};
   ShedOrder order = make_shed_order(model, outages, settings, point.feeder_mw,
                                     std::vector(model.feeders.size(), FeederUse::available), 0);
-  DraftTable draft{outages, order, draw_common(), draw_singles()};
+  DraftTable draft{outages, order, draw_common()};
   std::vector<DraftConstraint> lists;
   std::vector<ContingencyId> participants;
   PairSet insecure_pairs{model.contingencies.size()};

@@ -9,8 +9,13 @@ using testing::ElementsAre;
 
 class HostStallTest : public RecordedRunTest {
  protected:
-  void add_stall(double time_ms, int duration_ms) {
-    add_record("stalls", time_ms, {{"duration_us", 1000 * duration_ms}});
+  HostStallTest() {
+    description_["node_cores"] = {{"substation:3", 0}, {"detector:0", 1}, {"detector:1", 1}};
+  }
+
+  void add_stall(double time_ms, int duration_ms, int core = 0, bool is_external = true) {
+    add_record("stalls", time_ms,
+               {{"duration_us", 1000 * duration_ms}, {"core", core}, {"external", is_external}});
   }
 
   bool is_explained(const std::string& promise) {
@@ -25,18 +30,19 @@ TEST_F(HostStallTest, StallsMustCoverTheExcessOfALateReport) {
   add_stall(5171, 90);
   EXPECT_FALSE(is_explained("P3"));
   add_stall(5100, 12);
-  add_stall(5101, 12);
+  add_stall(5101, 12, 1);
   EXPECT_FALSE(is_explained("P3")) << "stalls of two cores at one time count once";
-  add_stall(5130, 7);
+  add_stall(5130, 8);
   EXPECT_TRUE(is_explained("P3"));
 }
 
-TEST_F(HostStallTest, MissingTripNeedsALongStall) {
+TEST_F(HostStallTest, MissingTripNeedsALongExternalStallOfItsOwnCore) {
   fail_target(3, "unreachable");
-  add_stall(5000, 249);
-  add_stall(5200, 250);
+  add_stall(5050, 249);
+  add_stall(5050, 400, 2);
+  add_stall(5050, 400, 0, false);
   EXPECT_FALSE(is_explained("P2"));
-  add_stall(5000, 250);
+  add_stall(5050, 250, 1);
   EXPECT_TRUE(is_explained("P2"));
 }
 

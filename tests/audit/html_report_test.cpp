@@ -1,6 +1,6 @@
 #include "sim/report/html_report.hpp"
 
-#include "common/files.hpp"
+#include "base/files.hpp"
 #include "tests/audit/recorded_run.hpp"
 
 namespace ras::sim {

@@ -13,7 +13,9 @@ using testing::HasSubstr;
 using PlantedViolationTest = RecordedRunTest;
 
 TEST_F(PlantedViolationTest, CorrectRunPassesWithItsFigures) {
-  EXPECT_THAT(list_violated_promises({2, 2, 0}), ElementsAre());
+  description_["expect"] = {
+      {"min_events", 2}, {"min_largest_event_trips", 2}, {"max_default_trips", 0}};
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
   for (const auto& [name, result] : summary_["promises"].items()) {
     EXPECT_GT(result["checked"], 0) << name;
   }
@@ -42,10 +44,9 @@ TEST_F(PlantedViolationTest, ArchivedTableIsNotTheCommittedOne) {
 
 TEST_F(PlantedViolationTest, MixedVersions) {
   add_version(4000, 8, "cc");
-  tables_["8"] = make_example_table();
   change_records("breakers", {{"feeder", 3}}, {{"version", 8}});
   EXPECT_THAT(list_violated_promises(), ElementsAre("P1"));
-  EXPECT_THAT(result_.text, HasSubstr("trip of feeder 3 has version 8"));
+  EXPECT_THAT(result_.text, HasSubstr("on version 8"));
 }
 
 TEST_F(PlantedViolationTest, RecordedEntryIsNotTheRules) {
@@ -60,8 +61,9 @@ TEST_F(PlantedViolationTest, OverlappingEventsInTwoEpisodes) {
       {"event_ids": ["1-1"], "version": 7, "entry_feeders": [3], "entry_mw": 10,
        "prefix_feeders": [[3]], "tripped_feeders": [3]}])");
   erase_records("breakers", {{"feeder", 1}});
+  erase_records("acknowledgements", {{"feeder", 1}});
   erase_records("reports", {{"feeder", 1}});
-  EXPECT_THAT(list_violated_promises(), ElementsAre("P1"));
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P1", "P2", "P3"));
 }
 
 TEST_F(PlantedViolationTest, TripOneMicrosecondLate) {
@@ -70,14 +72,15 @@ TEST_F(PlantedViolationTest, TripOneMicrosecondLate) {
   EXPECT_THAT(list_violated_promises(), ElementsAre());
   change_records("breakers", {{"feeder", 3}}, {{"time_us", 5'150'001}});
   EXPECT_THAT(list_violated_promises(), ElementsAre("P2"));
-  EXPECT_TRUE(result_.has_only_timing_violations);
+  EXPECT_TRUE(summary_["has_only_timing_violations"]);
 }
 
 TEST_F(PlantedViolationTest, ReachableTargetIsNeverCommanded) {
   fail_target(3, "unreachable");
   EXPECT_THAT(list_violated_promises(), ElementsAre("P2"));
-  EXPECT_FALSE(result_.has_only_timing_violations);
-  EXPECT_THAT(result_.text, HasSubstr("event 1-1: feeder 3 at substation 3 was never commanded"));
+  EXPECT_FALSE(summary_["has_only_timing_violations"]);
+  EXPECT_THAT(result_.text,
+              HasSubstr("1-1 at 5.050 s: feeder 3 at substation 3 was never commanded"));
 }
 
 TEST_F(PlantedViolationTest, LateReport) {
@@ -101,7 +104,32 @@ TEST_F(PlantedViolationTest, ClosedFeederIsReportedAsTripped) {
   EXPECT_THAT(list_violated_promises(), ElementsAre("P3"));
 }
 
+TEST_F(PlantedViolationTest, RecloseNeedsAnOverfrequencyAndAnExcusedSurplus) {
+  add_trip(7000, 0, "", {{"command", "close"}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
+  change_records("frequency", {{"time_us", 6'900'000}}, {{"frequency_hz", 51.2}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P9"));
+  add_step(4500, "step_load");
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
+TEST_F(PlantedViolationTest, HistoryNamesAVersionThatNoTripUsed) {
+  add_version(4000, 8, "cc");
+  records_["episodes"][0]["version"] = 8;
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P1"));
+}
+
+TEST_F(PlantedViolationTest, MeasuredPowerIsNotWhatWasLost) {
+  records_["detections"][0]["power_mw"] = 25;
+  change_records("frequency", json::object(), {{"frequency_hz", 50}});
+  records_["episodes"][0]["event_powers_kw"] = {24'000, nullptr};
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  records_["episodes"][0]["event_powers_kw"][0] = 15'000;
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P7"));
+}
+
 TEST_F(PlantedViolationTest, CommandAfterAReclose) {
+  add_step(5250, "restore");
   add_trip(5200, 3, "1-1", {{"operated", false}});
   add_trip(5300, 3, "", {{"command", "close"}});
   EXPECT_THAT(list_violated_promises(), ElementsAre());
@@ -165,7 +193,7 @@ TEST_F(PlantedViolationTest, HistoryHasATripOfALaterEpisode) {
 TEST_F(PlantedViolationTest, EventsHaveNoEpisode) {
   records_["episodes"].clear();
   records_["acknowledgements"].clear();
-  EXPECT_THAT(list_violated_promises(), ElementsAre("P7"));
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
 }
 
 TEST_F(PlantedViolationTest, TripWithNoEvent) {
@@ -180,7 +208,8 @@ TEST_F(PlantedViolationTest, TripOutsideTheEntry) {
 
 TEST_F(PlantedViolationTest, MakeupWithEveryTargetOpen) {
   add_trip(5700, 5, "1-1", {{"cause", "makeup"}});
-  EXPECT_THAT(list_violated_promises(), Contains("P8"));
+  records_["episodes"][0]["tripped_feeders"].push_back(5);
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
 }
 
 TEST_F(PlantedViolationTest, FunctionalTestOpensABreaker) {
@@ -204,17 +233,27 @@ TEST_F(PlantedViolationTest, GridIsLeftInsecure) {
   EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
 }
 
+TEST_F(PlantedViolationTest, NoAlarmExcusesAnOverfrequency) {
+  tables_["7"]["details"]["alarmed_cases"] = {{1}};
+  change_records("frequency", {{"time_us", 8'000'000}}, {{"frequency_hz", 51.5}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  change_records("frequency", {{"time_us", 8'000'000}}, {{"frequency_hz", 51.51}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P9"));
+}
+
 TEST_F(PlantedViolationTest, ExpectationsAreMissed) {
+  description_["end_time_us"] = 7'000'000;
   add_alarm(4000, "substation:3", "degraded");
   change_records("breakers", {{"feeder", 3}}, {{"version", 0}, {"cause", "default"}});
-  EXPECT_THAT(list_violated_promises({3, 3, 0}), ElementsAre("expect"));
+  description_["expect"] = {
+      {"min_events", 3}, {"min_largest_event_trips", 3}, {"max_default_trips", 0}};
+  EXPECT_THAT(list_violated_promises(), ElementsAre("expect"));
   EXPECT_EQ(summary_["promises"]["expect"]["violated"], 3);
 }
 
 TEST_F(PlantedViolationTest, GroundTruthIsIncomplete) {
-  records_["physics"].clear();
+  records_["physics"][0]["event_ids"] = {"2-1"};
   erase_records("paths", {{"substation", 5}, {"event_id", "0-1"}});
-  add_step(8000, "trip", {{"event_ids", {"2-1"}}});
   description_["failures"] = {"substation:4 crashed"};
   EXPECT_THAT(list_violated_promises(), ElementsAre("run"));
   EXPECT_EQ(summary_["promises"]["run"]["violated"], 5);

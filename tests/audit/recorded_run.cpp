@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "common/files.hpp"
+#include "base/files.hpp"
 #include "grid/grid_file.hpp"
 
 namespace ras::sim {
@@ -51,18 +51,18 @@ json make_example_table() {
          {"terms": [{"contingencies": [2], "weight": 7}, {"contingencies": [1, 2], "weight": 4}],
           "feeders": [{"feeder": 5, "threshold": 9}]}]}],
     "details": {"feeder_kw": [20000, 10000, -3000, 10000, 15000, 8000],
-                "alarmed_cases": [[0, 1, 2]]}})");
+                "open_branches": [], "open_generators": [], "alarmed_cases": [[0, 1, 2]]}})");
 }
 
 RecordedRunTest::RecordedRunTest()
-    : tables_{{"0", make_example_table()}, {"7", make_example_table()}},
-      description_{{"scenario", "<example>"},
+    : description_{{"scenario", "<example>"},
                    {"start_time_us", 0},
                    {"end_time_us", 9'000'000},
                    {"controllers", controller_count},
                    {"network", {{"loss_percent", 1}}}} {
   records_["alarms"] = {};
   records_["stalls"] = {};
+  records_["drops"] = {};
   add_version(3000, 7, "aa");
   add_step(5000, "trip", {{"event_ids", {"0-1", "1-1"}}});
   for (const auto& [id, contingency] : {std::pair{"0-1", 0}, {"1-1", 1}}) {
@@ -138,6 +138,12 @@ void RecordedRunTest::add_version(double time_ms, int version, const std::string
     add_record("versions", time_ms,
                {{"controller", controller}, {"version", version}, {"digest", digest}});
   }
+  json table = make_example_table();
+  table.update({{"version", version},
+                {"digest", digest},
+                {"activation_time_us", std::llround(1000 * (time_ms + 500))},
+                {"snapshot_time_us", std::llround(1000 * (time_ms - 100))}});
+  tables_.emplace(std::to_string(version), table);
 }
 
 void RecordedRunTest::change_records(const std::string& file, const json& filter,
@@ -161,7 +167,27 @@ void RecordedRunTest::fail_target(int feeder, const std::string& status) {
   tripped.erase(std::find(tripped.begin(), tripped.end(), feeder));
 }
 
-std::vector<std::string> RecordedRunTest::list_violated_promises(const Expectations& expectations) {
+void RecordedRunTest::add_partition(double time_ms, const std::string& node, const json& others) {
+  add_step(time_ms, "partition", {{"nodes", {node}}, {"from", others}});
+}
+
+void RecordedRunTest::cut_off_from_detectors(int substation) {
+  change_records("paths", {{"substation", substation}}, {{"floor_us", nullptr}});
+  fail_target(substation, "unreachable");
+}
+
+void RecordedRunTest::add_recorded_trip(double time_ms, int feeder, const json& changes) {
+  add_trip(time_ms, feeder, "1-1", changes);
+  records_["episodes"][0]["tripped_feeders"].push_back(feeder);
+}
+
+void RecordedRunTest::add_underfrequency_trip(double time_ms, int feeder, double load_mw) {
+  change_records("frequency", json::object(), {{"frequency_hz", 48.5}});
+  add_trip(time_ms, feeder, "",
+           {{"event_id", nullptr}, {"cause", "underfrequency"}, {"load_mw", load_mw}});
+}
+
+std::vector<std::string> RecordedRunTest::list_violated_promises() {
   const std::filesystem::path& path = directory_.get_path();
   std::ofstream(path / "grid.json") << format_grid(make_grid());
   std::ofstream(path / "run.json") << description_;
@@ -176,7 +202,7 @@ std::vector<std::string> RecordedRunTest::list_violated_promises(const Expectati
       file << record << "\n";
     }
   }
-  result_ = audit_run(path, expectations);
+  result_ = audit_run(path);
   summary_ = json::parse(read_file(path / "summary.json"));
   std::vector<std::string> names;
   for (const auto& [name, result] : summary_["promises"].items()) {

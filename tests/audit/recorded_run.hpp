@@ -11,7 +11,7 @@ namespace ras::sim {
 
 using nlohmann::json;
 
-/// The worked example of docs/table-format.md.
+/// The worked example of docs/reference/table-format.md.
 json make_example_table();
 
 /// The records of a correct run, for tests to damage. Times are in milliseconds.
@@ -32,16 +32,24 @@ class RecordedRunTest : public testing::Test {
                    const std::string& status);
   void add_alarm(double time_ms, const std::string& node, const std::string& alarm,
                  const std::string& subject = "");
+  /// Every controller stores the version. Its table is the example, with a snapshot 100 ms before.
   void add_version(double time_ms, int version, const std::string& digest);
   /// Both act on the file's records that have all members of filter.
   void change_records(const std::string& file, const json& filter, const json& changes);
   void erase_records(const std::string& file, const json& filter);
   /// Removes the target's trip from every record, and has each controller report the status.
   void fail_target(int feeder, const std::string& status);
+  /// Makes the substation unreachable, and fails its target.
+  void cut_off_from_detectors(int substation);
+  void add_partition(double time_ms, const std::string& node, const json& others);
+  /// As add_trip for event 1-1, and adds the trip to the history.
+  void add_recorded_trip(double time_ms, int feeder, const json& changes);
+  void add_underfrequency_trip(double time_ms, int feeder, double load_mw);
 
   /// Writes the records and audits them. Returns the names of the violated promises.
-  std::vector<std::string> list_violated_promises(const Expectations& expectations = {});
+  std::vector<std::string> list_violated_promises();
 
+  const json controllers_ = {"controller:0", "controller:1", "controller:2"};
   TemporaryDirectory directory_;
   std::map<std::string, std::vector<json>> records_;
   std::map<std::string, json> tables_;

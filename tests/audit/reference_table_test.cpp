@@ -7,10 +7,10 @@ namespace {
 
 TEST(ReferenceTableTest, GivesTheDocumentedEntries) {
   const ReferenceTable table(make_example_table());
-  EXPECT_EQ(table.compute_entry({0}), FeederSet({0}));
-  EXPECT_EQ(table.compute_entry({2}), FeederSet());
-  EXPECT_EQ(table.compute_entry({0, 1}), FeederSet({0, 1, 3}));
-  EXPECT_EQ(table.compute_entry({1, 2, 99}), FeederSet({3, 5}));
+  EXPECT_EQ(table.compute_entry({RuleEvent{0}}), FeederSet({0}));
+  EXPECT_EQ(table.compute_entry({RuleEvent{2}}), FeederSet());
+  EXPECT_EQ(table.compute_entry({{0}, {1}}), FeederSet({0, 1, 3}));
+  EXPECT_EQ(table.compute_entry({{1}, {2}, {99}}), FeederSet({3, 5}));
   EXPECT_TRUE(table.is_alarmed({0, 1, 2}));
   EXPECT_FALSE(table.is_alarmed({0, 1}));
 }
@@ -18,7 +18,7 @@ TEST(ReferenceTableTest, GivesTheDocumentedEntries) {
 TEST(ReferenceTableTest, DropsContingenciesThatAreNotArmed) {
   json document = make_example_table();
   document["common"]["contingencies"][1]["state"] = "disarmed";
-  EXPECT_EQ(ReferenceTable(document).compute_entry({0, 1}), FeederSet({0}));
+  EXPECT_EQ(ReferenceTable(document).compute_entry({{0}, {1}}), FeederSet({0}));
 }
 
 TEST(ReferenceTableTest, AlarmsFourLossesAboveTheLimitForTheirResponse) {
@@ -33,6 +33,16 @@ TEST(ReferenceTableTest, AlarmsFourLossesAboveTheLimitForTheirResponse) {
   EXPECT_TRUE(table.is_alarmed({0, 1, 3, 5}));
   EXPECT_TRUE(table.is_alarmed({0, 1, 3, 6}));
   EXPECT_FALSE(table.is_alarmed({0, 3, 6, 7}));
+}
+
+TEST(ReferenceTableTest, SmallLossCountsOnlyAsItsShareOfSupply) {
+  json document = make_example_table();
+  document["common"]["contingencies"][1].update({{"power_kw", 20'000}, {"min_power_kw", 18'000}});
+  const ReferenceTable table(document);
+  EXPECT_EQ(table.compute_entry({RuleEvent{1, 18'000}}), FeederSet({3}));
+  EXPECT_EQ(table.compute_entry({RuleEvent{1, 0}}), FeederSet({3}));
+  EXPECT_EQ(table.compute_entry({RuleEvent{1, 17'000}}), FeederSet({0}));
+  EXPECT_EQ(table.compute_entry({RuleEvent{1, -5}}), FeederSet());
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 """Runs ras-sim on small clusters and reads its records."""
 
-import contextlib
 import json
 import os
 import subprocess
@@ -15,8 +14,8 @@ SCENARIO_DIRECTORY = REPOSITORY / "scenarios"
 BIN_DIRECTORY = Path(os.environ.get("RAS_BIN_DIRECTORY", REPOSITORY / "build/bin")).resolve()
 RAS_SIM = BIN_DIRECTORY / "ras-sim"
 RUN_TIMEOUT_S = 400
-# After such a stall of the host an event can have expired, or a table have missed its slot.
-LONG_STALL_MS = 250
+TEST_BED_FAILED = 3
+MAX_ATTEMPT_COUNT = 3
 
 SMALL_GRID = {"substations": 60, "zones": 6, "feeders": 300, "contingencies": 20}
 RATED_TELEMETRY_PER_S = 60000
@@ -105,39 +104,30 @@ class RunRecords:
         return self.find_records("steps", action="trip")
 
 
-def check_promises(result, directory):
-    """Fails on any violation that a stall or an overload of the host cannot have caused.
-    check_timed_results judges the violations that are only suspect."""
-    output = result.stdout + result.stderr
-    assert (directory / "summary.json").exists(), output
-    records = RunRecords(directory)
-    summary = records.summary
-    if summary["stall_suspect_violation_count"] > 0:
-        stall_count = summary["stall_suspect_violation_count"] + summary["stalled_violation_count"]
-        assert sum(counts["violated"] for counts in summary["promises"].values()) == stall_count, (
-            output
-        )
-        assert result.returncode == 1, output
-    else:
-        assert result.returncode in ((0, 3) if summary["passed"] else (3,)), output
-    assert not list_processes(directory)
-    return records
-
-
-@contextlib.contextmanager
-def check_timed_results(records):
-    """For checks that need the scenario to have been played on time. They always run, and the test
-    is skipped only if one fails in a run with a long stall of the host."""
-    try:
-        assert records.summary["stall_suspect_violation_count"] == 0, "a wrong shed"
-        yield
-    except AssertionError as error:
-        if (stall_ms := records.summary["longest_stall_ms"]) < LONG_STALL_MS:
-            raise
-        pytest.skip(f"the host stalled for {stall_ms:.0f} ms, and a timed check failed: {error}")
+def run_until_judged(directory, *arguments, **options):
+    """Runs ras-sim, which must pass its audit in the directory. A run that the host could not
+    deliver proves nothing: it is repeated, and the test is skipped if no attempt is judged."""
+    for _ in range(MAX_ATTEMPT_COUNT):
+        result = run_ras_sim(*arguments, **options)
+        output = result.stdout + result.stderr
+        assert (directory / "summary.json").exists(), output
+        assert not list_processes(directory)
+        if result.returncode != TEST_BED_FAILED:
+            assert result.returncode == 0, output
+            return RunRecords(directory)
+    causes = [line for line in output.splitlines() if line.startswith("test bed:")]
+    pytest.skip(f"the host failed {MAX_ATTEMPT_COUNT} runs: {causes}")
 
 
 def run_small_scenario(tmp_path, scenario):
     path = write_small_scenario(tmp_path / "scenario.toml", scenario)
-    result = run_ras_sim("run", path, "--output-directory", tmp_path / "output")
-    return check_promises(result, tmp_path / "output")
+    return run_until_judged(tmp_path / "output", "run", path, "-o", tmp_path / "output")
+
+
+def simulate_small_scenario(tmp_path, scenario):
+    """As run_small_scenario, in virtual time."""
+    path = write_small_scenario(tmp_path / "scenario.toml", scenario)
+    command = [BIN_DIRECTORY / "ras-simulate", path, "-o", tmp_path / "output"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=RUN_TIMEOUT_S)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return RunRecords(tmp_path / "output")

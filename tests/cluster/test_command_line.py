@@ -9,15 +9,13 @@ import time
 
 import pytest
 from cluster_support import (
-    LONG_STALL_MS,
     RAS_SIM,
     RUN_TIMEOUT_S,
     RunRecords,
-    check_promises,
-    check_timed_results,
     list_processes,
     run_ras_sim,
     run_small_scenario,
+    run_until_judged,
     wait_until,
     write_small_scenario,
 )
@@ -30,8 +28,8 @@ RECORD_FIELDS = {
     "breakers": "time_us feeder substation zone command operated load_mw event_id version cause",
     "steps": "time_us action nodes at_s",
     "paths": "event_id substation floor_us",
-    "physics": "event_ids min_frequency_hz max_loading_percent max_loading_without_shed_percent "
-    "shed_mw",
+    "physics": "event_ids min_frequency_hz max_frequency_hz max_loading_percent "
+    "max_loading_without_shed_percent shed_mw",
     "acknowledgements": "time_us event_id feeder",
     "alarms": "time_us node alarm active",
     "reports": "time_us controller event_id feeder status",
@@ -68,8 +66,8 @@ def test_records_have_their_fields_with_relative_paths_and_a_reused_directory(tm
     output.mkdir(parents=True)
     (output / "notes.txt").write_text("kept")
     for name in ("first.toml", "second.toml"):
-        result = run_ras_sim("run", name, "-o", "my runs/output", "--seed", "7", cwd=tmp_path)
-        records = check_promises(result, output)
+        arguments = ("run", name, "-o", "my runs/output", "--seed", "7")
+        records = run_until_judged(output, *arguments, cwd=tmp_path)
 
     assert (output / "notes.txt").read_text() == "kept"
     assert records.read_json("run.json")["seed"] == 7
@@ -82,7 +80,7 @@ def test_records_have_their_fields_with_relative_paths_and_a_reused_directory(tm
     for name in ("trip_latency_ms", "event_latency_ms", "event_overhead_ms", "report_latency_ms"):
         assert set(records.summary[name]) >= LATENCY_FIELDS
     assert records.summary["process_count"] > 120
-    assert run_ras_sim("audit", output).returncode == (0 if records.summary["passed"] else 1)
+    assert run_ras_sim("audit", output).returncode == 0
 
 
 def test_history_is_read_back_with_every_controller_down_at_the_end(tmp_path):
@@ -96,8 +94,7 @@ def test_history_is_read_back_with_every_controller_down_at_the_end(tmp_path):
     automatic_steps = records.find_records("steps", automatic=True)
     assert [step["action"] for step in automatic_steps] == ["heal", "resume", "restart"]
     (episode,) = records.find_records("episodes")
-    with check_timed_results(records):
-        assert episode["tripped_feeders"]
+    assert episode["tripped_feeders"]
 
 
 def test_restore_during_the_shed_leaves_the_whole_shed_in_the_physics_record(tmp_path):
@@ -105,11 +102,9 @@ def test_restore_during_the_shed_leaves_the_whole_shed_in_the_physics_record(tmp
     scenario = {"duration_s": 2, "network": {"delay_ms": [60, 60]}, "step": steps}
     records = run_small_scenario(tmp_path, scenario)
     (physics,) = records.find_records("physics")
-    with check_timed_results(records):
-        shed_mw = sum(trip["load_mw"] for trip in records.find_trips())
-        assert shed_mw > 0
-        if records.summary["passed"]:  # A late trip can come after the record has ended.
-            assert physics["shed_mw"] == pytest.approx(shed_mw, rel=0.01)
+    shed_mw = sum(trip["load_mw"] for trip in records.find_trips())
+    assert shed_mw > 0
+    assert physics["shed_mw"] == pytest.approx(shed_mw, rel=0.01)
 
 
 def test_targets_are_those_of_the_next_trip(tmp_path):
@@ -121,16 +116,14 @@ def test_targets_are_those_of_the_next_trip(tmp_path):
     killed = set(records.find_records("steps", action="kill")[0]["nodes"])
     unreachable = records.find_records("paths", floor_us=None)
     assert killed and killed == {f"substation:{path['substation']}" for path in unreachable}
-    with check_timed_results(records):
-        assert not records.find_trips(cause="table")
+    assert not records.find_trips(cause="table")
 
 
 @pytest.mark.parametrize("controller_count", [1, 3])
 def test_other_controller_counts(tmp_path, controller_count):
     scenario = {"duration_s": 2, "system": {"controllers": controller_count}, "step": [TRIP]}
     records = run_small_scenario(tmp_path, scenario)
-    with check_timed_results(records):
-        assert records.find_trips(cause="table")
+    assert records.find_trips(cause="table")
 
 
 @pytest.mark.parametrize(
@@ -173,13 +166,11 @@ def test_missed_expectation_exits_with_1(tmp_path):
     assert not RunRecords(tmp_path / "output").summary["passed"]
 
 
-def test_insecure_grid_with_no_earlier_alarm_exits_with_1(tmp_path):
+def test_insecure_grid_with_no_detector_is_counted_with_its_excuse(tmp_path):
     steps = [{"at_s": 0.4, "action": "kill", "nodes": "detectors"}, TRIP]
-    path = write_small_scenario(tmp_path / "scenario.toml", {"duration_s": 4, "step": steps})
-    result = run_ras_sim("run", path, "-o", tmp_path / "output")
-    summary = RunRecords(tmp_path / "output").summary
-    assert summary["promises"]["P8"]["violated"] == 1
-    assert result.returncode == (3 if summary["stalled_violation_count"] else 1)
+    summary = run_small_scenario(tmp_path, {"duration_s": 4, "step": steps}).summary
+    expected = {"every detector of the element was down or starting": 1}
+    assert summary["rules"]["P8 secure grid"]["exceptions"] == expected
 
 
 def test_alignment_without_a_table_fails_the_run(tmp_path):
@@ -241,7 +232,8 @@ def test_stall_is_recorded(tmp_path):
         time.sleep(0.4)
         process.send_signal(signal.SIGCONT)
         process.communicate(timeout=RUN_TIMEOUT_S)
-    assert RunRecords(tmp_path / "output").summary["longest_stall_ms"] >= LONG_STALL_MS
+    stalls = RunRecords(tmp_path / "output").find_records("stalls")
+    assert max(stall["duration_us"] for stall in stalls) >= 250_000
 
 
 def test_up_runs_steps_until_it_is_interrupted(tmp_path):

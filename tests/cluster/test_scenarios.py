@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 from cluster_support import (
     SCENARIO_DIRECTORY,
-    check_timed_results,
     load_scenario,
     run_small_scenario,
+    simulate_small_scenario,
 )
 
 FIRST_STAGE_HZ = 48.8
@@ -121,8 +121,8 @@ def check_drift_is_measured(records):
     assert all(0.02 < drift < 0.04 for drift in table["details"]["zone_drifts"])
 
 
-# No delay of the host can make these fail.
-INVARIANT_CHECKS = {
+# What must not happen, and what must.
+SAFETY_CHECKS = {
     "degraded/no_controllers_light_load": check_no_table_trips,
     "degraded/no_controllers_peak_load": check_no_table_trips,
     "degraded/underfrequency": check_underfrequency,
@@ -132,7 +132,10 @@ INVARIANT_CHECKS = {
     "incidents/loose_card": check_nothing_trips,
     "incidents/texas_2021": check_protected_feeders,
 }
-TIMED_CHECKS = {
+OUTCOME_CHECKS = {
+    "degraded/close_by_hand": check_grid_is_secure,
+    "degraded/zone_without_telemetry": check_grid_is_secure,
+    "overlap/slow_cascade": check_grid_is_secure,
     "changes/event_after_reclose": check_grid_is_secure,
     "changes/load_step_after_snapshot": check_grid_is_secure,
     "changes/second_trip_in_one_episode": check_grid_is_secure,
@@ -170,18 +173,29 @@ TIMED_CHECKS = {
 NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in SCENARIO_DIRECTORY.glob("*/*.toml"))
 
 
+def can_be_simulated(name):
+    actions = {step["action"] for step in load_scenario(name)["step"]}
+    return actions.isdisjoint({"corrupt_telemetry", "set_telemetry"})
+
+
 def test_every_check_has_a_scenario():
-    assert set(INVARIANT_CHECKS | TIMED_CHECKS) <= set(NAMES)
+    assert set(SAFETY_CHECKS | OUTCOME_CHECKS) <= set(NAMES)
+
+
+def check_scenario(name, records):
+    for checks in (SAFETY_CHECKS, OUTCOME_CHECKS):
+        if name in checks:
+            checks[name](records)
 
 
 @pytest.mark.parametrize("name", NAMES)
 def test_scenario(name, tmp_path):
-    records = run_small_scenario(tmp_path, load_scenario(name))
-    if name in INVARIANT_CHECKS:
-        INVARIANT_CHECKS[name](records)
-    with check_timed_results(records):
-        if name in TIMED_CHECKS:
-            TIMED_CHECKS[name](records)
+    check_scenario(name, run_small_scenario(tmp_path, load_scenario(name)))
+
+
+@pytest.mark.parametrize("name", filter(can_be_simulated, NAMES))
+def test_scenario_in_virtual_time(name, tmp_path):
+    check_scenario(name, simulate_small_scenario(tmp_path, load_scenario(name)))
 
 
 @pytest.mark.skipif("RAS_GRID_DIRECTORY" not in os.environ, reason="RAS_GRID_DIRECTORY is unset")
@@ -193,5 +207,4 @@ def test_imported_case_relative_to_the_scenario(tmp_path):
         "step": [{"at_s": 0.5, "action": "trip", "select": "largest"}],
     }
     records = run_small_scenario(tmp_path, scenario)
-    with check_timed_results(records):
-        check_last_event_trips_in_full(records)
+    check_last_event_trips_in_full(records)

@@ -1,1 +1,1 @@
-ras_add_test(common_test ras_common)
+ras_add_test(common_test ras_base ras_protocol)

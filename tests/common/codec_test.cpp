@@ -1,13 +1,13 @@
-#include "common/codec.hpp"
+#include "base/codec.hpp"
 
 #include <gtest/gtest.h>
 
-#include "protocol/messages.hpp"
+#include "scheme/protocol/messages.hpp"
 
 namespace ras {
 namespace {
 
-const EventRecord record{{17, 3}, TimePoint(1000s), {TimePoint(998s), 5, 77}, TimePoint(997s), 5ms};
+const EventRecord record{{17, 3}, TimePoint(1000s), {TimePoint(998s), 5, 77}, 5ms};
 
 TEST(Codec, RoundTripsNestedVariant) {
   const auto decoded = decode<Message>(encode(Message(EventNotice{record, {record}, {5, 8, {1}}})));

@@ -56,8 +56,8 @@ class Console:
     def wait_for_text(self, text, selector="main"):
         self.retry_until(lambda: text in self.get_text(selector))
 
-    def click(self, label):
-        path = f"//*[self::a or self::button][normalize-space() = '{label}']"
+    def click(self, label, ancestor_xpath=""):
+        path = f"{ancestor_xpath}//*[self::a or self::button][normalize-space() = '{label}']"
         self.retry_until(lambda: self.driver.find_element(By.XPATH, path).click() is None)
 
     def fill(self, name, value):

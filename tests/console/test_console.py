@@ -1,32 +1,9 @@
 """An operator's work, in Chromium, on a running cluster."""
 
 import json
+import re
 
-import pytest
-from browser import Console
-from cluster_support import SCENARIO_DIRECTORY, wait_until
-from live_cluster import LiveCluster
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with LiveCluster(SCENARIO_DIRECTORY / "small.toml", tmp_path / "run") as live_cluster:
-        yield live_cluster
-
-
-@pytest.fixture
-def console(cluster):
-    browser = Console()
-    try:
-        browser.driver.get(cluster.urls[0])
-        browser.log_in(cluster.description["user"], "incorrect")
-        browser.retry_until(lambda: browser.get_text("[role=alert].critical"))
-        browser.log_in(cluster.description["user"], cluster.description["password"])
-        browser.wait_for_text("Safe import limit")
-        yield browser
-        assert browser.list_script_errors() == []
-    finally:
-        browser.driver.quit()
+from cluster_support import wait_until
 
 
 def list_operations(cluster, command):
@@ -36,7 +13,7 @@ def list_operations(cluster, command):
 
 
 def read_zone_cell(console, contingency, zone):
-    selector = f".matrix tbody tr:nth-child({contingency + 1}) td:nth-child({zone + 8})"
+    selector = f".matrix tbody tr:nth-child({contingency + 1}) td:nth-child({zone + 9})"
     return int(console.get_text(selector) or 0)
 
 
@@ -117,6 +94,7 @@ def test_functional_test_what_if_and_manual_shed(cluster, console):
     console.find_element(f"[name=contingency] [value='{first['contingency']}']").click()
     console.click("Run test")
     console.confirm_dialog()
+    console.click("Test report")
     console.wait_for_text("no breaker was opened")
     console.wait_for_text("Commanded after")
     console.wait_for_text("Not tripped\n0")
@@ -130,15 +108,66 @@ def test_functional_test_what_if_and_manual_shed(cluster, console):
     wait_until(lambda: sum(trip["load_mw"] for trip in list_operations(cluster, "trip")) > 27)
 
 
+def test_commands_show_what_the_breakers_did(cluster, console):
+    def start_shed():
+        console.fill("load_mw", 30)
+        console.click("Shed load")
+        console.click("Confirm")
+
+    console.open_page("operations")
+    cluster.run_step("slow_disk", "nodes=controllers", "sync_ms=6000")
+    start_shed()
+    console.wait_for_text("cannot be cancelled", "dialog")
+    assert "Cancel" not in console.get_text("dialog .row")
+    console.wait_for_text("in time", "dialog [role=alert]")
+    cluster.run_step("heal")
+    wait_until(lambda: cluster.run_rasctl("status", "--wait-healthy", "30").returncode == 0)
+    console.click("Confirm")
+    console.retry_until(lambda: re.search(r"(completed|failed): \d+ feeders", console.get_text()))
+    (action,) = cluster.read_api("/actions")["items"]
+    opened = action["command"]["operated_feeders"]
+    wait_until(lambda: sorted(r["feeder"] for r in list_operations(cluster, "trip")) == opened)
+
+    console.driver.refresh()
+    cluster.run_step("jam_breakers", "percent=100")
+    start_shed()
+    console.click("Close")
+    console.wait_for_text("0.0 of 30.0 MW is known to be shed")
+
+    cluster.run_step("kill", "nodes=detectors")
+    console.click("Run test")
+    console.confirm_dialog()
+    console.wait_for_text("no detector sent the test event")
+    console.wait_for_text("unprotected", "#status")
+
+
 def test_lost_detector_alarm_and_stale_display(cluster, console):
     cluster.run_step("kill", "nodes=detectors:A")
     console.open_page("health")
     console.wait_for_text("silent")
+
+    def count_alarmed_detectors():
+        alarms = cluster.read_api("/alarms")["items"]
+        return sum(a["element_count"] for a in alarms if a["name"] == "detector_side_lost")
+
+    # Each further detector would end the acknowledgement.
+    site_count = len(cluster.read_api("/grid")["detector_sites"])
+    wait_until(lambda: count_alarmed_detectors() == site_count)
     console.open_page("alarms")
-    console.click("Acknowledge")
+    console.click("Acknowledge", "//tr[contains(., 'detector side lost')]")
     console.wait_for_text(f"by {cluster.description['user']}")
 
     cluster.run_step("pause", "nodes=controllers")
     console.wait_for_text("STALE DATA", "#stale")
     cluster.run_step("resume", "nodes=down")
     console.retry_until(lambda: console.get_text("#stale") == "")
+
+    # The console may be moving to one of the controllers that are paused next.
+    console.driver.get(cluster.urls[0])
+    console.wait_for_text("Controller 0", "#status")
+    console.retry_until(lambda: console.get_text("#stale") == "")
+    cluster.run_step("pause", 'nodes=["controller:2", "controller:3", "controller:4"]')
+    console.wait_for_text("has no quorum", "#stale")
+    cluster.run_step("partition", "nodes=controller:0")
+    cluster.run_step("resume", "nodes=down")
+    console.retry_until(lambda: re.search("Controller [1-4]", console.get_text("#status")))

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "arming/arming_alarm.hpp"
-#include "common/files.hpp"
+#include "arming/reporting/arming_alarm.hpp"
+#include "base/files.hpp"
 #include "controller/feed_item.hpp"
 
 namespace ras {

@@ -1,11 +1,11 @@
 #include "tests/controller/controller_cluster.hpp"
 
-#include "arming/compute_table.hpp"
+#include "arming/local_default/compute_default.hpp"
 #include "grid/measurement_points.hpp"
-#include "protocol/target_bitmap.hpp"
+#include "scheme/protocol/handover.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
+#include "scheme/table/entry.hpp"
 #include "sim/physics/grid_generator.hpp"
-#include "table/entry.hpp"
-#include "table/episode_entry.hpp"
 
 namespace ras {
 
@@ -45,7 +45,7 @@ void ControllerCluster::start_controller(std::uint32_t index, Duration clock_err
                                       .snapshot_threshold_entries = snapshot_threshold_entries},
                         .model = get_test_model(),
                         .initial_settings = make_default_settings(model),
-                        .provisioned_default = get_test_default_table(),
+                        .provisioned_default = provisioned_default,
                         .sign_fragments = [](std::span<TableFragment> /*fragments*/) {}};
   Node& node = nodes.at(index);
   node.record = {};
@@ -61,6 +61,10 @@ void ControllerCluster::run_for(Duration duration) {
       for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
         send_telemetry(substation);
       }
+    }
+    if (do_detectors_acknowledge && monotonic_ % 250ms == Duration{} &&
+        nodes[get_leader()].controller && get_history().find_newest_table()) {
+      send_detector_heartbeats(get_history().find_newest_table()->image.id);
     }
     std::set<std::uint32_t> recipients;
     while (!in_flight_.empty() && in_flight_.begin()->first <= monotonic_) {
@@ -104,6 +108,13 @@ void ControllerCluster::send_telemetry(SubstationId substation) {
       node.controller->handle_samples({Role::substation, substation}, telemetry.samples,
                                       monotonic_);
     }
+  }
+}
+
+void ControllerCluster::send_detector_heartbeats(const TableId& table,
+                                                 std::uint32_t first_detector) {
+  for (auto index = first_detector; index < 2 * model.detector_sites.size(); ++index) {
+    send_to_controllers({Role::detector, index}, Heartbeat{get_now(), {}, table, get_now()});
   }
 }
 
@@ -229,21 +240,21 @@ EventRecord ControllerCluster::trip_contingency(ContingencyId contingency, Durat
   const TablePointer active = get_history().find_active_table(get_now());
   grid.trip_element(contingency);
   const EventRecord event{
-      {contingency, grid.measure_point({PointKind::contingency, contingency}).operation_count},
-      get_now(),
-      active->image.id,
-      active->image.header.covered_until,
-      hold};
-  if (!episode_.empty() && episode_.back().detected_at < event.open_since) {
-    episode_.clear();
-  }
-  EventNotice notice{event, episode_};
-  episode_.push_back(event);
+      {contingency, ++sequences_[contingency]}, get_now(), active->image.id, hold};
+  events_.add_report(event, get_now());
+  const EventPrefix prefix = events_.find_prefix(*events_.find_loss(event));
+  const ArmingTable table = decode_stored_table(*get_history().find_table(prefix.table)).table;
   std::vector<ContingencyId> contingencies;
-  list_contingencies(episode_, contingencies);
-  const TableId& pin = episode_.front().pin;
-  targets = get_entry(decode_stored_table(*get_history().find_table(pin)).table, contingencies);
-  notice.targets = encode_target_bitmaps(pin.version, targets, 750).at(0);
+  list_contingencies(events_.find_events_since(prefix.table.snapshot_time), contingencies);
+  targets = get_entry(table, contingencies);
+  EventNotice notice{event, {prefix.events.begin(), prefix.events.end() - 1}};
+  for (TargetBitmap& bitmap : encode_target_bitmaps(
+           prefix.table.version,
+           list_targets(events_, prefix, table, [&](const TableId& /*id*/) { return &table; })
+               .feeders,
+           750)) {
+    notice.targets = std::move(bitmap);
+  }
   send_to_controllers(get_detector(event.id), notice);
   return event;
 }
@@ -260,12 +271,12 @@ void ControllerCluster::confirm_trip(const EventRecord& event, FeederId feeder,
                                      TripOutcome outcome) {
   const TripRecord trip{feeder,
                         event.id,
-                        event.pin.version,
+                        event.table.version,
                         TripCause::table,
                         outcome,
                         event.detected_at + 30ms,
                         static_cast<float>(model.feeders[feeder].load_mw)};
-  send_to_controllers(get_substation(feeder), Confirmation{{event}, {trip}});
+  send_to_controllers(get_substation(feeder), Confirmation{{event}, {trip}, get_now()});
 }
 
 void ControllerCluster::open_targets(const EventRecord& event, const std::set<FeederId>& excepted) {
@@ -280,7 +291,7 @@ std::set<FeederId> ControllerCluster::get_ordered_feeders(BreakerAction action) 
   std::set<FeederId> feeders;
   for (const Node& node : nodes) {
     for (const BreakerOrder& order : node.record.get_messages<BreakerOrder>()) {
-      if (order.action == action && !order.is_exclusion) {
+      if (order.action == action) {
         feeders.insert(order.feeders.begin(), order.feeders.end());
       }
     }

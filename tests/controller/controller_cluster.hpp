@@ -8,7 +8,7 @@
 #include <set>
 
 #include "controller/controller.hpp"
-#include "controller/event_summary.hpp"
+#include "controller/tracking/event_summary.hpp"
 #include "sim/physics/grid_simulation.hpp"
 
 namespace ras {
@@ -78,6 +78,7 @@ class ControllerCluster : public testing::Test {
   void send_to_controllers(NodeId sender, const Message& message);
   /// Delivers the substation's present measurements at once. It also happens every 250 ms.
   void send_telemetry(SubstationId substation);
+  void send_detector_heartbeats(const TableId& table, std::uint32_t first_detector = 0);
   CommandResult execute(std::uint32_t index, OperatorCommand command, std::string request_id = "");
 
   /// The contingency whose entry in the active version has the most feeders, or the next ones.
@@ -99,7 +100,10 @@ class ControllerCluster : public testing::Test {
   std::set<std::pair<std::uint32_t, std::uint32_t>> cut_links;
   std::set<SubstationId> silent_substations;
   std::vector<FeederId> targets;
+  /// Whether every detector reports the newest table every 250 ms.
+  bool do_detectors_acknowledge = false;
   std::size_t snapshot_threshold_entries = 10'000;
+  TablePointer provisioned_default = get_test_default_table();
 
  private:
   struct PeerDatagram {
@@ -113,7 +117,8 @@ class ControllerCluster : public testing::Test {
   const TimePoint start_time_{1'800'000'000s};
   Duration monotonic_{};
   std::multimap<Duration, PeerDatagram> in_flight_;
-  std::vector<EventRecord> episode_;
+  std::map<ContingencyId, std::uint32_t> sequences_;
+  EventLog events_{[](TimePoint /*detected_at*/) { return TableId{}; }};
   std::uint64_t start_count_ = 0;
   std::uint64_t request_count_ = 0;
 

@@ -1,5 +1,5 @@
 #include "arming/compute_table.hpp"
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -22,11 +22,8 @@ CommitTable make_table(Version version, Duration snapshot_offset) {
 }
 
 EventRecord make_event(ContingencyId contingency, const CommitTable& table, Duration offset) {
-  const TableId& pin = table.table.image.id;
-  return {{contingency, static_cast<std::uint32_t>(pin.version)},
-          pin.snapshot_time + offset,
-          pin,
-          pin.snapshot_time};
+  const TableId& id = table.table.image.id;
+  return {{contingency, static_cast<std::uint32_t>(id.version)}, id.snapshot_time + offset, id};
 }
 
 TEST(ReplicatedState, AVersionNumberNeverGetsASecondContent) {
@@ -51,7 +48,10 @@ TEST(ReplicatedState, EpisodesDoNotDependOnTheOrderOfCommits) {
       state.apply_command(RecordTrips{{event}});
     }
     const auto episodes = state.get_history().get_episodes();
-    ASSERT_THAT(episodes, ElementsAre(SizeIs(3), SizeIs(1)));
+    ASSERT_THAT(episodes, ElementsAre(SizeIs(2), SizeIs(1), SizeIs(1)));
+    EXPECT_THAT(episodes[1][0]->carried_events,
+                ElementsAre(Field(&CarriedEvent::id, EventId{1, 1})));
+    EXPECT_THAT(episodes[2][0]->carried_events, IsEmpty());
     const auto entries = summarize_episode(episodes[0]).prefix_entries;
     EXPECT_THAT(entries, Each(Field(&PrefixEntry::table, tables[0].table.image.id)));
     EXPECT_EQ(entries, expected.value_or(entries));
@@ -67,7 +67,13 @@ TEST(ReplicatedState, SecondMakeupForTheSameDeficitIsVoid) {
   state.apply_command(RecordTrips{{event}});
   EXPECT_TRUE(state.apply_command(CommitMakeup{0, {1}, {.feeders = {2}, .event = event}}).makeup);
   EXPECT_FALSE(state.apply_command(CommitMakeup{0, {1}, {.feeders = {3}, .event = event}}).makeup);
-  EXPECT_THAT(state.get_history().events[0]->makeup_feeders, ElementsAre(2));
+  const auto commit_order = [&](FeederId feeder) {
+    const TripOrder order{.feeders = {feeder}, .issued_at = event.detected_at, .event = event};
+    return state.apply_command(CommitMakeup{.order = order, .previous_order_at = TimePoint{}});
+  };
+  EXPECT_TRUE(commit_order(4).makeup);
+  EXPECT_FALSE(commit_order(5).makeup);
+  EXPECT_THAT(state.get_history().events[0]->makeup_feeders, ElementsAre(2, 4));
 }
 
 TEST(ReplicatedState, OpeningAfterManyFailuresIsStoredBeforeItCountsAsCommitted) {
@@ -110,6 +116,26 @@ TEST(ReplicatedState, SnapshotSizeStopsGrowingAndRetainedEpisodesKeepTheirTables
   }
 }
 
+TEST(ReplicatedState, EventFromTheFutureDoesNotStayTheLatest) {
+  ReplicatedState state = make_state();
+  const CommitTable table = make_table(1, 0s);
+  state.apply_command(RecordTrips{{make_event(0, table, 1h)}});
+  state.apply_command(table);
+  state.apply_command(RecordTrips{{make_event(1, table, 2s), make_event(0, table, 1h)}});
+  ASSERT_THAT(state.get_history().events, SizeIs(2));
+  EXPECT_EQ(state.get_history().events.back()->record.id.contingency, 1);
+}
+
+TEST(ReplicatedState, RecentTablesAreBoundedBySizeAndByCount) {
+  for (const auto& [max_bytes, expected_count] : {std::pair{0U, 2}, {1U << 30, 16}}) {
+    ReplicatedState state = make_state({.recent_table_count = 2, .recent_table_bytes = max_bytes});
+    for (Version version = 1; version <= 20; ++version) {
+      state.apply_command(make_table(version, version * 2s));
+    }
+    EXPECT_THAT(state.get_history().tables, SizeIs(expected_count));
+  }
+}
+
 TEST(ReplicatedState, UnknownFormatVersionsAreRefused) {
   ReplicatedState state = make_state();
   Bytes snapshot = encode_snapshot(state.take_snapshot());
@@ -118,6 +144,14 @@ TEST(ReplicatedState, UnknownFormatVersionsAreRefused) {
   ++command[0];
   EXPECT_FALSE(decode_snapshot(snapshot));
   EXPECT_THROW(decode_log_command(command), InputError);
+}
+
+TEST(ShedLedger, NoTripIsExpectedOfATargetThatAnEarlierTripHadOpened) {
+  ShedLedger ledger;
+  ledger.record_target({.feeder = 1, .commanded_at = start_time + 5s});
+  ledger.record_trip({.feeder = 1, .commanded_at = start_time});
+  EXPECT_EQ(ledger.get_entries().at(1).expected_trip, std::nullopt);
+  EXPECT_THAT(ledger.get_shed_feeders(), ElementsAre(1));
 }
 
 TEST(ShedLedger, ConfirmationThatArrivesAfterTheRecloseChangesNothing) {

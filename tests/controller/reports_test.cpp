@@ -1,5 +1,5 @@
-#include "protocol/target_bitmap.hpp"
-#include "protocol/timing.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
+#include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -47,11 +47,27 @@ TEST_F(Reports, RecoveringControllerIgnoresTheBitmapOfALosingCopy) {
   nodes[index].is_cut_from_peers = true;
   start_controller(index);
   const EventRecord event = trip_contingency(find_large_contingency());
-  EventNotice disputed{event, {}, encode_target_bitmaps(1, std::span(targets).first(1), 750).at(0)};
-  disputed.event.open_since -= 1s;
-  send_to_controllers(get_detector(event.id), disputed);
+  EventNotice losing{event, {}, encode_target_bitmaps(1, std::span(targets).first(1), 750).at(0)};
+  losing.event.table = {};
+  send_to_controllers(get_detector(event.id), losing);
   run_for(117ms);
   EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
+}
+
+TEST_F(Reports, ControllerThatCannotFinishItsRecoveryReportsFromTheTablesInItsLog) {
+  const std::uint32_t index = get_follower();
+  nodes[index].disk = {};
+  nodes[index].is_disk_full = true;
+  start_controller(index);
+  run_for(6s);
+  const EventRecord event{{find_large_contingency(), 1},
+                          get_now(),
+                          get_history().find_active_table(get_now())->image.id};
+  send_to_controllers(get_detector(event.id), EventNotice{event});
+  run_for(117ms);
+  EXPECT_EQ(get_view(index)->status.consensus.role, raft::NodeRole::recovering);
+  EXPECT_THAT(nodes[index].record.get_statuses(event.id),
+              AllOf(Not(IsEmpty()), nodes[get_leader()].record.get_statuses(event.id)));
 }
 
 TEST_F(Reports, ControllerReportsWhileItReplaysALongLog) {
@@ -73,6 +89,23 @@ TEST_F(Reports, ControllerWithAnEstimatedTimeDoesNotRelyOnIt) {
   const EventRecord event = trip_contingency(find_large_contingency());
   run_for(55ms);
   EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
+}
+
+TEST_F(Reports, ControllerWithAnUncheckedTimeReportsOnTime) {
+  const std::uint32_t index = get_follower();
+  start_controller(index, 37s);
+  nodes[index].is_cut_from_peers = true;
+  const EventRecord event = trip_contingency(find_large_contingency());
+  run_for(55ms);
+  EXPECT_EQ(nodes[index].record.get_statuses(event.id).size(), targets.size());
+}
+
+TEST_F(Reports, DeadlineRunsFromTheEarliestReportOfTheLoss) {
+  const EventRecord event = trip_contingency(find_large_contingency());
+  send_to_controllers(get_detector(event.id), EventNotice{{event.id, event.detected_at - 50ms,
+                                                           event.table, timing::arrival_bound}});
+  run_for(67ms);
+  EXPECT_EQ(nodes[0].record.get_statuses(event.id).size(), targets.size());
 }
 
 TEST_F(Reports, LateTripThatOneControllerSeesIsReportedByAllBeforeTheDeadline) {
@@ -133,7 +166,7 @@ TEST_F(Reports, TripOfASubstationThatDiedIsInferredAndThenCorrected) {
   grid.set_feeder_closed(feeder, false);
   run_for(70s);
   silent_substations.clear();
-  run_for(2s);
+  run_for(4s);
   const auto get_trip = [&] {
     return summarize_event(*get_view(get_follower()), event.id)->targets.front().trip;
   };
@@ -182,42 +215,98 @@ TEST_F(Reports, OneSubstationCannotForgeAnEvent) {
   EXPECT_TRUE(has_alarm(0, alarm_names::unknown_event));
 }
 
-TEST_F(Reports, SubstationsCorrectTheRecordOfAnEvent) {
+TEST_F(Reports, SubstationsSupplyAPreferredReportThatTheControllersMissed) {
   run_for(2s);
-  EventRecord event = trip_contingency(find_large_contingency());
+  EventRecord event = trip_contingency(find_large_contingency(), timing::arrival_bound);
   run_for(300ms);
-  event.pin = get_history().find_version(event.pin.version - 1)->image.id;
+  event.hold = {};
+  event.table = get_history().find_version(event.table.version - 1)->image.id;
   open_targets(event);
   run_for(300ms);
-  EXPECT_EQ(get_history().find_event(event.id)->entry.table, event.pin);
+  EXPECT_EQ(get_history().find_event(event.id)->entry.table, event.table);
 }
 
-TEST_F(Reports, DegradedSubstationsDoNotOutvoteANewerPin) {
+TEST_F(Reports, OneSubstationAndALateDetectorSupplyAPreferredReport) {
+  run_for(2s);
+  EventRecord event = trip_contingency(find_large_contingency(), timing::arrival_bound);
+  const TableId first_table = event.table;
+  run_for(300ms);
+  event.hold = {};
+  event.table = get_history().find_version(event.table.version - 1)->image.id;
+  send_to_controllers(get_detector(event.id), Confirmation{{event}, {}, get_now()});
+  run_for(300ms);
+  EXPECT_EQ(get_history().find_event(event.id)->entry.table, first_table);
+  confirm_trip(event, targets.front());
+  run_for(300ms);
+  EXPECT_EQ(get_history().find_event(event.id)->entry.table, event.table);
+}
+
+TEST_F(Reports, DegradedSubstationsDoNotOutvoteANewerTable) {
   run_for(2s);
   const EventRecord event = trip_contingency(find_large_contingency());
   EventRecord first_copy = event;
-  first_copy.pin = get_history().find_version(event.pin.version - 1)->image.id;
+  first_copy.table = get_history().find_version(event.table.version - 1)->image.id;
   for (const FeederId feeder : targets) {
     const TripRecord trip{feeder, event.id, default_version, TripCause::local_default};
-    send_to_controllers(get_substation(feeder), Confirmation{{first_copy}, {trip}});
+    send_to_controllers(get_substation(feeder), Confirmation{{first_copy}, {trip}, get_now()});
   }
   run_for(600ms);
   EXPECT_EQ(get_history().find_event(event.id)->record, event);
 }
 
-TEST_F(Reports, DefaultPinIsInferredOnlyFromATableThatASubstationHolds) {
+TEST_F(Reports, ReportWithNoTableIsStoredUnchangedWithTheActiveVersionsEntry) {
+  const EventRecord event{{0, 1}, get_now()};
   const TableId active = get_history().find_active_table(get_now())->image.id;
-  const auto report_default_pin = [&](ContingencyId contingency) {
-    const EventRecord event{{contingency, 1}, get_now()};
-    send_to_controllers(get_detector(event.id), EventNotice{event});
+  send_to_controllers(get_detector(event.id), EventNotice{event});
+  run_for(300ms);
+  EXPECT_EQ(get_history().find_event(event.id)->record, event);
+  EXPECT_EQ(get_history().find_event(event.id)->entry.table, active);
+}
+
+TEST_F(Reports, ReportWithNoTableTakesTheVersionThatItsTripsName) {
+  run_for(2s);
+  const EventRecord event{{0, 1}, get_now()};
+  const Version older = get_history().find_active_table(get_now())->image.id.version - 1;
+  send_to_controllers(get_detector(event.id), EventNotice{event});
+  for (FeederId feeder = 0; const Version version : {default_version, older}) {
+    const TripRecord trip{feeder++, event.id, version};
+    send_to_controllers(get_substation(trip.feeder), Confirmation{{event}, {trip}, get_now()});
     run_for(300ms);
-    return get_history().find_event(event.id)->record.pin;
-  };
-  EXPECT_EQ(report_default_pin(0), TableId{});
-  send_to_controllers(get_substation(0), Heartbeat{get_now(), {}, active, get_now() + 1ms});
-  EXPECT_EQ(report_default_pin(1), TableId{}) << "the table arrived after the detection";
-  send_to_controllers(get_substation(0), Heartbeat{get_now(), {}, active, get_now()});
-  EXPECT_EQ(report_default_pin(2), active);
+    EXPECT_EQ(get_history().find_event(event.id)->entry.table.version, version);
+  }
+}
+
+TEST_F(Reports, ReportsOfOneLossWithDifferentSequencesAreOneEvent) {
+  const EventRecord event = trip_contingency(find_large_contingency());
+  const EventRecord remote{
+      {event.id.contingency, 1'800'000'000}, event.detected_at + 20ms, {}, timing::arrival_bound};
+  run_for(25ms);
+  send_to_controllers(get_detector(event.id), EventNotice{remote});
+  open_targets(remote);
+  run_for(500ms);
+  ASSERT_THAT(get_history().events, SizeIs(1));
+  EXPECT_EQ(get_history().events[0]->record, event);
+  EXPECT_THAT(get_history().events[0]->trips, SizeIs(targets.size()));
+  std::size_t acknowledged_count = 0;
+  for (const auto& acknowledgement : nodes[get_leader()].record.get_messages<Acknowledgement>()) {
+    acknowledged_count += std::ranges::count(acknowledgement.trips, remote.id, &TripRecord::event);
+  }
+  EXPECT_EQ(acknowledged_count, targets.size());
+}
+
+TEST_F(Reports, LaterLossWithAnOldSequenceIsAnEventOfItsOwn) {
+  const EventRecord first = trip_contingency(find_large_contingency());
+  open_targets(first);
+  run_for(6s);
+  const EventRecord second{first.id, get_now(),
+                           get_history().find_active_table(get_now())->image.id};
+  send_to_controllers(get_detector(first.id), EventNotice{second});
+  confirm_trip(second, 299);
+  run_for(500ms);
+  ASSERT_THAT(get_history().events, SizeIs(2));
+  EXPECT_THAT(get_history().events[0]->trips, SizeIs(targets.size()));
+  EXPECT_EQ(get_history().events[1]->record.id.sequence, first.id.sequence + 1);
+  EXPECT_THAT(get_history().events[1]->trips, SizeIs(1));
 }
 
 TEST_F(Reports, DataOfAnotherNodeIsDroppedAndCounted) {

@@ -1,4 +1,4 @@
-#include "protocol/timing.hpp"
+#include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -8,7 +8,10 @@ using namespace testing;
 
 class Requests : public ControllerCluster {
  protected:
-  void SetUp() override { run_until_armed(); }
+  void SetUp() override {
+    run_until_armed();
+    do_detectors_acknowledge = true;
+  }
 
   ChangeSettings make_gain_change(std::uint64_t expected_revision, double gain_scale) const {
     Settings settings = make_default_settings(model);
@@ -68,6 +71,15 @@ TEST_F(Requests, WithoutALeaderTheAnswerIsUnavailable) {
   EXPECT_EQ(execute(0, make_gain_change(0, 1.2)).status, CommandStatus::unavailable);
 }
 
+TEST_F(Requests, ShedFeedersAreShownWithoutAQuorum) {
+  for (Node& node : nodes) {
+    node.is_cut_from_peers = true;
+  }
+  open_targets(trip_contingency(find_large_contingency()));
+  run_for(15s);
+  EXPECT_THAT(*get_view(0)->shed_feeders, AllOf(Not(IsEmpty()), ElementsAreArray(targets)));
+}
+
 TEST_F(Requests, RestorationIsRepeatedUntilEachBreakerShowsClosed) {
   const FeederId opened_by_hand = 299;
   grid.set_feeder_closed(opened_by_hand, false);
@@ -86,14 +98,14 @@ TEST_F(Requests, RestorationIsRepeatedUntilEachBreakerShowsClosed) {
   EXPECT_THAT(*get_view(0)->shed_feeders, ElementsAre(targets.front()));
 }
 
-TEST_F(Requests, TableWhoseSuccessorIsOverdueClosesNothing) {
+TEST_F(Requests, ExpiredTableClosesNothing) {
   shed_and_wait_for_cover();
   execute(0, RestoreFeeders{});
   run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
   for (Node& node : nodes) {
     node.is_starved = true;
   }
-  run_for(timing::table_period + 1s);
+  run_for(timing::table_life);
   clear_messages();
   run_for(2s);
   EXPECT_THAT(get_ordered_feeders(BreakerAction::close), IsEmpty());
@@ -114,6 +126,40 @@ TEST_F(Requests, RestorationOfOneZoneEndsAtTheNextEvent) {
   EXPECT_THAT(get_ordered_feeders(BreakerAction::close), IsEmpty());
 }
 
+TEST_F(Requests, RequestThatWaitedThroughALongPauseIsNotExecuted) {
+  const std::uint32_t follower = get_follower();
+  auto paused = std::move(nodes[follower].controller);
+  run_for(11s);
+  nodes[follower].controller = std::move(paused);
+  EXPECT_EQ(execute(follower, ShedManually{50}).status, CommandStatus::unavailable);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), IsEmpty());
+  EXPECT_EQ(execute(follower, ShedManually{50}).status, CommandStatus::committed);
+}
+
+TEST_F(Requests, RestorationIsRefusedBelowTheFirstUnderfrequencyStage) {
+  shed_and_wait_for_cover();
+  for (ContingencyId supply = 1; supply < 3; ++supply) {
+    grid.trip_element(supply);
+  }
+  run_until([&] { return grid.get_frequency_hz() < model.frequency.get_first_stage_hz(); });
+  run_for(300ms);
+  EXPECT_THAT(execute(0, RestoreFeeders{}).message, HasSubstr("below 48.8 Hz"));
+}
+
+TEST_F(Requests, RestorationThatOvertakesAnEventDoesNotApplyToIt) {
+  shed_and_wait_for_cover();
+  EventRecord loss = get_history().events.back()->record;
+  loss.id = {find_large_contingency(1), 1};
+  loss.detected_at = get_now() - 20ms;
+  loss.table = get_history().find_active_table(get_now())->image.id;
+  ASSERT_EQ(execute(get_leader(), RestoreFeeders{}).status, CommandStatus::committed);
+  send_to_controllers({Role::detector, 2 * model.contingencies[loss.id.contingency].detector_site},
+                      EventNotice{loss});
+  clear_messages();
+  run_for(12s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), IsEmpty());
+}
+
 TEST_F(Requests, TwoManualShedsOpenDifferentFeeders) {
   const CommandResult first = execute(0, ShedManually{50});
   const CommandResult second = execute(1, ShedManually{50});
@@ -130,8 +176,8 @@ TEST_F(Requests, FunctionalTestIsOrderedAtBothDetectorsAndOpensNoEpisode) {
   const auto orders = nodes[get_leader()].record.get_messages<TestOrder>();
   ASSERT_GE(orders.size(), 2);
   run_for(orders[0].detected_at - get_now());
-  const TableId pin = get_history().find_active_table(get_now())->image.id;
-  send_to_controllers(get_detector(test), EventNotice{{test, get_now(), pin}});
+  const TableId table = get_history().find_active_table(get_now())->image.id;
+  send_to_controllers(get_detector(test), EventNotice{{test, get_now(), table}});
   run_for(1s);
   const auto summary = summarize_event(*get_view(0), test);
   EXPECT_TRUE(summary->is_acknowledged);

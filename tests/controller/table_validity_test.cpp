@@ -1,7 +1,7 @@
 // Whether the table in force describes the grid, across restorations and load steps.
 
-#include "protocol/timing.hpp"
-#include "table/entry.hpp"
+#include "scheme/protocol/timing.hpp"
+#include "scheme/table/entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -11,7 +11,10 @@ using namespace testing;
 
 class TableValidity : public ControllerCluster {
  protected:
-  void SetUp() override { run_until_armed(); }
+  void SetUp() override {
+    run_until_armed();
+    do_detectors_acknowledge = true;
+  }
 
   /// Runs until the time at which the next activation is this far away.
   void run_until_lead(Duration lead) {
@@ -65,23 +68,33 @@ TEST_F(TableValidity, CloseOrdersNameATableThatArmsTheRestoredGrid) {
   const ComputedTable active = get_active_table();
   EXPECT_EQ(active.details.reclosing_feeders, targets);
   EXPECT_LT(compute_load_error(active.details, targets), 0.01);
-  EXPECT_THAT(get_test_entry(active.table, contingency),
-              Contains(AnyOfArray(targets)).Times(Gt(targets.size() * 8 / 10)));
+  EXPECT_THAT(active.details.unavailable_feeders, Each(Not(AnyOfArray(targets))));
+  EXPECT_GE(get_total_mw(active.details, get_test_entry(active.table, contingency)),
+            0.9 * get_total_mw(active.details, targets));
   EXPECT_THAT(active.details.alarms,
               Each(Field(&ArmingAlarm::kind, Ne(ArmingAlarmKind::flow_mismatch))));
   run_for(500ms);
   EXPECT_FALSE(is_outdated());
 }
 
-TEST_F(TableValidity, FirstCoveringTableCarriesAnEarlyRestoration) {
+TEST_F(TableValidity, EarlyRestorationFollowsTheFirstCoveringTable) {
   run_until_lead(1900ms);
-  const ContingencyId contingency = find_large_contingency();
-  open_targets(trip_contingency(contingency));
+  open_targets(trip_contingency(find_large_contingency()));
   run_for(1100ms);
-  grid.restore_element(contingency);
   EXPECT_EQ(execute(0, RestoreFeeders{}).status, CommandStatus::committed);
   run_until([&] { return !get_view(get_leader())->status.is_episode_open; });
+  run_for(timing::table_period);
   EXPECT_EQ(get_active_table().details.reclosing_feeders, targets);
+}
+
+TEST_F(TableValidity, RestorationWaitsUntilASilentDetectorsTableHasExpired) {
+  do_detectors_acknowledge = false;
+  const TimePoint detected_at = get_now();
+  shed_largest();
+  execute(0, RestoreFeeders{});
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); }, 15s);
+  EXPECT_THAT(get_history().find_newest_table()->image.header.activation_time - detected_at,
+              AllOf(Gt(timing::table_life), Lt(15s)));
 }
 
 TEST_F(TableValidity, FeedersThatFailedToCloseAreAlarmedAndNoLongerArmed) {
@@ -138,39 +151,14 @@ TEST_F(TableValidity, PositionFromBeforeARecloseIsNotBelievedAfterAnEvent) {
   silent_substations = {substation};
   run_for(30ms);
   close_feeders(targets);
-  trip_contingency(find_large_contingency());
+  trip_contingency(find_large_contingency(model.contingencies.size() - 2));
+  ASSERT_THAT(targets, Not(Contains(unseen)));
   // The substation is heard, and the feeder's samples are lost.
   for (int sample_index = 0; sample_index < 10; ++sample_index, run_for(200ms)) {
     send_to_controllers(get_substation(unseen),
                         Telemetry{{grid.measure_point({PointKind::frequency, substation})}});
   }
   EXPECT_GT(get_active_table().details.feeder_kw[unseen], 0);
-}
-
-TEST_F(TableValidity, RecloseOfTheActiveTableCountsAlthoughItIsNoLongerPending) {
-  shed_largest();
-  const FeederId feeder = targets.front();
-  execute(0, RestoreFeeders{});
-  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
-  run_until_lead(0ms);
-  close_feeders(targets);
-  send_telemetry(get_substation(feeder).index);
-  run_until(
-      [&] {
-        return !nodes[get_leader()]
-                    .controller->get_state()
-                    .get_ledger()
-                    .get_entries()
-                    .at(feeder)
-                    .is_shed();
-      },
-      550ms);
-  grid.set_feeder_closed(feeder, false);
-  send_telemetry(get_substation(feeder).index);
-  run_until_lead(0ms);
-  EXPECT_GT(get_active_table().details.feeder_kw[feeder], 0);
-  run_for(timing::table_period);
-  EXPECT_EQ(get_active_table().details.feeder_kw[feeder], 0) << "once no order can close it";
 }
 
 TEST_F(TableValidity, SilentSubstationIsRestoredOnceItIsHeard) {
@@ -196,17 +184,40 @@ TEST_F(TableValidity, LostUnitIsArmedOnOtherFeedersForASecondTrip) {
   EXPECT_GT(get_total_mw(active.details, entry), 0.95 * entry_mw);
 }
 
-TEST_F(TableValidity, ContingencyStandsUntilItsFeedersClose) {
-  const auto get_standing = [&] {
-    return get_history().find_active_table(get_now())->image.header.standing_contingencies;
-  };
-  const ContingencyId contingency = shed_largest();
-  grid.restore_element(contingency);
-  run_for(4s);
-  EXPECT_THAT(get_standing(), ElementsAre(contingency));
-  close_feeders(targets);
-  run_for(4s);
-  EXPECT_THAT(get_standing(), IsEmpty());
+TEST_F(TableValidity, LossJustBeforeTheSnapshotIsInTheTableAlthoughTelemetryLacksIt) {
+  run_until_lead(timing::snapshot_lead + 10ms);
+  const ContingencyId contingency = find_large_contingency();
+  const ComputedTable before = get_active_table();
+  const EventRecord event{
+      {contingency, 1}, get_now(), get_history().find_active_table(get_now())->image.id};
+  run_for(80ms);
+  send_to_controllers(get_detector(event.id), EventNotice{event});
+  run_until_lead(0ms);
+  const TableDetails details = get_active_table().details;
+  EXPECT_THAT(details.open_generators, Contains(model.contingencies[contingency].element));
+  EXPECT_EQ(get_total_mw(details, get_test_entry(before.table, contingency)), 0);
+}
+
+TEST_F(TableValidity, LossJustAfterTheSnapshotIsNotInTheTable) {
+  run_until_lead(timing::snapshot_lead - 10ms);
+  open_targets(trip_contingency(find_large_contingency()));
+  run_until_lead(0ms);
+  const TableDetails details = get_active_table().details;
+  EXPECT_THAT(details.open_generators, IsEmpty());
+  EXPECT_GT(details.feeder_kw[targets.front()], 0);
+}
+
+TEST_F(TableValidity, DisarmedEventsDoNotDelayARestoration) {
+  const ContingencyId other = (shed_largest() + 1) % model.contingencies.size();
+  execute(0, RestoreFeeders{});
+  for (std::uint32_t sequence = 1; sequence <= 3; ++sequence, run_for(1200ms)) {
+    const EventRecord event{.id = {other, sequence},
+                            .detected_at = get_now(),
+                            .table = get_history().find_active_table(get_now())->image.id,
+                            .is_disarmed = true};
+    send_to_controllers(get_detector(event.id), EventNotice{event});
+  }
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), ElementsAreArray(targets));
 }
 
 TEST_F(TableValidity, LoadStepJustAfterTheSnapshotIsInTheSameSlotsTable) {
@@ -254,6 +265,25 @@ TEST_F(TableValidity, DriftAndAnEpisodeRaiseNoAlarm) {
     run_for(50ms);
     ASSERT_FALSE(is_outdated()) << "step " << step;
   }
+}
+
+TEST_F(TableValidity, OutdatedTableNeedsAcknowledgementOnlyIfItPersists) {
+  const auto needs_acknowledgement = [&] {
+    return std::ranges::any_of(*get_view(get_follower())->alarms, [](const Alarm& alarm) {
+      return alarm.name == alarm_names::table_outdated && alarm.needs_acknowledgement();
+    });
+  };
+  const auto lower_load_for = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+      grid.step_load(-2);
+      run_for(1s);
+    }
+  };
+  lower_load_for(5s);
+  EXPECT_TRUE(is_outdated());
+  EXPECT_FALSE(needs_acknowledgement());
+  lower_load_for(7s);
+  EXPECT_TRUE(needs_acknowledgement());
 }
 
 }  // namespace

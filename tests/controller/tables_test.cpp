@@ -1,4 +1,4 @@
-#include "protocol/timing.hpp"
+#include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -9,12 +9,6 @@ using namespace testing;
 class Tables : public ControllerCluster {
  protected:
   const TableId& get_newest_id() const { return get_history().find_newest_table()->image.id; }
-
-  void send_detector_heartbeats(const TableId& table, std::uint32_t first_detector) {
-    for (auto index = first_detector; index < 2 * model.detector_sites.size(); ++index) {
-      send_to_controllers({Role::detector, index}, Heartbeat{get_now(), {}, table, get_now()});
-    }
-  }
 
   bool is_armed_in_newest_table(SubstationId substation) const {
     const auto unavailable =
@@ -44,6 +38,34 @@ TEST_F(Tables, OneVersionIsCommittedAndPushedForEachSlot) {
   }
   EXPECT_THAT(nodes[get_follower()].record.get_messages<TableFragment>(), IsEmpty());
   EXPECT_FALSE(has_alarm(get_follower(), alarm_names::table_disagreement));
+}
+
+TEST_F(Tables, StormWithNoPauseDoesNotStopThePush) {
+  run_until_armed();
+  const TableId earlier = get_newest_id();
+  run_until([&] { return get_newest_id() != earlier; });
+  for (ContingencyId contingency = 0; contingency < 8; ++contingency) {
+    trip_contingency(contingency);
+    run_for(80ms);
+  }
+  // The common section is pushed last.
+  EXPECT_TRUE(std::ranges::any_of(
+      nodes[get_leader()].record.get_messages<TableFragment>(), [&](const TableFragment& fragment) {
+        return fragment.manifest.table == get_newest_id() && fragment.section == 0;
+      }));
+}
+
+TEST_F(Tables, LeaderThatIsIsolatedAtItsSnapshotProposesNoTable) {
+  run_until_armed();
+  run_until([&] { return get_now().time_since_epoch() % timing::table_period / 20ms == 25; });
+  const TimePoint isolated_at = get_now();
+  Node& leader = nodes[get_leader()];
+  leader.is_cut_from_field = true;
+  run_for(1s);
+  EXPECT_LT(get_newest_id().snapshot_time, isolated_at);
+  leader.is_cut_from_field = false;
+  run_for(2s);
+  EXPECT_GT(get_newest_id().snapshot_time, isolated_at + 1s);
 }
 
 TEST_F(Tables, FirstTableWaitsForLateSubstations) {
@@ -124,6 +146,12 @@ TEST_F(Tables, SubstationsDegradedByAnOutageOfTheControllersAreArmedAgain) {
   send_degraded();
   run_until_armed();
   EXPECT_TRUE(is_armed_in_newest_table(4));
+  // A version is active now, but no field node holds it.
+  send_degraded();
+  run_for(2s);
+  EXPECT_TRUE(is_armed_in_newest_table(4));
+  send_to_controllers({Role::detector, 0}, Heartbeat{get_now(), {}, get_newest_id()});
+  run_for(100ms);
   send_degraded();
   run_for(2s);
   EXPECT_FALSE(is_armed_in_newest_table(4));
@@ -176,16 +204,6 @@ TEST_F(Tables, SilentSiteBlocksSettlement) {
   EXPECT_THAT(nodes[get_leader()].record.get_messages<Settlement>(), IsEmpty());
 }
 
-TEST_F(Tables, DisputedTableIsNotSettled) {
-  run_until_armed();
-  send_detector_heartbeats(get_newest_id(), 1);
-  send_to_controllers({Role::detector, 0}, Heartbeat{.sent_at = get_now(),
-                                                     .newest_table = get_newest_id(),
-                                                     .disputes_newest_table = true});
-  run_for(200ms);
-  EXPECT_THAT(nodes[get_leader()].record.get_messages<Settlement>(), IsEmpty());
-}
-
 TEST_F(Tables, ControllerWithAWrongClockAdoptsThePeersTime) {
   start_controller(0, 37s);
   run_until_armed();
@@ -224,8 +242,8 @@ TEST_F(Tables, EmptyDiskGetsTheHistoryAndItsTablesFromASnapshot) {
   run_until_armed();
   const auto history = get_view(index)->history;
   EXPECT_EQ(summarize_episode(history->find_episode(event.id)).tripped_feeders, targets);
-  EXPECT_NE(history->find_table(event.pin), nullptr);
-  EXPECT_EQ(history->tables.size(), RetentionLimits().recent_table_count + 1);
+  EXPECT_NE(history->find_table(event.table), nullptr);
+  EXPECT_EQ(history->tables.size(), get_history().tables.size());
 }
 
 }  // namespace

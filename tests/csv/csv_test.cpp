@@ -1,5 +1,5 @@
-#include "csv/csv_rows.hpp"
-#include "csv/csv_writer.hpp"
+#include "base/csv/csv_rows.hpp"
+#include "base/csv/csv_writer.hpp"
 #include "tests/support/input_errors.hpp"
 
 namespace ras {

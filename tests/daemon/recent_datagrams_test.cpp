@@ -1,4 +1,4 @@
-#include "daemon/recent_datagrams.hpp"
+#include "field/daemon/recent_datagrams.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "daemon/unicast_scheduler.hpp"
+#include "field/daemon/unicast_scheduler.hpp"
 
 #include <gmock/gmock.h>
 

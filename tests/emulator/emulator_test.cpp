@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "net/transport/wan.hpp"
 #include "sim/emulator/emulator_client.hpp"
 #include "sim/emulator/emulator_server.hpp"
-#include "transport/wan.hpp"
 
 namespace ras::sim {
 namespace {

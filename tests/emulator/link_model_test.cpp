@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "protocol/frame.hpp"
+#include "scheme/protocol/frame.hpp"
 #include "sim/emulator/delivery_queue.hpp"
 
 namespace ras::sim {

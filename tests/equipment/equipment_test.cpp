@@ -11,13 +11,13 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "config/file_names.hpp"
-#include "goose/standard_mapping.hpp"
-#include "goose/station_lan.hpp"
-#include "goose/station_lan_file.hpp"
+#include "admin/config/file_names.hpp"
+#include "admin/provisioning/deployment_directory.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/measurement_points.hpp"
-#include "provisioning/deployment_directory.hpp"
+#include "net/goose/standard_mapping.hpp"
+#include "net/goose/station_lan.hpp"
+#include "net/goose/station_lan_file.hpp"
 #include "sim/emulator/address_plan.hpp"
 #include "sim/equipment/equipment_control.hpp"
 #include "sim/equipment/record_file.hpp"
@@ -53,27 +53,43 @@ class EquipmentTest : public testing::Test {
     start_process([&] { return run_feeder(config_file, substation_id); });
     wait_for_sample(*substation, feeder_point,
                     [](const PointSample& sample) { return sample.is_valid; });
-    wait_for_sample(*detectors[0], contingency_point,
-                    [](const PointSample& sample) { return sample.is_valid; });
+    wait_for_reading(*detectors[0], RelayInput::power_element, 1);
   }
   ~EquipmentTest() override { stop_processes(); }
 
-  static PointSample wait_for_sample(StationLan& lan, PointId point,
-                                     const std::function<bool(const PointSample&)>& is_expected) {
+  static void wait_for_message(StationLan& lan,
+                               const std::function<bool(const StationMessage&)>& is_expected) {
     const TimePoint deadline = read_wall_clock() + test_timeout;
     while (read_wall_clock() < deadline) {
       pollfd input{.fd = lan.get_descriptor(), .events = POLLIN};
       poll(&input, 1, 5);
-      for (const StationMessage& message : lan.receive(read_wall_clock())) {
-        for (const PointSample& sample : message.samples) {
-          if (sample.point == point && is_expected(sample)) {
-            return sample;
-          }
-        }
+      if (std::ranges::any_of(lan.receive(read_wall_clock()), is_expected)) {
+        return;
       }
     }
-    ADD_FAILURE() << "no expected sample of point " << point.index;
-    return {};
+    ADD_FAILURE() << "no expected message";
+  }
+
+  static PointSample wait_for_sample(StationLan& lan, PointId point,
+                                     const std::function<bool(const PointSample&)>& is_expected) {
+    PointSample found;
+    wait_for_message(lan, [&](const StationMessage& message) {
+      return std::ranges::any_of(message.samples, [&](const PointSample& sample) {
+        found = sample;
+        return sample.point == point && is_expected(sample);
+      });
+    });
+    return found;
+  }
+
+  /// Of relay 0 of contingency 0.
+  static void wait_for_reading(StationLan& lan, RelayInput input, double value) {
+    wait_for_message(lan, [&](const StationMessage& message) {
+      return std::ranges::any_of(message.relay_message.readings, [&](const RelayReading& reading) {
+        return reading.contingency == 0 && reading.relay == 0 && reading.input == input &&
+               reading.value == value;
+      });
+    });
   }
 
   /// Returns a sample that was measured after the call and after any command before it.
@@ -146,7 +162,6 @@ class EquipmentTest : public testing::Test {
 
  protected:
   static constexpr PointId feeder_point{PointKind::feeder, 0};
-  static constexpr PointId contingency_point{PointKind::contingency, 0};
 
   EquipmentControl control{grid_,
                            {.grid_file = directory_.get_path() / "grid.json",
@@ -164,42 +179,42 @@ bool is_closed(const PointSample& sample) {
   return sample.is_valid && sample.is_closed;
 }
 
-TEST_F(EquipmentTest, BothDetectorsHearEachTripWithTheRecordedTimeAndCount) {
-  std::vector<json> expected_detections;
+TEST_F(EquipmentTest, BothDetectorsHearEachTripAndItIsRecordedOnce) {
+  std::vector<TimePoint> trip_times;
   for (const std::uint32_t count : {1, 2}) {
-    const TimePoint trip_time = read_wall_clock() + 30ms;
-    EXPECT_EQ(control.trip_element(0, trip_time), (EventId{0, count}));
+    const TimePoint trip_time = trip_times.emplace_back(read_wall_clock() + 30ms);
+    EXPECT_EQ(control.trip_element(0, trip_time, TripMode::failed_reclose), (EventId{0, count}));
     EXPECT_FALSE(control.trip_element(0, trip_time));
-    const auto is_new_trip = [&](const PointSample& sample) {
-      return sample.operation_count == count;
-    };
-    const PointSample sample = wait_for_sample(*detectors[0], contingency_point, is_new_trip);
-    EXPECT_TRUE(is_open(sample));
-    EXPECT_EQ(sample.value, 0);
-    EXPECT_GE(sample.measured_at, trip_time);
-    EXPECT_EQ(wait_for_sample(*detectors[1], contingency_point, is_new_trip).measured_at,
-              sample.measured_at);
-    expected_detections.push_back({{"time_us", sample.measured_at.time_since_epoch().count()},
-                                   {"event_id", to_string(EventId{0, count})},
-                                   {"contingency", 0}});
-    // A restoration ends the physics record only once the shed has had 200 ms.
-    std::this_thread::sleep_until(sample.measured_at + 250ms);
+    for (const auto& detector : detectors) {
+      wait_for_reading(*detector, RelayInput::power_element, 0);
+    }
+    std::this_thread::sleep_for(700ms);
+    while (!detectors[0]->receive(read_wall_clock()).empty()) {
+    }
     control.restore_elements();
-    EXPECT_EQ(wait_for_sample(*detectors[0], contingency_point, is_closed).operation_count, count);
+    wait_for_reading(*detectors[0], RelayInput::power_element, 1);
   }
-  EXPECT_EQ(read_records(record_names::detections), expected_detections);
+  const auto detections = read_records(record_names::detections);
+  ASSERT_EQ(detections.size(), 2);
+  EXPECT_EQ(detections[1]["event_id"], "0-2");
+  EXPECT_GE(detections[1]["time_us"], trip_times[1].time_since_epoch().count());
+  EXPECT_GE(detections[1]["vote_time_us"], detections[1]["time_us"]);
+  EXPECT_GT(detections[1]["power_mw"], 1);
   const auto episodes = read_records(record_names::physics);
   ASSERT_EQ(episodes.size(), 2);
   EXPECT_EQ(episodes[1]["event_ids"], json({"0-2"}));
   EXPECT_LT(episodes[1]["min_frequency_hz"], 50);
+  EXPECT_GT(episodes[1].at("max_frequency_hz"), episodes[1]["min_frequency_hz"]);
 }
 
-TEST_F(EquipmentTest, AFalseContactKeepsItsFlowAndCountAndIsNoDetection) {
+TEST_F(EquipmentTest, AFalseContactOrAFalseTripIsNoDetection) {
+  control.fail_relay(0, 0, RelayFailure::false_trip);
+  wait_for_reading(*detectors[0], RelayInput::power_element, 0);
+  control.heal_relays();
+  wait_for_reading(*detectors[0], RelayInput::position, 1);
   control.start_false_signal(0, FalseSignal::chatter);
-  const PointSample sample = wait_for_sample(*detectors[0], contingency_point, is_open);
-  EXPECT_GT(std::abs(sample.value), 1);
-  EXPECT_EQ(sample.operation_count, 0);
-  wait_for_sample(*detectors[0], contingency_point, is_closed);
+  wait_for_reading(*detectors[0], RelayInput::position, 0);
+  wait_for_reading(*detectors[0], RelayInput::position, 1);
   EXPECT_THAT(read_records(record_names::detections), testing::IsEmpty());
 }
 

@@ -2,7 +2,7 @@
 // station LAN's part is in tests/goose.
 
 #include "field/deferred_notices.hpp"
-#include "protocol/target_bitmap.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
 #include "tests/field/substation_fixture.hpp"
 #include "tests/support/allocation_counter.hpp"
 
@@ -30,8 +30,8 @@ class AllocationTest : public SubstationTest {
     const Bytes datagram = seal_message(notice);
     const std::size_t initial_count = allocation_count;
     const EventNotice& peeked = *peek_event_notice(datagram, received.message);
-    if (!node->is_expired_copy(peeked, now) && !node->is_redundant(peeked, now) &&
-        !deferral.try_add(*node, peeked, now) && !receiver.open(datagram, received)) {
+    if (!node->drop_if_redundant(peeked, now) && !deferral.try_add(*node, peeked, now) &&
+        !receiver.open(datagram, received)) {
       node->handle_message(received, now);
     }
     return allocation_count - initial_count;
@@ -49,14 +49,22 @@ TEST_F(AllocationTest, TheFirstEventAfterStartUpAllocatesNothing) {
   EXPECT_GT(allocation_count, 0);
 }
 
+TEST_F(AllocationTest, TheLocalDefaultAllocatesNothing) {
+  restart_on_default();
+  EXPECT_EQ(count_allocations({make_event(0, default_version)}), 0);
+  EXPECT_THAT(take_commands(), testing::SizeIs(2));
+}
+
 TEST_F(AllocationTest, TheLongestEpisodeWithABitmapAllocatesNothing) {
   const std::vector<FeederId> targets = {0, 1, 2};
   EventNotice notice{make_event(1, 5), {}, encode_target_bitmaps(5, targets, 100).at(0)};
   for (std::uint32_t count = 1; count <= EventNotice::max_episode_size; ++count) {
-    notice.episode.emplace_back(make_event(0, 5, 100ms - 1ms * count)).id.operation_count = count;
+    notice.episode
+        .emplace_back(make_event(0, 5, 100ms + 1100ms * (EventNotice::max_episode_size - count)))
+        .id.sequence = count;
   }
   EXPECT_EQ(count_allocations(notice), 0);
-  EXPECT_THAT(take_commands(), testing::SizeIs(3));
+  EXPECT_THAT(take_commands(), testing::SizeIs(2));
 }
 
 TEST_F(AllocationTest, AHeldEventAllocatesNothingOnArrivalOrRelease) {

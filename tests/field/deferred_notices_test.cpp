@@ -67,43 +67,23 @@ TEST_F(DeferralTest, AForgedNoticeCannotMakeAGenuineOneWait) {
   EXPECT_THAT(take_commands(), IsEmpty());
 }
 
-TEST_F(DeferralTest, EventsAcrossASwitchWaitUnlessEitherTableOpensAFeeder) {
-  // Version 8 opens a feeder for contingency 0 only, and version 9 for 1 only.
-  for (const Version version : {8, 9}) {
-    ArmingTable table = make_table(version);
-    table.zones.front().constraints = {{0, {{{version == 8 ? 0U : 1U}, 1}}, {{0, 0}}}};
-    deliver_image(make_image(version, table));
-    advance_to(2s * version + 20ms);
-  }
-  const auto try_defer_pair = [&](ContingencyId before_switch, ContingencyId after_switch) {
-    deferred.take_inputs();
-    return try_defer({make_event(after_switch, 9, 19ms), {make_event(before_switch, 8, 21ms)}});
-  };
-  EXPECT_TRUE(try_defer_pair(1, 2));
-  // The later event is evaluated on the earlier one's table, and on its own if that one is forged.
-  EXPECT_FALSE(try_defer_pair(2, 0));
-  EXPECT_FALSE(try_defer_pair(2, 1));
+TEST_F(DeferralTest, ReportsThatNameDifferentTablesDoNotWait) {
+  push_table(8);
+  advance_to(16'020ms);
+  EXPECT_TRUE(try_defer({make_event(2, 7, 21ms)}));
+  EXPECT_FALSE(try_defer({make_event(2, 8, 19ms)}));
 }
 
-TEST_F(DeferralTest, DifferentCopiesOfOneEventDoNotWait) {
-  EXPECT_TRUE(try_defer({make_event(1, 7)}));
-  EXPECT_FALSE(try_defer({make_event(1, 7, 20ms, 85ms)}));
+TEST_F(DeferralTest, SecondReportOfAnEventThatHasBeenShedForWaits) {
+  deliver(detector_a, EventNotice{make_event(0, 7)});
+  EXPECT_TRUE(try_defer({make_event(0, 7, 21ms)}));
 }
 
-TEST_F(DeferralTest, OnlyATimelyEventOnAHeldTableWaits) {
+TEST_F(DeferralTest, OnlyATimelyEventOnACachedTableWaits) {
   EXPECT_FALSE(try_defer({make_event(1, default_version)}));
   EXPECT_FALSE(try_defer({make_event(1, 8)}));
   EXPECT_FALSE(try_defer({make_event(1, 7, 101ms)}));
   EXPECT_FALSE(try_defer({make_event(99, 7)}));
-}
-
-TEST_F(DeferralTest, AnEventWhosePinWouldBeCorrectedDoesNotWait) {
-  // Contingency 1 selects nothing in version 7, but version 8 has reclosed feeders since.
-  TableImage image = make_image(8, make_table(8));
-  image.header.recloses_feeders = true;
-  deliver_image(image);
-  advance_to(16'500ms);
-  EXPECT_FALSE(try_defer({make_event(1, 7, 20ms, 85ms)}));
 }
 
 TEST_F(DeferralTest, TheQueueIsBounded) {

@@ -1,6 +1,6 @@
-#include "detector/detector.hpp"
+#include "field/detector/detector.hpp"
 
-#include "protocol/target_bitmap.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
 #include "tests/field/field_fixture.hpp"
 
 namespace ras {
@@ -12,38 +12,49 @@ using testing::IsEmpty;
 class DetectorTest : public FieldFixture {
  protected:
   DetectorTest() {
-    node = std::make_unique<Detector>(detector_a, layout, TableId{},
-                                      ClockReading{now, TimePoint(now)});
+    start_detector();
     push_table(5);
     settle_table(5);
     advance_to(10'500ms);
-    deliver(controller, TimeReply{now, TimePoint(now)});
+    confirm_time();
   }
 
   void settle_table(Version version) {
     deliver(controller, Settlement{get_table_id(version), TimePoint(now)});
   }
 
-  void report_relay(bool is_closed, float flow_mw, std::uint32_t count, Duration age = {},
-                    ContingencyId contingency = 0) {
-    deliver_sample({{PointKind::contingency, contingency},
-                    flow_mw,
-                    is_closed,
-                    true,
-                    count,
-                    TimePoint(now - age)},
-                   age);
+  /// Each element has one relay, and carries 300 MW.
+  void start_detector(bool has_heard_relays = true) {
+    constexpr RelayInputSet inputs{{true, true}};
+    node = std::make_unique<Detector>(
+        detector_a, layout, std::vector<MonitoredElement>{{{0}, {inputs}}, {{1}, {inputs}}},
+        TableId{}, ClockReading{now, TimePoint(now)});
+    if (has_heard_relays) {
+      report_relay(0, 1, 300);
+      report_relay(1, 1, 300);
+    }
+  }
+
+  void report_relay(ContingencyId contingency, std::optional<double> position, double flow_mw,
+                    Duration age = {}) {
+    const std::array readings = {RelayReading{contingency, 0, RelayInput::value, flow_mw},
+                                 RelayReading{contingency, 0, RelayInput::position, position}};
+    node->handle_relay_message({readings, 1h}, age, now);
+  }
+
+  void open_breaker(ContingencyId contingency, Duration age = {}) {
+    report_relay(contingency, 0, 0, age);
   }
 
   EventRecord trip(ContingencyId contingency = 0, Duration age = {}) {
     take_messages<EventNotice>();
-    report_relay(false, 0, 1, age, contingency);
+    open_breaker(contingency, age);
     return take_messages<EventNotice>().at(0).event;
   }
 };
 
 TEST_F(DetectorTest, TheFirstRoundIsSentTwiceUnlessTheEventIsHeld) {
-  report_relay(false, 0, 1);
+  open_breaker(0);
   const auto notices = take_messages<EventNotice>();
   ASSERT_EQ(notices.size(), 2);
   EXPECT_EQ(notices[0].event, notices[1].event);
@@ -53,15 +64,15 @@ TEST_F(DetectorTest, TheFirstRoundIsSentTwiceUnlessTheEventIsHeld) {
   settle_table(6);
   advance_to(12'010ms);
   take_messages<EventNotice>();
-  report_relay(false, 0, 1, {}, 1);
+  open_breaker(1);
   EXPECT_EQ(take_messages<EventNotice>().size(), 1);
 }
 
-TEST_F(DetectorTest, SettledPinIsSentAtOnceAndRepeatedWithBitmap) {
+TEST_F(DetectorTest, SettledTableIsSentAtOnceAndRepeatedWithBitmap) {
   const EventRecord event = trip();
-  EXPECT_EQ(event.pin, get_table_id(5));
+  EXPECT_EQ(event.table, get_table_id(5));
   EXPECT_EQ(event.hold, 0ms);
-  report_relay(false, 0, 1);
+  open_breaker(0);
   advance_to(now + 15ms);
   const auto repeats = take_messages<EventNotice>();
   EXPECT_EQ(repeats.size(), 4);
@@ -73,23 +84,9 @@ TEST_F(DetectorTest, SettledPinIsSentAtOnceAndRepeatedWithBitmap) {
             2);
 }
 
-TEST_F(DetectorTest, ExclusionsTravelWithTheEventsOfTheirEpisodeOnly) {
-  const TargetBitmap feeders = encode_target_bitmaps(5, std::vector<FeederId>{0}, 99).at(0);
-  deliver(controller, Exclusions{{2, 1}, TimePoint(now), feeders});
-  report_relay(false, 0, 1);
-  advance_to(now + 200ms);
-  for (const EventNotice& notice : take_messages<EventNotice>()) {
-    EXPECT_EQ(notice.exclusions.value().feeders, feeders);
-  }
-  push_table(7, {{0, 1}, {2, 1}});
-  advance_to(14'500ms);
-  report_relay(false, 0, 1, {}, 1);
-  EXPECT_FALSE(take_messages<EventNotice>().at(0).exclusions);
-}
-
 TEST_F(DetectorTest, WithoutMulticastEveryRoundListsItsTargets) {
   dynamic_cast<Detector&>(*node).disable_multicast();
-  report_relay(false, 0, 1);
+  open_breaker(0);
   advance_to(now + 15ms);
   std::vector<std::pair<int, bool>> flags;
   for (const OutgoingMessage& outgoing : node->get_actions().messages) {
@@ -102,19 +99,31 @@ TEST_F(DetectorTest, WithoutMulticastEveryRoundListsItsTargets) {
   EXPECT_EQ(flags, (decltype(flags){{0, true}, {1, false}, {1, false}, {2, true}, {2, true}}));
 }
 
-TEST_F(DetectorTest, FalseOrChatteringContactSendsNothing) {
-  for (std::uint32_t count = 0; count < 10; ++count) {
-    report_relay(true, 300, count);
-    report_relay(false, 300, count + 1);
-  }
-  // An open contact on an unloaded element, with no operation counted.
-  report_relay(true, 0, 10);
-  report_relay(false, 0, 10);
-  report_relay(false, NAN, 11);
-  advance_to(now + 1s);
-  EXPECT_THAT(take_messages<EventNotice>(), IsEmpty());
-  EXPECT_EQ(get_drop_count(DropCause::unqualified_signal), 12);
+TEST_F(DetectorTest, AFalseContactSendsNothingAndIsReportedByElement) {
+  report_relay(1, 0, 300);
+  advance_to(now + 2s);
+  const auto heartbeats = take_messages<Heartbeat>();
   EXPECT_TRUE(has_alarm(FieldAlarm::signal_disagreement));
+  EXPECT_EQ(heartbeats.back().elements.at(0).faults[0], 0);
+  EXPECT_EQ(heartbeats.back().elements.at(1).faults[0], to_mask(RelayFault::inconsistent));
+  EXPECT_THAT(node->get_actions().losses, IsEmpty());
+}
+
+TEST_F(DetectorTest, ADetectorThatWouldMissTheLossDoesNotStartItsTest) {
+  report_relay(1, std::nullopt, 300);
+  advance_to(now + 1s);
+  for (const ContingencyId contingency : {1, 0}) {
+    deliver(controller, TestOrder{{contingency, 1, true}, TimePoint(now)});
+    advance_to(now + 1ms);
+    EXPECT_EQ(take_messages<EventNotice>().empty(), contingency == 1);
+  }
+}
+
+TEST_F(DetectorTest, TheEventFollowsTheCoveredSequenceAndCarriesTheLostPower) {
+  push_table(6, {{0, 4}});
+  const EventRecord event = trip();
+  EXPECT_EQ(event.id, (EventId{0, 5}));
+  EXPECT_EQ(event.power_kw, 300'000);
 }
 
 TEST_F(DetectorTest, EventJustAfterSwitchIsGuarded) {
@@ -124,98 +133,97 @@ TEST_F(DetectorTest, EventJustAfterSwitchIsGuarded) {
   EXPECT_EQ(trip().hold, 55ms);
 }
 
-TEST_F(DetectorTest, UnsettledPinIsHeld) {
+TEST_F(DetectorTest, UnsettledTableIsHeld) {
   push_table(6);
   advance_to(12'500ms);
   EXPECT_EQ(trip().hold, 85ms);
 }
 
-TEST_F(DetectorTest, OverduePinIsHeldFromTheRelaysDetectionTime) {
+TEST_F(DetectorTest, OverdueTableIsHeldFromTheSendingAndDatedAtTheDetection) {
   advance_to(12'500ms);
   const EventRecord event = trip(0, 50ms);
-  EXPECT_EQ(event.pin.version, 5);
-  EXPECT_EQ(event.hold, 85ms);
+  EXPECT_EQ(event.table.version, 5);
+  EXPECT_EQ(event.hold, 135ms);
   EXPECT_EQ(event.detected_at, TimePoint(now - 50ms));
 }
 
-TEST_F(DetectorTest, DegradedDetectorPinsTheDefault) {
+TEST_F(DetectorTest, ReportThatIsDelayedPastASwitchIsHeld) {
+  advance_to(12'030ms);
+  EXPECT_EQ(trip(0, 50ms).hold, 135ms);
+}
+
+TEST_F(DetectorTest, DegradedDetectorNamesNoTable) {
   advance_to(19s);
-  EXPECT_EQ(trip().pin, TableId{});
+  EXPECT_EQ(trip().table, TableId{});
 }
 
-TEST_F(DetectorTest, RestartedDetectorPinsNoOlderTableWhileItsEarlierAcknowledgementCounts) {
-  advance_to(12'100ms);
-  node =
-      std::make_unique<Detector>(detector_a, layout, TableId{}, ClockReading{now, TimePoint(now)});
-  deliver_image(make_image(5, make_table(5)));
-  const EventRecord event = trip(0);
-  EXPECT_EQ(event.pin, TableId{});
-  EXPECT_EQ(event.open_since, make_image(6, make_table(6)).header.covered_until);
-  advance_to(14s);
-  EXPECT_EQ(trip(1).pin.version, 5);
+TEST_F(DetectorTest, FailedRecloseJustAfterAStartIsNoLoss) {
+  start_detector();
+  confirm_time();
+  advance_to(now + 80ms);
+  open_breaker(0);
+  advance_to(now + 1s);
+  EXPECT_THAT(take_messages<EventNotice>(), IsEmpty());
 }
 
-TEST_F(DetectorTest, PartlyCoveredEpisodeStaysOpen) {
-  const EventRecord first = trip(0);
-  advance_to(12'200ms);
-  deliver({Role::detector, 2}, EventNotice{{{2, 1}, TimePoint(now), first.pin, first.open_since}});
-  push_table(7, {{0, 1}});
-  advance_to(14'500ms);
-  take_messages<EventNotice>();
-  report_relay(false, 0, 1, {}, 1);
-  const EventNotice notice = take_messages<EventNotice>().at(0);
-  EXPECT_EQ(notice.event.pin.version, 7);
-  EXPECT_EQ(notice.episode.size(), 2);
+TEST_F(DetectorTest, ReportsNoElementAsDetectableUntilItsClockIsChecked) {
+  start_detector();
+  advance_to(now + 2s);
+  EXPECT_FALSE(take_messages<Heartbeat>().back().elements.at(0).can_detect());
+  confirm_time();
+  advance_to(now + 300ms);
+  EXPECT_TRUE(take_messages<Heartbeat>().back().elements.at(0).can_detect());
 }
 
-TEST_F(DetectorTest, TableThatMissesAKnownEventIsDisputedAndLeavesItsEpisodeOpen) {
-  const EventRecord first = trip(0);
-  push_table(7);
-  EXPECT_TRUE(take_messages<Heartbeat>().back().disputes_newest_table);
-  settle_table(7);
-  advance_to(14'500ms);
-  const EventRecord second = trip(1);
-  EXPECT_EQ(second.open_since, first.detected_at);
-  EXPECT_EQ(second.hold, 85ms);
+TEST_F(DetectorTest, LossThatWaitsForTheAnalogueValueIsDatedAtTheFirstOpenReading) {
+  start_detector(false);
+  confirm_time();
+  advance_to(11s);
+  report_relay(0, 0, 300);
+  advance_to(11'250ms);
+  EXPECT_EQ(trip().detected_at, TimePoint(11s));
 }
 
-TEST_F(DetectorTest, RestoredEpisodeIsNotDisputed) {
-  trip(0);
-  advance_to(13s);
-  TableImage image = make_image(7, make_table(7));
+TEST_F(DetectorTest, LossBeforeTheFirstRoundTripIsReportedOnTheCorrectedTime) {
+  start_detector();
+  advance_to(now + 1s);
+  open_breaker(0);
+  EXPECT_THAT(take_messages<EventNotice>(), testing::IsEmpty());
+  deliver(controller, TimeReply{now, TimePoint(now + 37s), 0us, true});
+  EXPECT_EQ(take_messages<EventNotice>().at(0).event.detected_at, TimePoint(now + 37s));
+}
+
+TEST_F(DetectorTest, ReportsNoPowerThatMayBeOlderThanItsTablesReclose) {
+  TableImage image = make_image(6, make_table(6));
   image.header.recloses_feeders = true;
   deliver_image(image);
-  EXPECT_FALSE(take_messages<Heartbeat>().back().disputes_newest_table);
+  const Duration activation = image.header.activation_time.time_since_epoch();
+  advance_to(activation + 200ms);
+  EXPECT_EQ(trip(0).power_kw, std::nullopt);
+  advance_to(activation + 500ms);
+  EXPECT_EQ(trip(1).power_kw, 300'000);
 }
 
-TEST_F(DetectorTest, EventHeardAfterTheAcknowledgementDoesNotReopenItsEpisode) {
-  push_table(7);
-  EXPECT_FALSE(take_messages<Heartbeat>().back().disputes_newest_table);
-  deliver({Role::detector, 2}, EventNotice{{{2, 1}, TimePoint(10'500ms), get_table_id(5)}});
-  advance_to(14'500ms);
-  EXPECT_EQ(trip().open_since, TimePoint(12s));
+TEST_F(DetectorTest, RestartedDetectorNamesNoOlderTableWhileItsEarlierAcknowledgementCounts) {
+  advance_to(12'100ms);
+  start_detector();
+  confirm_time();
+  deliver_image(make_image(5, make_table(5)));
+  advance_to(now + 250ms);
+  const EventRecord event = trip(0);
+  EXPECT_EQ(event.table, TableId{});
+  advance_to(14s);
+  EXPECT_EQ(trip(1).table.version, 5);
 }
 
-TEST_F(DetectorTest, FirstRoundOfAnUnsettledPinCarriesTheBitmap) {
+TEST_F(DetectorTest, FirstRoundOfAnUnsettledTableCarriesTheBitmap) {
   push_table(6);
   advance_to(12'500ms);
-  report_relay(false, 0, 1);
+  open_breaker(0);
   EXPECT_TRUE(std::ranges::any_of(take_messages<EventNotice>(), [](const auto& notice) {
     return notice.targets.version == 6 &&
            std::ranges::count(decode_target_bitmap(notice.targets), 3) > 0;
   }));
-}
-
-TEST_F(DetectorTest, CoveredOperationIsNotReportedAgain) {
-  push_table(6, {{0, 1}});
-  report_relay(false, 0, 1, 3s);
-  EXPECT_THAT(take_messages<EventNotice>(), IsEmpty());
-}
-
-TEST_F(DetectorTest, WrongRelayClockYieldsToReceiveTime) {
-  report_relay(true, 300, 0);
-  deliver_sample({{PointKind::contingency, 0}, 0, false, true, 1, TimePoint(now - 7s)});
-  EXPECT_EQ(take_messages<EventNotice>().at(0).event.detected_at, TimePoint(now));
 }
 
 TEST_F(DetectorTest, AnswersTheTimeRequestOfANodeWhoseClockIsMinutesSlow) {
@@ -233,6 +241,16 @@ TEST_F(DetectorTest, AnswersTheTimeRequestOfAController) {
   EXPECT_EQ(reply.time_request, 7s);
   EXPECT_EQ(reply.sender_time, TimePoint(now));
   EXPECT_TRUE(reply.is_confirmed);
+}
+
+TEST_F(DetectorTest, ChecksItsTimeWithEveryHeartbeat) {
+  take_messages<Heartbeat>();
+  advance_to(now + 4s);
+  const auto heartbeats = take_messages<Heartbeat>();
+  ASSERT_GE(heartbeats.size(), 3);
+  for (const Heartbeat& heartbeat : heartbeats) {
+    EXPECT_TRUE(heartbeat.time_request);
+  }
 }
 
 TEST_F(DetectorTest, ServesTablesToSubstations) {

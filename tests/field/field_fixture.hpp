@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "field/field_node.hpp"
-#include "protocol/timing.hpp"
-#include "table/table_codec.hpp"
+#include "scheme/protocol/table_image.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 
@@ -40,17 +40,19 @@ class FieldFixture : public testing::Test {
                                const OperationCounts& covered = {}) {
     TableImage image = make_table_image(table);
     image.id = get_table_id(version);
-    image.header = {TimePoint(2s * version), image.id.snapshot_time - timing::settling_time,
-                    covered};
+    image.header = {TimePoint(2s * version), covered};
     return image;
   }
 
   void deliver(NodeId sender, const Message& message) {
     const auto* const notice = std::get_if<EventNotice>(&message);
-    if (notice == nullptr || !node->is_redundant(*notice, now)) {
+    if (notice == nullptr || !node->drop_if_redundant(*notice, now)) {
       node->handle_message({sender, message}, now);
     }
   }
+
+  /// Completes a round trip to the controller, which has the true time.
+  void confirm_time() { deliver(controller, TimeReply{now, TimePoint(now), 0us, true}); }
 
   void deliver_image(const TableImage& image) {
     for (const TableFragment& fragment : split_into_fragments(image)) {

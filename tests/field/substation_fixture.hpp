@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "substation/substation.hpp"
+#include "field/substation/substation.hpp"
+#include "scheme/table/default_codec.hpp"
 #include "tests/field/field_fixture.hpp"
 
 namespace ras {
@@ -17,6 +18,12 @@ class SubstationTest : public FieldFixture {
   }
 
   void restart(const StoredFiles& stored = {}, Duration clock_error = {}) {
+    restart_unconfirmed(stored, clock_error);
+    confirm_time();
+    advance_to(now + 20ms);
+  }
+
+  void restart_unconfirmed(const StoredFiles& stored = {}, Duration clock_error = {}) {
     std::vector<FeederConfig> feeders;
     feeders.reserve(layout.feeder_count);
     for (FeederId feeder = 0; feeder < 9; ++feeder) {
@@ -28,14 +35,39 @@ class SubstationTest : public FieldFixture {
                                             ClockReading{now, TimePoint(now + clock_error)});
   }
 
+  /// With no table, and a stored default. Its share is the summed loss from 30 to 38 MW.
+  /// Contingency 0 is a unit of 34 MW at nominal load, and 1 is a line with a quota of 1 to 3 MW.
+  void restart_on_default() {
+    DefaultCommon common{
+        layout.feeder_count, 1, 10'000, 500'000, 700, 1100, 50'000, 30'000, 60'000};
+    common.contingencies = {{.loss_permille = 1000,
+                             .min_power_kw = -10'000,
+                             .max_power_kw = 100'000,
+                             .light_power_kw = 25'000,
+                             .peak_power_kw = 37'000},
+                            {.min_power_kw = -100'000,
+                             .max_power_kw = 100'000,
+                             .light_power_kw = 10'000,
+                             .peak_power_kw = 20'000,
+                             .relief_kw = 10'000,
+                             .allowance_kw = 15'000}};
+    DefaultSubstation substation{0, 20'000, 8'000, 500, {}, {{1, {1'000, 3'000}}}};
+    for (FeederId feeder = 0; feeder < 9; ++feeder) {
+      substation.feeders.push_back({feeder, 2'000});
+    }
+    TableImage image;
+    image.id.snapshot_time = TimePoint(1s);
+    image.common = encode_default_common(common);
+    image.zones = {encode_default_zone({0, {substation}})};
+    restart({disk.journal, encode_table_image(image)});
+    for (const DefaultFeeder& listed : substation.feeders) {
+      report_feeder(listed.feeder, true);
+    }
+  }
+
   EventRecord make_event(ContingencyId contingency, Version version, Duration age = 20ms,
                          Duration hold = {}) {
-    const TableId pin = get_table_id(version);
-    return {{contingency, 1},
-            TimePoint(now - age),
-            pin,
-            pin.snapshot_time - timing::settling_time,
-            hold};
+    return {{contingency, 1}, TimePoint(now - age), get_table_id(version), hold};
   }
 
   void report_feeder(FeederId feeder, bool is_closed, float load_mw = 2, bool is_valid = true) {

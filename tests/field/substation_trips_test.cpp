@@ -1,4 +1,4 @@
-#include "protocol/target_bitmap.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
 #include "tests/field/substation_fixture.hpp"
 
 namespace ras {
@@ -22,13 +22,13 @@ TEST_F(SubstationTest, TripsOnArrivalAndOnlyOnce) {
 TEST_F(SubstationTest, ALateCopyIsExpiredUnlessItHasAnUnknownEvent) {
   const EventNotice notice{make_event(1, 5)};
   deliver(detector_a, notice);
-  EXPECT_FALSE(node->is_expired_copy(notice, now));
   const EventNotice with_earlier_event{notice.event, {make_event(0, 5, 30ms)}};
-  EXPECT_TRUE(node->is_expired_copy(notice, now + timing::event_life));
-  EXPECT_FALSE(node->is_expired_copy(with_earlier_event, now + timing::event_life));
+  EXPECT_TRUE(node->drop_if_redundant(notice, now + timing::event_life));
+  EXPECT_FALSE(node->drop_if_redundant(with_earlier_event, now + timing::event_life));
+  EXPECT_EQ(get_drop_count(DropCause::expired), 1);
 }
 
-TEST_F(SubstationTest, HeldEventUsesThePinOfAnEarlierEventThatArrivesLater) {
+TEST_F(SubstationTest, HeldEventUsesTheTableOfAnEarlierEventThatArrivesLater) {
   push_table(6);
   advance_to(12'015ms);
   const EventRecord earlier = make_event(0, 5, 20ms);
@@ -41,7 +41,7 @@ TEST_F(SubstationTest, HeldEventUsesThePinOfAnEarlierEventThatArrivesLater) {
   EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1", "2 table 5 1-1"));
 }
 
-TEST_F(SubstationTest, DefaultPinWaitsForTheOtherDetector) {
+TEST_F(SubstationTest, ReportWithNoTableWaitsForTheOtherDetector) {
   deliver(detector_a, EventNotice{make_event(0, 0, 20ms, 85ms)});
   EXPECT_THAT(take_commands(), IsEmpty());
   deliver(detector_b, EventNotice{make_event(0, 5)});
@@ -54,9 +54,8 @@ TEST_F(SubstationTest, ExpiredEventCountsInTheEpisodeButTripsNothingAlone) {
   EXPECT_EQ(get_drop_count(DropCause::expired), 1);
   deliver(detector_a, EventNotice{make_event(1, 5)});
   EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1", "2 table 5 1-1"));
-  // The expired event's own target is held until 85 ms after the detection.
   advance_to(now + 65ms);
-  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 1-1"));
+  EXPECT_THAT(take_commands(), IsEmpty());
 }
 
 TEST_F(SubstationTest, MissingTableTripsFromBitmapThenFetchesTheRest) {
@@ -72,6 +71,16 @@ TEST_F(SubstationTest, MissingTableTripsFromBitmapThenFetchesTheRest) {
   EXPECT_EQ(take_messages<TableRequest>().at(0).table, get_table_id(6));
   push_table(6);
   EXPECT_THAT(take_commands(), ElementsAre("4 table 6 1-1", "5 table 6 1-1"));
+}
+
+TEST_F(SubstationTest, BitmapAddsToAHeldTableOnlyIfItHasATopUp) {
+  EventNotice notice{
+      make_event(0, 5), {}, encode_target_bitmaps(5, std::vector<FeederId>{0, 4}, 99)[0]};
+  deliver(detector_a, notice);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
+  notice.targets.has_top_up = true;
+  deliver(detector_a, notice);
+  EXPECT_THAT(take_commands(), ElementsAre("4 table 5 0-1"));
 }
 
 TEST_F(SubstationTest, LatePushIsRepairedOnlyAfterItsPacing) {
@@ -93,6 +102,8 @@ TEST_F(SubstationTest, StaleTableRaisesDegradedAndUsesTheDefault) {
   deliver(detector_a, EventNotice{make_event(0, 9, 20ms, 85ms)});
   EXPECT_THAT(take_commands(), ElementsAre("6 default 0 0-1"));
   push_table(10);
+  EXPECT_TRUE(has_alarm(FieldAlarm::degraded));
+  advance_to(20s);
   EXPECT_FALSE(has_alarm(FieldAlarm::degraded));
 }
 
@@ -101,15 +112,6 @@ TEST_F(SubstationTest, DefaultSkipsExportingFeeder) {
   report_feeder(6, true, -3);
   deliver(detector_a, EventNotice{make_event(0, 0)});
   EXPECT_THAT(take_commands(), IsEmpty());
-}
-
-TEST_F(SubstationTest, ElementThatTheTableHasOutOfServiceUsesTheDefault) {
-  ArmingTable table = make_table(6);
-  table.common.contingencies[0].state = ContingencyState::out_of_service;
-  advance_to(12'500ms);
-  deliver_image(make_image(6, table));
-  deliver(detector_a, EventNotice{make_event(0, 6)});
-  EXPECT_THAT(take_commands(), ElementsAre("6 default 0 0-1"));
 }
 
 TEST_F(SubstationTest, RefreshedDefaultIsFetchedAndSurvivesRestart) {
@@ -163,33 +165,64 @@ TEST_F(SubstationTest, UnderfrequencyTripsAfterItsDelayOnly) {
 }
 
 TEST_F(SubstationTest, DetectorSuppliesTheTimeWhileNoControllerDoes) {
-  restart();
+  restart_unconfirmed();
   advance_to(now);
   const Duration requested_at = take_messages<TableRequest>().back().time_request.value();
   deliver(detector_a, EventNotice{make_event(0, default_version, -37s)});
-  const TimeReply reply{requested_at, TimePoint(now + 37s)};
+  const TimeReply reply{requested_at, TimePoint(now + 37s), 0us, true};
   deliver(detector_a, DetectorTimeReply{{Role::substation, 1}, reply});
   EXPECT_THAT(take_commands(), testing::IsEmpty());
   deliver(detector_a, DetectorTimeReply{{Role::substation, 0}, reply});
   EXPECT_THAT(take_commands(), testing::ElementsAre("6 default 0 0-1"));
 }
 
-TEST_F(SubstationTest, EventFromTheFutureTripsAtOnceOnAConfirmedTime) {
-  deliver(controller, TimeReply{now, TimePoint(now)});
-  deliver(detector_a, EventNotice{make_event(0, 5, -1s, 85ms)});
-  EXPECT_THAT(take_commands(), testing::ElementsAre("0 table 5 0-1"));
+TEST_F(SubstationTest, EventFromAFastClockTripsAtOnce) {
+  deliver(detector_a, EventNotice{make_event(0, 5, -160ms, 85ms)});
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
+}
+
+TEST_F(SubstationTest, EventFromTheFutureNeitherTripsNorCountsOnceItsDateHasCome) {
+  deliver(detector_a, EventNotice{make_event(0, 5, -1s)});
+  advance_to(now + 1100ms);
+  deliver(detector_a, EventNotice{make_event(1, 5)});
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1"));
+}
+
+TEST_F(SubstationTest, FirstRoundTripDiscardsAnEventFromTheFuture) {
+  restart_unconfirmed();
+  deliver(detector_a, EventNotice{make_event(0, default_version, -1s)});
+  confirm_time();
+  advance_to(now + 2s);
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
+TEST_F(SubstationTest, DefaultDoesNotShedForAnEventFromBeforeTheStart) {
+  restart();
+  deliver(detector_a, EventNotice{make_event(0, default_version, 200ms)});
+  EXPECT_THAT(take_commands(), IsEmpty());
 }
 
 TEST_F(SubstationTest, UnknownEventThatSeemsExpiredPromptsATimeRequest) {
-  deliver(controller, TimeReply{now, TimePoint(now)});
+  confirm_time();
   advance_to(now + 10ms);
   take_messages<Heartbeat>();
   deliver(detector_a, EventNotice{make_event(0, default_version, 1s)});
   advance_to(now);
   EXPECT_THAT(take_commands(), testing::IsEmpty());
-  deliver(controller,
-          TimeReply{take_messages<Heartbeat>().at(0).time_request.value(), TimePoint(now - 1s)});
+  deliver(controller, TimeReply{take_messages<Heartbeat>().at(0).time_request.value(),
+                                TimePoint(now - 1s), 0us, true});
   EXPECT_THAT(take_commands(), testing::ElementsAre("6 default 0 0-1"));
+}
+
+TEST_F(SubstationTest, UnderfrequencyStageRunsOnItsOwnTimer) {
+  for (const float frequency_hz : {48.9F, 48.9F, 50.0F, 48.9F, 48.9F}) {
+    deliver_sample({{PointKind::frequency, 0}, frequency_hz});
+    advance_to(now + 40ms);
+  }
+  advance_to(now + 19ms);
+  EXPECT_THAT(take_commands(), IsEmpty());
+  advance_to(now + 1ms);
+  EXPECT_THAT(take_commands(), ElementsAre("9 underfrequency 0 none"));
 }
 
 }  // namespace

@@ -19,7 +19,8 @@ class TripOutcomesTest : public testing::Test {
   }
   void command_close() { bank_.close(0, now_, commands_); }
   void observe_position(bool is_closed, bool is_valid = true) {
-    bank_.observe({.is_closed = is_closed, .is_valid = is_valid, .measured_at = now_}, now_);
+    bank_.observe({.is_closed = is_closed, .is_valid = is_valid, .measured_at = now_ - 1h}, now_,
+                  now_);
   }
 
   /// Returns the causes of the trips that get the outcome `tripped` within the duration.
@@ -39,6 +40,18 @@ class TripOutcomesTest : public testing::Test {
   TimePoint now_{1000s};
   std::vector<BreakerCommand> commands_;
 };
+
+TEST(BreakerBankTest, LoadIgnoresASpikeAndFollowsALastingJump) {
+  BreakerBank bank{std::array{FeederConfig{0}}};
+  TimePoint now{1000s};
+  std::vector<float> loads_mw;
+  for (const float value : {5.0F, 50.0F, 6.0F, 60.0F, 60.0F, 60.0F, 7.0F}) {
+    now += 250ms;
+    bank.observe({.value = value}, now, now);
+    loads_mw.push_back(bank.get_load_mw(0));
+  }
+  EXPECT_THAT(loads_mw, ElementsAre(5, 5, 6, 6, 6, 60, 7));
+}
 
 TEST_F(TripOutcomesTest, LatePositionConfirmsACommandThatHasExpired) {
   command_trip(TripCause::table);
@@ -74,30 +87,6 @@ TEST_F(TripOutcomesTest, OpeningAfterARestorationDoesNotConfirmAFailedTrip) {
   observe_position(true);
   observe_position(false);
   EXPECT_THAT(run_for(10ms), IsEmpty());
-}
-
-TEST_F(SubstationTest, CommandIsWithdrawnOnTheMeasurementThatPermitsAMakeup) {
-  const auto measure_closed = [&](FeederId feeder, Duration age) {
-    deliver_sample({.point = {PointKind::feeder, feeder}, .measured_at = TimePoint(now - age)});
-  };
-  deliver(detector_a, EventNotice{make_event(0, 5)});
-  advance_to(now + 150ms);
-  measure_closed(0, 60ms);
-  EXPECT_THAT(node->get_actions().withdrawals, IsEmpty()) << "measured 90 ms after the command";
-  measure_closed(0, 0ms);
-  measure_closed(0, 0ms);
-  ASSERT_THAT(node->get_actions().withdrawals,
-              ElementsAre(testing::Field(&BreakerCommand::feeder, 0)));
-  EXPECT_LT(node->get_actions().withdrawals[0].expires_at, TimePoint(now));
-}
-
-TEST_F(SubstationTest, CommandOfTheLocalDefaultIsRepeatedUntilItExpires) {
-  advance_to(20s);
-  deliver(detector_a, EventNotice{make_event(0, default_version)});
-  ASSERT_THAT(take_commands(), ElementsAre("6 default 0 0-1"));
-  advance_to(now + 150ms);
-  deliver_sample({.point = {PointKind::feeder, 6}, .measured_at = TimePoint(now)});
-  EXPECT_THAT(node->get_actions().withdrawals, IsEmpty());
 }
 
 TEST_F(SubstationTest, UnderfrequencyCommandKeepsTheRecordOfAnOpeningBreaker) {

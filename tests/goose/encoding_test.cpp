@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "goose/command_data_set.hpp"
-#include "goose/ethernet_frame.hpp"
-#include "goose/routable_session.hpp"
+#include "net/goose/command_data_set.hpp"
+#include "net/goose/ethernet_frame.hpp"
+#include "net/goose/routable_session.hpp"
 #include "tests/goose/goose_fixtures.hpp"
 
 namespace ras::goose {

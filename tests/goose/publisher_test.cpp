@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "goose/command_data_set.hpp"
-#include "goose/command_publisher.hpp"
+#include "net/goose/command_data_set.hpp"
+#include "net/goose/command_publisher.hpp"
 #include "tests/goose/goose_fixtures.hpp"
 
 namespace ras::goose {

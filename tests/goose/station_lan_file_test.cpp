@@ -1,12 +1,13 @@
-#include "goose/station_lan_file.hpp"
+#include "net/goose/station_lan_file.hpp"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "common/errors.hpp"
-#include "goose/standard_mapping.hpp"
+#include "base/errors.hpp"
 #include "grid/measurement_points.hpp"
+#include "net/goose/relay_mapping.hpp"
+#include "net/goose/standard_mapping.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -32,12 +33,40 @@ revision = 1
 feeders = [3]
 )";
 
+/// As release 0.1.0 wrote it.
+constexpr std::string_view single_relay_text = R"(format = 1
+[ethernet]
+interface = "eth1"
+[[subscription]]
+reference = "C4/LLN0$GO$Status"
+data_set = "C4/LLN0$Status"
+app_id = 0x8100
+revision = 1
+member_count = 5
+points = [
+  { kind = "contingency", index = 4, value = 0, position = 1, qualities = [2], time = 3, operation_count = 4 },
+]
+)";
+
+struct Mistake {
+  std::string_view original;
+  std::string_view replacement;
+  std::string_view expected_message;
+};
+
 class StationLanFileTest : public testing::Test {
  protected:
   StationLanConfig load_text(std::string_view text) const {
     const auto path = directory_.get_path() / "station_lan.toml";
     std::ofstream(path) << text;
     return load_station_lan_config(path);
+  }
+
+  void expect_refusal(std::string_view original_text, const Mistake& mistake) const {
+    std::string text(original_text);
+    text.replace(text.find(mistake.original), mistake.original.size(), mistake.replacement);
+    EXPECT_THAT([&] { load_text(text); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr(mistake.expected_message)));
   }
 
  private:
@@ -59,7 +88,12 @@ TEST_F(StationLanFileTest, RoundTripsTheStandardMappingsOnEachKindOfLink) {
     for (StationLanConfig config :
          {make_substation_lan_config(3, list_substation_points(grid)[3], link),
           make_detector_lan_config(grid, 0, link)}) {
-      config.subscriptions.at(0).points.at(0).scale = 1e-6;
+      if (Subscription& first = config.subscriptions.at(0); first.relays.empty()) {
+        first.points.at(0).scale = 1e-6;
+      } else {
+        first.relays[0].scale = -1e-6;
+        first.relays[0].is_inverted[RelayInput::position] = true;
+      }
       EXPECT_EQ(load_text(format_station_lan_config(config)), config);
     }
   }
@@ -87,11 +121,6 @@ TEST(StandardMapping, CoversEveryPointAndFeederWithinTheMessageLimits) {
 }
 
 TEST_F(StationLanFileTest, NamesTheLineAndKeyOfEachMistake) {
-  struct Mistake {
-    std::string_view original;
-    std::string_view replacement;
-    std::string_view expected_message;
-  };
   EXPECT_EQ(std::get<EthernetLink>(load_text(valid_text).link).destination.back(), 0x2A);
   for (const Mistake& mistake : {
            Mistake{":00:2a", "", ":4: destination must be a MAC address"},
@@ -104,10 +133,30 @@ TEST_F(StationLanFileTest, NamesTheLineAndKeyOfEachMistake) {
            Mistake{"member_count", "members", "members"},
            Mistake{"[ethernet]", "[udp]\n[ethernet]", "exactly one of"},
        }) {
-    std::string text(valid_text);
-    text.replace(text.find(mistake.original), mistake.original.size(), mistake.replacement);
-    EXPECT_THAT([&] { load_text(text); },
-                testing::ThrowsMessage<InputError>(testing::HasSubstr(mistake.expected_message)));
+    expect_refusal(valid_text, mistake);
+  }
+}
+
+TEST_F(StationLanFileTest, APointWithoutARelayNumberIsTheElementsOnlyRelay) {
+  const auto elements = list_monitored_elements(load_text(single_relay_text));
+  ASSERT_EQ(elements.size(), 1);
+  EXPECT_EQ(elements[0].settings, ElementSettings{4});
+  EXPECT_EQ(elements[0].count_relays(), 1);
+  EXPECT_EQ(elements[0].relays[0], (RelayInputSet{{true, true, false, false, true}}));
+}
+
+TEST_F(StationLanFileTest, NamesEachMistakeInARelayMapping) {
+  for (const Mistake& mistake : {
+           Mistake{"index = 4", "index = 4, relay = 3", ":11: relay is 3"},
+           Mistake{" position = 1,", "", "relay 0 of contingency 4 no position or loss_signal"},
+           Mistake{"time = 3", "inverted = [\"value\"]", ":11: inverted must name"},
+           Mistake{"},\n", "}, { kind = \"contingency\", index = 4, position = 1 }",
+                   "position repeats contingency 4, relay 0"},
+           Mistake{"\n]\n", "]\n[[element]]\ncontingency = 5", ":13: contingency is 5, but no"},
+           Mistake{"\n]\n", "]\n[[element]]\ncontingency = 4\ndropout_mw = 2",
+                   ":14: dropout_mw must be below pickup_mw"},
+       }) {
+    expect_refusal(single_relay_text, mistake);
   }
 }
 

@@ -1,11 +1,11 @@
-#include "goose/station_lan.hpp"
+#include "net/goose/station_lan.hpp"
 
 #include <gtest/gtest.h>
 #include <poll.h>
 
 #include <thread>
 
-#include "goose/port.hpp"
+#include "net/goose/port.hpp"
 #include "sim/emulator/address_plan.hpp"
 #include "tests/goose/goose_fixtures.hpp"
 #include "tests/support/allocation_counter.hpp"

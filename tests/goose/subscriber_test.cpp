@@ -1,4 +1,4 @@
-#include "goose/subscriber.hpp"
+#include "net/goose/subscriber.hpp"
 
 #include <gtest/gtest.h>
 
@@ -40,11 +40,48 @@ class SubscriberTest : public testing::Test {
 
 TEST_F(SubscriberTest, MapsMembersToASample) {
   const PointSample sample = deliver_message(1, 0, 5s).samples[0];
-  EXPECT_EQ(sample.point, (PointId{PointKind::contingency, 7}));
+  EXPECT_EQ(sample.point, (PointId{PointKind::generator, 7}));
   EXPECT_EQ(sample.value, 250);
   EXPECT_TRUE(sample.is_closed && sample.is_valid);
-  EXPECT_EQ(sample.operation_count, 4);
   EXPECT_EQ(sample.measured_at, start_time);
+}
+
+using Values = std::vector<std::optional<double>>;
+
+Values list_values(const Subscriber::Result& result) {
+  Values values;
+  std::ranges::transform(result.relay_message.readings, std::back_inserter(values),
+                         &RelayReading::value);
+  return values;
+}
+
+TEST_F(SubscriberTest, EachRelayInputIsValidOnItsOwn) {
+  EXPECT_EQ(list_values(deliver_message(1, 0)), (Values{250, 1, 4}));
+  members = make_relay_members(std::nan(""), position_open);
+  EXPECT_EQ(list_values(deliver_message(2, 0)), (Values{std::nullopt, 0, 4}));
+  members = make_relay_members(250, BitString{0b00, 2});
+  EXPECT_EQ(list_values(deliver_message(3, 0)), (Values{250, position_in_transit, 4}));
+  members = make_relay_members(0, position_open, quality_test);
+  EXPECT_EQ(list_values(deliver_message(4, 0)), Values(3));
+  members = make_relay_members(250);
+  members[4] = true;
+  EXPECT_EQ(list_values(deliver_message(5, 0)), Values(3));
+}
+
+TEST_F(SubscriberTest, ScalesAndInvertsRelayInputs) {
+  Subscription reversed = subscription;
+  reversed.relays[0].scale = -1;
+  reversed.relays[0].is_inverted[RelayInput::position] = true;
+  subscriber = Subscriber(reversed, start_time);
+  EXPECT_EQ(list_values(deliver_message(1, 0)), (Values{-250, 0, 4}));
+}
+
+TEST_F(SubscriberTest, AChangeIsAsOldAsTheLastMessageIfOneWasMissed) {
+  deliver_message(1, 0);
+  now += 900ms;
+  EXPECT_EQ(deliver_message(2, 0, -1h).relay_message.max_change_age, 0s);
+  now += 700ms;
+  EXPECT_EQ(deliver_message(3, 4).relay_message.max_change_age, 700ms);
 }
 
 TEST_F(SubscriberTest, ARetransmissionKeepsTheTimeOfItsState) {

@@ -30,6 +30,12 @@ TEST(GridFileTest, NamesTheBadField) {
       {"/contingencies/1/kind", "interconnector", "contingencies[1]: element is 0"},
       {"/contingencies/1/kind", "cable", "contingencies[1].kind must be \"line\""},
       {"/frequency/security_limit_hz", 48.5, "underfrequency_stages_hz is 48.8"},
+      {"/groups/0",
+       {{"name", "tower"}, {"contingencies", {1, 1}}},
+       "groups[0]: a member of contingencies is 1"},
+      {"/ac",
+       json::parse(R"({"min_voltage_pu": 0.9, "buses": [], "branches": [], "generators": []})"),
+       "ac: the size of buses is 0, but must be 4"},
       {"/generators", json::array(), "no generator in service"}};
   for (const auto& [pointer, value, message] : cases) {
     json document = json::parse(format_grid(make_triangle_grid()));
@@ -49,7 +55,6 @@ TEST(MeasurementPointsTest, EachPointIsAtItsOwnEnd) {
                                                                     {branch_to, 2},
                                                                     {branch_to, 3},
                                                                     {frequency, 1}}));
-  EXPECT_EQ(list_detector_site_points(model)[0].size(), 2);
   EXPECT_EQ(find_point_substation(model, {feeder, 2}), std::nullopt);
 }
 

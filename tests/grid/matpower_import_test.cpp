@@ -1,4 +1,4 @@
-#include "grid/matpower_import.hpp"
+#include "grid/import/matpower_import.hpp"
 
 #include <fstream>
 #include <regex>
@@ -72,7 +72,7 @@ TEST_F(MatpowerImportTest, ReadsTheNetwork) {
   EXPECT_NEAR(model.branches[3].phase_shift_rad, 0.0349, 1e-4);
   EXPECT_FALSE(model.branches[5].is_in_service);
   EXPECT_FALSE(model.generators[2].is_in_service);
-  EXPECT_THAT(notes, Contains(HasSubstr("1 branches with no reactance")));
+  EXPECT_THAT(notes, Contains(HasSubstr("no reactance get 1e-06 pu (1):\n  mpc.branch row 5 ")));
 }
 
 TEST_F(MatpowerImportTest, KeepsEachBusLoadAndBalancesTheDispatch) {
@@ -87,10 +87,9 @@ TEST_F(MatpowerImportTest, KeepsEachBusLoadAndBalancesTheDispatch) {
   EXPECT_EQ(import_text(sample_case, {1, 1}).model.feeders.size(), 4);
 }
 
-TEST_F(MatpowerImportTest, NotesABaseOverloadAndLeavesOutBranchesThatSplitTheGrid) {
+TEST_F(MatpowerImportTest, LeavesOutBranchesThatSplitTheGrid) {
   const auto [model, notes] = import_text(sample_case);
-  EXPECT_THAT(notes, Contains(HasSubstr("Raised the ratings of 1 branches")));
-  EXPECT_THAT(notes, Contains(HasSubstr("Only 4 elements")));
+  EXPECT_THAT(notes, Contains(HasSubstr("only 5 elements")));
   std::set<std::uint32_t> lines;
   for (const Contingency& contingency : model.contingencies) {
     if (contingency.kind == ContingencyKind::line) {
@@ -98,6 +97,50 @@ TEST_F(MatpowerImportTest, NotesABaseOverloadAndLeavesOutBranchesThatSplitTheGri
     }
   }
   EXPECT_THAT(lines, testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(MatpowerImportTest, KeepsRatingsAndUnitsByDefault) {
+  const auto [model, notes] = import_text(sample_case);
+  EXPECT_EQ(model.branches[0].emergency_rating_mw, 20);
+  EXPECT_EQ(model.branches[2].emergency_rating_mw, 0);
+  EXPECT_EQ(std::ranges::count(model.generators, true, &Generator::is_interconnector), 0);
+  EXPECT_THAT(notes, Contains(HasSubstr("keep their ratings (1):\n  mpc.branch row 1 ")));
+  EXPECT_THAT(notes, Contains(HasSubstr("with no rating (2):\n  mpc.branch row 3 ")));
+  EXPECT_THAT(notes, Contains(HasSubstr("mpc.gen row 1 (Bus 10 North; 1): inf MW becomes 80")));
+}
+
+TEST_F(MatpowerImportTest, AppliesAndListsTheOverrides) {
+  const auto [model, notes] = import_text(sample_case, {.overrides = {60, {2}, true}});
+  EXPECT_GT(model.branches[0].emergency_rating_mw, 20);
+  EXPECT_THAT(notes, Contains(HasSubstr("O'Neill 100%): 20 becomes ")));
+  EXPECT_EQ(model.contingencies[0].kind, ContingencyKind::interconnector);
+  EXPECT_EQ(model.generators[1].participation, 0);
+  EXPECT_EQ(model.generators[1].inertia_mw_s, 0);
+  EXPECT_EQ(model.generators[1].output_mw, 45);
+  EXPECT_EQ(model.frequency.security_limit_hz, 59.04);
+  EXPECT_EQ(model.frequency.get_first_stage_hz(), 58.56);
+  EXPECT_THAT([&] { import_text(sample_case, {.overrides = {.interconnector_rows = {4}}}); },
+              throws_input_error("mpc.gen has rows 1 to 3"));
+}
+
+TEST_F(MatpowerImportTest, IgnoresPlaceholderRatings) {
+  for (const auto& [ratings, expected_mva] : {std::pair{"100 9999 9999", 100},
+                                              {"100 130 5000", 130},
+                                              {"400 999 0", 400},
+                                              {"9900 250 0", 250},
+                                              {"9999 9999 0", 9999}}) {
+    EXPECT_EQ(import_text(edit_sample("100 120 0", ratings)).model.branches[1].emergency_rating_mw,
+              expected_mva);
+  }
+  EXPECT_THAT(import_text(edit_sample("100 120 0", "100 9999 0")).notes,
+              Contains(HasSubstr("RATE_B is 9999, beside a rating of 100")));
+}
+
+TEST_F(MatpowerImportTest, BalancesADeficitWithinTheUnitsCapacities) {
+  const auto [model, notes] = import_text(edit_sample("  200  45", "  200  5"));
+  EXPECT_NEAR(model.generators[0].output_mw, 80, 1e-9);
+  EXPECT_NEAR(model.generators[1].output_mw, 40, 1e-9);
+  EXPECT_THAT(notes, Contains(HasSubstr("O'Neill 100%): 5.0 MW becomes 40.0")));
 }
 
 TEST_F(MatpowerImportTest, OtherSpellingsGiveTheSameGrid) {
@@ -132,7 +175,7 @@ TEST_F(MatpowerImportTest, NamesTheLineOfBadInput) {
   }
 }
 
-TEST(PublicCaseTest, LargeCasesImportAtRatedSizeWithASecureBaseCase) {
+TEST(PublicCaseTest, LargeCasesImportAtRatedSize) {
   const char* const directory = std::getenv("RAS_GRID_DIRECTORY");
   if (directory == nullptr) {
     GTEST_SKIP() << "RAS_GRID_DIRECTORY is not set";
@@ -151,7 +194,7 @@ TEST(PublicCaseTest, LargeCasesImportAtRatedSizeWithASecureBaseCase) {
                                                       .solve(load_mw, get_nominal_setpoints(model))
                                                       .branch_flow_mw);
       };
-      EXPECT_LT(compute_loading_percent(base.get_topology()), 96) << name;
+      EXPECT_LT(compute_loading_percent(base.get_topology()), is_stressed ? 96 : 115) << name;
       const auto overload_count =
           std::ranges::count_if(model.contingencies, [&](const auto& contingency) {
             Topology topology = base.get_topology();

@@ -1,4 +1,4 @@
-#include "iec104/outstation_session.hpp"
+#include "controller/iec104/outstation_session.hpp"
 
 #include <gmock/gmock.h>
 
@@ -117,6 +117,15 @@ TEST_F(OutstationTest, InterrogationIsConfirmedAnsweredAndTerminated) {
   EXPECT_EQ(asdus.at(1), (Bytes{13, 1, 20, 0, 7, 0, 1, 0, 0, 0, 0, 0x80, 0x3F, 0}));
   EXPECT_EQ(count_objects(asdus, 1), single_point_count);
   EXPECT_EQ(asdus.back(), (Bytes{100, 1, 10, 0, 7, 0, 0, 0, 0, 20}));
+}
+
+TEST_F(OutstationTest, AnAddedPointIsInterrogatedAndRaisesNoEvent) {
+  points.insert(points.begin() + 1, Point{0x0F0000, false});
+  image.update_points(points);
+  EXPECT_TRUE(master.read_asdus().empty());
+  EXPECT_EQ(count_objects(master.send_request(interrogation), 1), single_point_count + 1);
+  toggle_points(2);
+  EXPECT_EQ(count_objects(master.read_asdus(), 30), 2);
 }
 
 TEST_F(OutstationTest, AnEventCarriesItsTimeTag) {
@@ -258,6 +267,20 @@ TEST_F(OutstationTest, AReconnectionResumesAtTheFirstUnacknowledgedEvent) {
   master.exchange_bytes();
   Master reconnected(image, master.session.get_first_unacknowledged_event());
   EXPECT_EQ(count_objects(reconnected.read_asdus(start_activation), 30), 3);
+}
+
+TEST_F(OutstationTest, AStandbyConnectionSendsOnlyWhatItsGroupHasNotAcknowledged) {
+  Master standby(image);
+  toggle_points(3);
+  EXPECT_EQ(count_objects(master.read_asdus(), 30), 3);
+  toggle_points(2);
+  EXPECT_EQ(master.exchange_bytes().size(), 1);
+  standby.session.skip_acknowledged_events(master.session.get_first_unacknowledged_event());
+  EXPECT_EQ(count_objects(standby.read_asdus(start_activation), 30), 2);
+
+  toggle_points(4);
+  standby.session.skip_acknowledged_events(image.get_end_event());
+  EXPECT_EQ(count_objects(standby.read_asdus(), 30), 4);
 }
 
 }  // namespace

@@ -1,9 +1,9 @@
-#include "iec104/scheme_points.hpp"
+#include "controller/iec104/scheme_points.hpp"
 
 #include <gtest/gtest.h>
 
-#include "arming/compute_table.hpp"
-#include "protocol/timing.hpp"
+#include "arming/local_default/compute_default.hpp"
+#include "scheme/protocol/timing.hpp"
 #include "sim/physics/grid_generator.hpp"
 
 namespace ras::iec104 {
@@ -16,14 +16,23 @@ class SchemePointsTest : public testing::Test {
   SchemePointsTest() {
     view.status.time = start_time;
     view.status.consensus.is_caught_up = true;
+    history->models.push_back(
+        std::make_shared<ModelRevision>(ModelRevision{.grid = std::make_shared<GridModel>(grid)}));
     view.history = history;
     view.alarms = alarms;
     view.shed_feeders = shed_feeders;
+    view.field = field;
+    NodeHealth detector{.is_silent = false};
+    for (ContingencyId id = 0; id < grid.contingencies.size(); ++id) {
+      detector.elements[id].status.ready_count = 1;
+    }
+    field->detectors.assign(2 * grid.detector_sites.size(), detector);
+    field->substations.assign(grid.substations.size(), {.is_silent = false});
   }
 
-  void add_table(Version version, const OperationCounts& covered_counts = {}) {
-    const auto table = std::make_shared<const StoredTable>(make_stored_table(
-        computed, {view.status.time, version}, {view.status.time, {}, covered_counts}, 0));
+  void add_table(Version version) {
+    const auto table = std::make_shared<const StoredTable>(
+        make_stored_table(computed, {view.status.time, version}, {view.status.time}, 0));
     history->tables.emplace(table->image.id, table);
   }
 
@@ -37,10 +46,11 @@ class SchemePointsTest : public testing::Test {
   std::shared_ptr<History> history = std::make_shared<History>();
   std::shared_ptr<std::vector<Alarm>> alarms = std::make_shared<std::vector<Alarm>>();
   std::shared_ptr<std::vector<FeederId>> shed_feeders = std::make_shared<std::vector<FeederId>>();
+  std::shared_ptr<FieldHealth> field = std::make_shared<FieldHealth>();
   ControllerView view;
 
  private:
-  SchemePoints scheme_points_{grid};
+  SchemePoints scheme_points_;
 };
 
 TEST_F(SchemePointsTest, MeasurementsAreInvalidWithoutATableAndNotTopicalPastItsLife) {
@@ -49,6 +59,9 @@ TEST_F(SchemePointsTest, MeasurementsAreInvalidWithoutATableAndNotTopicalPastIts
   EXPECT_EQ(find_point(3),
             (Point{3, computed.details.safe_import_limit_mw, Quality::good, start_time}));
   EXPECT_EQ(std::get<float>(find_point(100'000).value), computed.details.contingencies[0].armed_mw);
+  view.status.is_stale = true;
+  EXPECT_EQ(find_point(3).quality, Quality::not_topical);
+  view.status.is_stale = false;
   view.status.time += timing::table_life + 1us;
   EXPECT_EQ(find_point(3).quality, Quality::not_topical);
   view.status.consensus.is_caught_up = false;
@@ -70,11 +83,12 @@ TEST_F(SchemePointsTest, AlarmsKeepTheirPublishedAddresses) {
 
 TEST_F(SchemePointsTest, AnEventIsOnUntilATableCoversItAndATestNeverIs) {
   for (const EventId id : {EventId{2, 1}, EventId{3, 1, true}}) {
-    view.tracked_events[id] = std::make_shared<TrackedEvent>(TrackedEvent{{id, start_time - 1s}});
+    view.tracked_events[id] = std::make_shared<TrackedEvent>(TrackedEvent{{id, start_time}});
   }
-  EXPECT_EQ(find_point(200'002), (Point{200'002, true, Quality::good, start_time - 1s}));
+  EXPECT_EQ(find_point(200'002), (Point{200'002, true, Quality::good, start_time}));
   EXPECT_FALSE(std::get<bool>(find_point(200'003).value));
-  add_table(1, {{2, 1}});
+  view.status.time += 1ms;
+  add_table(1);
   EXPECT_FALSE(std::get<bool>(find_point(200'002).value));
 }
 
@@ -94,6 +108,40 @@ TEST_F(SchemePointsTest, AShedFeederHasTheTimeOfItsLatestRealTrip) {
   EXPECT_EQ(find_point(1'000'004), (Point{1'000'004, true, Quality::good, start_time - 3s}));
   EXPECT_EQ(find_point(1'000'005).time, start_time - 2s);
   EXPECT_FALSE(std::get<bool>(find_point(1'000'006).value));
+}
+
+TEST_F(SchemePointsTest, LostDetectorsZeroTheArmedLoadAndLowerTheImportLimit) {
+  add_table(1);
+  const auto get_value = [&](ObjectAddress address) {
+    return std::get<float>(find_point(address).value);
+  };
+  const float initial_limit_mw = get_value(addresses::safe_import_limit_mw);
+  EXPECT_GT(get_value(addresses::first_contingency_armed_mw), 0);
+  for (NodeHealth& detector : field->detectors) {
+    detector.is_silent = true;
+  }
+  EXPECT_EQ(get_value(addresses::first_contingency_armed_mw), 0);
+  EXPECT_LT(get_value(addresses::safe_import_limit_mw), initial_limit_mw);
+}
+
+TEST_F(SchemePointsTest, ContingencyWithoutDetectorsIsUnprotected) {
+  EXPECT_EQ(find_point(300'000).quality, Quality::invalid);
+  add_table(1);
+  EXPECT_EQ(find_point(300'000), (Point{300'000, false, Quality::good, start_time}));
+  field->detectors.assign(field->detectors.size(), {});
+  EXPECT_EQ(find_point(300'000), (Point{300'000, true, Quality::good, start_time}));
+}
+
+TEST_F(SchemePointsTest, ShedFeederOfASilentSubstationIsNotTopical) {
+  *shed_feeders = {4};
+  field->substations[grid.get_feeder_substation(4)].is_silent = true;
+  EXPECT_EQ(find_point(1'000'004).quality, Quality::not_topical);
+}
+
+TEST_F(SchemePointsTest, NoticeSetsOnlyItsOwnPoint) {
+  *alarms = {{.name = "table_outdated", .is_notice = true}};
+  EXPECT_TRUE(std::get<bool>(find_point(1016).value));
+  EXPECT_FALSE(std::get<bool>(find_point(addresses::has_alarm).value));
 }
 
 }  // namespace

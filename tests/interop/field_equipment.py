@@ -12,6 +12,10 @@ FEEDER_COUNT, FEEDER_MW, IMPORT_MW = 8, 50.0, 200.0
 MEMBERS_PER_COMMAND = 8
 
 
+def encode_boolean(value):
+    return encode_element(0x83, bytes([value]))
+
+
 class FieldEquipment:
     """A context manager. `trips` maps each opened feeder to its command's members."""
 
@@ -19,7 +23,9 @@ class FieldEquipment:
         self.wire = wire
         self.configs = configs
         self.publications = {
-            block["app_id"]: block for config in configs for block in config.get("publication", [])
+            (block["app_id"], block["reference"]): block
+            for config in configs
+            for block in config.get("publication", [])
         }
         self.trips = {}
         self.tripped_at = None
@@ -58,12 +64,16 @@ class FieldEquipment:
                 self.publish_all()
 
     def handle_command(self, app_id, pdu):
-        members = goose_wire.decode_members(pdu)
-        publication = self.publications[app_id]
+        reference, members = goose_wire.decode_pdu(pdu)
+        publication = self.publications[app_id, reference]
         for index, feeder in enumerate(publication["feeders"]):
             command = members[MEMBERS_PER_COMMAND * index :][:MEMBERS_PER_COMMAND]
-            if command[0] != b"\x00" and not publication["test"]:
-                self.trips.setdefault(feeder, command)
+            if not publication["test"]:
+                self.operate_breaker(feeder, command)
+
+    def operate_breaker(self, feeder, command):
+        if command[0] != b"\x00":
+            self.trips.setdefault(feeder, command)
 
     def list_blocks(self):
         return [(config, block) for config in self.configs for block in config["subscription"]]
@@ -96,15 +106,22 @@ class FieldEquipment:
                 return 50, True
         return load_mw, True
 
+    def read_last_opening(self, _point, tripped_at):
+        """Returns a relay's time of the opening, and its operation count."""
+        return (0, 41) if tripped_at is None else (tripped_at, 42)
+
     def encode_point(self, point, tripped_at, quality=goose_wire.QUALITY_GOOD):
         """Returns the standard mapping's members, wrapped in a structure as a data object is."""
         value, is_closed = self.read_point(point, tripped_at is not None)
+        if "power_element" in point:
+            return [encode_boolean(is_closed), encode_boolean(False), encode_element(0x84, quality)]
         members = [goose_wire.encode_float(value * random.uniform(0.9999, 1.0001))]
         if "position" in point:
             position = goose_wire.POSITION_CLOSED if is_closed else goose_wire.POSITION_OPEN
             members.append(encode_element(0x84, position))
         members.append(encode_element(0x84, quality))
         if point["kind"] == "contingency":
-            members.append(goose_wire.encode_time(0x91, tripped_at or 0))
-            members.append(goose_wire.encode_integer(0x86, 41 if is_closed else 42))
+            opened_at, operation_count = self.read_last_opening(point, tripped_at)
+            members.append(goose_wire.encode_time(0x91, opened_at))
+            members.append(goose_wire.encode_integer(0x86, operation_count))
         return [encode_element(0xA2, b"".join(members))]

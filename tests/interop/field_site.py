@@ -81,14 +81,17 @@ def make_inventory(link):
 class FieldSite:
     """link is "ethernet", "vlan", "routable" or "multicast"."""
 
-    def __init__(self, namespace, directory, link):
+    def __init__(self, namespace, directory, link, inventory_replacements=None):
         self.namespace = namespace
         self.directory = directory
         self.link = link
         self.nodes = directory / "deployment" / "nodes"
         self.processes = {}
         (directory / "grid.json").write_text(json.dumps(make_grid()))
-        (directory / "inventory.toml").write_text(make_inventory(link))
+        inventory = make_inventory(link)
+        for old_text, new_text in (inventory_replacements or {}).items():
+            inventory = inventory.replace(old_text, new_text)
+        (directory / "inventory.toml").write_text(inventory)
         inputs = ["--grid", "grid.json", "--inventory", "inventory.toml"]
         command = [BIN_DIRECTORY / "rasctl", "init", *inputs, "-o", "deployment"]
         subprocess.run(command, cwd=directory, check=True)
@@ -120,15 +123,20 @@ class FieldSite:
         wait_until(lambda: all(self.read_log(node, "armed") for node in self.processes))
 
     @contextlib.contextmanager
-    def run_with_equipment(self):
+    def run_with_equipment(self, equipment_class=FieldEquipment):
         if self.link in EQUIPMENT_ADDRESSES:
             wire = RoutableWire(self.namespace, EQUIPMENT_ADDRESSES[self.link], KEY)
         else:
             wire = EthernetWire(self.namespace, VLAN_ID if self.link == "vlan" else None)
-        with FieldEquipment(wire, self.configs) as equipment:
+        with equipment_class(wire, self.configs) as equipment:
             self.start_daemons()
             yield equipment
 
     def read_log(self, node, event):
         lines = (self.directory / f"{node}.log").read_text().splitlines()
         return [record for record in map(json.loads, lines) if record["event"] == event]
+
+    def list_reported_events(self):
+        """One ID for each report of each detector."""
+        detectors = [node for node in FIELD_NODES if node.startswith("detector")]
+        return [loss["event_id"] for node in detectors for loss in self.read_log(node, "loss")]

@@ -61,10 +61,10 @@ def encode_pdu(block, state_number, seconds, members, is_simulated=False):
     return encode_element(0x61, b"".join(fields))
 
 
-def decode_members(pdu):
-    """Returns the contents of the members of a goosePdu."""
+def decode_pdu(pdu):
+    """Returns the gocbRef of a goosePdu, and the contents of its members."""
     fields = dict(decode_elements(decode_elements(pdu)[0][1]))
-    return [content for _, content in decode_elements(fields[0xAB])]
+    return fields[0x80].decode(), [content for _, content in decode_elements(fields[0xAB])]
 
 
 class EthernetWire:

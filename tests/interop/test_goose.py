@@ -41,8 +41,9 @@ def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, 
     assert entry_count == [str(FEEDER_COUNT * MEMBERS_PER_COMMAND)]
     for feeder in tripped:
         contingency, cause = integers[2 * feeder :][:2]
-        operation_count, version = unsigneds[2 * feeder :][:2]
-        assert (contingency, operation_count, cause) == ("0", "42", "0") and int(version) > 0
+        event_sequence, version = unsigneds[2 * feeder :][:2]
+        assert f"{contingency}-{event_sequence}" in site.list_reported_events()
+        assert cause == "0" and int(version) > 0
     assert set(withdrawn) == {"0"}
     repeats = capture.read_fields(f"{COMMANDS} and goose.stNum == 2", "goose.sqNum")
     assert [int(row[0][0]) for row in repeats] == list(range(len(repeats))) and len(repeats) > 1

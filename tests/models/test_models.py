@@ -8,15 +8,22 @@ import pytest
 
 MODEL_DIRECTORY = Path(__file__).resolve().parents[2] / "models"
 WEAKENED_VARIANTS = {
+    "exclusion": ["OMIT_ALWAYS", "OMIT_PENDING", "COUNT_EXCLUDED", "DIRECT_RETURN"],
     "recovery": ["NO_RECOVERY", "TWO_PEERS", "ANY_THREE_PEERS", "NO_LOG_ADOPTION", "NO_ROUNDS"],
     "episode_version": [
-        "NO_PIN",
-        "NO_EARLIEST_PIN",
-        "NO_NEWER_PIN",
+        "NO_NAMED_TABLE",
+        "NO_EARLIEST_TABLE",
+        "NO_RELEASE_ORDER",
         "NO_GUARD",
         "NO_HOLD",
-        "NO_DISPUTE",
         "NO_RESTART_RULE",
+    ],
+    "handover": [
+        "NO_APPLIED_LOSSES",
+        "NO_TOP_UP",
+        "NO_TOP_UP_LIMIT",
+        "NO_CARRIED_LOSSES",
+        "NO_RECLOSE_WAIT",
     ],
 }
 

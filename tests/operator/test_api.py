@@ -27,7 +27,9 @@ def change_settings(cluster, revision, changes, **options):
 
 
 def test_the_document_has_every_route_and_is_served(cluster):
-    routes = re.findall(r'\{"(\w+)", "(/[^"]+)"', (REPOSITORY / "src/api/routes.cpp").read_text())
+    routes = re.findall(
+        r'\{"(\w+)", "(/[^"]+)"', (REPOSITORY / "src/controller/api/routes.cpp").read_text()
+    )
     assert len(routes) > 20 and set(routes) <= {operation[:2] for operation in OPERATIONS}
     response = cluster.send_request("GET", "/openapi.yaml", token="")
     assert response.text == (REPOSITORY / "docs/openapi.yaml").read_text()
@@ -37,7 +39,7 @@ def test_the_document_has_every_route_and_is_served(cluster):
 def test_every_operation_needs_its_documented_role(cluster):
     tokens = {role: add_user(cluster, f"a-{role}", role)["token"] for role in ROLES}
     for method, pattern, lowest_role in OPERATIONS:
-        path = pattern.format(version="active", revision=0, event_id="0-99")
+        path = pattern.format(version="active", revision=0, event_id="0-99", command_id=0)
         # The unknown member keeps a permitted write from taking effect.
         body = None if method == "GET" else {"unknown": 1}
         for token in ("", "ras_wrong"):
@@ -168,7 +170,7 @@ def test_a_resumed_stream_has_every_report_and_pages_have_every_trip(cluster):
 
 def test_the_alert_rules_use_metrics_that_exist(cluster):
     rules = (REPOSITORY / "packaging/prometheus_rules.yaml").read_text()
-    source = (REPOSITORY / "src/api/metrics.cpp").read_text()
+    source = (REPOSITORY / "src/controller/api/metrics.cpp").read_text()
     assert all(f'"{name}"' in source for name in re.findall(r"\bras_(\w+)", rules))
     metrics = cluster.check_rasctl("metrics")
     assert (

@@ -8,12 +8,12 @@ import pytest
 from cluster_support import BIN_DIRECTORY, REPOSITORY
 
 
-def run_init(directory):
+def run_init(directory, *options):
     command = (
         "init --json --grid case.m --feeders feeders.csv --contingencies contingencies.csv "
         "--priorities priorities.csv --inventory inventory.toml -o deployment"
     )
-    arguments = [BIN_DIRECTORY / "rasctl", *command.split()]
+    arguments = [BIN_DIRECTORY / "rasctl", *command.split(), *options]
     return subprocess.run(arguments, cwd=directory, capture_output=True, text=True, timeout=60)
 
 
@@ -23,7 +23,7 @@ def examples(tmp_path):
 
 
 def test_the_registers_reach_the_nodes(examples):
-    result = run_init(examples)
+    result = run_init(examples, "--groups", "groups.csv")
     assert result.returncode == 0, result.stderr
     controller = examples / "deployment/nodes/controller-0"
     grid = json.loads((controller / "grid.json").read_text())
@@ -32,11 +32,63 @@ def test_the_registers_reach_the_nodes(examples):
         "Hospital"
     ]
     assert [item["name"] for item in grid["contingencies"]] == ["North import", "North-City 2"]
+    assert grid["groups"] == [{"name": "North busbar", "contingencies": [0, 1]}]
     assert settings["gains"] == [1.1, 1] and settings["zone_priorities"] == [2, 1]
 
     password = json.loads(result.stdout)["password"].encode()
     files = [path for path in (examples / "deployment").rglob("*") if path.is_file()]
     assert not any(password in path.read_bytes() for path in files)
+
+
+def edit_file(path, old, new):
+    path.write_text(path.read_text().replace(old, new))
+
+
+def add_detectors(examples, substation, relay_count):
+    with (examples / "inventory.toml").open("a") as inventory:
+        for host, side in enumerate("AB", 10 * int(substation[-1])):
+            inventory.write(
+                f'[[detector]]\nsubstation = "{substation}"\nside = "{side}"\n'
+                f'listen = ["127.111.0.{host}:7400", "127.121.0.{host}:7400"]\n'
+                f'station_lan.listen = "127.131.0.{host}:7500"\nrelays = {relay_count}\n'
+            )
+
+
+def read_grid(examples):
+    return json.loads((examples / "deployment/nodes/controller-0/grid.json").read_text())
+
+
+def test_a_line_is_watched_at_each_end_that_has_detectors(examples):
+    with (examples / "contingencies.csv").open("a") as contingencies:
+        contingencies.write("South unit,generator,Bus 3,,,,\nCity-South,line,Bus 2,Bus 3,,,\n")
+    add_detectors(examples, "Bus 3", 1)
+    summary = json.loads(run_init(examples).stdout)["detection"]
+    assert "1 of 1" in summary[0] and summary[0].endswith("Sites: Bus 3.")
+    assert "2 of 3" in summary[1] and summary[1].endswith("Sites: Bus 1.")
+    assert "at one end" in summary[2] and summary[2].endswith("North-City 2, City-South.")
+
+    shutil.rmtree(examples / "deployment")
+    add_detectors(examples, "Bus 2", 2)
+    assert "at one end" not in run_init(examples).stdout
+    grid = read_grid(examples)
+    line = grid["contingencies"][-1]
+    sites = [line["detector_site"], line["remote_detector_site"]]
+    assert [grid["detector_sites"][site] for site in sites] == [1, 2]
+
+
+def test_each_pole_of_an_interconnector_can_be_a_contingency(examples):
+    pole = "1 150 0 0 0 1 100 1 160 0;\n"
+    edit_file(examples / "case.m", "1 300 0 0 0 1 100 1 320 0;\n", 2 * pole)
+    edit_file(
+        examples / "contingencies.csv",
+        "North import,interconnector,Bus 1,,,",
+        "Pole 1,interconnector,Bus 1,,1,,\nPole 2,interconnector,Bus 1,,2,",
+    )
+    result = run_init(examples)
+    assert result.returncode == 0, result.stderr
+    grid = read_grid(examples)
+    poles = [grid["generators"][item["element"]] for item in grid["contingencies"][:2]]
+    assert [(pole["output_mw"], pole["is_interconnector"]) for pole in poles] == [(150, True)] * 2
 
 
 @pytest.mark.parametrize(

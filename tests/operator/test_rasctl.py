@@ -39,6 +39,15 @@ def test_a_read_prints_text_or_json(cluster, command, expected_text):
     assert cluster.read_rasctl(*command.split())
 
 
+def test_a_named_group_is_listed_and_explained(cluster):
+    group = cluster.read_api("/matrix")["groups"][0]
+    assert group["name"] in cluster.check_rasctl("table", "matrix")
+    entry = cluster.read_rasctl("table", "entry", group["name"].upper())
+    assert entry["contingencies"] == group["contingencies"]
+    assert entry["assurance"] in ("verified", "alarmed")
+    assert bool(entry["advice"]) == bool(entry["overloads"])
+
+
 def test_exit_statuses(cluster, tmp_path):
     assert "IDs are 0 to 7" in cluster.check_rasctl("table", "entry", 8, status=2)
     cluster.check_rasctl("no-such-command", status=2)
@@ -103,24 +112,45 @@ def test_a_functional_test_times_every_target_and_opens_nothing(cluster, largest
     assert cluster.list_operations() == operations
 
 
+def test_failed_relays_show_by_element_and_fail_the_functional_test(cluster):
+    def wait_for_alarm(name):
+        key = f"{name}/contingency:0"
+        wait_until(lambda: any(item["key"] == key for item in cluster.read_api("/alarms")["items"]))
+
+    cluster.run_step("fail_relay", "contingencies=[0]", "relay=1", "kind=false_trip")
+    wait_for_alarm("detection_degraded")
+    wait_until(lambda: "2 of 2" in cluster.check_rasctl("health"))
+    assert "relay 1: disagreeing" in cluster.check_rasctl("test", 0, status=1)
+    for relay in (0, 2):
+        cluster.run_step("fail_relay", "contingencies=[0]", f"relay={relay}", "kind=silent")
+    wait_for_alarm("detection_lost")
+    cluster.run_step("heal")
+    wait_until(lambda: cluster.read_api("/health")["detection"][0]["state"] == "normal")
+
+
 def test_a_manual_shed_is_restored_zone_by_zone(cluster):
     load_mw = max(zone["sheddable_mw"] for zone in cluster.read_api("/zones")["zones"]) * 1.2
+    assert "over-frequency" in cluster.check_rasctl("shed", load_mw, "--yes", status=1)
     first_index = len(cluster.list_operations())
 
     def list_feeders(command):
         operations = cluster.list_operations()[first_index:]
         return sorted(record["feeder"] for record in operations if record["command"] == command)
 
-    shed = cluster.read_rasctl("shed", load_mw, "--yes", "-m", "Supply deficit")
-    assert shed["load_mw"] >= load_mw
-    wait_until(lambda: list_feeders("trip") == shed["feeders"])
-    wait_until(lambda: cluster.read_api("/status")["shed_feeder_count"] == len(shed["feeders"]))
+    sheds = [
+        cluster.read_rasctl("shed", 5, "--zone", zone, "--yes", "-m", "Supply deficit")
+        for zone in (0, 1)
+    ]
+    assert all(shed["load_mw"] >= 5 for shed in sheds)
+    feeders = sorted(feeder for shed in sheds for feeder in shed["feeders"])
+    wait_until(lambda: list_feeders("trip") == feeders)
+    wait_until(lambda: cluster.read_api("/status")["shed_feeder_count"] == len(feeders))
 
     zone = next(zone for zone in cluster.read_api("/zones")["zones"] if zone["shed_feeders"])
     wait_until(lambda: cluster.run_rasctl("restore", "--zone", str(zone["zone"])).returncode == 0)
     wait_until(lambda: list_feeders("close") == zone["shed_feeders"])
     cluster.check_rasctl("restore", "--all", "--interval-s", 0)
-    wait_until(lambda: list_feeders("close") == shed["feeders"])
+    wait_until(lambda: list_feeders("close") == feeders)
     assert "Supply deficit" in cluster.check_rasctl("actions")
     assert cluster.read_api("/actions")["items"][0]["user"] == "admin"
     cluster.restore_grid()
@@ -149,8 +179,13 @@ def test_watch_continues_on_another_controller(cluster):
             cluster.run_step("restart", "nodes=controller:0")
             assert any(event["type"] == "reset" for event in events)
             assert any(event["type"] == "version" for event in events)
+            statuses = (event["data"] for event in events if event["type"] == "status")
+            controller = next(statuses)["controller"]
+            cluster.run_step("partition", f"nodes=controller:{controller}")
+            wait_until(lambda: next(statuses)["controller"] != controller)
         finally:
             watch.terminate()
+            cluster.run_step("heal")
     cluster.check_rasctl("status", "--controller", 0, "--wait-healthy", 60)
 
 

@@ -1,4 +1,4 @@
-"""The entry rule, implemented from docs/table-format.md alone."""
+"""The entry rule, implemented from docs/reference/table-format.md alone."""
 
 from collections import Counter, defaultdict
 from itertools import combinations
@@ -11,6 +11,19 @@ def _to_arrays(items):
         np.array([item["feeder"] for item in items], dtype=int),
         np.array([item["threshold"] for item in items], dtype=np.int64),
     )
+
+
+def _index_terms(terms):
+    """Return (other members, weight) of each term, by its lowest member."""
+    indexed = defaultdict(list)
+    for term in terms:
+        first, *others = term["contingencies"]
+        indexed[first].append((others, term["weight"]))
+    return indexed
+
+
+def _list_weights(terms, members):
+    return [weight for others, weight in terms if members.issuperset(others)]
 
 
 class Table:
@@ -27,12 +40,20 @@ class Table:
                 key = tuple(sorted(term["contingencies"]))
                 self.terms[key].append((len(self.constraint_lists), term["weight"]))
             self.constraint_lists.append(_to_arrays(constraint["feeders"]))
+        self.storm = self.common.get("storm")
+        self.storm_terms = _index_terms(self.storm["terms"] if self.storm else ())
+        self.overlaps = _index_terms(self.storm["overlaps"] if self.storm else ())
         self.alarmed_cases = {frozenset(case) for case in self.details["alarmed_cases"]}
+        self.alarmed_groups = [
+            set(group["contingencies"])
+            for group in self.details.get("groups", ())
+            if group["entry"]["insecurity"] != "none"
+        ]
         self.max_alarmed_size = max(map(len, self.alarmed_cases), default=0)
 
-    def _compute_balance_level(self, armed):
+    def _compute_balance_level(self, armed, other_supply=0):
         credits, reserves = Counter(), Counter()
-        remaining = -self.common["balance_headroom"]
+        remaining = other_supply - self.common["balance_headroom"]
         for contingency in (self.common["contingencies"][index] for index in armed):
             remaining += contingency["loss"]
             amounts = Counter({item["segment"]: item["amount"] for item in contingency["credits"]})
@@ -40,25 +61,72 @@ class Table:
             if contingency["loss"] == 0:
                 reserves |= amounts
         remaining -= credits.total() - reserves.total()
-        level = 0
+        level = passed = 0
         for segment, size in enumerate(self.common["segment_sizes"]):
             if remaining <= 0:
                 break
             room = max(0, size - credits[segment])
             level += credits[segment] + remaining if remaining <= room else size
+            passed += 0 if remaining <= room else min(reserves[segment], size)
             remaining -= room
-        return level
+        return level, passed
 
-    def compute_entry(self, contingencies):
-        """Return the entry's feeders as a sorted array."""
+    def _list_values(self, members, key):
+        return [self.common["contingencies"][index][key] for index in members]
+
+    def _compute_surplus(self, prefix):
+        level, passed = self._compute_balance_level(prefix)
+        surplus = max([level - passed, *self._list_values(prefix, "depth")])
+        surplus += sum(self._list_values(prefix, "relief")) + self.storm["shared_relief"]
+        surplus -= sum(self._list_values(prefix, "supply"))
+        members = set(prefix)
+        for first in members:
+            surplus += sum(_list_weights(self.storm_terms[first], members))
+            surplus -= self._find_overlap(first, members)
+        return surplus
+
+    def _find_overlap(self, first, members):
+        return max(_list_weights(self.overlaps[first], members), default=0)
+
+    def _fits_budget(self, prefix):
+        repeated = [index for index, count in Counter(prefix).items() if count > 1]
+        has_gain = self._list_values(repeated, "loss") != self._list_values(repeated, "supply")
+        is_assured = len(prefix) <= self.storm["assured_count"] and not has_gain
+        return is_assured or self._compute_surplus(prefix) <= self.storm["budget"]
+
+    def _count_later_supply(self, relieved, later):
+        members = set(relieved)
+        lines = [index for index in members if self.common["contingencies"][index]["loss"] == 0]
+        relief = sum(self._list_values(lines, "relief"))
+        relief -= sum(self._find_overlap(line, members) for line in lines)
+        gain = sum(self._list_values(relieved, "loss")) - sum(self._list_values(relieved, "supply"))
+        standing = max(0, relief + gain - self.common["balance_headroom"])
+        rules = (self.common["contingencies"][index] for index in later)
+        return sum(
+            max(0, rule["supply"] - standing * rule["response_permille"] // 1000) for rule in rules
+        )
+
+    def compute_entry(self, contingencies, powers_kw=None):
+        """Return the sorted feeders of the entry for contingencies in detection order."""
         known = self.common["contingencies"]
-        armed = [i for i in contingencies if i < len(known) and known[i]["state"] == "armed"]
+        armed, withheld, other_supply = [], [], 0
+        powers_kw = powers_kw or [None] * len(contingencies)
+        for index, power_kw in zip(contingencies, powers_kw, strict=True):
+            if index >= len(known) or (rule := known[index])["state"] != "armed":
+                continue
+            if power_kw and max(power_kw, 0) < rule.get("min_power_kw", 0):
+                other_supply += rule["supply"] * max(power_kw, 0) // rule["power_kw"]
+            else:
+                armed.append(index)
+        while self.storm and not self._fits_budget(armed):
+            withheld.append(armed.pop())
         levels = Counter()
         for size in (1, 2, 3):
             for subset in combinations(sorted(set(armed)), size):
                 for constraint, weight in self.terms.get(subset, ()):
                     levels[constraint] += weight
-        lists = [(self.balance_list, self._compute_balance_level(armed))]
+        other_supply += self._count_later_supply(armed, withheld) if withheld else 0
+        lists = [(self.balance_list, self._compute_balance_level(armed, other_supply)[0])]
         lists += [(self.constraint_lists[index], level) for index, level in levels.items()]
         selected = [feeders[level > thresholds] for (feeders, thresholds), level in lists]
         return np.unique(np.concatenate(selected))
@@ -75,6 +143,8 @@ class Table:
         )
 
     def is_alarmed(self, contingencies):
+        if any(group <= set(contingencies) for group in self.alarmed_groups):
+            return True
         return (len(contingencies) > 3 and bool(self._exceeds_cascade_limit(contingencies))) or any(
             frozenset(subset) in self.alarmed_cases
             for size in range(self.max_alarmed_size + 1)

@@ -20,6 +20,7 @@ def make_parser(description):
     parser.add_argument(
         "--grid-directory", default=os.environ.get("RAS_GRID_DIRECTORY"), help="MATPOWER cases"
     )
+    parser.add_argument("--case", type=Path, nargs="*", default=[], help="further MATPOWER cases")
     parser.add_argument("--only", default="", help="only grids whose name contains this")
     parser.add_argument("--seed", type=int, default=1, help="of the first grid, and of the sets")
     parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count()), help="processes")
@@ -27,8 +28,8 @@ def make_parser(description):
 
 
 def _list_grids(options):
-    grids = {}
     # The slowest come first.
+    grids = {path.stem: ("--case", path) for path in options.case}
     for case in LARGE_CASES if options.grid_directory else ():
         grids[case] = ("--case", Path(options.grid_directory, f"{case}.m"))
         grids[f"{case}-stressed"] = (*grids[case], "--stressed")

@@ -1,8 +1,8 @@
-"""The simulator's load drift and meter noise, implemented from docs/grids.md alone."""
+"""The simulator's load drift and meter noise, implemented from docs/reference/grids.md alone."""
 
 import numpy as np
 from product_tools import compute_table
-from reference_physics import Outage
+from reference_physics import Grid, Outage
 
 ZONE_AMPLITUDE = 0.012
 FEEDER_AMPLITUDE = 0.008
@@ -16,11 +16,6 @@ MAX_SAMPLE_AGE_S = 0.18
 
 def _compute_rad_per_s(percent_per_s):
     return percent_per_s / 100 / (ZONE_AMPLITUDE + FEEDER_AMPLITUDE)
-
-
-def compute_max_zone_change(percent_per_s, duration_s):
-    angle_rad = min(_compute_rad_per_s(percent_per_s) * duration_s, np.pi)
-    return 2 * ZONE_AMPLITUDE * np.sin(angle_rad / 2)
 
 
 class DriftingGrid:
@@ -66,10 +61,13 @@ class DriftingGrid:
 def compute_drifted_loadings(grid, runs, sets, ages_s):
     """Return the highest loading by run, set and age of the table; NaN where the set is alarmed.
 
-    A run is a DriftingGrid and its table.
+    A run is a DriftingGrid and its table. A base overload has the table's limit.
     """
     loads_mw = [[drifting.compute_loads_mw(age_s) for age_s in ages_s] for drifting, _ in runs]
     setpoints_mw = [list(map(grid.compute_setpoints_mw, run_mw)) for run_mw in loads_mw]
+    limits_mw = [
+        np.maximum(grid.rating_mw, Grid(grid.document, table=table).rating_mw) for _, table in runs
+    ]
     loadings = np.full((len(runs), len(sets), len(ages_s)), np.nan)
     for set_index, case in enumerate(sets):
         outage = Outage(grid, case)
@@ -79,7 +77,9 @@ def compute_drifted_loadings(grid, runs, sets, ages_s):
                 is_closed[table.compute_entry(case)] = 0
                 states = zip(loads_mw[run_index], setpoints_mw[run_index], strict=True)
                 loadings[run_index, set_index] = [
-                    outage.compute_loading_at(load_mw * is_closed, setpoint_mw)
+                    outage.compute_loading_at(
+                        load_mw * is_closed, setpoint_mw, limits_mw[run_index]
+                    )
                     for load_mw, setpoint_mw in states
                 ]
     return loadings

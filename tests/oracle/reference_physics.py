@@ -1,12 +1,17 @@
-"""DC power flow and frequency response, implemented from docs/grids.md alone."""
+"""DC power flow and frequency response, implemented from docs/reference/grids.md alone."""
+
+from functools import cached_property
 
 import numpy as np
 from scipy import sparse
+from scipy.integrate import odeint
+from scipy.optimize import brentq
 from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import splu
 
 SHED_DELAY_S = 0.15
-NADIR_TIMES_S = np.linspace(0, 40, 801)
+RESPONSE_TIMES_S = np.append(np.linspace(0, 30, 601), np.linspace(35, 300, 54))
+MAX_FREQUENCY_RATIO = 1.03
 
 
 def _to_columns(records):
@@ -14,9 +19,12 @@ def _to_columns(records):
 
 
 class Grid:
-    """A grid file with one island, at one load level, dispatched as the simulator does."""
+    """A grid file with one island, at one load level, dispatched as the simulator does.
 
-    def __init__(self, document, load_scale=1.0):
+    With a table, a branch that is overloaded already has the limit that the table states for it.
+    """
+
+    def __init__(self, document, load_scale=1.0, table=None):
         self.document = document
         self.frequency = document["frequency"]
         self.contingencies = document["contingencies"]
@@ -31,7 +39,29 @@ class Grid:
         self.setpoint_mw = self.compute_setpoints_mw(self.load_mw)
         rating_mw = self.branches["emergency_rating_mw"]
         self.rating_mw = np.where(rating_mw > 0, rating_mw, np.inf)
+        self.max_hz = MAX_FREQUENCY_RATIO * self.frequency["nominal_hz"]
+        self.losses_mw = self.select_lost_values(self.setpoint_mw)
         self.base = Outage(self, ())
+        for overload in table.details["base_overloads"] if table else ():
+            self.rating_mw[overload["branch"]] = overload["limit_mw"]
+
+    def find_statuses(self, contingencies):
+        """Return which branches and which generators are in service after the contingencies."""
+        is_closed = self.branches["is_in_service"].copy()
+        is_running = self.generators["is_in_service"].copy()
+        for contingency in (self.contingencies[index] for index in contingencies):
+            statuses = is_closed if contingency["kind"] == "line" else is_running
+            statuses[contingency["element"]] = False
+        return is_closed, is_running
+
+    def select_lost_values(self, generator_values):
+        """Return the value of each contingency's unit, and 0 for a line."""
+        return np.array(
+            [
+                0 if item["kind"] == "line" else generator_values[item["element"]]
+                for item in self.contingencies
+            ]
+        )
 
     def compute_setpoints_mw(self, load_mw):
         load_scale = load_mw.sum() / self.feeders["load_mw"].sum()
@@ -52,11 +82,7 @@ class Outage:
 
     def __init__(self, grid, contingencies):
         self.grid = grid
-        is_closed = grid.branches["is_in_service"].copy()
-        self.is_running = grid.generators["is_in_service"].copy()
-        for contingency in (grid.contingencies[index] for index in contingencies):
-            statuses = is_closed if contingency["kind"] == "line" else self.is_running
-            statuses[contingency["element"]] = False
+        is_closed, self.is_running = grid.find_statuses(contingencies)
         self._factor_network(is_closed)
 
         participation = self._sum_generators(grid.generators["participation"])
@@ -66,6 +92,11 @@ class Outage:
         self.bus_load_mw = grid.sum_by_bus(grid.load_mw)
         self.injection_mw = self._sum_generators(grid.setpoint_mw) - self.bus_load_mw
         self.is_main_island = self.islands == np.bincount(self.islands).argmax()
+        self._sensitivities = {}
+
+    @property
+    def splits_grid(self):
+        return self.islands.max() > self.grid.base.islands.max()
 
     def _sum_generators(self, values):
         buses = self.grid.generators["bus"]
@@ -93,9 +124,39 @@ class Outage:
         angles[self.free_buses] = self.factors.solve(right_side[self.free_buses])
         return angles
 
-    def compute_flows_mw(self, bus_shed_mw=0.0):
+    def _limit_governors_mw(self, deficit_mw, bus_shed_mw):
+        """Return the change of each bus's injection when no unit exceeds its capacity."""
+        units = self.grid.generators
+        weights = units["participation"] * self.is_running * self.is_main_island[units["bus"]]
+        reserves_mw = np.maximum(0, units["capacity_mw"] - self.grid.setpoint_mw) * (weights > 0)
+        if deficit_mw <= 1e-6 or (deficit_mw * weights <= reserves_mw * weights.sum()).all():
+            return 0
+        changes_mw = -deficit_mw * self.slack_shares * self.is_main_island
+        if reserves_mw.sum() <= deficit_mw:
+            load_mw = self.grid.sum_by_bus(np.maximum(0, self.grid.load_mw)) - bus_shed_mw
+            load_mw *= self.is_main_island
+            changes_mw += (deficit_mw - reserves_mw.sum()) * load_mw / load_mw.sum()
+            return changes_mw + self._sum_generators(reserves_mw)
+        factor = brentq(
+            lambda value: np.minimum(value * weights, reserves_mw).sum() - deficit_mw,
+            0,
+            deficit_mw / weights[weights > 0].min(),
+        )
+        return changes_mw + self._sum_generators(np.minimum(factor * weights, reserves_mw))
+
+    @cached_property
+    def capacity_effect_mw(self):
+        """The change of each flow by the governors' limits, at the largest unshed deficit."""
+        deficit_mw = min(self.compute_loss_mw(), self.grid.base.headroom_mw)
+        changes_mw = np.zeros(self.grid.bus_count) + self._limit_governors_mw(deficit_mw, 0)
+        return self.flow_matrix @ self._solve(changes_mw)
+
+    def compute_flows_mw(self, bus_shed_mw=0.0, limits_governors=True):
         injection_mw = (self.injection_mw + bus_shed_mw) * self.is_energized
+        deficit_mw = -injection_mw[self.is_main_island].sum()
         injection_mw -= self.slack_shares * np.bincount(self.islands, injection_mw)[self.islands]
+        if limits_governors:
+            injection_mw += self._limit_governors_mw(deficit_mw, bus_shed_mw)
         shift_mw = self.susceptance * self.grid.branches["phase_shift_rad"]
         shift_mw *= self.is_energized[self.grid.branches["from_bus"]]
         return self.flow_matrix @ self._solve(injection_mw + self.incidence.T @ shift_mw) - shift_mw
@@ -103,53 +164,74 @@ class Outage:
     def compute_loading(self, bus_shed_mw=0.0):
         return np.max(np.abs(self.compute_flows_mw(bus_shed_mw)) / self.grid.rating_mw)
 
-    def compute_loading_at(self, connected_load_mw, setpoint_mw):
-        """Return the highest loading with other loads and outputs than the grid's."""
+    def compute_loading_at(self, connected_load_mw, setpoint_mw, limits_mw):
+        """Return the highest loading with other loads, outputs and limits than the grid's."""
         injection_mw = self._sum_generators(setpoint_mw) - self.grid.sum_by_bus(connected_load_mw)
-        return self.compute_loading(injection_mw - self.injection_mw)
+        return np.max(np.abs(self.compute_flows_mw(injection_mw - self.injection_mw)) / limits_mw)
 
     def compute_sensitivities(self, branch):
         """Return the change of the branch's flow for each MW that is shed at each bus."""
-        row = self._solve(self.flow_matrix[branch].toarray()[0])
-        row -= np.bincount(self.islands, row * self.slack_shares)[self.islands]
-        return row * self.is_energized
+        if branch not in self._sensitivities:
+            row = self._solve(self.flow_matrix[branch].toarray()[0])
+            row -= np.bincount(self.islands, row * self.slack_shares)[self.islands]
+            self._sensitivities[branch] = row * self.is_energized
+        return self._sensitivities[branch]
 
     def compute_loss_mw(self):
         base = self.grid.base
         before_mw = base.injection_mw[base.is_main_island].sum()
         return before_mw - self.injection_mw[self.is_main_island].sum()
 
-    def _compute_step_response_hz(self, times_s, shed_mw):
-        """Return the frequency drop after a deficit of 1 MW, from the closed-form solution."""
-        model, generators = self.grid.frequency, self.grid.generators
-        nominal_hz, lag_s = model["nominal_hz"], model["governor_time_constant_s"]
-        inertia = 2 * generators["inertia_mw_s"][self.is_running].sum() / nominal_hz
-        is_governed = self.is_running & (generators["participation"] > 0)
-        governor = generators["capacity_mw"][is_governed].sum() / (model["droop_pu"] * nominal_hz)
-        load_mw = self.bus_load_mw[self.is_energized].sum() - shed_mw
-        fast = model["governor_fast_fraction"] * governor
-        damping = fast + model["load_damping_pu"] * load_mw / nominal_hz
-        system = np.array(
-            [[-damping / inertia, -1 / inertia], [(governor - fast) / lag_s, -1 / lag_s]]
+    def compute_extremes_hz(self, loss_mw, shed_mw):
+        """Return the lowest and highest frequency, with the shed SHED_DELAY_S after the loss."""
+        model, units = self.grid.frequency, self.grid.generators
+        nominal_hz, fast = model["nominal_hz"], model["governor_fast_fraction"]
+        inertia = 2 * units["inertia_mw_s"][self.is_running].sum() / nominal_hz
+        is_governed = self.is_running & (units["participation"] > 0)
+        capacity_mw, output_mw = (
+            units["capacity_mw"][is_governed],
+            self.grid.setpoint_mw[is_governed],
         )
-        poles, modes = np.linalg.eig(system)
-        weights = modes[0] * np.linalg.solve(modes, [1 / inertia, 0]) / poles
-        return (np.expm1(np.outer(np.maximum(times_s, 0), poles)) @ weights).real
+        gains = capacity_mw / (model["droop_pu"] * nominal_hz)
+        lower_mw, upper_mw = np.minimum(0, -output_mw), np.maximum(0, capacity_mw - output_mw)
+        load_mw = self.bus_load_mw[self.is_energized].sum() - shed_mw
+        damping = model["load_damping_pu"] * load_mw / nominal_hz
 
-    def compute_nadir_hz(self, bus_shed_mw):
-        shed_mw = bus_shed_mw[self.is_main_island].sum()
-        drop_hz = self.compute_loss_mw() * self._compute_step_response_hz(NADIR_TIMES_S, shed_mw)
-        drop_hz -= shed_mw * self._compute_step_response_hz(NADIR_TIMES_S - SHED_DELAY_S, shed_mw)
-        return self.grid.frequency["nominal_hz"] - drop_hz.max()
+        def compute_rates(state, _time_s, deficit_mw):
+            drop_hz, lagged_hz = state
+            demands_mw = gains * (fast * drop_hz + (1 - fast) * lagged_hz)
+            governor_mw = np.minimum(np.maximum(demands_mw, lower_mw), upper_mw).sum()
+            return (
+                (deficit_mw - governor_mw - damping * drop_hz) / inertia,
+                (drop_hz - lagged_hz) / model["governor_time_constant_s"],
+            )
 
-    def compute_headroom_mw(self, limit_hz):
-        """Return the deficit that keeps the nadir at limit_hz, with an instant shed."""
-        unit_drop_hz = self._compute_step_response_hz(NADIR_TIMES_S, 0).max()
-        return (self.grid.frequency["nominal_hz"] - limit_hz) / unit_drop_hz
+        start = odeint(compute_rates, (0, 0), (0, SHED_DELAY_S), (loss_mw,))[-1]
+        states = odeint(compute_rates, start, RESPONSE_TIMES_S, (loss_mw - shed_mw,), atol=1e-6)
+        return nominal_hz - max(0, states[:, 0].max()), nominal_hz - min(0, states[:, 0].min())
+
+    @cached_property
+    def headroom_mw(self):
+        """The deficit that takes the frequency to the security limit."""
+        limit_hz, load_mw = self.grid.frequency["security_limit_hz"], self.grid.load_mw.sum()
+        return brentq(
+            lambda mw: self.compute_extremes_hz(mw, 0)[0] - limit_hz, 0, load_mw, rtol=1e-4
+        )
+
+    def compute_max_surplus_mw(self):
+        """Return the shed beyond the loss that takes the frequency to its upper limit."""
+        loss_mw = self.compute_loss_mw()
+        return brentq(
+            lambda mw: self.compute_extremes_hz(loss_mw, loss_mw + mw)[1] - self.grid.max_hz,
+            0,
+            (self.grid.load_mw.sum() - loss_mw) * 0.9,
+            rtol=1e-3,
+        )
 
     def is_secure(self, bus_shed_mw):
+        if self.compute_loading(bus_shed_mw) > 1 + 1e-9:
+            return False
+        shed_mw = bus_shed_mw[self.is_main_island].sum()
+        min_hz, max_hz = self.compute_extremes_hz(self.compute_loss_mw(), shed_mw)
         first_stage_hz = self.grid.frequency["underfrequency_stages_hz"][0]
-        return bool(
-            self.compute_loading(bus_shed_mw) <= 1 + 1e-9
-            and self.compute_nadir_hz(bus_shed_mw) > first_stage_hz
-        )
+        return bool(first_stage_hz < min_hz and max_hz <= self.grid.max_hz)

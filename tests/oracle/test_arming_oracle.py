@@ -7,9 +7,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 import verification
+from ac_reference import AcGrid
 from load_drift import DriftingGrid, compute_drifted_loadings
+from overfrequency import compute_peak_hz, find_highest_peaks
 from product_tools import compute_table, make_grid
-from reference_physics import Grid
+from reference_physics import Grid, Outage
+from verify_ac import verify_ac
 
 SMALL_GRID = ("--substations", 240, "--zones", 8, "--feeders", 1200, "--contingencies", 60)
 
@@ -37,26 +40,60 @@ def make_generated_grid():
 def test_rule_agrees_with_the_product_and_is_monotone(document):
     grid = Grid(document)
     sets = verification.list_singles(grid)
-    for size in (2, 3, 10):
+    for size in (2, 3, 20):
         sets += verification.draw_random_sets(grid, size, 500, seed=1)
     sets += [(*case, case[0]) for case in sets[:500]]
     table = compute_table(document, sets=sets)
     assert verification.count_rule_disagreements(table, sets) == 0
     for case in sets:
-        assert np.isin(table.compute_entry(case[1:]), table.compute_entry(case)).all(), case
+        assert np.isin(table.compute_entry(case[:-1]), table.compute_entry(case)).all(), case
 
 
 def test_every_case_is_secure_or_alarmed(document):
-    grid, table = Grid(document), compute_table(document)
-    singles = [
-        verification.judge_case(grid, table, case, False)
-        for case in verification.list_singles(grid)
-    ]
-    close_sets = verification.draw_close_sets(grid, 200, seed=1)
-    combined = [verification.judge_case(grid, table, case, False) for case in close_sets]
-    assert verification.list_silent_failures(singles + combined) == []
-    assert verification.list_needless_alarms(singles) == []
-    assert sum(item.is_secure and not item.is_secure_without_shed for item in singles) >= 10
+    table = compute_table(document)
+    grid = Grid(document, table=table)
+    singles = verification.list_singles(grid)
+    sets = singles + verification.draw_close_sets(grid, 200, seed=1)
+    assert verification.find_silent_overloads(grid, table, sets) == {}
+    assert verification.classify_alarmed_singles(grid, table)[0] == []
+    assert verification.list_useless_feeders(grid, table) == []
+    assert sum(Outage(grid, case).compute_loading() > 1 for case in singles) >= 10
+
+
+@pytest.mark.parametrize("settings", [{}, {"gain_scale": 3}])
+def test_no_set_exceeds_the_frequency_limit(document, settings):
+    grid, table = Grid(document), compute_table(document, settings=settings)
+    assert max(find_highest_peaks(grid, table))[0] <= grid.max_hz
+    for storm in verification.draw_random_sets(grid, 40, 2, seed=1):
+        assert (
+            max(compute_peak_hz(grid, table, storm[:size]) for size in range(4, 41)) <= grid.max_hz
+        )
+
+
+def test_oracle_detects_a_storm_with_no_budget(generated):
+    table = compute_table(generated.document)
+    table.storm = None
+    assert compute_peak_hz(generated, table, range(25, 60)) > generated.max_hz
+
+
+def test_every_case_is_secure_or_alarmed_with_no_reserve(document):
+    units = [unit | {"capacity_mw": max(0, unit["output_mw"])} for unit in document["generators"]]
+    table = compute_table(document | {"generators": units})
+    grid = Grid(document | {"generators": units}, table=table)
+    assert table.details["balance_headroom_mw"] == pytest.approx(grid.base.headroom_mw, rel=0.02)
+    sets = verification.list_singles(grid) + verification.draw_random_sets(grid, 3, 100, seed=1)
+    assert verification.find_silent_overloads(grid, table, sets) == {}
+
+
+def test_shortfall_is_the_overload_that_a_low_gain_leaves(generated):
+    table = compute_table(generated.document, settings={"gain_scale": 0.6})
+    for line in range(30, 50):
+        shed_mw = generated.compute_bus_shed_mw(table.compute_entry([line]))
+        flows_mw = Outage(generated, [line]).compute_flows_mw(shed_mw)
+        overloads_mw = np.abs(flows_mw) - generated.rating_mw
+        details = table.details["contingencies"][line]
+        assert details["shortfall_mw"] == pytest.approx(overloads_mw.max(), abs=0.01)
+        assert details["overloads"][0]["branch"] == overloads_mw.argmax()
 
 
 def test_triples_with_third_order_overloads_are_secure_or_alarmed():
@@ -73,17 +110,7 @@ def test_shed_is_near_the_minimum(generated):
     sets = verification.list_singles(generated) + verification.draw_close_sets(
         generated, 60, seed=1
     )
-    verdicts = [verification.judge_case(generated, table, case) for case in sets]
-    median, p95 = verification.compute_ratio_percentiles(verdicts, "monotone_minimum_mw")
-    assert 0.98 <= median <= 1.10
-    assert p95 <= 1.25
-
-
-def test_drift_minimum_is_between_the_bare_minimum_and_the_shed(generated):
-    table = compute_table(generated.document)
-    verdicts = [verification.judge_case(generated, table, (line,)) for line in range(20, 50)]
-    for item in verdicts:
-        assert 0 < item.bare_minimum_mw < item.drift_minimum_mw < item.shed_mw, item.contingencies
+    assert 0.8 <= verification.compute_shed_ratio(generated, table, sets) <= 1.05
 
 
 @pytest.mark.parametrize("percent_per_s", [0.2, 0.5, 2])
@@ -103,20 +130,11 @@ def test_fast_drift_overloads_a_table_without_a_load_history(generated):
     assert compute_drifted_loadings(generated, runs, singles, (1.4, 3.4)).max() > 1
 
 
-@pytest.mark.parametrize("level", ["light", "peak"])
-def test_default_table_secures_every_single(generated, level):
-    table = compute_table(generated.document, "--default")
-    grid = Grid(generated.document, table.document["settings"][f"{level}_load_percent"] / 100)
-    for case in verification.list_singles(grid):
-        assert verification.judge_case(grid, table, case, False).is_secure, case
-
-
 def test_oracle_detects_a_table_that_sheds_too_little(generated):
     table = compute_table(generated.document)
     table.common["contingencies"][0].update(loss=0, credits=[])
     table.terms.clear()
-    verdicts = [verification.judge_case(generated, table, case, False) for case in [(0,), (30,)]]
-    assert verification.list_silent_failures(verdicts) == [(0,), (30,)]
+    assert len(verification.find_silent_overloads(generated, table, [(0,), (30,)])) == 2
 
 
 def test_priorities_and_gains_move_the_shed(generated):
@@ -154,3 +172,17 @@ def test_imported_flows_are_near_the_ac_solution_stored_in_the_case():
     for options in ((), ("--stressed",)):
         flow_mw = Grid(make_grid("--case", path, *options)).base.compute_flows_mw()[: len(rows)]
         assert np.abs(flow_mw - ac_flow_mw).sum() < 0.05 * np.abs(ac_flow_mw).sum()
+
+
+def test_ac_check_corrects_what_the_dc_model_misses():
+    path = get_case_path("case_ACTIVSg200")
+    document = make_grid("--case", path, "--feeders", 1200, "--contingencies", 40)
+    intact_mva = AcGrid(Grid(document)).intact_mva
+    for branch, flow_mva in zip(document["branches"], intact_mva, strict=True):
+        branch["emergency_rating_mw"] = max(0.45 * branch["emergency_rating_mw"], 1.5 * flow_mva)
+    dc_table = compute_table(document, "--dc-only")
+    assert "verified singles fail in AC" in verify_ac(document, dc_table, 0, 1)[0]
+    table = compute_table(document)
+    assert not verify_ac(document, table, 0, 1)
+    assert "dc" not in table.details["verified_by"]
+    assert any(single["is_corrected"] for single in table.details["ac"]["singles"])

@@ -1,18 +1,16 @@
 """Judges a table against the reference rule, physics and linear program."""
 
 import random
-from dataclasses import dataclass
-from functools import cache
-from itertools import combinations
+from itertools import chain, combinations
 
 import numpy as np
-from load_drift import compute_max_zone_change
-from minimum_shed import compute_minimum_shed_mw
+from branch_margins import list_violations
+from minimum_shed import MIN_RELIEF, compute_minimum_shed_mw
 from reference_physics import Outage
 
 NEIGHBOUR_COUNT = 8
-#: What a zone's load can change by within a table's life, at the simulator's default drift.
-ZONE_DRIFT = compute_max_zone_change(percent_per_s=0.2, duration_s=10)
+#: A table keeps the rest of the safe surplus for the drift of loads and of the frequency.
+UNION_BOUND_SHARE = 0.9
 
 
 def list_singles(grid):
@@ -57,100 +55,113 @@ def count_rule_disagreements(table, sets):
     )
 
 
-@dataclass
-class Verdict:
-    contingencies: tuple
-    shed_mw: float
-    is_secure: bool
-    is_secure_without_shed: bool
-    is_alarmed: bool
-    splits_grid: bool
-    #: Whether any shed could secure the case; only computed if it is alarmed.
-    is_securable: bool = True
-    #: The linear program's MW with no allowance for drift.
-    bare_minimum_mw: float | None = None
-    #: The largest bare minimum over the subsets, which a rule that undoes no trip must shed.
-    monotone_bound_mw: float | None = None
-    #: The MW with ZONE_DRIFT allowed for, without and with the entries of the subsets forced.
-    drift_minimum_mw: float | None = None
-    monotone_minimum_mw: float | None = None
-
-
-@cache
-def _compute_bare_minimum_mw(grid, costs, contingencies):
-    limit_hz = grid.frequency["security_limit_hz"]
-    return compute_minimum_shed_mw(Outage(grid, contingencies), costs, limit_hz)
-
-
-def _add_minima(verdict, outage, table):
-    grid, members = outage.grid, tuple(sorted(verdict.contingencies))
-    costs = tuple(table.details["zone_costs"])
-    verdict.bare_minimum_mw = _compute_bare_minimum_mw(grid, costs, members)
-    verdict.monotone_bound_mw = max(
-        _compute_bare_minimum_mw(grid, costs, subset) or 0
-        for size in range(1, len(members) + 1)
-        for subset in combinations(members, size)
-    )
-    problem = (outage, costs, grid.frequency["security_limit_hz"], ZONE_DRIFT)
-    verdict.drift_minimum_mw = verdict.monotone_minimum_mw = compute_minimum_shed_mw(*problem)
-    if len(members) > 1:
-        subsets = combinations(members, len(members) - 1)
-        forced = np.unique(np.concatenate([table.compute_entry(subset) for subset in subsets]))
-        verdict.monotone_minimum_mw = compute_minimum_shed_mw(*problem, forced)
-
-
-def judge_case(grid, table, contingencies, computes_minimum=True):
-    outage = Outage(grid, contingencies)
-    entry = table.compute_entry(contingencies)
-    assert grid.is_sheddable[entry].all(), f"{contingencies} arms a protected or exporting feeder"
-    bus_shed_mw = grid.compute_bus_shed_mw(entry)
-    verdict = Verdict(
-        contingencies,
-        bus_shed_mw.sum(),
-        outage.is_secure(bus_shed_mw),
-        outage.is_secure(np.zeros(grid.bus_count)),
-        table.is_alarmed(contingencies),
-        not outage.is_main_island.all(),
-    )
-    if verdict.is_alarmed:
-        first_stage_hz = grid.frequency["underfrequency_stages_hz"][0]
-        minimum_mw = compute_minimum_shed_mw(outage, table.details["zone_costs"], first_stage_hz)
-        verdict.is_securable = minimum_mw is not None
-    elif computes_minimum:
-        _add_minima(verdict, outage, table)
-    return verdict
-
-
-def list_silent_failures(verdicts):
-    return [item.contingencies for item in verdicts if not item.is_secure and not item.is_alarmed]
-
-
 def find_silent_overloads(grid, table, sets):
-    """Return the highest loading of each set that is insecure and not alarmed. Solves no LP."""
+    """Return the highest loading of each set that is insecure and not alarmed."""
     loadings = {}
-    for case in (case for case in sets if not table.is_alarmed(case)):
-        outage = Outage(grid, case)
-        bus_shed_mw = grid.compute_bus_shed_mw(table.compute_entry(case))
-        if not outage.is_secure(bus_shed_mw):
-            loadings[case] = outage.compute_loading(bus_shed_mw)
+    for case in sets:
+        entry = table.compute_entry(case)
+        assert grid.is_sheddable[entry].all(), f"{case} arms a protected or exporting feeder"
+        if not table.is_alarmed(case):
+            outage, bus_shed_mw = Outage(grid, case), grid.compute_bus_shed_mw(entry)
+            if not outage.is_secure(bus_shed_mw):
+                loadings[case] = outage.compute_loading(bus_shed_mw)
     return loadings
 
 
-def list_needless_alarms(verdicts):
-    """An outage that splits the grid deserves its alarm, whatever is shed."""
-    alarmed = [item for item in verdicts if item.is_alarmed and not item.splits_grid]
-    return [item.contingencies for item in alarmed if item.is_securable]
+def _exceeds_frequency_in_a_union(grid, table, index, bus_shed_mw):
+    """Whether the shed and the entries of up to two other singles take the frequency too high.
 
-
-def compute_ratio_percentiles(verdicts, attribute, numerator="shed_mw"):
-    """Return the median and p95 of the shed over a minimum, or None if no case has either.
-
-    A shed for a case whose minimum is 0 counts as an infinite ratio.
+    The others are those that add the most surplus, or lines that split load off the grid. The
+    entry of an alarmed single does not count, since it could give way.
     """
-    pairs = [(getattr(item, numerator), getattr(item, attribute)) for item in verdicts]
-    ratios = [
-        shed_mw / minimum_mw if minimum_mw > 0 else np.inf
-        for shed_mw, minimum_mw in pairs
-        if None not in (shed_mw, minimum_mw) and shed_mw + minimum_mw > 0
-    ]
-    return tuple(np.percentile(ratios, [50, 95], method="nearest")) if ratios else None
+    sheds_mw = {
+        other: grid.compute_bus_shed_mw(table.compute_entry([other]))
+        * (not table.is_alarmed([other]))
+        for (other,) in list_singles(grid)
+    } | {index: bus_shed_mw}
+
+    def compute_union_mw(members):
+        return np.max([sheds_mw[member] for member in members], axis=0)
+
+    def exceeds_limit(members):
+        outage = Outage(grid, members)
+        surplus_mw = (
+            compute_union_mw(members)[outage.is_main_island].sum() - outage.compute_loss_mw()
+        )
+        if surplus_mw > UNION_BOUND_SHARE * outage.compute_max_surplus_mw():
+            return True
+        other = max(
+            sheds_mw.keys() - members,
+            key=lambda item: compute_union_mw({*members, item}).sum() - grid.losses_mw[item],
+        )
+        return len(members) < 3 and exceeds_limit({*members, other})
+
+    pairs = (case for case in table.alarmed_cases if len(case) == 2)
+    own_pairs = ({index, other} for other in sheds_mw)
+    cuts = (pair for pair in chain(pairs, own_pairs) if Outage(grid, pair).splits_grid)
+    return any(exceeds_limit({index, *members}) for members in chain([()], cuts))
+
+
+def classify_alarmed_singles(grid, table):
+    """Return the alarmed singles that a shed within 80% of the bounds secures, in two lists.
+
+    Those of the second would take a pair or triple over the frequency limit.
+    """
+    needless, trimmed = [], []
+    for case in filter(table.is_alarmed, list_singles(grid)):
+        outage = Outage(grid, case)
+        if outage.splits_grid:
+            continue
+        shed_mw = compute_minimum_shed_mw(outage, table.details["zone_costs"], bound_share=0.8)
+        if shed_mw is not None:
+            is_trimmed = _exceeds_frequency_in_a_union(grid, table, *case, shed_mw)
+            (trimmed if is_trimmed else needless).extend(case)
+    return needless, trimmed
+
+
+def compute_shed_ratio(grid, table, sets):
+    """Return the total shed of the sets that are not alarmed, over that of the linear program.
+
+    The program keeps the same margins and bounds, and the entries of a set's subsets. It is allowed
+    the largest feeder of each entry in addition.
+    """
+    shed_mw = minimum_mw = 0.0
+    for case in (case for case in sets if not table.is_alarmed(case)):
+        loads_mw = grid.load_mw[table.compute_entry(case)]
+        if len(loads_mw) == 0:
+            continue
+        subsets = combinations(case, len(case) - 1)
+        forced = np.unique(np.concatenate([table.compute_entry(subset) for subset in subsets]))
+        optimum_mw = compute_minimum_shed_mw(
+            Outage(grid, case), table.details["zone_costs"], forced_feeders=forced
+        )
+        if optimum_mw is not None:
+            shed_mw += loads_mw.sum() - loads_mw.max()
+            minimum_mw += optimum_mw.sum()
+    return shed_mw / max(minimum_mw, 1e-9)
+
+
+def _select_useless_feeders(outage, feeders, shed_feeders):
+    reliefs = np.zeros(outage.grid.bus_count)
+    for branch, direction, _ in list_violations(
+        outage, outage.grid.compute_bus_shed_mw(shed_feeders), gap=0.03
+    ):
+        reliefs = np.maximum(reliefs, -direction * outage.compute_sensitivities(branch))
+    return feeders[reliefs[outage.grid.feeders["bus"][feeders]] < MIN_RELIEF - 1e-4]
+
+
+def list_useless_feeders(grid, table):
+    """Return (line, feeder) for each feeder that relieves no branch near its limit by 5%.
+
+    The branch may be there before the shed, or after the rest of it.
+    """
+    useless = []
+    for index, contingency in enumerate(grid.contingencies):
+        entry = table.compute_entry([index])
+        if contingency["kind"] == "line" and len(entry) > 0:
+            outage = Outage(grid, [index])
+            for feeder in _select_useless_feeders(outage, entry, entry[:0]):
+                is_feeder = entry == feeder
+                if _select_useless_feeders(outage, entry[is_feeder], entry[~is_feeder]).size:
+                    useless.append((index, feeder))
+    return useless

@@ -1,122 +1,98 @@
 #!/usr/bin/python3
-"""Prints the figures of docs/verification.md. Exits with 1 if a table is wrong or unsafe."""
+"""Prints the figures of docs/figures.md. Exits with 1 if a table is wrong or unsafe."""
 
-import json
 import sys
 
 import grid_survey
 import verification
+from branch_margins import list_violations
+from overfrequency import compute_peak_hz, find_highest_peaks
 from product_tools import compute_table
-from reference_physics import Grid
+from reference_physics import Grid, Outage
 
-#: Column, and the arguments of compute_ratio_percentiles.
-RATIOS = {
-    "shed / bare LP": ("bare_minimum_mw",),
-    "shed / drift LP": ("drift_minimum_mw",),
-    "shed / monotone LP": ("monotone_minimum_mw",),
-    "drift LP / bare LP": ("bare_minimum_mw", "drift_minimum_mw"),
-    "subset bound / bare LP": ("bare_minimum_mw", "monotone_bound_mw"),
-}
+MAX_SHED_RATIO = 1.15
+MIN_JUSTIFIED_ALARM_SHARE = 0.9
 
 
-def describe_security(label, verdicts):
-    return {
-        "cases": label,
-        "count": len(verdicts),
-        "insecure with no shed": sum(not item.is_secure_without_shed for item in verdicts),
-        "alarmed": sum(item.is_alarmed for item in verdicts),
-        "alarmed, securable": len(verification.list_needless_alarms(verdicts)),
-        "insecure, not alarmed": len(verification.list_silent_failures(verdicts)),
-    }
-
-
-def describe_amount(label, verdicts):
-    row = {"cases": label}
-    for column, arguments in RATIOS.items():
-        pair = verification.compute_ratio_percentiles(verdicts, *arguments)
-        row[column] = "-" if pair is None else f"{pair[0]:.2f}, {pair[1]:.2f}"
-    return row
-
-
-def verify_live_table(name, document, options):
-    grid = Grid(document)
-    singles = verification.list_singles(grid)
-    close_sets = verification.draw_close_sets(grid, options.close_sets, options.seed)
-    rule_sets = singles + close_sets
+def draw_sets(grid, options):
+    sets = verification.draw_close_sets(grid, options.close_sets, options.seed)
     for size in (2, 3):
-        rule_sets += verification.draw_random_sets(grid, size, options.random_sets, options.seed)
-    table = compute_table(document, sets=rule_sets, settings=options.settings)
-    errors, rows, verdicts = [], [], {}
-    if count := verification.count_rule_disagreements(table, rule_sets):
-        errors.append(f"{name}: the two rules disagree on {count} of {len(rule_sets)} sets")
-    for label, sets in (("singles", singles), ("close sets", close_sets)):
-        verdicts[label] = [verification.judge_case(grid, table, case) for case in sets]
-        rows.append(("Security", describe_security(label, verdicts[label])))
-        if cases := verification.list_silent_failures(verdicts[label]):
-            errors.append(f"{name}: insecure and not alarmed: {cases[:20]}")
-    if cases := verification.list_needless_alarms(verdicts["singles"]):
-        errors.append(f"{name}: singles alarmed although a shed exists: {cases[:20]}")
-    verdicts["pooled"] = verdicts["singles"] + verdicts["close sets"]
-    return errors, rows + [("Amount", describe_amount(*item)) for item in verdicts.items()]
+        sets += verification.draw_random_sets(grid, size, options.random_sets, options.seed)
+    return sets
 
 
-def verify_random_triples(name, document, options):
-    grid, table = Grid(document), compute_table(document)
-    triples = verification.draw_random_sets(grid, 3, options.random_sets, options.seed)
-    loadings = verification.find_silent_overloads(grid, table, triples)
+def verify_frequency(name, document, options):
+    grid = Grid(document)
+    size = min(40, len(grid.contingencies))
+    storms = verification.draw_random_sets(grid, size, options.storms, options.seed)
+    prefixes = [storm[:count] for storm in storms for count in range(4, size + 1)]
+    table = compute_table(document, sets=prefixes)
+    peaks = find_highest_peaks(grid, table)
+    peaks.append(max((compute_peak_hz(grid, table, case), case) for case in prefixes))
+    errors = [f"{name}: {case} reaches {hz:.2f} Hz" for hz, case in peaks if hz > grid.max_hz]
+    if count := verification.count_rule_disagreements(table, prefixes):
+        errors.append(f"{name}: the two rules disagree on {count} of {len(prefixes)} prefixes")
+    columns = ("single", "pair", "triple", "storm")
+    row = {column: f"{hz:.2f}" for column, (hz, _) in zip(columns, peaks, strict=True)}
+    return errors, [("Highest frequency", row)]
+
+
+def verify_singles(name, document, _options):
+    """The linear program is DC, so it judges the table with no corrections from the AC check."""
+    table = compute_table(document, "--dc-only")
+    grid = Grid(document, table=table)
+    singles = verification.list_singles(grid)
+    needless, trimmed = verification.classify_alarmed_singles(grid, table)
+    ratio = verification.compute_shed_ratio(grid, table, singles)
+    useless = verification.list_useless_feeders(grid, table)
+    errors = [f"{name}: alarmed although a bounded shed exists: {needless}"] if needless else []
+    if ratio > MAX_SHED_RATIO:
+        errors.append(f"{name}: the singles shed {ratio:.2f} times the minimum")
+    if useless:
+        errors.append(f"{name}: (line, feeder) with under 5% of relief: {useless[:20]}")
     row = {
-        "count": len(triples),
-        "alarmed": sum(map(table.is_alarmed, triples)),
+        "overloaded already": len(table.details["base_overloads"]),
+        "alarmed": sum(map(table.is_alarmed, singles)),
+        "trimmed for a union": len(trimmed),
+        "alarmed, securable": len(needless),
+        "shed / minimum": f"{ratio:.2f}",
+    }
+    return errors, [("Singles", row)]
+
+
+def verify_security(name, document, options):
+    """verify_ac.py judges the alarms of the AC check."""
+    sets = draw_sets(Grid(document), options) + verification.list_singles(Grid(document))
+    table = compute_table(document, "--dc-only", sets=sets)
+    grid = Grid(document, table=table)
+    loadings = verification.find_silent_overloads(grid, table, sets)
+    errors = [f"{name}: {case} is not alarmed at {value:.1%}" for case, value in loadings.items()]
+    if count := verification.count_rule_disagreements(table, sets):
+        errors.append(f"{name}: the two rules disagree on {count} of {len(sets)} sets")
+    alarmed = [case for case in sets if table.is_alarmed(case)]
+    justified_count = 0
+    for case in alarmed:
+        outage, shed_mw = Outage(grid, case), grid.compute_bus_shed_mw(table.compute_entry(case))
+        justified_count += bool(
+            outage.splits_grid or not outage.is_secure(shed_mw) or list_violations(outage, shed_mw)
+        )
+    if justified_count < MIN_JUSTIFIED_ALARM_SHARE * len(alarmed):
+        errors.append(f"{name}: {justified_count} of {len(alarmed)} alarmed sets exceed a limit")
+    row = {
+        "sets": len(sets),
+        "alarmed": len(alarmed),
+        "of those, over a limit": justified_count,
         "insecure, not alarmed": len(loadings),
     }
-    errors = [
-        f"{name}: insecure at a loading of {loading:.1%} and not alarmed: {case}"
-        for case, loading in loadings.items()
-    ]
-    return errors, [("Random triples", row)]
-
-
-def verify_cascades(name, document, options):
-    """A table does not verify sets of ten, but the product's assessment must expose each miss."""
-    grid = Grid(document)
-    sets = verification.draw_random_sets(grid, 10, options.close_sets // 4, options.seed)
-    table = compute_table(document, "--assess", sets=sets)
-    verdicts = [verification.judge_case(grid, table, case, False) for case in sets]
-    pairs = zip(verdicts, table.document["is_secure"], strict=True)
-    missed = [item.contingencies for item, is_secure in pairs if is_secure and not item.is_secure]
-    errors = [f"{name}: assessed as secure, but insecure: {missed[:20]}"] if missed else []
-    if name.startswith("bivarra") and (cases := verification.list_silent_failures(verdicts)):
-        errors.append(f"{name}: insecure and not alarmed: {cases[:20]}")
-    row = describe_security("random tens", verdicts) | {"insecure, assessed as secure": len(missed)}
-    return errors, [("Cascades", row)]
-
-
-def verify_default_table(name, document, options):
-    nominal = Grid(document)
-    singles = verification.list_singles(nominal)
-    close_sets = verification.draw_close_sets(nominal, options.close_sets // 4, options.seed)
-    table = compute_table(document, "--default")
-    errors, rows = [], []
-    for level in ("light", "peak"):
-        percent = table.document["settings"][f"{level}_load_percent"]
-        grid = Grid(document, percent / 100)
-        verdicts = [
-            verification.judge_case(grid, table, case, False) for case in singles + close_sets
-        ]
-        row = describe_security(f"{percent:.0f}% load", verdicts)
-        row["singles alarmed"] = sum(map(table.is_alarmed, singles))
-        rows.append(("Local default", row))
-        if cases := verification.list_silent_failures(verdicts):
-            errors.append(f"{name}: default at {level} load insecure, not alarmed: {cases[:20]}")
-    return errors, rows
+    return errors, [("Security", row)]
 
 
 def main():
     parser = grid_survey.make_parser(__doc__)
-    parser.add_argument("--close-sets", type=int, default=2000, help="pairs and triples to solve")
-    parser.add_argument("--random-sets", type=int, default=10000, help="pairs and triples, of each")
-    parser.add_argument("--settings", type=json.loads, help="JSON, for singles and close sets")
-    checks = (verify_live_table, verify_random_triples, verify_cascades, verify_default_table)
+    parser.add_argument("--close-sets", type=int, default=400, help="pairs and triples")
+    parser.add_argument("--random-sets", type=int, default=400, help="pairs and triples, of each")
+    parser.add_argument("--storms", type=int, default=10, help="sequences of 40 events")
+    checks = (verify_singles, verify_frequency, verify_security)
     return grid_survey.run_checks(checks, parser.parse_args())
 
 

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/scheme_design.hpp"
 #include "sim/physics/grid_simulation.hpp"
@@ -63,7 +63,7 @@ INSTANTIATE_TEST_SUITE_P(Sizes, GridGeneratorSizeTest,
 TEST(GridGeneratorTest, LargestContingencyNeedsAboutAThousandFeeders) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     const GridModel model = generate_grid({}, seed);
-    EXPECT_THAT(model.detector_sites.size(), testing::AllOf(testing::Ge(90), testing::Le(110)));
+    EXPECT_THAT(model.detector_sites.size(), testing::AllOf(testing::Ge(200), testing::Le(230)));
     GridSimulation simulation(model, no_drift, {});
     simulation.trip_element(0);
     int shed_count = 0;

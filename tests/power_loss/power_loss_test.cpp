@@ -10,7 +10,7 @@
 #include <random>
 #include <set>
 
-#include "common/files.hpp"
+#include "base/files.hpp"
 #include "sim/runner/process.hpp"
 #include "sim/shim/fault_control.hpp"
 #include "tests/support/temporary_directory.hpp"

@@ -6,16 +6,12 @@ Unlike the audit, these checks excuse neither packet loss nor a make-up that was
 import math
 from itertools import pairwise
 
-from run_model import MILLISECOND_US, SECOND_US, Run
+from deadline_checks import check_reports, check_summary, check_trip_deadlines, check_true_reports
+from run_model import MAX_RELAY_DELAY_US, OVERLAP_US, TABLE_LIFE_US, TRIP_DEADLINE_US, Run
 from run_records import Violation, group_records, validate_files
 
-TRIP_DEADLINE_US = 100 * MILLISECOND_US
-REPORT_DEADLINE_US = 150 * MILLISECOND_US
-FINAL_REPORT_DEADLINE_US = SECOND_US
-OVERLAP_US = 200 * MILLISECOND_US
-TABLE_PERIOD_US = 2 * SECOND_US
-TABLE_LIFE_US = 10 * SECOND_US
 FIRST_UNDERFREQUENCY_STAGE_HZ = 48.8
+MAX_FREQUENCY_PU = 1.03
 
 
 def check_references(run):
@@ -39,21 +35,20 @@ def check_references(run):
 def check_entries(run):
     for episode in run.episodes:
         record = episode.record
-        if episode.times_us != sorted(episode.times_us):
+        # The scheme orders events by their votes, and the ground truth by their first relays.
+        if any(first > second + MAX_RELAY_DELAY_US for first, second in pairwise(episode.times_us)):
             yield Violation("P1", "events not in detection order", episode.name)
-        if None in episode.prefix_tables:
+        if episode.version == 0:
+            continue
+        if episode.table is None:
             yield Violation("P1", "table not archived", episode.name)
             continue
-        prefixes, loads_kw = [], {}
-        for count, table in enumerate(episode.prefix_tables, 1):
-            entry = table.compute_entry(episode.list_rule_inputs(count)).tolist()
-            loads_kw = {feeder: table.details["feeder_kw"][feeder] for feeder in entry} | loads_kw
-            prefixes.append(set(loads_kw))
+        prefixes = [episode.compute_entry(index + 1) for index in range(len(episode.event_ids))]
         if prefixes != list(map(set, record["prefix_feeders"])):
             yield Violation("P1", "prefix_feeders differs from the rule", episode.name)
         if prefixes[-1] != set(record["entry_feeders"]):
             yield Violation("P1", "entry_feeders differs from the rule", episode.name)
-        entry_mw = sum(loads_kw.values()) / 1000
+        entry_mw = episode.sum_load_mw(prefixes[-1])
         if abs(entry_mw - record["entry_mw"]) > 0.01:
             yield Violation("P1", "entry_mw differs from the rule", f"{episode.name}: {entry_mw}")
 
@@ -81,101 +76,27 @@ def check_single_version(run):
         return has_fault and run.find_alarmed_nodes("mixed_versions", start_us, math.inf)
 
     for episode in run.episodes:
-        versions = {t["version"] for t in episode.commands if t["cause"] in ("table", "makeup")}
+        versions = {
+            trip["version"]
+            for trip in episode.commands
+            if trip["cause"] in ("table", "makeup")
+            and episode.version not in trip.get("alternative_versions", ())
+        }
         if versions - {episode.version} and not is_excused(
             episode.times_us[0], episode.times_us[-1]
         ):
             detail = f"{episode.name} on {episode.version}: {sorted(versions)}"
             yield Violation("P1", "mixed versions", detail)
-    episode_names = {event_id: e.name for e in run.episodes for event_id in e.event_ids}
+    recorded = {event_id for episode in run.episodes for event_id in episode.event_ids}
     for first, second in pairwise(run.detections.values()):
         event_ids = (first["event_id"], second["event_id"])
         if (
             second["time_us"] - first["time_us"] <= OVERLAP_US
-            and len({episode_names[e] for e in event_ids if e in episode_names}) > 1
+            and recorded.issuperset(event_ids)
+            and not any(set(e.event_ids).issuperset(event_ids) for e in run.episodes)
             and not is_excused(first["time_us"], second["time_us"])
         ):
             yield Violation("P1", "overlapping events in two episodes", str(event_ids))
-
-
-def list_due_targets(episode):
-    return [t for t in episode.targets if t.floor_us is not None and not t.is_open_already]
-
-
-def can_be_late(run, episode, target):
-    """A substation that has just missed a push gets a combined entry's extra feeders late."""
-    contingency = run.detections[target.event_id]["contingency"]
-    node = f"substation:{run.feeders[target.feeder]['substation']}"
-    interval_us = (episode.times_us[0] - TABLE_PERIOD_US, target.detection_us)
-    return (
-        episode.table is not None
-        and target.feeder not in episode.table.compute_entry([contingency])
-        and (run.is_stopped(node, *interval_us) or run.is_cut_off(node, "controller", *interval_us))
-    )
-
-
-def check_trip_deadlines(run):
-    for episode in run.episodes:
-        for target in list_due_targets(episode):
-            if target.command_us is None:
-                yield Violation("P2", "reachable target not commanded", str(target))
-                continue
-            latency_us = target.command_us - target.detection_us
-            if latency_us > TRIP_DEADLINE_US and not can_be_late(run, episode, target):
-                yield Violation("P2", "late trip", f"{latency_us} us, {target}", is_late=True)
-
-
-def check_target_reports(run, episode, target, controller):
-    reports = [
-        report
-        for report in run.reports[controller, target.feeder]
-        if report["event_id"] in episode.event_ids
-    ]
-    final_reports = [report for report in reports if report["status"] != "unconfirmed"]
-    detail = f"controller {controller}, {target}"
-    if not final_reports:
-        yield Violation("P3", "no final report" if reports else "target not reported", detail)
-        return
-    for name, report, deadline_us in (
-        ("first", reports[0], REPORT_DEADLINE_US),
-        ("final", final_reports[0], FINAL_REPORT_DEADLINE_US),
-    ):
-        if (latency_us := report["time_us"] - target.detection_us) > deadline_us:
-            yield Violation("P3", f"late {name} report", f"{latency_us} us, {detail}", is_late=True)
-
-
-def check_reports(run):
-    for episode in run.episodes:
-        interval_us = (episode.times_us[0], episode.times_us[-1] + FINAL_REPORT_DEADLINE_US)
-        for controller in range(run.controller_count):
-            node = f"controller:{controller}"
-            if run.is_stopped(node, *interval_us) or run.is_cut_off(node, "detector", *interval_us):
-                continue
-            for target in episode.targets:
-                if not target.is_open_already:
-                    yield from check_target_reports(run, episode, target, controller)
-
-
-def check_true_reports(run):
-    for (_, feeder), reports in run.reports.items():
-        commands = run.commands[feeder]
-        for report in reports:
-            detection_us = run.detections.get(report["event_id"], report)["time_us"]
-            trips = [
-                command
-                for command in commands
-                if command["command"] == "trip" and command["time_us"] <= report["time_us"]
-            ]
-            has_opened = run.is_open(feeder, detection_us) or any(
-                trip["operated"] and trip["time_us"] >= detection_us for trip in trips
-            )
-            if report["status"] == "tripped" and not has_opened:
-                yield Violation("P3", "closed feeder reported as tripped", str(report))
-        for event_id, history in group_records(reports, "event_id").items():
-            if history[-1]["status"] == "breaker_failed" and any(
-                command["operated"] and command.get("event_id") == event_id for command in commands
-            ):
-                yield Violation("P3", "open feeder reported as failed", str(history[-1]))
 
 
 def check_at_most_once(run):
@@ -216,21 +137,25 @@ def check_total_shed(run):
         loads_mw = {
             t.feeder: episode.table.details["feeder_kw"][t.feeder] / 1000 for t in episode.targets
         }
-        open_mw = sum(mw for f, mw in loads_mw.items() if run.is_open(f, episode.times_us[0]))
-        entry_mw = episode.record["entry_mw"] - open_mw
+        start_us = episode.times_us[episode.carried_count]
+        open_mw = sum(mw for f, mw in loads_mw.items() if run.is_open(f, start_us))
+        entry_mw = sum(loads_mw.values()) - open_mw
         shed_mw = sum(trip["load_mw"] for trip in episode.operations)
         tolerance_mw = max([0.05 * entry_mw, *loads_mw.values()])
-        has_default_trips = any(trip["cause"] == "default" for trip in episode.operations)
+        default_mw = sum(t["load_mw"] for t in episode.operations if t["cause"] == "default")
+        makeup_mw = sum(t["load_mw"] for t in episode.operations if t["cause"] == "makeup")
+        deferred_mw = min(makeup_mw, episode.compute_withheld_mw())
         detail = f"{episode.name}: {shed_mw:.1f} MW of {entry_mw:.1f} MW"
-        # The local default lists nominal loads, so its lower bound is judged by those.
-        opened_mw = sum(loads_mw.get(trip["feeder"], 0) for trip in episode.operations)
         staged_mw = sum(trip["load_mw"] for trip in find_underfrequency_trips(run, episode))
-        if (
-            staged_mw + max(shed_mw, opened_mw if episode.uses_default else 0)
-            < entry_mw - tolerance_mw
-        ):
+        # A new version can also need more for the carried events than they have opened.
+        limit_mw = (
+            max(entry_mw, episode.record["entry_mw"] - episode.carried_shed_mw)
+            if episode.carried_count
+            else entry_mw
+        )
+        if staged_mw + shed_mw < max(entry_mw, episode.compute_own_mw() - open_mw) - tolerance_mw:
             yield Violation("P5", "shed below the entry", detail)
-        elif shed_mw > entry_mw + tolerance_mw and not has_default_trips:
+        elif shed_mw - default_mw - deferred_mw > limit_mw + tolerance_mw:
             yield Violation("P5", "shed above the entry", detail)
 
 
@@ -246,17 +171,19 @@ def check_degraded_operation(run):
             if detection_us - table.document["snapshot_time_us"] > TABLE_LIFE_US:
                 yield Violation("P6", "trip from a stale table", str(trip))
     for episode in run.episodes:
-        interval_us = (episode.times_us[0] - SECOND_US, episode.times_us[-1] + SECOND_US)
+        interval_us = (episode.times_us[0], episode.times_us[-1] + TRIP_DEADLINE_US)
         degraded = run.find_alarmed_nodes("degraded", *interval_us)
-        if episode.uses_default or any(node.startswith("detector") for node in degraded):
-            continue
         for trip in episode.operations:
             if trip["cause"] == "default" and f"substation:{trip['substation']}" not in degraded:
                 yield Violation("P6", "default trip without the degraded flag", str(trip))
 
 
 def check_history(run):
-    recorded = [event_id for record in run.files["episodes"] for event_id in record["event_ids"]]
+    recorded = [
+        event_id
+        for record in run.files["episodes"]
+        for event_id in record["event_ids"][record.get("carried_event_count", 0) :]
+    ]
     for event_id in set(recorded) - set(run.detections):
         yield Violation("P8", "record of an undetected event", f"episodes.jsonl: {event_id}")
     acknowledgements = group_records(run.files["acknowledgements"], "event_id")
@@ -266,7 +193,7 @@ def check_history(run):
             yield Violation("P7", "event not in one episode", f"{event_id} is in {count}")
     for episode in run.episodes:
         tripped = set(episode.record["tripped_feeders"])
-        acknowledged = {r["feeder"] for e in episode.event_ids for r in acknowledgements[e]}
+        acknowledged = {r["feeder"] for e in episode.own_event_ids for r in acknowledgements[e]}
         opened = {trip["feeder"] for trip in episode.operations}
         # A controller infers the trip of a target that under-frequency shedding has opened.
         opened |= {t.feeder for t in episode.targets} & {
@@ -289,7 +216,11 @@ def check_real_causes(run):
         elif trip["time_us"] <= run.detections.get(trip["event_id"], trip)["time_us"]:
             yield Violation("P8", "trip without an event", str(trip))
     for episode in run.episodes:
-        due_us = {target.feeder: target.detection_us for target in episode.targets}
+        due_us = {}
+        for feeders, time_us in zip(
+            episode.record["prefix_feeders"], sorted(episode.times_us), strict=False
+        ):
+            due_us = dict.fromkeys(feeders, time_us) | due_us
         for trip in episode.commands:
             if trip["cause"] != "table" or trip["version"] != episode.version:
                 continue
@@ -300,30 +231,28 @@ def check_real_causes(run):
 def check_security(run):
     for record in run.files["physics"]:
         episodes = [e for e in run.episodes if set(e.event_ids) & set(record["event_ids"])]
+        limits_mw = {
+            overload["branch"]: overload["limit_mw"]
+            for episode in episodes
+            if episode.table
+            for overload in episode.table.details["base_overloads"]
+        }
+        overloads = record.get("overloads")
         is_secure = (
             record["max_loading_percent"] <= 100
-            and record["min_frequency_hz"] > FIRST_UNDERFREQUENCY_STAGE_HZ
-        )
+            or (overloads and all(o["flow_mw"] <= limits_mw.get(o["branch"], 0) for o in overloads))
+        ) and (record["min_frequency_hz"] > FIRST_UNDERFREQUENCY_STAGE_HZ)
         if not is_secure and not any(
             e.table and e.table.is_alarmed(e.contingencies) for e in episodes
         ):
             yield Violation("P8", "insecure grid without a prior alarm", str(record))
 
 
-def check_summary(run):
-    summary = run.files["summary"]
-    if summary["passed"] == any(counts["violated"] for counts in summary["promises"].values()):
-        yield Violation("summary", "passed contradicts the counts", str(summary["passed"]))
-    latencies_us = [
-        target.command_us - target.detection_us
-        for episode in run.episodes
-        for target in list_due_targets(episode)
-        if target.command_us is not None
-    ]
-    actual = summary["trip_latency_ms"]
-    expected = (len(latencies_us), max([0, *latencies_us]))
-    if (actual["count"], round(max(actual["max"] or 0, 0) * MILLISECOND_US)) != expected:
-        yield Violation("summary", "wrong trip latency", f"{actual}, expected {expected}")
+def check_overfrequency(run):
+    limit_hz = MAX_FREQUENCY_PU * run.files["grid"]["frequency"]["nominal_hz"]
+    for name, field in (("physics", "max_frequency_hz"), ("frequency", "frequency_hz")):
+        if (peak_hz := max((record[field] for record in run.files[name]), default=0)) > limit_hz:
+            yield Violation("P9", "over-frequency", f"{name}.jsonl: {peak_hz:.2f} Hz")
 
 
 CHECKS = (
@@ -340,6 +269,7 @@ CHECKS = (
     check_history,
     check_real_causes,
     check_security,
+    check_overfrequency,
     check_summary,
 )
 

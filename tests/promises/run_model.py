@@ -1,8 +1,8 @@
 """Indexes the valid records of a run: episodes, their targets, and the faults in force."""
 
+import copy
 import math
 import sys
-from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +13,13 @@ from entry_rule import Table  # noqa: E402
 
 MILLISECOND_US = 1000
 SECOND_US = 1_000_000
+TRIP_DEADLINE_US = 100 * MILLISECOND_US
+REPORT_DEADLINE_US = 150 * MILLISECOND_US
+FINAL_REPORT_DEADLINE_US = SECOND_US
+MAX_RELAY_DELAY_US = 10 * MILLISECOND_US
+OVERLAP_US = 200 * MILLISECOND_US
+TABLE_PERIOD_US = 2 * SECOND_US
+TABLE_LIFE_US = 10 * SECOND_US
 
 
 @dataclass(frozen=True)
@@ -35,30 +42,60 @@ class Episode:
         self.version = record["version"]
         self.times_us = [run.detections[event_id]["time_us"] for event_id in self.event_ids]
         self.contingencies = [run.detections[e]["contingency"] for e in self.event_ids]
-        self.commands = [trip for trip in run.trips if trip["event_id"] in self.event_ids]
+        # The first events can be carried: the episode before has shed for them.
+        self.carried_count = record.get("carried_event_count", 0)
+        self.own_event_ids = self.event_ids[self.carried_count :]
+        self.commands = [trip for trip in run.trips if trip["event_id"] in self.own_event_ids]
         self.operations = [trip for trip in self.commands if trip["operated"]]
+        carried_ids = self.event_ids[: self.carried_count]
+        self.carried_shed_mw = sum(
+            t["load_mw"] for t in run.trips if t["operated"] and t["event_id"] in carried_ids
+        )
         self.targets = list(self.find_targets(run))
-        self.table = run.get_table(self.version, self.times_us[0])
-        # An episode that outlives its version continues on version 0.
-        self.versions = record.get("prefix_versions", [self.version] * len(self.event_ids))
-        self.uses_default = 0 in self.versions
-        self.prefix_tables = list(map(run.get_table, self.versions, self.times_us))
+        self.table = run.tables.get(str(self.version))
 
-    def list_rule_inputs(self, count):
-        """The contingencies of the first events, and on version 0 their standing ones."""
-        standing = self.record.get("standing_contingencies") or [[]] * count
-        trips = Counter()
-        for contingency, earlier in zip(self.contingencies[:count], standing, strict=False):
-            if self.versions[count - 1] == 0:
-                trips |= Counter(earlier)
-            trips[contingency] += 1
-        return list(trips.elements())
+    def compute_entry(self, event_count, table=None):
+        powers_kw = self.record.get("event_powers_kw", [])[:event_count]
+        entry = (table or self.table).compute_entry(self.contingencies[:event_count], powers_kw)
+        return set(entry.tolist())
+
+    def sum_load_mw(self, feeders):
+        return sum(self.table.details["feeder_kw"][feeder] for feeder in feeders) / 1000
+
+    def compute_own_mw(self):
+        """What the own events add to the entry, less any surplus of the carried ones."""
+        carried = self.compute_entry(self.carried_count)
+        added_mw = self.sum_load_mw(set(self.record["entry_feeders"]) - carried)
+        return min(added_mw, self.record["entry_mw"] - self.carried_shed_mw)
+
+    def compute_withheld_mw(self):
+        """The relief that the storm budget leaves to a later make-up."""
+        unlimited_table = copy.copy(self.table)
+        unlimited_table.storm = None
+        entry = self.compute_entry(len(self.event_ids), unlimited_table)
+        return self.sum_load_mw(entry - set(self.record["entry_feeders"]))
 
     def find_targets(self, run):
-        selected = set()
-        for index, feeders in enumerate(self.record["prefix_feeders"][: len(self.event_ids)]):
+        # The entries that carried events had on their own version are not opened again.
+        selected = {
+            feeder
+            for other in run.files["episodes"]
+            if set(other["event_ids"][other.get("carried_event_count", 0) :])
+            & set(self.event_ids[: self.carried_count])
+            for feeder in other["entry_feeders"]
+        }
+        # Of the feeders that this version prefers for the carried events, only the load is due.
+        carried = set().union(*self.record["prefix_feeders"][: self.carried_count])
+        prefixes = self.record["prefix_feeders"][self.carried_count : len(self.event_ids)]
+        for index, feeders in enumerate(prefixes, self.carried_count):
             prefix = self.event_ids[: index + 1]
-            for feeder in sorted(set(feeders) - selected):
+            commanded = {
+                t["feeder"]
+                for t in self.commands
+                if t["cause"] == "table" and t["event_id"] in prefix
+            }
+            due = set(feeders) - (carried - commanded)
+            for feeder in sorted(due - selected):
                 substation = run.feeders[feeder]["substation"]
                 floors_us = [run.floors_us.get((event_id, substation)) for event_id in prefix]
                 commands_us = [
@@ -74,7 +111,7 @@ class Episode:
                     run.is_open(feeder, self.times_us[index]),
                     min(commands_us, default=None),
                 )
-            selected.update(feeders)
+            selected.update(due)
 
 
 class Run:
@@ -99,18 +136,17 @@ class Run:
             if set(record["event_ids"]) <= set(self.detections)
         ]
 
-    def get_table(self, version, time_us):
-        """For version 0, the last local default that a version stored before time_us names."""
-        name = str(version)
-        if version == 0:
-            stored = {r["version"] for r in self.files["versions"] if r["time_us"] < time_us}
-            revisions = [v for v in stored if f"0.{v}" in self.tables]
-            name = f"0.{max(revisions)}" if revisions else name
-        return self.tables.get(name)
-
     def is_open(self, feeder, time_us):
         operations = [c for c in self.commands[feeder] if c["operated"] and c["time_us"] <= time_us]
-        return bool(operations) and operations[-1]["command"] == "trip"
+        return (
+            bool(operations)
+            and operations[-1]["command"] == "trip"
+            and not any(
+                step["action"] == "close_by_hand"
+                and operations[-1]["time_us"] < step["time_us"] <= time_us
+                for step in self.steps
+            )
+        )
 
     def find_faults(self, start_actions, end_actions, start_us, end_us, node=None):
         """The steps with one of start_actions that were in force at some time in the interval."""

@@ -73,10 +73,12 @@ SCHEMAS = {
     "physics": {
         "event_ids": allow_list(is_text),
         "min_frequency_hz": is_number,
+        "max_frequency_hz": is_number,
         "max_loading_percent": is_number,
         "max_loading_without_shed_percent": is_number,
         "shed_mw": is_number,
     },
+    "frequency": {"time_us": is_time, "frequency_hz": is_number, "max_loading_percent": is_number},
     "acknowledgements": EVENT_FIELDS | {"feeder": allow_null(is_index)},
     "alarms": {"time_us": is_time, "node": is_node, "alarm": is_text, "active": is_boolean},
     "reports": EVENT_FIELDS
@@ -157,9 +159,9 @@ def read_files(directory: Path):
         name: list(map(json.loads, (directory / f"{name}.jsonl").read_text().splitlines()))
         for name in SCHEMAS
     }
-    for name in ("summary", "run"):
+    for name in ("summary", "run", "grid"):
         files[name] = json.loads((directory / f"{name}.json").read_text())
     files["tables"] = {
-        path.stem: json.loads(path.read_text()) for path in directory.glob("tables/*.json")
+        path.stem: json.loads(path.read_text()) for path in directory.glob("tables/[1-9]*.json")
     }
     return files

@@ -3,7 +3,7 @@
 import copy
 
 import pytest
-from cluster_support import check_timed_results, run_small_scenario
+from cluster_support import run_small_scenario
 from promise_checks import find_violations
 from run_records import read_files
 
@@ -26,8 +26,7 @@ PLANTED_VIOLATIONS = []
 def recorded_files(tmp_path_factory):
     records = run_small_scenario(tmp_path_factory.mktemp("run"), SCENARIO)
     files = read_files(records.directory)
-    with check_timed_results(records):
-        assert [v for v in find_violations(files) if not v.is_late] == []
+    assert find_violations(files) == []
     return files
 
 
@@ -176,6 +175,11 @@ def label_trip_as_underfrequency(files):
 @expect_violation("P8", "insecure grid without a prior alarm")
 def overload_branch(files):
     files["physics"][0]["max_loading_percent"] = 101
+
+
+@expect_violation("P9", "over-frequency")
+def raise_frequency(files):
+    files["frequency"][-1]["frequency_hz"] = 51.51
 
 
 @expect_violation("summary", "wrong trip latency")

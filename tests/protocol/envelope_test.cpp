@@ -1,9 +1,9 @@
-#include "protocol/envelope.hpp"
+#include "scheme/protocol/envelope.hpp"
 
 #include <gtest/gtest.h>
 
-#include "common/codec.hpp"
-#include "protocol/table_fragments.hpp"
+#include "base/codec.hpp"
+#include "scheme/protocol/table_fragments.hpp"
 
 namespace ras {
 namespace {
@@ -160,23 +160,22 @@ TEST(Envelope, AdjacentRotationStepsInteroperate) {
 TEST(Envelope, LargestMessagesFitOneDatagram) {
   const TimePoint time = TimePoint(4'000'000'000s);
   const TableId table{time, 1ULL << 40, UINT64_MAX};
-  const EventRecord event{{60'000, UINT32_MAX}, time, table, time, 85ms};
-  EventRecord default_event{event.id, time, {}, time, 85ms};
-  default_event.standing_contingencies.assign(EventRecord::max_standing_count, 60'000);
-  EXPECT_LE(encode(default_event).size(), encode(event).size());
+  const EventRecord event{{60'000, UINT32_MAX}, time, table, 85ms, INT32_MIN, -170ms, true};
+  EventRecord corrected = event;
+  corrected.clock_correction = time.time_since_epoch();
   const TripRecord trip{UINT32_MAX, event.id, table.version, {}, {}, time, 1.5F};
-  const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, UINT32_MAX, time};
+  const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, time};
+  Heartbeat heartbeat{time, 1h, table, time, table};
+  heartbeat.drop_counts.fill(UINT32_MAX);
+  heartbeat.elements.assign(ElementStatus::max_count_per_heartbeat,
+                            {UINT32_MAX, 3, 3, 2, {255, 255, 255}, true, 1.5F});
   const TableImage image = make_image(table, 6'000'000);
   auto fragments = split_into_fragments(image);
   for (const Message& message : std::vector<Message>{
            EventNotice{event, {4, event}, {table.version, UINT32_MAX, Bytes(750, 255)}},
-           EventNotice{event,
-                       {3, event},
-                       {table.version, UINT32_MAX, Bytes(375, 255)},
-                       Exclusions{event.id, time, {table.version, UINT32_MAX, Bytes(375, 255)}}},
-           EventNotice{event, {16, event}}, Confirmation{{6, event}, {16, trip}},
+           EventNotice{event, {16, event}}, Confirmation{{6, corrected}, {16, trip}, time},
            Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
-           fragments[1000]}) {
+           fragments[1000], heartbeat}) {
     EXPECT_LE(seal(make_authenticator(detector), {}, message).size(), max_datagram_size);
   }
 }

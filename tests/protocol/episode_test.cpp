@@ -1,88 +1,176 @@
-#include "protocol/episode.hpp"
+#include "scheme/protocol/episode.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 
-#include "protocol/record_correction.hpp"
+#include "scheme/protocol/handover.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-TableId make_pin(Version version) {
-  return {TimePoint(2s * version), version};
+using testing::ElementsAre;
+using testing::Pair;
+
+/// Version n activates at 2n seconds.
+TableId make_table_id(Version version) {
+  return version == default_version
+             ? TableId{}
+             : TableId{TimePoint(2s * version - timing::snapshot_lead), version};
 }
 
-EventRecord make_event(ContingencyId contingency, Duration detected_at, Version version,
-                       Duration open_since, Duration hold = {}) {
-  return {{contingency, 1}, TimePoint(detected_at), make_pin(version), TimePoint(open_since), hold};
+EventRecord make_report(ContingencyId contingency, Duration detected_at, Version version,
+                        Duration hold = {}) {
+  return {{contingency, 1}, TimePoint(detected_at), make_table_id(version), hold};
 }
 
-TEST(Episode, NewerPinWins) {
-  const auto merge_pins = [](Version first, Version second) {
-    return merge_copies(make_event(1, 20s, first, 0s), make_event(1, 20s, second, 0s)).pin.version;
-  };
-  EXPECT_EQ(merge_pins(5, 6), 6);
-  EXPECT_EQ(merge_pins(6, 5), 6);
-  EXPECT_EQ(merge_pins(0, 6), 6);
-  EXPECT_EQ(merge_pins(6, 0), 6);
+EventLog make_log(Version own_version = default_version) {
+  return EventLog([=](TimePoint /*detected_at*/) { return make_table_id(own_version); });
 }
 
-TEST(Episode, DefaultPinBecomesTheTableOfItsPeriodAndStillLosesToADetectorsPin) {
-  const TableHeader header{TimePoint(20s), TimePoint(18s)};
-  const EventRecord inferred = correct_record(make_event(1, 21s, 0, 9s), make_pin(9), header);
-  EXPECT_EQ(inferred.pin, make_pin(9));
-  EXPECT_EQ(inferred.open_since, header.covered_until);
-  EXPECT_EQ(merge_copies(inferred, make_event(1, 21s, 0, 9s)), inferred);
-  EXPECT_EQ(merge_copies(inferred, make_event(1, 21s, 8, 16s)).pin, make_pin(8));
-  EXPECT_EQ(correct_record(make_event(1, 22s, 0, 9s), make_pin(9), header).pin.version, 0);
-}
-
-TEST(Episode, CopyThatIsNotHeldWinsAmongEqualPins) {
-  const EventRecord not_held = make_event(1, 20s, 9, 17s);
-  const EventRecord joined_to_earlier_episode = make_event(1, 20s, 9, 12s, 85ms);
-  EXPECT_EQ(merge_copies(not_held, joined_to_earlier_episode), not_held);
-  EXPECT_EQ(merge_copies(joined_to_earlier_episode, not_held), not_held);
-}
-
-TEST(Episode, GroupingIsIndependentOfArrivalOrder) {
-  const std::vector<EventRecord> copies = {
-      make_event(1, 11s, 5, 9s, 85ms),  make_event(1, 11s, 5, 9s),  make_event(2, 12s, 6, 11s),
-      make_event(3, 16s, 7, 13s, 85ms), make_event(3, 16s, 0, 10s), make_event(4, 16s, 7, 13s)};
-  std::vector<std::size_t> order = {0, 1, 2, 3, 4, 5};
+/// Returns each event's version and prefix size, and expects them for every order of arrival.
+std::vector<std::pair<Version, std::size_t>> list_prefixes(const std::vector<EventRecord>& reports,
+                                                           Version own_version = default_version) {
+  std::vector<std::size_t> order(reports.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::vector<std::pair<Version, std::size_t>> prefixes;
   do {
-    EventLog log;
+    EventLog log = make_log(own_version);
     for (const std::size_t index : order) {
-      log.add(copies[index]);
+      log.add_report(reports[index], reports[index].detected_at);
     }
-    ASSERT_TRUE(std::ranges::equal(log.find_episode({1, 1}), std::array{copies[1], copies[2]}));
-    ASSERT_TRUE(std::ranges::equal(log.find_episode({4, 1}), std::array{copies[3], copies[5]}));
+    const auto expected = std::exchange(prefixes, {});
+    for (const EventRecord& event : log.get_events()) {
+      const EventPrefix prefix = log.find_prefix(event);
+      prefixes.emplace_back(prefix.table.version, prefix.events.size());
+    }
+    EXPECT_TRUE(expected.empty() || prefixes == expected);
   } while (std::ranges::next_permutation(order).found);
+  return prefixes;
 }
 
-TEST(Episode, CopyAfterTheDeadlineDoesNotChangeThePin) {
-  EventLog log;
-  EXPECT_TRUE(log.add_received(make_event(1, 13s, 5, 9s), TimePoint(13'010ms)));
-  EXPECT_FALSE(log.add_received(make_event(1, 13s, 6, 11s), TimePoint(13'101ms)));
-  EXPECT_EQ(log.find({1, 1})->pin.version, 5);
+TEST(Episode, EventsAcrossASwitchUseTheEarliestEventsTable) {
+  EXPECT_THAT(list_prefixes({make_report(1, 11'990ms, 5), make_report(2, 12'010ms, 6),
+                             make_report(3, 13s, 6)}),
+              ElementsAre(Pair(5, 1), Pair(5, 2), Pair(5, 3)));
 }
 
-TEST(Episode, LaggingDetectorDoesNotReopenClosedEpisode) {
-  EventLog log;
-  log.add(make_event(1, 11s, 5, 9s));
-  log.add(make_event(2, 16s, 5, 9s, 85ms));
-  log.add(make_event(2, 16s, 7, 13s, 85ms));
-  EXPECT_EQ(log.find_episode({2, 1}).size(), 1);
+TEST(Episode, StormMovesToEachTableThatCoversMore) {
+  EXPECT_THAT(list_prefixes({make_report(1, 11s, 5), make_report(2, 13s, 6), make_report(3, 15s, 7),
+                             make_report(4, 17s, 8), make_report(5, 21s, 10)}),
+              ElementsAre(Pair(5, 1), Pair(5, 2), Pair(7, 2), Pair(8, 2), Pair(10, 1)));
 }
 
-TEST(Episode, OnlyWholeEpisodesAreErased) {
-  EventLog log;
-  log.add(make_event(1, 11s, 5, 9s));
-  log.add(make_event(2, 12s, 5, 9s));
-  log.erase_episodes_before(TimePoint(11'500ms));
+TEST(Episode, DetectorThatHasMissedTablesTakesAnEarlierEventsNewerTable) {
+  EXPECT_THAT(list_prefixes({make_report(1, 11s, 5), make_report(2, 15s, 7),
+                             make_report(3, 15'100ms, 5, 85ms)}),
+              ElementsAre(Pair(5, 1), Pair(7, 1), Pair(7, 2)));
+}
+
+TEST(Episode, ExpiredTableIsPassedOver) {
+  EXPECT_THAT(
+      list_prefixes({make_report(1, 11s, 5), make_report(2, 19s, 6), make_report(3, 25s, 0)}, 6),
+      ElementsAre(Pair(5, 1), Pair(6, 2), Pair(0, 1)));
+}
+
+TEST(Episode, ReportWithNoTableTakesTheReceiversTable) {
+  EXPECT_THAT(list_prefixes({make_report(1, 11s, 0, 85ms)}, 5), ElementsAre(Pair(5, 1)));
+}
+
+TEST(Episode, FresherOfTwoSimultaneousReportsWins) {
+  EXPECT_THAT(list_prefixes({make_report(1, 13s, 0, 85ms), make_report(1, 13s, 5, 85ms),
+                             make_report(1, 13'000'100us, 6, 85ms)}),
+              ElementsAre(Pair(6, 1)));
+}
+
+TEST(Episode, ReportThatIsReleasedFirstWins) {
+  EXPECT_THAT(list_prefixes({make_report(1, 11'999ms, 5), make_report(1, 12'001ms, 6, 84ms)}),
+              ElementsAre(Pair(5, 1)));
+  EXPECT_THAT(list_prefixes({make_report(1, 13s, 5, 85ms), make_report(1, 13'002ms, 6)}),
+              ElementsAre(Pair(6, 1)));
+}
+
+TEST(Episode, ReportAfterTheDeadlineDoesNotChangeTheTable) {
+  EventLog log = make_log();
+  log.add_report(make_report(1, 13s, 5, 85ms), TimePoint(13'010ms));
+  log.add_report(make_report(1, 13s, 6), TimePoint(13'101ms));
+  EXPECT_THAT(list_prefixes({log.get_events().begin(), log.get_events().end()}),
+              ElementsAre(Pair(5, 1)));
+}
+
+TEST(Episode, LossIsIdentifiedByItsTimeAndNotByItsSequence) {
+  EventLog log = make_log();
+  for (const Duration detected_at : {13000ms, 13900ms, 15000ms}) {
+    log.add_report(make_report(1, detected_at, 6), TimePoint(detected_at));
+  }
   EXPECT_EQ(log.get_events().size(), 2);
-  log.erase_episodes_before(TimePoint(12'500ms));
-  EXPECT_TRUE(log.get_events().empty());
+}
+
+/// Each feeder carries 10 units. Contingency 0 loses 30, and the others 10 each.
+ArmingTable make_balance_table(const std::vector<FeederId>& order) {
+  ArmingTable table{{.feeder_count = 6, .zone_count = 1, .segment_sizes = {60}}, {{}}};
+  for (const std::uint32_t loss : {30, 10, 10, 10}) {
+    table.common.contingencies.push_back({.loss = loss, .supply = loss});
+  }
+  for (std::uint32_t index = 0; index < order.size(); ++index) {
+    table.zones[0].balance_feeders.push_back({order[index], 10 * index});
+  }
+  index_armed_feeders(table.zones[0]);
+  return table;
+}
+
+/// Contingency 0 opens feeders 0 to 2 on version 5. Returns what 1 to 3 then open on version 6.
+std::vector<std::vector<FeederId>> list_targets_after_handover(const ArmingTable& current) {
+  const ArmingTable expired = make_balance_table({0, 1, 2, 3, 4, 5});
+  const auto find_table = [&](const TableId& id) { return id.version == 6 ? &current : &expired; };
+  EventLog log = make_log();
+  log.replace_report(make_report(0, 11s, 5));
+  std::vector<std::vector<FeederId>> targets;
+  for (const ContingencyId contingency : {1, 2, 3}) {
+    log.replace_report(make_report(contingency, 19s, 6));
+    const EventPrefix prefix = log.find_prefix(log.get_events().back());
+    targets.push_back(list_targets(log, prefix, current, find_table).feeders);
+  }
+  return targets;
+}
+
+using TargetLists = std::vector<std::vector<FeederId>>;
+
+TEST(Handover, ReplacesTargetsThatTheOldVersionHasOpened) {
+  EXPECT_EQ(list_targets_after_handover(make_balance_table({4, 5, 0, 1, 2, 3})),
+            (TargetLists{{4}, {5}, {3}}));
+}
+
+TEST(Handover, DoesNotShedACarriedLossAgainOnOtherFeeders) {
+  EXPECT_EQ(list_targets_after_handover(make_balance_table({5, 4, 3, 2, 1, 0})),
+            (TargetLists{{5}, {4}, {3}}));
+}
+
+TEST(Handover, TopsUpWhatTheNewVersionNeedsMore) {
+  ArmingTable current = make_balance_table({0, 1, 2, 3, 4, 5});
+  current.common.contingencies[0].loss = 40;
+  EXPECT_EQ(list_targets_after_handover(current), (TargetLists{{3, 4}, {5}, {}}));
+}
+
+// Version 6 selects feeder 3 for the first event, which has opened feeder 0 instead.
+TEST(Handover, DoesNotCountAClosedFeederAsOpenedAfterThreeHandovers) {
+  const std::map<Version, ArmingTable> tables{{5, make_balance_table({0, 1, 2, 3, 4, 5})},
+                                              {6, make_balance_table({3, 1, 0, 2, 4, 5})},
+                                              {10, make_balance_table({1, 2, 3, 4, 5, 0})},
+                                              {11, make_balance_table({2, 3, 4, 5, 0, 1})}};
+  const auto find_table = [&](const TableId& id) { return &tables.at(id.version); };
+  EventLog log = make_log();
+  TargetLists targets;
+  for (const EventRecord& report : {make_report(1, 11s, 5), make_report(2, 19s, 6),
+                                    make_report(3, 21s, 10), make_report(1, 23s, 11)}) {
+    log.replace_report(report);
+    const EventPrefix prefix = log.find_prefix(log.get_events().back());
+    targets.push_back(list_targets(log, prefix, *find_table(prefix.table), find_table).feeders);
+  }
+  EXPECT_EQ(targets, (TargetLists{{0}, {1}, {2}, {3}}));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "protocol/frame.hpp"
+#include "scheme/protocol/frame.hpp"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@ namespace {
 constexpr TimePoint start(1'800'000'000s);
 
 EventRecord make_record(ContingencyId contingency, Duration offset) {
-  return {{contingency, 1}, start + offset, {start - 2s, 5000, 0xfedc'ba98'7654'3210}, start - 3s};
+  return {{contingency, 1}, start + offset, {start - 2s, 5000, 0xfedc'ba98'7654'3210}};
 }
 
 /// Returns the size of the header and body, and expects them to decode to the same notice.
@@ -31,15 +31,14 @@ TEST(Frame, AnEarlierEventOfTheEpisodeTakesFewBytes) {
             encode_and_compare({event}) + 16);
 }
 
-TEST(Frame, RecordsWithOtherPinsAreRestored) {
-  const EventRecord pinned = make_record(0, -1s);
+TEST(Frame, RecordsWithOtherTablesAreRestored) {
+  const EventRecord older = make_record(0, -1s);
   EventRecord newer = make_record(1, 0ms);
-  newer.pin = {start, 5001, 17};
-  newer.open_since = start - 1s;
-  EventRecord unpinned = make_record(2, -2s);
-  unpinned.pin = {};
-  for (const EventRecord& event : {pinned, newer, unpinned}) {
-    encode_and_compare({event, {pinned, newer, unpinned}});
+  newer.table = {start, 5001, 17};
+  EventRecord without_table = make_record(2, -2s);
+  without_table.table = {};
+  for (const EventRecord& event : {older, newer, without_table}) {
+    encode_and_compare({event, {older, newer, without_table}});
   }
 }
 

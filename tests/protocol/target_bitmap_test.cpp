@@ -1,4 +1,4 @@
-#include "protocol/target_bitmap.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <numeric>
 #include <random>
 
-#include "table/compression.hpp"
+#include "scheme/table/compression.hpp"
 
 namespace ras {
 namespace {

@@ -1,11 +1,14 @@
+#include <gmock/gmock.h>
+
 #include <fstream>
 
-#include "common/files.hpp"
-#include "common/hex.hpp"
-#include "protocol/envelope.hpp"
-#include "protocol/table_fragments.hpp"
-#include "provisioning/inventory.hpp"
-#include "provisioning/key_rotation.hpp"
+#include "admin/config/data_directory.hpp"
+#include "admin/provisioning/inventory.hpp"
+#include "admin/provisioning/key_rotation.hpp"
+#include "base/files.hpp"
+#include "base/hex.hpp"
+#include "scheme/protocol/envelope.hpp"
+#include "scheme/protocol/table_fragments.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/input_errors.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -47,6 +50,32 @@ bool is_accepted(NodeId sender, const KeyRing& sender_keys, NodeId receiver,
   Authenticator(sender, sender_keys).seal(Destination::to_node(receiver), message, datagram);
   return std::holds_alternative<ReceivedMessage>(
       Authenticator(receiver, receiver_keys).open(datagram));
+}
+
+TEST_F(Provisioning, TimingSettingsAreValidatedAndReachEveryNode) {
+  const std::string inventory = format_inventory_template(grid);
+  EXPECT_THAT([&] { load_plan(replace_first(inventory, "delay_ms = 80", "delay_ms = 95")); },
+              testing::ThrowsMessage<InputError>(
+                  testing::HasSubstr("trip_deadline_ms is 100, but must be from 105")));
+  plan = load_plan(replace_first(inventory, "delay_ms = 80", "delay_ms = 15"));
+  provision();
+  timing::configure({});
+  for (const NodeId node : {controller, detector, substation}) {
+    EXPECT_EQ(load_node_config(get_file(node)).layout.timing, timing::Settings{.max_delay = 15ms});
+  }
+}
+
+TEST_F(Provisioning, NodeAdoptsAnUnmarkedDataDirectoryAndRefusesAnotherDeployments) {
+  provision();
+  NodeConfig config = load_node_config(get_file(substation));
+  config.data_directory = directory.get_path();
+  claim_data_directory(config);
+  deployment += "2";
+  provision();
+  NodeConfig other = load_node_config(get_file(substation));
+  other.data_directory = config.data_directory;
+  EXPECT_THROW(claim_data_directory(other), InputError);
+  EXPECT_NO_THROW(claim_data_directory(config));
 }
 
 TEST_F(Provisioning, EveryNodeLoadsWhatWasPlanned) {
@@ -110,7 +139,7 @@ TEST_F(Provisioning, NamesTheFaultInANodeDirectory) {
 TEST_F(Provisioning, NamesTheFaultInAnInventory) {
   const std::string text = format_inventory_template(grid);
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {replace_first(text, "10.10.0.2:7400", "10.10.0.1:7402"), ":10: listen needs 10.10.0.1:7402"},
+      {replace_first(text, "10.10.0.2:7400", "10.10.0.1:7402"), ":18: listen needs 10.10.0.1:7402"},
       {replace_first(text, "239.10", "10.10"), ":3: multicast_groups includes 10.10.0.1"},
       {replace_first(text, "side = \"B\"", "side = \"a\""), "a second entry for detector:0"},
       {replace_first(text, "\nname = \"", "\nname = \"Old "), "0 substations of the grid have"},

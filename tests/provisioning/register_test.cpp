@@ -1,5 +1,6 @@
-#include "registers/register.hpp"
+#include "admin/registers/register.hpp"
 
+#include "admin/registers/name_index.hpp"
 #include "grid/grid_file.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/input_errors.hpp"
@@ -41,6 +42,28 @@ TEST_F(Registers, ExportsRecreateTheEquipmentAndTheSettings) {
   EXPECT_EQ(settings, expected);
 }
 
+TEST_F(Registers, ReadsGroupsInAnyOrderAndRefusesAFaultyOne) {
+  const Register& kind = get_group_register();
+  grid.contingencies[0].name = "Pole 1";
+  grid.contingencies[1].name = "Pole 2";
+  const auto read_groups = [&](const std::string& rows) {
+    kind.replace_elements({"Group;Member\n" + rows, "a.csv", kind.columns}, grid);
+  };
+  read_groups("Bipole;pole 2\nHall;Pole 1\nBIPOLE;Pole 1\nHall;Pole 2");
+  kind.replace_elements({kind.export_csv(grid, {}), "a.csv", kind.columns}, grid);
+  ASSERT_EQ(grid.groups.size(), 2);
+  EXPECT_EQ(grid.groups[0].name, "Bipole");
+  EXPECT_THAT(grid.groups[0].contingencies, testing::ElementsAre(1, 0));
+  for (const auto& test_case : std::vector<std::pair<std::string, std::string>>{
+           {"A;Pole 1", "a.csv:2: group is 'A', which has no second member"},
+           {"A;Pole 1\nA;Pole 1", "a.csv:3: contingency is 'Pole 1', which is in this group"},
+           {"A;Pole 1\n;Pole 2", "a.csv:3: group is empty"},
+           {"A;Pole 1\nA;Pole 3", "no contingency has that name"},
+           {"Pole 2;Pole 1", "would be taken for a contingency"}}) {
+    EXPECT_THAT([&] { read_groups(test_case.first); }, throws_input_error(test_case.second));
+  }
+}
+
 TEST_F(Registers, ChangesOnlyTheListedElementsAndColumns) {
   grid.feeders[5].name = "Old  Mill";
   Settings expected = make_default_settings(grid);
@@ -63,6 +86,33 @@ TEST_F(Registers, RefusesARowThatNamesNoSingleElement) {
     EXPECT_THAT([&] { import_settings(get_priority_register(), test_case.first); },
                 throws_input_error(test_case.second));
   }
+}
+
+TEST_F(Registers, ReadsAnAnnotatedHeaderAndRefusesAnAmbiguousOne) {
+  EXPECT_THAT(import_settings(get_feeder_register(), "id,Protected (Y/N)\n5,Y").protected_feeders,
+              testing::Contains(5));
+  EXPECT_THAT(import_settings(get_feeder_register(), "id,Inhibited (2019),Inhibited\n5,Y,N\n6,N,Y")
+                  .inhibited_feeders,
+              testing::ElementsAre(6));
+  EXPECT_THAT([&] { import_settings(get_feeder_register(), "id,inhibited,Protected load\n5,N,Y"); },
+              throws_input_error("a.csv:1: the header 'Protected load' is ambiguous"));
+}
+
+TEST_F(Registers, AcceptsOneBayNameAtTwoSubstations) {
+  grid.substations[0].name = "North End";
+  grid.substations[1].name = "South";
+  const Register& kind = get_feeder_register();
+  const auto replace_feeders = [&](const std::string& rows) {
+    kind.replace_elements({"feeder,substation,bus,load_mw\n" + rows, "a.csv", kind.columns}, grid);
+  };
+  EXPECT_THAT([&] { replace_feeders("F1,South,1,5\nf1,south,1,6"); },
+              throws_input_error("as on line 2"));
+  replace_feeders("F1,North\u00A0End,1,5\nF1,South,1,6");
+  EXPECT_THAT(import_settings(kind, "feeder,substation,inhibited\nF1,South,yes").inhibited_feeders,
+              testing::ElementsAre(1));
+  EXPECT_THAT([&] { import_settings(kind, "feeder,inhibited\nF1,yes"); },
+              throws_input_error("more than one feeder"));
+  EXPECT_EQ(NameIndex::index_feeders(grid).resolve_argument("north end/F1"), 0);
 }
 
 }  // namespace

@@ -93,6 +93,41 @@ TEST(Cluster, ElectsAndCommitsWhenEveryDiskIsSlow) {
   EXPECT_TRUE(cluster.commit(cluster.wait_for_leader()));
 }
 
+TEST(Cluster, ExclusionThatAFullDiskCannotStoreIsWithdrawn) {
+  TestCluster cluster({.peer_count = 3});
+  const PeerId leader = cluster.wait_for_leader();
+  cluster.run_for(1s);
+  cluster[(leader + 1) % 3].is_disk_full = true;
+  cluster.isolate((leader + 2) % 3);
+  cluster.run_for(2s);
+  cluster.heal();
+  EXPECT_TRUE(cluster.commit(leader));
+}
+
+TEST(Cluster, ElectsWhenOnlyAMinorityOfDisksIsFast) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    TestCluster cluster({.peer_count = 3, .seed = seed});
+    const PeerId leader = cluster.wait_for_leader();
+    cluster[leader].write_time = cluster[(leader + 1 + seed % 2) % 3].write_time = 900ms;
+    ASSERT_TRUE(cluster.propose(leader));
+    cluster.run_for(seed * 2ms);
+    cluster[leader].node->resign_leadership();
+    cluster.run_for(1ms);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.find_leader().has_value(); }, 6s)) << seed;
+  }
+}
+
+TEST(Cluster, LeaderStaysWhenTheOtherDisksAreNearlyAsSlow) {
+  TestCluster cluster(five_nodes);
+  const PeerId leader = cluster.wait_for_leader();
+  for (PeerId peer = 0; peer < 5; ++peer) {
+    cluster[peer].write_time = peer == leader ? 1200ms : 700ms;
+  }
+  ASSERT_TRUE(cluster.commit(leader));
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.find_leader(), leader);
+}
+
 TEST(Cluster, StallOfEveryDiskCostsNoFurtherTerm) {
   TestCluster cluster(five_nodes, {80ms, 80ms});
   const PeerId old_leader = cluster.wait_for_leader();
@@ -176,6 +211,84 @@ TEST(Cluster, OverrideEndsARecoveryThatCannotComplete) {
   cluster[2].node->force_recovery();
   EXPECT_TRUE(cluster.commit(cluster.wait_for_leader()));
   EXPECT_EQ(cluster.get_committed().size(), 2);
+}
+
+TEST(Cluster, TwoNodesRestartWhileAThirdIsDown) {
+  for (PeerId absent = 0; absent < 5; ++absent) {
+    for (const bool are_disks_old : {false, true}) {
+      TestCluster cluster(five_nodes);
+      cluster.wait_for_leader();
+      const StoredState old_disk = cluster[absent].disk;
+      cluster.kill(absent);
+      cluster.run_for(1500ms);
+      ASSERT_TRUE(cluster.commit(cluster.wait_for_leader()));
+      for (const PeerId peer : {get_follower(absent, 1), get_follower(absent, 2)}) {
+        cluster.kill(peer);
+        cluster[peer].disk = are_disks_old ? old_disk : cluster[peer].disk;
+        cluster.restart(peer);
+      }
+      cluster.run_for(2s);
+      ASSERT_TRUE(cluster.find_leader()) << absent;
+      EXPECT_TRUE(cluster.commit(*cluster.find_leader()));
+      EXPECT_EQ(cluster.get_committed().size(), 2);
+    }
+  }
+}
+
+TEST(Cluster, RecoveryWaitsForAnAbsentNodeThatWasInAMajority) {
+  TestCluster cluster(five_nodes);
+  const PeerId leader = cluster.wait_for_leader();
+  const StoredState old_disk = cluster[leader].disk;
+  cluster.isolate(get_follower(leader, 3));
+  cluster.isolate(get_follower(leader, 4));
+  ASSERT_TRUE(cluster.commit(leader));
+  cluster.kill(leader);
+  for (const PeerId peer : {get_follower(leader, 1), get_follower(leader, 2)}) {
+    cluster.kill(peer);
+    cluster[peer].disk = old_disk;
+    cluster.restart(peer);
+  }
+  cluster.heal();
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.find_leader(), std::nullopt);
+  cluster.restart(leader);
+  EXPECT_EQ(cluster[cluster.wait_for_leader()].applied.size(), 1);
+}
+
+TEST(Cluster, ExcludedNodeCountsAgainAfterItsReturnOrAnOverride) {
+  for (const bool returns_first : {true, false}) {
+    TestCluster cluster(five_nodes);
+    cluster.wait_for_leader();
+    cluster.isolate(4);
+    cluster.run_for(3s);
+    cluster.heal();
+    cluster.run_for(returns_first ? 1s : 0s);
+    cluster.kill(0);
+    cluster.kill(1);
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.find_leader().has_value(), returns_first);
+    for (PeerId peer = 2; peer < 5 && !returns_first; ++peer) {
+      cluster[peer].node->force_recovery();
+    }
+    EXPECT_TRUE(cluster.commit(cluster.wait_for_leader()));
+  }
+}
+
+TEST(Cluster, ReadTakesOneRoundTripAndNeedsAMajority) {
+  TestCluster cluster(five_nodes, slowest_paths);
+  const PeerId leader = cluster.wait_for_leader();
+  const auto try_read = [&](PeerId peer, Duration timeout) {
+    const ReadId read = cluster[peer].node->request_read();
+    return cluster.run_until([&] { return cluster.get_status(peer).confirmed_read >= read; },
+                             timeout);
+  };
+  ASSERT_TRUE(cluster.commit(leader));
+  ASSERT_TRUE(cluster[get_follower(leader)].applied.empty());
+  EXPECT_TRUE(try_read(get_follower(leader), 165ms));
+  EXPECT_EQ(cluster[get_follower(leader)].applied.size(), 1);
+  cluster.isolate(leader);
+  EXPECT_FALSE(try_read(leader, 5s));
+  EXPECT_TRUE(try_read(get_follower(leader), 165ms));
 }
 
 TEST(Cluster, DeliversALargeMessageOnceDespiteLossAndReplays) {

@@ -80,6 +80,23 @@ TEST_F(ConsensusTest, DoesNotCommitAnEarlierTermByCountingReplicas) {
   EXPECT_EQ(node_->get_status().commit_index, 3);
 }
 
+TEST_F(ConsensusTest, CandidateOfASplitVoteDoesNotWaitForAFaultyDisk) {
+  start_recovered(make_disk(1, {1}));
+  now_ += 25ms;
+  advance();
+  ASSERT_EQ(node_->get_status().role, NodeRole::candidate);
+  now_ += 800ms;
+  PeerStatus status{.term = 2, .role = NodeRole::follower, .hears_recipient = true};
+  for (const PeerId peer : {1, 2, 3, 4}) {
+    status.has_disk_fault = peer == 1;
+    status.votes_for_recipient = peer <= 2;
+    status.is_vote_durable = peer == 2;
+    node_->handle_status(peer, status, now_);
+  }
+  advance();
+  EXPECT_EQ(node_->get_status().role, NodeRole::follower);
+}
+
 TEST_F(ConsensusTest, AcknowledgesAndCommitsOnlyWhatTheLeaderHasChecked) {
   start_recovered(make_disk(2, {1, 2, 2}));
   receive(1, {.term = 3, .role = NodeRole::leader, .last = {3, 3}, .commit_index = 3});

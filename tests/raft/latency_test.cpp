@@ -1,4 +1,4 @@
-// Latency in virtual time, over many networks. The printed figures are those of docs/consensus.md.
+// Latency in virtual time, over many networks. It prints the figures of journal/consensus.md.
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>

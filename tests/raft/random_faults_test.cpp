@@ -21,6 +21,7 @@ class FaultInjector {
       }
       if (cluster_[peer].node && !cluster_[peer].is_paused && draw_below(2) == 0) {
         cluster_.propose(peer, draw_below(20) == 0 ? 5000 : 8);
+        cluster_.start_read(peer);
       }
     }
     const PeerId random_peer = draw_below(peer_count_);

@@ -4,8 +4,8 @@
 
 #include <cstring>
 
-#include "common/codec.hpp"
-#include "protocol/messages.hpp"
+#include "base/codec.hpp"
+#include "scheme/protocol/messages.hpp"
 
 namespace ras::raft {
 
@@ -48,6 +48,7 @@ void TestCluster::restart(PeerId peer) {
   Config config = config_;
   config.self = peer;
   config.seed = random_();
+  members_[peer].reads.clear();
   members_[peer].node.emplace(config, members_[peer].disk, now_);
 }
 
@@ -136,6 +137,9 @@ void TestCluster::process_output(PeerId peer) {
     member.applied.push_back(*entry.payload);
   }
   check_applied(peer, first_new_index);
+  while (!member.reads.empty() && member.reads.begin()->first <= get_status(peer).confirmed_read) {
+    EXPECT_GE(member.applied.size(), member.reads.extract(member.reads.begin()).mapped());
+  }
   if (output.due_snapshot_index) {
     member.node->save_snapshot(*output.due_snapshot_index, encode(member.applied));
   }

@@ -30,6 +30,8 @@ class TestCluster {
     bool is_disk_full = false;
     bool is_paused = false;
     std::vector<Bytes> applied;
+    /// For each unconfirmed read, how many payloads any node had applied at its start.
+    std::map<ReadId, std::size_t> reads;
     std::vector<PeerBytes> messages;
     std::size_t installed_snapshot_count = 0;
     /// Bit n is set if packets to peer n are dropped.
@@ -63,6 +65,10 @@ class TestCluster {
   bool propose(PeerId peer, std::size_t size = 8);
   /// Proposes, and returns whether the proposer applied the payload before the timeout.
   bool commit(PeerId peer, std::size_t size = 8, Duration timeout = 5s);
+  /// Fails the test if the read is confirmed before the node has applied all that any node has now.
+  void start_read(PeerId peer) {
+    members_[peer].reads[members_[peer].node->request_read()] = committed_.size();
+  }
 
  private:
   void process_output(PeerId peer);

@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 
 namespace ras::sim {
 namespace {
@@ -100,6 +100,9 @@ TEST(Scenario, ErrorsNameTheLineAndTheKey) {
       {make_step("action = 'heal'\noffset_ms = 5"), ":5: offset_ms needs 'align'"},
       {make_step("action = 'heal'\nalign = 'table_switch'\noffset_ms = -501"), ":6: offset_ms is"},
       {make_step("action = 'restart'\nnodes = 'all'\ndisk = 'old'"), "earlier snapshot_disk"},
+      {make_step("action = 'trip'\nselect = 'random'\nmode = 'far'"), ":6: mode is 'far'"},
+      {make_step("action = 'fail_relay'\ncontingencies = [0]\nrelay = 6"), ":6: relay is 6"},
+      {make_step("action = 'test_breaker'\ncontingencies = [3]"), ":5: contingencies has the ID 3"},
       {make_step("action = 'jam_breakers'\nfeeders = [8]"), ":5: feeders has the ID 8"},
   };
   for (const auto& [text, expected] : cases) {

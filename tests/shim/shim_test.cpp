@@ -5,9 +5,9 @@
 
 #include <set>
 
-#include "common/files.hpp"
+#include "base/files.hpp"
+#include "net/transport/udp_socket.hpp"
 #include "sim/shim/fault_control.hpp"
-#include "transport/udp_socket.hpp"
 
 namespace ras::sim {
 namespace {

@@ -1,4 +1,4 @@
-#include "storage/raft_store.hpp"
+#include "raft/storage/raft_store.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>
@@ -8,10 +8,10 @@
 #include <future>
 #include <random>
 
-#include "common/errors.hpp"
-#include "common/files.hpp"
-#include "storage/database.hpp"
-#include "storage/store_writer.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
+#include "raft/storage/database.hpp"
+#include "raft/storage/store_writer.hpp"
 
 namespace ras {
 namespace {
@@ -97,13 +97,49 @@ TEST_F(RaftStoreTest, DamagedFileReadsAsAnEmptyDisk) {
     RaftStore store(directory_);
     EXPECT_TRUE(store.load_state().entries.empty());
     EXPECT_NE(store.get_damage_description(), "");
-    EXPECT_EQ(read_file(directory_ / "raft.sqlite.damaged"), content);
+    const std::string name = is_header_damaged ? "raft.sqlite.damaged" : "raft.sqlite.damaged.2";
+    EXPECT_EQ(read_file(directory_ / name), content);
   }
+}
+
+TEST_F(RaftStoreTest, KeepsTheWriteAheadLogOfADamagedFile) {
+  RaftStore(directory_).write_durably(make_append(1, 50'000));
+  RaftStore store(directory_);
+  store.write_durably(make_append(2, 10));
+  const fs::path copy = copy_directory();
+  std::string content = read_file(copy / "raft.sqlite");
+  content[content.rfind('\xAB')] ^= 1;
+  std::ofstream(copy / "raft.sqlite", std::ios::binary) << content;
+  const std::string write_ahead_log = read_file(copy / "raft.sqlite-wal");
+  EXPECT_TRUE(RaftStore(copy).load_state().entries.empty());
+  EXPECT_EQ(read_file(copy / "raft.sqlite.damaged"), content);
+  EXPECT_EQ(read_file(copy / "raft.sqlite.damaged-wal"), write_ahead_log);
+}
+
+TEST_F(RaftStoreTest, FailedStatementStopsTheStartAndKeepsTheData) {
+  RaftStore(directory_).write_durably(make_append(1, 1));
+  Database(database_path_).execute("ALTER TABLE records RENAME TO renamed");
+  EXPECT_THROW(RaftStore(directory_).load_state(), std::runtime_error);
+  Database(database_path_).execute("ALTER TABLE renamed RENAME TO records");
+  EXPECT_EQ(RaftStore(directory_).load_state().entries.size(), 1);
+}
+
+TEST_F(RaftStoreTest, AdoptsFormat1AndThenRefusesAnotherDeployment) {
+  RaftStore(directory_).write_durably(make_append(1, 1));
+  Database(database_path_)
+      .execute("ALTER TABLE records DROP COLUMN exclusion; PRAGMA user_version = 1");
+  EXPECT_EQ(RaftStore(directory_, 7).load_state().entries.size(), 1);
+  const raft::Exclusion exclusion{raft::Exclusion::Phase::established, 4};
+  raft::WriteRequest request = make_append(2, 1);
+  request.entries[0].position.exclusion = exclusion;
+  RaftStore(directory_, 7).write_durably(request);
+  EXPECT_THROW(RaftStore(directory_, 8).load_state(), InputError);
+  EXPECT_EQ(RaftStore(directory_, 7).load_state().entries.at(1).position.exclusion, exclusion);
 }
 
 TEST_F(RaftStoreTest, RefusesANewerFormat) {
   RaftStore(directory_).write_durably(make_append(1, 1));
-  Database(database_path_).execute("PRAGMA user_version = 2");
+  Database(database_path_).execute("PRAGMA user_version = 3");
   EXPECT_THROW(RaftStore(directory_).load_state(), InputError);
   EXPECT_TRUE(fs::exists(database_path_));
 }

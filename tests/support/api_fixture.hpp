@@ -2,13 +2,13 @@
 
 // A real API server in front of a view and a feed that the caller fills in.
 
-#include "accounts/secrets.hpp"
-#include "accounts/users_file.hpp"
-#include "api/api_server.hpp"
-#include "api_client/api_client.hpp"
+#include "admin/accounts/secrets.hpp"
+#include "admin/accounts/users_file.hpp"
+#include "admin/client/api_client.hpp"
+#include "admin/provisioning/certificates.hpp"
+#include "admin/provisioning/file_writer.hpp"
 #include "arming/compute_table.hpp"
-#include "provisioning/certificates.hpp"
-#include "provisioning/file_writer.hpp"
+#include "controller/api/api_server.hpp"
 #include "sim/emulator/address_plan.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -24,6 +24,8 @@ class ApiFixture : public OperatorService {
         computed(compute_table(grid, make_nominal_snapshot(grid), make_default_settings(grid))),
         feed(7, feed_capacity) {
     history.default_table = std::make_shared<StoredTable>(make_stored_table(computed, {}, {}, 0));
+    history.models.push_back(
+        std::make_shared<ModelRevision>(ModelRevision{.grid = {std::shared_ptr<void>(), &grid}}));
     history.settings.push_back(
         std::make_shared<SettingsRevision>(SettingsRevision{0, {}, make_default_settings(grid)}));
     for (std::uint32_t index = 0; index < grid.substations.size(); ++index) {
@@ -36,17 +38,14 @@ class ApiFixture : public OperatorService {
     server_.emplace(write_config(), *this);
   }
 
-  const GridModel& get_grid_model() const override { return grid; }
   std::shared_ptr<const ControllerView> get_view() const override {
     const std::scoped_lock lock(mutex_);
     return view_;
   }
+  bool confirm_view(Duration /*timeout*/) override { return get_view()->status.is_current(); }
   const Feed& get_feed() const override { return feed; }
   CommandResult execute_request(OperatorRequest /*request*/) override {
     return {CommandStatus::unavailable, "there is no leader"};
-  }
-  std::optional<ComputedTable> preview_settings(const Settings& /*settings*/) const override {
-    return std::nullopt;
   }
 
   /// Also publishes history.

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 
 namespace ras {
 

@@ -4,10 +4,10 @@
 // minute, committed by a single consensus node. Every table has the same content.
 
 #include "arming/compute_table.hpp"
-#include "history/replicated_state.hpp"
-#include "protocol/timing.hpp"
+#include "controller/state/replicated_state.hpp"
 #include "raft/node.hpp"
-#include "storage/raft_store.hpp"
+#include "raft/storage/raft_store.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 
@@ -57,14 +57,13 @@ class LongRun {
   }
 
   /// The contingencies take turns, and every 60th episode has the first three.
-  void commit_episode(const TableId& pin) {
+  void commit_episode(const TableId& table_id) {
     const bool is_triple = ++episode_count_ % 60 == 0;
     RecordTrips events;
     for (std::uint32_t index = 0; index < (is_triple ? 3 : 1); ++index) {
       const auto contingency = static_cast<ContingencyId>(
           is_triple ? index : episode_count_ % model_.contingencies.size());
-      events.events.push_back(
-          {{contingency, episode_count_}, now_ + index * 50ms, pin, pin.snapshot_time});
+      events.events.push_back({{contingency, episode_count_}, now_ + index * 50ms, table_id});
     }
     node_.propose(encode_log_command(events));
     exchange_output();
@@ -73,7 +72,7 @@ class LongRun {
     for (const FeederId feeder : latest->entry.feeders) {
       trips.trips.push_back({{.feeder = feeder,
                               .event = latest->record.id,
-                              .version = pin.version,
+                              .version = table_id.version,
                               .commanded_at = latest->record.detected_at,
                               .load_mw = static_cast<float>(model_.feeders[feeder].load_mw)}});
     }

@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "common/file_descriptor.hpp"
+#include "base/file_descriptor.hpp"
 
 namespace ras {
 

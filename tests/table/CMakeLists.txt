@@ -1,2 +1,2 @@
 find_package(rapidcheck REQUIRED)
-ras_add_test(table_test ras_table rapidcheck)
+ras_add_test(table_test ras_protocol rapidcheck)

@@ -1,8 +1,7 @@
-#include "table/entry.hpp"
+#include "scheme/table/entry.hpp"
 
 #include <gmock/gmock.h>
 
-#include "table/episode_entry.hpp"
 #include "tests/table/random_table.hpp"
 
 namespace ras {
@@ -11,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-/// The example of docs/table-format.md.
+/// The example of docs/reference/table-format.md.
 ArmingTable make_documented_table() {
   const auto armed = ContingencyState::armed;
   ArmingTable table{
@@ -52,22 +51,6 @@ TEST(Entry, SecondTripAddsItsLossButNoCreditOrTerm) {
   EXPECT_EQ(compute_balance_level(table.common, std::vector<ContingencyId>{0, 0}), 40);
   EXPECT_THAT(get_entry_of(table, {0, 0}), ElementsAre(0, 1, 3));
   EXPECT_THAT(get_entry_of(table, {2, 2}), IsEmpty());
-}
-
-TEST(EpisodeEntry, StandingTripCountsOnceAndBesideALaterTripOfItsElement) {
-  const auto make_event = [](ContingencyId contingency, std::vector<ContingencyId> standing) {
-    EventRecord event;
-    event.id.contingency = contingency;
-    event.standing_contingencies = std::move(standing);
-    return event;
-  };
-  std::vector<ContingencyId> contingencies;
-  list_entry_contingencies(default_version,
-                           std::array{make_event(0, {0, 2}), make_event(1, {0, 2})}, contingencies);
-  EXPECT_THAT(contingencies, testing::UnorderedElementsAre(0, 0, 1, 2));
-  list_entry_contingencies(default_version, std::array{make_event(0, {}), make_event(1, {0, 2, 2})},
-                           contingencies);
-  EXPECT_THAT(contingencies, testing::UnorderedElementsAre(0, 1, 2, 2));
 }
 
 TEST(Entry, IgnoresContingenciesThatAreNotArmedOrNotKnown) {

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "table/arming_table.hpp"
+#include "scheme/table/arming_table.hpp"
 
 namespace ras {
 

@@ -1,11 +1,10 @@
-#include "table/table_codec.hpp"
-
 #include <gtest/gtest.h>
 
 #include <bit>
 
-#include "table/compression.hpp"
-#include "table/entry.hpp"
+#include "scheme/protocol/table_image.hpp"
+#include "scheme/table/compression.hpp"
+#include "scheme/table/entry.hpp"
 #include "tests/table/random_table.hpp"
 
 namespace ras {

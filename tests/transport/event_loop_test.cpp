@@ -1,4 +1,4 @@
-#include "transport/event_loop.hpp"
+#include "net/transport/event_loop.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/eventfd.h>

@@ -1,4 +1,4 @@
-#include "transport/log.hpp"
+#include "base/log.hpp"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "common/file_descriptor.hpp"
+#include "base/file_descriptor.hpp"
 
 namespace ras {
 namespace {

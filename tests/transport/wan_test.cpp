@@ -1,4 +1,4 @@
-#include "transport/wan.hpp"
+#include "net/transport/wan.hpp"
 
 #include <gmock/gmock.h>
 

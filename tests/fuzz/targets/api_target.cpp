@@ -2,8 +2,9 @@
 
 #include <sstream>
 
-#include "api/event_stream.hpp"
-#include "api/http_request.hpp"
+#include "controller/api/event_stream.hpp"
+#include "controller/api/http_request.hpp"
+#include "grid/grid_file.hpp"
 #include "tests/fuzz/targets/controller_driver.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 
@@ -39,7 +40,7 @@ void call_route(const httplib::Request& http) {
   }
   driver.advance_time(200ms);
   request.view = driver.get_view();
-  api::Context context{driver, get_sample_grid(), {{"host", 443}}};
+  api::Context context{driver, request.view->history->models.back(), {{"host", 443}}};
   match.route.handle(context, request);
   api::EventStream(context, http.get_header_value("Last-Event-ID")).read_text({});
   if (!api::is_read(http)) {
@@ -81,6 +82,11 @@ std::vector<Bytes> make_api_seeds() {
                 {"changes", convert_settings_to_json(make_default_settings(get_sample_grid()))}}
           .dump();
   requests.emplace_back("PATCH /settings", settings_change);
+  GridModel changed = get_sample_grid();
+  changed.feeders.front().name = "Added";
+  const std::string model_change =
+      api::Json{{"expected_revision", 0}, {"grid", convert_grid_to_json(changed)}}.dump();
+  requests.emplace_back("PUT /model", model_change);
   for (const api::Route& route : api::get_routes()) {
     if (route.method == "GET" && route.path.find('{') == std::string_view::npos &&
         route.path != "/entry") {

@@ -1,8 +1,8 @@
 #include "tests/fuzz/targets/controller_driver.hpp"
 
-#include "arming/compute_table.hpp"
-#include "common/codec.hpp"
-#include "common/errors.hpp"
+#include "arming/local_default/compute_default.hpp"
+#include "base/codec.hpp"
+#include "base/errors.hpp"
 #include "grid/measurement_points.hpp"
 
 namespace ras::fuzz {
@@ -68,26 +68,21 @@ std::vector<ReceivedMessage> ControllerDriver::make_event_messages() const {
   const NodeId detector{Role::detector, 2 * grid.contingencies[0].detector_site};
   const NodeId substation{Role::substation, grid.get_feeder_substation(0)};
   const TablePointer table = view_->history->find_active_table(sample_time);
-  const EventRecord event{{0, 1}, sample_time, table->image.id, table->image.header.covered_until};
+  const EventRecord event{{0, 1}, sample_time, table->image.id};
   const TripRecord trip{
-      .event = event.id, .version = event.pin.version, .commanded_at = sample_time};
+      .event = event.id, .version = event.table.version, .commanded_at = sample_time};
   return {{detector, EventNotice{event}},
-          {detector, Confirmation{{event}}},
-          {substation, Confirmation{{event}, {trip}}}};
+          {detector, Confirmation{{event}, {}, sample_time}},
+          {substation, Confirmation{{event}, {trip}, sample_time}}};
 }
 
 CommandResult ControllerDriver::execute_request(OperatorRequest request) {
-  const Duration deadline = now_ + RequestBroker::timeout + 1s;
+  const Duration deadline = now_ + RequestForwarder::timeout + 1s;
   controller_.submit_request(std::move(request), now_);
   for (answer_.reset(); !answer_; advance_time(50ms)) {
     RAS_CHECK(now_ < deadline, "a request has no answer at {} us", now_.count());
   }
   return *answer_;
-}
-
-std::optional<ComputedTable> ControllerDriver::preview_settings(const Settings& settings) const {
-  return compute_single_entries(get_sample_grid(), *controller_.get_grid_snapshot(), settings,
-                                *view_->history->default_table);
 }
 
 void ControllerDriver::send_telemetry() {

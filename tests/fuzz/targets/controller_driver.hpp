@@ -1,7 +1,7 @@
 #pragma once
 
+#include "controller/commands/operator_service.hpp"
 #include "controller/controller.hpp"
-#include "controller/operator_service.hpp"
 #include "sim/physics/grid_simulation.hpp"
 #include "tests/fuzz/targets/sample_data.hpp"
 
@@ -23,11 +23,10 @@ class ControllerDriver : public OperatorService {
   std::vector<ReceivedMessage> make_event_messages() const;
   SnapshotContent take_snapshot() const { return controller_.get_state().take_snapshot(); }
 
-  const GridModel& get_grid_model() const override { return get_sample_grid(); }
   std::shared_ptr<const ControllerView> get_view() const override { return view_; }
+  bool confirm_view(Duration /*timeout*/) override { return get_view()->status.is_current(); }
   const Feed& get_feed() const override { return feed_; }
   CommandResult execute_request(OperatorRequest request) override;
-  std::optional<ComputedTable> preview_settings(const Settings& settings) const override;
 
  private:
   void send_telemetry();

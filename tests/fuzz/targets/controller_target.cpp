@@ -1,7 +1,7 @@
 // Feeds a controller whatever a detector or substation can send with its own key, and decodes what
 // a controller stores.
 
-#include "common/codec.hpp"
+#include "base/codec.hpp"
 #include "tests/fuzz/targets/controller_driver.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 

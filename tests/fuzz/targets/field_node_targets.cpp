@@ -1,12 +1,14 @@
 // Feeds decoded messages, tables, samples and a stored journal to the detector and the substation,
 // as if each had passed authentication.
 
-#include "common/codec.hpp"
-#include "common/errors.hpp"
-#include "detector/detector.hpp"
-#include "protocol/digest.hpp"
-#include "substation/substation.hpp"
-#include "table/table_codec.hpp"
+#include <cmath>
+
+#include "base/codec.hpp"
+#include "base/errors.hpp"
+#include "field/detector/detector.hpp"
+#include "field/substation/substation.hpp"
+#include "scheme/protocol/digest.hpp"
+#include "scheme/protocol/table_image.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "tests/fuzz/targets/sample_data.hpp"
 
@@ -79,7 +81,7 @@ class NodeDriver {
     const auto* const fragment = std::get_if<TableFragment>(&message);
     if (encode(message).size() + min_envelope_size <= max_datagram_size &&
         (!fragment || has_valid_proof(*fragment)) &&
-        (!notice || !node_.is_redundant(*notice, now_))) {
+        (!notice || !node_.drop_if_redundant(*notice, now_))) {
       node_.handle_message({sender_, message}, now_);
     }
   }
@@ -91,6 +93,16 @@ class NodeDriver {
   void deliver_input(const std::vector<PointSample>& samples) {
     if (samples.size() <= max_points_per_subscription) {
       node_.handle_samples(samples, {}, now_);
+    }
+    // Each sample also stands for a relay reading, whose relay and input its time selects.
+    for (const PointSample& sample : samples) {
+      const auto selector = static_cast<std::size_t>(sample.measured_at.time_since_epoch().count());
+      const RelayReading reading{
+          sample.point.index, static_cast<std::uint8_t>(selector % max_relay_count),
+          all_relay_inputs.at(selector / max_relay_count % all_relay_inputs.size()),
+          sample.is_valid && std::isfinite(sample.value) ? std::optional(sample.value)
+                                                         : std::nullopt};
+      node_.handle_relay_message({{&reading, 1}, 3s}, {}, now_);
     }
   }
 
@@ -125,7 +137,10 @@ bool run_detector(ByteView input) {
   constexpr NodeId self{Role::detector, 1};
   static Authenticator authenticator(self, make_sample_keys(self));
   const auto script = decode<Script>(input);
-  Detector node(self, layout, {}, start_clocks);
+  constexpr RelayInputSet all_inputs{{true, true, true, true, true}};
+  Detector node(self, layout,
+                {{{0}, {all_inputs}}, {{1, 2, 1, 0ms}, {all_inputs, all_inputs, all_inputs}}}, {},
+                start_clocks);
   return script && run_script(*script, node, authenticator);
 }
 
@@ -146,13 +161,15 @@ bool run_substation(ByteView input) {
 std::vector<Bytes> make_script_seeds() {
   const auto make_push = [](Version version, const OperationCounts& covered) {
     const TableId id = make_sample_table_id(version);
-    return TablePush{id, {TimePoint(2s * static_cast<int>(version)), id.snapshot_time, covered}};
+    return TablePush{id, {TimePoint(2s * static_cast<int>(version)), covered}};
   };
   const std::vector<PointSample> samples = {
-      {{PointKind::contingency, 0}, 0, false, true, 1, sample_time},
+      {.point = {PointKind::contingency, 0}, .value = 100},
+      {.point = {PointKind::contingency, 0}, .measured_at = TimePoint(Duration(max_relay_count))},
+      {.point = {PointKind::contingency, 0}},
       {{PointKind::feeder, 0}, 0, false},
       {{PointKind::frequency, 0}, 48.5}};
-  const Bytes journal = encode(SubstationJournal{{{2, 1}}, {{}}});
+  const Bytes journal = encode(JournalContent{{{2, 1}}, {{}}});
   const std::vector<Message> messages = make_sample_messages();
   std::vector<Bytes> seeds;
   seeds.reserve(messages.size());

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "common/files.hpp"
+#include "base/files.hpp"
 
 namespace ras::fuzz {
 

@@ -3,22 +3,22 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "accounts/users_file.hpp"
-#include "common/files.hpp"
-#include "config/client_profile.hpp"
-#include "config/file_names.hpp"
-#include "config/key_files.hpp"
-#include "config/node_file.hpp"
-#include "config/scheme_file.hpp"
-#include "goose/standard_mapping.hpp"
-#include "goose/station_lan_file.hpp"
+#include "admin/accounts/users_file.hpp"
+#include "admin/config/client_profile.hpp"
+#include "admin/config/file_names.hpp"
+#include "admin/config/key_files.hpp"
+#include "admin/config/node_file.hpp"
+#include "admin/config/scheme_file.hpp"
+#include "admin/provisioning/inventory.hpp"
+#include "admin/registers/register.hpp"
+#include "base/files.hpp"
+#include "controller/iec104/server_config.hpp"
 #include "grid/grid_file.hpp"
-#include "grid/matpower_import.hpp"
+#include "grid/import/matpower_import.hpp"
 #include "grid/measurement_points.hpp"
-#include "iec104/server_config.hpp"
-#include "protocol/digest.hpp"
-#include "provisioning/inventory.hpp"
-#include "registers/register.hpp"
+#include "net/goose/standard_mapping.hpp"
+#include "net/goose/station_lan_file.hpp"
+#include "scheme/protocol/digest.hpp"
 #include "sim/scenario/scenario.hpp"
 #include "tests/fuzz/targets/file_target.hpp"
 #include "tests/fuzz/targets/sample_data.hpp"
@@ -171,7 +171,11 @@ std::vector<FuzzTarget> list_file_targets() {
           make_file_target("iec104_file", iec104::load_server_config,
                            [] { return Texts{iec104_text}; }),
           make_file_target(
-              "inventory", [](const Path& path) { load_inventory(path, get_sample_grid()); },
+              "inventory",
+              [](const Path& path) {
+                GridModel grid = get_sample_grid();
+                load_inventory(path, grid);
+              },
               [] { return Texts{format_inventory_template(get_sample_grid())}; }),
           make_register_target("feeder_csv", get_feeder_register()),
           make_register_target("contingency_csv", get_contingency_register()),

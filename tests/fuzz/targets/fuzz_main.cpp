@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <iostream>
 
-#include "common/files.hpp"
+#include "base/files.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/errors.hpp"
+#include "base/errors.hpp"
 
 namespace ras::fuzz {
 

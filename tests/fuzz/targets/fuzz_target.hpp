@@ -3,7 +3,7 @@
 #include <functional>
 #include <string_view>
 
-#include "common/bytes.hpp"
+#include "base/bytes.hpp"
 
 namespace ras::fuzz {
 

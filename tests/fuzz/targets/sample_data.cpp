@@ -1,8 +1,8 @@
 #include "tests/fuzz/targets/sample_data.hpp"
 
-#include "protocol/timing.hpp"
+#include "scheme/protocol/timing.hpp"
+#include "scheme/table/compression.hpp"
 #include "sim/physics/grid_generator.hpp"
-#include "table/compression.hpp"
 
 namespace ras::fuzz {
 
@@ -29,18 +29,16 @@ TableId make_sample_table_id(Version version) {
 
 std::vector<Message> make_sample_messages() {
   const TableId table = make_sample_table_id(5);
-  const EventRecord first{{0, 1}, sample_time, table, table.snapshot_time};
-  const EventRecord second{{1, 1}, sample_time + 5ms, table, table.snapshot_time, 85ms};
+  const EventRecord first{{0, 1}, sample_time, table};
+  const EventRecord second{{1, 1}, sample_time + 5ms, table, 85ms};
   const EventRecord test{{0, 1, true}, sample_time, table};
   const TripRecord trip{.event = first.id, .version = 5, .commanded_at = sample_time};
-  const Exclusions exclusions{first.id, sample_time, {5, 0, compress_bytes(Bytes{0x01})}};
   return {EventNotice{first, {}, {5, 0, compress_bytes(Bytes{0x03})}},
-          EventNotice{second, {first}, {5, 0, compress_bytes(Bytes{0x07})}, exclusions},
+          EventNotice{second, {first}, {5, 0, compress_bytes(Bytes{0x07})}},
           EventNotice{test},
-          EventNotice{second, {first}, {}, exclusions},
-          exclusions,
+          EventNotice{second, {first}},
           Telemetry{{{.value = 2, .measured_at = sample_time}}},
-          Confirmation{{first}, {trip}},
+          Confirmation{{first}, {trip}, sample_time},
           Acknowledgement{{first.id}, {trip}},
           BreakerOrder{
               BreakerAction::trip, TripCause::makeup, {7}, sample_time, sample_time + 1s, first, 5},
@@ -53,7 +51,7 @@ std::vector<Message> make_sample_messages() {
           TableRequest{sample_time, table, {{0, {0}}, {1, {}}}},
           PeerPacket{{1, 2, 3}},
           DetectorTimeReply{{Role::substation, 0}, {sample_time.time_since_epoch(), sample_time}},
-          exclusions};
+          LossHistory{{EventRecord{.id = {0, 1}, .detected_at = sample_time, .power_kw = 1000}}}};
 }
 
 KeyRing make_sample_keys(NodeId node) {

@@ -3,8 +3,8 @@
 // Small valid objects from which the seeds are encoded.
 
 #include "grid/grid_model.hpp"
-#include "protocol/envelope.hpp"
-#include "table/arming_table.hpp"
+#include "scheme/protocol/envelope.hpp"
+#include "scheme/table/arming_table.hpp"
 
 namespace ras::fuzz {
 

@@ -1,10 +1,10 @@
 // What arrives from equipment and from the control centre: GOOSE and IEC 60870-5-104.
 
-#include "goose/command_data_set.hpp"
-#include "goose/ethernet_frame.hpp"
-#include "goose/routable_session.hpp"
-#include "goose/subscriber.hpp"
-#include "iec104/outstation_session.hpp"
+#include "controller/iec104/outstation_session.hpp"
+#include "net/goose/command_data_set.hpp"
+#include "net/goose/ethernet_frame.hpp"
+#include "net/goose/routable_session.hpp"
+#include "net/goose/subscriber.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "tests/goose/goose_fixtures.hpp"
 

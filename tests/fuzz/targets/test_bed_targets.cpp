@@ -2,8 +2,8 @@
 
 #include <fstream>
 
-#include "arming/compute_table.hpp"
-#include "arming/table_json.hpp"
+#include "arming/local_default/compute_default.hpp"
+#include "arming/reporting/table_json.hpp"
 #include "grid/grid_file.hpp"
 #include "sim/audit/run_records.hpp"
 #include "sim/emulator/trunk_batch.hpp"
@@ -30,7 +30,7 @@ fault = [
 )";
 
 /// Each line of an input is the content of the file with the same index.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 14> record_files = {{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 15> record_files = {{
     {"run.json",
      R"({"start_time_us":0,"end_time_us":9,"controllers":1,"network":{"loss_percent":1}})"},
     {"steps.jsonl",
@@ -44,12 +44,14 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 14> record_f
     {"episodes.jsonl",
      R"({"event_ids":["0-1"],"version":7,"entry_feeders":[0],"entry_mw":1,"prefix_feeders":[[0]],"tripped_feeders":[0]})"},
     {"physics.jsonl", R"({"event_ids":["0-1"],"min_frequency_hz":49.3,"max_loading_percent":97})"},
-    {"frequency.jsonl", R"({"time_us":1,"frequency_hz":49.9})"},
-    {"acknowledgements.jsonl", R"({"event_id":"0-1","feeder":0})"},
+    {"frequency.jsonl", R"({"time_us":1,"frequency_hz":49.9,"max_loading_percent":90})"},
+    {"acknowledgements.jsonl", R"({"time_us":4,"event_id":"0-1","feeder":0})"},
     {"alarms.jsonl",
      R"({"time_us":1,"node":"controller:0","alarm":"a","detail":"b: c","active":true})"},
-    {"stalls.jsonl", R"({"time_us":1,"duration_us":2})"},
+    {"stalls.jsonl", R"({"time_us":1,"duration_us":2,"core":0,"external":true})"},
     {"versions.jsonl", R"({"time_us":1,"version":7,"digest":"aa","controller":0})"},
+    {"drops.jsonl",
+     R"({"time_us":1,"event_id":"0-1","source":"detector:0","node":"substation:0","dropped_us":[1],"arrived_us":2})"},
     // make_record_texts fills this in.
     {"tables/7.json", ""},
 }};
@@ -102,8 +104,11 @@ Texts make_record_texts() {
     text.append(text.empty() ? "" : "\n").append(file.second);
   }
   const GridModel& grid = get_sample_grid();
-  return {text + serialize_table(compute_default_table(grid, make_default_settings(grid)),
-                                 nlohmann::json::object())};
+  return {
+      text +
+      serialize_table(
+          compute_default_table(grid, make_default_settings(grid)),
+          {{"version", 7}, {"digest", "aa"}, {"snapshot_time_us", 0}, {"activation_time_us", 0}})};
 }
 
 }  // namespace

@@ -1,19 +1,21 @@
 // The WAN's decoders. Where a signature, checksum or compression would stop every mutation, the
 // target also applies it to the input, so that the decoder behind it is reached.
 
-#include "api_client/event_stream_parser.hpp"
-#include "arming/table_details.hpp"
-#include "common/codec.hpp"
-#include "common/errors.hpp"
+#include "admin/client/event_stream_parser.hpp"
+#include "arming/reporting/table_details.hpp"
+#include "base/codec.hpp"
+#include "base/errors.hpp"
 #include "controller/peer_message.hpp"
+#include "field/substation/default_engine.hpp"
 #include "field/table_store.hpp"
-#include "protocol/digest.hpp"
-#include "protocol/frame.hpp"
-#include "protocol/table_fragments.hpp"
 #include "raft/link.hpp"
-#include "table/compression.hpp"
-#include "table/entry.hpp"
-#include "table/table_codec.hpp"
+#include "scheme/protocol/digest.hpp"
+#include "scheme/protocol/frame.hpp"
+#include "scheme/protocol/table_fragments.hpp"
+#include "scheme/protocol/table_image.hpp"
+#include "scheme/table/compression.hpp"
+#include "scheme/table/default_codec.hpp"
+#include "scheme/table/entry.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "tests/fuzz/targets/sample_data.hpp"
 
@@ -64,8 +66,10 @@ std::vector<Bytes> make_envelope_seeds() {
         std::holds_alternative<Telemetry>(message) || std::holds_alternative<Confirmation>(message);
     const NodeId recipient =
         is_report || std::holds_alternative<PeerPacket>(message) ? NodeId{} : substation;
-    Authenticator& other_side =
-        std::holds_alternative<DetectorTimeReply>(message) ? detector_side : controller_side;
+    Authenticator& other_side = std::holds_alternative<DetectorTimeReply>(message) ||
+                                        std::holds_alternative<LossHistory>(message)
+                                    ? detector_side
+                                    : controller_side;
     (is_report ? substation_side : other_side)
         .seal(Destination::to_node(recipient), message, seeds.emplace_back());
   }
@@ -107,11 +111,24 @@ std::vector<Bytes> make_table_seeds() {
 bool run_table_file(ByteView input) {
   static const std::uint8_t format_version = encode_table_image({}).front();
   const auto image = decode_table_image(add_checksum(format_version, input));
-  return image && decode_held_table(*image, 0, {});
+  const BreakerBank breakers(std::array{FeederConfig{0}, FeederConfig{1}});
+  DefaultEngine engine(0, 0, breakers);
+  if (!image || !engine.adopt(*image)) {
+    return false;
+  }
+  for (const ContingencyId contingency : {0, 1, 9}) {
+    engine.select_feeders({{contingency, 1}}, {});
+  }
+  return true;
 }
 
 std::vector<Bytes> make_table_file_seeds() {
-  return {encode(make_table_image(make_sample_table()))};
+  DefaultCommon common{.feeder_count = 2, .zone_count = 1, .stack_kw = 900};
+  common.contingencies = {{.loss_permille = 1000, .light_power_kw = 500, .peak_power_kw = 800}};
+  TableImage image;
+  image.common = encode_default_common(common);
+  image.zones = {encode_default_zone({0, {{0, 0, 900, 500, {{0, 600}, {1, 700}}, {{0, {5, 9}}}}}})};
+  return {encode(image), encode(make_table_image(make_sample_table()))};
 }
 
 constexpr std::uint64_t link_incarnation = 1000;

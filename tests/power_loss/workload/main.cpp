@@ -8,11 +8,11 @@
 
 #include <random>
 
-#include "common/errors.hpp"
-#include "common/files.hpp"
-#include "daemon/stored_files.hpp"
-#include "storage/raft_store.hpp"
-#include "substation/journal.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
+#include "field/daemon/stored_files.hpp"
+#include "field/substation/journal.hpp"
+#include "raft/storage/raft_store.hpp"
 
 namespace ras {
 namespace {
@@ -98,7 +98,7 @@ void write_journal(Workload workload) {
             stored.size());
   print_state("loaded", as_text(stored));
   for (int index = 0; index < write_count; ++index) {
-    SubstationJournal journal;
+    JournalContent journal;
     for (ContingencyId contingency = random() % (max_size / 8); contingency > 0; --contingency) {
       journal.covered_counts[contingency] = static_cast<std::uint32_t>(random());
     }

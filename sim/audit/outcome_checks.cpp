@@ -1,0 +1,186 @@
+// P8 and P9: how the grid fared, from the grid simulator's own solution.
+
+#include <ranges>
+
+#include "sim/audit/promise_checks.hpp"
+
+namespace ras::sim::audit {
+namespace {
+
+/// The local default is sized for one branch outage, and for this many losses of supply.
+constexpr std::size_t max_default_loss_count = 3;
+constexpr Excuse unverified_excuse =
+    "the table does not vouch for branch flows after so many losses";
+
+/// The sheds that decide an outcome: those of its losses, and of earlier ones that still stand and
+/// that its first table cannot have measured.
+using Sheds = std::vector<const ExpectedShed*>;
+
+/// Whether the table gave up a substation, in the zone of the loss, only because the controllers
+/// could not hear it. The event reached it, so the feeders were not too few.
+bool has_unused_substation(const RunRecords& run, const ExpectedShed& shed) {
+  const GridModel& grid = run.grid;
+  const SubstationId site =
+      grid.detector_sites[grid.contingencies[shed.loss->contingency].detector_site];
+  std::set<NodeId> armed;
+  for (const FeederId feeder : shed.table->feeder_lists | std::views::join) {
+    armed.insert(run.get_substation(feeder));
+  }
+  for (FeederId id = 0; id < grid.feeders.size(); ++id) {
+    const NodeId node = run.get_substation(id);
+    if (grid.get_feeder_zone(id) == grid.substations[site].zone && !armed.contains(node) &&
+        !grid.feeders[id].is_protected && grid.feeders[id].load_mw > 0 &&
+        run.find_open_time(id, shed.table->snapshot.from) > shed.loss->time + run.trip_deadline &&
+        run.faults.is_running(node, {shed.table->snapshot.from - catch_up_time, shed.loss->time}) &&
+        !run.faults.is_connected(node, shed.table->snapshot) &&
+        !run.is_degraded(node, *shed.loss) &&
+        std::ranges::any_of(shed.loss->detectors, [&](NodeId detector) {
+          return run.faults.has_path(detector, node, {shed.table->snapshot.from, shed.loss->time});
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// What the table itself stated, before the loss, that it could not secure.
+Excuse find_table_statement(const RunRecords& run, const ExpectedShed& shed,
+                            bool is_frequency_secure) {
+  if (shed.table == nullptr) {
+    return nullptr;
+  }
+  const auto contingencies = shed.open_losses | std::views::transform(&Loss::contingency);
+  const ContingencySet open(contingencies.begin(), contingencies.end());
+  const auto is_closed = [&](FeederId feeder) {
+    return !run.is_open(feeder, shed.loss->time + overlap_window);
+  };
+  const ReferenceTable& rule = shed.table->rule;
+  return choose_excuse(
+      excuse_if(rule.is_alarmed(open) && (is_frequency_secure || rule.states_deficit(open)) &&
+                    !has_unused_substation(run, shed),
+                is_frequency_secure ? "the table had alarmed the case"
+                                    : "the table had alarmed the case, and stated a deficit"),
+      excuse_if(is_frequency_secure && (!shed.withheld_feeders.empty() ||
+                                        std::ranges::any_of(shed.alternative_feeders, is_closed)),
+                "the storm budget withheld relief"),
+      excuse_if(is_frequency_secure && !rule.is_checked(open), unverified_excuse));
+}
+
+/// The flag told the operators beforehand that only the local default protects the grid.
+Excuse find_default_limit(const RunRecords& run, const Sheds& sheds, bool is_loading_secure,
+                          bool is_frequency_secure) {
+  const bool is_degraded = std::ranges::any_of(run.list_substations(), [&](NodeId node) {
+    return std::ranges::any_of(
+        sheds, [&](const ExpectedShed* shed) { return run.is_degraded(node, *shed->loss); });
+  });
+  const bool has_open_feeder = std::ranges::any_of(
+      std::views::iota(FeederId{0}, static_cast<FeederId>(run.commands.size())),
+      [&](FeederId feeder) { return run.is_open(feeder, sheds.front()->loss->time); });
+  if (is_degraded && is_frequency_secure &&
+      run.default_alarmed_cases.contains({sheds.back()->loss->contingency})) {
+    return "substations were flagged degraded, and the default had alarmed the case";
+  }
+  return excuse_if(is_degraded && (has_open_feeder ||
+                                   sheds.size() > (is_loading_secure ? max_default_loss_count : 1)),
+                   "substations were flagged degraded, and the case exceeds the default's design");
+}
+
+/// Whether a table had named each overloaded branch, with a limit that still holds.
+bool has_only_base_overloads(const Outcome& outcome, const Sheds& sheds) {
+  return !outcome.overloads_mw.empty() &&
+         std::ranges::all_of(outcome.overloads_mw, [&](const auto& overload) {
+           return std::ranges::any_of(sheds, [&](const ExpectedShed* shed) {
+             return shed->table != nullptr &&
+                    shed->table->overload_limits_mw.contains(overload.first) &&
+                    overload.second <= shed->table->overload_limits_mw.at(overload.first);
+           });
+         });
+}
+
+Excuse find_insecurity_excuse(const Audit& audit, const Outcome& outcome, bool is_loading_secure,
+                              bool is_frequency_secure) {
+  const RunRecords& run = audit.run;
+  const TimePoint start = outcome.losses.front()->time;
+  const Table* const table = audit.sheds[outcome.losses.front()->index].table;
+  // A table sheds only at an event, so it cannot arrest a fall that an earlier loss began.
+  const bool is_still_falling =
+      !is_frequency_secure &&
+      run.find_extremes({start, start}).min_frequency_hz <
+          run.find_extremes({start - 500ms, start - 500ms}).min_frequency_hz;
+  const TimePoint recent = is_still_falling ? start - run.table_life : start;
+  const TimePoint from =
+      table == nullptr ? TimePoint::min() : std::min(table->snapshot.from, recent);
+  Sheds sheds;
+  for (const ExpectedShed& shed : std::span(audit.sheds).first(outcome.losses.back()->index + 1)) {
+    if (shed.loss->returned_at >= start && shed.loss->time >= from) {
+      sheds.push_back(&shed);
+    }
+  }
+  const auto find_in_sheds = [&](auto find_excuse, auto... arguments) {
+    Excuse excuse = nullptr;
+    for (auto shed = sheds.begin(); shed != sheds.end() && excuse == nullptr; ++shed) {
+      excuse = find_excuse(run, **shed, arguments...);
+    }
+    return excuse;
+  };
+  return choose_excuse(excuse_if(is_frequency_secure && has_only_base_overloads(outcome, sheds),
+                                 "the table had alarmed the branch as overloaded with no event"),
+                       find_in_sheds(find_table_statement, is_frequency_secure),
+                       find_in_sheds(find_missed_target), find_in_sheds(find_unmeasured_change),
+                       find_default_limit(run, sheds, is_loading_secure, is_frequency_secure),
+                       find_default_disagreement(run, *outcome.losses.front()));
+}
+
+/// A target that has been open since before the table's snapshot sheds nothing.
+void check_armed_feeders(const Audit& audit, const ExpectedShed& shed) {
+  const RunRecords& run = audit.run;
+  for (const FeederId feeder : shed.targets) {
+    const Command* const last =
+        run.find_last_operation(feeder, shed.loss->time + run.trip_deadline);
+    const Interval snapshot = shed.table->snapshot;
+    const Verdict verdict(
+        last == nullptr || !last->is_trip ||
+            last->time >= std::min(snapshot.from, shed.get_first_open_loss().time),
+        [&] {
+          const Interval since{snapshot.from, shed.loss->time};
+          return excuse_if(!run.faults.is_connected(run.get_substation(feeder), since) ||
+                               run.faults.has_heavy_loss(since) ||
+                               std::ranges::none_of(
+                                   run.faults.get_controllers(),
+                                   [&](NodeId node) { return run.faults.is_running(node, since); }),
+                           "the controllers could not hear the substation");
+        });
+    audit.findings.check("P8 closed targets", verdict,
+                         "event {}: version {} arms feeder {}, which was open at its snapshot",
+                         shed.loss->name, shed.table->version, feeder);
+  }
+}
+
+}  // namespace
+
+void check_outcomes(const Audit& audit) {
+  const RunRecords& run = audit.run;
+  for (const Outcome& outcome : run.outcomes) {
+    const Loss& first = *outcome.losses.front();
+    const bool is_loading_secure = outcome.max_loading_percent <= 100;
+    const bool is_frequency_secure =
+        outcome.min_frequency_hz > run.grid.frequency.get_first_stage_hz();
+    const Verdict verdict(is_loading_secure && is_frequency_secure, [&] {
+      return find_insecurity_excuse(audit, outcome, is_loading_secure, is_frequency_secure);
+    });
+    audit.findings.check(
+        "P8 secure grid", verdict,
+        "after the {} events from {} the loading was {:.1f}% and the nadir {:.2f} Hz",
+        outcome.losses.size(), first.name, outcome.max_loading_percent, outcome.min_frequency_hz);
+    if (verdict.excuse == unverified_excuse) {
+      check_overload_alarm(audit, outcome);
+    }
+  }
+  for (const ExpectedShed& shed : audit.sheds) {
+    if (shed.loss->is_reported) {
+      check_armed_feeders(audit, shed);
+    }
+  }
+}
+
+}  // namespace ras::sim::audit

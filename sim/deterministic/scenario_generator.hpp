@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace ras::sim::deterministic {
+
+enum class FaultMix : std::uint8_t {
+  /// Faults of many kinds, on any node and mostly at any time.
+  broad,
+  /// A few fault patterns, each repeated around most groups of losses.
+  focused,
+};
+
+/// The text of a random scenario: groups of losses under faults, most of them followed by a
+/// restoration. Its grid is small, or with is_rated the rated one.
+std::string generate_scenario(std::uint64_t seed, FaultMix mix, bool is_rated = false);
+
+}  // namespace ras::sim::deterministic

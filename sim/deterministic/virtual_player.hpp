@@ -1,0 +1,56 @@
+#pragma once
+
+#include "sim/deterministic/world.hpp"
+#include "sim/runner/trip_planner.hpp"
+
+namespace ras::sim::deterministic {
+
+/// Runs a scenario's steps against an armed world. It is also the operator.
+class VirtualPlayer {
+ public:
+  explicit VirtualPlayer(World& world);
+
+  /// Runs until the end of the scenario. Returns a message for each step whose table never came.
+  std::vector<std::string> play_steps();
+  /// Heals the network, and restarts every controller after a power loss.
+  void end_faults();
+
+ private:
+  void execute_step(const Step& step);
+  const FetchedTable& get_table(const StoredTable& stored);
+  const FetchedTable& get_active_table();
+  /// Each repeats itself until it has taken effect.
+  void request_restoration(std::uint64_t trip_count);
+  void request_settings();
+
+  // Each may add what the step resolved to its record.
+  void apply(const action::Trip& trip, nlohmann::json& record);
+  void apply(const action::Restore& restore, nlohmann::json& record);
+  void apply(const action::CloseByHand& close, nlohmann::json& record);
+  void apply(const action::SetSettings& change, nlohmann::json& record);
+  void apply(const action::StepLoad& load, nlohmann::json& record);
+  void apply(const action::Partition& partition, nlohmann::json& record);
+  void apply(const action::Heal& heal, nlohmann::json& record);
+  void apply(const action::SetNetwork& change, nlohmann::json& record);
+  void apply(const action::JamBreakers& jam, nlohmann::json& record);
+  void apply(const action::FalseSignal& signal, nlohmann::json& record);
+  void apply(const action::FailRelay& failure, nlohmann::json& record);
+  void apply(const action::TestBreaker& test, nlohmann::json& record);
+  void apply(const action::ReplayPackets& replay, nlohmann::json& record);
+  /// Every other action applies to each of the step's nodes, or is not simulated.
+  void apply(const auto& node_action, nlohmann::json& record);
+
+  World& world_;
+  NodeResolver resolver_;
+  TripPlanner trip_planner_;
+  std::map<Version, FetchedTable> tables_;
+  // Of the step that is running.
+  SelectorState selector_state_;
+  std::vector<NodeId> nodes_;
+  Settings settings_;
+  /// A trip ends the restoration that is in progress.
+  std::uint64_t trip_count_ = 0;
+  TimePoint last_trip_time_{};
+};
+
+}  // namespace ras::sim::deterministic

@@ -1,0 +1,1 @@
+ras_add_library(ras_relays ras_goose)

@@ -1,0 +1,29 @@
+#include "admin/config/data_directory.hpp"
+
+#include <fstream>
+
+#include "admin/config/file_names.hpp"
+#include "base/errors.hpp"
+
+namespace ras {
+
+void claim_data_directory(const NodeConfig& config) {
+  const std::filesystem::path path = config.data_directory / "deployment_id";
+  std::uint32_t stored_id = 0;
+  // The mark is not synced, so that no start waits for the disk. A torn one lacks its line end.
+  if (std::ifstream file(path); file >> stored_id && file.get() == '\n') {
+    if (stored_id != config.layout.deployment_id) {
+      throw InputError(
+          "{}: the data is from deployment_id {}, but {} has {}; move the directory away",
+          config.data_directory.string(), stored_id, file_names::scheme,
+          config.layout.deployment_id);
+    }
+    return;
+  }
+  // A node with a faulty disk must still start. It raises disk_failure at its first real write.
+  std::error_code ignored_error;
+  std::filesystem::create_directories(config.data_directory, ignored_error);
+  std::ofstream(path) << config.layout.deployment_id << '\n';
+}
+
+}  // namespace ras

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "admin/config/node_config.hpp"
+
+namespace ras {
+
+/// Marks the node's data directory with its deployment_id. Throws InputError, and changes nothing,
+/// if it has another deployment's mark. A directory without a mark is adopted.
+void claim_data_directory(const NodeConfig& config);
+
+}  // namespace ras

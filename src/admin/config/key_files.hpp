@@ -1,0 +1,20 @@
+#pragma once
+
+// A node's key ring on disk: secrets.toml, and one file of public keys for each epoch.
+
+#include <filesystem>
+
+#include "scheme/protocol/keys.hpp"
+
+namespace ras {
+
+/// Reads the epochs and their secrets, and no public keys. Throws InputError, also if the file was
+/// written for another owner.
+KeyRing load_secrets(const std::filesystem::path& path, std::string_view owner);
+/// Reads the secrets and the public keys in a node's directory. Throws InputError.
+KeyRing load_key_ring(const std::filesystem::path& directory, NodeId node);
+
+std::string format_secrets(const KeyRing& keys, std::string_view owner);
+Bytes encode_public_keys(const KeyEpoch& epoch);
+
+}  // namespace ras

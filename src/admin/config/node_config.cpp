@@ -1,0 +1,107 @@
+#include "admin/config/node_config.hpp"
+
+#include <algorithm>
+
+#include "admin/config/file_names.hpp"
+#include "admin/config/key_files.hpp"
+#include "admin/config/node_file.hpp"
+#include "admin/config/scheme_file.hpp"
+#include "net/goose/relay_mapping.hpp"
+#include "net/goose/station_lan_file.hpp"
+
+namespace ras {
+namespace {
+
+void check_consistency(const NodeConfig& config, const std::filesystem::path& path) {
+  const NodeId node = config.node;
+  if ((node.role == Role::controller && node.index >= config.layout.controller_count) ||
+      (node.role == Role::detector && node.index >= config.layout.detector_count)) {
+    throw InputError("{}: node {} is not in {}", path.string(), to_string(node),
+                     file_names::scheme);
+  }
+  for (const FeederConfig& feeder : config.feeders) {
+    if (feeder.feeder >= config.layout.feeder_count) {
+      throw InputError("{}: feeder id {} is not below feeder_count {} of {}", path.string(),
+                       feeder.feeder, config.layout.feeder_count, file_names::scheme);
+    }
+  }
+}
+
+/// A gap in the mapping would otherwise show only when an event fails to trip.
+void check_station_mapping(const NodeConfig& config, const std::filesystem::path& path) {
+  const auto require_point = [&](PointId point) {
+    if (std::ranges::none_of(config.station_lan.subscriptions, [&](const Subscription& block) {
+          return std::ranges::count(block.points, point, &PointMapping::point) > 0;
+        })) {
+      throw InputError("{}: no subscription has the point of {} {}", path.string(),
+                       point_kind_names.at(static_cast<std::size_t>(point.kind)), point.index);
+    }
+  };
+  for (const FeederConfig& feeder : config.feeders) {
+    require_point({PointKind::feeder, feeder.feeder});
+    if (feeder.underfrequency) {
+      require_point({PointKind::frequency, config.node.index});
+    }
+    if (std::ranges::none_of(config.station_lan.publications, [&](const Publication& block) {
+          return !block.is_test && std::ranges::count(block.feeders, feeder.feeder) > 0;
+        })) {
+      throw InputError("{}: no publication has the command of feeder {}", path.string(),
+                       feeder.feeder);
+    }
+  }
+}
+
+void check_relay_mapping(const NodeConfig& config, const std::filesystem::path& path) {
+  const auto is_watched = [&](ContingencyId id) {
+    return config.node.role == Role::detector &&
+           config.layout.is_watched_by(id, config.node.index / 2) &&
+           !std::ranges::binary_search(config.layout.retired_contingencies, id);
+  };
+  const std::vector<MonitoredElement> elements = list_monitored_elements(config.station_lan);
+  for (ContingencyId id = 0; id < config.layout.contingency_sites.size(); ++id) {
+    if (is_watched(id) && std::ranges::none_of(elements, [&](const MonitoredElement& element) {
+          return element.settings.contingency == id;
+        })) {
+      throw InputError("{}: no subscription has the point of contingency {}", path.string(), id);
+    }
+  }
+}
+
+}  // namespace
+
+NodeConfig load_node_config(const std::filesystem::path& path) {
+  const std::filesystem::path directory = path.parent_path();
+  NodeFile file = load_node_file(path);
+  SchemeFile scheme = load_scheme_file(directory / file_names::scheme);
+
+  NodeConfig config;
+  config.node = file.node;
+  config.layout = std::move(scheme.layout);
+  config.wan = std::move(scheme.wan);
+  config.wan.listen = file.listen;
+  config.keys = load_key_ring(directory, file.node);
+  config.data_directory = file.data_directory;
+  config.default_table_path = directory / file_names::default_table;
+  if (file.node.role != Role::controller) {
+    config.station_lan = load_station_lan_config(directory / file_names::station_lan);
+  }
+  config.zone = file.zone;
+  config.feeders = std::move(file.feeders);
+  config.equipment_digest = file.equipment_digest;
+  check_consistency(config, path);
+  check_station_mapping(config, directory / file_names::station_lan);
+  check_relay_mapping(config, directory / file_names::station_lan);
+  return config;
+}
+
+void reload_keys_and_routes(const std::filesystem::path& path, NodeConfig& config) {
+  SchemeFile scheme = load_scheme_file(path.parent_path() / file_names::scheme);
+  config.keys = load_key_ring(path.parent_path(), config.node);
+  scheme.wan.listen = config.wan.listen;
+  scheme.wan.multicast = config.wan.multicast;
+  config.wan = std::move(scheme.wan);
+  config.layout.detector_count = scheme.layout.detector_count;
+  config.layout.model_revision = scheme.layout.model_revision;
+}
+
+}  // namespace ras

@@ -1,0 +1,24 @@
+#include "admin/provisioning/deployment_users.hpp"
+
+#include "admin/config/file_names.hpp"
+#include "admin/provisioning/deployment_directory.hpp"
+#include "base/files.hpp"
+
+namespace ras {
+
+UsersFile load_deployment_users(const std::filesystem::path& deployment) {
+  return load_users_file(get_authority_directory(deployment) / file_names::users);
+}
+
+void save_deployment_users(const std::filesystem::path& deployment, const UsersFile& users) {
+  const std::uint32_t controller_count = load_node_counts(deployment).controllers;
+  const std::string text = format_users_file(users);
+  write_file_durably(get_authority_directory(deployment) / file_names::users, as_byte_view(text));
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    write_file_durably(
+        get_node_directory(deployment, {Role::controller, index}) / file_names::users,
+        as_byte_view(text));
+  }
+}
+
+}  // namespace ras

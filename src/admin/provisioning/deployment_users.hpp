@@ -1,0 +1,12 @@
+#pragma once
+
+#include "admin/accounts/users_file.hpp"
+
+namespace ras {
+
+UsersFile load_deployment_users(const std::filesystem::path& deployment);
+
+/// Writes the authority's users file, and each controller's copy of it, with mode 0600.
+void save_deployment_users(const std::filesystem::path& deployment, const UsersFile& users);
+
+}  // namespace ras

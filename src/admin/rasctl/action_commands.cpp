@@ -1,0 +1,299 @@
+#include <unistd.h>
+
+#include <iostream>
+#include <ranges>
+#include <thread>
+
+#include "admin/rasctl/command.hpp"
+#include "admin/rasctl/event_text.hpp"
+#include "grid/element_names.hpp"
+
+namespace ras::rasctl {
+namespace {
+
+constexpr double outcome_timeout_s = 40;
+
+struct ActionArguments {
+  /// Contingencies, zones or alarm keys.
+  std::vector<std::string> subjects;
+  std::uint64_t command_id = 0;
+  double load_mw = 0;
+  double interval_s = 30;
+  bool is_for_all = false;
+  bool is_confirmed = false;
+  std::string comment;
+};
+
+void confirm_action(const ActionArguments& arguments, const std::string& question) {
+  if (arguments.is_confirmed) {
+    return;
+  }
+  if (::isatty(STDIN_FILENO) == 0) {
+    throw InputError("give --yes to confirm: {}", question);
+  }
+  fmt::print(stderr, "{} Type yes: ", question);
+  if (std::string answer; !std::getline(std::cin, answer) || answer != "yes") {
+    throw CommandError(ExitStatus::failure, "cancelled");
+  }
+}
+
+/// Replaces the reply's command with its outcome, and fails the session unless it has completed.
+void wait_for_outcome(Session& session, Json& reply) {
+  Json& command = reply.at("command");
+  const auto has_ended = [](const Json& polled) { return polled.at("state") != "in_progress"; };
+  if (!has_ended(command)) {
+    const std::string path = "/commands/" + command.at("command_id").dump();
+    command = poll_until(
+        outcome_timeout_s, [&] { return session.get_connection().fetch_json(path); }, has_ended);
+  }
+  if (command.at("state") != "completed") {
+    session.exit_status = ExitStatus::failure;
+  }
+}
+
+std::string summarize_command(const Json& command) {
+  const std::string message = command.at("message");
+  return fmt::format("{}: {} feeders {}, {} MW{}{}", format_value(command.at("state")),
+                     command.at("operated_feeders").size(),
+                     command.at("kind") == "functional_test" ? "on time" : "operated",
+                     format_decimal(command.at("actual_mw")), message.empty() ? "" : "; ", message);
+}
+
+void print_command(Session& session, const Json& command) {
+  fmt::print("Command {} {}.\n", command.at("command_id").dump(),
+             format_value(summarize_command(command)));
+  for (const std::string kind : {"failed", "unconfirmed"}) {
+    for (const FeederId feeder : command.at(kind + "_feeders")) {
+      fmt::print("  {}: {} ({})\n", kind,
+                 format_value(get_element_name(session.get_grid(), {ElementKind::feeder, feeder})),
+                 feeder);
+    }
+  }
+}
+
+void show_command(Session& session, const ActionArguments& arguments) {
+  session.print_result(
+      session.get_connection().fetch_json(fmt::format("/commands/{}", arguments.command_id)),
+      [&](const Json& command) { print_command(session, command); });
+}
+
+void run_functional_test(Session& session, const ActionArguments& arguments) {
+  Connection& connection = session.get_connection();
+  const Json body{{"contingency", session.resolve_contingency(arguments.subjects.front())},
+                  {"comment", arguments.comment}};
+  Json test = connection.send_json("POST", "/functional-tests", body);
+  wait_for_outcome(session, test);
+  const auto event = connection.find_json("/events/" + test.at("event_id").get<std::string>());
+  test.update(event.value_or(Json::object()));
+  session.print_result(test, [&](const Json&) {
+    if (event) {
+      print_event_report(*event, arguments.is_for_all);
+    }
+    print_command(session, test.at("command"));
+    fmt::print("{}\n", session.exit_status == ExitStatus::success ? "PASSED" : "FAILED");
+  });
+}
+
+void shed_load(Session& session, const ActionArguments& arguments) {
+  Json body{{"load_mw", arguments.load_mw}, {"comment", arguments.comment}};
+  std::string area = "the whole grid";
+  if (!arguments.subjects.empty()) {
+    const ZoneId zone = session.resolve_zone(arguments.subjects.front());
+    body["zone"] = zone;
+    area = session.get_grid().zones[zone].name;
+  }
+  confirm_action(arguments,
+                 fmt::format("Open breakers to shed {} MW in {}?", arguments.load_mw, area));
+  Json shed = session.get_connection().send_json("POST", "/manual-sheds", body);
+  wait_for_outcome(session, shed);
+  shed["feeders"] = shed.at("command").at("operated_feeders");
+  shed["load_mw"] = shed.at("command").at("actual_mw");
+  session.print_result(shed, [&](const Json&) { print_command(session, shed.at("command")); });
+}
+
+/// The zones that have shed feeders. Those that are shed last are restored first.
+std::vector<ZoneId> list_zones_to_restore(Session& session) {
+  const Json document = session.get_connection().fetch_json("/zones");
+  std::multimap<std::uint32_t, ZoneId, std::greater<>> zones_by_priority;
+  for (const Json& zone : document.at("zones")) {
+    if (!zone.at("shed_feeders").empty()) {
+      zones_by_priority.emplace(zone.at("priority"), zone.at("zone"));
+    }
+  }
+  std::vector<ZoneId> zones;
+  std::ranges::copy(std::views::values(zones_by_priority), std::back_inserter(zones));
+  return zones;
+}
+
+/// Changes with each new event or under-frequency trip.
+Json fetch_latest_disturbances(Connection& connection) {
+  const Json episodes = connection.fetch_items("/episodes", 1);
+  return Json::array({episodes.empty() ? Json() : episodes.front().at("event_ids"),
+                      connection.fetch_items("/underfrequency-sheds", 1)});
+}
+
+void restore_load(Session& session, const ActionArguments& arguments) {
+  std::vector<ZoneId> zones =
+      arguments.is_for_all ? list_zones_to_restore(session) : std::vector<ZoneId>{};
+  for (const std::string& zone : arguments.subjects) {
+    zones.push_back(session.resolve_zone(zone));
+  }
+  if (zones.empty() && !session.options.is_json) {
+    fmt::print("No feeder is shed.\n");
+  }
+  const Json disturbances = fetch_latest_disturbances(session.get_connection());
+  std::vector<Json> stages;
+  for (const ZoneId& zone : zones) {
+    if (&zone != &zones.front()) {
+      std::this_thread::sleep_for(std::chrono::duration<double>(arguments.interval_s));
+      if (fetch_latest_disturbances(session.get_connection()) != disturbances) {
+        fmt::print(stderr,
+                   "rasctl: stopped before {}: a new event or under-frequency shed has occurred\n",
+                   format_value(session.get_grid().zones[zone].name));
+        session.exit_status = ExitStatus::failure;
+        break;
+      }
+    }
+    Json stage = session.get_connection().send_json(
+        "POST", "/restorations", {{"zone", zone}, {"comment", arguments.comment}});
+    stage["zone"] = zone;
+    if (!session.options.is_json) {
+      fmt::print("{}: ordered {} feeders closed.\n",
+                 format_value(session.get_grid().zones[zone].name), stage.at("feeders").size());
+      std::fflush(stdout);
+    }
+    stages.push_back(std::move(stage));
+  }
+  for (Json& stage : stages) {
+    wait_for_outcome(session, stage);
+    session.print_result(stage, [&](const Json&) { print_command(session, stage.at("command")); });
+  }
+}
+
+void list_alarms(Session& session) {
+  session.print_result(
+      session.get_connection().fetch_json("/alarms").at("items"), [](const Json& items) {
+        TextTable table({"KEY", "SEVERITY", "RAISED", "ACKNOWLEDGED BY", "DETAIL"});
+        for (const Json& alarm : items) {
+          const Json& acknowledgement = alarm.at("acknowledgement");
+          table.add_row({alarm.at("key"), alarm.at("severity"),
+                         format_time(alarm.at("raised_at_us")),
+                         acknowledgement.is_null() ? Json() : acknowledgement.at("user"),
+                         alarm.at("detail")});
+        }
+        table.print("No alarm is active.");
+      });
+}
+
+void show_alarms(Session& session, const ActionArguments& arguments) {
+  const Json items = session.get_connection().fetch_json("/alarms").at("items");
+  for (const std::string& key : arguments.subjects) {
+    const auto match = std::find_if(items.begin(), items.end(),
+                                    [&](const Json& alarm) { return alarm.at("key") == key; });
+    if (match == items.end()) {
+      throw InputError("alarm {} is not active", key);
+    }
+    session.print_result(*match, [&](const Json& alarm) {
+      fmt::print("{} ({}): {}\n", key, format_value(alarm.at("severity")),
+                 format_value(alarm.at("detail")));
+      for (const Json& element : alarm.at("elements")) {
+        fmt::print("  {}\n", format_value(element.at("name")));
+      }
+      fmt::print("\n{}", alarm.at("runbook").get<std::string>());
+    });
+  }
+}
+
+void acknowledge_alarms(Session& session, const ActionArguments& arguments) {
+  for (const std::string& key : arguments.subjects) {
+    const Json body{{"key", key}, {"comment", arguments.comment}};
+    session.print_result(
+        session.get_connection().send_json("POST", "/alarm-acknowledgements", body),
+        [&](const Json&) { fmt::print("Acknowledged {}.\n", key); });
+  }
+}
+
+void override_recovery(Session& session, const ActionArguments& arguments) {
+  if (session.get_connection().get_clients().size() != 1) {
+    throw InputError("give --controller, or one --url: an override applies to one controller");
+  }
+  const Json controller = session.get_connection().fetch_json("/status").at("controller");
+  confirm_action(arguments, fmt::format("End the recovery of controller {}, and lose commits if "
+                                        "its disk is old?",
+                                        controller.dump()));
+  const Json body{{"controller", controller}, {"comment", arguments.comment}};
+  session.print_result(
+      session.get_connection().send_json("POST", "/recovery-overrides", body),
+      [&](const Json&) { fmt::print("Controller {} ends its recovery.\n", controller.dump()); });
+}
+
+void list_actions(Session& session, const ListArguments& arguments) {
+  session.print_result(
+      session.get_connection().fetch_items("/actions", arguments.limit), [](const Json& items) {
+        TextTable table({"TIME", "USER", "ACTION", "COMMAND", "RESULT", "COMMENT"});
+        for (const Json& action : items) {
+          const Json& command = action.at("command");
+          table.add_row({format_time(action.at("time_us")), action.at("user"),
+                         action.at("description"),
+                         command.is_null() ? Json() : command.at("command_id"),
+                         command.is_null() ? Json() : Json(summarize_command(command)),
+                         action.at("comment")});
+        }
+        table.print();
+      });
+}
+
+auto add_action(CLI::App& parent, const char* name, const char* description, Session& session,
+                void (*run)(Session&, const ActionArguments&)) {
+  auto added = add_command(parent, name, description, session, run);
+  add_comment_option(added.first, added.second.comment);
+  return added;
+}
+
+}  // namespace
+
+void add_action_commands(CLI::App& app, Session& session) {
+  CLI::App& alarms = add_group(app, "alarms", "List and acknowledge alarms");
+  add_command(alarms, "list", "List the active alarms", session, list_alarms);
+  auto [show, show_arguments] =
+      add_command(alarms, "show", "Show an alarm's elements and runbook", session, show_alarms);
+  show.add_option("keys", show_arguments.subjects, "From `alarms list`")->required();
+  auto [acknowledge, acknowledge_arguments] =
+      add_action(alarms, "acknowledge", "Acknowledge alarms", session, acknowledge_alarms);
+  acknowledge.add_option("keys", acknowledge_arguments.subjects, "From `alarms list`")->required();
+
+  auto [test, test_arguments] =
+      add_action(app, "test", "Time a contingency's whole path, and open no breaker", session,
+                 run_functional_test);
+  test.add_option("contingency", test_arguments.subjects)->expected(1)->required();
+  test.add_flag("--all", test_arguments.is_for_all, "List every target");
+
+  auto [shed, shed_arguments] = add_action(app, "shed", "Open feeders by MW", session, shed_load);
+  shed.add_option("load_mw", shed_arguments.load_mw)->check(CLI::PositiveNumber)->required();
+  shed.add_option("--zone", shed_arguments.subjects, "Default: the whole grid")->expected(1);
+  shed.add_flag("-y,--yes", shed_arguments.is_confirmed, "Do not ask");
+
+  auto [restore, restore_arguments] =
+      add_action(app, "restore", "Reclose shed feeders, one zone at a time", session, restore_load);
+  auto* const scope = restore.add_option_group("scope")->require_option(1);
+  scope->add_option("--zone", restore_arguments.subjects, "These zones, in this order");
+  scope->add_flag("--all", restore_arguments.is_for_all, "Every zone, in reverse shed priority");
+  restore.add_option("--interval-s", restore_arguments.interval_s, "The wait between zones")
+      ->check(CLI::Range(0, 3600))
+      ->capture_default_str();
+
+  auto [recovery, recovery_arguments] =
+      add_action(app, "recovery-override", "End a controller's recovery without enough peers",
+                 session, override_recovery);
+  recovery.get_option("--comment")->required();
+  recovery.add_flag("-y,--yes", recovery_arguments.is_confirmed, "Do not ask");
+
+  auto [command, command_arguments] =
+      add_command(app, "command", "Show what the breakers did for a shed, restoration or test",
+                  session, show_command);
+  command.add_option("command_id", command_arguments.command_id, "From `actions`")->required();
+
+  add_list_command(app, "actions", "List what operators have done", session, list_actions);
+}
+
+}  // namespace ras::rasctl

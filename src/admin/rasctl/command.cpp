@@ -1,0 +1,96 @@
+#include "admin/rasctl/command.hpp"
+
+#include <fstream>
+#include <thread>
+
+namespace ras::rasctl {
+
+Connection& Session::get_connection() {
+  if (!connection_) {
+    connection_.emplace(options);
+  }
+  return *connection_;
+}
+
+void Session::print_result(const Json& document,
+                           const std::function<void(const Json&)>& print_text) const {
+  if (options.is_json) {
+    fmt::print("{}\n", document.dump());
+  } else {
+    print_text(document);
+  }
+}
+
+ZoneId Session::resolve_zone(std::string_view text) {
+  return NameIndex("zone", get_grid().zones).resolve_argument(text);
+}
+
+FeederId Session::resolve_feeder(std::string_view text) {
+  return NameIndex::index_feeders(get_grid()).resolve_argument(text);
+}
+
+ContingencyId Session::resolve_contingency(std::string_view text) {
+  return NameIndex("contingency", get_grid().contingencies).resolve_argument(text);
+}
+
+void add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                 Session& session, void (*run)(Session&)) {
+  parent.add_subcommand(name, description)->callback([&session, run] { run(session); });
+}
+
+CLI::App& add_group(CLI::App& parent, const std::string& name, const std::string& description) {
+  return *parent.add_subcommand(name, description)->require_subcommand(1);
+}
+
+void add_list_command(CLI::App& parent, const std::string& name, const std::string& description,
+                      Session& session, void (*run)(Session&, const ListArguments&)) {
+  auto [command, arguments] = add_command(parent, name, description, session, run);
+  add_limit_option(command, arguments.limit);
+}
+
+void add_limit_option(CLI::App& command, std::size_t& limit) {
+  command.add_option("--limit", limit, "The number of items, newest first")
+      ->check(CLI::Range(1, 10'000'000))
+      ->capture_default_str();
+}
+
+void add_deployment_option(CLI::App& command, std::string& deployment) {
+  command.add_option("-d,--deployment", deployment, "The output directory of `rasctl init`")
+      ->envname("RASCTL_DEPLOYMENT")
+      ->required();
+}
+
+void add_comment_option(CLI::App& command, std::string& comment) {
+  command.add_option("-m,--comment", comment, "The reason, which is stored with your name");
+}
+
+void add_output_option(CLI::App& command, std::string& output_file) {
+  command.add_option("-o,--output", output_file, "The file to write; default: standard output");
+}
+
+Json poll_until(double timeout_s, const std::function<Json()>& fetch,
+                const std::function<bool(const Json&)>& is_complete) {
+  const auto deadline = read_monotonic_clock() + std::chrono::duration<double>(timeout_s);
+  for (; read_monotonic_clock() < deadline; std::this_thread::sleep_for(200ms)) {
+    try {
+      if (Json document = fetch(); is_complete(document)) {
+        return document;
+      }
+    } catch (const CommandError& error) {
+      if (error.get_status() != ExitStatus::unavailable) {
+        throw;
+      }
+    }
+  }
+  return fetch();
+}
+
+void write_output(const std::string& output_file, std::string_view text) {
+  if (output_file.empty()) {
+    fmt::print("{}", text);
+  } else if (!(std::ofstream(output_file, std::ios::binary) << text << std::flush)) {
+    throw InputError("{}: cannot write: {}", output_file, std::strerror(errno));
+  }
+}
+
+}  // namespace ras::rasctl

@@ -1,0 +1,153 @@
+#include "admin/rasctl/command.hpp"
+#include "admin/rasctl/event_text.hpp"
+
+namespace ras::rasctl {
+namespace {
+
+struct EventArguments {
+  std::string event_id;
+  bool lists_all = false;
+  std::string output_file;
+
+  std::string get_path() const {
+    if (!parse_event_id(event_id)) {
+      throw InputError("'{}' is not an event ID such as 17-3", event_id);
+    }
+    return "/events/" + event_id;
+  }
+};
+
+void list_events(Session& session, const ListArguments& arguments) {
+  session.print_result(
+      session.get_connection().fetch_items("/events", arguments.limit), [&](const Json& items) {
+        TextTable table({"EVENT", "DETECTED", "CONTINGENCY", "VERSION", "TARGETS", "TRIPPED", "MW",
+                         "LATENCY MS"});
+        for (const Json& event : items) {
+          table.add_row({event.at("event_id"), format_time(event.at("detected_at_us")),
+                         event.at("contingency_name"), event.at("version"),
+                         event.at("target_count"), event.at("status_counts").at("tripped"),
+                         format_decimal(event.at("tripped_mw")),
+                         format_decimal(event.at("latency_ms"))});
+        }
+        table.print();
+      });
+}
+
+void show_event(Session& session, const EventArguments& arguments) {
+  session.print_result(session.get_connection().fetch_json(arguments.get_path()),
+                       [&](const Json& event) { print_event_report(event, arguments.lists_all); });
+}
+
+void export_sequence(Session& session, const EventArguments& arguments) {
+  write_output(arguments.output_file,
+               session.get_connection().fetch_text(arguments.get_path() + "/sequence.csv"));
+}
+
+void list_episodes(Session& session, const ListArguments& arguments) {
+  session.print_result(
+      session.get_connection().fetch_items("/episodes", arguments.limit), [](const Json& items) {
+        TextTable table(
+            {"DETECTED", "VERSION", "ENTRY MW", "TRIPPED MW", "FEEDERS", "MAKE-UP", "EVENTS"});
+        for (const Json& episode : items) {
+          table.add_row({format_time(episode.at("detected_at_us")), episode.at("version"),
+                         format_decimal(episode.at("entry_mw")),
+                         format_decimal(episode.at("tripped_mw")),
+                         episode.at("tripped_feeders").size(), episode.at("makeup_feeders").size(),
+                         episode.at("event_ids")});
+        }
+        table.print();
+      });
+}
+
+struct TripArguments {
+  std::size_t limit = 20;
+  std::string feeder;
+};
+
+void list_trips(Session& session, const TripArguments& arguments) {
+  const std::string path =
+      arguments.feeder.empty()
+          ? "/trips"
+          : fmt::format("/trips?feeder={}", session.resolve_feeder(arguments.feeder));
+  session.print_result(session.get_connection().fetch_items(path, arguments.limit), [&](const Json&
+                                                                                            items) {
+    TextTable table({"COMMANDED", "ID", "FEEDER", "EVENT", "CAUSE", "VERSION", "OUTCOME", "MW"});
+    for (const Json& trip : items) {
+      table.add_row({format_time(trip.at("commanded_at_us")), trip.at("feeder"),
+                     trip.at("feeder_name"), trip.at("event_id"), trip.at("cause"),
+                     trip.at("version"), trip.at("outcome"), format_decimal(trip.at("load_mw"))});
+    }
+    table.print();
+  });
+}
+
+}  // namespace
+
+void print_event_report(const Json& event, bool lists_all) {
+  const bool is_test = event.at("is_test");
+  TextTable totals;
+  totals.add_row({is_test ? "Functional test" : "Event", event.at("event_id")});
+  totals.add_row({"Contingency", event.at("contingency_name")});
+  totals.add_row({"Detected", format_time(event.at("detected_at_us"))});
+  totals.add_row({"Version", event.at("version")});
+  totals.add_row({"Held (ms)", format_decimal(event.at("hold_ms"))});
+  totals.add_row({"Last command (ms)", format_decimal(event.at("latency_ms"))});
+  totals.add_row({"Targets", event.at("target_count")});
+  for (const auto& count : event.at("status_counts").items()) {
+    if (count.value() != 0) {
+      totals.add_row({"  " + (is_test && count.key() == "tripped" ? "confirmed" : count.key()),
+                      count.value()});
+    }
+  }
+  if (const Json& episode = event.at("episode"); !episode.is_null()) {
+    totals.add_row({"Episode", episode.at("event_ids")});
+    totals.add_row({"  entry (MW)", format_decimal(episode.at("entry_mw"))});
+    totals.add_row({"  tripped (MW)", format_decimal(episode.at("tripped_mw"))});
+    totals.add_row({"  make-up feeders", episode.at("makeup_feeders").size()});
+  }
+  if (event.at("withheld_mw") > 0 || event.at("deferred_mw") > 0) {
+    totals.add_row({"  relief withheld (MW)", format_decimal(event.at("withheld_mw"))});
+    totals.add_row({"  waiting for the frequency (MW)", format_decimal(event.at("deferred_mw"))});
+  }
+  totals.print();
+
+  TextTable targets(
+      {"ID", "FEEDER", "SUBSTATION", "STATUS", "CAUSE", "COMMAND MS", "REPORT MS", "MW"});
+  for (const Json& target : event.at("targets")) {
+    const FeederId feeder = target.at("feeder");
+    const Json& trip = target.at("trip");
+    const bool is_tripped = target.at("status") == "tripped";
+    if (lists_all || !is_tripped) {
+      targets.add_row({feeder, target.at("feeder_name"), target.at("substation_name"),
+                       is_test && is_tripped ? Json("confirmed") : target.at("status"),
+                       trip.is_null() ? Json() : trip.at("cause"),
+                       format_decimal(target.at("command_delay_ms")),
+                       format_decimal(target.at("report_delay_ms")),
+                       format_decimal(trip.is_null() ? Json() : trip.at("load_mw"))});
+    }
+  }
+  fmt::print("\n");
+  targets.print(event.at("targets").empty() ? "The event has no targets."
+                                            : "No target is missing.");
+}
+
+void add_event_commands(CLI::App& app, Session& session) {
+  CLI::App& group = add_group(app, "event", "Explain what the scheme did");
+  add_list_command(group, "list", "List events and functional tests", session, list_events);
+  auto [show, show_arguments] =
+      add_command(group, "show", "Print an event's report", session, show_event);
+  show.add_option("event_id", show_arguments.event_id, "Such as 17-3")->required();
+  show.add_flag("--all", show_arguments.lists_all, "List the targets that tripped too");
+  auto [sequence, sequence_arguments] = add_command(
+      group, "sequence", "Write the episode's sequence of events as CSV", session, export_sequence);
+  sequence.add_option("event_id", sequence_arguments.event_id, "Any event of the episode")
+      ->required();
+  add_output_option(sequence, sequence_arguments.output_file);
+  add_list_command(group, "episodes", "List the episodes", session, list_episodes);
+  auto [trips, trip_arguments] =
+      add_command(group, "trips", "List the stored trips", session, list_trips);
+  add_limit_option(trips, trip_arguments.limit);
+  trips.add_option("--feeder", trip_arguments.feeder, "Only this feeder's");
+}
+
+}  // namespace ras::rasctl

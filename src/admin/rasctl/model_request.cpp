@@ -1,0 +1,89 @@
+#include "admin/rasctl/model_request.hpp"
+
+#include "admin/provisioning/inventory.hpp"
+#include "arming/model_conversion.hpp"
+#include "grid/change/model_merge.hpp"
+#include "grid/element_names.hpp"
+#include "grid/grid_file.hpp"
+#include "grid/retirement.hpp"
+
+namespace ras::rasctl {
+namespace {
+
+/// Returns the element of the request's renames.
+Json apply_rename(GridModel& grid, const std::string& text) {
+  const std::size_t colon = text.find(':');
+  const std::size_t equals = text.find('=', colon);
+  const std::string kind = text.substr(0, colon);
+  const std::map<std::string, NameIndex> indices = {
+      {"zone", NameIndex("zone", grid.zones)},
+      {"substation", NameIndex("substation", grid.substations)},
+      {"feeder", NameIndex::index_feeders(grid)}};
+  if (equals == std::string::npos || !indices.contains(kind)) {
+    throw InputError("--rename is '{}', not KIND:OLD=NEW for a zone, substation or feeder", text);
+  }
+  const std::uint32_t id =
+      indices.at(kind).resolve_argument(text.substr(colon + 1, equals - colon - 1));
+  const std::string name = text.substr(equals + 1);
+  rename_element(grid, kind, id, name);
+  return {{"kind", kind}, {"id", id}, {"name", name}};
+}
+
+/// A register may be older than the settings in force, so only its added elements take theirs from
+/// it.
+void copy_added_settings(const GridModel& current, const Settings& listed, const IdMaps& ids,
+                         Settings& settings) {
+  for (std::size_t row = 0; row < ids.contingencies.size(); ++row) {
+    if (const ContingencyId id = ids.contingencies[row]; id >= current.contingencies.size()) {
+      settings.gains[id] = listed.gains[row];
+      settings.modes[id] = listed.modes[row];
+    }
+  }
+  for (const FeederId row : listed.inhibited_feeders) {
+    if (ids.feeders[row] >= current.feeders.size()) {
+      set_membership(settings.inhibited_feeders, ids.feeders[row], true);
+    }
+  }
+}
+
+void refuse_added_nodes(const GridModel& current, const GridModel& successor) {
+  const std::vector<NodeId> known = list_active_field_nodes(current);
+  for (const NodeId node : list_active_field_nodes(successor)) {
+    if (!std::ranges::binary_search(known, node)) {
+      throw InputError("the change adds a node, {}, so it needs --inventory",
+                       get_element_name(successor, to_element(node)));
+    }
+  }
+}
+
+}  // namespace
+
+ModelRequest make_model_request(GridModel current, const Settings& settings,
+                                const ModelFiles& files, bool requires_addresses) {
+  Json renames = Json::array();
+  for (const std::string& text : files.renames) {
+    renames.push_back(apply_rename(current, text));
+  }
+  // The groups refer to IDs, which a contingency list has only after the merge.
+  const std::vector<ContingencyGroup> groups = std::exchange(current.groups, {});
+  const auto [proposed, listed_settings] = load_scheme(files, current);
+  GridModel successor = merge_model(current, proposed);
+  if (files.grid_file.empty() && files.groups_file.empty()) {
+    successor.groups = groups;
+  }
+  Settings changed = convert_settings(current, successor, settings);
+  copy_added_settings(current, listed_settings, match_models(current, proposed), changed);
+  if (!files.inventory_file.empty()) {
+    load_inventory(files.inventory_file, successor);
+    // It has removed the ends of lines that have no detectors, and renumbered the sites.
+    successor = merge_model(current, successor);
+  } else if (requires_addresses) {
+    refuse_added_nodes(current, successor);
+  }
+  return {successor,
+          {{"grid", convert_grid_to_json(successor)},
+           {"renames", renames},
+           {"settings", convert_settings_to_json(changed)}}};
+}
+
+}  // namespace ras::rasctl

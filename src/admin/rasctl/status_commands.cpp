@@ -1,0 +1,255 @@
+#include "admin/rasctl/command.hpp"
+
+namespace ras::rasctl {
+namespace {
+
+std::string format_node_counts(const Json& counts) {
+  std::string text = format_value(counts.at("current")) + " current";
+  for (const char* const state : {"lagging", "degraded", "silent"}) {
+    if (counts.at(state) != 0) {
+      text += fmt::format(", {} {}", format_value(counts.at(state)), state);
+    }
+  }
+  return text;
+}
+
+/// Such as "5 protected, 3 unprotected".
+std::string describe_protection(Connection& connection) {
+  const Json counts = connection.fetch_json("/zones").at("protection_counts");
+  Json parts = Json::array();
+  for (const char* const state : {"protected", "on_default", "unprotected", "out_of_service"}) {
+    if (counts.at(state) != 0) {
+      parts.push_back(fmt::format("{} {}", format_value(counts.at(state)), state));
+    }
+  }
+  return format_value(parts);
+}
+
+void print_status(Connection& connection, const Json& status) {
+  const Json& active = status.at("active_table");
+  Json unreachable_controllers = Json::array();
+  for (const Json& peer : status.at("controllers")) {
+    if (peer.at("is_reachable") == false) {
+      unreachable_controllers.push_back(peer.at("controller"));
+    }
+  }
+  TextTable table;
+  table.add_row({"Scheme", status.at("is_armed") == true ? "armed" : "NOT ARMED"});
+  if (!active.is_null()) {
+    table.add_row({"Contingencies", describe_protection(connection)});
+  }
+  table.add_row(
+      {"Controller",
+       fmt::format("{} ({}, software {})", format_value(status.at("controller")),
+                   format_value(status.at("role")), format_value(status.at("software_version")))});
+  table.add_row({"Caught up", status.at("is_caught_up")});
+  table.add_row({"Leader", status.at("leader")});
+  table.add_row({"Unreachable controllers", unreachable_controllers});
+  if (!active.is_null()) {
+    const double age_us =
+        status.at("time_us").get<double>() - active.at("snapshot_time_us").get<double>();
+    table.add_row({"Active table", fmt::format("version {}, {:.1f} s old",
+                                               format_value(active.at("version")), age_us / 1e6)});
+  }
+  table.add_row({"Settings revision", status.at("settings_revision")});
+  table.add_row({"Model revision", status.at("model_revision")});
+  table.add_row({"Substations", format_node_counts(status.at("substations"))});
+  table.add_row({"Detectors", format_node_counts(status.at("detectors"))});
+  table.add_row({"Telemetry per second", status.at("telemetry_received_per_s")});
+  table.add_row({"Episode open", status.at("is_episode_open")});
+  table.add_row({"Shed feeders", status.at("shed_feeder_count")});
+  table.add_row({"Alarms", fmt::format("{} ({} critical, {} unacknowledged)",
+                                       format_value(status.at("alarm_count")),
+                                       format_value(status.at("critical_alarm_count")),
+                                       format_value(status.at("unacknowledged_alarm_count")))});
+  table.print();
+}
+
+/// Armed, with every controller reachable and every field node current.
+bool is_healthy(const Json& status) {
+  const auto is_current = [](const Json& counts) {
+    return counts.at("silent") == 0 && counts.at("degraded") == 0 && counts.at("lagging") == 0;
+  };
+  return status.at("is_armed") == true && !status.at("leader").is_null() &&
+         is_current(status.at("substations")) && is_current(status.at("detectors")) &&
+         std::ranges::all_of(status.at("controllers"),
+                             [](const Json& peer) { return peer.at("is_reachable") == true; });
+}
+
+struct StatusArguments {
+  std::optional<double> timeout_s;
+};
+
+void show_status(Session& session, const StatusArguments& arguments) {
+  const auto is_ready = [&](const Json& status) {
+    return arguments.timeout_s ? is_healthy(status) : status.at("is_armed") == true;
+  };
+  const Json status = poll_until(
+      arguments.timeout_s.value_or(0),
+      [&] { return session.get_connection().fetch_json("/status"); }, is_ready);
+  session.print_result(status,
+                       [&](const Json&) { print_status(session.get_connection(), status); });
+  session.exit_status = is_ready(status) ? ExitStatus::success : ExitStatus::failure;
+}
+
+void print_zones(const GridModel& grid, const Json& document) {
+  fmt::print("Version {}: import {} MW, safe import limit {} MW\n\n",
+             format_value(document.at("table").at("version")),
+             format_decimal(document.at("import_mw")),
+             format_decimal(document.at("safe_import_limit_mw")));
+  TextTable table({"ID", "ZONE", "PRIORITY", "LOAD MW", "SHEDDABLE MW", "ARMED MW", "SHED FEEDERS",
+                   "SUBSTATIONS"});
+  for (const Json& zone : document.at("zones")) {
+    table.add_row({zone.at("zone"), grid.zones.at(zone.at("zone")).name, zone.at("priority"),
+                   format_decimal(zone.at("load_mw")), format_decimal(zone.at("sheddable_mw")),
+                   format_decimal(zone.at("armed_mw")), zone.at("shed_feeders").size(),
+                   format_node_counts(zone.at("substations"))});
+  }
+  table.print();
+}
+
+void show_zones(Session& session) {
+  session.print_result(session.get_connection().fetch_json("/zones"),
+                       [&](const Json& zones) { print_zones(session.get_grid(), zones); });
+}
+
+struct HealthArguments {
+  bool lists_all = false;
+};
+
+void print_detection(const GridModel& grid, const Json& detections, bool lists_all) {
+  TextTable table({"CONTINGENCY", "DETECTION", "SITE", "RELAYS", "INPUT FAULTS"});
+  for (ContingencyId id = 0; id < detections.size(); ++id) {
+    const Json& detection = detections[id];
+    Json faults = detection.at("input_faults");
+    for (const Json& site : detection.at("sites")) {
+      const bool is_abnormal =
+          detection.at("state") != "normal" || site.at("ready_relay_count") < 3;
+      if (lists_all || (is_abnormal && !grid.contingencies.at(id).is_retired)) {
+        table.add_row({grid.contingencies.at(id).name, detection.at("state"),
+                       grid.substations.at(grid.detector_sites.at(site.at("site"))).name,
+                       site.at("tolerance"), std::exchange(faults, Json::array())});
+      }
+    }
+  }
+  fmt::print("\n");
+  table.print(
+      "Every element has three working relays at each site: no one relay causes or prevents a "
+      "shed.");
+}
+
+void print_health(const GridModel& grid, const Json& health, bool lists_all) {
+  TextTable rollout({"NEWEST VERSION", "SUBSTATIONS", "DETECTORS"});
+  for (const Json& row : health.at("rollout")) {
+    rollout.add_row({row.at("version"), row.at("substation_count"), row.at("detector_count")});
+  }
+  fmt::print("Active version: {}\n\n", format_value(health.at("active_version")));
+  rollout.print("No node is heard.");
+
+  TextTable nodes({"NODE", "LOCATION", "STATE", "VERSION", "HEARD ON A", "HEARD ON B", "ALARMS"});
+  const auto add_node = [&](NodeId id, const std::string& location, const Json& node) {
+    const bool is_abnormal = node.at("state") != "current" || !node.at("alarms").empty();
+    if (lists_all || (is_abnormal && node.at("state") != "retired")) {
+      nodes.add_row({to_string(id), location, node.at("state"), node.at("newest_version"),
+                     format_time(node.at("heard_at_us").at(0)),
+                     format_time(node.at("heard_at_us").at(1)), node.at("alarms")});
+    }
+  };
+  for (std::uint32_t index = 0; index < health.at("detectors").size(); ++index) {
+    const std::string& site = grid.substations.at(grid.detector_sites.at(index / 2)).name;
+    add_node({Role::detector, index}, site + (index % 2 == 0 ? " side A" : " side B"),
+             health.at("detectors")[index]);
+  }
+  for (std::uint32_t index = 0; index < health.at("substations").size(); ++index) {
+    add_node({Role::substation, index}, grid.substations.at(index).name,
+             health.at("substations")[index]);
+  }
+  fmt::print("\n");
+  nodes.print("Every substation and detector is current.");
+  print_detection(grid, health.at("detection"), lists_all);
+}
+
+void show_health(Session& session, const HealthArguments& arguments) {
+  session.print_result(session.get_connection().fetch_json("/health"), [&](const Json& health) {
+    print_health(session.get_grid(), health, arguments.lists_all);
+  });
+}
+
+void show_metrics(Session& session) {
+  fmt::print("{}", session.get_connection().fetch_text("/metrics"));
+}
+
+bool print_stream_event(const Session& session, const StreamEvent& event) {
+  const Json data = Json::parse(event.data);
+  if (session.options.is_json) {
+    fmt::print("{}\n", Json{{"id", event.id}, {"type", event.type}, {"data", data}}.dump());
+  } else if (event.type != "status" && event.type != "acknowledgement") {
+    for (const Json& item : data.is_array() ? data : Json::array({data})) {
+      std::string line = event.type;
+      for (const auto& member : item.items()) {
+        line += fmt::format(" {}={}", member.key(), format_value(member.value()));
+      }
+      fmt::print("{}\n", line);
+    }
+  }
+  return std::fflush(stdout) == 0;
+}
+
+/// Chooses a controller again when its stream ends or it loses its quorum, until as many streams as
+/// there are controllers have failed in a row.
+void watch_stream(Session& session) {
+  // One status arrives each second, and an election takes less than this.
+  constexpr int max_stale_status_count = 3;
+  Connection& connection = session.get_connection();
+  std::string last_event_id;
+  for (std::size_t failure_count = 0; failure_count++ < connection.get_clients().size();) {
+    int stale_status_count = 0;
+    try {
+      const ApiResponse response =
+          connection.choose_client().read_stream(last_event_id, [&](const StreamEvent& event) {
+            last_event_id = event.id;
+            failure_count = 0;
+            if (event.type == "status") {
+              const bool is_current = Json::parse(event.data).at("is_caught_up");
+              stale_status_count = is_current ? 0 : stale_status_count + 1;
+            }
+            return print_stream_event(session, event) &&
+                   stale_status_count < max_stale_status_count;
+          });
+      if (response.status == http_status::unavailable) {
+        connection.skip_client();
+      }
+      if (std::ferror(stdout) != 0) {
+        return;
+      }
+      if (!response.is_success() && response.status != http_status::unavailable) {
+        Connection::throw_response_error(response);
+      }
+    } catch (const ApiConnectionError& error) {
+      fmt::print(stderr, "rasctl: {}\n", error.what());
+    }
+  }
+  throw CommandError(ExitStatus::unavailable, "no controller serves the stream");
+}
+
+}  // namespace
+
+void add_status_commands(CLI::App& app, Session& session) {
+  auto [status, status_arguments] = add_command(
+      app, "status", "Show the scheme's state; exit 1 unless it is armed", session, show_status);
+  status
+      .add_option("--wait-healthy", status_arguments.timeout_s,
+                  "Wait this many seconds for every node to be current too; exit 1 otherwise")
+      ->check(CLI::Range(0, 3600));
+  add_command(app, "zones", "Show armed MW and health by zone, and the safe import limit", session,
+              show_zones);
+  auto [health, health_arguments] =
+      add_command(app, "health", "Show the version rollout and the nodes that need attention",
+                  session, show_health);
+  health.add_flag("--all", health_arguments.lists_all, "List the healthy nodes too");
+  add_command(app, "watch", "Print events, reports, alarms and versions as they happen", session,
+              watch_stream);
+  add_command(app, "metrics", "Print the Prometheus metrics", session, show_metrics);
+}
+
+}  // namespace ras::rasctl

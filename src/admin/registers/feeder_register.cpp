@@ -1,0 +1,123 @@
+#include <algorithm>
+
+#include "admin/registers/name_index.hpp"
+#include "admin/registers/register.hpp"
+#include "base/csv/csv_writer.hpp"
+
+namespace ras {
+namespace {
+
+constexpr double max_load_mw = 100'000;
+
+std::vector<std::vector<BusIndex>> group_buses_by_substation(const GridModel& grid) {
+  std::vector<std::vector<BusIndex>> buses(grid.substations.size());
+  for (BusIndex bus = 0; bus < grid.buses.size(); ++bus) {
+    buses[grid.buses[bus].substation].push_back(bus);
+  }
+  return buses;
+}
+
+/// Ignoring one of these columns would shed a feeder that the operator meant to exempt.
+void check_optional_headers(const CsvTable& table) {
+  table.reject_similar_header("protected", "protect");
+  table.reject_similar_header("inhibited", "inhibit");
+}
+
+void replace_feeders(const CsvTable& table, GridModel& grid) {
+  check_optional_headers(table);
+  table.reject_similar_header("underfrequency_stage", "stage");
+  check_unique_names(table, "feeder", "substation");
+  const NameIndex substations("substation", grid.substations);
+  const auto substation_buses = group_buses_by_substation(grid);
+  const auto stage_count =
+      static_cast<std::uint32_t>(grid.frequency.underfrequency_stages_hz.size());
+  grid.feeders.clear();
+  for (const CsvRow& row : table.get_rows()) {
+    const SubstationId substation = substations.resolve_cell(table, row, "substation");
+    const auto& buses = substation_buses[substation];
+    if (buses.empty() || grid.substations[substation].is_retired) {
+      table.throw_error(row, "substation", buses.empty() ? "which has no bus" : "which is retired");
+    }
+    Feeder feeder{std::string(table.get_text(row, "feeder")),
+                  buses[get_ordinal(table, row, "bus", buses.size())],
+                  table.get_number(row, "load_mw", -max_load_mw, max_load_mw),
+                  table.get_flag(row, "protected"),
+                  {}};
+    if (!table.get_text(row, "underfrequency_stage").empty()) {
+      feeder.underfrequency_stage =
+          table.get_integer(row, "underfrequency_stage", 1, stage_count) - 1;
+    }
+    grid.feeders.push_back(std::move(feeder));
+  }
+}
+
+std::vector<std::uint32_t> resolve_feeders(const CsvTable& table, const GridModel& grid) {
+  check_optional_headers(table);
+  return NameIndex::index_feeders(grid).resolve_rows(table, "feeder");
+}
+
+void apply_feeder_settings(const CsvTable& table, const CsvRow& row, FeederId feeder,
+                           Settings& settings) {
+  if (table.has_column("protected")) {
+    set_membership(settings.protected_feeders, feeder, table.get_flag(row, "protected"));
+  }
+  if (table.has_column("inhibited")) {
+    set_membership(settings.inhibited_feeders, feeder, table.get_flag(row, "inhibited"));
+  }
+}
+
+std::string export_feeders(const GridModel& grid, const Settings& settings) {
+  const auto substation_buses = group_buses_by_substation(grid);
+  CsvWriter csv({"id", "feeder", "substation", "bus", "zone", "load_mw", "underfrequency_stage",
+                 "protected", "inhibited"});
+  for (FeederId id = 0; id < grid.feeders.size(); ++id) {
+    const Feeder& feeder = grid.feeders[id];
+    if (feeder.is_retired) {
+      continue;
+    }
+    const SubstationId substation = grid.get_feeder_substation(id);
+    const auto& buses = substation_buses[substation];
+    csv.add_number(id).add_text(feeder.name).add_text(grid.substations[substation].name);
+    csv.add_number(static_cast<double>(std::ranges::find(buses, feeder.bus) - buses.begin() + 1));
+    csv.add_text(grid.zones[grid.get_feeder_zone(id)].name).add_number(feeder.load_mw);
+    csv.add_text(feeder.underfrequency_stage ? std::to_string(*feeder.underfrequency_stage + 1)
+                                             : "");
+    for (const auto* feeders : {&settings.protected_feeders, &settings.inhibited_feeders}) {
+      csv.add_text(std::ranges::binary_search(*feeders, id) ? "yes" : "no");
+    }
+    csv.end_row();
+  }
+  return csv.get_text();
+}
+
+}  // namespace
+
+void set_membership(std::vector<FeederId>& feeders, FeederId feeder, bool is_member) {
+  const auto position = std::ranges::lower_bound(feeders, feeder);
+  const bool was_member = position != feeders.end() && *position == feeder;
+  if (is_member && !was_member) {
+    feeders.insert(position, feeder);
+  } else if (!is_member && was_member) {
+    feeders.erase(position);
+  }
+}
+
+const Register& get_feeder_register() {
+  static const Register feeders{{{"feeder", "name", "feeder_name"},
+                                 {"id"},
+                                 {"substation", "substation_name"},
+                                 {"bus"},
+                                 {"zone"},
+                                 {"load_mw", "mw", "net_load_mw"},
+                                 {"underfrequency_stage", "ufls_stage"},
+                                 {"protected", "is_protected"},
+                                 {"inhibited", "is_inhibited"}},
+                                {"protected", "inhibited"},
+                                replace_feeders,
+                                resolve_feeders,
+                                apply_feeder_settings,
+                                export_feeders};
+  return feeders;
+}
+
+}  // namespace ras

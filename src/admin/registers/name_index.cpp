@@ -1,0 +1,90 @@
+#include "admin/registers/name_index.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/errors.hpp"
+
+namespace ras {
+
+NameIndex NameIndex::index_feeders(const GridModel& grid) {
+  NameIndex index("feeder", grid.feeders);
+  index.scope_column_ = "substation";
+  for (FeederId id = 0; id < index.size_; ++id) {
+    index.ids_.emplace(fold_name(grid.substations[grid.get_feeder_substation(id)].name + "/" +
+                                 grid.feeders[id].name),
+                       id);
+  }
+  return index;
+}
+
+std::vector<std::uint32_t> NameIndex::find_ids(std::string_view name) const {
+  std::vector<std::uint32_t> ids;
+  const auto [begin, end] = ids_.equal_range(fold_name(name));
+  std::transform(begin, end, std::back_inserter(ids), [](const auto& item) { return item.second; });
+  const auto is_retired = [&](std::uint32_t id) { return retired_ids_.contains(id); };
+  if (!std::ranges::all_of(ids, is_retired)) {
+    std::erase_if(ids, is_retired);
+  }
+  return ids;
+}
+
+std::uint32_t NameIndex::resolve_argument(std::string_view text) const {
+  std::uint32_t id = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
+  if (!text.empty() && end == text.end()) {
+    if (error != std::errc{} || id >= size_) {
+      throw InputError("{} {} does not exist; the IDs are 0 to {}", kind_, text, size_ - 1);
+    }
+    return id;
+  }
+  const std::vector<std::uint32_t> ids = find_ids(text);
+  if (ids.size() > 1 && !scope_column_.empty()) {
+    throw InputError("more than one {0} has the name '{1}'; write its {2} first, as in 'NAME/{1}'",
+                     kind_, text, scope_column_);
+  }
+  if (ids.size() != 1) {
+    throw InputError("{} {} has the name '{}'", ids.empty() ? "no" : "more than one", kind_, text);
+  }
+  return ids.front();
+}
+
+std::uint32_t NameIndex::resolve_cell(const CsvTable& table, const CsvRow& row,
+                                      std::string_view column) const {
+  table.require_column({column});
+  std::vector<std::uint32_t> ids = find_ids(table.get_text(row, column));
+  if (const std::string_view scope = table.get_text(row, scope_column_);
+      ids.size() > 1 && !scope.empty()) {
+    ids = find_ids(fmt::format("{}/{}", scope, table.get_text(row, column)));
+  }
+  if (ids.size() != 1) {
+    table.throw_error(
+        row, column,
+        fmt::format("but {} {} has that name", ids.empty() ? "no" : "more than one", kind_));
+  }
+  return ids.front();
+}
+
+std::vector<std::uint32_t> NameIndex::resolve_rows(const CsvTable& table,
+                                                   std::string_view column) const {
+  table.require_column({column, "id"});
+  std::vector<std::uint32_t> ids;
+  std::map<std::uint32_t, std::size_t> lines;
+  for (const CsvRow& row : table.get_rows()) {
+    const std::string_view name = table.get_text(row, column);
+    const bool uses_id = !table.get_text(row, "id").empty() || !table.has_column(column);
+    const std::uint32_t id =
+        uses_id ? table.get_integer(row, "id", 0, size_ - 1) : resolve_cell(table, row, column);
+    if (uses_id && !name.empty() && std::ranges::count(find_ids(name), id) == 0) {
+      table.throw_error(row, column, fmt::format("which is not the name of {} {}", kind_, id));
+    }
+    if (const auto [earlier, is_new] = lines.emplace(id, row.line); !is_new) {
+      table.throw_error(row, name.empty() ? "id" : column,
+                        fmt::format("as on line {}", earlier->second));
+    }
+    ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace ras

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/csv/csv_table.hpp"
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+/// Finds zones, substations, feeders or contingencies by name, in any letter case.
+class NameIndex {
+ public:
+  /// kind, such as "feeder", is for messages.
+  template <typename Element>
+  NameIndex(std::string_view kind, const std::vector<Element>& elements)
+      : kind_(kind), size_(static_cast<std::uint32_t>(elements.size())) {
+    for (std::uint32_t id = 0; id < size_; ++id) {
+      ids_.emplace(fold_name(elements[id].name), id);
+      if constexpr (requires { elements[id].is_retired; }) {
+        if (elements[id].is_retired) {
+          retired_ids_.insert(id);
+        }
+      }
+    }
+  }
+
+  /// Bay names repeat between substations, so a feeder is also found as "SUBSTATION/FEEDER", or
+  /// with a row's substation column.
+  static NameIndex index_feeders(const GridModel& grid);
+
+  /// A retired element is found only if no other has its name.
+  std::vector<std::uint32_t> find_ids(std::string_view name) const;
+
+  /// For a command's argument: digits are an ID, and anything else a name. Throws InputError.
+  std::uint32_t resolve_argument(std::string_view text) const;
+  /// The element that a cell names. Throws InputError.
+  std::uint32_t resolve_cell(const CsvTable& table, const CsvRow& row,
+                             std::string_view column) const;
+  /// The element of each row, from the name in the column, the column id, or both if they agree.
+  /// Throws InputError, also for an element that has two rows.
+  std::vector<std::uint32_t> resolve_rows(const CsvTable& table, std::string_view column) const;
+
+ private:
+  std::string_view kind_;
+  std::uint32_t size_;
+  /// The column whose text qualifies a repeated name; empty if there is none.
+  std::string_view scope_column_;
+  std::multimap<std::string, std::uint32_t> ids_;
+  std::set<std::uint32_t> retired_ids_;
+};
+
+}  // namespace ras

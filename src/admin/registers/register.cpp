@@ -1,0 +1,60 @@
+#include "admin/registers/register.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+namespace ras {
+
+void apply_register_settings(const Register& kind, const CsvTable& table,
+                             std::span<const std::uint32_t> ids, Settings& settings) {
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    kind.apply_settings(table, table.get_rows().at(index), ids[index], settings);
+  }
+}
+
+void check_unique_names(const CsvTable& table, std::string_view column,
+                        std::string_view scope_column) {
+  table.require_column({column});
+  std::map<std::pair<std::string, std::string>, std::size_t> lines;
+  for (const CsvRow& row : table.get_rows()) {
+    const std::string name = fold_name(table.get_text(row, column));
+    if (name.empty()) {
+      table.throw_error(row, column, "but every row needs a name");
+    }
+    const std::pair key(fold_name(table.get_text(row, scope_column)), name);
+    if (const auto [earlier, is_new] = lines.emplace(key, row.line); !is_new) {
+      table.throw_error(row, column, fmt::format("as on line {}", earlier->second));
+    }
+  }
+}
+
+std::vector<std::uint32_t> find_elements(const GridModel& grid, SubstationId from,
+                                         std::optional<SubstationId> to) {
+  std::vector<std::uint32_t> elements;
+  const auto count = to ? grid.branches.size() : grid.generators.size();
+  for (std::uint32_t element = 0; element < count; ++element) {
+    const bool is_match = to ? std::minmax(grid.buses[grid.branches[element].from_bus].substation,
+                                           grid.buses[grid.branches[element].to_bus].substation) ==
+                                   std::minmax(from, *to)
+                             : grid.buses[grid.generators[element].bus].substation == from;
+    if (is_match) {
+      elements.push_back(element);
+    }
+  }
+  return elements;
+}
+
+std::uint32_t get_ordinal(const CsvTable& table, const CsvRow& row, std::string_view column,
+                          std::size_t count) {
+  if (!table.get_text(row, column).empty()) {
+    return table.get_integer(row, column, 1, static_cast<std::uint32_t>(count)) - 1;
+  }
+  if (count > 1) {
+    table.throw_error(row, column, fmt::format("but must choose one of 1 to {}", count));
+  }
+  return 0;
+}
+
+}  // namespace ras

@@ -1,0 +1,202 @@
+#include "arming/ac/ac_check.hpp"
+
+#include <utility>
+
+#include "arming/ac/ac_advice.hpp"
+#include "arming/ac/ac_pair_screen.hpp"
+#include "arming/ac/ac_pairs.hpp"
+#include "arming/ac/ac_violations.hpp"
+#include "arming/parallel_for.hpp"
+#include "arming/reporting/alarm_text.hpp"
+#include "arming/reporting/generator_advice.hpp"
+#include "grid/ac_data.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+namespace {
+
+constexpr int max_round_count = 12;
+/// Leaves rows of the linear program for the DC flows.
+constexpr std::ptrdiff_t max_requirement_count = 20;
+
+/// The progress of one contingency through the rounds.
+class SingleCheck {
+ public:
+  /// Solves the entry unless it is that of the last round.
+  void solve_entry(const AcStudy& study, ContingencyId id, std::vector<FeederId> entry,
+                   const Settings& settings, AcPairScreen& screen) {
+    if (entry_ != entry) {
+      const AcCase ac_case = study.solve_case({&id, 1}, entry);
+      result_ = ac_case.result;
+      screen.set_single(id, ac_case);
+      unhandled_ = aim_ == Aim::none ? std::vector<AcViolation>{}
+                                     : list_violations(study, ac_case, settings);
+      entry_ = std::move(entry);
+    }
+  }
+
+  /// Returns whether the requirements have changed.
+  bool revise_requirements(const AcStudy& study) {
+    // The table leaves the requirements out if no bounded shed meets them.
+    if (std::ranges::any_of(violations_, [&](const auto& item) { return is_unmet(study, item); })) {
+      aim_ = aim_ == Aim::target && result_.has_failed() ? Aim::minimum : Aim::none;
+      if (aim_ == Aim::none) {
+        violations_.clear();
+      }
+      unhandled_.clear();
+      return true;
+    }
+    const bool has_changed = !unhandled_.empty();
+    // Earlier rows stay, as cutting planes. Otherwise two entries can alternate for ever.
+    std::ranges::move(std::exchange(unhandled_, {}), std::back_inserter(violations_));
+    if (std::ssize(violations_) > max_requirement_count) {
+      violations_.erase(violations_.begin(), violations_.end() - max_requirement_count);
+    }
+    return has_changed;
+  }
+
+  std::vector<ShedRequirement> list_requirements() const {
+    std::vector<ShedRequirement> requirements;
+    requirements.reserve(violations_.size());
+    for (const AcViolation& violation : violations_) {
+      requirements.push_back({violation.bus_relief, get_required_mw(violation)});
+    }
+    return requirements;
+  }
+
+  AcFinding get_finding() const { return {result_, !violations_.empty()}; }
+  const std::vector<FeederId>& get_entry() const { return *entry_; }
+
+ private:
+  /// What the requirements ask for, in the order in which that is given up.
+  enum class Aim : std::uint8_t { target, minimum, none };
+
+  double get_required_mw(const AcViolation& violation) const {
+    return aim_ == Aim::target ? violation.target_mw : violation.minimum_mw;
+  }
+
+  /// Rounding to whole feeders may leave a small part of a step undone.
+  bool is_unmet(const AcStudy& study, const AcViolation& violation) const {
+    const double required_mw = get_required_mw(violation);
+    return compute_relief_mw(study, violation.bus_relief, *entry_) <
+           required_mw - std::abs(required_mw - violation.present_mw) / 10;
+  }
+
+  std::optional<std::vector<FeederId>> entry_;
+  AcResult result_;
+  /// Those of entry_ that are not requirements yet.
+  std::vector<AcViolation> unhandled_;
+  std::vector<AcViolation> violations_;
+  Aim aim_ = Aim::target;
+};
+
+/// Whether the single's shortfall may be due to the allowances for reactive flow alone: each branch
+/// that it leaves above its limit would be within its rating.
+bool is_short_by_allowance(const GridModel& model, const ContingencyDetails& single,
+                           std::span<const double> limits_mw, double margin) {
+  return !single.overloads.empty() &&
+         std::ranges::all_of(single.overloads, [&](const BranchOverload& overload) {
+           const double rating_mw = model.branches[overload.branch].emergency_rating_mw;
+           return limits_mw[overload.branch] < rating_mw &&
+                  overload.flow_mw < (1 - margin) * rating_mw;
+         });
+}
+
+/// An allowance is an estimate from the intact grid, so it gives way to a single's own AC solution.
+void reduce_allowances(const GridModel& model, const ContingencyDetails& single, double margin,
+                       std::vector<double>& limits_mw) {
+  for (const BranchOverload& overload : single.overloads) {
+    const double rating_mw = model.branches[overload.branch].emergency_rating_mw;
+    double& limit_mw = limits_mw[overload.branch];
+    limit_mw =
+        std::min(rating_mw, std::max<double>(limit_mw, overload.flow_mw) + 2 * margin * rating_mw);
+  }
+}
+
+std::vector<ArmingAlarm> list_intact_alarms(const AcStudy& study) {
+  const GridModel& model = study.get_model();
+  if (!study.get_intact()) {
+    return {{ArmingAlarmKind::ac_base_case, 1,
+             "the present state has no AC solution, so only the DC model vouches for the table"}};
+  }
+  std::vector<ArmingAlarm> alarms;
+  for (BusIndex bus = 0; bus < model.buses.size(); ++bus) {
+    const double voltage_pu = study.get_intact()->get_voltage_pu(bus);
+    if (voltage_pu > 0 && voltage_pu < model.ac->min_voltage_pu) {
+      add_alarm_item(alarms, ArmingAlarmKind::ac_base_case,
+                     [&] { return describe_voltage(model, bus, voltage_pu); });
+    }
+  }
+  return alarms;
+}
+
+}  // namespace
+
+AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
+                        const Settings& settings, ComputeOptions options) {
+  const AcStudy study(model, make_operating_point(model, snapshot));
+  AcFindings findings{.point = study.get_point(), .alarms = list_intact_alarms(study)};
+  if (!study.get_intact()) {
+    return findings;
+  }
+  AcCorrections& corrections = findings.corrections;
+  corrections.branch_limits_mw = study.compute_branch_limits_mw();
+  corrections.requirements.resize(model.contingencies.size());
+  options.ac_corrections = &corrections;
+  options.includes_combinations = false;
+
+  const double margin = settings.branch_margin_percent / 100;
+  std::vector<SingleCheck> checks(model.contingencies.size());
+  AcPairScreen screen(study);
+  ComputedTable computed;
+  bool has_changed = true;
+  for (int round = 1; std::exchange(has_changed, false); ++round) {
+    computed = compute_table(model, snapshot, settings, options);
+    run_parallel_for(checks.size(), options.thread_count, [&](ContingencyId id) {
+      checks[id].solve_entry(study, id, get_test_entry(computed.table, id), settings, screen);
+    });
+    for (ContingencyId id = 0; id < checks.size() && round < max_round_count; ++id) {
+      const ContingencyDetails& single = computed.details.contingencies[id];
+      const bool is_doubtful =
+          is_short_by_allowance(model, single, corrections.branch_limits_mw, margin);
+      if (is_doubtful && checks[id].get_finding().result.verdict == AcVerdict::secure) {
+        reduce_allowances(model, single, margin, corrections.branch_limits_mw);
+        has_changed = true;
+      } else if ((is_doubtful || single.is_secure()) && checks[id].revise_requirements(study)) {
+        corrections.requirements[id] = checks[id].list_requirements();
+        has_changed = true;
+      }
+    }
+  }
+  std::vector<ContingencyId> secure_singles;
+  for (ContingencyId id = 0; id < checks.size(); ++id) {
+    const AcFinding& finding = findings.singles.emplace_back(checks[id].get_finding());
+    corrections.checked_entries.push_back(checks[id].get_entry());
+    if (finding.result.verdict == AcVerdict::secure &&
+        computed.details.contingencies[id].is_secure()) {
+      secure_singles.push_back(id);
+    }
+    if (finding.result.verdict == AcVerdict::overload &&
+        computed.details.contingencies[id].is_secure()) {
+      findings.advice[id] =
+          plan_ac_advice(study, computed, id,
+                         list_branch_limits_mw(model, computed.details.base_overloads,
+                                               corrections.branch_limits_mw));
+    }
+  }
+  findings.suspect_pairs = screen.list_suspects(secure_singles);
+  return findings;
+}
+
+ComputedTable compute_checked_table(const GridModel& model, const GridSnapshot& snapshot,
+                                    const Settings& settings, const ComputeOptions& options) {
+  const AcFindings findings =
+      model.ac ? run_ac_check(model, snapshot, settings, options) : AcFindings{};
+  ComputedTable computed = compute_corrected_table(model, snapshot, settings, options, findings);
+  const auto pairs = select_verified_pairs(computed.details, findings.suspect_pairs);
+  alarm_failed_pairs(model, find_failed_pairs(model, computed, pairs, options.thread_count),
+                     computed.details);
+  return computed;
+}
+
+}  // namespace ras

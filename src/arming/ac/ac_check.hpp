@@ -1,0 +1,19 @@
+#pragma once
+
+// The AC check; docs/arming.md describes it. It alternates between the table's single entries and
+// their AC power flows. Each violation becomes a requirement on the entry's linear program, so a
+// correction obeys every bound that the entry does.
+
+#include "arming/ac/ac_findings.hpp"
+
+namespace ras {
+
+/// The model must have AC data. The findings do not depend on the number of threads.
+AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
+                        const Settings& settings, ComputeOptions options);
+
+/// For offline studies: the table after the AC check of its own state, if the grid has AC data.
+ComputedTable compute_checked_table(const GridModel& model, const GridSnapshot& snapshot,
+                                    const Settings& settings, const ComputeOptions& options = {});
+
+}  // namespace ras

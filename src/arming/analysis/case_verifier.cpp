@@ -1,0 +1,140 @@
+#include "arming/analysis/case_verifier.hpp"
+
+namespace ras {
+namespace {
+
+constexpr int max_list_step_count = 8;
+/// A combination is alarmed if securing it costs more than this for each MW of overload.
+constexpr double max_cost = 1e4;
+/// A pair that cannot be secured sheds only what lessens its overload at this cost.
+constexpr double max_best_effort_cost = 12;
+/// It takes at most this share of what it may add, so that it seldom displaces a secured pair.
+constexpr double best_effort_share = 0.25;
+/// An explicit entry is the last resort, so it keeps close to the optimum.
+constexpr double nesting_weight = 0.25;
+
+}  // namespace
+
+CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies)
+    : table_(table),
+      remedies_(std::move(remedies)),
+      entry_(table.make_case_entry()),
+      search_(table.get_outages(), table.get_order()) {}
+
+bool CaseVerifier::verify_case(const ContingencySet& contingencies, double max_shed_mw,
+                               VerificationResults& results) {
+  max_shed_mw_ = max_shed_mw;
+  const bool is_secure = secure_branches(contingencies, results);
+  if (!is_secure) {
+    results.insecure_cases.push_back(contingencies);
+  }
+  return is_secure;
+}
+
+bool CaseVerifier::secure_branches(const ContingencySet& contingencies,
+                                   VerificationResults& results) {
+  const OutageModel& outages = table_.get_outages();
+  const Outage real_outage(outages, contingencies, false);
+  if (real_outage.splits_grid()) {
+    return false;
+  }
+  table_.compute_entry(contingencies, entry_);
+  if (!table_.can_have_terms(contingencies)) {
+    return !search_.find_overload(real_outage, entry_.shed);
+  }
+  // The gains size the shed where that is feasible, but the real flows decide whether it is secure.
+  if (!outages.has_unit_gains() &&
+      amend_entry(Outage(outages, contingencies), contingencies, false, results)) {
+    return !search_.find_overload(real_outage, entry_.shed);
+  }
+  // A pair that cannot be secured still gets a shed that lessens its overload.
+  return amend_entry(real_outage, contingencies, contingencies.size() == 2, results);
+}
+
+bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
+                                       Amendment& amendment) {
+  const ShedOrder& order = table_.get_order();
+  for (int step = 0; step < max_list_step_count; ++step) {
+    const DraftConstraint& list =
+        table_.get_relief_lists().find_list(amendment.contingencies, overload);
+    const Outage::Sensitivity sensitivity = outage.make_sensitivity(overload);
+    double excess_mw = sensitivity.get_excess_mw(entry_.shed.effect);
+    std::size_t depth = 0;
+    for (; depth < list.ranks.size() && excess_mw > 0; ++depth) {
+      if (!entry_.shed.members.contains(list.ranks[depth])) {
+        const RankedFeeder& feeder = order.feeders[list.ranks[depth]];
+        excess_mw -= sensitivity.get_relief(feeder.bus) * feeder.load_mw;
+      }
+    }
+    if (excess_mw > 0 || depth == 0) {
+      return false;
+    }
+
+    auto weight = std::ranges::find(amendment.weights, &list, &ListWeight::list);
+    if (weight == amendment.weights.end()) {
+      weight = amendment.weights.insert(weight, {&list});
+    }
+    const std::uint64_t level = std::uint64_t{list.thresholds[depth - 1]} + 1;
+    weight->level = level;
+    weight->weight = level - table_.get_level(list, entry_);
+    // The list is for one of the outages, and the others can make a feeder useless.
+    const std::vector<BusInjection> added =
+        entry_.shed.add_members(order, {list.ranks.data(), list.get_depth(level)});
+    amendment.load_mw = order.compute_load_mw(entry_.shed.members);
+    if (amendment.load_mw > max_shed_mw_ ||
+        std::ranges::any_of(added, [&](const BusInjection& load) {
+          return sensitivity.get_relief(load.bus) < order.min_relief;
+        })) {
+      return false;
+    }
+    table_.get_outages().get_sensitivities().add_recurring_effect(added, entry_.shed.effect);
+
+    const auto next = search_.find_overload(outage, entry_.shed);
+    if (!next) {
+      return true;
+    }
+    overload = *next;
+  }
+  return false;
+}
+
+bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& contingencies,
+                               bool keeps_partial_relief, VerificationResults& results) {
+  const auto overload = search_.find_overload(outage, entry_.shed);
+  if (!overload || !remedies_.can_amend) {
+    return !overload;
+  }
+  Amendment amendment{contingencies};
+  if (deepen_relief_lists(outage, *overload, amendment)) {
+    results.amendments.push_back(std::move(amendment));
+    return true;
+  }
+  table_.compute_entry(contingencies, entry_);
+  if (!remedies_.can_optimize || remedies_.overdue_token.stop_requested()) {
+    return false;
+  }
+  ++results.optimization_count;
+  const double load_mw = table_.get_order().compute_load_mw(entry_.shed.members);
+  const FlowVector limits = last_resort_target * table_.get_outages().get_limits();
+  const auto optimize_entry = [&](ShedGoal goal, float max_fraction) {
+    goal.nesting_weight = nesting_weight;
+    goal.max_added_mw = (goal.accepts_shortfall ? best_effort_share : 1) * (max_shed_mw_ - load_mw);
+    Shed shed = entry_.shed;
+    ShedPlan plan = optimize_shed(table_.get_outages(), table_.get_order(), outage, goal, shed);
+    const auto remaining = search_.find_overload(outage, shed);
+    if (remaining && remaining->fraction >= max_fraction) {
+      return false;
+    }
+    results.amendments.push_back(
+        {contingencies, {}, std::move(plan), table_.get_order().compute_load_mw(shed.members)});
+    entry_.shed = std::move(shed);
+    return !remaining;
+  };
+  return optimize_entry({.max_cost = max_cost}, 1) ||
+         optimize_entry({.max_cost = max_cost, .targets = &limits}, 1) ||
+         (keeps_partial_relief &&
+          optimize_entry({.max_cost = max_best_effort_cost, .accepts_shortfall = true},
+                         overload->fraction));
+}
+
+}  // namespace ras

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <stop_token>
+
+#include "arming/analysis/overload_search.hpp"
+#include "arming/optimization/draft_table.hpp"
+
+namespace ras {
+
+struct VerificationResults {
+  std::vector<Amendment> amendments;
+  /// Insecure even with its amendment.
+  std::vector<ContingencySet> insecure_cases;
+  std::size_t optimization_count = 0;
+};
+
+struct Remedies {
+  bool can_amend = false;
+  /// Whether an amendment may be an explicit entry, from the linear program.
+  bool can_optimize = false;
+  /// Once its stop is requested, can_optimize no longer applies.
+  std::stop_token overdue_token;
+};
+
+/// Runs the power flow of one set's entry, and amends the entry if it falls short. Holds scratch
+/// space, so each thread needs its own.
+class CaseVerifier {
+ public:
+  CaseVerifier(const DraftTable& table, Remedies remedies);
+
+  /// Returns whether every branch is secure. No amendment takes the entry above max_shed_mw.
+  bool verify_case(const ContingencySet& contingencies, double max_shed_mw,
+                   VerificationResults& results);
+
+ private:
+  bool secure_branches(const ContingencySet& contingencies, VerificationResults& results);
+  /// Amends entry_ if it leaves an overload, and returns whether none is left.
+  bool amend_entry(const Outage& outage, const ContingencySet& contingencies,
+                   bool keeps_partial_relief, VerificationResults& results);
+  /// Returns whether the lists secure the case.
+  bool deepen_relief_lists(const Outage& outage, Loading overload, Amendment& amendment);
+
+  const DraftTable& table_;
+  Remedies remedies_;
+  /// Of the present case.
+  double max_shed_mw_ = 0;
+  CaseEntry entry_;
+  OverloadSearch search_;
+};
+
+}  // namespace ras

@@ -1,0 +1,226 @@
+// A branch and bound. The bound of shed_bounds.hpp is at most a sum with one share for each member,
+// so members are taken in descending order of share until the sum is within the limit. The sets
+// that remain get the bound itself, and then their exact entry.
+
+#include "arming/analysis/excess_search.hpp"
+
+#include "arming/analysis/shed_bounds.hpp"
+#include "arming/sort_unique.hpp"
+
+namespace ras {
+namespace {
+
+constexpr double tolerance_mw = 1e-3;
+/// The search ends once this many sets of one size could not be reduced.
+constexpr std::size_t max_remaining_count = 1000;
+
+/// One pass over all sets.
+class ExcessSearch {
+ public:
+  ExcessSearch(const DraftTable& table, const ShedLimits& limits, const ReduceEntry& reduce_entry)
+      : table_(table),
+        limits_(limits),
+        reduce_entry_(reduce_entry),
+        entry_(table.make_case_entry()),
+        members_(table.get_singles().size()) {
+    for (ContingencyId id = 0; id < members_.size(); ++id) {
+      if (table.can_have_terms({id})) {
+        armed_.push_back(id);
+        update_member(id);
+      }
+    }
+    compute_pair_charges();
+  }
+
+  /// Returns whether the table has changed.
+  bool run() {
+    search_limit(0, limits_.caps_mw);
+    search_limit(limits_.surplus_mw, limits_.allowances_mw);
+    search_cuts();
+    return has_changed_;
+  }
+
+  std::vector<ContingencySet> list_remaining_sets() const { return merge_unique(remaining_); }
+
+ private:
+  struct Member {
+    double loss_mw = 0;
+    double reserve_mw = 0;
+    double depth_mw = 0;
+    double relief_mw = 0;
+    bool can_repeat = false;
+  };
+
+  void update_member(ContingencyId id) {
+    const ShedOrder& order = table_.get_order();
+    const ContingencyRule& rule = table_.get_common().contingencies[id];
+    const SingleBound bound = bound_single(order, table_.get_singles()[id].shed.members, rule.loss);
+    members_[id] = {order.unit_mw * rule.loss, order.unit_mw * double(sum_reserves(rule)),
+                    order.unit_mw * bound.depth, bound.relief_mw,
+                    rule.loss > 0 && rule.loss == rule.supply};
+  }
+
+  void compute_pair_charges() {
+    const auto count = table_.get_constraints().empty() ? 0 : std::ssize(members_);
+    pair_charges_mw_.setZero(count, count);
+    for (const DraftConstraint& constraint : table_.get_constraints()) {
+      const auto charges_mw = compute_term_charges_mw(table_, constraint);
+      for (std::size_t index = 0; index < charges_mw.size(); ++index) {
+        if (const ContingencySet& set = constraint.terms[index].term.contingencies;
+            set.size() == 2) {
+          pair_charges_mw_(set[1], set[0]) += float(charges_mw[index]);
+          amended_pairs_.push_back(set);
+        }
+      }
+    }
+    sort_unique(amended_pairs_);
+  }
+
+  /// The limit of a set is base_mw plus its members' allowances.
+  void search_limit(double base_mw, const std::vector<double>& allowances_mw) {
+    shares_.clear();
+    for (const ContingencyId id : armed_) {
+      const Member& member = members_[id];
+      shares_.emplace_back(
+          member.loss_mw + member.reserve_mw + member.relief_mw - allowances_mw[id], id);
+    }
+    std::vector<double> shares_mw(members_.size());
+    for (const auto& [share_mw, id] : shares_) {
+      shares_mw[id] = share_mw;
+    }
+    std::ranges::sort(shares_, std::greater{});
+    const double slack_mw = base_mw - table_.get_order().max_overshoot_mw;
+    for (std::size_t size = 1; size <= ContingencySet::max_size; ++size) {
+      extend_set({}, size, 0, slack_mw);
+    }
+    // A triple is found from its pair with the largest charge.
+    for (const ContingencySet& pair : amended_pairs_) {
+      check_set(pair);
+      extend_set(pair, 1, 0,
+                 slack_mw - shares_mw[pair[0]] - shares_mw[pair[1]] -
+                     3 * pair_charges_mw_(pair[1], pair[0]));
+    }
+  }
+
+  /// The shares do not have the import of a cut, so each of its supersets is checked.
+  void search_cuts() {
+    for (const std::vector<LoadCut>& cuts : limits_.cuts) {
+      for (const LoadCut& cut : cuts) {
+        check_set(cut.lines);
+        if (cut.lines.size() < ContingencySet::max_size) {
+          extend_set(cut.lines, 1, 0, std::numeric_limits<double>::lowest());
+        }
+      }
+    }
+  }
+
+  /// Checks the sets with count more members, from shares_[begin] on, that can exceed slack_mw.
+  void extend_set(const ContingencySet& prefix, std::size_t count, std::size_t begin,
+                  double slack_mw) {
+    const std::vector<ContingencySet>& remaining = remaining_[prefix.size() + count];
+    for (std::size_t index = begin;
+         index < shares_.size() && double(count) * shares_[index].first > slack_mw &&
+         remaining.size() < max_remaining_count;
+         ++index) {
+      const auto [share_mw, id] = shares_[index];
+      if (!members_[id].can_repeat && std::ranges::find(prefix, id) != prefix.end()) {
+        continue;
+      }
+      ContingencySet extended = prefix;
+      extended.insert(id);
+      if (count == 1) {
+        check_set(extended);
+      } else {
+        extend_set(extended, count - 1, index, slack_mw - share_mw);
+      }
+    }
+  }
+
+  double bound_load_mw(const ContingencySet& set) const {
+    const ShedOrder& order = table_.get_order();
+    Member total{.loss_mw = -order.unit_mw * table_.get_common().balance_headroom};
+    for (const ContingencyId* id = set.begin(); id != set.end(); ++id) {
+      const Member& member = members_[*id];
+      total.loss_mw += member.loss_mw;
+      total.reserve_mw += member.reserve_mw;
+      total.depth_mw = std::max(total.depth_mw, member.depth_mw);
+      total.relief_mw += member.relief_mw;
+      for (const auto* other = set.begin(); other != id && !amended_pairs_.empty(); ++other) {
+        total.relief_mw += pair_charges_mw_(*id, *other);
+      }
+    }
+    const double depth_mw =
+        std::max(total.depth_mw, total.loss_mw > 0 ? total.loss_mw + total.reserve_mw : 0);
+    return total.relief_mw + (depth_mw > 0 ? depth_mw + order.max_overshoot_mw : 0);
+  }
+
+  /// Of entry_. Load that is shed in a split-off area does not raise the frequency, but it counts
+  /// towards the caps.
+  double compute_excess_mw(const ContingencySet& set, double limit_mw) {
+    const ShedOrder& order = table_.get_order();
+    RankSet& members = entry_.shed.members;
+    double cap_excess_mw = order.compute_load_mw(members) - tolerance_mw;
+    for (const ContingencyId id : set) {
+      cap_excess_mw -= limits_.caps_mw[id];
+      for (const LoadCut& cut : limits_.cuts[id]) {
+        if (!cut.lines.is_subset_of({set.begin(), set.end()})) {
+          continue;
+        }
+        for (const Rank rank : members.list_ranks()) {
+          if (cut.is_inside[order.feeders[rank].bus]) {
+            members.erase(rank);
+          }
+        }
+      }
+    }
+    return std::max(cap_excess_mw, order.compute_load_mw(members) - limit_mw);
+  }
+
+  void check_set(const ContingencySet& set) {
+    const double limit_mw = limits_.compute_max_shed_mw(set) + tolerance_mw;
+    while (bound_load_mw(set) > limit_mw) {
+      table_.compute_members(set, entry_);
+      const double excess_mw = compute_excess_mw(set, limit_mw);
+      if (excess_mw <= 0) {
+        return;
+      }
+      if (!reduce_entry_(set, excess_mw + tolerance_mw)) {
+        remaining_[set.size()].push_back(set);
+        return;
+      }
+      has_changed_ = true;
+      std::ranges::for_each(set, [&](ContingencyId id) { update_member(id); });
+    }
+  }
+
+  const DraftTable& table_;
+  const ShedLimits& limits_;
+  const ReduceEntry& reduce_entry_;
+  CaseEntry entry_;
+  /// By contingency.
+  std::vector<Member> members_;
+  std::vector<ContingencyId> armed_;
+  /// In descending order: the most that a contingency adds to a load, less its allowance.
+  std::vector<std::pair<double, ContingencyId>> shares_;
+  std::vector<ContingencySet> amended_pairs_;
+  /// The row is the larger ID.
+  Eigen::ArrayXXf pair_charges_mw_;
+  /// By size.
+  std::vector<std::vector<ContingencySet>> remaining_{ContingencySet::max_size + 1};
+  bool has_changed_ = false;
+};
+
+}  // namespace
+
+std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
+                                                     const ShedLimits& limits,
+                                                     const ReduceEntry& reduce_entry) {
+  // A reduced single can have other feeders, so only a pass with no change is a proof.
+  while (true) {
+    if (ExcessSearch search(table, limits, reduce_entry); !search.run()) {
+      return search.list_remaining_sets();
+    }
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,41 @@
+#include "arming/analysis/overload_search.hpp"
+
+#include <utility>
+
+#include "arming/analysis/visit_above.hpp"
+
+namespace ras {
+
+std::optional<Loading> OverloadSearch::find_excess(const Outage& outage, const RankSet& members,
+                                                   const FlowVector& shed_effect,
+                                                   const FlowVector& thresholds,
+                                                   std::span<const Loading> ignored) {
+  outage.compute_flows(shed_effect, flows_);
+  outage.compute_max_excesses(flows_, thresholds, max_excesses_);
+  for (const Loading& loading : ignored) {
+    if (flows_[loading.row] * loading.direction > 0) {
+      max_excesses_[loading.row] = 0;
+    }
+  }
+  std::optional<Loading> worst;
+  float max_excess = 0;
+  bool has_shed_loads = false;
+  visit_above(max_excesses_, 0, [&](Eigen::Index index) {
+    Loading loading{static_cast<std::uint32_t>(index), std::copysign(1.0F, flows_[index])};
+    if (max_excesses_[index] <= max_excess || outage.opens_row(loading.row)) {
+      return;
+    }
+    if (!std::exchange(has_shed_loads, true)) {
+      order_.list_shed_loads(members, shed_loads_);
+    }
+    loading.margin = outage.compute_margin(loading.row, shed_loads_, loading.direction);
+    loading.fraction = std::abs(flows_[index]) + loading.margin;
+    if (loading.fraction - thresholds[index] > max_excess) {
+      max_excess = loading.fraction - thresholds[index];
+      worst = loading;
+    }
+  });
+  return worst;
+}
+
+}  // namespace ras

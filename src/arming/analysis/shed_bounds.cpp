@@ -1,0 +1,51 @@
+#include "arming/analysis/shed_bounds.hpp"
+
+namespace ras {
+
+// The prefix is the one in which the members outweigh the other feeders most.
+SingleBound bound_single(const ShedOrder& order, const RankSet& members, std::uint32_t loss) {
+  const double total_mw = order.compute_load_mw(members);
+  SingleBound bound{0, total_mw};
+  double inside_mw = 0;
+  double best_score_mw = 0;
+  for (const Rank rank : members.list_ranks()) {
+    if (rank >= order.thresholds.size() || order.thresholds[rank] >= loss) {
+      break;
+    }
+    inside_mw += order.feeders[rank].load_mw;
+    if (const double score_mw = 2 * inside_mw - order.cumulative_mw[rank + 1];
+        score_mw > best_score_mw) {
+      best_score_mw = score_mw;
+      bound = {order.thresholds[rank] + 1, std::max(0.0, total_mw - inside_mw)};
+    }
+  }
+  return bound;
+}
+
+// The level is the sum of the active weights, so each term pays its weight's share of the load. Its
+// charge is its weight times the largest ratio of load to level, from its own level up. That load
+// leaves out the single entries of its members, which are shed whenever the term is active.
+std::vector<double> compute_term_charges_mw(const DraftTable& table,
+                                            const DraftConstraint& constraint) {
+  const std::size_t max_depth = constraint.compute_max_depth();
+  std::vector<double> charges_mw;
+  charges_mw.reserve(constraint.terms.size());
+  for (const DraftTerm& draft : constraint.terms) {
+    double load_mw = 0;
+    double max_ratio = 0;
+    for (std::size_t index = 0; index < max_depth; ++index) {
+      const Rank rank = constraint.ranks[index];
+      if (std::ranges::none_of(draft.term.contingencies, [&](ContingencyId id) {
+            return table.get_singles()[id].shed.members.contains(rank);
+          })) {
+        load_mw += table.get_order().feeders[rank].load_mw;
+        max_ratio = std::max(
+            max_ratio, load_mw / std::max(double(draft.level), constraint.thresholds[index] + 1.0));
+      }
+    }
+    charges_mw.push_back(draft.term.weight * max_ratio);
+  }
+  return charges_mw;
+}
+
+}  // namespace ras

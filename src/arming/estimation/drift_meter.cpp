@@ -1,0 +1,144 @@
+#include "arming/estimation/drift_meter.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+#include "base/quantile.hpp"
+#include "base/time_units.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration history_length = 60s;
+/// After a longer gap, or a step of the clock, the history starts again.
+constexpr Duration max_interval = 2s;
+/// A feeder whose value has not changed for this long is frozen, late or missing.
+constexpr Duration max_unchanged_time = 2s;
+/// A change above min_step plus this multiple of the median of the step_window_size nearest is a
+/// load step. A step says nothing about the next seconds, and would raise the margins for a minute.
+constexpr float step_median_multiple = 4;
+constexpr std::size_t step_window_size = 15;
+constexpr float min_step = 0.0025F;
+/// A change that is complete within the usual age of a table meets every event, and not only those
+/// during an outage of the controllers. It counts this many times.
+constexpr float usual_age_factor = 1.25F;
+/// A history shorter than a table's life is extrapolated, but not beyond this drift.
+constexpr float max_extrapolated_drift = 0.03F;
+
+bool is_step(std::span<const float> changes, std::size_t index) {
+  const float excess = std::abs(changes[index]) - min_step;
+  if (excess <= 0) {
+    return false;
+  }
+  const std::size_t count = std::min(step_window_size, changes.size());
+  const std::size_t first = std::min(index - std::min(index, count / 2), changes.size() - count);
+  std::vector<float> magnitudes;
+  for (const float change : changes.subspan(first, count)) {
+    magnitudes.push_back(std::abs(change));
+  }
+  return excess > step_median_multiple * select_quantile(std::move(magnitudes), 0.5);
+}
+
+/// The largest magnitude of the sum of up to window_size consecutive changes.
+float find_max_change(std::span<const float> changes, std::size_t window_size) {
+  float max_change = 0;
+  for (std::size_t first = 0; first < changes.size(); ++first) {
+    float total = 0;
+    for (std::size_t last = first; last < std::min(first + window_size, changes.size()); ++last) {
+      total += changes[last];
+      max_change = std::max(max_change, std::abs(total));
+    }
+  }
+  return max_change;
+}
+
+}  // namespace
+
+void DriftMeter::adopt_model(const GridModel& successor) {
+  model_ = &successor;
+  feeder_mw_.resize(feeder_mw_.empty() ? 0 : successor.feeders.size());
+  for (Interval& interval : intervals_) {
+    interval.changes.resize(successor.zones.size());
+  }
+}
+
+void DriftMeter::sample_telemetry(const TelemetryStore& telemetry, TimePoint now) {
+  if (std::chrono::abs(now - sampled_at_) < timing::scale_to_telemetry(sample_period)) {
+    return;
+  }
+  std::vector<float> feeder_mw(model_->feeders.size());
+  for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
+    const PointRecord& record = *telemetry.find_point({PointKind::feeder, feeder});
+    if (record.is_closed && !record.fault &&
+        now - record.changed_at <= timing::scale_to_telemetry(max_unchanged_time)) {
+      feeder_mw[feeder] = record.value;
+    }
+  }
+  add_sample(std::move(feeder_mw), now);
+}
+
+void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time) {
+  if (feeder_mw_.empty() || time <= sampled_at_ ||
+      time - sampled_at_ > timing::scale_to_telemetry(max_interval)) {
+    intervals_.clear();
+  } else {
+    std::vector<float> changes(model_->zones.size());
+    std::vector<float> magnitudes_mw(changes.size());
+    for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
+      if (feeder_mw[feeder] != 0 && feeder_mw_[feeder] != 0) {
+        const ZoneId zone = model_->get_feeder_zone(feeder);
+        changes[zone] += std::abs(feeder_mw[feeder]) - std::abs(feeder_mw_[feeder]);
+        magnitudes_mw[zone] += std::abs(feeder_mw_[feeder]);
+      }
+    }
+    for (ZoneId zone = 0; zone < changes.size(); ++zone) {
+      changes[zone] = magnitudes_mw[zone] > 0 ? changes[zone] / magnitudes_mw[zone] : 0;
+    }
+    intervals_.push_back({sampled_at_, std::move(changes)});
+    while (time - intervals_.front().start > history_length) {
+      intervals_.pop_front();
+    }
+  }
+  feeder_mw_ = std::move(feeder_mw);
+  sampled_at_ = time;
+}
+
+float DriftMeter::compute_zone_drift(ZoneId zone) const {
+  std::vector<float> measured(intervals_.size());
+  std::ranges::transform(intervals_, measured.begin(),
+                         [&](const Interval& interval) { return interval.changes[zone]; });
+  std::vector<float> changes(measured.size());
+  for (std::size_t index = 0; index < measured.size(); ++index) {
+    changes[index] = is_step(measured, index) ? 0 : measured[index];
+  }
+
+  const Duration mean_interval = (sampled_at_ - intervals_.front().start) / std::ssize(intervals_);
+  const auto count_intervals = [&](Duration duration) {
+    return static_cast<std::size_t>(std::ceil(to_seconds(duration) / to_seconds(mean_interval)));
+  };
+  const std::size_t window_size = count_intervals(timing::table_life);
+  const Duration usual_table_age = timing::snapshot_lead + timing::table_period;
+  const float drift = find_max_change(changes, window_size);
+  const float extrapolated = drift * float(window_size) / float(changes.size());
+  return std::max({drift, std::min(extrapolated, max_extrapolated_drift),
+                   usual_age_factor * find_max_change(changes, count_intervals(usual_table_age))});
+}
+
+std::vector<float> DriftMeter::compute_zone_drifts() const {
+  if (intervals_.empty()) {
+    return {};
+  }
+  std::vector<float> drifts(model_->zones.size());
+  for (ZoneId zone = 0; zone < model_->zones.size(); ++zone) {
+    drifts[zone] = compute_zone_drift(zone);
+  }
+  // A zone that has been steady, or is not measured, can start to move as the others do.
+  const float upper_quartile = select_quantile(drifts, 0.75);
+  std::ranges::replace_if(
+      drifts, [&](float drift) { return drift < upper_quartile; }, upper_quartile);
+  return drifts;
+}
+
+}  // namespace ras

@@ -1,0 +1,46 @@
+#pragma once
+
+// Measures how far each zone's load moves within the life of a table. It follows a chained index of
+// each zone, so that a feeder that opens, closes or loses its telemetry is no change of load.
+
+#include <deque>
+
+#include "arming/estimation/telemetry_store.hpp"
+
+namespace ras {
+
+class DriftMeter {
+ public:
+  /// Drift faster than about 1 Hz is not resolved.
+  static constexpr Duration sample_period = 350ms;
+
+  /// The model must outlive the meter.
+  explicit DriftMeter(const GridModel& model) : model_(&model) {}
+  void adopt_model(const GridModel& successor);
+
+  /// Adds a sample of the feeders if sample_period has passed since the last.
+  void sample_telemetry(const TelemetryStore& telemetry, TimePoint now);
+  /// feeder_mw has an element for each feeder: 0 if it is open or not measured.
+  void add_sample(std::vector<float> feeder_mw, TimePoint time);
+
+  /// By zone: the fraction by which its load can change within timing::table_life, judging by the
+  /// last minute. Empty until there are two samples.
+  std::vector<float> compute_zone_drifts() const;
+
+ private:
+  struct Interval {
+    TimePoint start{};
+    /// By zone: the relative change of the feeders that are measured at both ends.
+    std::vector<float> changes;
+  };
+
+  float compute_zone_drift(ZoneId zone) const;
+
+  const GridModel* model_;
+  std::vector<float> feeder_mw_;
+  TimePoint sampled_at_{};
+  /// Consecutive, and the last one ends at sampled_at_.
+  std::deque<Interval> intervals_;
+};
+
+}  // namespace ras

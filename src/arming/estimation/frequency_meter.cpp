@@ -1,0 +1,101 @@
+#include "arming/estimation/frequency_meter.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/time_units.hpp"
+
+namespace ras {
+namespace {
+
+/// The rate is the median of this many slopes, so that one jump of the measurements is no trend.
+constexpr std::size_t slope_count = 5;
+constexpr Duration max_extrapolation = 1s;
+
+template <typename Value, std::size_t Size>
+Value find_median(std::array<Value, Size> values, std::size_t count) {
+  std::nth_element(values.begin(), values.begin() + count / 2, values.begin() + count);
+  return values[count / 2];
+}
+
+}  // namespace
+
+void FrequencyMeter::add_sample(float frequency_hz, TimePoint measured_at) {
+  const std::int64_t index = std::max<std::int64_t>(0, measured_at.time_since_epoch() / bin_width);
+  Bin& bin = bins_[index % bin_count];
+  if (bin.index != index) {
+    bin.index = index;
+    bin.sample_count = 0;
+  }
+  if (bin.sample_count < bin.samples.size()) {
+    bin.samples[bin.sample_count++] = {frequency_hz, measured_at};
+  }
+}
+
+std::optional<FrequencyTrend> FrequencyMeter::compute_trend(const FrequencyModel& model,
+                                                            TimePoint now, Duration max_age) const {
+  FrequencyTrend trend;
+  std::optional<TimePoint> previous_time;
+  std::array<double, slope_count> slopes{};
+  std::array<TimePoint, slope_count> slope_starts{};
+  std::size_t step_count = 0;
+  const std::int64_t last_index = now.time_since_epoch() / bin_width;
+  for (auto index = std::max<std::int64_t>(0, last_index - bin_count + 1); index <= last_index;
+       ++index) {
+    const Bin& bin = bins_[index % bin_count];
+    if (bin.index != index) {
+      continue;
+    }
+    const auto [frequency_hz, time] = find_median(bin.samples, bin.sample_count);
+    const double drop_hz = model.nominal_hz - frequency_hz;
+    if (!previous_time) {
+      trend.lagged_drop_hz = drop_hz;
+    } else if (time - *previous_time < bin_width / 2) {
+      continue;
+    } else {
+      const double step_s = to_seconds(time - *previous_time);
+      slope_starts[step_count % slope_count] = *previous_time;
+      slopes[step_count++ % slope_count] = (drop_hz - trend.drop_hz) / step_s;
+      trend.lagged_drop_hz = std::lerp((drop_hz + trend.drop_hz) / 2, trend.lagged_drop_hz,
+                                       std::exp(-step_s / model.governor_time_constant_s));
+    }
+    trend.drop_hz = drop_hz;
+    previous_time = time;
+  }
+  if (!previous_time || step_count == 0 || now - *previous_time > max_age) {
+    return std::nullopt;
+  }
+  const std::size_t count = std::min(step_count, slope_count);
+  trend.drop_rate_hz_per_s = find_median(slopes, count);
+  // The median follows a change once most of the slopes start after it.
+  trend.rate_measured_from = slope_starts[(step_count - 1 - count / 2) % slope_count];
+  return trend;
+}
+
+std::optional<TimePoint> FrequencyMeter::find_time_below(const FrequencyModel& model,
+                                                         double threshold_hz, TimePoint since,
+                                                         TimePoint until) const {
+  const std::int64_t last_index = until.time_since_epoch() / bin_width;
+  TimePoint measured_at = until;
+  std::optional<TimePoint> began_at;
+  bool is_below = false;
+  for (auto index = std::max<std::int64_t>(
+           {0, last_index - bin_count + 1, since.time_since_epoch() / bin_width});
+       index <= last_index; ++index) {
+    if (const Bin& bin = bins_[index % bin_count]; bin.index == index) {
+      const auto [frequency_hz, time] = find_median(bin.samples, bin.sample_count);
+      if (!std::exchange(is_below, frequency_hz < threshold_hz) && is_below) {
+        began_at = time;
+      }
+      measured_at = time;
+    }
+  }
+  const auto trend = compute_trend(model, until, max_extrapolation);
+  const bool will_be_below =
+      trend && trend->drop_hz + trend->drop_rate_hz_per_s * to_seconds(until - measured_at) >
+                   model.nominal_hz - threshold_hz;
+  return will_be_below && !is_below ? until : began_at;
+}
+
+}  // namespace ras

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "arming/estimation/grid_snapshot.hpp"
+
+namespace ras {
+
+/// The recent course of the frequency, from the samples of all substations. The present value
+/// alone does not show how far an earlier shed will still raise it.
+class FrequencyMeter {
+ public:
+  /// Takes constant time, and allocates nothing.
+  void add_sample(float frequency_hz, TimePoint measured_at);
+  /// Absent if too few samples are younger than max_age.
+  std::optional<FrequencyTrend> compute_trend(const FrequencyModel& model, TimePoint now,
+                                              Duration max_age) const;
+  /// When the latest excursion below threshold_hz in [since, until] began. The frequency is
+  /// extrapolated from the latest samples to until.
+  std::optional<TimePoint> find_time_below(const FrequencyModel& model, double threshold_hz,
+                                           TimePoint since, TimePoint until) const;
+
+ private:
+  /// The first samples that were measured within one bin_width.
+  struct Bin {
+    std::int64_t index = -1;
+    std::size_t sample_count = 0;
+    std::array<std::pair<float, TimePoint>, 9> samples{};
+  };
+
+  static constexpr Duration bin_width = 100ms;
+  static constexpr std::int64_t bin_count = 300;
+
+  std::vector<Bin> bins_ = std::vector<Bin>(bin_count);
+};
+
+}  // namespace ras

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+
+#include "arming/reporting/arming_alarm.hpp"
+#include "base/time.hpp"
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+enum class SubstationHealth : std::uint8_t {
+  healthy,
+  /// Heard, but acting on its local default.
+  degraded,
+  silent,
+};
+
+struct PointState {
+  /// Screened, and substituted if is_trusted is false. 0 if the breaker is open.
+  float mw = 0;
+  bool is_closed = true;
+  bool is_trusted = true;
+  /// A plausible value to which the point has jumped, and which has not yet persisted.
+  std::optional<float> jump_mw;
+  /// For an untrusted unit: a high estimate, for which its loss is sized.
+  float max_mw = 0;
+  /// False for a feeder that counts as load although it may be open.
+  bool is_sheddable = true;
+};
+
+/// The measured course of the frequency. A drop is nominal frequency minus frequency.
+struct FrequencyTrend {
+  double drop_hz = 0;
+  /// The drop after the governors' lag.
+  double lagged_drop_hz = 0;
+  double drop_rate_hz_per_s = 0;
+  /// The rate reflects every change of the balance before this time.
+  TimePoint rate_measured_from{};
+};
+
+/// What an event or an order has shed, less the supply that was lost.
+struct Imbalance {
+  /// Of the detection or the order.
+  TimePoint time{};
+  double surplus_mw = 0;
+  /// Absent for an order.
+  std::optional<ContingencyId> contingency;
+};
+
+/// The screened state of the grid at one instant. Each vector is indexed as in GridModel.
+struct GridSnapshot {
+  TimePoint time{};
+  std::vector<PointState> feeders;
+  std::vector<PointState> generators;
+  /// mw is the flow from -> to. A branch is closed if both of its ends are.
+  std::vector<PointState> branches;
+  std::vector<SubstationHealth> substations;
+  /// The median over the substations; nominal if none reports it.
+  double frequency_hz = 0;
+  /// Supply has been lost so recently that the frequency does not yet show all of its effect.
+  bool has_recent_loss = false;
+  std::vector<ArmingAlarm> alarms;
+  /// Shown closed above, although they close only at the table's activation; in ascending order.
+  std::vector<FeederId> reclosing_feeders;
+  /// Out of service, but to be armed in case they return and trip again; in ascending order.
+  std::vector<ContingencyId> returning_contingencies;
+  /// By zone, from a DriftMeter; empty if drift is not measured.
+  std::vector<float> zone_drifts;
+  /// If absent, the frequency is steady at frequency_hz.
+  std::optional<FrequencyTrend> frequency_trend;
+  /// Those that the state above includes. The ones that the trend cannot show yet are added to it.
+  std::vector<Imbalance> recent_imbalances;
+  /// Kept from new events, for relief that a storm has withheld.
+  double reserved_surplus_mw = 0;
+};
+
+/// The model's own state, with every feeder and every generating unit scaled by load_scale.
+/// Interconnectors keep their import. Branch flows are left unmeasured.
+GridSnapshot make_nominal_snapshot(const GridModel& model, double load_scale = 1);
+
+}  // namespace ras

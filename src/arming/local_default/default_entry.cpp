@@ -1,0 +1,191 @@
+#include "arming/local_default/default_entry.hpp"
+
+namespace ras {
+namespace {
+
+/// A share is passed over if more than this part of its substation's load is open. After a shed at
+/// peak load, about two thirds are.
+constexpr double max_open_fraction = 0.2;
+/// Further below the nominal frequency, an earlier loss is using the headroom.
+constexpr double max_headroom_drop_hz = 0.1;
+
+double compute_open_fraction(const DefaultSubstation& substation, const GridSnapshot& snapshot) {
+  double open_kw = 0;
+  double total_kw = 0;
+  for (const auto [feeder, nominal_kw] : substation.feeders) {
+    open_kw += snapshot.feeders[feeder].is_closed ? 0 : nominal_kw;
+    total_kw += nominal_kw;
+  }
+  return total_kw > 0 ? open_kw / total_kw : 0;
+}
+
+/// Whether the losses can call for any load in the substation. Most substations have no quota.
+bool is_involved(const DefaultCommon& common, const DefaultSubstation& substation,
+                 std::span<const DefaultLoss> losses) {
+  return std::ranges::any_of(losses, [&](const DefaultLoss& loss) {
+    return loss.contingency < common.contingencies.size() &&
+           (common.contingencies[loss.contingency].loss_permille > 0 ||
+            std::ranges::binary_search(substation.quotas, loss.contingency, {},
+                                       &DefaultQuota::contingency));
+  });
+}
+
+void append_zone_entry(const DefaultCommon& common, const DefaultZone& zone,
+                       std::span<const DefaultLoss> losses, std::span<const std::int32_t> feeder_kw,
+                       const DefaultState& initial_state, std::vector<FeederId>& entry) {
+  std::vector<std::int32_t> load_kw;
+  for (const DefaultSubstation& substation : zone.substations) {
+    if (!is_involved(common, substation, losses)) {
+      continue;
+    }
+    load_kw.clear();
+    for (const DefaultFeeder& listed : substation.feeders) {
+      load_kw.push_back(feeder_kw[listed.feeder]);
+    }
+    DefaultState state = initial_state;
+    std::int64_t carry_kw = 0;
+    for (const DefaultLoss& loss : losses) {
+      const DefaultDemand demand = apply_default_loss(common, substation, loss, load_kw, state);
+      select_default_feeders(substation, demand, load_kw, carry_kw, entry);
+    }
+  }
+}
+
+CommonSection make_nominal_common(const DefaultCommon& common) {
+  CommonSection section{.feeder_count = common.feeder_count,
+                        .zone_count = common.zone_count,
+                        .balance_headroom = static_cast<std::uint32_t>(common.headroom_kw),
+                        .segment_sizes = {2 * static_cast<std::uint32_t>(common.stack_kw)}};
+  for (ContingencyId id = 0; id < common.contingencies.size(); ++id) {
+    // With no reported power and no measurement, the rule assumes nominal load.
+    DefaultState state;
+    apply_default_loss(common, {}, {.contingency = id, .is_test = true}, {}, state);
+    section.contingencies.push_back(
+        {common.contingencies[id].state, static_cast<std::uint32_t>(state.loss_kw)});
+  }
+  return section;
+}
+
+}  // namespace
+
+std::vector<std::int32_t> convert_loads_to_kw(std::span<const double> feeder_mw) {
+  std::vector<std::int32_t> feeder_kw(feeder_mw.size());
+  std::ranges::transform(feeder_mw, feeder_kw.begin(), convert_to_default_kw);
+  return feeder_kw;
+}
+
+DefaultLoss make_studied_loss(ContingencyId contingency, double power_mw) {
+  // A power of 0 would stand for a failed measurement.
+  const std::int32_t power_kw = convert_to_default_kw(power_mw);
+  return {.contingency = contingency, .power_kw = power_kw == 0 ? 1 : power_kw, .is_test = true};
+}
+
+std::vector<FeederId> get_default_entry(const LocalDefault& local_default,
+                                        std::span<const DefaultLoss> losses,
+                                        std::span<const std::int32_t> feeder_kw,
+                                        const DefaultState& state) {
+  std::vector<FeederId> entry;
+  for (const DefaultZone& zone : local_default.zones) {
+    append_zone_entry(local_default.common, zone, losses, feeder_kw, state, entry);
+  }
+  std::ranges::sort(entry);
+  return entry;
+}
+
+std::vector<DueFeeder> list_due_feeders(const DefaultCommon& common, const DefaultZone& zone,
+                                        std::span<const std::int32_t> feeder_kw,
+                                        const DefaultState& state) {
+  std::vector<DueFeeder> due_feeders;
+  const std::int64_t max_loss_kw = common.headroom_kw + 2 * std::int64_t{common.stack_kw};
+  for (const DefaultSubstation& substation : zone.substations) {
+    std::int64_t covered_kw = compute_covered_share_kw(common, substation, state.loss_kw);
+    for (const DefaultFeeder& listed : substation.feeders) {
+      const std::int64_t load_kw = feeder_kw[listed.feeder];
+      if (load_kw <= 0 || substation.share_kw == 0) {
+        continue;
+      }
+      // The inverse of compute_covered_share_kw.
+      const std::int64_t needed_kw = covered_kw + load_kw * substation.rounding_permille / 1000;
+      const std::int64_t loss_kw = common.headroom_kw + substation.start_kw +
+                                   needed_kw / substation.share_kw * common.stack_kw +
+                                   needed_kw % substation.share_kw - state.loss_kw;
+      if (loss_kw >= max_loss_kw) {
+        break;
+      }
+      due_feeders.push_back({loss_kw, listed.feeder});
+      covered_kw += load_kw;
+    }
+  }
+  std::ranges::sort(due_feeders);
+  return due_feeders;
+}
+
+DefaultState estimate_default_state(const LocalDefault& local_default,
+                                    const GridSnapshot& snapshot) {
+  // By the end of a share: what passing over it gains.
+  std::vector<std::pair<std::int64_t, double>> gains_kw;
+  for (const DefaultZone& zone : local_default.zones) {
+    for (const DefaultSubstation& substation : zone.substations) {
+      gains_kw.emplace_back(
+          std::int64_t{substation.start_kw} + substation.share_kw,
+          substation.share_kw * (compute_open_fraction(substation, snapshot) - max_open_fraction));
+    }
+  }
+  std::ranges::sort(gains_kw);
+  std::int64_t depth_kw = 0;
+  double total_kw = 0;
+  double best_total_kw = 0;
+  for (const auto& [end_kw, gain_kw] : gains_kw) {
+    total_kw += gain_kw;
+    if (total_kw > best_total_kw) {
+      best_total_kw = total_kw;
+      depth_kw = end_kw;
+    }
+  }
+  const DefaultCommon& common = local_default.common;
+  const bool has_headroom =
+      depth_kw == 0 && !snapshot.has_recent_loss &&
+      snapshot.frequency_hz > common.nominal_millihertz / 1000.0 - max_headroom_drop_hz;
+  return {has_headroom ? 0 : common.headroom_kw + depth_kw,
+          compute_measured_relief_kw(common, snapshot.frequency_hz)};
+}
+
+ArmingTable make_nominal_table(const LocalDefault& local_default) {
+  const DefaultCommon& common = local_default.common;
+  ArmingTable table{make_nominal_common(common)};
+  std::vector<std::int32_t> feeder_kw(common.feeder_count);
+  std::vector<FeederId> entry;
+  for (const DefaultZone& zone : local_default.zones) {
+    std::vector<bool> has_quota(common.contingencies.size());
+    for (const DefaultSubstation& substation : zone.substations) {
+      for (const auto [feeder, nominal_kw] : substation.feeders) {
+        feeder_kw[feeder] = nominal_kw;
+      }
+      for (const DefaultQuota& quota : substation.quotas) {
+        has_quota[quota.contingency] = true;
+      }
+    }
+    ZoneSection& section = table.zones.emplace_back(ZoneSection{zone.zone});
+    for (const auto [loss_kw, feeder] : list_due_feeders(common, zone, feeder_kw)) {
+      section.balance_feeders.push_back(
+          {feeder, static_cast<std::uint32_t>(loss_kw - common.headroom_kw)});
+    }
+    for (ContingencyId id = 0; id < has_quota.size(); ++id) {
+      if (!has_quota[id]) {
+        continue;
+      }
+      entry.clear();
+      append_zone_entry(common, zone, std::array{DefaultLoss{.contingency = id, .is_test = true}},
+                        feeder_kw, {}, entry);
+      Constraint& constraint =
+          section.constraints.emplace_back(Constraint{id, {Term{ContingencySet{id}, 1}}});
+      for (const FeederId feeder : entry) {
+        constraint.feeders.push_back({feeder});
+      }
+    }
+    index_armed_feeders(section);
+  }
+  return table;
+}
+
+}  // namespace ras

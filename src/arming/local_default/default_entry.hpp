@@ -1,0 +1,44 @@
+#pragma once
+
+// What the substations open together when each applies the local default's rule. feeder_kw is by
+// FeederId, and is 0 for an open feeder.
+
+#include "arming/estimation/grid_snapshot.hpp"
+#include "scheme/table/default_rule.hpp"
+
+namespace ras {
+
+std::vector<std::int32_t> convert_loads_to_kw(std::span<const double> feeder_mw);
+
+/// The loss of an element that carries power_mw, as if it were armed.
+DefaultLoss make_studied_loss(ContingencyId contingency, double power_mw);
+
+/// The feeders that the losses open, in ascending order. They occur in close succession.
+std::vector<FeederId> get_default_entry(const LocalDefault& local_default,
+                                        std::span<const DefaultLoss> losses,
+                                        std::span<const std::int32_t> feeder_kw,
+                                        const DefaultState& state = {});
+
+/// A share opens the feeder once the further loss of supply exceeds loss_kw.
+struct DueFeeder {
+  std::int64_t loss_kw = 0;
+  FeederId feeder = 0;
+
+  auto operator<=>(const DueFeeder&) const = default;
+};
+
+/// The feeders of one zone that the shares open within two passes of the stack, in ascending order.
+std::vector<DueFeeder> list_due_feeders(const DefaultCommon& common, const DefaultZone& zone,
+                                        std::span<const std::int32_t> feeder_kw,
+                                        const DefaultState& state = {});
+
+/// The state that the measurements imply: the summed loss passes over the shares whose feeders are
+/// open, and the relief is what the frequency shows.
+DefaultState estimate_default_state(const LocalDefault& local_default,
+                                    const GridSnapshot& snapshot);
+
+/// The default at nominal load as an arming table, for display. Its entries are exact for singles,
+/// and for larger sets without quotas.
+ArmingTable make_nominal_table(const LocalDefault& local_default);
+
+}  // namespace ras

@@ -1,0 +1,142 @@
+#include "arming/model_conversion.hpp"
+
+#include "arming/estimation/reclose_estimator.hpp"
+#include "arming/sort_unique.hpp"
+
+namespace ras {
+namespace {
+
+/// Appends the elements of longer that values lacks.
+template <typename Value>
+void append_tail(std::vector<Value>& values, const std::vector<Value>& longer) {
+  values.insert(values.end(), longer.begin() + std::ssize(values), longer.end());
+}
+
+/// Returns the IDs that are new, or no longer retired.
+template <typename Element>
+std::vector<std::uint32_t> convert_states(const std::vector<Element>& before,
+                                          const std::vector<Element>& after,
+                                          const std::vector<PointState>& nominal,
+                                          std::vector<PointState>& states) {
+  std::vector<std::uint32_t> added;
+  states.resize(after.size());
+  for (std::uint32_t id = 0; id < after.size(); ++id) {
+    if (after[id].is_retired) {
+      states[id] = {.is_closed = false};
+    } else if (id >= before.size() || before[id].is_retired) {
+      states[id] = nominal[id];
+      added.push_back(id);
+    }
+  }
+  return added;
+}
+
+double sum_load_mw(const GridSnapshot& snapshot) {
+  double load_mw = 0;
+  for (const PointState& feeder : snapshot.feeders) {
+    load_mw += feeder.mw;
+  }
+  return load_mw;
+}
+
+/// Until the next AC check, a branch keeps its limit unless its rating is now lower.
+void extend_ac_details(const GridModel& successor, AcDetails& details) {
+  if (!details.singles.empty()) {
+    details.singles.resize(successor.contingencies.size());
+  }
+  std::vector<float>& limits_mw = details.branch_limits_mw;
+  limits_mw.resize(limits_mw.empty() ? 0 : successor.branches.size());
+  for (std::size_t branch = 0; branch < limits_mw.size(); ++branch) {
+    const auto rating_mw = static_cast<float>(successor.branches[branch].emergency_rating_mw);
+    limits_mw[branch] = limits_mw[branch] == 0 ? rating_mw : std::min(limits_mw[branch], rating_mw);
+  }
+}
+
+}  // namespace
+
+void extend_details(const GridModel& successor, TableDetails& details) {
+  details.feeder_kw.resize(successor.feeders.size());
+  details.zone_sheddable_mw.resize(successor.zones.size());
+  if (!details.zone_costs.empty()) {
+    details.zone_costs.resize(successor.zones.size(), std::ranges::max(details.zone_costs));
+  }
+  while (details.generator_mw.size() < successor.generators.size()) {
+    details.open_generators.push_back(details.generator_mw.size());
+    details.generator_mw.push_back(0);
+  }
+  details.contingencies.resize(successor.contingencies.size());
+  details.zone_drifts.resize(details.zone_drifts.empty() ? 0 : successor.zones.size());
+  details.cascade_limits.loss_kw.resize(successor.contingencies.size());
+  details.cascade_limits.response_permille.resize(successor.contingencies.size());
+  extend_ac_details(successor, details.ac);
+}
+
+void extend_table(const GridModel& successor, ComputedTable& computed) {
+  const auto extend_sections = [&](auto& table) {
+    table.common.feeder_count = successor.feeders.size();
+    table.common.zone_count = successor.zones.size();
+    table.common.contingencies.resize(successor.contingencies.size(),
+                                      {.state = ContingencyState::out_of_service});
+    while (table.zones.size() < successor.zones.size()) {
+      table.zones.push_back({static_cast<ZoneId>(table.zones.size())});
+    }
+  };
+  extend_sections(computed.table);
+  if (computed.local_default) {
+    extend_sections(*computed.local_default);
+  }
+  extend_details(successor, computed.details);
+}
+
+GridSnapshot convert_snapshot(const GridModel& model, const GridModel& successor,
+                              GridSnapshot snapshot, bool are_added_feeders_sheddable) {
+  const GridSnapshot nominal = make_nominal_snapshot(successor);
+  const double earlier_load_mw = sum_load_mw(snapshot);
+  for (const FeederId feeder :
+       convert_states(model.feeders, successor.feeders, nominal.feeders, snapshot.feeders)) {
+    snapshot.feeders[feeder].is_sheddable = are_added_feeders_sheddable;
+  }
+  convert_states(model.generators, successor.generators, nominal.generators, snapshot.generators);
+  convert_states(model.branches, successor.branches, nominal.branches, snapshot.branches);
+  append_tail(snapshot.substations, nominal.substations);
+  snapshot.zone_drifts.resize(snapshot.zone_drifts.empty() ? 0 : successor.zones.size());
+  std::erase_if(snapshot.reclosing_feeders,
+                [&](FeederId id) { return successor.feeders[id].is_retired; });
+  std::erase_if(snapshot.returning_contingencies,
+                [&](ContingencyId id) { return successor.contingencies[id].is_retired; });
+  dispatch_load(successor, sum_load_mw(snapshot) - earlier_load_mw, snapshot);
+  return snapshot;
+}
+
+Settings extend_settings(const GridModel& model, Settings settings, const Settings& later) {
+  append_tail(settings.zone_priorities, later.zone_priorities);
+  append_tail(settings.gains, later.gains);
+  append_tail(settings.modes, later.modes);
+  for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
+    std::ranges::copy_if(later.*list, std::back_inserter(settings.*list),
+                         [&](FeederId feeder) { return feeder >= model.feeders.size(); });
+  }
+  settings.contingency_caps_mw.insert(
+      later.contingency_caps_mw.lower_bound(model.contingencies.size()),
+      later.contingency_caps_mw.end());
+  settings.zone_caps_mw.insert(later.zone_caps_mw.lower_bound(model.zones.size()),
+                               later.zone_caps_mw.end());
+  return settings;
+}
+
+Settings convert_settings(const GridModel& model, const GridModel& successor,
+                          const Settings& settings) {
+  Settings defaults = make_default_settings(successor);
+  std::ranges::fill(defaults.zone_priorities,
+                    std::min(std::ranges::max(settings.zone_priorities), UINT32_MAX - 1) + 1);
+  Settings converted = extend_settings(model, settings, defaults);
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    if (successor.feeders[feeder].is_protected && !model.feeders[feeder].is_protected) {
+      converted.protected_feeders.push_back(feeder);
+    }
+  }
+  sort_unique(converted.protected_feeders);
+  return converted;
+}
+
+}  // namespace ras

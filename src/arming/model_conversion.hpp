@@ -1,0 +1,28 @@
+#pragma once
+
+// Carries what was made for one grid model over to a successor (grid/change/model_merge.hpp).
+
+#include "arming/estimation/grid_snapshot.hpp"
+#include "arming/reporting/table_details.hpp"
+#include "arming/settings.hpp"
+
+namespace ras {
+
+// The entries stay as they are. To the table, an added feeder, generator or contingency is out of
+// service.
+void extend_details(const GridModel& successor, TableDetails& details);
+void extend_table(const GridModel& successor, ComputedTable& computed);
+
+/// Retired elements are open, and added ones have their nominal state.
+GridSnapshot convert_snapshot(const GridModel& model, const GridModel& successor,
+                              GridSnapshot snapshot, bool are_added_feeders_sheddable);
+
+/// settings are for model. The elements that have been added since get their values in later.
+Settings extend_settings(const GridModel& model, Settings settings, const Settings& later);
+
+/// Added elements get the default settings, and added zones are shed last. A feeder that the
+/// successor marks as protected becomes so, but none loses its protection.
+Settings convert_settings(const GridModel& model, const GridModel& successor,
+                          const Settings& settings);
+
+}  // namespace ras

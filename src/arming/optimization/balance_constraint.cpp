@@ -1,0 +1,307 @@
+#include "arming/optimization/balance_constraint.hpp"
+
+#include <cmath>
+#include <numeric>
+
+#include "arming/analysis/surplus_limit.hpp"
+#include "arming/estimation/snapshot_estimation.hpp"
+#include "arming/sort_unique.hpp"
+
+namespace ras {
+namespace {
+
+/// Between these drops of frequency the headroom falls to 0: an earlier loss is using it.
+constexpr double full_headroom_drop_hz = 0.02;
+constexpr double no_headroom_drop_hz = 0.1;
+constexpr double stage_margin_hz = 0.03;
+/// A shed that is sized for the security limit can end this far below it, because of its delay.
+constexpr double limit_error_hz = 0.1;
+constexpr int bisection_step_count = 8;
+/// After this many checks of triples, a pair with a doubtful triple is alarmed.
+constexpr std::size_t max_check_count = 2000;
+/// A triple can have two lines, and the delay of its shed needs some of the gap too.
+constexpr double max_unreserved_gap_share = 0.3;
+/// A relay's value can differ from the table's by this share through metering and drift.
+constexpr double max_power_error = 0.05;
+
+/// The share of the headroom that no earlier loss is using.
+double compute_free_headroom_share(const GridModel& model, const GridSnapshot& snapshot) {
+  const FrequencyModel& frequency = model.frequency;
+  const double drop_hz = frequency.nominal_hz - snapshot.frequency_hz;
+  double share = (no_headroom_drop_hz - drop_hz) / (no_headroom_drop_hz - full_headroom_drop_hz);
+  if (snapshot.has_recent_loss) {
+    // frequency_hz does not show the nadir yet. An unknown deficit uses the whole band.
+    const double band_hz = frequency.nominal_hz - frequency.security_limit_hz;
+    share = std::min(share, 1 - predict_max_drop_hz(model, snapshot).value_or(band_hz) / band_hz);
+  }
+  return std::clamp(share, 0.0, 1.0);
+}
+
+double compute_allowed_drop_hz(const GridModel& model, const GridSnapshot& snapshot) {
+  const FrequencyModel& frequency = model.frequency;
+  const auto& stages_hz = frequency.underfrequency_stages_hz;
+  const double floor_hz = stages_hz.empty() ? 0 : stages_hz.front() + stage_margin_hz;
+  // After a recent loss the frequency is still falling, and the next event can come at its nadir.
+  const double used_share =
+      snapshot.has_recent_loss ? 1 - compute_free_headroom_share(model, snapshot) : 0;
+  const double max_start_hz =
+      std::lerp(frequency.nominal_hz, frequency.security_limit_hz - limit_error_hz, used_share);
+  return std::min(snapshot.frequency_hz, max_start_hz) - floor_hz;
+}
+
+std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& snapshot,
+                                   const FlowSolution& solution) {
+  // The power flow spreads the error of an estimate over every unit, which must not make a loss
+  // smaller than it was measured or may be.
+  const bool has_estimate = std::ranges::any_of(snapshot.generators, [](const PointState& state) {
+    return state.is_closed && !state.is_trusted;
+  });
+  std::vector<double> losses_mw;
+  for (const Contingency& contingency : model.contingencies) {
+    double& loss_mw = losses_mw.emplace_back();
+    if (contingency.kind != ContingencyKind::line) {
+      const PointState& unit = snapshot.generators[contingency.element];
+      loss_mw = std::max({0.0, get_element_flow_mw(contingency, solution),
+                          has_estimate ? std::max(unit.mw, unit.max_mw) : 0.0});
+    }
+  }
+  for (const ContingencyId id : snapshot.returning_contingencies) {
+    losses_mw[id] = estimate_returning_supply_mw(model, snapshot, model.contingencies[id]);
+  }
+  return losses_mw;
+}
+
+double sum_largest(const std::vector<double>& values, std::size_t count) {
+  std::vector<double> largest(count);
+  std::ranges::partial_sort_copy(values, largest, std::greater{});
+  return std::reduce(largest.begin(), largest.end());
+}
+
+}  // namespace
+
+BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoint& point,
+                                     const GridSnapshot& snapshot, const FlowSolution& solution,
+                                     const Settings& settings)
+    : model_(model),
+      point_(point),
+      solution_(solution),
+      load_mw_(std::reduce(point.feeder_mw.begin(), point.feeder_mw.end())),
+      max_drop_hz_(compute_allowed_drop_hz(model, snapshot)),
+      headroom_mw_(compute_max_loss_mw(
+          compute_response({}, 0), model.frequency.nominal_hz - model.frequency.security_limit_hz)),
+      losses_mw_(model.contingencies.size()),
+      supplies_mw_(losses_mw_),
+      real_losses_mw_(list_losses_mw(model, snapshot, solution)) {
+  headroom_mw_ *=
+      (1 - settings.balance_margin_percent / 100) * compute_free_headroom_share(model, snapshot);
+  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
+    supplies_mw_[id] = compute_effective_loss_mw(id);
+    uncapped_losses_mw_.push_back(settings.gains[id] * settings.gain_scale * supplies_mw_[id]);
+    caps_mw_.push_back(get_contingency_cap_mw(settings, id));
+    losses_mw_[id] = std::min(uncapped_losses_mw_[id], caps_mw_[id]);
+    // Above the headroom, a loss that is not armed is alarmed by itself.
+    const bool is_unshed =
+        settings.modes[id] != ContingencyMode::armed && losses_mw_[id] <= headroom_mw_;
+    undersheds_mw_.push_back(std::max(0.0, real_losses_mw_[id] - (is_unshed ? 0 : losses_mw_[id])));
+  }
+  compute_response_shares();
+}
+
+void BalanceConstraint::compute_response_shares() {
+  const FrequencyResponse intact = compute_response({}, 0);
+  const auto get_share = [](double rest, double total) { return total > 0 ? 1 - rest / total : 0; };
+  // A unit's share grows as the others reach their limits, and falls once it reaches its own.
+  const auto find_max_share = [&](const GovernorCurve& rest, const GovernorCurve& total) {
+    double share = 0;
+    for (const double fraction : {0.0, 0.25, 0.5, 0.75, 1.0}) {
+      const double deviation_hz = fraction * get_max_rise_hz(model_.frequency);
+      share = std::max(share, get_share(rest.compute_mean_gain_mw_per_hz(deviation_hz),
+                                        total.compute_mean_gain_mw_per_hz(deviation_hz)));
+    }
+    return share;
+  };
+  inertia_shares_ = governor_shares_ = lowering_shares_ = std::vector<double>(losses_mw_.size());
+  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
+    if (model_.contingencies[id].kind != ContingencyKind::line) {
+      const FrequencyResponse rest = compute_response(std::array{id}, 0);
+      inertia_shares_[id] = get_share(rest.inertia_mw_s_per_hz, intact.inertia_mw_s_per_hz);
+      governor_shares_[id] = find_max_share(rest.raising_governors, intact.raising_governors);
+      lowering_shares_[id] = std::max(
+          inertia_shares_[id], find_max_share(rest.lowering_governors, intact.lowering_governors));
+    }
+  }
+}
+
+double BalanceConstraint::compute_min_power_mw(ContingencyId id) const {
+  if (real_losses_mw_[id] == 0) {
+    return 0;
+  }
+  // The governor can be answering the relief of earlier events on this table.
+  const Generator& unit = model_.generators[model_.contingencies[id].element];
+  return std::max(0.0, (1 - max_power_error) * real_losses_mw_[id] -
+                           compute_downward_reserve_mw(model_.frequency, unit));
+}
+
+void BalanceConstraint::limit_loss(ContingencyId id, double max_mw, bool includes_single) {
+  losses_mw_[id] = std::min(losses_mw_[id], max_mw);
+  if (includes_single) {
+    uncapped_losses_mw_[id] = max_mw;
+  }
+  if (constexpr double tolerance_mw = 1e-3;
+      std::max(uncapped_losses_mw_[id], headroom_mw_) < supplies_mw_[id] - tolerance_mw) {
+    trimmed_cases_.push_back({id});
+  }
+  undersheds_mw_[id] = std::max(undersheds_mw_[id], real_losses_mw_[id] - losses_mw_[id]);
+}
+
+double BalanceConstraint::compute_max_unshed_mw() const {
+  return std::min(sum_largest(real_losses_mw_, ContingencySet::max_size),
+                  headroom_mw_ + sum_largest(undersheds_mw_, ContingencySet::max_size));
+}
+
+double BalanceConstraint::compute_max_unreserved_mw() const {
+  const FrequencyModel& frequency = model_.frequency;
+  const FrequencyResponse response = compute_response({}, 0);
+  return max_unreserved_gap_share *
+         (compute_max_loss_mw(response, frequency.nominal_hz - frequency.get_first_stage_hz()) -
+          compute_max_loss_mw(response, frequency.nominal_hz - frequency.security_limit_hz));
+}
+
+double BalanceConstraint::compute_effective_loss_mw(ContingencyId contingency) const {
+  const double loss_mw = real_losses_mw_[contingency];
+  if (loss_mw == 0) {
+    return 0;
+  }
+  // Twice the margin, so that rounding cannot leave the single insecure.
+  const double max_drop_hz = max_drop_hz_ - stage_margin_hz;
+  const std::array lost = {contingency};
+  if (compute_drop_hz(lost, loss_mw, loss_mw - headroom_mw_) <= max_drop_hz) {
+    return loss_mw;
+  }
+  const FrequencyResponse response = compute_response(lost, loss_mw);
+  return headroom_mw_ + compute_min_shed_mw(response, loss_mw, shed_delay, max_drop_hz);
+}
+
+double BalanceConstraint::compute_max_deficit_mw() const {
+  return std::max(0.0, sum_largest(losses_mw_, ContingencySet::max_size) - headroom_mw_);
+}
+
+FrequencyResponse BalanceConstraint::compute_response(std::span<const ContingencyId> lost,
+                                                      double shed_mw) const {
+  Topology topology = point_.topology;
+  for (const ContingencyId id : lost) {
+    topology.set_in_service(model_.contingencies[id], false);
+  }
+  return compute_frequency_response(model_, topology, load_mw_ - shed_mw,
+                                    solution_.generator_output_mw);
+}
+
+double BalanceConstraint::compute_drop_hz(std::span<const ContingencyId> lost, double loss_mw,
+                                          double shed_mw) const {
+  shed_mw = std::max(0.0, shed_mw);
+  return compute_max_drop_hz(compute_response(lost, shed_mw), loss_mw, shed_mw, shed_delay);
+}
+
+bool BalanceConstraint::is_secure(const ContingencySet& contingencies, double sheddable_mw) const {
+  double loss_mw = 0;
+  double shed_mw = -headroom_mw_;
+  for (const ContingencyId id : contingencies) {
+    loss_mw += real_losses_mw_[id];
+    shed_mw += losses_mw_[id];
+  }
+  for (const ContingencyId id : contingencies) {
+    // A cap lowers the loss that the rule counts, but the single entry may use all of the cap.
+    const double own_deficit_mw = uncapped_losses_mw_[id] - headroom_mw_;
+    if (own_deficit_mw > caps_mw_[id]) {
+      return false;
+    }
+    shed_mw = std::max(shed_mw, own_deficit_mw);
+  }
+  return shed_mw <= sheddable_mw && compute_drop_hz({contingencies.begin(), contingencies.end()},
+                                                    loss_mw, shed_mw) <= max_drop_hz_;
+}
+
+double BalanceConstraint::compute_safe_total_mw(const WorstCase& worst, double max_total_mw) const {
+  const auto is_safe = [&](double total_mw) {
+    const double shed_mw = std::max(0.0, total_mw - headroom_mw_ - worst.undershed_mw);
+    FrequencyResponse response = compute_response({}, shed_mw);
+    response.inertia_mw_s_per_hz *= 1 - worst.inertia_share;
+    response.governor_scale = std::max(0.0, 1 - worst.governor_share);
+    return response.inertia_mw_s_per_hz > 0 &&
+           compute_max_drop_hz(response, total_mw, shed_mw, shed_delay) <= max_drop_hz_;
+  };
+  if (is_safe(max_total_mw)) {
+    return max_total_mw;
+  }
+  double safe_mw = 0;
+  for (int step = 1; step <= bisection_step_count; ++step) {
+    const double total_mw = safe_mw + std::ldexp(max_total_mw, -step);
+    safe_mw = is_safe(total_mw) ? total_mw : safe_mw;
+  }
+  return safe_mw;
+}
+
+CascadeLimits BalanceConstraint::compute_cascade_limits(double sheddable_mw) const {
+  CascadeLimits limits;
+  std::uint32_t permille_sum = 0;
+  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
+    const double share = std::max(inertia_shares_[id], governor_shares_[id]);
+    limits.loss_kw.push_back(static_cast<std::uint32_t>(std::ceil(1000 * real_losses_mw_[id])));
+    limits.response_permille.push_back(static_cast<std::uint32_t>(std::ceil(1000 * share)));
+    permille_sum += limits.response_permille.back();
+  }
+  const double undershed_mw = std::reduce(undersheds_mw_.begin(), undersheds_mw_.end());
+  double total_mw = headroom_mw_ + sheddable_mw;
+  for (std::uint32_t permille = 0; permille <= permille_sum && total_mw > 0;
+       permille += CascadeLimits::step_permille) {
+    const double share = (permille + CascadeLimits::step_permille) / 1000.0;
+    total_mw = compute_safe_total_mw({share, share, undershed_mw}, total_mw);
+    limits.max_total_kw.push_back(static_cast<std::uint64_t>(1000 * total_mw));
+  }
+  return limits;
+}
+
+std::vector<ContingencySet> BalanceConstraint::list_insecure_cases(double sheddable_mw) const {
+  std::vector<std::pair<double, ContingencyId>> losses;
+  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
+    if (real_losses_mw_[id] > 0) {
+      losses.emplace_back(std::max(losses_mw_[id], real_losses_mw_[id]), id);
+    }
+  }
+  std::ranges::sort(losses, std::greater{});
+
+  // A depth-first search in descending order of loss, which stops where the total must be safe.
+  std::vector<ContingencySet> insecure_cases = trimmed_cases_;
+  std::size_t check_count = 0;
+  const auto search = [&](const auto& self, const ContingencySet& prefix, std::size_t begin,
+                          double slack_mw) -> void {
+    const auto free_count = static_cast<double>(ContingencySet::max_size - prefix.size());
+    for (std::size_t index = begin;
+         index < losses.size() && free_count * losses[index].first > slack_mw; ++index) {
+      if (free_count == 1 && ++check_count > max_check_count) {
+        insecure_cases.push_back(prefix);
+        return;
+      }
+      ContingencySet extended = prefix;
+      extended.insert(losses[index].second);
+      if (!is_secure(extended, sheddable_mw)) {
+        insecure_cases.push_back(extended);
+      } else if (free_count > 1) {
+        self(self, extended, index + 1, slack_mw - losses[index].first);
+      }
+    }
+  };
+  constexpr std::size_t size = ContingencySet::max_size;
+  const WorstCase worst = {sum_largest(inertia_shares_, size), sum_largest(governor_shares_, size),
+                           sum_largest(undersheds_mw_, size)};
+  search(search, {}, 0, compute_safe_total_mw(worst, headroom_mw_ + sheddable_mw));
+  for (const auto& [loss_mw, id] : losses) {
+    if (losses_mw_[id] < uncapped_losses_mw_[id] && !is_secure({id}, sheddable_mw)) {
+      insecure_cases.push_back({id});
+    }
+  }
+  sort_unique(insecure_cases);
+  return insecure_cases;
+}
+
+}  // namespace ras

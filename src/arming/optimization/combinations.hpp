@@ -1,0 +1,27 @@
+#pragma once
+
+#include "arming/analysis/case_verifier.hpp"
+#include "arming/compute_table.hpp"
+#include "arming/optimization/shed_limits.hpp"
+
+namespace ras {
+
+struct VerificationSummary {
+  /// The sets that are insecure, in ascending order.
+  std::vector<ContingencySet> insecure_cases;
+  /// How many sets were solved or bounded.
+  std::uint64_t case_count = 0;
+  /// Every set of up to this size is secure, or contains one of insecure_cases.
+  std::uint32_t max_verified_size = 1;
+  /// Whether insecure_cases can include sets that there was no time to verify or amend.
+  bool is_overdue = false;
+};
+
+/// Verifies every single, pair and triple, and amends the table within the limits. A term changes
+/// only the entries of its supersets, so a verified entry stays as it is. unbalanced_cases, in
+/// ascending order, are insecure in any case.
+VerificationSummary secure_table(const GridModel& model, DraftTable& table,
+                                 const ShedLimits& limits, const ComputeOptions& options,
+                                 const std::vector<ContingencySet>& unbalanced_cases);
+
+}  // namespace ras

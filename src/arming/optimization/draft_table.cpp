@@ -1,0 +1,182 @@
+#include "arming/optimization/draft_table.hpp"
+
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+namespace {
+
+/// Inserts the feeders that level selects and lower_level does not.
+void insert_list_members(const DraftConstraint& list, std::uint64_t lower_level,
+                         std::uint64_t level, RankSet& members) {
+  for (std::size_t depth = lower_level == 0 ? 0 : list.get_depth(lower_level);
+       depth < list.ranks.size() && list.thresholds[depth] < level; ++depth) {
+    members.insert(list.ranks[depth]);
+  }
+}
+
+}  // namespace
+
+DraftTable::DraftTable(const OutageModel& outages, const ShedOrder& order, CommonSection common)
+    : outages_(outages),
+      order_(order),
+      common_(std::move(common)),
+      singles_(common_.contingencies.size()),
+      relief_lists_(outages, order, singles_),
+      pair_weights_(singles_.size()) {}
+
+std::uint64_t DraftTable::get_level(const DraftConstraint& list, const CaseEntry& entry) const {
+  const auto index = list_indices_.find(&list);
+  return index == list_indices_.end() ? 0 : entry.levels[index->second];
+}
+
+void DraftTable::index_last_term(std::uint32_t constraint) {
+  const Term& term = constraints_[constraint].terms.back().term;
+  if (term.contingencies.size() == 2) {
+    auto& weights = pair_weights_[term.contingencies[0]];
+    const ContingencyId second = term.contingencies[1];
+    weights.insert(std::ranges::upper_bound(weights, second, {}, &PairWeight::second),
+                   {second, constraint, term.weight});
+  }
+}
+
+void DraftTable::set_single(ContingencyId id, ContingencyRule rule, SingleEntry single) {
+  common_.contingencies[id] = std::move(rule);
+  singles_[id] = std::move(single);
+}
+
+double DraftTable::get_amended_load_mw(const ContingencySet& pair) const {
+  const auto found = amended_pair_loads_mw_.find(pair);
+  return found == amended_pair_loads_mw_.end() ? 0 : found->second;
+}
+
+bool DraftTable::remove_amendment(const ContingencySet& pair) {
+  auto& weights = pair_weights_[pair[0]];
+  const auto own = std::ranges::equal_range(weights, pair[1], {}, &PairWeight::second);
+  for (const PairWeight& weight : own) {
+    std::erase_if(constraints_[weight.constraint].terms,
+                  [&](const DraftTerm& draft) { return draft.term.contingencies == pair; });
+  }
+  weights.erase(own.begin(), own.end());
+  return amended_pair_loads_mw_.erase(pair) > 0;
+}
+
+void DraftTable::add_amendment(const Amendment& amendment) {
+  if (amendment.contingencies.size() == 2) {
+    amended_pair_loads_mw_[amendment.contingencies] = amendment.load_mw;
+  } else {
+    amended_triples_.emplace_back(amendment.contingencies, amendment.load_mw);
+  }
+  for (const auto& [list, weight, level] : amendment.weights) {
+    const auto [index, is_new] = list_indices_.try_emplace(list, constraints_.size());
+    if (is_new) {
+      constraints_.push_back(*list);
+    }
+    constraints_[index->second].terms.push_back({{amendment.contingencies, weight}, level});
+    index_last_term(index->second);
+  }
+  if (!amendment.plan.ranks.empty()) {
+    constraints_.push_back(make_explicit_entry(amendment.contingencies, amendment.plan.ranks,
+                                               amendment.plan.binding_branches));
+    index_last_term(constraints_.size() - 1);
+  }
+}
+
+void DraftTable::compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const {
+  entry.levels.resize(constraints_.size());
+  for (const std::uint32_t constraint : entry.active_constraints) {
+    entry.levels[constraint] = 0;
+  }
+  entry.active_constraints.clear();
+  for (std::size_t first = 0; first < contingencies.size(); ++first) {
+    for (std::size_t second = first + 1; second < contingencies.size(); ++second) {
+      // A term counts once, whatever the repeats.
+      if ((first > 0 && contingencies[first] == contingencies[first - 1]) ||
+          contingencies[second] == contingencies[second - 1]) {
+        continue;
+      }
+      for (const PairWeight& pair :
+           std::ranges::equal_range(pair_weights_[contingencies[first]], contingencies[second], {},
+                                    &PairWeight::second)) {
+        if (entry.levels[pair.constraint] == 0) {
+          entry.active_constraints.push_back(pair.constraint);
+        }
+        entry.levels[pair.constraint] += pair.weight;
+      }
+    }
+  }
+}
+
+void DraftTable::compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const {
+  compute_members(contingencies, entry);
+  std::array<ScaledVector, ContingencySet::max_size> effects;
+  std::ranges::transform(contingencies, effects.begin(), [&](ContingencyId id) {
+    return ScaledVector{1, singles_[id].shed.effect.data()};
+  });
+  entry.shed.effect.setZero();
+  add_scaled_vectors({effects.data(), contingencies.size()}, entry.shed.effect);
+  outages_.get_sensitivities().add_recurring_effect(
+      list_corrections(contingencies, entry.shed.members), entry.shed.effect);
+}
+
+std::vector<BusInjection> DraftTable::list_corrections(const ContingencySet& contingencies,
+                                                       const RankSet& members) const {
+  std::vector<BusInjection> corrections;
+  members.visit_words([&](std::size_t index, std::uint64_t word) {
+    std::uint64_t counted = 0;
+    std::uint64_t repeated = 0;
+    for (const ContingencyId contingency : contingencies) {
+      const std::uint64_t single = singles_[contingency].shed.members.get_word(index);
+      repeated |= counted & single;
+      counted |= single;
+    }
+    for (word = (word & ~counted) | repeated; word != 0; word &= word - 1) {
+      const auto rank = static_cast<Rank>(index * RankSet::word_size + std::countr_zero(word));
+      const auto count = std::ranges::count_if(contingencies, [&](ContingencyId id) {
+        return singles_[id].shed.members.contains(rank);
+      });
+      const RankedFeeder& feeder = order_.feeders[rank];
+      corrections.push_back({feeder.bus, static_cast<double>(1 - count) * feeder.load_mw});
+    }
+  });
+  return corrections;
+}
+
+void DraftTable::insert_balance_members(const ContingencySet& contingencies,
+                                        RankSet& members) const {
+  members.insert_prefix(order_.get_depth(
+      compute_balance_level(common_, {contingencies.begin(), contingencies.end()})));
+}
+
+void DraftTable::compute_members(const ContingencySet& contingencies, CaseEntry& entry) const {
+  RankSet& members = entry.shed.members;
+  members.clear();
+  insert_balance_members(contingencies, members);
+  for (const ContingencyId contingency : contingencies) {
+    members.insert_all(singles_[contingency].shed.members);
+  }
+  compute_levels(contingencies, entry);
+  for (const std::uint32_t index : entry.active_constraints) {
+    insert_list_members(constraints_[index], 0, entry.levels[index], members);
+  }
+}
+
+void DraftTable::compute_added_members(const ContingencySet& triple, ContingencyId third,
+                                       const CaseEntry& pair_entry, CaseEntry& entry) const {
+  RankSet& members = entry.shed.members;
+  members.clear();
+  if (const ContingencyRule& rule = common_.contingencies[third];
+      rule.loss > 0 || !rule.credits.empty()) {
+    insert_balance_members(triple, members);
+  }
+  members.insert_all(singles_[third].shed.members);
+  compute_levels(triple, entry);
+  for (const std::uint32_t index : entry.active_constraints) {
+    if (entry.levels[index] > pair_entry.levels[index]) {
+      insert_list_members(constraints_[index], pair_entry.levels[index], entry.levels[index],
+                          members);
+    }
+  }
+  members.erase_all(pair_entry.shed.members);
+}
+
+}  // namespace ras

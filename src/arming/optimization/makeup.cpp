@@ -1,0 +1,207 @@
+// Make-up is a greedy search. It first relieves the overloads, the worst first. Then it replaces
+// the rest of the load: in priority order for the balance, and otherwise where it would have
+// helped.
+
+#include "arming/optimization/makeup.hpp"
+
+#include <cmath>
+#include <map>
+
+namespace ras {
+namespace {
+
+/// Make-up may load a branch up to this fraction of its rating, or as far as the entry does.
+constexpr double allowed_loading = 0.99;
+/// A branch above this fraction of its rating is taken to be one that the entry was sized for.
+constexpr double binding_loading = 0.9;
+/// Priority decides among the feeders that give at least this share of the best relief.
+constexpr double min_share_of_best_relief = 0.9;
+
+class MakeupSearch {
+ public:
+  MakeupSearch(const GridModel& model, const OperatingPoint& point,
+               std::vector<FeederId> candidates, const MakeupTarget& target)
+      : model_(model),
+        feeder_mw_(point.feeder_mw),
+        target_(target),
+        power_flow_(model, point.topology),
+        candidates_(std::move(candidates)),
+        flows_mw_(power_flow_.solve(point.feeder_mw, point.generator_mw).branch_flow_mw) {
+    for (std::size_t branch = 0; branch < flows_mw_.size(); ++branch) {
+      const double rating_mw = model.branches[branch].emergency_rating_mw;
+      const double flow_mw = std::abs(flows_mw_[branch]);
+      const double allowance_mw =
+          std::max({std::abs(target.planned_flows_mw[branch]), allowed_loading * rating_mw,
+                    flow_mw <= rating_mw && !target.has_relief_started ? flow_mw : 0});
+      allowances_mw_.push_back(rating_mw > 0 ? allowance_mw : HUGE_VAL);
+    }
+  }
+
+  MakeupSelection select_feeders() {
+    relieve_overloads();
+    restore_amount();
+    selection_.is_sufficient &= selected_mw_ >= target_.missing_mw - target_.tolerance_mw;
+    return selection_;
+  }
+
+ private:
+  using Iterator = std::vector<FeederId>::iterator;
+
+  void relieve_overloads() {
+    for (auto worst = find_worst_branch(flows_mw_); worst.second > 1;
+         worst = find_worst_branch(flows_mw_)) {
+      discard_candidates_above(target_.max_mw);
+      if (const auto best = find_best_relief(worst.first); best != candidates_.end()) {
+        select_feeder(best);
+      } else {
+        selection_.is_sufficient &= worst.second * allowed_loading <= 1;
+        allowances_mw_[worst.first] = std::abs(flows_mw_[worst.first]);
+      }
+    }
+  }
+
+  void restore_amount() {
+    while (selected_mw_ < target_.missing_mw) {
+      discard_candidates_above(std::min(target_.max_mw, target_.missing_mw + target_.tolerance_mw));
+      const auto branch = target_.has_lost_supply ? std::nullopt : find_most_affected_branch();
+      auto next = branch ? find_best_relief(*branch) : candidates_.end();
+      // With no deficit, load that relieves no branch only keeps the total within its tolerance.
+      if (next == candidates_.end() &&
+          (target_.has_lost_supply || selected_mw_ < target_.missing_mw - target_.tolerance_mw)) {
+        next = find_harmless_feeder();
+      }
+      if (next == candidates_.end()) {
+        return;
+      }
+      select_feeder(next);
+    }
+  }
+
+  void discard_candidates_above(double max_total_mw) {
+    std::erase_if(candidates_, [&](FeederId feeder) {
+      return selected_mw_ + feeder_mw_[feeder] > max_total_mw;
+    });
+  }
+
+  void select_feeder(Iterator candidate) {
+    flows_mw_ = compute_flows_after(*candidate);
+    selected_mw_ += feeder_mw_[*candidate];
+    selection_.feeders.push_back(*candidate);
+    candidates_.erase(candidate);
+  }
+
+  /// The branch with the highest ratio of flow to allowance, and that ratio.
+  std::pair<std::uint32_t, double> find_worst_branch(const std::vector<double>& flows_mw) const {
+    std::pair<std::uint32_t, double> worst = {0, 0};
+    for (std::uint32_t branch = 0; branch < flows_mw.size(); ++branch) {
+      if (std::abs(flows_mw[branch]) / allowances_mw_[branch] > worst.second) {
+        worst = {branch, std::abs(flows_mw[branch]) / allowances_mw_[branch]};
+      }
+    }
+    return worst;
+  }
+
+  std::vector<double> compute_flows_after(FeederId feeder) {
+    const BusIndex bus = model_.feeders[feeder].bus;
+    if (column_bus_ != bus) {
+      column_bus_ = bus;
+      column_ = power_flow_.compute_ptdf_column(bus);
+    }
+    std::vector<double> flows_mw = flows_mw_;
+    for (std::size_t branch = 0; branch < flows_mw.size(); ++branch) {
+      flows_mw[branch] += feeder_mw_[feeder] * column_[branch];
+    }
+    return flows_mw;
+  }
+
+  /// The binding branch whose loading is furthest above that with the whole entry shed.
+  std::optional<std::uint32_t> find_most_affected_branch() const {
+    std::optional<std::uint32_t> most_affected;
+    double max_increase = 0;
+    for (std::uint32_t branch = 0; branch < flows_mw_.size(); ++branch) {
+      const double rating_mw = model_.branches[branch].emergency_rating_mw;
+      const double increase_mw =
+          std::abs(flows_mw_[branch]) - std::abs(target_.planned_flows_mw[branch]);
+      if (rating_mw > 0 && std::abs(flows_mw_[branch]) > binding_loading * rating_mw &&
+          increase_mw > max_increase * rating_mw) {
+        most_affected = branch;
+        max_increase = increase_mw / rating_mw;
+      }
+    }
+    return most_affected;
+  }
+
+  Iterator find_best_relief(std::uint32_t branch) {
+    auto [row, is_new] = rows_.try_emplace(branch);
+    if (is_new) {
+      row->second = power_flow_.compute_ptdf_row(branch);
+    }
+    const auto get_relief = [&, &ptdf = row->second](FeederId feeder) {
+      return -std::copysign(1.0, flows_mw_[branch]) * ptdf[model_.feeders[feeder].bus];
+    };
+    double min_relief = target_.min_relief;
+    for (const FeederId feeder : candidates_) {
+      min_relief = std::max(min_relief, min_share_of_best_relief * get_relief(feeder));
+    }
+    return std::ranges::find_if(candidates_,
+                                [&](FeederId feeder) { return get_relief(feeder) > min_relief; });
+  }
+
+  /// Discards the leading candidates that would cause an overload or worsen the worst one.
+  Iterator find_harmless_feeder() {
+    const double max_ratio = std::max(1.0, find_worst_branch(flows_mw_).second) + 1e-3;
+    const auto harmless = std::ranges::find_if(candidates_, [&](FeederId feeder) {
+      return find_worst_branch(compute_flows_after(feeder)).second <= max_ratio;
+    });
+    return candidates_.erase(candidates_.begin(), harmless);
+  }
+
+  const GridModel& model_;
+  const std::vector<double>& feeder_mw_;
+  const MakeupTarget& target_;
+  const PowerFlow power_flow_;
+  std::vector<FeederId> candidates_;
+  std::vector<double> flows_mw_;
+  std::vector<double> allowances_mw_;
+  MakeupSelection selection_;
+  double selected_mw_ = 0;
+  std::map<std::uint32_t, std::vector<double>> rows_;
+  std::optional<BusIndex> column_bus_;
+  std::vector<double> column_;
+};
+
+}  // namespace
+
+std::vector<FeederId> list_shed_candidates(const GridModel& model, const TableDetails& details,
+                                           const GridSnapshot& state, std::optional<ZoneId> zone) {
+  std::vector<FeederId> candidates;
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    if (state.feeders[feeder].is_sheddable && (!zone || zone == model.get_feeder_zone(feeder)) &&
+        !std::ranges::binary_search(details.unavailable_feeders, feeder)) {
+      candidates.push_back(feeder);
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, [&](FeederId feeder) {
+    const ZoneId feeder_zone = model.get_feeder_zone(feeder);
+    return std::tuple(!state.feeders[feeder].is_trusted, details.zone_costs[feeder_zone],
+                      feeder_zone);
+  });
+  return candidates;
+}
+
+std::vector<FeederId> select_by_priority(std::span<const double> feeder_mw,
+                                         std::vector<FeederId> candidates, double amount_mw) {
+  std::size_t count = 0;
+  for (; count < candidates.size() && amount_mw > 0; ++count) {
+    amount_mw -= feeder_mw[candidates[count]];
+  }
+  candidates.resize(count);
+  return candidates;
+}
+
+MakeupSelection select_makeup(const GridModel& model, const OperatingPoint& point,
+                              std::vector<FeederId> candidates, const MakeupTarget& target) {
+  return MakeupSearch(model, point, std::move(candidates), target).select_feeders();
+}
+
+}  // namespace ras

@@ -1,0 +1,86 @@
+// A list's thresholds are its cumulative relief, so the weight of a pair is about the overload that
+// the pair causes, and the weights of the pairs within a larger set add up as overloads do.
+
+#include "arming/optimization/relief_list.hpp"
+
+#include <cmath>
+#include <numeric>
+
+namespace ras {
+namespace {
+
+/// The cost of BusGroup::position.
+constexpr double nesting_weight = 1;
+constexpr std::size_t max_list_size = 400;
+/// A list ends once it can relieve this multiple of the branch's limit.
+constexpr double max_relief_fraction = 1.5;
+/// The unit of a threshold, as a fraction of the branch's limit.
+constexpr double unit_fraction = 0.005;
+
+}  // namespace
+
+std::size_t DraftConstraint::compute_max_depth() const {
+  std::uint64_t max_level = 0;
+  std::vector<std::uint64_t> pair_weights;
+  for (const auto& [term, level] : terms) {
+    max_level = std::max(max_level, level);
+    if (term.contingencies.size() == 2) {
+      pair_weights.push_back(term.weight);
+    }
+  }
+  std::array<std::uint64_t, 3> largest{};
+  std::ranges::partial_sort_copy(pair_weights, largest, std::greater{});
+  return get_depth(std::max(max_level, std::reduce(largest.begin(), largest.end())));
+}
+
+DraftConstraint make_explicit_entry(const ContingencySet& contingencies, std::vector<Rank> ranks,
+                                    std::vector<std::uint32_t> branches) {
+  std::vector<std::uint32_t> thresholds(ranks.size());
+  return {std::move(ranks), std::move(thresholds), {{{contingencies, 1}, 1}}, std::move(branches)};
+}
+
+const DraftConstraint& ReliefLists::find_list(const ContingencySet& contingencies,
+                                              const Loading& loading) {
+  const ContingencyId dominant = std::ranges::max(contingencies, {}, [&](ContingencyId member) {
+    return loading.direction * singles_[member].flows[loading.row];
+  });
+  const std::uint32_t row = loading.row;
+  std::unique_lock lock(mutex_);
+  Slot& slot = slots_[{row, loading.direction > 0, dominant}];
+  lock.unlock();
+  std::call_once(slot.build_flag, [&] {
+    slot.list = build_list(dominant, {row, loading.direction});
+  });
+  return slot.list;
+}
+
+DraftConstraint ReliefLists::build_list(ContingencyId dominant, const Loading& loading) const {
+  const auto sensitivity = Outage(outages_, {dominant}).make_sensitivity(loading);
+  std::vector<std::pair<double, const BusGroup*>> scores;
+  for (const BusGroup& group : order_.groups) {
+    if (const double relief = sensitivity.get_relief(group.bus); relief >= order_.min_relief) {
+      scores.emplace_back(relief / (group.cost + nesting_weight * group.position), &group);
+    }
+  }
+  std::ranges::sort(scores, std::greater{});
+
+  const MonitoredBranch& monitored = outages_.get_monitored(loading);
+  DraftConstraint list{.branches = {monitored.branch}};
+  double relief_fraction = 0;
+  for (const auto& [score, group] : scores) {
+    if (relief_fraction > max_relief_fraction || list.ranks.size() >= max_list_size) {
+      break;
+    }
+    for (const Rank rank : group->ranks) {
+      if (!singles_[dominant].shed.members.contains(rank)) {
+        list.ranks.push_back(rank);
+        list.thresholds.push_back(static_cast<std::uint32_t>(relief_fraction / unit_fraction));
+        relief_fraction +=
+            sensitivity.get_relief(group->bus) * order_.feeders[rank].load_mw / monitored.limit_mw;
+      }
+    }
+  }
+  return list;
+}
+
+}  // namespace ras

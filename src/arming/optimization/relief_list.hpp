@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "arming/optimization/single_entries.hpp"
+
+namespace ras {
+
+struct DraftTerm {
+  Term term;
+  /// The constraint's level for exactly the term's contingencies.
+  std::uint64_t level = 0;
+};
+
+/// A Constraint of the table before it is split by zone.
+struct DraftConstraint {
+  std::vector<Rank> ranks;
+  /// One for each rank, in ascending order.
+  std::vector<std::uint32_t> thresholds;
+  std::vector<DraftTerm> terms;
+  std::vector<std::uint32_t> branches;
+
+  /// How many of the ranks a level selects.
+  std::size_t get_depth(std::uint64_t level) const {
+    return std::ranges::lower_bound(thresholds, level) - thresholds.begin();
+  }
+  /// The depth that any three contingencies reach. The table cuts the list off there.
+  std::size_t compute_max_depth() const;
+};
+
+/// A constraint that sheds all of the ranks when all of the contingencies have occurred.
+DraftConstraint make_explicit_entry(const ContingencySet& contingencies, std::vector<Rank> ranks,
+                                    std::vector<std::uint32_t> branches);
+
+/// Lists of the feeders that relieve one branch, in one direction, beyond the entry of the
+/// contingency that loads it most. Each is in order of relief for its cost, and is built on first
+/// use. A list depends on its key alone, so the order of use does not matter. Thread-safe.
+class ReliefLists {
+ public:
+  /// Every argument must outlive this.
+  ReliefLists(const OutageModel& outages, const ShedOrder& order,
+              const std::vector<SingleEntry>& singles)
+      : outages_(outages), order_(order), singles_(singles) {}
+
+  /// The list has no terms, and lives as long as this.
+  const DraftConstraint& find_list(const ContingencySet& contingencies, const Loading& loading);
+
+ private:
+  struct Slot {
+    std::once_flag build_flag;
+    DraftConstraint list;
+  };
+
+  DraftConstraint build_list(ContingencyId dominant, const Loading& loading) const;
+
+  const OutageModel& outages_;
+  const ShedOrder& order_;
+  const std::vector<SingleEntry>& singles_;
+  std::mutex mutex_;
+  /// By row, direction and dominant contingency.
+  std::map<std::tuple<std::uint32_t, bool, ContingencyId>, Slot> slots_;
+};
+
+}  // namespace ras

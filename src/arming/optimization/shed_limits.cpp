@@ -1,0 +1,64 @@
+#include "arming/optimization/shed_limits.hpp"
+
+#include "arming/analysis/surplus_limit.hpp"
+
+namespace ras {
+namespace {
+
+/// Cuts count for at most this share of the safe surplus. A larger area would leave no room for any
+/// relief, although its loss raises the frequency whatever the table does.
+constexpr double max_cut_share = 0.5;
+
+}  // namespace
+
+double ShedLimits::compute_max_shed_mw(const ContingencySet& contingencies,
+                                       double reserved_mw) const {
+  double loss_mw = 0;
+  double allowed_mw = surplus_mw - reserved_mw;
+  double cap_mw = 0;
+  double import_mw = 0;
+  for (const ContingencyId id : contingencies) {
+    loss_mw += losses_mw[id];
+    allowed_mw += allowances_mw[id];
+    cap_mw += caps_mw[id];
+    for (const LoadCut& cut : cuts[id]) {
+      import_mw +=
+          cut.lines.is_subset_of({contingencies.begin(), contingencies.end()}) ? cut.import_mw : 0;
+    }
+  }
+  allowed_mw -= std::min(import_mw, max_cut_share * surplus_mw);
+  return std::min(cap_mw, std::max(loss_mw, allowed_mw));
+}
+
+// The safe surplus grows with the inertia, the governors' gain and the damping, and in proportion
+// if all three do. So it falls by at most the largest share of them that is lost.
+ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot,
+                            const Settings& settings, const BalanceConstraint& balance,
+                            std::span<const LoadCut> cuts) {
+  ShedLimits limits{compute_quiet_surplus_mw(model, snapshot)};
+  const FrequencyModel& frequency = model.frequency;
+  const double damping_share =
+      frequency.load_damping_pu * get_max_rise_hz(frequency) / frequency.nominal_hz;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const double loss_mw = balance.get_real_loss_mw(id);
+    limits.losses_mw.push_back(loss_mw);
+    const double response_mw =
+        limits.surplus_mw * balance.get_lowering_share(id) + damping_share * loss_mw;
+    limits.response_shares.push_back(
+        response_mw < limits.surplus_mw ? response_mw / limits.surplus_mw : 1);
+    limits.allowances_mw.push_back(loss_mw / max_load_growth - response_mw);
+    limits.caps_mw.push_back(get_contingency_cap_mw(settings, id));
+  }
+  limits.cuts.resize(model.contingencies.size());
+  for (const LoadCut& cut : cuts) {
+    if (cut.lines.size() == 1) {
+      limits.allowances_mw[cut.lines[0]] -=
+          std::min(cut.import_mw, max_cut_share * limits.surplus_mw / 2);
+    } else {
+      limits.cuts[cut.lines[0]].push_back(cut);
+    }
+  }
+  return limits;
+}
+
+}  // namespace ras

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "arming/analysis/load_cuts.hpp"
+#include "arming/optimization/balance_constraint.hpp"
+
+namespace ras {
+
+/// The most load that the entry of a set may shed. The vectors are by contingency.
+struct ShedLimits {
+  /// The surplus that takes the frequency to its upper limit, with every unit in service.
+  double surplus_mw = 0;
+  /// The supply that is lost, with no gain.
+  std::vector<double> losses_mw;
+  /// What an event adds to surplus_mw: its loss, less the part of the frequency response that goes
+  /// with the unit and with the load that is shed for it.
+  std::vector<double> allowances_mw;
+  /// That part of the response, as a share of surplus_mw.
+  std::vector<double> response_shares;
+  /// The operators' caps; infinite for none.
+  std::vector<double> caps_mw;
+  /// The cuts of two or three lines whose lowest ID this is. Their import uses up surplus_mw.
+  std::vector<std::vector<LoadCut>> cuts;
+
+  /// Leaves reserved_mw of the surplus unused.
+  double compute_max_shed_mw(const ContingencySet& contingencies, double reserved_mw = 0) const;
+};
+
+/// The limits for a frequency within its ordinary wander.
+ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot,
+                            const Settings& settings, const BalanceConstraint& balance,
+                            std::span<const LoadCut> cuts);
+
+}  // namespace ras

@@ -1,0 +1,312 @@
+#include "arming/optimization/single_entries.hpp"
+
+#include <cmath>
+#include <map>
+
+#include "arming/analysis/overload_search.hpp"
+#include "arming/sort_unique.hpp"
+
+namespace ras {
+namespace {
+
+/// Within its bounds, a single is secured at any cost. If it cannot be, the entry keeps to the
+/// feeders that relieve an overload by a tenth of their load or more.
+constexpr double max_cost = 1e4;
+constexpr double max_best_effort_cost = 12;
+/// For add_effective_relief: about half of their load. Weighed in journal/bounded-shed.md.
+constexpr double max_effective_cost = 2.4;
+/// Weighed in journal/feeder-order.md.
+constexpr double core_nesting_weight = 2;
+constexpr double core_share = 0.55;
+constexpr double max_nesting_ratio = 1.2;
+/// The gap between limit and target shrinks if it costs more than this share, plus a mean feeder.
+constexpr double max_gap_cost_share = 0.07;
+/// An entry that the AC check has solved may be this much larger than a new plan, and one feeder.
+constexpr double max_checked_ratio = 1.05;
+
+/// The first core_share of the load of ranks in each zone. Both are in ascending order.
+std::vector<Rank> select_core(const ShedOrder& order, const std::vector<Rank>& ranks) {
+  std::map<ZoneId, double> remaining_mw;
+  for (const Rank rank : ranks) {
+    remaining_mw[order.feeders[rank].zone] += core_share * order.feeders[rank].load_mw;
+  }
+  std::vector<Rank> core;
+  for (const Rank rank : ranks) {
+    const RankedFeeder& feeder = order.feeders[rank];
+    if (remaining_mw[feeder.zone] > feeder.load_mw / 2) {
+      core.push_back(rank);
+    }
+    remaining_mw[feeder.zone] -= feeder.load_mw;
+  }
+  return core;
+}
+
+/// Trips cannot be undone, so two events shed the union of their entries, which is small only if
+/// they overlap. Within the zones of its optimum, an entry therefore starts with a core from the
+/// zone's common order, and takes the rest where it relieves most.
+void nest_entry(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
+                ShedGoal goal, const Shed& initial, SingleEntry& entry) {
+  for (const Rank rank : entry.plan.ranks) {
+    goal.zones.insert(order.feeders[rank].zone);
+  }
+  goal.nesting_weight = core_nesting_weight;
+  Shed shed = initial;
+  const ShedPlan core_plan = optimize_shed(outages, order, outage, goal, shed);
+  const std::vector<Rank> core = select_core(order, core_plan.ranks);
+
+  goal.nesting_weight = 0;
+  shed = initial;
+  shed.add_feeders(outages, order, core);
+  const ShedPlan rest = optimize_shed(outages, order, outage, goal, shed);
+  std::vector<Rank> ranks;
+  std::ranges::merge(core, rest.ranks, std::back_inserter(ranks));
+  const double load_mw = order.compute_load_mw(ranks);
+  if (load_mw <= std::min({max_nesting_ratio * entry.plan.optimum_mw, goal.max_added_mw,
+                           goal.max_relief_mw}) &&
+      !rest.has_shortfall() && !OverloadSearch(outages, order).find_overload(outage, shed)) {
+    entry.shed = std::move(shed);
+    entry.plan.ranks = std::move(ranks);
+    entry.plan.relief_mw = load_mw;
+    append(entry.plan.binding_branches, core_plan.binding_branches);
+    append(entry.plan.binding_branches, rest.binding_branches);
+  }
+}
+
+/// Extends the entry's shed and sets its plan, if a shed within the goal secures the outage.
+bool secure_outage(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
+                   ShedGoal goal, double max_nested_mw, SingleEntry& entry) {
+  Shed shed = entry.shed;
+  ShedPlan plan = optimize_shed(outages, order, outage, goal, shed);
+  if (plan.has_shortfall() || OverloadSearch(outages, order).find_overload(outage, shed)) {
+    return false;
+  }
+  const double max_gap_cost_mw = max_gap_cost_share * plan.optimum_mw + order.get_mean_load_mw();
+  if (goal.targets == nullptr && plan.gap_cost_mw > max_gap_cost_mw) {
+    const auto gap_scale = static_cast<float>(max_gap_cost_mw / plan.gap_cost_mw);
+    const FlowVector targets =
+        (1 - gap_scale * (1 - outages.get_targets().array())).min(last_resort_target);
+    ShedGoal narrowed = goal;
+    narrowed.targets = &targets;
+    if (secure_outage(outages, order, outage, narrowed, max_nested_mw, entry)) {
+      return true;
+    }
+  }
+  entry.plan = std::move(plan);
+  std::swap(entry.shed, shed);
+  // The balance list is in the common order already.
+  if (goal.deficit_mw <= 0 && !entry.plan.ranks.empty() && entry.plan.relief_mw < max_nested_mw) {
+    goal.max_relief_mw = max_nested_mw;
+    nest_entry(outages, order, outage, goal, shed, entry);
+  }
+  return true;
+}
+
+/// Tries goals in descending order of ambition. A gain above 1, the room between target and limit,
+/// and the requirements each give way before the security of the real flows does.
+void plan_shed(const OutageModel& outages, const ShedOrder& order, ContingencyId contingency,
+               ShedGoal goal, double max_optional_mw, SingleEntry& entry) {
+  const bool has_high_gain = outages.get_gain(contingency) > 1;
+  const Outage outage(outages, {contingency}, !has_high_gain);
+  const auto try_goal = [&](const Outage& sized_outage, const ShedGoal& attempt) {
+    return secure_outage(outages, order, sized_outage, attempt, max_optional_mw, entry);
+  };
+  if ((has_high_gain && try_goal(Outage(outages, {contingency}), goal)) || try_goal(outage, goal)) {
+    return;
+  }
+  const FlowVector limits = last_resort_target * outages.get_limits();
+  ShedGoal relaxed = goal;
+  relaxed.targets = &limits;
+  if (try_goal(outage, relaxed)) {
+    return;
+  }
+  relaxed.requirements = {};
+  if (!goal.requirements.empty() && try_goal(outage, relaxed)) {
+    return;
+  }
+  goal.max_cost = max_best_effort_cost;
+  goal.accepts_shortfall = true;
+  goal.max_relief_mw = max_optional_mw;
+  entry.plan = optimize_shed(outages, order, outage, goal, entry.shed);
+}
+
+/// The feeders of the base shed that still relieve one of its branches after the outage.
+std::vector<Rank> select_base_feeders(const OutageModel& outages, const ShedOrder& order,
+                                      const Outage& outage, const ShedPlan& base_plan) {
+  std::vector<Rank> ranks;
+  for (std::uint32_t row = 0; row < outages.get_monitored_count() && !base_plan.ranks.empty();
+       ++row) {
+    const MonitoredBranch& monitored = outages.get_monitored({row});
+    if (!std::ranges::binary_search(base_plan.binding_branches, monitored.branch) ||
+        outage.opens_row(row)) {
+      continue;
+    }
+    const auto sensitivity =
+        outage.make_sensitivity({.row = row,
+                                 .direction = std::copysign(1.0F, outages.get_base_flows()[row]),
+                                 .margin = outages.get_base_margin(row) + base_flow_clearance});
+    if (sensitivity.get_excess_mw(outages.make_zero_vector()) > 0) {
+      std::ranges::copy_if(base_plan.ranks, std::back_inserter(ranks), [&](Rank rank) {
+        return sensitivity.get_relief(order.feeders[rank].bus) >= order.min_relief;
+      });
+    }
+  }
+  sort_unique(ranks);
+  return ranks;
+}
+
+void add_balance_prefix(const OutageModel& outages, const ShedOrder& order, const SingleGoal& goal,
+                        Shed& shed) {
+  std::vector<Rank> ranks;
+  double load_mw = order.compute_load_mw(shed.members);
+  for (Rank rank = 0; rank < order.available_count && load_mw < goal.deficit_mw; ++rank) {
+    if (!shed.members.contains(rank) && load_mw + order.feeders[rank].load_mw <= goal.max_shed_mw) {
+      ranks.push_back(rank);
+      load_mw += order.feeders[rank].load_mw;
+    }
+  }
+  shed.add_feeders(outages, order, ranks);
+}
+
+void prefer_checked_entry(const OutageModel& outages, const ShedOrder& order,
+                          ContingencyId contingency, const SingleGoal& goal, SingleEntry& entry) {
+  if (!goal.checked_ranks || goal.follows_balance_list ||
+      *goal.checked_ranks == entry.shed.members.list_ranks()) {
+    return;
+  }
+  Shed shed(outages, order);
+  shed.add_feeders(outages, order, *goal.checked_ranks);
+  shed.add_feeders(outages, order, goal.credited_ranks);
+  const double load_mw = order.compute_load_mw(shed.members);
+  const double planned_mw = order.compute_load_mw(entry.shed.members);
+  const double relief_mw = std::max(0.0, entry.relief_mw + load_mw - planned_mw);
+  OverloadSearch search(outages, order);
+  if (load_mw >= goal.deficit_mw && relief_mw <= goal.max_relief_mw &&
+      load_mw <=
+          std::min(goal.max_shed_mw, max_checked_ratio * planned_mw + order.max_overshoot_mw) &&
+      !search.find_overload(Outage(outages, {contingency}), shed) &&
+      !search.find_overload(Outage(outages, {contingency}, false), shed)) {
+    std::vector<Rank> ranks = *goal.checked_ranks;
+    std::erase_if(ranks, [&](Rank rank) {
+      return entry.shed.members.contains(rank) &&
+             !std::ranges::binary_search(entry.plan.ranks, rank);
+    });
+    entry.plan.ranks = std::move(ranks);
+    entry.shed = std::move(shed);
+    entry.relief_mw = relief_mw;
+  }
+}
+
+void assess_single(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
+                   SingleEntry& entry) {
+  entry.is_secure = !OverloadSearch(outages, order).find_overload(outage, entry.shed);
+  outage.compute_flows(entry.shed.effect, entry.flows);
+}
+
+}  // namespace
+
+ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order, double max_mw) {
+  const Outage intact(outages, {});
+  Shed shed(outages, order);
+  if (!OverloadSearch(outages, order)
+           .find_excess(intact, shed.members, shed.effect, outages.get_targets(), {})) {
+    return {};
+  }
+  const FlowVector targets = outages.get_targets().array() - base_flow_clearance;
+  return optimize_shed(outages, order, intact,
+                       {.max_cost = max_best_effort_cost,
+                        .accepts_shortfall = true,
+                        .targets = &targets,
+                        .max_added_mw = max_mw},
+                       shed);
+}
+
+SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& order,
+                                 ContingencyId contingency, const ShedPlan& base_plan,
+                                 const SingleGoal& goal) {
+  SingleEntry entry{.shed = Shed(outages, order)};
+  const Outage real_outage(outages, {contingency}, false);
+  if (real_outage.splits_grid()) {
+    return entry;
+  }
+  entry.shed.add_feeders(outages, order, goal.credited_ranks);
+  const double credited_mw = order.compute_load_mw(entry.shed.members);
+  const std::vector<Rank> base_ranks = select_base_feeders(outages, order, real_outage, base_plan);
+  const double base_mw = order.compute_load_mw(base_ranks);
+  const bool has_base_shed =
+      base_mw > 0 && base_mw <= std::min(goal.max_relief_mw, goal.max_shed_mw - credited_mw);
+  if (has_base_shed) {
+    entry.shed.add_feeders(outages, order, base_ranks);
+    entry.relief_mw = base_mw;
+  }
+  if (goal.follows_balance_list) {
+    add_balance_prefix(outages, order, goal, entry.shed);
+  }
+  entry.initial_mw = order.compute_load_mw(entry.shed.members);
+  plan_shed(outages, order, contingency,
+            {.deficit_mw = goal.deficit_mw - entry.initial_mw,
+             .max_cost = max_cost,
+             .max_added_mw = goal.max_shed_mw - entry.initial_mw,
+             .max_relief_mw = goal.max_relief_mw - entry.relief_mw,
+             .requirements = goal.requirements},
+            std::min(goal.max_relief_mw, goal.max_optional_relief_mw) - entry.relief_mw, entry);
+  if (has_base_shed) {
+    append(entry.plan.binding_branches, base_plan.binding_branches);
+  }
+  sort_unique(entry.plan.binding_branches);
+  entry.relief_mw += entry.plan.relief_mw;
+  prefer_checked_entry(outages, order, contingency, goal, entry);
+  assess_single(outages, order, real_outage, entry);
+  return entry;
+}
+
+void add_effective_relief(const OutageModel& outages, const ShedOrder& order,
+                          ContingencyId contingency, double max_added_mw, SingleEntry& entry) {
+  const Outage outage(outages, {contingency}, false);
+  if (outage.splits_grid() || max_added_mw <= 0) {
+    return;
+  }
+  const ShedPlan plan = optimize_shed(
+      outages, order, outage,
+      {.max_cost = max_effective_cost, .accepts_shortfall = true, .max_added_mw = max_added_mw},
+      entry.shed);
+  if (plan.ranks.empty()) {
+    return;
+  }
+  entry.plan.ranks = merge_unique<Rank>({entry.plan.ranks, plan.ranks});
+  entry.plan.binding_branches =
+      merge_unique<std::uint32_t>({entry.plan.binding_branches, plan.binding_branches});
+  entry.relief_mw += plan.relief_mw;
+  assess_single(outages, order, outage, entry);
+}
+
+std::vector<BalanceCredit> compute_credits(const ShedOrder& order, const SingleEntry& entry,
+                                           std::uint32_t max_total) {
+  std::map<std::uint32_t, double> segment_loads_mw;
+  for (const Rank rank : entry.shed.members.list_ranks()) {
+    segment_loads_mw[order.feeders[rank].segment] += order.feeders[rank].load_mw;
+  }
+  // Rounding the running total keeps the sum exact, so an entry that covers its deficit reaches no
+  // depth in the balance list.
+  std::vector<BalanceCredit> credits;
+  double total_mw = 0;
+  std::uint32_t total = 0;
+  for (const auto& [segment, load_mw] : segment_loads_mw) {
+    total_mw += load_mw;
+    const auto rounded = std::min<std::uint32_t>(max_total, std::lround(total_mw / order.unit_mw));
+    if (rounded > total) {
+      credits.push_back({segment, rounded - total});
+      total = rounded;
+    }
+  }
+  return credits;
+}
+
+std::uint64_t sum_reserves(const ContingencyRule& rule) {
+  std::uint64_t total = 0;
+  for (const BalanceCredit& credit : rule.credits) {
+    total += rule.loss == 0 ? credit.amount : 0;
+  }
+  return total;
+}
+
+}  // namespace ras

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "arming/reporting/table_details.hpp"
+#include "scheme/protocol/table_image.hpp"
+
+namespace ras {
+
+/// What field nodes receive: the local default if the table shows one, and otherwise the table.
+TableImage make_table_image(const ComputedTable& computed);
+/// The inverse, with empty details. Returns nullopt if a section is malformed.
+std::optional<ComputedTable> decode_computed_table(const TableImage& image);
+
+}  // namespace ras

@@ -1,0 +1,167 @@
+#include "arming/reporting/explain.hpp"
+
+#include <fmt/format.h>
+
+#include "arming/ac/ac_study.hpp"
+#include "arming/analysis/entry_physics.hpp"
+#include "arming/reporting/generator_advice.hpp"
+#include "arming/reporting/table_report.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+namespace {
+
+/// The table rounds the balance by up to a sixteenth of a mean feeder for each contingency.
+constexpr double balance_tolerance = 0.005;
+/// Two controllers' single entries may differ by this fraction of the required load, plus this
+/// fraction of the element's flow.
+constexpr double required_tolerance = 0.2;
+constexpr double flow_tolerance = 0.1;
+
+std::string describe_constraint(const GridModel& model, const ConstraintDetails& constraint,
+                                bool is_ac_corrected) {
+  std::vector<std::string> names;
+  names.reserve(constraint.branches.size());
+  for (const std::uint32_t branch : constraint.branches) {
+    names.push_back(describe_branch(model, branch));
+  }
+  if (is_ac_corrected) {
+    names.emplace_back("AC check");
+  }
+  return names.empty() ? "power balance" : fmt::format("{}", fmt::join(names, ", "));
+}
+
+ExplainedZone explain_zone(const GridModel& model, const ComputedTable& computed,
+                           const ZoneSection& zone, std::span<const ContingencyId> contingencies) {
+  // The first constraint that selects a feeder names it; single entries come first.
+  std::vector<std::string> reasons(zone.feeders.size());
+  const auto add_reason = [&](const std::vector<ArmedFeeder>& list, std::uint64_t level,
+                              const ConstraintDetails& constraint, bool is_ac_corrected) {
+    for (const ArmedFeeder& armed : list) {
+      if (level > armed.threshold && reasons[armed.feeder_index].empty()) {
+        reasons[armed.feeder_index] = describe_constraint(model, constraint, is_ac_corrected);
+      }
+    }
+  };
+  const CommonSection& common = computed.table.common;
+  const auto relieved = contingencies.first(count_relieved_events(common, contingencies));
+  for (const Constraint& constraint : zone.constraints) {
+    const bool is_ac_corrected = std::ranges::any_of(constraint.terms, [&](const Term& term) {
+      return term.contingencies.size() == 1 &&
+             computed.details.ac.get_finding(term.contingencies[0]).is_corrected;
+    });
+    add_reason(constraint.feeders, compute_constraint_level(common, constraint, relieved),
+               computed.details.constraints.at(constraint.id), is_ac_corrected);
+  }
+  add_reason(zone.balance_feeders, compute_balance_level(common, contingencies, relieved.size()),
+             {}, false);
+
+  ExplainedZone explained{zone.zone};
+  for (std::size_t index = 0; index < reasons.size(); ++index) {
+    if (!reasons[index].empty()) {
+      const double load_mw = get_total_mw(computed.details, {&zone.feeders[index], 1});
+      explained.feeders.push_back({zone.feeders[index], load_mw, std::move(reasons[index])});
+      explained.load_mw += load_mw;
+    }
+  }
+  return explained;
+}
+
+/// The table's own advice for a single or a named group allows for its margins, so it comes first.
+void add_advice(const GridModel& model, const TableDetails& details,
+                std::span<const ContingencyId> contingencies, std::span<const FeederId> entry,
+                EntryExplanation& explanation) {
+  const ContingencyDetails* listed =
+      contingencies.size() == 1 ? &details.contingencies.at(contingencies.front()) : nullptr;
+  for (const GroupDetails& group : details.groups) {
+    listed =
+        std::ranges::is_permutation(group.contingencies, contingencies) ? &group.entry : listed;
+  }
+  if (listed != nullptr && !listed->overloads.empty() && listed->feeder_count == entry.size()) {
+    explanation.overloads = listed->overloads;
+    explanation.generator_changes = listed->generator_changes;
+    return;
+  }
+  const EntryPhysics physics(model, details, contingencies);
+  const FlowSolution solution = physics.solve_after_shed(entry);
+  const std::vector<double> limits_mw = list_branch_limits_mw(
+      model, details.base_overloads,
+      std::vector<double>(details.ac.branch_limits_mw.begin(), details.ac.branch_limits_mw.end()));
+  explanation.overloads = list_branch_overloads(solution.branch_flow_mw, limits_mw);
+  explanation.generator_changes = plan_generator_changes(model, physics.get_power_flow(), solution,
+                                                         limits_mw, explanation.overloads);
+}
+
+}  // namespace
+
+EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
+                           std::span<const ContingencyId> contingencies,
+                           std::span<const FeederId> feeders) {
+  const EntryPhysics physics(model, details, contingencies);
+  const double load_mw = get_total_mw(details, feeders);
+  const double deficit_mw = physics.get_deficit_mw() - load_mw;
+  const double tolerance_mw = balance_tolerance * (load_mw + details.balance_headroom_mw);
+  const FrequencyExtremes extremes = physics.compute_frequency_extremes(load_mw);
+  const double min_frequency_hz = model.frequency.nominal_hz - extremes.max_drop_hz;
+  return {physics.splits_grid(),
+          compute_max_loading_percent(model, physics.solve_after_shed(feeders).branch_flow_mw),
+          deficit_mw > tolerance_mw ? deficit_mw : 0,
+          min_frequency_hz,
+          min_frequency_hz <= model.frequency.get_first_stage_hz(),
+          model.frequency.nominal_hz + extremes.max_rise_hz,
+          extremes.max_rise_hz > get_max_rise_hz(model.frequency)};
+}
+
+EntryExplanation explain_entry(const GridModel& model, const ComputedTable& computed,
+                               std::span<const ContingencyId> contingencies) {
+  const std::vector<FeederId> entry = get_entry(computed.table, contingencies);
+  EntryExplanation explanation{.load_mw = get_total_mw(computed.details, entry),
+                               .assurance = get_assurance(computed.details, contingencies)};
+  for (const ZoneSection& zone : computed.table.zones) {
+    if (ExplainedZone explained = explain_zone(model, computed, zone, contingencies);
+        !explained.feeders.empty()) {
+      explanation.zones.push_back(std::move(explained));
+    }
+  }
+  const EntrySecurity security = assess_entry(model, computed.details, contingencies, entry);
+  explanation.max_loading_percent = security.max_loading_percent;
+  explanation.min_frequency_hz = security.min_frequency_hz;
+  explanation.max_frequency_hz = security.max_frequency_hz;
+  explanation.withheld_mw =
+      get_total_mw(computed.details, list_withheld_feeders(computed.table, contingencies));
+  explanation.verified_by =
+      get_vouching_model(computed.details, contingencies, explanation.assurance);
+  if (model.ac) {
+    const AcStudy study(model, make_operating_point(model, computed.details));
+    explanation.ac = study.solve_case(contingencies, entry).result;
+  }
+  explanation.is_secure = security.is_secure() && !explanation.ac.has_failed();
+  add_advice(model, computed.details, contingencies, entry, explanation);
+  return explanation;
+}
+
+std::optional<std::string> compare_tables(const TableDetails& leader, const TableDetails& own) {
+  if (leader.contingencies.size() != own.contingencies.size()) {
+    return fmt::format("the leader's table has {} contingencies, this controller's has {}",
+                       leader.contingencies.size(), own.contingencies.size());
+  }
+  std::optional<std::string> description;
+  double largest_excess_mw = 0;
+  for (ContingencyId id = 0; id < own.contingencies.size(); ++id) {
+    const ContingencyDetails& theirs = leader.contingencies[id];
+    const ContingencyDetails& ours = own.contingencies[id];
+    const double excess_mw = std::abs(theirs.required_mw - ours.required_mw) -
+                             required_tolerance * std::max(theirs.required_mw, ours.required_mw) -
+                             flow_tolerance * std::max(theirs.flow_mw, ours.flow_mw);
+    // Only the leader runs the AC check.
+    if (excess_mw > largest_excess_mw && !leader.ac.get_finding(id).is_corrected) {
+      largest_excess_mw = excess_mw;
+      description = fmt::format(
+          "contingency {} requires {:.1f} MW in the leader's table, {:.1f} MW in this controller's",
+          id, theirs.required_mw, ours.required_mw);
+    }
+  }
+  return description;
+}
+
+}  // namespace ras

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "arming/optimization/draft_table.hpp"
+
+namespace ras {
+
+/// Splits the draft by zone into computed.table, and fills computed.details.constraints.
+void export_table(const DraftTable& draft, ComputedTable& computed);
+
+}  // namespace ras

@@ -1,0 +1,173 @@
+#include "arming/reporting/table_report.hpp"
+
+#include <fmt/format.h>
+
+#include "arming/reporting/alarm_text.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t max_overload_count = 8;
+/// Measurements are not simultaneous, so a flow may differ from the model's by this much.
+constexpr double mismatch_rating_fraction = 0.1;
+
+/// With no gain, and with the governors at their limits for the deficit that the entry leaves.
+std::vector<BranchOverload> list_overloads(const DraftTable& draft, ContingencyId id,
+                                           const Outage& outage, double deficit_mw) {
+  const OutageModel& outages = draft.get_outages();
+  const SingleEntry& single = draft.get_singles()[id];
+  std::vector<BranchOverload> overloads;
+  OverloadSearch search(outages, draft.get_order());
+  std::vector<Loading> loadings;
+  while (const auto loading = search.find_excess(outage, single.shed.members, single.shed.effect,
+                                                 outages.get_limits(), loadings)) {
+    loadings.push_back(*loading);
+    const MonitoredBranch& monitored = outages.get_monitored(*loading);
+    const float effect = outages.get_capacity_effect().compute_effect(
+        outage.make_row_sum(loading->row), float(deficit_mw));
+    const double flow_mw = monitored.limit_mw * std::abs(single.flows[loading->row] + effect);
+    overloads.push_back({monitored.branch, float(flow_mw), float(flow_mw - monitored.limit_mw)});
+  }
+  std::ranges::stable_sort(overloads, std::greater{}, &BranchOverload::overload_mw);
+  overloads.resize(std::min(overloads.size(), max_overload_count));
+  return overloads;
+}
+
+ContingencyDetails describe_contingency(const GridModel& model, const FlowSolution& solution,
+                                        const DraftTable& draft, ContingencyId id, bool is_secure) {
+  const SingleEntry& single = draft.get_singles()[id];
+  const double flow_mw = get_element_flow_mw(model.contingencies[id], solution);
+  const std::vector<Rank> ranks = single.shed.members.list_ranks();
+  const double armed_mw = draft.get_order().compute_load_mw(ranks);
+  ContingencyDetails details{float(std::abs(flow_mw)),
+                             float(single.initial_mw + single.plan.optimum_mw), float(armed_mw), 0,
+                             static_cast<std::uint32_t>(ranks.size())};
+  if (is_secure) {
+    return details;
+  }
+  if (const Outage outage(draft.get_outages(), {id}, false); outage.splits_grid()) {
+    details.shortfall_mw = details.flow_mw;
+    details.insecurity = Insecurity::split;
+  } else {
+    const bool is_line = model.contingencies[id].kind == ContingencyKind::line;
+    const double deficit_mw = (is_line ? 0 : flow_mw) - armed_mw;
+    const double headroom_mw = draft.get_common().balance_headroom * draft.get_order().unit_mw;
+    details.overloads = list_overloads(draft, id, outage, deficit_mw);
+    const double overload_mw =
+        details.overloads.empty() ? 0 : details.overloads.front().overload_mw;
+    details.shortfall_mw =
+        float(std::max(0.0, deficit_mw - headroom_mw) + std::max(0.0, overload_mw));
+    details.insecurity = details.overloads.empty() ? Insecurity::frequency : Insecurity::margin;
+    details.required_mw = details.armed_mw + details.shortfall_mw;
+  }
+  return details;
+}
+
+/// The table cannot vouch for a substation that it does not hear.
+bool needs_silent_feeder(const DraftTable& draft, ContingencyId id) {
+  return std::ranges::any_of(draft.get_singles()[id].shed.members.list_ranks(),
+                             [&](Rank rank) { return draft.get_order().feeders[rank].is_silent; });
+}
+
+/// All imports are taken to rise and fall in proportion.
+void report_import_limit(const GridModel& model, const Settings& settings,
+                         const FlowSolution& solution, double available_mw, TableDetails& details) {
+  double capacity_mw = 0;
+  for (std::size_t index = 0; index < model.generators.size(); ++index) {
+    if (model.generators[index].is_interconnector && solution.generator_output_mw[index] > 0) {
+      details.import_mw += float(solution.generator_output_mw[index]);
+      capacity_mw +=
+          std::max(model.generators[index].capacity_mw, solution.generator_output_mw[index]);
+    }
+  }
+  double limit_mw = capacity_mw;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const ContingencyDetails& contingency = details.contingencies[id];
+    if (model.contingencies[id].kind != ContingencyKind::interconnector ||
+        contingency.flow_mw <= 0) {
+      continue;
+    }
+    const bool is_armed = settings.modes[id] == ContingencyMode::armed;
+    double covered_mw = (details.balance_headroom_mw + (is_armed ? available_mw : 0)) /
+                        (settings.gains[id] * settings.gain_scale);
+    if (!contingency.is_secure()) {
+      covered_mw =
+          std::clamp<double>(contingency.flow_mw - contingency.shortfall_mw, 0, covered_mw);
+    }
+    limit_mw = std::min(limit_mw, details.import_mw * covered_mw / contingency.flow_mw);
+  }
+  details.safe_import_limit_mw = float(limit_mw);
+  if (details.import_mw > limit_mw * (1 + 1e-5)) {
+    add_alarm_item(details.alarms, ArmingAlarmKind::import_limit_exceeded, [&] {
+      return fmt::format("import {:.0f} MW, limit {:.0f} MW", details.import_mw, limit_mw);
+    });
+  }
+}
+
+}  // namespace
+
+void report_table(const GridModel& model, const Settings& settings, const FlowSolution& solution,
+                  const DraftTable& draft, const VerificationSummary& summary,
+                  TableDetails& details) {
+  for (const std::uint32_t row : draft.get_outages().get_base_overloads()) {
+    const MonitoredBranch& monitored = draft.get_outages().get_monitored({row});
+    const std::uint32_t branch = monitored.branch;
+    details.base_overloads.push_back(
+        {branch, float(std::abs(solution.branch_flow_mw[branch])), float(monitored.limit_mw)});
+  }
+  std::vector<ContingencySet> alarmed_cases = summary.insecure_cases;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const bool is_secure = !std::ranges::binary_search(summary.insecure_cases, ContingencySet{id});
+    const ContingencyDetails& contingency = details.contingencies.emplace_back(
+        describe_contingency(model, solution, draft, id, is_secure));
+    const bool is_armed = settings.modes[id] == ContingencyMode::armed;
+    if ((!is_armed && contingency.feeder_count > 0) || needs_silent_feeder(draft, id)) {
+      alarmed_cases.push_back({id});
+    }
+  }
+  const Topology topology = make_operating_point(model, details).topology;
+  const auto is_in_service = [&](ContingencyId id) {
+    return topology.is_in_service(model.contingencies[id]);
+  };
+  for (const ContingencySet& insecure : summary.insecure_cases) {
+    if (insecure.size() > 1 && std::ranges::all_of(insecure, is_in_service)) {
+      add_alarm_item(details.alarms, ArmingAlarmKind::insecure_combination, [&] {
+        std::vector<std::string_view> names;
+        for (const ContingencyId id : insecure) {
+          names.emplace_back(model.contingencies[id].name);
+        }
+        return fmt::format("{}", fmt::join(names, " + "));
+      });
+    }
+  }
+  if (const auto alarm = std::ranges::find(details.alarms, ArmingAlarmKind::insecure_combination,
+                                           &ArmingAlarm::kind);
+      summary.is_overdue && alarm != details.alarms.end()) {
+    alarm->detail += "; the calculation was overdue, and alarmed the sets that it had not verified";
+  }
+  details.alarmed_cases = CaseList(alarmed_cases);
+  details.verified_case_count = summary.case_count;
+  details.balance_headroom_mw =
+      float(draft.get_common().balance_headroom * draft.get_order().unit_mw);
+  report_import_limit(model, settings, solution, draft.get_order().available_mw, details);
+}
+
+void report_flow_mismatches(const GridModel& model, const GridSnapshot& snapshot,
+                            const FlowSolution& solution, std::vector<ArmingAlarm>& alarms) {
+  for (std::uint32_t branch = 0; branch < model.branches.size(); ++branch) {
+    const PointState& measured = snapshot.branches[branch];
+    const double rating_mw = model.branches[branch].emergency_rating_mw;
+    const double computed_mw = solution.branch_flow_mw[branch];
+    if (measured.is_trusted && rating_mw > 0 &&
+        std::abs(measured.mw - computed_mw) > mismatch_rating_fraction * rating_mw) {
+      add_alarm_item(alarms, ArmingAlarmKind::flow_mismatch,
+                     [&] {
+                       return fmt::format("{}: measured {:.0f} MW, computed {:.0f} MW",
+                                          describe_branch(model, branch), measured.mw, computed_mw);
+                     },
+                     {{ElementKind::branch, branch}});
+    }
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/csv/csv_table.hpp"
+
+namespace ras {
+
+/// Converts to UTF-8. Throws InputError, naming the line, if the bytes are not in the encoding.
+std::string decode_text(std::string bytes, const std::string& encoding,
+                        const std::string& file_name);
+
+struct CsvRows {
+  /// Cells are trimmed, and empty cells at the end of a row are dropped.
+  std::vector<CsvRow> rows;
+  /// The line of the first row whose quotes are unbalanced; rows ends before it.
+  std::optional<std::size_t> malformed_line;
+};
+
+/// Omits empty rows.
+CsvRows split_rows(std::string_view text, char delimiter);
+
+}  // namespace ras

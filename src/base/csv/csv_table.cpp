@@ -1,0 +1,258 @@
+#include "base/csv/csv_table.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <map>
+
+#include "base/csv/csv_rows.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t min_matched_column_count = 2;
+
+/// "Load (MW)" and "load_mw" both become "loadmw".
+std::string fold_header(std::string_view header) {
+  std::string folded = fold_name(header);
+  std::erase_if(folded, [](unsigned char character) { return std::isalnum(character) == 0; });
+  return folded;
+}
+
+const CsvColumn* match_header(std::string_view header, std::span<const CsvColumn> columns) {
+  const std::string folded = fold_header(header);
+  const auto column = std::ranges::find_if(columns, [&](const CsvColumn& names) {
+    return std::ranges::count(names, folded, fold_header) > 0;
+  });
+  return column == columns.end() ? nullptr : &*column;
+}
+
+/// "Protected (Y/N)" becomes "Protected ".
+std::string_view remove_annotation(std::string_view header) {
+  return header.substr(0, header.find_first_of("(["));
+}
+
+bool is_header(const CsvRow& row, std::span<const CsvColumn> columns) {
+  const auto count = std::ranges::count_if(row.cells, [&](const std::string& cell) {
+    return match_header(cell, columns) != nullptr ||
+           match_header(remove_annotation(cell), columns) != nullptr;
+  });
+  return static_cast<std::size_t>(count) >= min_matched_column_count;
+}
+
+/// "1,234" may be 1234 or 1.234; "0,234", "1,23" and "1234,567" may not.
+bool may_be_thousands(std::string_view text, char separator) {
+  text.remove_prefix(text.starts_with('-') || text.starts_with('+') ? 1 : 0);
+  const auto position = text.find(separator);
+  return position >= 1 && position <= 3 && text.size() == position + 4 && text[0] != '0';
+}
+
+}  // namespace
+
+std::string fold_name(std::string_view name) {
+  // Tab, line breaks, and the no-break, figure, thin and narrow no-break spaces.
+  constexpr std::array<std::string_view, 8> spaces = {" ",      "\t",     "\r",     "\n",
+                                                      "\u00A0", "\u2007", "\u2009", "\u202F"};
+  std::string folded;
+  while (!name.empty()) {
+    const auto* const space =
+        std::ranges::find_if(spaces, [&](auto text) { return name.starts_with(text); });
+    if (space == spaces.end()) {
+      folded += static_cast<char>(std::tolower(static_cast<unsigned char>(name.front())));
+    } else if (!folded.ends_with(' ')) {
+      folded += ' ';
+    }
+    name.remove_prefix(space == spaces.end() ? 1 : space->size());
+  }
+  return folded;
+}
+
+std::optional<bool> parse_flag(std::string_view text) {
+  static const std::map<std::string, bool> words = {{"yes", true}, {"y", true},      {"true", true},
+                                                    {"1", true},   {"x", true},      {"no", false},
+                                                    {"n", false},  {"false", false}, {"0", false}};
+  const auto word = words.find(fold_name(text));
+  return word == words.end() ? std::nullopt : std::optional(word->second);
+}
+
+CsvTable CsvTable::load(const std::filesystem::path& path, const std::string& encoding,
+                        std::span<const CsvColumn> columns) {
+  if (std::filesystem::is_regular_file(path) && std::filesystem::file_size(path) > max_file_size) {
+    throw InputError("{}: the file is larger than {} MiB", path.string(), max_file_size >> 20);
+  }
+  return {decode_text(read_file(path), encoding, path.string()), path.string(), columns};
+}
+
+CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const CsvColumn> columns)
+    : file_name_(std::move(file_name)) {
+  for (const char delimiter : {',', ';', '\t', '|'}) {
+    CsvRows split = split_rows(text, delimiter);
+    const auto header = std::ranges::find_if(
+        split.rows, [&](const CsvRow& row) { return is_header(row, columns); });
+    if (header == split.rows.end()) {
+      continue;
+    }
+    if (split.malformed_line) {
+      throw InputError("{}:{}: a quotation mark is unbalanced", file_name_, *split.malformed_line);
+    }
+    delimiter_ = delimiter;
+    read_header(*header, columns);
+    for (auto row = header + 1; row != split.rows.end(); ++row) {
+      add_row(std::move(*row), *header);
+    }
+    if (rows_.empty()) {
+      throw InputError("{}:{}: there are no rows below the header", file_name_, header_line_);
+    }
+    return;
+  }
+  std::vector<std::string_view> names;
+  std::ranges::transform(columns, std::back_inserter(names),
+                         [](const CsvColumn& column) { return column.front(); });
+  throw InputError("{}: no row is a header with at least two of the columns {}", file_name_,
+                   fmt::join(names, ", "));
+}
+
+void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> columns) {
+  header_line_ = header.line;
+  const auto has_exact_header = [&](const CsvColumn* column) {
+    return std::ranges::any_of(header.cells, [&](const std::string& cell) {
+      return match_header(cell, columns) == column;
+    });
+  };
+  for (std::size_t index = 0; index < header.cells.size(); ++index) {
+    const std::string& cell = header.cells[index];
+    const CsvColumn* column = match_header(cell, columns);
+    if (const CsvColumn* const annotated = match_header(remove_annotation(cell), columns);
+        column == nullptr && annotated != nullptr && !has_exact_header(annotated)) {
+      column = annotated;
+    }
+    if (column == nullptr) {
+      if (!cell.empty()) {
+        unknown_headers_.push_back(cell);
+      }
+    } else if (const MatchedColumn* const earlier = find_column(column->front())) {
+      throw InputError("{}:{}: both '{}' and '{}' are headers of the column {}", file_name_,
+                       header.line, header.cells[earlier->index], cell, column->front());
+    } else {
+      columns_.push_back({column->front(), index});
+    }
+  }
+}
+
+void CsvTable::add_row(CsvRow row, const CsvRow& header) {
+  // A printed report repeats its header on each page.
+  if (row.cells == header.cells) {
+    return;
+  }
+  if (row.cells.size() > header.cells.size()) {
+    throw InputError(
+        "{}:{}: the row has {} cells, but the header has {}; quote a cell that "
+        "contains the separator",
+        file_name_, row.line, row.cells.size(), header.cells.size());
+  }
+  for (MatchedColumn& column : columns_) {
+    const std::string_view text = get_text(row, column.name);
+    column.has_decimal_comma |= text.find(',') != std::string::npos && !may_be_thousands(text, ',');
+    column.has_decimal_point |= text.find('.') != std::string::npos && !may_be_thousands(text, '.');
+  }
+  rows_.push_back(std::move(row));
+}
+
+const CsvTable::MatchedColumn* CsvTable::find_column(std::string_view column) const {
+  const auto match = std::ranges::find(columns_, column, &MatchedColumn::name);
+  return match == columns_.end() ? nullptr : &*match;
+}
+
+bool CsvTable::has_column(std::string_view column) const {
+  return find_column(column) != nullptr;
+}
+
+void CsvTable::require_column(const std::vector<std::string_view>& alternatives) const {
+  if (std::ranges::none_of(alternatives, [&](auto column) { return has_column(column); })) {
+    throw InputError("{}:{}: the header has no column {}", file_name_, header_line_,
+                     fmt::join(alternatives, " or "));
+  }
+}
+
+void CsvTable::reject_similar_header(std::string_view column, std::string_view stem) const {
+  for (const std::string& header : unknown_headers_) {
+    if (!has_column(column) && fold_header(header).find(stem) != std::string::npos) {
+      throw InputError(
+          "{}:{}: the header '{}' is ambiguous; rename it to {} if it is that column, and "
+          "otherwise remove it",
+          file_name_, header_line_, header, column);
+    }
+  }
+}
+
+void CsvTable::throw_error(const CsvRow& row, std::string_view column,
+                           std::string_view problem) const {
+  const std::string_view text = get_text(row, column);
+  throw InputError("{}:{}: {} is {}, {}", file_name_, row.line, column,
+                   text.empty() ? "empty" : fmt::format("'{:.80}'", text), problem);
+}
+
+std::string_view CsvTable::get_text(const CsvRow& row, std::string_view column) const {
+  const MatchedColumn* const match = find_column(column);
+  return match != nullptr && match->index < row.cells.size() ? row.cells[match->index]
+                                                             : std::string_view();
+}
+
+double CsvTable::get_number(const CsvRow& row, std::string_view column, double min,
+                            double max) const {
+  require_column({column});
+  std::string text(get_text(row, column));
+  const MatchedColumn& match = *find_column(column);
+  // Spreadsheets save semicolons in the locales where a point groups thousands.
+  const bool is_point_decimal =
+      !match.has_decimal_comma && (match.has_decimal_point || delimiter_ != ';');
+  if ((may_be_thousands(text, '.') && !is_point_decimal) ||
+      (may_be_thousands(text, ',') && !match.has_decimal_comma)) {
+    throw_error(row, column,
+                "which is ambiguous; write a fourth decimal, or no thousands separator");
+  }
+  std::ranges::replace(text, ',', '.');
+  const char* const end = text.data() + text.size();
+  double value = 0;
+  const auto result = std::from_chars(text.data() + (text.starts_with('+') ? 1 : 0), end, value);
+  if (result.ec != std::errc{} || result.ptr != end || !(value >= min && value <= max)) {
+    throw_error(row, column, fmt::format("but must be a plain number from {} to {}", min, max));
+  }
+  return value;
+}
+
+std::uint32_t CsvTable::get_integer(const CsvRow& row, std::string_view column, std::uint32_t min,
+                                    std::uint32_t max) const {
+  const double value = get_number(row, column, min, max);
+  // "1.000" may be a thousand.
+  if (value != std::floor(value) || may_be_thousands(get_text(row, column), '.')) {
+    throw_error(row, column, "but must be an integer with no separators");
+  }
+  return static_cast<std::uint32_t>(value);
+}
+
+bool CsvTable::get_flag(const CsvRow& row, std::string_view column) const {
+  const std::string_view text = get_text(row, column);
+  const auto flag = text.empty() ? false : parse_flag(text);
+  if (!flag) {
+    throw_error(row, column, "but must be yes or no");
+  }
+  return *flag;
+}
+
+std::size_t CsvTable::get_choice(const CsvRow& row, std::string_view column,
+                                 std::span<const std::string_view> choices) const {
+  require_column({column});
+  const auto choice = std::ranges::find(choices, fold_name(get_text(row, column)));
+  if (choice == choices.end()) {
+    throw_error(row, column, fmt::format("but must be one of {}", fmt::join(choices, ", ")));
+  }
+  return static_cast<std::size_t>(choice - choices.begin());
+}
+
+}  // namespace ras

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace ras {
+
+/// What a point measures, and thereby what its index and value mean.
+enum class PointKind : std::uint8_t {
+  feeder,       ///< FeederId; net MW consumed, negative when exporting.
+  generator,    ///< Index into GridModel::generators; MW produced or imported.
+  branch_from,  ///< Index into GridModel::branches; MW from -> to, measured at the from end.
+  branch_to,    ///< The same flow with the same sign, measured at the to end.
+  frequency,    ///< SubstationId; Hz.
+  contingency,  ///< ContingencyId; MW through the monitored element, as its relays vote.
+};
+
+struct PointId {
+  PointKind kind = PointKind::feeder;
+  std::uint32_t index = 0;
+
+  auto operator<=>(const PointId&) const = default;
+  RAS_FIELDS(kind, index)
+};
+
+/// One reading from the station LAN.
+struct PointSample {
+  PointId point;
+  float value = 0;
+  bool is_closed = true;
+  /// False for bad quality, a test flag or an expired time-to-live.
+  bool is_valid = true;
+  /// When the device measured the value. For a contingency point: when its state last changed.
+  TimePoint measured_at{};
+
+  RAS_FIELDS(point, value, is_closed, is_valid, measured_at)
+};
+
+enum class BreakerAction : std::uint8_t { trip, close };
+enum class TripCause : std::uint8_t { table, local_default, makeup, underfrequency, manual };
+
+/// A command on the station LAN. It is withdrawn at expires_at. A command whose event is a test
+/// carries the test flag and moves no breaker.
+struct BreakerCommand {
+  FeederId feeder = 0;
+  BreakerAction action = BreakerAction::trip;
+  /// Absent for a close, an under-frequency trip and a manual trip.
+  std::optional<EventId> event;
+  Version version = default_version;
+  TripCause cause = TripCause::table;
+  TimePoint expires_at{};
+};
+
+/// "table", "default", "makeup", "underfrequency" or "manual".
+constexpr std::string_view to_string(TripCause cause) {
+  switch (cause) {
+    case TripCause::table:
+      return "table";
+    case TripCause::local_default:
+      return "default";
+    case TripCause::makeup:
+      return "makeup";
+    case TripCause::underfrequency:
+      return "underfrequency";
+    case TripCause::manual:
+      return "manual";
+  }
+  return "unknown";
+}
+
+}  // namespace ras

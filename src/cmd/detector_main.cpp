@@ -1,0 +1,26 @@
+#include "field/daemon/field_program.hpp"
+#include "field/detector/detector.hpp"
+#include "net/goose/relay_mapping.hpp"
+
+namespace ras {
+namespace {
+
+std::unique_ptr<FieldNode> create_detector(const NodeConfig& config,
+                                           const TableImage& provisioned_default) {
+  auto detector = std::make_unique<Detector>(config.node, config.layout,
+                                             list_monitored_elements(config.station_lan),
+                                             provisioned_default.id, read_clocks());
+  if (!config.wan.multicast) {
+    detector->disable_multicast();
+  }
+  return detector;
+}
+
+}  // namespace
+}  // namespace ras
+
+int main(int argument_count, char** arguments) {
+  return ras::run_field_program(argument_count, arguments, ras::Role::detector,
+                                "Qualifies relay signals and multicasts contingency events.",
+                                ras::create_detector);
+}

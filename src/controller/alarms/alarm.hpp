@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/element_id.hpp"
+#include "controller/state/operator_commands.hpp"
+
+namespace ras {
+
+/// The alarms that a controller raises itself; docs/alarms.md gives each one's condition. It
+/// also shows those of arming/arming_alarm.hpp, and each FieldAlarm with the prefix "node_".
+namespace alarm_names {
+inline constexpr std::string_view no_quorum = "no_quorum";
+inline constexpr std::string_view recovering = "recovering";
+inline constexpr std::string_view peer_lost = "peer_lost";
+inline constexpr std::string_view disk_failure = "disk_failure";
+inline constexpr std::string_view clock_suspect = "clock_suspect";
+inline constexpr std::string_view table_stale = "table_stale";
+inline constexpr std::string_view table_disagreement = "table_disagreement";
+inline constexpr std::string_view node_silent = "node_silent";
+inline constexpr std::string_view detector_side_lost = "detector_side_lost";
+inline constexpr std::string_view detector_site_lost = "detector_site_lost";
+inline constexpr std::string_view plane_lost = "plane_lost";
+inline constexpr std::string_view mixed_versions = "mixed_versions";
+inline constexpr std::string_view unknown_event = "unknown_event";
+inline constexpr std::string_view shed_incomplete = "shed_incomplete";
+inline constexpr std::string_view breaker_failed = "breaker_failed";
+inline constexpr std::string_view entry_insecure = "entry_insecure";
+inline constexpr std::string_view table_outdated = "table_outdated";
+inline constexpr std::string_view timing_mismatch = "timing_mismatch";
+inline constexpr std::string_view detection_degraded = "detection_degraded";
+inline constexpr std::string_view detection_lost = "detection_lost";
+inline constexpr std::string_view relief_withheld = "relief_withheld";
+inline constexpr std::string_view command_failed = "command_failed";
+inline constexpr std::string_view event_path_lost = "event_path_lost";
+inline constexpr std::string_view event_path_degraded = "event_path_degraded";
+inline constexpr std::string_view underfrequency_shed = "underfrequency_shed";
+inline constexpr std::string_view model_outdated = "model_outdated";
+inline constexpr std::string_view meter_imbalance = "meter_imbalance";
+/// The order gives the IEC 104 addresses: append only.
+inline constexpr std::array all = {
+    no_quorum,       recovering,         peer_lost,       disk_failure,        clock_suspect,
+    table_stale,     table_disagreement, node_silent,     detector_side_lost,  detector_site_lost,
+    plane_lost,      mixed_versions,     unknown_event,   shed_incomplete,     breaker_failed,
+    entry_insecure,  table_outdated,     timing_mismatch, detection_degraded,  detection_lost,
+    relief_withheld, command_failed,     event_path_lost, event_path_degraded, underfrequency_shed,
+    model_outdated,  meter_imbalance};
+}  // namespace alarm_names
+
+struct Alarm {
+  std::string name;
+  /// What it is about, such as "substation:17" or an event ID; empty for the whole scheme.
+  std::string subject;
+  std::string detail;
+  std::vector<ElementId> elements;
+  /// It is about a past event, so its condition stays, and its acknowledgement clears it.
+  bool is_latched = false;
+  /// The condition is normal so far and ends by itself, so it needs no acknowledgement.
+  bool is_notice = false;
+  bool is_active = true;
+  /// It has cleared and returned, so it now outlasts its condition.
+  bool is_intermittent = false;
+  TimePoint raised_at{};
+  std::optional<Attribution> acknowledgement;
+
+  bool needs_acknowledgement() const { return !is_notice && !acknowledgement; }
+  /// "NAME" or "NAME/SUBJECT".
+  std::string get_key() const { return subject.empty() ? name : name + "/" + subject; }
+};
+
+}  // namespace ras

@@ -1,0 +1,106 @@
+#include "controller/alarms/alarm_manager.hpp"
+
+namespace ras {
+namespace {
+
+/// Another controller may raise an alarm this much earlier, and have it acknowledged.
+constexpr Duration max_raise_skew = 2s;
+
+}  // namespace
+
+bool AlarmManager::is_active(const std::string& key) const {
+  const auto state = states_.find(key);
+  return state != states_.end() && state->second.alarm.is_active;
+}
+
+void AlarmManager::update(std::vector<Alarm> conditions, TimePoint now, Duration monotonic) {
+  if (context_.consensus.is_caught_up) {
+    warm_up_end_ = std::min(warm_up_end_, monotonic + warm_up_time);
+  }
+  for (Alarm& condition : conditions) {
+    observe_condition(std::move(condition), now, monotonic);
+  }
+  AlarmBatch changes;
+  std::vector<Alarm> alarms;
+  for (auto& [key, state] : states_) {
+    if (update_state(state, now, monotonic)) {
+      changes.alarms.push_back(state.alarm);
+    }
+    if (state.alarm.is_active) {
+      alarms.push_back(state.alarm);
+    }
+  }
+  std::erase_if(states_, [&](const auto& entry) {
+    return entry.second.has_cleared && monotonic - entry.second.held_at > chatter_window &&
+           !context_.state.get_orders().alarm_acknowledgements.contains(entry.first);
+  });
+  alarms_ = std::make_shared<const std::vector<Alarm>>(std::move(alarms));
+  if (!changes.alarms.empty()) {
+    context_.outbox.feed.emplace_back(std::move(changes));
+  }
+}
+
+void AlarmManager::observe_condition(Alarm condition, TimePoint now, Duration monotonic) {
+  const auto [position, is_first] = states_.try_emplace(condition.get_key());
+  AlarmState& state = position->second;
+  if (!is_first && state.held_at == monotonic && !state.has_cleared) {
+    return;
+  }
+  bool has_worsened = state.alarm.is_notice && !condition.is_notice;
+  for (const ElementId element : condition.elements) {
+    has_worsened |= state.element_times.insert_or_assign(element, monotonic).second;
+  }
+  std::erase_if(state.element_times,
+                [&](const auto& entry) { return monotonic - entry.second > chatter_window; });
+  if (is_first) {
+    state.occurrence_start =
+        monotonic < warm_up_end_ || condition.is_latched ? TimePoint{} : now - max_raise_skew;
+  } else if (state.has_cleared && !condition.is_latched) {
+    state.is_intermittent = monotonic - state.held_at <= chatter_window;
+  } else if (has_worsened) {
+    state.occurrence_start = now;
+  }
+  state.is_new_occurrence |= std::exchange(state.has_cleared, false) || is_first || has_worsened;
+  state.held_at = monotonic;
+  condition.raised_at = state.is_new_occurrence ? now : state.alarm.raised_at;
+  condition.is_active = !is_first && state.alarm.is_active;
+  condition.acknowledgement = std::move(state.alarm.acknowledgement);
+  state.alarm = std::move(condition);
+}
+
+bool AlarmManager::update_state(AlarmState& state, TimePoint now, Duration monotonic) {
+  Alarm& alarm = state.alarm;
+  const Duration clear_delay = state.is_intermittent ? chatter_window : Duration{};
+  if (!state.has_cleared && monotonic > state.held_at + clear_delay) {
+    state.has_cleared = true;
+    state.held_at = monotonic;
+    state.occurrence_start = alarm.is_latched ? state.occurrence_start : now;
+  }
+  const bool was_acknowledged = std::exchange(alarm.acknowledgement, std::nullopt).has_value();
+  const auto& acknowledgements = context_.state.get_orders().alarm_acknowledgements;
+  if (const auto stored = acknowledgements.find(alarm.get_key());
+      stored != acknowledgements.end()) {
+    if (stored->second.time >= state.occurrence_start) {
+      alarm.acknowledgement = stored->second;
+    } else if (monotonic >= warm_up_end_) {
+      remove_acknowledgement(stored->first, stored->second.time);
+    }
+  }
+  alarm.is_intermittent = state.is_intermittent;
+  const bool was_active = std::exchange(
+      alarm.is_active, !state.has_cleared && !(alarm.is_latched && alarm.acknowledgement));
+  const bool is_new = std::exchange(state.is_new_occurrence, false);
+  return was_active != alarm.is_active ||
+         (alarm.is_active && (is_new || was_acknowledged != alarm.acknowledgement.has_value()));
+}
+
+void AlarmManager::remove_acknowledgement(const std::string& key, TimePoint time) {
+  const RemoveAcknowledgement removal{key, time};
+  if (context_.consensus.is_ready_leader) {
+    context_.outbox.proposals.emplace_back(removal);
+  } else if (const auto leader = context_.consensus.leader; leader && leader != context_.index) {
+    context_.outbox.peer_messages.emplace_back(*leader, removal);
+  }
+}
+
+}  // namespace ras

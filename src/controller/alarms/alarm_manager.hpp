@@ -1,0 +1,57 @@
+#pragma once
+
+#include "controller/context.hpp"
+
+namespace ras {
+
+/// Turns the conditions that hold now into alarms that are raised, acknowledged and cleared.
+///
+/// An acknowledgement is for one occurrence, and a new element or the escalation of a notice starts
+/// a new one. A controller that has just started cannot know when an occurrence began, so it
+/// accepts any stored acknowledgement. The others therefore remove an acknowledgement from the
+/// replicated state when its occurrence ends.
+class AlarmManager {
+ public:
+  /// An alarm that is raised again within this time then clears only after this long without its
+  /// condition. An element that returns to an active alarm within it is not new.
+  static constexpr Duration chatter_window = 10s;
+  /// From catching up with the log until every standing condition has been found.
+  static constexpr Duration warm_up_time = 20s;
+
+  explicit AlarmManager(const ControllerContext& context) : context_(context) {}
+
+  /// Of conditions with the same key, the first counts. Publishes the changes. Durations are
+  /// measured with monotonic.
+  void update(std::vector<Alarm> conditions, TimePoint now, Duration monotonic);
+
+  bool is_active(const std::string& key) const;
+  /// In order of key.
+  std::shared_ptr<const std::vector<Alarm>> get_alarms() const { return alarms_; }
+
+ private:
+  struct AlarmState {
+    /// As last published, with the latest detail and elements.
+    Alarm alarm;
+    /// When each recent element was last named.
+    std::map<ElementId, Duration> element_times;
+    /// When the condition last held, or the alarm cleared.
+    Duration held_at{};
+    /// An acknowledgement from before this time is for an earlier occurrence.
+    TimePoint occurrence_start{};
+    bool is_intermittent = false;
+    bool is_new_occurrence = false;
+    bool has_cleared = false;
+  };
+
+  void observe_condition(Alarm condition, TimePoint now, Duration monotonic);
+  /// Returns whether the change must be published.
+  bool update_state(AlarmState& state, TimePoint now, Duration monotonic);
+  void remove_acknowledgement(const std::string& key, TimePoint time);
+
+  const ControllerContext& context_;
+  std::map<std::string, AlarmState> states_;
+  Duration warm_up_end_ = Duration::max();
+  std::shared_ptr<const std::vector<Alarm>> alarms_ = std::make_shared<const std::vector<Alarm>>();
+};
+
+}  // namespace ras

@@ -1,0 +1,227 @@
+#include "controller/alarms/episode_alarms.hpp"
+
+#include "arming/local_default/default_entry.hpp"
+#include "arming/reporting/explain.hpp"
+#include "controller/alarms/alarm_conditions.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "controller/state/model_history.hpp"
+#include "controller/state/prefix_entry.hpp"
+#include "controller/tracking/event_summary.hpp"
+#include "scheme/protocol/episode_entry.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t reviewed_episode_count = 32;
+/// By then the confirmations have been committed. A make-up that is still under way is alarmed
+/// until it is confirmed.
+constexpr Duration review_delay = 900ms;
+constexpr double min_shed_fraction = 0.95;
+
+/// The targets with no record of a trip.
+std::vector<FeederId> list_missing_targets(const ControllerContext& context,
+                                           const EpisodeSummary& summary, TimePoint now) {
+  const PrefixEntry& entry = summary.prefix_entries.back();
+  std::vector<FeederId> missing = subtract_feeders(entry.feeders, summary.tripped_feeders);
+  if (entry.table.version == default_version) {
+    // The local default also selects feeders that were open already or export, and these get no
+    // command. Only telemetry from soon after the episode tells them apart.
+    const bool is_recent = now < summary.events.back().detected_at + timing::table_life;
+    std::erase_if(missing, [&](FeederId feeder) {
+      const PointRecord& point = context.get_feeder_point(feeder);
+      return !is_recent || !point.is_closed || point.value < 0;
+    });
+  }
+  return missing;
+}
+
+/// Whether the episode overlaps the previous one, and changes the version without covering any more
+/// events. The previous one's table has then expired between them.
+bool is_forced_version_change(std::span<const EventPointer> previous, const StoredEvent& first) {
+  return !previous.empty() && previous.back()->entry.table.version != default_version &&
+         first.record.detected_at < previous.back()->record.detected_at + timing::event_life &&
+         first.carried_events.size() >= previous.front()->carried_events.size() + previous.size();
+}
+
+std::vector<Alarm> review_episode(const ControllerContext& context,
+                                  std::span<const EventPointer> previous_episode,
+                                  std::span<const EventPointer> episode, TimePoint now) {
+  const EpisodeSummary summary = summarize_episode(episode);
+  const std::string subject = to_string(summary.events.front().id);
+  std::vector<Alarm> alarms;
+  std::set<Version> versions;
+  std::set<FeederId> failed;
+  for (const EventPointer& event : episode) {
+    if (!event->entry.is_known) {
+      add_alarm(alarms, alarm_names::unknown_event, to_string(event->record.id),
+                fmt::format("its table, version {}, is not held", event->entry.table.version));
+    }
+    if (event->is_unverified) {
+      add_alarm(alarms, alarm_names::unknown_event, to_string(event->record.id),
+                "it was stored on the report of one substation");
+    }
+    for (const StoredTrip& stored : event->trips) {
+      if (stored.trip.version != default_version) {
+        versions.insert({stored.trip.version, summary.table.version});
+      }
+      if (!std::ranges::binary_search(summary.tripped_feeders, stored.trip.feeder)) {
+        failed.insert(stored.trip.feeder);
+      }
+    }
+  }
+  if (!versions.empty() && is_forced_version_change(previous_episode, *episode.front())) {
+    versions.insert(previous_episode.back()->entry.table.version);
+  }
+  if (versions.size() > 1) {
+    add_alarm(alarms, alarm_names::mixed_versions, subject,
+              fmt::format("versions {}", fmt::join(versions, ", ")));
+  }
+  if (!failed.empty()) {
+    const auto feeders =
+        make_elements(ElementKind::feeder, std::vector(failed.begin(), failed.end()));
+    add_alarm(alarms, alarm_names::breaker_failed, subject,
+              list_first_names(context.model, feeders), feeders);
+  }
+  const PrefixEntry& entry = summary.prefix_entries.back();
+  const auto missing = list_missing_targets(context, summary, now);
+  const bool is_made_up = subtract_feeders(missing, summary.excluded_feeders).empty() &&
+                          summary.tripped_mw >= min_shed_fraction * entry.load_mw;
+  if (!episode.back()->is_makeup_sufficient || (!missing.empty() && !is_made_up)) {
+    const auto feeders = make_elements(ElementKind::feeder, missing);
+    add_alarm(alarms, alarm_names::shed_incomplete, subject,
+              fmt::format("{:.1f} of {:.1f} MW is known to be shed{}{}", summary.tripped_mw,
+                          entry.load_mw, missing.empty() ? "" : "; no trip of ",
+                          list_first_names(context.model, feeders)),
+              feeders);
+  }
+  return alarms;
+}
+
+/// A table verifies only some sets beforehand, so the set that did occur gets its own power flow.
+std::vector<Alarm> review_entry(const GridModel& model, const TablePointer& table,
+                                std::span<const EventPointer> episode) {
+  const EpisodeSummary summary = summarize_episode(episode);
+  const PrefixEntry& entry = summary.prefix_entries.back();
+  std::vector<Alarm> alarms;
+  if (table == nullptr || !entry.is_known) {
+    return alarms;
+  }
+  std::vector<ContingencyId> contingencies;
+  list_contingencies(summary.events, contingencies);
+  for (const CarriedEvent& carried : summary.carried_events) {
+    contingencies.push_back(carried.id.contingency);
+  }
+  // The table knows nothing of a contingency that was added after it.
+  std::erase_if(contingencies, [&](ContingencyId id) { return id >= model.contingencies.size(); });
+  std::vector<FeederId> feeders = summary.whole_entries.back();
+  const ComputedTable computed = decode_stored_table(*table);
+  if (computed.local_default) {
+    // The entry has the feeders for peak load, but the default's state is the nominal one.
+    std::vector<DefaultLoss> losses(contingencies.size());
+    std::ranges::transform(contingencies, losses.begin(), [](auto id) { return DefaultLoss{id}; });
+    feeders = get_default_entry(*computed.local_default, losses, computed.details.feeder_kw);
+  }
+  const EntrySecurity security = assess_entry(model, computed.details, contingencies, feeders);
+  if (!security.is_secure()) {
+    const auto elements = make_elements(ElementKind::contingency, contingencies);
+    add_alarm(
+        alarms, alarm_names::entry_insecure, to_string(summary.events.front().id),
+        fmt::format("{} on the state of version {}: highest loading {:.1f}%, "
+                    "deficit {:.1f} MW, frequency {:.2f} to {:.2f} Hz{}",
+                    list_first_names(model, elements), summary.table.version,
+                    security.max_loading_percent, security.deficit_mw, security.min_frequency_hz,
+                    security.max_frequency_hz, security.splits_grid ? ", grid split" : ""),
+        elements);
+  }
+  return alarms;
+}
+
+Computation make_entry_review(const ControllerContext& context,
+                              const std::vector<EventPointer>& episode) {
+  const History& history = context.get_history();
+  TablePointer table = history.find_table(episode.front()->entry.table);
+  auto model = history.models.back()->grid;
+  // A later change of the model must not alter the verdict on a past episode.
+  if (table) {
+    std::tie(model, table) = bind_to_own_model(history, table);
+  }
+  return {ComputationKind::entry_review, [model, table, episode](std::size_t /*thread_count*/) {
+            return ComputationResult{.kind = ComputationKind::entry_review,
+                                     .alarms = review_entry(*model, table, episode)};
+          }};
+}
+
+Alarm make_withheld_alarm(const EventId& first_event, double load_mw) {
+  return {std::string(alarm_names::relief_withheld), to_string(first_event),
+          fmt::format("up to {:.1f} MW has not been shed, because of over-frequency", load_mw)};
+}
+
+/// Withheld relief is reported without a quorum too.
+void review_uncommitted_event(const ControllerContext& context, const EventLog& log, TimePoint now,
+                              std::vector<Alarm>& alarms) {
+  const EventRecord* const latest = log.find_latest_armed(now - timing::event_life);
+  if (latest == nullptr || context.get_history().find_event(latest->id)) {
+    return;
+  }
+  const EventPrefix prefix = log.find_prefix(*latest);
+  StoredEvent event{*latest};
+  assign_episode(event, nullptr, log, prefix, context.get_history(),
+                 context.state.get_decoded_tables());
+  if (event.deferred_mw > 0) {
+    alarms.push_back(make_withheld_alarm(prefix.events.front().id, event.deferred_mw));
+  }
+}
+
+}  // namespace
+
+void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegistry& registry,
+                               TimePoint now, std::vector<Alarm>& alarms) {
+  for (const EventId& event : registry.get_uncorroborated_events(now)) {
+    add_alarm(alarms, alarm_names::unknown_event, to_string(event),
+              "one substation names it, and no detector or relay does");
+  }
+  review_uncommitted_event(context, registry.get_log(), now, alarms);
+  const auto add_latched = [&](const std::vector<Alarm>& findings) {
+    for (const Alarm& finding : findings) {
+      alarms.emplace_back(finding).is_latched = true;
+    }
+  };
+  auto previous = std::exchange(findings_, {});
+  auto previous_entries = std::exchange(entry_findings_, {});
+  const auto episodes = context.get_history().get_episodes(reviewed_episode_count);
+  for (std::span<const EventPointer> latest; const auto& episode : episodes) {
+    const auto previous_episode = std::exchange(latest, episode);
+    if (const double deferred_mw = episode.back()->deferred_mw; deferred_mw > 0) {
+      add_latched({make_withheld_alarm(episode.front()->record.id, deferred_mw)});
+    }
+    if (now < episode.back()->record.detected_at + timing::scale_to_network(review_delay)) {
+      // What was found before the episode's latest event stands until the next review.
+      for (auto& [earlier, findings] : previous) {
+        if (earlier.front()->record.id == episode.front()->record.id) {
+          add_latched(findings_[earlier] = std::move(findings));
+        }
+      }
+      continue;
+    }
+    const auto cached = previous.find(episode);
+    findings_[episode] = cached != previous.end()
+                             ? std::move(cached->second)
+                             : review_episode(context, previous_episode, episode, now);
+    add_latched(findings_[episode]);
+
+    const EntryKey key(episode.back()->record.id, episode.size());
+    if (auto node = previous_entries.extract(key)) {
+      add_latched(entry_findings_[key] = std::move(node.mapped()));
+    } else if (!reviewed_entry_) {
+      reviewed_entry_ = key;
+      context.outbox.computations.push_back(make_entry_review(context, episode));
+    }
+  }
+}
+
+void EpisodeAlarms::handle_review(std::vector<Alarm> findings) {
+  entry_findings_[*std::exchange(reviewed_entry_, std::nullopt)] = std::move(findings);
+}
+
+}  // namespace ras

@@ -1,0 +1,123 @@
+#include "controller/alarms/field_monitor.hpp"
+
+#include "controller/alarms/detection_health.hpp"
+#include "grid/retirement.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// One on each tick. A detector that misses them all only holds its events.
+constexpr std::size_t settlement_copy_count = 3;
+constexpr Duration max_heartbeat_delay = 1s;
+
+TimePoint get_last_heard(const NodeHealth& node) {
+  return std::ranges::max(node.heard_at);
+}
+
+/// A heartbeat that arrives long after it was sent may be a replay, and is no sign of life.
+bool is_silent(const NodeHealth& node, TimePoint now) {
+  const TimePoint alive_at =
+      std::min(get_last_heard(node), node.heartbeat.sent_at + max_heartbeat_delay);
+  return now - alive_at > FieldMonitor::silence_time;
+}
+
+}  // namespace
+
+FieldMonitor::FieldMonitor(const ControllerContext& context, TimePoint now)
+    : context_(context), started_at_(now) {
+  adopt_model();
+}
+
+void FieldMonitor::adopt_model() {
+  const auto update_nodes = [&](std::vector<NodeHealth>& nodes, Role role, std::size_t count) {
+    nodes.resize(count);
+    for (std::uint32_t index = 0; index < count; ++index) {
+      nodes[index].node = {role, index};
+      nodes[index].is_retired = is_retired(context_.model, nodes[index].node);
+      nodes[index].pending_step = PendingStep::none;
+    }
+  };
+  update_nodes(health_.substations, Role::substation, context_.model.substations.size());
+  update_nodes(health_.detectors, Role::detector, 2 * context_.model.detector_sites.size());
+}
+
+bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std::size_t plane,
+                                 TimePoint now) {
+  NodeHealth& node = get_node(sender);
+  // The time of receipt bounds the last sent_at, in case the sender's clock was ahead.
+  if (heartbeat.sent_at < std::min(node.heartbeat.sent_at, get_last_heard(node))) {
+    return false;
+  }
+  node.heartbeat = heartbeat;
+  node.heard_at.at(plane) = now;
+  node.is_silent = is_silent(node, now);
+  update_element_health(context_.model, context_.telemetry, node);
+  return true;
+}
+
+void FieldMonitor::shift_times(Duration step) {
+  started_at_ += step;
+  for (auto* const nodes : {&health_.substations, &health_.detectors}) {
+    for (NodeHealth& node : *nodes) {
+      for (TimePoint& heard_at : node.heard_at) {
+        heard_at += heard_at == TimePoint{} ? Duration{} : step;
+      }
+    }
+  }
+}
+
+void FieldMonitor::advance(TimePoint now) {
+  if (silence_checks_.try_acquire(now)) {
+    for (auto* const nodes : {&health_.substations, &health_.detectors}) {
+      for (NodeHealth& node : *nodes) {
+        node.is_silent = is_silent(node, now);
+      }
+    }
+  }
+  const TablePointer newest = context_.get_history().find_newest_table();
+  if (!context_.consensus.is_ready_leader || !newest) {
+    return;
+  }
+  if (settlement_.table != newest->image.id) {
+    const auto settled_at = find_settlement_time(newest->image.id, now);
+    if (!settled_at) {
+      return;
+    }
+    settlement_ = {newest->image.id, *settled_at};
+    settlement_send_count_ = 0;
+  }
+  if (settlement_send_count_ < settlement_copy_count) {
+    ++settlement_send_count_;
+    context_.outbox.messages.push_back({Destination::to_detectors(), settlement_});
+  }
+}
+
+std::optional<TimePoint> FieldMonitor::find_settlement_time(const TableId& table,
+                                                            TimePoint now) const {
+  TimePoint settled_at = table.snapshot_time;
+  const auto has_acknowledged = [&](const NodeHealth& detector) {
+    return detector.heartbeat.newest_table >= table;
+  };
+  for (const NodeHealth& detector : health_.detectors) {
+    if (detector.is_retired) {
+      continue;
+    }
+    if (has_acknowledged(detector)) {
+      settled_at = std::max(settled_at, detector.heartbeat.newest_table_received_at);
+      continue;
+    }
+    // It can name an older table until that expires. One that was never heard may have been
+    // running when this controller started.
+    const TimePoint expires_at =
+        std::max(get_last_heard(detector), started_at_) + timing::table_life;
+    // A silent detector may still be fetching tables late, so its partner's copy must outrank its.
+    if (now < expires_at || !has_acknowledged(health_.detectors[detector.node.index ^ 1])) {
+      return std::nullopt;
+    }
+    settled_at = std::max(settled_at, expires_at);
+  }
+  return settled_at;
+}
+
+}  // namespace ras

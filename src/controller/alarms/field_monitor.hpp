@@ -1,0 +1,43 @@
+#pragma once
+
+#include "controller/context.hpp"
+#include "controller/controller_view.hpp"
+
+namespace ras {
+
+/// Keeps the latest heartbeat of each substation and detector. On the leader it also tells the
+/// detectors when a version is settled.
+class FieldMonitor {
+ public:
+  /// A node or a plane is silent after this long without a heartbeat.
+  static constexpr Duration silence_time = 4s;
+
+  FieldMonitor(const ControllerContext& context, TimePoint now);
+
+  /// Call after the context's model has changed.
+  void adopt_model();
+
+  /// The sender must be a substation or detector of the model. Returns false for a heartbeat that
+  /// is older than one already received.
+  bool add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std::size_t plane, TimePoint now);
+  void advance(TimePoint now);
+  /// Call after the clock has been corrected by this much.
+  void shift_times(Duration step);
+
+  const FieldHealth& get_health() const { return health_; }
+  NodeHealth& get_node(NodeId node) {
+    return (node.role == Role::substation ? health_.substations : health_.detectors).at(node.index);
+  }
+  /// The time from which no detector names a table older than this one, if it has come.
+  std::optional<TimePoint> find_settlement_time(const TableId& table, TimePoint now) const;
+
+ private:
+  const ControllerContext& context_;
+  FieldHealth health_;
+  TimePoint started_at_;
+  RateLimit silence_checks_{500ms};
+  Settlement settlement_;
+  std::size_t settlement_send_count_ = 0;
+};
+
+}  // namespace ras

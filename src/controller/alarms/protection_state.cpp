@@ -1,0 +1,168 @@
+#include "controller/alarms/protection_state.hpp"
+
+#include "controller/alarms/alarm_conditions.hpp"
+#include "controller/alarms/detection_health.hpp"
+#include "controller/alarms/path_alarms.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "grid/detector_sites.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+namespace {
+
+constexpr const char* insecure_entry_reason =
+    "it would trip, but its entry leaves the grid insecure";
+
+bool has_lost_any_site(const NodeHealth& substation, std::span<const std::uint32_t> sites) {
+  return std::ranges::any_of(sites,
+                             [&](std::uint32_t site) { return has_lost_site(substation, site); });
+}
+
+Protection assess_targets(const GridModel& model, const FieldHealth& field,
+                          ContingencyId contingency, std::span<const FeederId> targets) {
+  const auto sites = list_contingency_sites(model.contingencies[contingency]);
+  Protection protection;
+  for (const FeederId feeder : targets) {
+    const NodeHealth& node = field.substations.at(model.get_feeder_substation(feeder));
+    const std::string& name = model.substations[node.node.index].name;
+    if (node.is_silent) {
+      return {ProtectionState::unprotected, fmt::format("its target {} is not heard", name)};
+    }
+    if (has_lost_any_site(node, sites)) {
+      return {ProtectionState::unprotected, fmt::format("its events do not reach {}", name)};
+    }
+    if (node.has_alarm(FieldAlarm::degraded) && protection.reason.empty()) {
+      protection = {ProtectionState::on_default, fmt::format("its target {} is degraded", name)};
+    }
+  }
+  return protection;
+}
+
+Protection assess_contingency(const GridModel& model, const ControllerView& view,
+                              const ComputedTable& computed, ContingencyId contingency,
+                              std::span<const FeederId> targets) {
+  if (is_out_of_service(model, computed, contingency)) {
+    return {ProtectionState::out_of_service,
+            model.contingencies[contingency].is_retired ? "it is retired" : ""};
+  }
+  if (get_contingency_state(computed.table.common, contingency) != ContingencyState::armed) {
+    return {ProtectionState::unprotected, "its mode is not armed"};
+  }
+  if (is_undetectable(model, *view.field, contingency)) {
+    return {ProtectionState::unprotected,
+            "no working detector and relays are heard at one of its sites"};
+  }
+  if (!view.status.is_armed) {
+    return {ProtectionState::on_default, "no table is within its life"};
+  }
+  if (is_alarmed(computed.details, {&contingency, 1})) {
+    return {ProtectionState::unprotected, insecure_entry_reason};
+  }
+  return assess_targets(model, *view.field, contingency, targets);
+}
+
+}  // namespace
+
+bool is_out_of_service(const GridModel& model, const ComputedTable& computed,
+                       ContingencyId contingency) {
+  const Contingency& element = model.contingencies[contingency];
+  const auto& open_elements = element.kind == ContingencyKind::line
+                                  ? computed.details.open_branches
+                                  : computed.details.open_generators;
+  return get_contingency_state(computed.table.common, contingency) ==
+             ContingencyState::out_of_service ||
+         std::ranges::count(open_elements, element.element) > 0;
+}
+
+bool is_undetectable(const GridModel& model, const FieldHealth& field, ContingencyId contingency) {
+  return assess_detection(model, field, contingency).state >= DetectionState::partial;
+}
+
+std::vector<FeederId> list_unreachable_targets(const GridModel& model, const FieldHealth& field,
+                                               std::span<const ContingencyId> contingencies,
+                                               std::span<const FeederId> targets) {
+  std::vector<std::uint32_t> sites;
+  for (const ContingencyId id : contingencies) {
+    std::ranges::copy(list_contingency_sites(model.contingencies[id]), std::back_inserter(sites));
+  }
+  std::vector<FeederId> unreachable;
+  std::ranges::copy_if(targets, std::back_inserter(unreachable), [&](FeederId feeder) {
+    const NodeHealth& node = field.substations.at(model.get_feeder_substation(feeder));
+    return node.is_silent || has_lost_any_site(node, sites);
+  });
+  return unreachable;
+}
+
+std::vector<Protection> assess_protection(const GridModel& model, const ControllerView& view,
+                                          const ComputedTable& computed,
+                                          const ArmingMatrix& matrix) {
+  std::vector<Protection> protections;
+  protections.reserve(matrix.rows.size());
+  for (ContingencyId id = 0; id < matrix.rows.size(); ++id) {
+    protections.push_back(assess_contingency(model, view, computed, id, matrix.rows[id].feeders));
+  }
+  return protections;
+}
+
+Protection assess_group(const GridModel& model, std::span<const Protection> protections,
+                        std::span<const ContingencyId> members, Assurance assurance) {
+  Protection group{members.empty() ? ProtectionState::out_of_service : ProtectionState::on_table};
+  for (const ContingencyId id : members) {
+    const auto& [state, reason] = protections[id];
+    if (state != ProtectionState::out_of_service && state > group.state) {
+      group = {state, fmt::format("{}: {}", model.contingencies[id].name, reason)};
+    }
+  }
+  return group.state == ProtectionState::on_table && assurance == Assurance::alarmed
+             ? Protection{ProtectionState::unprotected, insecure_entry_reason}
+             : group;
+}
+
+std::array<std::uint32_t, protection_state_names.size()> count_protection_states(
+    std::span<const Protection> protections) {
+  std::array<std::uint32_t, protection_state_names.size()> counts{};
+  for (const Protection& protection : protections) {
+    ++counts.at(static_cast<std::size_t>(protection.state));
+  }
+  return counts;
+}
+
+double compute_import_limit_mw(const GridModel& model, const FieldHealth& field,
+                               const TableDetails& details,
+                               std::span<const ArmingMatrix::Row> rows) {
+  double limit_mw = details.safe_import_limit_mw;
+  for (ContingencyId id = 0; id < details.contingencies.size(); ++id) {
+    const double flow_mw = details.contingencies[id].flow_mw;
+    if (model.contingencies[id].kind != ContingencyKind::interconnector || flow_mw <= 0) {
+      continue;
+    }
+    const auto limit_to_shed = [&](double shed_mw) {
+      limit_mw =
+          std::min(limit_mw, details.import_mw / flow_mw * (details.balance_headroom_mw + shed_mw));
+    };
+    if (is_undetectable(model, field, id)) {
+      limit_to_shed(0);
+    } else if (id < rows.size()) {
+      const auto unreachable = list_unreachable_targets(model, field, {&id, 1}, rows[id].feeders);
+      if (!unreachable.empty()) {
+        limit_to_shed(get_total_mw(details, subtract_feeders(rows[id].feeders, unreachable)));
+      }
+    }
+  }
+  return limit_mw;
+}
+
+void add_import_alarm(const GridModel& model, const FieldHealth& field, const TableDetails& details,
+                      std::vector<Alarm>& alarms) {
+  const double limit_mw = compute_import_limit_mw(model, field, details, {});
+  if (limit_mw < std::min(details.safe_import_limit_mw, details.import_mw)) {
+    add_alarm(alarms,
+              arming_alarm_names[static_cast<std::size_t>(ArmingAlarmKind::import_limit_exceeded)],
+              "",
+              fmt::format("import {:.0f} MW, limit {:.0f} MW while an interconnector's loss would "
+                          "not be detected",
+                          details.import_mw, limit_mw));
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,57 @@
+#pragma once
+
+// What would happen if an element were lost now, given the table and the health of the field.
+
+#include "arming/reporting/arming_matrix.hpp"
+#include "controller/controller_view.hpp"
+
+namespace ras {
+
+enum class ProtectionState : std::uint8_t { on_table, on_default, unprotected, out_of_service };
+inline constexpr std::array<std::string_view, 4> protection_state_names = {
+    "protected", "on_default", "unprotected", "out_of_service"};
+
+struct Protection {
+  ProtectionState state = ProtectionState::on_table;
+  /// Empty if the state is on_table, or the element is merely open.
+  std::string reason;
+
+  bool operator==(const Protection&) const = default;
+};
+
+/// Such an element can have an entry, in case it returns and trips before the next table.
+bool is_out_of_service(const GridModel& model, const ComputedTable& computed,
+                       ContingencyId contingency);
+
+/// Whether an opening at some end of the element may cause no event.
+bool is_undetectable(const GridModel& model, const FieldHealth& field, ContingencyId contingency);
+
+/// The targets whose substation is silent, or does not get the events of one of the contingencies.
+std::vector<FeederId> list_unreachable_targets(const GridModel& model, const FieldHealth& field,
+                                               std::span<const ContingencyId> contingencies,
+                                               std::span<const FeederId> targets);
+
+/// By contingency. matrix is that of computed.
+std::vector<Protection> assess_protection(const GridModel& model, const ControllerView& view,
+                                          const ComputedTable& computed,
+                                          const ArmingMatrix& matrix);
+
+/// The state of the worst member, or unprotected if the group's own entry is alarmed.
+Protection assess_group(const GridModel& model, std::span<const Protection> protections,
+                        std::span<const ContingencyId> members, Assurance assurance);
+
+/// By ProtectionState.
+std::array<std::uint32_t, protection_state_names.size()> count_protection_states(
+    std::span<const Protection> protections);
+
+/// The table's safe import limit, lowered so that an undetectable interconnector's loss needs no
+/// shed, and that no loss needs the unreachable targets in rows, which are the table's or empty.
+double compute_import_limit_mw(const GridModel& model, const FieldHealth& field,
+                               const TableDetails& details,
+                               std::span<const ArmingMatrix::Row> rows);
+
+/// import_limit_exceeded, if lost detection has lowered the limit to below the import.
+void add_import_alarm(const GridModel& model, const FieldHealth& field, const TableDetails& details,
+                      std::vector<Alarm>& alarms);
+
+}  // namespace ras

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "controller/context.hpp"
+
+namespace ras {
+
+/// Under-frequency trips with no gap of over 10 s between them.
+struct UnderfrequencyShed {
+  TimePoint started_at{};
+  TimePoint ended_at{};
+  /// In the order of their trips.
+  std::vector<FeederId> feeders;
+  double load_mw = 0;
+};
+
+/// Oldest first.
+std::vector<UnderfrequencyShed> list_underfrequency_sheds(const History& history);
+
+/// underfrequency_shed, while a feeder that a stage has opened is still open.
+void add_underfrequency_alarm(const ControllerContext& context, std::vector<Alarm>& alarms);
+
+}  // namespace ras

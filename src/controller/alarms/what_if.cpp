@@ -1,0 +1,52 @@
+#include "controller/alarms/what_if.hpp"
+
+#include "controller/alarms/protection_state.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+
+WhatIf evaluate_what_if(const GridModel& model, const ComputedTable& computed,
+                        const FieldHealth* field, std::span<const ContingencyId> contingencies) {
+  WhatIf result;
+  std::vector<ContingencyId> losses;
+  std::vector<ContingencyId> detected_losses;
+  for (const ContingencyId id : contingencies) {
+    if (field != nullptr && is_out_of_service(model, computed, id)) {
+      result.out_of_service_contingencies.push_back(id);
+      continue;
+    }
+    losses.push_back(id);
+    const bool is_detected = field == nullptr || !is_undetectable(model, *field, id);
+    (is_detected ? detected_losses : result.undetectable_contingencies).push_back(id);
+  }
+  std::optional<ComputedTable> disarmed;
+  if (!result.undetectable_contingencies.empty()) {
+    disarmed = computed;
+    for (const ContingencyId id : result.undetectable_contingencies) {
+      disarmed->table.common.contingencies.at(id).state = ContingencyState::disarmed;
+    }
+  }
+  const ComputedTable& effective = disarmed ? *disarmed : computed;
+  EntryExplanation& explanation = result.explanation = explain_entry(model, effective, losses);
+
+  const std::vector<FeederId> entry = get_entry(effective.table, losses);
+  if (field != nullptr) {
+    result.unreachable_feeders = list_unreachable_targets(model, *field, detected_losses, entry);
+  }
+  if (!result.unreachable_feeders.empty()) {
+    const EntrySecurity security = assess_entry(
+        model, computed.details, losses, subtract_feeders(entry, result.unreachable_feeders));
+    explanation.is_secure &= security.is_secure();
+    explanation.max_loading_percent = security.max_loading_percent;
+    explanation.min_frequency_hz = security.min_frequency_hz;
+    explanation.max_frequency_hz = security.max_frequency_hz;
+  }
+  if (disarmed || !result.unreachable_feeders.empty()) {
+    explanation.assurance = Assurance::alarmed;
+    explanation.verified_by = get_vouching_model(computed.details, losses, Assurance::alarmed);
+  }
+  return result;
+}
+
+}  // namespace ras

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "arming/reporting/explain.hpp"
+#include "controller/controller_view.hpp"
+
+namespace ras {
+
+/// What the loss of a set of elements would do, given a table and the health of the field.
+struct WhatIf {
+  /// Its security and frequencies are those with unreachable_feeders closed.
+  EntryExplanation explanation;
+  /// The members that shed nothing.
+  std::vector<ContingencyId> undetectable_contingencies;
+  std::vector<ContingencyId> out_of_service_contingencies;
+  /// The feeders of the entry that would not open within the deadline.
+  std::vector<FeederId> unreachable_feeders;
+};
+
+/// The contingencies are in detection order. field is null for a past table: every node then counts
+/// as healthy, and every element as in service, since it can have returned and been lost.
+WhatIf evaluate_what_if(const GridModel& model, const ComputedTable& computed,
+                        const FieldHealth* field, std::span<const ContingencyId> contingencies);
+
+}  // namespace ras

@@ -1,0 +1,77 @@
+#pragma once
+
+// Authentication of API requests.
+//
+// A session cookie is "USER:EXPIRY:NONCE:MAC". Its MAC covers the user's password hash, under a
+// key that all controllers share. So a session survives the loss of a controller, and a new
+// password ends it everywhere. A browser sends the cookie to one host name only, so the console
+// carries its session to another with a ticket: "USER:EXPIRY:NONCE:TICKET_EXPIRY:MAC".
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "admin/accounts/users_file.hpp"
+#include "base/realtime_sync.hpp"
+#include "base/time.hpp"
+
+namespace ras::api {
+
+struct Credentials {
+  std::string bearer_token;
+  std::string session_cookie;
+};
+
+struct Principal {
+  std::string user;
+  UserRole role = UserRole::viewer;
+  /// What a write must present with the session cookie. Empty for a bearer token.
+  std::string csrf_token;
+};
+
+/// Thread-safe. Each function throws HttpError when it refuses.
+class AccessControl {
+ public:
+  static constexpr Duration session_life = 12h;
+  static constexpr Duration ticket_life = 5min;
+  /// A client address may fail this many logins within login_window.
+  static constexpr std::uint32_t max_login_failure_count = 10;
+  static constexpr Duration login_window = 60s;
+
+  /// Throws InputError if the file is invalid.
+  explicit AccessControl(std::filesystem::path users_path);
+
+  Principal authenticate(const Credentials& credentials, TimePoint now);
+  /// Returns a session cookie.
+  std::string log_in(const std::string& user, const std::string& password,
+                     const std::string& client_address, TimePoint now);
+  /// session_cookie must have been authenticated.
+  std::string issue_ticket(const std::string& session_cookie, TimePoint now);
+  /// Returns the cookie that the ticket was issued for.
+  std::string redeem_ticket(const std::string& ticket, TimePoint now);
+  /// Revokes an authenticated session on this controller.
+  void log_out(const std::string& session_cookie, TimePoint now);
+
+ private:
+  struct LoginFailures {
+    std::uint32_t count = 0;
+    TimePoint expires_at{};
+  };
+
+  /// Reads the file again if it has changed. An invalid file leaves the previous users in force.
+  std::shared_ptr<const UsersFile> get_users();
+  Principal authenticate_session(const UsersFile& users, const std::string& cookie, TimePoint now);
+
+  const std::filesystem::path users_path_;
+  /// Real-time stream threads take it too.
+  InheritingMutex mutex_;
+  std::filesystem::file_time_type users_modified_at_;
+  std::shared_ptr<const UsersFile> users_;
+  /// Both maps grow by at most one entry for each password check, and entries expire.
+  std::map<std::string, TimePoint> revoked_sessions_;
+  /// Held during a password check, which bounds their CPU and memory use.
+  std::mutex login_mutex_;
+  std::map<std::string, LoginFailures> login_failures_;
+};
+
+}  // namespace ras::api

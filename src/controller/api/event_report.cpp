@@ -1,0 +1,174 @@
+#include "controller/api/event_report.hpp"
+
+#include "base/csv/csv_writer.hpp"
+#include "base/time_format.hpp"
+#include "controller/api/historical_names.hpp"
+#include "controller/api/json_values.hpp"
+#include "controller/state/feeder_set.hpp"
+
+namespace ras::api {
+namespace {
+
+/// An inferred trip has no measured command time.
+std::optional<TimePoint> find_command_time(const TargetTimeline& target) {
+  if (!target.trip || target.trip->is_inferred) {
+    return std::nullopt;
+  }
+  return target.trip->trip.commanded_at;
+}
+
+Json convert_delay(const EventSummary& event, std::optional<TimePoint> time) {
+  return time ? Json(to_milliseconds(*time - event.record.detected_at)) : Json();
+}
+
+struct SequenceRow {
+  std::optional<TimePoint> time;
+  const EventSummary* event = nullptr;
+  /// Null for the detection.
+  const TargetTimeline* target = nullptr;
+};
+
+void write_row(const History& history, const SequenceRow& row, CsvWriter& csv) {
+  const EventRecord& record = row.event->record;
+  if (row.time) {
+    csv.add_text(format_utc_time(*row.time))
+        .add_number(to_milliseconds(*row.time - record.detected_at));
+  } else {
+    csv.add_text("").add_text("");
+  }
+  // A spreadsheet would read a bare "3-1" as a date.
+  csv.add_text("event " + to_string(record.id));
+  if (row.target == nullptr) {
+    csv.add_text("detected").add_text("");
+    csv.add_text(get_contingency_name(history, record.id.contingency, record.detected_at));
+    csv.add_text("").add_text("").add_text("");
+    csv.add_number(static_cast<double>(record.table.version)).add_text("").end_row();
+    return;
+  }
+  const FeederId feeder = row.target->feeder;
+  csv.add_text(get_status_name(row.target->status)).add_number(feeder);
+  const FeederNames names = get_feeder_names(history, feeder, record.detected_at);
+  csv.add_text(names.feeder).add_text(names.substation).add_text(names.zone);
+  if (const auto& stored = row.target->trip) {
+    csv.add_text(to_string(stored->trip.cause));
+    csv.add_number(static_cast<double>(stored->trip.version));
+    csv.add_number(round_mw(stored->trip.load_mw));
+  } else {
+    csv.add_text("").add_text("").add_text("");
+  }
+  csv.end_row();
+}
+
+}  // namespace
+
+std::optional<Duration> find_event_latency(const EventSummary& event) {
+  std::optional<TimePoint> last_time;
+  for (const TargetTimeline& target : event.targets) {
+    if (target.is_in_entry) {
+      last_time = std::max(last_time, find_command_time(target));
+    }
+  }
+  return last_time ? std::optional(*last_time - event.record.detected_at) : std::nullopt;
+}
+
+Json convert_event_totals(const History& history, const EventSummary& event) {
+  std::array<std::uint32_t, target_status_names.size()> status_counts{};
+  double tripped_mw = 0;
+  for (const TargetTimeline& target : event.targets) {
+    ++status_counts.at(static_cast<std::size_t>(target.status));
+    if (target.trip && target.status == TargetStatus::tripped) {
+      tripped_mw += target.trip->trip.load_mw;
+    }
+  }
+  const auto latency = find_event_latency(event);
+  Json document = convert_event_record(event.record);
+  document.update(
+      {{"episode_id", to_string(event.episode)},
+       {"contingency_name",
+        get_contingency_name(history, event.record.id.contingency, event.record.detected_at)},
+       {"is_acknowledged", event.is_acknowledged},
+       {"version", event.is_acknowledged ? Json(event.entry.table.version) : Json()},
+       {"entry_mw", event.is_acknowledged ? Json(round_mw(event.entry.load_mw)) : Json()},
+       {"tripped_mw", round_mw(std::max(tripped_mw, event.confirmed_mw))},
+       {"withheld_mw", round_mw(event.entry.withheld_mw)},
+       {"deferred_mw", round_mw(event.deferred_mw)},
+       {"added_entry_mw", event.is_acknowledged ? Json(round_mw(event.added_entry_mw)) : Json()},
+       {"target_count", event.targets.size()},
+       {"status_counts", convert_counts(target_status_names, status_counts)},
+       {"latency_ms", latency ? Json(to_milliseconds(*latency)) : Json()}});
+  return document;
+}
+
+Json convert_event(const History& history, const EventSummary& event) {
+  Json document = convert_event_totals(history, event);
+  Json& targets = document["targets"] = Json::array();
+  for (const TargetTimeline& target : event.targets) {
+    Json& item = targets.emplace_back();
+    item["feeder"] = target.feeder;
+    const FeederNames names = get_feeder_names(history, target.feeder, event.record.detected_at);
+    item["feeder_name"] = names.feeder;
+    item["substation_name"] = names.substation;
+    item["zone_name"] = names.zone;
+    item["status"] = get_status_name(target.status);
+    item["is_in_entry"] = target.is_in_entry;
+    item["command_delay_ms"] = convert_delay(event, find_command_time(target));
+    item["report_delay_ms"] = convert_delay(event, target.reported_at);
+    item["trip"] = target.trip ? convert_trip(*target.trip) : Json();
+  }
+  return document;
+}
+
+Json convert_episode(const EpisodeSummary& episode) {
+  Json document;
+  const auto add_event = [&](const EventId& id, const std::vector<FeederId>& entry, Version version,
+                             std::optional<std::int32_t> power_kw,
+                             const std::vector<ContingencyId>& standing) {
+    document["event_powers_kw"].push_back(power_kw ? Json(*power_kw) : Json());
+    document["event_ids"].push_back(to_string(id));
+    document["prefix_feeders"].emplace_back(entry);
+    document["prefix_versions"].push_back(version);
+    document["standing_contingencies"].emplace_back(standing);
+  };
+  std::vector<FeederId> carried_feeders;
+  for (const CarriedEvent& carried : episode.carried_events) {
+    carried_feeders = unite_feeders(carried_feeders, carried.feeders);
+    add_event(carried.id, carried_feeders, episode.table.version, carried.power_kw, {});
+  }
+  for (std::size_t index = 0; index < episode.events.size(); ++index) {
+    const EventRecord& event = episode.events[index];
+    add_event(event.id, episode.whole_entries[index], episode.prefix_entries[index].table.version,
+              event.power_kw, event.stored_standing_contingencies);
+  }
+  document["carried_event_count"] = episode.carried_events.size();
+  document["carried_mw"] = round_mw(episode.carried_mw);
+  document["detected_at_us"] = to_microseconds(episode.events.front().detected_at);
+  document["version"] = episode.table.version;
+  document["entry_feeders"] = document["prefix_feeders"].back();
+  document["entry_mw"] = round_mw(episode.carried_mw + episode.prefix_entries.back().load_mw);
+  document["tripped_feeders"] = episode.tripped_feeders;
+  document["tripped_mw"] = round_mw(episode.tripped_mw);
+  document["excluded_feeders"] = episode.excluded_feeders;
+  document["makeup_feeders"] = episode.makeup_feeders;
+  return document;
+}
+
+std::string format_sequence_of_events(const History& history,
+                                      std::span<const EventSummary> events) {
+  std::vector<SequenceRow> rows;
+  for (const EventSummary& event : events) {
+    rows.push_back({event.record.detected_at, &event, nullptr});
+    for (const TargetTimeline& target : event.targets) {
+      rows.push_back({find_command_time(target), &event, &target});
+    }
+  }
+  std::ranges::stable_sort(rows, {},
+                           [](const SequenceRow& row) { return row.time.value_or(no_deadline); });
+  CsvWriter csv({"time_utc", "delay_ms", "event", "status", "feeder", "name", "substation", "zone",
+                 "cause", "version", "load_mw"});
+  for (const SequenceRow& row : rows) {
+    write_row(history, row, csv);
+  }
+  return csv.get_text();
+}
+
+}  // namespace ras::api

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "controller/api/request.hpp"
+#include "controller/tracking/event_summary.hpp"
+
+namespace ras::api {
+
+/// From the detection to the last confirmed command of the entry's feeders.
+std::optional<Duration> find_event_latency(const EventSummary& event);
+
+/// The counts, MW and latency of an event, without its targets.
+Json convert_event_totals(const History& history, const EventSummary& event);
+/// The totals, and one timeline for each target.
+Json convert_event(const History& history, const EventSummary& event);
+Json convert_episode(const EpisodeSummary& episode);
+
+/// The detections and trip commands of the events in time order, then the targets without one.
+std::string format_sequence_of_events(const History& history, std::span<const EventSummary> events);
+
+}  // namespace ras::api

@@ -1,0 +1,122 @@
+#include "controller/api/event_stream.hpp"
+
+#include <charconv>
+
+#include "controller/api/json_values.hpp"
+
+namespace ras::api {
+namespace {
+
+/// A client that comes from another stream may have been away during an event, whose reports are
+/// sent only once.
+constexpr Duration replay_duration = 10s;
+
+struct FormattedEvent {
+  std::string_view type;
+  std::string data;
+};
+
+/// Every stream formats every batch, of up to thousands of targets, so this builds no document.
+/// No member needs escaping.
+template <typename Item>
+std::string format_batch(const std::vector<Item>& items, const auto& append_members) {
+  std::string data = "[";
+  std::string prefix;
+  for (std::size_t index = 0; index < items.size(); ++index) {
+    if (index == 0 || items[index].event != items[index - 1].event) {
+      prefix = fmt::format(R"({{"event_id":"{}","feeder":)", to_string(items[index].event));
+    }
+    data.append(index == 0 ? "" : ",").append(prefix);
+    append_members(items[index], data);
+  }
+  return data + "]";
+}
+
+FormattedEvent format_content(const GridModel& /*grid*/, const ReportBatch& batch) {
+  return {"report", format_batch(batch.reports, [](const TargetReport& report, std::string& data) {
+            data.append(std::to_string(report.feeder)).append(R"(,"status":")");
+            data.append(get_status_name(report.status)).append("\"}");
+          })};
+}
+
+FormattedEvent format_content(const GridModel& /*grid*/, const AcknowledgementBatch& batch) {
+  return {"acknowledgement",
+          format_batch(batch.items, [](const AcknowledgedItem& item, std::string& data) {
+            data.append(item.feeder ? std::to_string(*item.feeder) : "null").append("}");
+          })};
+}
+
+FormattedEvent format_content(const GridModel& grid, const AlarmBatch& batch) {
+  Json alarms = Json::array();
+  std::ranges::transform(batch.alarms, std::back_inserter(alarms),
+                         std::bind_front(convert_alarm, std::cref(grid)));
+  return {"alarm", serialize_json(alarms)};
+}
+
+FormattedEvent format_content(const GridModel& /*grid*/, const EventHeard& heard) {
+  return {"event", serialize_json(convert_event_record(heard.event))};
+}
+
+FormattedEvent format_content(const GridModel& /*grid*/, const VersionCommitted& version) {
+  return {"version", serialize_json(convert_version(version))};
+}
+
+std::optional<std::uint64_t> find_resume_sequence(const Feed& feed, std::string_view event_id) {
+  const std::string prefix = fmt::format("{}-", feed.get_stream_id());
+  if (!event_id.starts_with(prefix)) {
+    return std::nullopt;
+  }
+  std::uint64_t sequence = 0;
+  const auto [end, error] =
+      std::from_chars(event_id.begin() + prefix.size(), event_id.end(), sequence);
+  const bool is_valid =
+      error == std::errc{} && end == event_id.end() && sequence <= feed.get_last_sequence();
+  return is_valid ? std::optional(sequence) : std::nullopt;
+}
+
+}  // namespace
+
+EventStream::EventStream(const Context& context, const std::string& last_event_id)
+    : context_(context), feed_(context.service.get_feed()), sequence_(feed_.get_last_sequence()) {
+  if (const auto sequence = find_resume_sequence(feed_, last_event_id)) {
+    sequence_ = *sequence;
+  } else if (!last_event_id.empty()) {
+    is_reset_due_ = true;
+    sequence_ = feed_.find_sequence_before(replay_duration);
+  }
+}
+
+void EventStream::append_event(std::string_view type, std::string_view data,
+                               std::string& text) const {
+  text += fmt::format("id: {}-{}\nevent: {}\ndata: ", feed_.get_stream_id(), sequence_, type);
+  text.append(data).append("\n\n");
+}
+
+std::string EventStream::read_text(Duration timeout) {
+  std::string text;
+  if (std::exchange(is_reset_due_, false)) {
+    append_event("reset", R"({"reason":"other_stream"})", text);
+  }
+  const Duration until_status = next_status_time_ - read_monotonic_clock();
+  const FeedPage page = feed_.read_after(sequence_, std::clamp(until_status, Duration{}, timeout));
+  if (page.has_gap && !page.items.empty()) {
+    sequence_ = page.items.front()->sequence - 1;
+    append_event("reset", R"({"reason":"gap"})", text);
+  }
+  const ModelPointer model = context_.service.get_view()->history->models.back();
+  for (const auto& item : page.items) {
+    sequence_ = item->sequence;
+    const FormattedEvent event = std::visit(
+        [&](const auto& content) { return format_content(*model->grid, content); }, item->content);
+    append_event(event.type, event.data, text);
+  }
+  if (const Duration now = read_monotonic_clock(); now >= next_status_time_) {
+    next_status_time_ = now + status_period;
+    append_event("status",
+                 serialize_json(make_status_document(context_, *context_.service.get_view())),
+                 text);
+  }
+  return text;
+}
+
+}  // namespace ras::api

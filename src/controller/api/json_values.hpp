@@ -1,0 +1,44 @@
+#pragma once
+
+// The JSON form of the values that several routes return; docs/openapi.yaml has the schemas.
+
+#include "base/time_units.hpp"
+#include "controller/api/node_state.hpp"
+#include "controller/api/request.hpp"
+
+namespace ras::api {
+
+/// To the nearest kW, so that the error of a float does not appear as digits.
+inline double round_mw(double power_mw) {
+  return std::round(power_mw * 1000) / 1000;
+}
+
+template <typename T>
+Json convert_optional(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+inline std::string_view get_status_name(TargetStatus status) {
+  return target_status_names.at(static_cast<std::size_t>(status));
+}
+
+Json convert_attribution(const Attribution& attribution);
+Json convert_event_record(const EventRecord& record);
+Json convert_version(const VersionCommitted& version);
+Json convert_version(const StoredTable& table);
+Json convert_single_entry(const ComputedTable& computed, ContingencyId contingency);
+Json convert_entry_amounts(const ContingencyDetails& details);
+Json convert_trip(const StoredTrip& stored);
+
+/// An object with one member for each name.
+template <std::size_t size>
+Json convert_counts(const std::array<std::string_view, size>& names,
+                    const std::array<std::uint32_t, size>& counts) {
+  Json document;
+  for (std::size_t index = 0; index < size; ++index) {
+    document[std::string(names[index])] = counts[index];
+  }
+  return document;
+}
+
+}  // namespace ras::api

@@ -1,0 +1,157 @@
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <bit>
+
+#include "base/time_units.hpp"
+#include "controller/api/event_report.hpp"
+#include "controller/api/json_values.hpp"
+#include "controller/api/routes.hpp"
+
+namespace ras::api {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+/// Metrics are read from a view at each scrape, so the controller updates no registry.
+class MetricList {
+ public:
+  /// A name that ends in _total is a counter, and any other a gauge.
+  void add_family(const std::string& name, const std::string& help) {
+    using prometheus::MetricType;
+    families_.push_back(
+        {"ras_" + name, help, name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge});
+  }
+  /// Adds to the latest family.
+  void add_sample(auto value, Labels labels = {}) {
+    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  }
+  void add_metric(const std::string& name, const std::string& help, auto value) {
+    add_family(name, help);
+    add_sample(value);
+  }
+
+  std::string serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_controller_metrics(const ControllerStatus& status, MetricList& metrics) {
+  const raft::Status& consensus = status.consensus;
+  metrics.add_metric("armed", "1 if caught up, with an active table within its life.",
+                     status.is_armed);
+  metrics.add_metric("leader", "1 if this controller leads.",
+                     consensus.role == raft::NodeRole::leader);
+  metrics.add_metric("caught_up", "1 if this controller has recovered and has a leader.",
+                     consensus.is_caught_up && consensus.leader);
+  metrics.add_metric("term", "The consensus term.", consensus.term);
+  metrics.add_metric("reachable_controllers", "Controllers heard recently, this one included.",
+                     std::popcount(consensus.reachable_mask));
+  metrics.add_metric("table_computation_seconds", "Duration of the latest table computation.",
+                     to_seconds(status.table_computation_time));
+  metrics.add_metric("telemetry_datagrams_total", "Telemetry datagrams received.",
+                     status.telemetry_datagram_count);
+  metrics.add_metric("wan_send_failures_total", "Datagrams that this controller could not send.",
+                     status.send_failure_count);
+  metrics.add_family("dropped_datagrams_total", "Datagrams that this controller has dropped.");
+  for (std::size_t cause = 0; cause < drop_cause_names.size(); ++cause) {
+    metrics.add_sample(status.drop_counts[cause],
+                       {{"cause", std::string(drop_cause_names[cause])}});
+  }
+}
+
+void add_field_metrics(const ControllerView& view, MetricList& metrics) {
+  metrics.add_family("nodes", "Substations and detectors by state.");
+  for (const auto& [role, nodes] : {std::pair("substation", &view.field->substations),
+                                    std::pair("detector", &view.field->detectors)}) {
+    const NodeStateCounts counts = count_node_states(*nodes, get_active_version(view));
+    for (std::size_t state = 0; state < counts.size(); ++state) {
+      metrics.add_sample(counts[state],
+                         {{"role", role}, {"state", std::string(node_state_names[state])}});
+    }
+  }
+  std::map<std::pair<std::string, bool>, std::uint32_t> alarm_counts;
+  for (const Alarm& alarm : *view.alarms) {
+    ++alarm_counts[{alarm.name, alarm.acknowledgement.has_value()}];
+  }
+  metrics.add_family("alarms", "Active alarms.");
+  for (const auto& [key, count] : alarm_counts) {
+    metrics.add_sample(count,
+                       {{"name", key.first}, {"acknowledged", key.second ? "true" : "false"}});
+  }
+  metrics.add_metric("shed_feeders", "Feeders that the scheme has opened and not reclosed.",
+                     view.shed_feeders->size());
+}
+
+void add_table_metrics(Context& context, const ControllerView& view, MetricList& metrics) {
+  const TablePointer stored = view.history->find_active_table(view.status.time);
+  if (!stored) {
+    return;
+  }
+  const auto table = context.tables.get_table(*view.history, stored);
+  const TableDetails& details = table->get_computed().details;
+  const ArmingMatrix& matrix = table->get_matrix();
+  metrics.add_metric("table_version", "The active version.", stored->image.id.version);
+  metrics.add_metric("table_age_seconds", "Time since the active table's grid snapshot.",
+                     to_seconds(view.status.time - stored->image.id.snapshot_time));
+  metrics.add_metric("import_megawatts", "Total import.", round_mw(details.import_mw));
+  metrics.add_metric(
+      "safe_import_limit_megawatts", "The import that the armed load supports.",
+      round_mw(compute_import_limit_mw(*table->grid, *view.field, details, matrix.rows)));
+  metrics.add_metric("shortfall_contingencies", "Contingencies whose entry is insecure.",
+                     std::ranges::count_if(details.contingencies, [](const auto& contingency) {
+                       return !contingency.is_secure();
+                     }));
+  metrics.add_family("contingencies", "Contingencies by the state of their protection.");
+  const auto counts =
+      count_protection_states(assess_protection(*table->grid, view, table->get_computed(), matrix));
+  for (std::size_t state = 0; state < counts.size(); ++state) {
+    metrics.add_sample(counts[state], {{"protection", std::string(protection_state_names[state])}});
+  }
+  metrics.add_family("zone_armed_megawatts", "Load in the entry of some armed contingency.");
+  for (ZoneId zone = 0; zone < matrix.zone_armed_mw.size(); ++zone) {
+    metrics.add_sample(round_mw(matrix.zone_armed_mw[zone]), {{"zone", std::to_string(zone)}});
+  }
+}
+
+void add_event_metrics(const ControllerView& view, MetricList& metrics) {
+  const auto& events = view.history->events;
+  const auto latest = std::find_if(events.rbegin(), events.rend(), [](const EventPointer& event) {
+    return !event->record.id.is_test;
+  });
+  if (latest == events.rend()) {
+    return;
+  }
+  const EventSummary event = summarize_event(view, (*latest)->record.id).value();
+  metrics.add_metric("last_event_timestamp_seconds", "Detection time of the latest real event.",
+                     to_seconds(event.record.detected_at.time_since_epoch()));
+  metrics.add_metric("last_event_untripped_targets", "Its targets that did not trip.",
+                     std::ranges::count_if(event.targets, [](const TargetTimeline& target) {
+                       return target.status != TargetStatus::tripped;
+                     }));
+  if (const auto latency = find_event_latency(event)) {
+    metrics.add_metric("last_event_latency_seconds", "From its detection to its last command.",
+                       to_seconds(*latency));
+  }
+}
+
+}  // namespace
+
+Reply get_metrics(Context& context, const Request& request) {
+  const ControllerView& view = *request.view;
+  MetricList metrics;
+  add_controller_metrics(view.status, metrics);
+  add_field_metrics(view, metrics);
+  if (view.status.consensus.is_caught_up) {
+    metrics.add_metric("settings_revision", "The latest committed revision of the settings.",
+                       view.history->settings.back()->revision);
+    add_table_metrics(context, view, metrics);
+    add_event_metrics(view, metrics);
+  }
+  return {"text/plain; version=0.0.4; charset=utf-8", metrics.serialize()};
+}
+
+}  // namespace ras::api

@@ -1,0 +1,195 @@
+#include "arming/compute_table.hpp"
+#include "arming/model_conversion.hpp"
+#include "controller/api/json_values.hpp"
+#include "controller/api/pagination.hpp"
+#include "controller/api/routes.hpp"
+#include "controller/api/settings_difference.hpp"
+#include "grid/change/model_difference.hpp"
+#include "grid/change/model_merge.hpp"
+#include "grid/change/node_equipment.hpp"
+#include "grid/element_names.hpp"
+#include "grid/grid_file.hpp"
+
+namespace ras::api {
+namespace {
+
+const ModelRevision& get_stored_model(const History& history, std::uint64_t revision) {
+  const ModelPointer stored = history.find_model(revision);
+  if (!stored) {
+    throw HttpError(http_status::not_found, "model revision {} is not stored", revision);
+  }
+  return *stored;
+}
+
+Json convert_revision(const ModelRevision& model) {
+  Json document = convert_attribution(model.attribution);
+  document["revision"] = model.revision;
+  document["settings_revision"] = model.settings_revision;
+  document["summary"] = model.summary;
+  return document;
+}
+
+/// changes is null if the previous revision is not stored.
+Json convert_revision_with_changes(const History& history, const ModelRevision& model) {
+  Json document = convert_revision(model);
+  const ModelPointer previous = history.find_model(model.revision - 1);
+  document["changes"] = previous ? list_model_changes(*previous->grid, *model.grid) : Json();
+  return document;
+}
+
+Json convert_node_step(const GridModel& grid, NodeId node, std::string_view step) {
+  return {{"node", to_string(node)},
+          {"name", get_element_name(grid, to_element(node))},
+          {"step", step}};
+}
+
+Json list_pending_nodes(const ControllerView& view, const ModelRevision& model) {
+  Json pending = Json::array();
+  for (const auto* const nodes : {&view.field->detectors, &view.field->substations}) {
+    for (const NodeHealth& node : *nodes) {
+      std::string_view step;
+      if (node.is_silent) {
+        step = "start";
+      } else if (node.pending_step != PendingStep::none) {
+        step = pending_step_names.at(static_cast<std::size_t>(node.pending_step));
+      } else if (node.node.role == Role::substation &&
+                 !holds_settings(*view.history, node, model.settings_revision)) {
+        step = "wait";
+      }
+      if (!step.empty() && !node.is_retired) {
+        pending.push_back(convert_node_step(*model.grid, node.node, step));
+      }
+    }
+  }
+  return pending;
+}
+
+/// The nodes whose own equipment differs between the models.
+Json list_affected_nodes(const GridModel& before, const GridModel& after) {
+  auto earlier = compute_equipment_digests(before);
+  Json nodes = Json::array();
+  for (const auto& [node, digest] : compute_equipment_digests(after)) {
+    if (const auto known = earlier.extract(node); !known || known.mapped() != digest) {
+      nodes.push_back(convert_node_step(after, node, known ? "restart" : "start"));
+    }
+  }
+  for (const auto& [node, digest] : earlier) {
+    nodes.push_back(convert_node_step(after, node, "stop"));
+  }
+  return nodes;
+}
+
+GridModel apply_renames(GridModel grid, const Json& renames) {
+  if (!renames.is_array() || !std::ranges::all_of(renames, &Json::is_object)) {
+    throw InputError("renames must be an array of objects with kind, id and name");
+  }
+  for (const Json& body : renames) {
+    const Request item{.body = body};
+    item.check_members({"kind", "id", "name"});
+    rename_element(grid, item.get_text_member("kind"), item.get_integer_member("id", UINT32_MAX),
+                   item.get_text_member("name"));
+  }
+  return grid;
+}
+
+struct Proposal {
+  std::shared_ptr<const GridModel> grid;
+  Settings settings;
+};
+
+/// The successor of the model in force that the request describes.
+Proposal make_proposal(const GridModel& current, const Request& request) {
+  const History& history = request.get_history();
+  const bool is_rollback = request.has_member("target_revision");
+  if (request.has_member("grid") == is_rollback || (is_rollback && request.has_member("renames"))) {
+    throw InputError("exactly one of grid and target_revision is required, and renames needs grid");
+  }
+  const auto grid = std::make_shared<const GridModel>(
+      is_rollback
+          ? restore_model(
+                current,
+                *get_stored_model(history, request.get_integer_member("target_revision")).grid)
+          : merge_model(apply_renames(current, request.body.value("renames", Json::array())),
+                        convert_json_to_grid(request.get_member("grid"), "grid")));
+  return {grid, apply_settings_patch(
+                    *grid, convert_settings(current, *grid, history.settings.back()->settings),
+                    request.body.value("settings", Json::object()))};
+}
+
+}  // namespace
+
+Reply get_model(Context& context, const Request& request) {
+  Json document = convert_revision(*context.model);
+  const TablePointer active = request.get_history().find_active_table(request.view->status.time);
+  document["is_in_force"] = active && active->settings_revision >= context.model->settings_revision;
+  document["pending_nodes"] = list_pending_nodes(*request.view, *context.model);
+  return document;
+}
+
+Reply list_model_revisions(Context& /*context*/, const Request& request) {
+  Paginator<ModelRevision> paginator(request);
+  for (const ModelPointer& model : request.get_history().models) {
+    paginator.add_item({model->revision, 0}, *model);
+  }
+  return paginator.make_page(convert_revision);
+}
+
+Reply get_model_revision(Context& /*context*/, const Request& request) {
+  const History& history = request.get_history();
+  const ModelRevision& model =
+      get_stored_model(history, parse_integer(request.path_parameter, "revision", 0, UINT64_MAX));
+  Json document = convert_revision_with_changes(history, model);
+  document["grid"] = convert_grid_to_json(*model.grid);
+  return document;
+}
+
+Reply preview_model(Context& context, const Request& request) {
+  request.check_members({"grid", "renames", "target_revision", "settings"});
+  const auto [grid, settings] = make_proposal(context.grid, request);
+  Json document = preview_entries(context, *request.view, grid, settings);
+  document["revision"] = context.model->revision;
+  document["changes"] = list_model_changes(context.grid, *grid);
+  document["settings_changes"] =
+      list_settings_changes(request.get_history().settings.back()->settings, settings);
+  document["affected_nodes"] = list_affected_nodes(context.grid, *grid);
+  return document;
+}
+
+Reply change_model(Context& context, const Request& request) {
+  request.check_members({"expected_revision", "expected_settings_revision", "grid", "renames",
+                         "target_revision", "settings", "comment"});
+  // With an earlier revision, the empty command is a conflict, unless it repeats a committed
+  // request.
+  ChangeModel change{request.get_integer_member("expected_revision")};
+  if (change.expected_revision > context.model->revision) {
+    throw HttpError(http_status::conflict,
+                    "expected_revision is {}, but the model is at revision {}",
+                    change.expected_revision, context.model->revision);
+  }
+  if (change.expected_revision == context.model->revision) {
+    const auto [grid, settings] = make_proposal(context.grid, request);
+    change.summary = summarize_model_changes(list_model_changes(context.grid, *grid));
+    if (change.summary.empty()) {
+      throw InputError("the model is the same as revision {}", context.model->revision);
+    }
+    change.content = encode_model(*grid);
+    change.settings = {request.get_history().settings.back()->revision, settings};
+    if (request.has_member("expected_settings_revision") &&
+        request.get_integer_member("expected_settings_revision") !=
+            change.settings.expected_revision) {
+      throw HttpError(http_status::conflict,
+                      "the settings have been changed, and are at revision {}",
+                      change.settings.expected_revision);
+    }
+    // A model for which no table can be computed must fail here, and not on every controller.
+    const BlockingSection blocking;
+    const std::scoped_lock lock(context.preview_mutex);
+    compute_table(*grid, make_nominal_snapshot(*grid), settings, {.includes_combinations = false});
+  }
+  const CommandResult result = execute_command(context, request, std::move(change));
+  const auto view = context.service.get_view();
+  return convert_revision_with_changes(
+      *view->history, *view->history->get_settings_model(result.settings_revision));
+}
+
+}  // namespace ras::api

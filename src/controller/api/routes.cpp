@@ -1,0 +1,52 @@
+#include "controller/api/routes.hpp"
+
+namespace ras::api {
+
+std::span<const Route> get_routes() {
+  using enum UserRole;
+  static const std::vector<Route> routes = {
+      {"GET", "/status", viewer, get_status},
+      {"GET", "/grid", viewer, get_grid},
+      {"GET", "/grid/model", viewer, get_grid_file},
+      {"GET", "/health", viewer, get_health},
+      {"GET", "/alarms", viewer, get_alarms},
+      {"GET", "/metrics", viewer, get_metrics},
+
+      {"GET", "/tables", viewer, list_tables, {"limit", "cursor"}},
+      {"GET", "/tables/{version}", viewer, get_table},
+      {"GET", "/matrix", viewer, get_matrix, {"version"}},
+      {"GET", "/zones", viewer, get_zones, {"version"}},
+      {"GET", "/entry", viewer, get_entry_explanation, {"contingencies", "version"}},
+
+      {"GET", "/settings", viewer, get_settings},
+      {"PATCH", "/settings", engineer, change_settings},
+      {"POST", "/settings/preview", operator_role, preview_settings},
+      {"POST", "/settings/rollback", engineer, roll_back_settings},
+      {"GET", "/settings/history", viewer, list_settings_revisions, {"limit", "cursor"}},
+      {"GET", "/settings/history/{revision}", viewer, get_settings_revision},
+
+      {"GET", "/model", viewer, get_model},
+      {"PUT", "/model", engineer, change_model},
+      {"POST", "/model/preview", operator_role, preview_model},
+      {"GET", "/model/history", viewer, list_model_revisions, {"limit", "cursor"}},
+      {"GET", "/model/history/{revision}", viewer, get_model_revision},
+
+      {"GET", "/actions", viewer, list_actions, {"limit", "cursor"}},
+      {"GET", "/commands/{command_id}", viewer, get_command},
+      {"POST", "/functional-tests", operator_role, start_functional_test},
+      {"POST", "/manual-sheds", operator_role, shed_manually},
+      {"POST", "/restorations", operator_role, restore_feeders},
+      {"POST", "/alarm-acknowledgements", operator_role, acknowledge_alarm},
+      {"POST", "/recovery-overrides", engineer, override_recovery},
+
+      {"GET", "/episodes", viewer, list_episodes, {"limit", "cursor"}},
+      {"GET", "/events", viewer, list_events, {"limit", "cursor"}},
+      {"GET", "/events/{event_id}", viewer, get_event},
+      {"GET", "/events/{event_id}/sequence.csv", viewer, get_event_sequence},
+      {"GET", "/underfrequency-sheds", viewer, list_underfrequency_records, {"limit", "cursor"}},
+      {"GET", "/trips", viewer, list_trips, {"limit", "cursor", "feeder"}},
+  };
+  return routes;
+}
+
+}  // namespace ras::api

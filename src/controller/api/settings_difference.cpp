@@ -1,0 +1,112 @@
+#include "controller/api/settings_difference.hpp"
+
+#include "arming/model_conversion.hpp"
+#include "arming/reporting/arming_matrix.hpp"
+#include "controller/api/json_values.hpp"
+#include "controller/tables/table_scheduler.hpp"
+
+namespace ras::api {
+namespace {
+
+/// Both are in ascending order.
+std::vector<FeederId> subtract_feeders(const std::vector<FeederId>& first,
+                                       const std::vector<FeederId>& second) {
+  std::vector<FeederId> difference;
+  std::ranges::set_difference(first, second, std::back_inserter(difference));
+  return difference;
+}
+
+Json compare_single_entries(const GridModel& grid, const ComputedTable& before,
+                            const ComputedTable& after) {
+  const ArmingMatrix old_matrix = compute_arming_matrix(grid, before);
+  const ArmingMatrix new_matrix = compute_arming_matrix(grid, after);
+  Json contingencies = Json::array();
+  for (ContingencyId contingency = 0; contingency < grid.contingencies.size(); ++contingency) {
+    const auto& old_row = old_matrix.rows[contingency];
+    const auto& new_row = new_matrix.rows[contingency];
+    const Json old_entry = convert_single_entry(before, contingency);
+    const Json new_entry = convert_single_entry(after, contingency);
+    if (old_row.feeders != new_row.feeders || old_entry["state"] != new_entry["state"] ||
+        old_entry["shortfall_mw"] != new_entry["shortfall_mw"] ||
+        old_entry["insecurity"] != new_entry["insecurity"]) {
+      contingencies.push_back(
+          {{"contingency", contingency},
+           {"before", old_entry},
+           {"after", new_entry},
+           {"added_feeder_count", subtract_feeders(new_row.feeders, old_row.feeders).size()},
+           {"removed_feeder_count", subtract_feeders(old_row.feeders, new_row.feeders).size()}});
+    }
+  }
+  const auto make_pair = [](double old_mw, double new_mw) {
+    return Json{{"before", round_mw(old_mw)}, {"after", round_mw(new_mw)}};
+  };
+  Json zones = Json::array();
+  for (ZoneId zone = 0; zone < grid.zones.size(); ++zone) {
+    zones.push_back(
+        {{"zone", zone},
+         {"armed_mw", make_pair(old_matrix.zone_armed_mw[zone], new_matrix.zone_armed_mw[zone])}});
+  }
+  return {{"contingencies", std::move(contingencies)},
+          {"zones", std::move(zones)},
+          {"safe_import_limit_mw",
+           make_pair(before.details.safe_import_limit_mw, after.details.safe_import_limit_mw)}};
+}
+
+}  // namespace
+
+Json list_settings_changes(const Settings& before, const Settings& after) {
+  const Json old_fields = convert_settings_to_json(before);
+  const Json new_fields = convert_settings_to_json(after);
+  Json changes = Json::array();
+  for (const auto& member : new_fields.items()) {
+    const std::string& field = member.key();
+    const Json& old_value = old_fields[field];
+    const Json& new_value = member.value();
+    const auto add_change = [&](const Json& index, const Json& from, const Json& to) {
+      if (from != to) {
+        changes.push_back({{"field", field}, {"index", index}, {"before", from}, {"after", to}});
+      }
+    };
+    if (field.ends_with("_feeders")) {
+      for (const FeederId feeder : subtract_feeders(new_value, old_value)) {
+        add_change(feeder, false, true);
+      }
+      for (const FeederId feeder : subtract_feeders(old_value, new_value)) {
+        add_change(feeder, true, false);
+      }
+    } else if (new_value.is_array()) {
+      for (std::size_t index = 0; index < new_value.size(); ++index) {
+        add_change(index, index < old_value.size() ? old_value[index] : Json(), new_value[index]);
+      }
+    } else {
+      add_change(nullptr, old_value, new_value);
+    }
+  }
+  return changes;
+}
+
+Json preview_entries(Context& context, const ControllerView& view,
+                     const std::shared_ptr<const GridModel>& grid, const Settings& settings) {
+  if (!view.grid_snapshot) {
+    throw HttpError(http_status::unavailable, "this controller has no grid snapshot yet");
+  }
+  const History& history = *view.history;
+  const BlockingSection blocking;
+  const std::scoped_lock lock(context.preview_mutex);
+  GridSnapshot snapshot = *view.grid_snapshot;
+  TablePointer local_default = history.default_table;
+  TablePointer newest = history.find_newest_table();
+  // The active table is no baseline: it has an older snapshot, and keeps earlier choices.
+  ComputedTable before = compute_single_entries(
+      context.grid, snapshot, history.settings.back()->settings, *local_default, newest);
+  if (grid != context.model->grid) {
+    extend_table(*grid, before);
+    snapshot = convert_snapshot(context.grid, *grid, std::move(snapshot), true);
+    local_default = bind_table_to_model(*local_default, grid);
+    newest = newest ? bind_table_to_model(*newest, grid) : nullptr;
+  }
+  return compare_single_entries(
+      *grid, before, compute_single_entries(*grid, snapshot, settings, *local_default, newest));
+}
+
+}  // namespace ras::api

@@ -1,0 +1,257 @@
+#include <ranges>
+
+#include "arming/reporting/table_json.hpp"
+#include "controller/alarms/what_if.hpp"
+#include "controller/api/json_values.hpp"
+#include "controller/api/pagination.hpp"
+#include "controller/api/routes.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras::api {
+namespace {
+
+constexpr std::size_t max_entry_contingency_count = 64;
+
+/// version is a number or "active".
+std::shared_ptr<CachedTable> get_cached_table(Context& context, const Request& request,
+                                              const std::string& version) {
+  const History& history = request.get_history();
+  const bool is_active = version == "active";
+  const TablePointer table =
+      is_active ? history.find_active_table(request.view->status.time)
+                : history.find_version(parse_integer(version, "version", 0, UINT64_MAX));
+  if (!table) {
+    throw is_active ? HttpError(http_status::unavailable, "no table is active yet")
+                    : HttpError(http_status::not_found, "version {} is not stored", version);
+  }
+  return context.tables.get_table(history, table);
+}
+
+std::shared_ptr<CachedTable> get_queried_table(Context& context, const Request& request) {
+  const auto version = request.query.find("version");
+  return get_cached_table(context, request,
+                          version == request.query.end() ? "active" : version->second);
+}
+
+std::vector<ContingencyId> parse_contingencies(const GridModel& grid, const Request& request) {
+  const auto parameter = request.query.find("contingencies");
+  if (parameter == request.query.end() || parameter->second.empty()) {
+    throw InputError("contingencies is required, such as contingencies=3,17");
+  }
+  std::vector<ContingencyId> contingencies;
+  for (const auto part : std::views::split(parameter->second, ',')) {
+    const auto contingency =
+        static_cast<ContingencyId>(parse_integer(std::string_view(part.begin(), part.end()),
+                                                 "contingency", 0, grid.contingencies.size() - 1));
+    if (std::ranges::count(contingencies, contingency) == 0) {
+      contingencies.push_back(contingency);
+    }
+  }
+  if (contingencies.size() > max_entry_contingency_count) {
+    throw InputError("contingencies has {} IDs; the limit is {}", contingencies.size(),
+                     max_entry_contingency_count);
+  }
+  return contingencies;
+}
+
+/// Such a version is a record of the past, which the field's present state does not change.
+bool is_replaced(const Request& request, const TableId& table) {
+  const TablePointer active = request.get_history().find_active_table(request.view->status.time);
+  return active && table.version != default_version && table.version < active->image.id.version;
+}
+
+/// The contingencies whose entries in the table would not be shed.
+std::vector<ContingencyId> list_undetectable(const GridModel& grid, const Request& request,
+                                             const TableId& table) {
+  if (is_replaced(request, table)) {
+    return {};
+  }
+  std::vector<ContingencyId> undetectable;
+  for (ContingencyId id = 0; id < grid.contingencies.size(); ++id) {
+    if (is_undetectable(grid, *request.view->field, id)) {
+      undetectable.push_back(id);
+    }
+  }
+  return undetectable;
+}
+
+/// Adds what the rows of contingencies and of groups have beyond their entry's amounts.
+Json complete_row(Json row, const GridModel& grid, const ContingencyDetails& entry,
+                  const std::vector<double>& zone_mw) {
+  row.update(convert_advice_to_json(grid, entry.overloads, entry.generator_changes));
+  row["flow_mw"] = round_mw(entry.flow_mw);
+  std::ranges::transform(zone_mw, std::back_inserter(row["zone_mw"] = Json::array()), round_mw);
+  return row;
+}
+
+void add_protection(const Protection& protection, Json& row) {
+  row["protection"] = protection_state_names.at(static_cast<std::size_t>(protection.state));
+  row["protection_reason"] = protection.reason;
+}
+
+/// Groups have no stable IDs, so only the table's own model has their names.
+Json convert_groups(const GridModel& grid, const ComputedTable& computed,
+                    std::span<const Protection> protections, bool is_own_model) {
+  Json rows = Json::array();
+  for (const auto& [members, entry] : computed.details.groups) {
+    std::vector<double> zone_mw(grid.zones.size());
+    for (const FeederId feeder : get_entry(computed.table, members)) {
+      zone_mw[grid.get_feeder_zone(feeder)] += get_total_mw(computed.details, {&feeder, 1});
+    }
+    Json row = convert_entry_amounts(entry);
+    row["name"] = is_own_model ? grid.groups.at(rows.size()).name : "";
+    row["contingencies"] = members;
+    const Assurance assurance = get_assurance(computed.details, members);
+    row["assurance"] = assurance_names.at(static_cast<std::size_t>(assurance));
+    add_protection(assess_group(grid, protections, members, assurance), row);
+    row["verified_by"] = get_vouching_model(computed.details, members, assurance);
+    row["ac"] = AcFinding{};
+    rows.push_back(complete_row(std::move(row), grid, entry, zone_mw));
+  }
+  return rows;
+}
+
+Json convert_matrix(const GridModel& grid, CachedTable& table) {
+  const ComputedTable& computed = table.get_computed();
+  const ArmingMatrix& matrix = table.get_matrix();
+  const std::vector<std::string_view> models = list_vouching_models(computed.details);
+  Json rows = Json::array();
+  for (ContingencyId contingency = 0; contingency < matrix.rows.size(); ++contingency) {
+    Json row = convert_single_entry(computed, contingency);
+    row["contingency"] = contingency;
+    const Protection& protection = table.protections[contingency];
+    add_protection(protection, row);
+    if (row["state"] == "armed" &&
+        (protection.state == ProtectionState::out_of_service ||
+         std::ranges::binary_search(table.undetectable_contingencies, contingency))) {
+      row["state"] = row["protection"];
+    }
+    row["verified_by"] = models.at(contingency);
+    row["ac"] = computed.details.ac.get_finding(contingency);
+    rows.push_back(complete_row(std::move(row), grid, computed.details.contingencies[contingency],
+                                matrix.rows[contingency].zone_mw));
+  }
+  return {{"table", convert_version(*table.stored)},
+          {"contingencies", std::move(rows)},
+          {"groups", convert_groups(grid, computed, table.protections, !table.stored->later_model)},
+          {"max_verified_size", computed.details.max_verified_size},
+          {"verified_case_count", computed.details.verified_case_count},
+          {"alarmed_case_count", computed.details.alarmed_cases.size()}};
+}
+
+}  // namespace
+
+Reply list_tables(Context& /*context*/, const Request& request) {
+  Paginator<StoredTable> paginator(request);
+  for (const auto& [id, table] : request.get_history().tables) {
+    paginator.add_item({id.version, id.digest_prefix}, *table);
+  }
+  return paginator.make_page([](const StoredTable& table) { return convert_version(table); });
+}
+
+Reply get_table(Context& context, const Request& request) {
+  const auto table = get_cached_table(context, request, request.path_parameter);
+  return {json_content_type, table->table_document.get([&] {
+            Json document = convert_version(*table->stored);
+            document["default_digest"] =
+                fmt::format("{:016x}", table->stored->image.header.default_table.digest_prefix);
+            return serialize_table(table->get_computed(), std::move(document));
+          })};
+}
+
+Reply get_matrix(Context& context, const Request& request) {
+  const auto table = get_queried_table(context, request);
+  auto protections =
+      assess_protection(*table->grid, *request.view, table->get_computed(), table->get_matrix());
+  for (ContingencyId id = 0; id < protections.size(); ++id) {
+    if (protections[id].state == ProtectionState::on_default &&
+        is_alarmed(get_cached_table(context, request, "0")->get_computed().details, {&id, 1})) {
+      protections[id].reason += ", and the local default can leave the grid insecure";
+    }
+  }
+  auto undetectable = list_undetectable(*table->grid, request, table->stored->image.id);
+  const std::scoped_lock lock(table->matrix_mutex);
+  if (table->matrix_document.empty() || table->protections != protections ||
+      table->undetectable_contingencies != undetectable) {
+    table->undetectable_contingencies = std::move(undetectable);
+    table->protections = std::move(protections);
+    table->matrix_document = serialize_json(convert_matrix(*table->grid, *table));
+  }
+  return {json_content_type, table->matrix_document};
+}
+
+Reply get_zones(Context& context, const Request& request) {
+  const GridModel& grid = context.grid;
+  const auto table = get_queried_table(context, request);
+  const TableDetails& details = table->get_computed().details;
+  const ArmingMatrix& matrix = table->get_matrix();
+  // The table can be of an earlier model, with fewer zones and feeders.
+  std::vector<double> armed_mw = matrix.zone_armed_mw;
+  std::vector<float> sheddable_mw = details.zone_sheddable_mw;
+  armed_mw.resize(grid.zones.size());
+  sheddable_mw.resize(grid.zones.size());
+
+  std::vector<double> loads_mw(grid.zones.size());
+  for (FeederId feeder = 0; feeder < details.feeder_kw.size(); ++feeder) {
+    loads_mw[grid.get_feeder_zone(feeder)] += details.feeder_kw.at(feeder) / 1000.0;
+  }
+  std::vector<std::vector<FeederId>> shed_feeders(grid.zones.size());
+  for (const FeederId feeder : *request.view->shed_feeders) {
+    shed_feeders[grid.get_feeder_zone(feeder)].push_back(feeder);
+  }
+  std::vector<std::vector<NodeHealth>> substations(grid.zones.size());
+  for (const NodeHealth& node : request.view->field->substations) {
+    substations[grid.substations.at(node.node.index).zone].push_back(node);
+  }
+
+  Json zones = Json::array();
+  for (ZoneId zone = 0; zone < grid.zones.size(); ++zone) {
+    const auto counts = count_node_states(substations[zone], get_active_version(*request.view));
+    zones.push_back(
+        {{"zone", zone},
+         {"priority", request.get_history().settings.back()->settings.zone_priorities.at(zone)},
+         {"load_mw", round_mw(loads_mw[zone])},
+         {"sheddable_mw", round_mw(sheddable_mw[zone])},
+         {"armed_mw", round_mw(armed_mw[zone])},
+         {"shed_feeders", shed_feeders[zone]},
+         {"substations", convert_counts(node_state_names, counts)}});
+  }
+  const auto protections =
+      assess_protection(*table->grid, *request.view, table->get_computed(), matrix);
+  return Json{
+      {"table", convert_version(*table->stored)},
+      {"import_mw", round_mw(details.import_mw)},
+      {"safe_import_limit_mw",
+       round_mw(compute_import_limit_mw(*table->grid, *request.view->field, details, matrix.rows))},
+      {"protection_counts",
+       convert_counts(protection_state_names, count_protection_states(protections))},
+      {"zones", std::move(zones)}};
+}
+
+Reply get_entry_explanation(Context& context, const Request& request) {
+  const auto table = get_queried_table(context, request);
+  const std::vector<ContingencyId> contingencies = parse_contingencies(*table->grid, request);
+  const TableId& id = table->stored->image.id;
+  if (const auto version = request.query.find("version");
+      (version == request.query.end() || version->second == "active") &&
+      request.view->status.time > id.snapshot_time + timing::table_life) {
+    throw HttpError(http_status::unavailable,
+                    "version {} has expired, so its entries are not what would be shed",
+                    id.version);
+  }
+  const WhatIf what_if = evaluate_what_if(
+      *table->grid, table->get_computed(),
+      is_replaced(request, id) ? nullptr : request.view->field.get(), contingencies);
+  const EntryExplanation& explanation = what_if.explanation;
+  Json document = convert_explanation_to_json(explanation);
+  document.update(
+      convert_advice_to_json(*table->grid, explanation.overloads, explanation.generator_changes));
+  document["version"] = table->stored->image.id.version;
+  document["contingencies"] = contingencies;
+  document["undetectable_contingencies"] = what_if.undetectable_contingencies;
+  document["out_of_service_contingencies"] = what_if.out_of_service_contingencies;
+  document["unreachable_feeders"] = what_if.unreachable_feeders;
+  return document;
+}
+
+}  // namespace ras::api

@@ -1,0 +1,90 @@
+#include "controller/api/tls_connection.hpp"
+
+#include <poll.h>
+
+#include "controller/api/cpu_quota.hpp"
+
+namespace ras::api {
+namespace {
+
+constexpr Duration idle_timeout = 5s;
+constexpr Duration request_timeout = 10s;
+constexpr Duration write_timeout = 3s;
+/// One TLS record.
+constexpr std::size_t max_transfer_size = 16 << 10;
+
+}  // namespace
+
+TlsConnection::TlsConnection(FileDescriptor descriptor, SSL_CTX& context)
+    : descriptor_(std::move(descriptor)), ssl_(SSL_new(&context), SSL_free) {
+  has_failed_ = !ssl_ || fcntl(descriptor_.get(), F_SETFL, O_NONBLOCK) != 0 ||
+                SSL_set_fd(ssl_.get(), descriptor_.get()) != 1;
+  if (!has_failed_) {
+    SSL_set_accept_state(ssl_.get());
+  }
+}
+
+int TlsConnection::run_until(Duration deadline, const auto& call_ssl) {
+  while (!has_failed_) {
+    const int result = call_ssl();
+    if (result > 0) {
+      return result;
+    }
+    const int error = SSL_get_error(ssl_.get(), result);
+    const BlockingSection blocking;
+    pollfd request{descriptor_.get(),
+                   static_cast<short>(error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT)};
+    const auto timeout_ms = static_cast<int>((deadline - read_monotonic_clock()) / 1ms);
+    has_failed_ = (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) ||
+                  poll(&request, 1, std::max(timeout_ms, 0)) == 0;
+  }
+  return -1;
+}
+
+bool TlsConnection::wait_for_request() {
+  waiting_since_ = read_monotonic_clock();
+  char first_byte = 0;
+  run_until(read_monotonic_clock() + idle_timeout,
+            [&] { return SSL_peek(ssl_.get(), &first_byte, 1); });
+  request_deadline_ = read_monotonic_clock() + request_timeout;
+  remaining_size_ = max_header_size;
+  return !has_failed_;
+}
+
+void TlsConnection::discard_body() {
+  std::array<char, max_transfer_size> buffer;
+  while (remaining_size_ > 0 && read(buffer.data(), buffer.size()) > 0) {
+  }
+}
+
+void TlsConnection::shut_down() {
+  mark_serving();
+  ::shutdown(descriptor_.get(), SHUT_RDWR);
+}
+
+ssize_t TlsConnection::read(char* data, std::size_t size) {
+  has_failed_ |= remaining_size_ == 0 || read_monotonic_clock() > request_deadline_;
+  const auto limit = static_cast<int>(std::min({size, remaining_size_, max_transfer_size}));
+  const int count = run_until(request_deadline_, [&] { return SSL_read(ssl_.get(), data, limit); });
+  remaining_size_ -= std::max(count, 0);
+  return count;
+}
+
+ssize_t TlsConnection::write(const char* data, std::size_t size) {
+  const auto limit = static_cast<int>(std::min(size, max_transfer_size));
+  return run_until(read_monotonic_clock() + write_timeout,
+                   [&] { return SSL_write(ssl_.get(), data, limit); });
+}
+
+void TlsConnection::get_remote_ip_and_port(std::string& address, int& /*port*/) const {
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  std::array<char, NI_MAXHOST> text{};
+  if (getpeername(descriptor_.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0) {
+    getnameinfo(reinterpret_cast<sockaddr*>(&peer), size, text.data(), text.size(), nullptr, 0,
+                NI_NUMERICHOST);
+  }
+  address = text.data();
+}
+
+}  // namespace ras::api

@@ -1,0 +1,179 @@
+#include "controller/backup_shed/infeed_meter.hpp"
+
+#include <cmath>
+#include <ranges>
+#include <set>
+
+#include "base/reconstruct.hpp"
+#include "base/time_units.hpp"
+#include "controller/state/feeder_set.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t max_baseline_count = 32;
+/// The uncertainty of an estimate: a share of the area's load, a share more for each second
+/// since the baseline, and a share of the pick-up that was not measured.
+constexpr double load_error = 0.003;
+constexpr double load_error_per_s = 0.002;
+constexpr double pickup_error = 0.05;
+/// A smaller share can be the error of a unit that was lost or is at a limit inside the area.
+constexpr double min_connected_share = 0.15;
+
+Duration get_max_baseline_age() {
+  return timing::scale_to_telemetry(1500ms);
+}
+
+/// Whether a restoration may have closed a feeder unseen since the time. Its load would hide a
+/// shed.
+bool may_have_reclosed(const ControllerContext& context, TimePoint since, TimePoint now) {
+  const auto& restorations = context.state.get_orders().restorations;
+  return std::ranges::any_of(context.state.get_ledger().get_entries(), [&](const auto& item) {
+    const auto& [feeder, entry] = item;
+    const auto restoration = restorations.find(context.model.get_feeder_zone(feeder));
+    return entry.is_shed() && restoration != restorations.end() &&
+           !context.get_feeder_point(feeder).is_closed &&
+           context.get_feeder_point(feeder).opened_at < restoration->second &&
+           since < restoration->second + restoration_life &&
+           context.is_unmeasured(context.model.get_feeder_substation(feeder), now);
+  });
+}
+
+/// See ReadingComparison::lost_generators.
+std::map<std::uint32_t, bool> list_lost_generators(const ControllerContext& context,
+                                                   const GridReadings& baseline,
+                                                   TimePoint settled_at) {
+  std::set<ContingencyId> recent_losses;
+  for (const EventPointer& event : context.get_history().events | std::views::reverse) {
+    if (event->get_comparable_time() < baseline.taken_at) {
+      break;
+    }
+    if (!event->record.id.is_test) {
+      recent_losses.insert(event->record.id.contingency);
+    }
+  }
+  std::map<std::uint32_t, bool> lost_generators;
+  for (ContingencyId id = 0; id < context.model.contingencies.size(); ++id) {
+    const Contingency& contingency = context.model.contingencies[id];
+    if (contingency.kind != ContingencyKind::line &&
+        (baseline.get_mw({PointKind::generator, contingency.element}) == 0 ||
+         recent_losses.contains(id))) {
+      const PointRecord& relay = *context.telemetry.find_point({PointKind::contingency, id});
+      lost_generators[contingency.element] = !relay.is_closed && relay.received_at >= settled_at;
+    }
+  }
+  return lost_generators;
+}
+
+}  // namespace
+
+void InfeedMeter::adopt_model() {
+  reconstruct_object(balancer_, AreaBalancer(context_));
+  const GridReadings present = take_readings(context_.telemetry, {}, {});
+  for (GridReadings& baseline : baselines_) {
+    for (std::size_t kind = 0; kind < baseline.mw.size(); ++kind) {
+      baseline.mw[kind].resize(present.mw[kind].size(), NAN);
+    }
+  }
+}
+
+void InfeedMeter::advance(TimePoint now) {
+  if (!sampling_.try_acquire(now)) {
+    return;
+  }
+  if (baselines_.size() == max_baseline_count) {
+    baselines_.pop_front();
+  }
+  baselines_.push_back(take_readings(context_.telemetry, now - get_max_baseline_age(), now));
+}
+
+const GridReadings* InfeedMeter::find_baseline(TimePoint before) const {
+  auto newest_first = baselines_ | std::views::reverse;
+  const auto baseline = std::ranges::find_if(
+      newest_first, [&](const GridReadings& readings) { return readings.taken_at < before; });
+  return baseline == newest_first.end() ? nullptr : &*baseline;
+}
+
+double InfeedMeter::estimate_load_step(const ReadingComparison& comparison) const {
+  // Each point of a baseline may be from either side of a step of the load within its age.
+  const GridReadings* const found =
+      find_baseline(comparison.before.taken_at - get_max_baseline_age() + 1us);
+  const GridReadings& earlier = found != nullptr ? *found : baselines_.front();
+  return std::fmax(0,
+                   std::abs(estimate_load_drift(earlier, comparison.after)) -
+                       load_error_per_s * to_seconds(comparison.after.taken_at - earlier.taken_at));
+}
+
+void InfeedMeter::measure_areas(const ReadingComparison& comparison,
+                                std::span<const FeederId> suspects) {
+  const GridModel& model = context_.model;
+  const double drift_error = load_error + load_error_per_s * to_seconds(comparison.after.taken_at -
+                                                                        comparison.before.taken_at);
+  const double step_error = estimate_load_step(comparison);
+  for (std::vector<FeederId> remaining(suspects.begin(), suspects.end()); !remaining.empty();) {
+    const AreaBalance area =
+        balancer_.measure_area(model.get_feeder_substation(remaining.front()), comparison);
+    const std::vector<FeederId> members = intersect_feeders(remaining, area.feeders);
+    remaining = subtract_feeders(std::span(remaining).subspan(1), members);
+    double expected_mw = 0;
+    for (const FeederId feeder : members) {
+      expected_mw +=
+          comparison.get_baseline_mw({PointKind::feeder, feeder}, model.feeders[feeder].load_mw) *
+          (1 + comparison.load_drift);
+    }
+    const double noise_mw =
+        area.unmeasured_load_mw * drift_error + area.unmeasured_pickup_mw * pickup_error;
+    const double error_mw = noise_mw + area.unmeasured_load_mw * step_error;
+    // A load that seems to have risen by much means that the balance is not to be trusted.
+    const bool is_conclusive = area.has_measured_tie && expected_mw > 3 * error_mw &&
+                               area.unexplained_shed_mw >= -expected_mw / 2;
+    if (!is_conclusive) {
+      continue;
+    }
+    const double max_shed_mw =
+        area.unexplained_shed_mw <= noise_mw ? 0 : area.unexplained_shed_mw + error_mw;
+    const double share = 1 - max_shed_mw / expected_mw;
+    for (const FeederId feeder : members) {
+      shares_[feeder] = share < min_connected_share ? 0 : share;
+    }
+  }
+}
+
+std::map<FeederId, double> InfeedMeter::measure_connected_shares(const ShedDemand& demand,
+                                                                 std::span<const FeederId> suspects,
+                                                                 TimePoint now) {
+  const GridReadings* const baseline = find_baseline(demand.started_at);
+  if (suspects.empty() || baseline == nullptr ||
+      may_have_reclosed(context_, baseline->taken_at - get_max_baseline_age(), now)) {
+    return {};
+  }
+  // The targets of a later event may be in the same area.
+  const std::vector<EventPointer>& events = context_.get_history().events;
+  TimePoint expired_at =
+      events.empty() ? TimePoint{} : events.back()->get_comparable_time() + timing::shed_delay;
+  for (const FeederId feeder : suspects) {
+    expired_at = std::max(expired_at, demand.commands.at(feeder).expires_at);
+  }
+  const TimePoint settled_at = std::max(expired_at, context_.telemetry.get_last_switching_time());
+  ReadingComparison comparison{*baseline, take_readings(context_.telemetry, expired_at, now),
+                               list_lost_generators(context_, *baseline, settled_at)};
+  comparison.estimate_trends(context_.model);
+  measure_areas(comparison, suspects);
+
+  // A flow that was measured after a switching can arrive before the breaker's position does. By
+  // the next check the position has arrived too, so only what two checks agree on counts.
+  std::map<FeederId, double> connected;
+  for (const FeederId feeder : suspects) {
+    Verdict& verdict = verdicts_[feeder];
+    // Once a feeder is shown to have shed, a rise of the infeed is other load.
+    const bool has_shed = verdict.reached_at >= demand.started_at && verdict.share == 0;
+    if (!has_shed && shares_.contains(feeder) && previous_shares_.contains(feeder) &&
+        (shares_[feeder] == 0) == (previous_shares_[feeder] == 0)) {
+      verdict = {std::min(shares_[feeder], previous_shares_[feeder]), now};
+    }
+    connected[feeder] = verdict.reached_at >= demand.started_at ? verdict.share : 0;
+  }
+  return connected;
+}
+
+}  // namespace ras

@@ -1,0 +1,181 @@
+#include "controller/backup_shed/makeup_planner.hpp"
+
+#include <ranges>
+
+#include "arming/optimization/makeup.hpp"
+#include "controller/backup_shed/shed_account.hpp"
+#include "controller/backup_shed/shed_state.hpp"
+#include "controller/backup_shed/uncommanded_shed.hpp"
+#include "controller/state/feeder_set.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration order_life = 1500ms;
+constexpr Duration max_commit_time = 6s;
+/// After a longer pause the evidence of a plan is out of date.
+constexpr Duration max_plan_age = 1s;
+
+/// An operator asks for an amount on top of whatever else opens, so only episodes count it.
+void count_uncommanded_shed(const ControllerContext& context, std::span<const ShedDemand> demands,
+                            MakeupInputs& inputs, TimePoint now) {
+  auto episodes = inputs.shortfalls | std::views::filter([](const Shortfall& shortfall) {
+                    return !shortfall.demand.action;
+                  });
+  if (episodes.empty()) {
+    return;
+  }
+  UncommandedShed shed(context, demands, *episodes.front().details, inputs.connected_mw,
+                       episodes.front().demand.started_at, now);
+  inputs.min_frequency_hz = shed.get_next_stage_hz();
+  for (const Shortfall& shortfall : episodes) {
+    shed.add_surplus(-shortfall.missing_mw, shortfall.demand.last_command_at);
+  }
+  for (Shortfall& shortfall : episodes) {
+    shortfall.uncommanded_mw =
+        shed.take_mw(shortfall.missing_mw, shortfall.demand.table->image.id.snapshot_time);
+    shortfall.missing_mw -= shortfall.uncommanded_mw;
+  }
+}
+
+/// Whether the shortfall needs no plan.
+bool is_settled(const Shortfall& shortfall, bool are_flows_steady) {
+  if (shortfall.demand.action) {
+    return shortfall.missing_mw <= max_shed_error * shortfall.demand.required_mw;
+  }
+  const StoredEvent& latest = *shortfall.demand.episode.back();
+  return !is_short(shortfall) && (is_verified(shortfall) || !are_flows_steady) &&
+         latest.entry.withheld_mw + latest.deferred_mw == 0 && latest.is_makeup_sufficient;
+}
+
+}  // namespace
+
+TimePoint MakeupPlanner::get_latest_order_time() const {
+  const std::vector<TripOrder>& orders = context_.state.get_orders().trips;
+  return orders.empty() ? TimePoint{} : orders.back().issued_at;
+}
+
+void MakeupPlanner::release_deferred_load(const ShedDemand& demand) const {
+  if (demand.has_deferred_load()) {
+    const StoredEvent& latest = *demand.episode.back();
+    context_.outbox.proposals.emplace_back(
+        CommitMakeup{.order = {.event = latest.record},
+                     .is_sufficient = latest.is_makeup_sufficient,
+                     .previous_order_at = get_latest_order_time()});
+  }
+}
+
+void MakeupPlanner::measure_shortfall(const ShedDemand& demand, std::span<const ShedDemand> demands,
+                                      MakeupInputs& inputs, TimePoint now) {
+  const auto details = details_cache_.get_details(*demand.table);
+  ShedAccount account = compute_shed_account(context_, demand, demands, *details, now);
+  if (account.is_being_restored) {
+    return release_deferred_load(demand);
+  }
+  auto shares = infeed_meter_.measure_connected_shares(demand, account.unknown_feeders, now);
+  for (const FeederId feeder : account.failed_feeders) {
+    inputs.connected_mw[feeder] = context_.get_feeder_point(feeder).value;
+  }
+  double missing_mw = demand.required_mw - demand.carried_surplus_mw - account.opened_mw;
+  for (const FeederId feeder : unite_feeders(account.pending_feeders, account.unknown_feeders)) {
+    const double share = shares[feeder];
+    const double load_mw = get_total_mw(*details, {&feeder, 1});
+    inputs.connected_mw[feeder] = share * load_mw;
+    missing_mw -= (1 - share) * load_mw;
+    if (share == 1) {
+      account.failed_feeders.push_back(feeder);
+    }
+  }
+  std::ranges::sort(account.failed_feeders);
+  if (demand.is_relief_only) {
+    missing_mw = std::min(missing_mw, 0.0);
+  }
+  inputs.shortfalls.push_back({demand, details, missing_mw, std::move(account.failed_feeders)});
+}
+
+void MakeupPlanner::advance(TimePoint now) {
+  infeed_meter_.advance(now);
+  const std::vector<EventPointer>& events = context_.get_history().events;
+  const TimePoint proposed_at = std::max(
+      get_latest_order_time(), events.empty() ? TimePoint{} : events.back()->get_comparable_time());
+  if (std::exchange(last_proposed_at_, proposed_at) != proposed_at) {
+    commit_time_ = now - proposed_at < max_commit_time ? now - proposed_at : 0us;
+  }
+  if (!context_.consensus.is_ready_leader || is_computing_ || !checks_.try_acquire(now)) {
+    return;
+  }
+  infeed_meter_.start_check();
+  const std::vector<ShedDemand> demands = list_shed_demands(context_, now);
+  MakeupInputs inputs;
+  for (const ShedDemand& demand : demands) {
+    if (now >= demand.ends_at || !demand.table) {
+      release_deferred_load(demand);
+    } else if (now >= demand.started_at + timing::event_life) {
+      measure_shortfall(demand, demands, inputs, now);
+    }
+  }
+  count_uncommanded_shed(context_, demands, inputs, now);
+  const bool are_flows_steady = now > context_.telemetry.get_last_switching_time() +
+                                          timing::telemetry_period + timing::settling_time;
+  std::erase_if(inputs.shortfalls, [&](const Shortfall& shortfall) {
+    return is_settled(shortfall, are_flows_steady);
+  });
+  // A committed amount comes before withheld relief.
+  std::ranges::stable_partition(inputs.shortfalls, [](const Shortfall& shortfall) {
+    return shortfall.demand.action || (is_short(shortfall) && shortfall.missing_mw > 0);
+  });
+  double missing_mw = 0;
+  for (const Shortfall& shortfall : inputs.shortfalls) {
+    missing_mw += shortfall.missing_mw;
+  }
+  if (inputs.shortfalls.empty() || (missing_mw == planned_missing_mw_ && !reviews_.is_due(now))) {
+    return;
+  }
+  reviews_.restart(now);
+  planned_missing_mw_ = missing_mw;
+  start_plan(std::move(inputs), now);
+}
+
+void MakeupPlanner::start_plan(MakeupInputs inputs, TimePoint now) {
+  const bool is_first_plan = now > std::exchange(planned_at_, now) + max_plan_age;
+  inputs.state = take_shed_snapshot(context_, registry_, now);
+  // A leader that has just resumed measures the frequency by its next check.
+  if (is_first_plan && !inputs.state.frequency_trend) {
+    return reviews_.reset();
+  }
+  const History& history = context_.get_history();
+  inputs.settings = history.settings.back();
+  inputs.newest_details = details_cache_.get_details(*history.find_newest_table());
+  inputs.promised_surplus_mw = inputs.newest_details->safe_surplus_mw;
+  if (const TablePointer active = history.find_active_table(now)) {
+    inputs.promised_surplus_mw = std::max<double>(
+        inputs.promised_surplus_mw, details_cache_.get_details(*active)->safe_surplus_mw);
+  }
+  is_computing_ = true;
+  context_.outbox.computations.push_back(
+      {ComputationKind::makeup,
+       [&model = context_.model, inputs = std::move(inputs),
+        previous_order_at = get_latest_order_time()](std::size_t /*thread_count*/) {
+         ComputationResult result{ComputationKind::makeup};
+         if (std::optional<CommitMakeup> command = plan_makeup(model, inputs)) {
+           command->previous_order_at = previous_order_at;
+           result.command = std::move(*command);
+         }
+         return result;
+       }});
+}
+
+void MakeupPlanner::handle_result(ComputationResult result, TimePoint now) {
+  is_computing_ = false;
+  if (result.command && now < planned_at_ + max_plan_age) {
+    TripOrder& order = std::get<CommitMakeup>(*result.command).order;
+    const bool is_commit_time_recent = now < last_proposed_at_ + 2 * max_commit_time;
+    order.issued_at = now;
+    order.expires_at = now + timing::scale_to_network(order_life) +
+                       (is_commit_time_recent ? std::max(commit_time_, 0us) : 0us);
+    context_.outbox.proposals.push_back(std::move(*result.command));
+    reviews_.reset();
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,77 @@
+#include "controller/backup_shed/shed_account.hpp"
+
+#include <cmath>
+
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Nothing screens the load in a confirmation, so it counts only within this share of the table's.
+constexpr double max_load_change = 0.3;
+/// While its element is seen to be out, nobody restores a shed sooner.
+constexpr Duration min_restoration_time = 2s;
+
+/// The feeder's load just before it opened.
+double find_shed_mw(const PointRecord& point, const FeederCommand& command, double table_mw) {
+  if (has_opened_since(point, command.issued_at) && point.value_before_opening) {
+    return *point.value_before_opening;
+  }
+  const bool is_confirmed =
+      command.confirmation &&
+      std::abs(command.confirmation->load_mw - table_mw) <= max_load_change * table_mw;
+  return is_confirmed ? command.confirmation->load_mw : table_mw;
+}
+
+bool is_shown_failed(const ControllerContext& context, FeederId feeder,
+                     const FeederCommand& command) {
+  const Duration opening_timeout = 2 * timing::breaker_time;
+  const PointRecord& point = context.get_feeder_point(feeder);
+  if (!point.is_closed) {
+    // A change of position is sent at once, so a substation that is heard has reported it.
+    return context.telemetry.get_last_updated(point.substation) >= command.expires_at;
+  }
+  // A confirmed failure may only mean that the station LAN is slow, so a measurement must agree.
+  const TimePoint commanded_at = command.has_outcome(TripOutcome::breaker_failed)
+                                     ? command.confirmation->commanded_at
+                                     : command.expires_at;
+  return context.is_shown_closed(feeder, commanded_at + opening_timeout);
+}
+
+}  // namespace
+
+ShedAccount compute_shed_account(const ControllerContext& context, const ShedDemand& demand,
+                                 std::span<const ShedDemand> others, const TableDetails& details,
+                                 TimePoint now) {
+  ShedAccount account;
+  for (const auto& [feeder, command] : demand.commands) {
+    const PointRecord& point = context.get_feeder_point(feeder);
+    const auto has_tripped_it = [&](const ShedDemand& other) {
+      const FeederCommand* const found = other.find_command(feeder, point, demand.started_at);
+      return found != nullptr && found->has_outcome(TripOutcome::tripped);
+    };
+    const bool has_opened = has_opened_since(point, command.issued_at);
+    account.is_being_restored |= point.reclosed_at > command.expires_at ||
+                                 (command.has_outcome(TripOutcome::tripped) &&
+                                  context.is_shown_closed(feeder, command.expires_at));
+    // After a gap, a position is evidence only once the rest of the state has been reported too.
+    const TimePoint resumed_at = context.telemetry.get_resumption_time(point.substation);
+    const bool is_catching_up =
+        resumed_at > command.issued_at + (demand.has_telemetry_gap ? 0s : min_restoration_time) &&
+        now < resumed_at + timing::telemetry_period;
+    if (command.has_outcome(TripOutcome::tripped) ||
+        (has_opened && std::ranges::none_of(others, has_tripped_it))) {
+      account.opened_feeders.push_back(feeder);
+      account.opened_mw += find_shed_mw(point, command, get_total_mw(details, {&feeder, 1}));
+    } else if (now < command.expires_at || is_catching_up) {
+      account.pending_feeders.push_back(feeder);
+    } else if (is_shown_failed(context, feeder, command)) {
+      account.failed_feeders.push_back(feeder);
+    } else {
+      account.unknown_feeders.push_back(feeder);
+    }
+  }
+  return account;
+}
+
+}  // namespace ras

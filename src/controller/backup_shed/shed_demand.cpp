@@ -1,0 +1,263 @@
+#include "controller/backup_shed/shed_demand.hpp"
+
+#include <cmath>
+#include <ranges>
+#include <set>
+
+#include "controller/backup_shed/shed_state.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// After an episode's latest event. It spans a change of leader.
+constexpr Duration episode_window = 8s;
+/// Withheld relief that is not needed yet stays available until the flows have settled.
+constexpr Duration withheld_window = 90s;
+/// An operator who waits for the result does not expect breakers to open later than this.
+constexpr Duration manual_window = 6s;
+constexpr std::size_t max_episode_count = 128;
+/// In multiples of PointRecord::scale: what the meter of an element that is out may still read.
+constexpr float max_idle_power = 0.1F;
+
+void add_confirmation(const TripRecord& trip, ShedDemand& demand) {
+  // A substation on its local default opens feeders outside the entry.
+  FeederCommand& command =
+      demand.commands.try_emplace(trip.feeder, FeederCommand{trip.commanded_at, no_deadline})
+          .first->second;
+  if (!command.has_outcome(TripOutcome::tripped)) {
+    command.confirmation = trip;
+    command.expires_at = std::min(command.expires_at, trip.commanded_at + timing::event_life);
+  }
+}
+
+bool is_order_of(const ShedDemand& demand, const TripOrder& order) {
+  return demand.action ? order.request_id == demand.action->request_id
+                       : order.event && std::ranges::any_of(demand.episode, [&](const auto& event) {
+                           return event->record.id == order.event->id;
+                         });
+}
+
+void add_commands(const ControllerContext& context, ShedDemand& demand) {
+  for (const TripOrder& order : context.state.get_orders().trips) {
+    if (is_order_of(demand, order)) {
+      demand.last_command_at = order.issued_at;
+      for (const FeederId feeder : order.feeders) {
+        demand.commands[feeder] = {order.issued_at, order.expires_at};
+      }
+    }
+  }
+  std::span<const FeederId> earlier;
+  for (const EventPointer& event : demand.episode) {
+    const TimePoint detected_at = event->record.detected_at;
+    for (const FeederId feeder : subtract_feeders(event->entry.feeders, earlier)) {
+      FeederCommand& command =
+          demand.commands.try_emplace(feeder, FeederCommand{detected_at}).first->second;
+      // An order can select a feeder that an event has opened before that event was committed.
+      command.issued_at = std::min(command.issued_at, detected_at);
+      command.expires_at = std::max(command.expires_at, detected_at + timing::event_life);
+    }
+    earlier = event->entry.feeders;
+    demand.last_command_at = std::max(demand.last_command_at, detected_at);
+    for (const StoredTrip& stored : event->trips) {
+      if (!stored.is_inferred) {
+        add_confirmation(stored.trip, demand);
+      }
+    }
+  }
+  if (!demand.action) {
+    return;
+  }
+  for (const TripRecord& trip : *context.get_history().other_trips) {
+    const auto command = demand.commands.find(trip.feeder);
+    if (trip.cause == TripCause::manual && command != demand.commands.end() &&
+        trip.commanded_at >= command->second.issued_at - timing::trip_deadline &&
+        trip.commanded_at <= command->second.expires_at) {
+      add_confirmation(trip, demand);
+    }
+  }
+}
+
+/// Both ends of a line, or a supply's point twice.
+std::array<const PointRecord*, 2> get_element_points(const ControllerContext& context,
+                                                     const EventRecord& event) {
+  const Contingency& contingency = context.model.contingencies[event.id.contingency];
+  const auto find_point = [&](PointKind line_end) {
+    return context.telemetry.find_point(
+        {contingency.kind == ContingencyKind::line ? line_end : PointKind::generator,
+         contingency.element});
+  };
+  return {find_point(PointKind::branch_from), find_point(PointKind::branch_to)};
+}
+
+bool has_telemetry_gap(const ControllerContext& context, const EventRecord& event, TimePoint now) {
+  return std::ranges::all_of(get_element_points(context, event), [&](const PointRecord* point) {
+    return context.is_unmeasured(point->substation, now) ||
+           context.telemetry.get_resumption_time(point->substation) > event.detected_at;
+  });
+}
+
+/// Whether the element has returned to service since the event.
+bool has_returned(const ControllerContext& context, const EventRecord& event) {
+  const TimePoint settled_at = event.detected_at + timing::loss_window;
+  for (const EventPointer& later : context.get_history().events | std::views::reverse) {
+    if (later->get_comparable_time() <= settled_at) {
+      break;
+    }
+    if (later->record.id.contingency == event.id.contingency && !later->record.id.is_test) {
+      return true;
+    }
+  }
+  const auto points = get_element_points(context, event);
+  return std::ranges::all_of(points, &PointRecord::is_closed) &&
+         std::ranges::any_of(points, [&](const PointRecord* point) {
+           return point->reclosed_at > event.detected_at + timing::event_life ||
+                  (std::abs(point->value) > max_idle_power * point->scale &&
+                   point->value_at > settled_at);
+         });
+}
+
+double compute_carried_surplus_mw(const History& history, std::span<const EventPointer> episode) {
+  double surplus_mw = -episode.back()->carried_mw;
+  for (const CarriedEvent& carried : episode.front()->carried_events) {
+    double earlier_mw = 0;
+    for (const EventPointer& event : history.find_episode(carried.id)) {
+      // The local default's entry is only a prediction.
+      double default_mw = 0;
+      for (const auto& [trip, is_inferred] : event->trips) {
+        default_mw += trip.cause == TripCause::local_default ? trip.load_mw : 0;
+      }
+      surplus_mw += event->record.id == carried.id
+                        ? std::max(default_mw, event->entry.load_mw - earlier_mw)
+                        : 0;
+      earlier_mw = event->entry.load_mw;
+    }
+  }
+  return std::max(0.0, surplus_mw);
+}
+
+void end_at_restoration(const ControllerContext& context, ShedDemand& demand) {
+  for (const auto& [zone, restored_at] : context.state.get_orders().restorations) {
+    if (demand.action
+            ? restored_at > demand.started_at
+            : is_restoration_after(restored_at, demand.episode.back()->record.detected_at)) {
+      demand.ends_at = std::min(demand.ends_at, restored_at);
+    }
+  }
+}
+
+ShedDemand describe_manual_shed(const ControllerContext& context,
+                                std::shared_ptr<const OperatorAction> action) {
+  const FieldCommand& command = *action->field_command;
+  ShedDemand demand{.action = std::move(action),
+                    .table = context.get_history().find_active_table(command.decided_at),
+                    .required_mw = command.requested_mw,
+                    .started_at = command.decided_at,
+                    .ends_at = command.decided_at + timing::scale_to_network(manual_window)};
+  end_at_restoration(context, demand);
+  return demand;
+}
+
+}  // namespace
+
+const FeederCommand* ShedDemand::find_command(FeederId feeder, const PointRecord& point,
+                                              TimePoint since) const {
+  const auto command = commands.find(feeder);
+  const bool is_live =
+      command != commands.end() && command->second.expires_at > std::max(since, point.reclosed_at);
+  return is_live ? &command->second : nullptr;
+}
+
+std::optional<double> compute_required_mw(const ControllerContext& context,
+                                          std::span<const EventPointer> episode) {
+  const Settings& settings = context.get_history().settings.back()->settings;
+  std::optional<double> required_mw;
+  double earlier_mw = 0;
+  for (const EventPointer& event : episode) {
+    if (settings.modes[event->record.id.contingency] == ContingencyMode::armed &&
+        !has_returned(context, event->record)) {
+      required_mw = required_mw.value_or(0) + event->entry.load_mw - earlier_mw;
+    }
+    earlier_mw = event->entry.load_mw;
+  }
+  return required_mw;
+}
+
+bool uses_real_version(std::span<const EventPointer> episode) {
+  const Version version = episode.back()->entry.table.version;
+  std::set<Version> trip_versions;
+  for (const EventPointer& event : episode) {
+    for (const StoredTrip& stored : event->trips) {
+      if (!stored.is_inferred && stored.trip.cause == TripCause::table) {
+        trip_versions.insert(stored.trip.version);
+      }
+    }
+  }
+  // A report with no table can be given a version that was committed and never reached the field.
+  return trip_versions.empty() ? version != default_version &&
+                                     episode.front()->record.table.version != default_version
+                               : trip_versions.contains(version);
+}
+
+ShedDemand make_manual_demand(const ControllerContext& context,
+                              std::shared_ptr<const OperatorAction> action) {
+  ShedDemand demand = describe_manual_shed(context, std::move(action));
+  add_commands(context, demand);
+  return demand;
+}
+
+std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, TimePoint now) {
+  const History& history = context.get_history();
+  std::vector<ShedDemand> demands;
+  for (std::vector<EventPointer>& episode : history.get_episodes(max_episode_count)) {
+    if (now >= episode.back()->get_comparable_time() + relief_window &&
+        episode.back()->deferred_mw == 0) {
+      continue;
+    }
+    ShedDemand& demand = demands.emplace_back(ShedDemand{std::move(episode)});
+    demand.table = history.find_table(demand.episode.back()->entry.table);
+    demand.started_at = demand.episode.front()->record.detected_at;
+    const StoredEvent& latest = *demand.episode.back();
+    demand.ends_at =
+        latest.record.detected_at +
+        (latest.deferred_mw > 0 ? relief_window : timing::scale_to_telemetry(episode_window));
+    if (now >= demand.ends_at && latest.entry.withheld_mw > 0) {
+      demand.is_relief_only = true;
+      demand.ends_at = latest.record.detected_at + withheld_window;
+    }
+    end_at_restoration(context, demand);
+    if (now < demand.ends_at) {
+      const auto required_mw = compute_required_mw(context, demand.episode);
+      demand.required_mw = required_mw.value_or(0);
+      demand.carried_surplus_mw = compute_carried_surplus_mw(history, demand.episode);
+      demand.has_telemetry_gap = has_telemetry_gap(context, demand.episode.front()->record, now);
+      if (!required_mw || !uses_real_version(demand.episode)) {
+        demand.ends_at = now;
+      }
+    }
+  }
+  for (const auto& action : history.actions | std::views::reverse) {
+    const auto& command = action->field_command;
+    if (command && (now >= command->decided_at + relief_window ||
+                    command->id <= context.state.get_orders().command_count_at_time_step)) {
+      break;
+    }
+    if (command && command->kind == FieldCommandKind::manual_shed) {
+      demands.push_back(describe_manual_shed(context, action));
+    }
+  }
+  std::ranges::stable_sort(demands, {}, &ShedDemand::started_at);
+  const auto oldest_active =
+      std::ranges::find_if(demands, [&](const ShedDemand& demand) { return now < demand.ends_at; });
+  const TimePoint since = oldest_active == demands.end() ? no_deadline : oldest_active->started_at;
+  std::erase_if(demands, [&](const ShedDemand& demand) {
+    return demand.ends_at < since && !demand.has_deferred_load();
+  });
+  for (ShedDemand& demand : demands) {
+    add_commands(context, demand);
+  }
+  return demands;
+}
+
+}  // namespace ras

@@ -1,0 +1,149 @@
+#include "controller/backup_shed/shed_state.hpp"
+
+#include "controller/backup_shed/shed_account.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "controller/state/prefix_entry.hpp"
+#include "controller/tables/unsettled_losses.hpp"
+#include "scheme/protocol/episode_entry.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// A restoration ends the make-up, so it waits this long for evidence.
+constexpr Duration evidence_timeout = 3s;
+/// Allows for a change of the frequency between a table's snapshot and the relief.
+constexpr double reserve_factor = 1.1;
+
+void add_event_imbalances(const ControllerContext& context, const EventLog& log,
+                          GridSnapshot& snapshot) {
+  const auto& trend = snapshot.frequency_trend;
+  const TimePoint since =
+      trend ? trend->rate_measured_from - timing::shed_delay : snapshot.time - timing::table_life;
+  // An event gives the time of a loss and its shed, so it replaces the telemetry's imbalance.
+  std::erase_if(snapshot.recent_imbalances, [&](const Imbalance& loss) {
+    return loss.surplus_mw <= 0 &&
+           std::ranges::any_of(log.find_events_since(loss.time - timing::settling_time),
+                               [&](const EventRecord& event) {
+                                 return event.id.contingency == loss.contingency &&
+                                        log.find_prefix(event).table.version != default_version;
+                               });
+  });
+  for (const EventRecord& event : log.find_events_since(since)) {
+    const PrefixEntry targets = compute_event_targets(
+        log, log.find_prefix(event), context.get_history(), context.state.get_decoded_tables());
+    const TablePointer table = context.get_history().find_table(targets.table);
+    if (!table || targets.table.version == default_version) {
+      continue;
+    }
+    const ContingencyId id = event.id.contingency;
+    const auto decoded = context.state.get_decoded_tables().get_table(*table);
+    const auto& rules = decoded->table.common.contingencies;
+    const double lost_mw =
+        id < rules.size()
+            ? find_smaller_loss_kw(rules[id], event).value_or(rules[id].power_kw) / 1000.0
+            : 0;
+    snapshot.recent_imbalances.push_back({event.detected_at, targets.load_mw - lost_mw, id});
+  }
+}
+
+void add_order_imbalances(const ControllerContext& context, GridSnapshot& snapshot) {
+  for (const TripOrder& order : context.state.get_orders().trips) {
+    if (snapshot.time > order.expires_at + timing::table_life) {
+      continue;
+    }
+    for (const FeederId feeder : order.feeders) {
+      const PointRecord& point = context.get_feeder_point(feeder);
+      if (point.opened_at >= order.issued_at) {
+        snapshot.recent_imbalances.push_back(
+            {point.opened_at, point.value_before_opening.value_or(point.scale)});
+      } else if (point.position_at < order.expires_at) {
+        snapshot.recent_imbalances.push_back({order.expires_at, point.value});
+      }
+    }
+  }
+}
+
+/// The frequency shows a short shed as room for more. A make-up is about to take that room.
+void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDemand> demands,
+                        GridSnapshot& snapshot) {
+  for (const ShedDemand& demand : demands) {
+    if (demand.action || !demand.table ||
+        snapshot.time >= std::min(demand.ends_at,
+                                  demand.episode.back()->record.detected_at + evidence_timeout)) {
+      continue;
+    }
+    const auto table = context.state.get_decoded_tables().get_table(*demand.table);
+    const ShedAccount account =
+        compute_shed_account(context, demand, demands, table->details, snapshot.time);
+    const double expected_mw = get_total_mw(
+        table->details, unite_feeders(account.pending_feeders, account.unknown_feeders));
+    snapshot.reserved_surplus_mw +=
+        std::max(0.0, demand.required_mw - account.opened_mw - expected_mw);
+  }
+}
+
+}  // namespace
+
+void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
+                    GridSnapshot& snapshot) {
+  add_event_imbalances(context, registry.get_log(), snapshot);
+  add_order_imbalances(context, snapshot);
+  for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
+    const PointRecord& point = context.get_feeder_point(feeder);
+    snapshot.feeders[feeder].is_sheddable &=
+        !entry.is_shed() || !point.is_closed ||
+        point.position_at > entry.opened_at + timing::event_life;
+  }
+  const std::vector<ShedDemand> demands = list_shed_demands(context, snapshot.time);
+  reserve_shortfalls(context, demands, snapshot);
+  for (const ShedDemand& demand : demands) {
+    if (snapshot.time >= demand.ends_at) {
+      continue;
+    }
+    for (const auto& [feeder, command] : demand.commands) {
+      snapshot.feeders[feeder].is_sheddable &=
+          snapshot.time >= command.expires_at && !command.has_outcome(TripOutcome::breaker_failed);
+    }
+    if (!demand.action) {
+      snapshot.reserved_surplus_mw += reserve_factor * demand.episode.back()->deferred_mw;
+    }
+  }
+}
+
+bool has_unresolved_shed(const ControllerContext& context, TimePoint now) {
+  return std::ranges::any_of(list_shed_demands(context, now), [&](const ShedDemand& demand) {
+    return now < demand.ends_at && std::ranges::any_of(demand.commands, [&](const auto& item) {
+             const auto& [feeder, command] = item;
+             return now < command.issued_at + timing::scale_to_telemetry(evidence_timeout) &&
+                    context.get_feeder_point(feeder).is_closed &&
+                    !command.has_outcome(TripOutcome::tripped);
+           });
+  });
+}
+
+GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventRegistry& registry,
+                                TimePoint now) {
+  GridSnapshot snapshot = context.telemetry.take_snapshot(now);
+  // A make-up is limited by surpluses only, and apply_loss adds none for a loss that is listed.
+  snapshot.recent_imbalances.clear();
+  for (const UnsettledLoss& loss : list_unsettled_losses(context, registry.get_log(), now)) {
+    apply_loss(context.model, loss, snapshot);
+  }
+  add_shed_state(context, registry, snapshot);
+  snapshot.reserved_surplus_mw = 0;
+  for (FeederId feeder = 0; feeder < snapshot.feeders.size(); ++feeder) {
+    snapshot.feeders[feeder].is_sheddable &=
+        snapshot.feeders[feeder].mw > 0 &&
+        !context.is_unmeasured(context.model.get_feeder_substation(feeder), now);
+  }
+  // The tables may predate the latest settings.
+  const Settings& settings = context.get_history().settings.back()->settings;
+  for (const FeederId feeder :
+       unite_feeders(settings.protected_feeders, settings.inhibited_feeders)) {
+    snapshot.feeders[feeder].is_sheddable = false;
+  }
+  return snapshot;
+}
+
+}  // namespace ras

@@ -1,0 +1,30 @@
+#pragma once
+
+// What tables and operators' commands need to know of the sheds in progress.
+
+#include "controller/tracking/event_registry.hpp"
+
+namespace ras {
+
+/// By then every target of an event has its final status, and the next snapshot covers the event.
+inline constexpr Duration restoration_delay = 1s;
+
+/// Whether a restoration applies to a loss. One that was accepted well within restoration_delay of
+/// it was decided while the event was still on its way.
+inline bool is_restoration_after(TimePoint restored_at, TimePoint loss_at) {
+  return restored_at > loss_at + restoration_delay / 2;
+}
+
+/// The grid for which an order is planned. is_sheddable marks the feeders that it can reach.
+GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventRegistry& registry,
+                                TimePoint now);
+
+/// Tells the next table what the loop knows: the feeders that are commanded already or have failed,
+/// the sheds that the frequency does not show yet, and the surplus that withheld relief needs.
+void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
+                    GridSnapshot& snapshot);
+
+/// Whether a recent shed has feeders that are not known to be open.
+bool has_unresolved_shed(const ControllerContext& context, TimePoint now);
+
+}  // namespace ras

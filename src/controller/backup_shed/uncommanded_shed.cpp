@@ -1,0 +1,66 @@
+#include "controller/backup_shed/uncommanded_shed.hpp"
+
+namespace ras {
+namespace {
+
+/// A relay that has not tripped this long after its stage was reached is not relied on.
+constexpr Duration underfrequency_timeout = 900ms;
+/// The relay of a substation that was down picks up its stages in turn, within this time.
+constexpr Duration relay_start_time = 1s;
+
+bool is_commanded(std::span<const ShedDemand> demands, FeederId feeder, const PointRecord& point,
+                  TimePoint since) {
+  return std::ranges::any_of(demands, [&](const ShedDemand& demand) {
+    const FeederCommand* const command = demand.find_command(feeder, point, since);
+    return command != nullptr && has_opened_since(point, command->issued_at);
+  });
+}
+
+}  // namespace
+
+UncommandedShed::UncommandedShed(const ControllerContext& context,
+                                 std::span<const ShedDemand> demands, const TableDetails& details,
+                                 const std::map<FeederId, double>& connected_mw, TimePoint since,
+                                 TimePoint now) {
+  const FrequencyModel& frequency = context.model.frequency;
+  std::vector<std::optional<TimePoint>> reached_at;
+  for (const double stage_hz : frequency.underfrequency_stages_hz) {
+    const auto find_time_below = [&](TimePoint from) {
+      return context.telemetry.get_frequency_meter().find_time_below(frequency, stage_hz, from,
+                                                                     now + timing::round_trip);
+    };
+    reached_at.push_back(find_time_below(since));
+    if (!find_time_below(now - get_max_telemetry_gap())) {
+      next_stage_hz_ = std::max(next_stage_hz_, static_cast<float>(stage_hz));
+    }
+  }
+  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
+    const PointRecord& point = context.get_feeder_point(feeder);
+    const auto stage = context.model.feeders[feeder].underfrequency_stage;
+    if (has_opened_since(point, since) && !is_commanded(demands, feeder, point, since)) {
+      openings_mw_.emplace(point.opened_at, point.value_before_opening.value_or(
+                                                get_total_mw(details, {&feeder, 1})));
+    } else if (point.is_closed && stage && reached_at[*stage]) {
+      const TimePoint picked_up_at =
+          std::max(*reached_at[*stage],
+                   context.telemetry.get_resumption_time(point.substation) + relay_start_time);
+      if (!context.is_shown_closed(feeder, picked_up_at + underfrequency_timeout)) {
+        const auto connected = connected_mw.find(feeder);
+        openings_mw_.emplace(now,
+                             connected == connected_mw.end() ? point.value : connected->second);
+      }
+    }
+  }
+}
+
+double UncommandedShed::take_mw(double max_mw, TimePoint since) {
+  double taken_mw = 0;
+  for (auto opening = openings_mw_.lower_bound(since); opening != openings_mw_.end(); ++opening) {
+    const double share_mw = std::max(0.0, std::min(opening->second, max_mw - taken_mw));
+    opening->second -= share_mw;
+    taken_mw += share_mw;
+  }
+  return taken_mw;
+}
+
+}  // namespace ras

@@ -1,0 +1,200 @@
+#include "controller/commands/command_tracker.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "arming/optimization/makeup.hpp"
+#include "controller/alarms/alarm_conditions.hpp"
+#include "controller/alarms/detection_health.hpp"
+#include "controller/backup_shed/shed_account.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "controller/tracking/event_summary.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t reviewed_action_count = 256;
+/// A manual shed has completed with this share of the requested load.
+constexpr double min_completed_share = 0.95;
+
+auto view_recent_commands(const History& history) {
+  return history.actions | std::views::reverse | std::views::take(reviewed_action_count) |
+         std::views::filter([](const auto& action) { return action->field_command.has_value(); });
+}
+
+/// The state of a command that is no longer in progress and has not completed.
+CommandState classify_failure(const CommandOutcome& outcome) {
+  if (!outcome.unconfirmed_feeders.empty()) {
+    return CommandState::unconfirmed;
+  }
+  return outcome.operated_feeders.empty() ? CommandState::failed : CommandState::partial;
+}
+
+}  // namespace
+
+CommandOutcome CommandTracker::assess_manual_shed(
+    const std::shared_ptr<const OperatorAction>& action, TimePoint now) const {
+  const ShedDemand demand = make_manual_demand(context_, action);
+  const TablePointer table =
+      demand.table ? demand.table : context_.get_history().find_newest_table();
+  const ShedAccount account = compute_shed_account(
+      context_, demand, list_shed_demands(context_, now), *details_cache_.get_details(*table), now);
+  CommandOutcome outcome{
+      .actual_mw = account.opened_mw,
+      .operated_feeders = account.opened_feeders,
+      .failed_feeders = account.failed_feeders,
+      .unconfirmed_feeders = subtract_feeders(
+          unite_feeders(action->result.feeders,
+                        unite_feeders(account.pending_feeders, account.unknown_feeders)),
+          unite_feeders(account.opened_feeders, account.failed_feeders))};
+  std::ranges::copy_if(account.failed_feeders, std::back_inserter(outcome.jammed_feeders),
+                       [&](FeederId feeder) {
+                         return demand.commands.at(feeder).has_outcome(TripOutcome::breaker_failed);
+                       });
+  if (!account.pending_feeders.empty()) {
+    return outcome;
+  }
+  if (account.opened_mw >=
+      demand.required_mw * (now < demand.ends_at ? 1 - max_shed_error : min_completed_share)) {
+    outcome.state = CommandState::completed;
+  } else if (now >= demand.ends_at) {
+    outcome.state = classify_failure(outcome);
+    outcome.message = fmt::format("{:.1f} of {:.1f} MW is known to be shed", account.opened_mw,
+                                  demand.required_mw);
+  }
+  return outcome;
+}
+
+CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
+                                                  TimePoint now) const {
+  const FieldCommand& command = *action.field_command;
+  const TimePoint latest_loss_at = registry_.get_latest_loss_time(now);
+  const bool is_void = latest_loss_at > command.decided_at;
+  // Feeders close once the tables from before the latest loss are out of use.
+  const bool is_overdue = now >= command.decided_at + timing::table_life + 3 * timing::table_period;
+  CommandOutcome outcome{.actual_mw = command.outcome.actual_mw,
+                         .operated_feeders = command.outcome.operated_feeders};
+  for (const FeederId feeder :
+       subtract_feeders(action.result.feeders, command.outcome.operated_feeders)) {
+    const PointRecord& point = context_.get_feeder_point(feeder);
+    const bool has_closed = point.reclosed_at >= command.decided_at ||
+                            context_.is_shown_closed(feeder, command.decided_at);
+    // A meter can lag its breaker.
+    if (has_closed && (!point.fault || is_overdue || is_void)) {
+      outcome.operated_feeders.push_back(feeder);
+      outcome.actual_mw += point.is_closed ? point.value : point.value_before_opening.value_or(0);
+    } else if ((is_overdue || is_void) && !point.is_closed &&
+               !context_.is_unmeasured(point.substation, now)) {
+      outcome.failed_feeders.push_back(feeder);
+    } else {
+      outcome.unconfirmed_feeders.push_back(feeder);
+    }
+  }
+  std::ranges::sort(outcome.operated_feeders);
+  if (outcome.operated_feeders.size() == action.result.feeders.size()) {
+    outcome.state = CommandState::completed;
+  } else if (is_void || is_overdue) {
+    outcome.state = classify_failure(outcome);
+    outcome.message = fmt::format("{} of {} feeders are known to have closed{}",
+                                  outcome.operated_feeders.size(), action.result.feeders.size(),
+                                  is_void ? "; a new event has ended the restoration" : "");
+  }
+  return outcome;
+}
+
+CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& action,
+                                                      TimePoint now) const {
+  const History& history = context_.get_history();
+  const EventPointer event = history.find_event(*action.result.test_event);
+  CommandOutcome outcome;
+  std::vector<std::string> faults;
+  if (event) {
+    for (const auto& [feeder, stored] : collect_episode_trips({&event, 1})) {
+      if (stored.trip.commanded_at <= event->record.detected_at + timing::trip_deadline) {
+        outcome.operated_feeders.push_back(feeder);
+        outcome.actual_mw += stored.trip.load_mw;
+      }
+    }
+    outcome.unconfirmed_feeders = subtract_feeders(event->entry.feeders, outcome.operated_feeders);
+  }
+  if (!event || !outcome.unconfirmed_feeders.empty()) {
+    // The log is in order, so a later table shows that the confirmations would have been committed.
+    const TimePoint due_at = action.field_command->decided_at + test_lead + 2 * timing::event_life;
+    if (history.find_newest_table()->image.id.snapshot_time < due_at &&
+        now < due_at + timing::table_life) {
+      return outcome;
+    }
+    outcome.failed_feeders = std::exchange(outcome.unconfirmed_feeders, {});
+    faults.push_back(event ? fmt::format("{} targets were not commanded within the deadline",
+                                         outcome.failed_feeders.size())
+                           : "no detector sent the test event");
+  }
+  const DetectionHealth detection = assess_detection(context_.model, field_monitor_.get_health(),
+                                                     action.result.test_event->contingency);
+  if (detection.state == DetectionState::partial) {
+    faults.emplace_back("an opening at one end of the line would not be detected");
+  }
+  std::ranges::copy(detection.input_faults, std::back_inserter(faults));
+  outcome.state = faults.empty() ? CommandState::completed : CommandState::failed;
+  outcome.message = fmt::format("{}", fmt::join(faults, "; "));
+  return outcome;
+}
+
+void CommandTracker::advance(TimePoint now) {
+  if (!context_.consensus.is_ready_leader || !checks_.try_acquire(now)) {
+    return;
+  }
+  for (const auto& action : view_recent_commands(context_.get_history())) {
+    const FieldCommand& command = *action->field_command;
+    const CommandOutcome& recorded = command.outcome;
+    const bool may_change =
+        command.kind != FieldCommandKind::functional_test &&
+        now < command.decided_at + restoration_life &&
+        (recorded.state != CommandState::completed || !recorded.unconfirmed_feeders.empty());
+    if (recorded.state != CommandState::in_progress && !may_change) {
+      continue;
+    }
+    CommandOutcome outcome =
+        command.kind == FieldCommandKind::manual_shed   ? assess_manual_shed(action, now)
+        : command.kind == FieldCommandKind::restoration ? assess_restoration(*action, now)
+                                                        : assess_functional_test(*action, now);
+    if (outcome != recorded) {
+      context_.outbox.proposals.emplace_back(
+          RecordCommandOutcome{action->request_id, std::move(outcome)});
+    }
+  }
+}
+
+void add_command_alarms(const ControllerContext& context, std::vector<Alarm>& alarms) {
+  // A restoration whose feeders a later one has taken over raises no alarm of its own.
+  std::vector<FeederId> later_restored;
+  for (const auto& action : view_recent_commands(context.get_history())) {
+    const CommandOutcome& outcome = action->field_command->outcome;
+    if (action->field_command->kind == FieldCommandKind::restoration) {
+      const bool is_superseded = std::ranges::includes(
+          later_restored, subtract_feeders(action->result.feeders, outcome.operated_feeders));
+      if (!std::ranges::includes(later_restored, action->result.feeders)) {
+        later_restored = unite_feeders(later_restored, action->result.feeders);
+      }
+      if (is_superseded) {
+        continue;
+      }
+    }
+    const std::string subject = fmt::format("command:{}", action->field_command->id);
+    if (outcome.state != CommandState::in_progress && outcome.state != CommandState::completed) {
+      add_alarm(alarms, alarm_names::command_failed, subject,
+                fmt::format("{}: {}", action->description, outcome.message));
+      alarms.back().is_latched = true;
+    }
+    if (!outcome.jammed_feeders.empty()) {
+      const auto feeders = make_elements(ElementKind::feeder, outcome.jammed_feeders);
+      add_alarm(alarms, alarm_names::breaker_failed, subject,
+                list_first_names(context.model, feeders), feeders);
+      alarms.back().is_latched = true;
+    }
+  }
+}
+
+}  // namespace ras

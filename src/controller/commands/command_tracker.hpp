@@ -1,0 +1,38 @@
+#pragma once
+
+#include "controller/alarms/field_monitor.hpp"
+#include "controller/tables/details_cache.hpp"
+#include "controller/tracking/event_registry.hpp"
+
+namespace ras {
+
+/// On the leader, follows each manual shed, restoration and functional test, and commits every
+/// change of its outcome. Evidence that arrives late corrects an outcome other than `completed`.
+class CommandTracker {
+ public:
+  CommandTracker(const ControllerContext& context, const EventRegistry& registry,
+                 const FieldMonitor& field_monitor, DetailsCache& details_cache)
+      : context_(context),
+        registry_(registry),
+        field_monitor_(field_monitor),
+        details_cache_(details_cache) {}
+
+  void advance(TimePoint now);
+
+ private:
+  CommandOutcome assess_manual_shed(const std::shared_ptr<const OperatorAction>& action,
+                                    TimePoint now) const;
+  CommandOutcome assess_restoration(const OperatorAction& action, TimePoint now) const;
+  CommandOutcome assess_functional_test(const OperatorAction& action, TimePoint now) const;
+
+  const ControllerContext& context_;
+  const EventRegistry& registry_;
+  const FieldMonitor& field_monitor_;
+  DetailsCache& details_cache_;
+  RateLimit checks_{190ms};
+};
+
+/// command_failed and breaker_failed, for the recent commands whose alarm is not acknowledged.
+void add_command_alarms(const ControllerContext& context, std::vector<Alarm>& alarms);
+
+}  // namespace ras

@@ -1,0 +1,142 @@
+#include "controller/commands/order_dispatcher.hpp"
+
+#include "controller/backup_shed/shed_demand.hpp"
+#include "controller/ticks.hpp"
+#include "grid/detector_sites.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Each order is signed, so a round over a thousand substations is spread over several ticks.
+constexpr std::size_t max_orders_per_tick = 48;
+constexpr std::size_t max_feeders_per_order = 128;
+constexpr Duration trip_follower_delay = 600ms;
+/// A substation holds a close order until its table activates. By this long before, the push has
+/// ended, and there is time for three rounds.
+constexpr Duration close_order_lead = 850ms;
+constexpr Duration close_follower_delay = 450ms;
+/// A close order that is delayed or replayed beyond this time is void.
+constexpr Duration close_order_life = 1s;
+
+}  // namespace
+
+void OrderDispatcher::expedite() {
+  trip_rounds_.reset();
+  close_rounds_.reset();
+  is_expedited_ = true;
+}
+
+void OrderDispatcher::advance(TimePoint now) {
+  is_expedited_ = false;
+  // A new event voids a restoration, and the orders that are queued for it.
+  if (!queue_.empty() && now < registry_.get_latest_loss_time(now) + timing::event_life) {
+    std::erase_if(queue_, [](const OutgoingMessage& queued) {
+      return std::get<BreakerOrder>(queued.message).action == BreakerAction::close;
+    });
+  }
+  if (context_.consensus.is_caught_up && queue_.empty()) {
+    if (trip_rounds_.try_acquire(now)) {
+      queue_trip_orders(now);
+      send_test_order(now);
+    }
+    if (close_rounds_.is_due(now)) {
+      queue_close_orders(now);
+    }
+  }
+  for (std::size_t count = 0; count < max_orders_per_tick && !queue_.empty(); ++count) {
+    context_.outbox.messages.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+  }
+}
+
+bool OrderDispatcher::has_started(TimePoint issued_at, Duration follower_delay,
+                                  TimePoint now) const {
+  return context_.consensus.is_ready_leader || now >= issued_at + follower_delay;
+}
+
+void OrderDispatcher::queue_trip_orders(TimePoint now) {
+  for (const TripOrder& order : context_.state.get_orders().trips) {
+    if (now >= order.expires_at || !has_started(order.issued_at, trip_follower_delay, now)) {
+      continue;
+    }
+    if (order.event &&
+        !compute_required_mw(context_, context_.get_history().find_episode(order.event->id))) {
+      continue;
+    }
+    std::vector<FeederId> feeders = order.feeders;
+    std::erase_if(feeders, [&](FeederId feeder) {
+      const PointRecord& point = context_.get_feeder_point(feeder);
+      return context_.is_shown_open(feeder, order.issued_at) ||
+             std::max(point.opened_at, point.reclosed_at) >= order.issued_at;
+    });
+    queue_by_substation({BreakerAction::trip,
+                         order.cause,
+                         {},
+                         order.issued_at,
+                         order.expires_at,
+                         order.event,
+                         order.version,
+                         {},
+                         order.min_frequency_hz},
+                        feeders);
+  }
+}
+
+void OrderDispatcher::queue_close_orders(TimePoint now) {
+  const auto is_due = [&](const TablePointer& table) {
+    if (!table || !table->image.header.recloses_feeders || !is_within_life(table->image.id, now)) {
+      return false;
+    }
+    const TimePoint due_at = table->image.header.activation_time - close_order_lead;
+    is_expedited_ = is_expedited_ || (now < due_at && due_at < now + ticks::slow);
+    return now >= due_at && has_started(due_at, close_follower_delay, now);
+  };
+  // This runs on every tick until a table is due, and listing the feeders takes milliseconds.
+  const History& history = context_.get_history();
+  if (!is_due(history.find_active_table(now)) && !is_due(history.find_newest_table())) {
+    return;
+  }
+  for (const auto& [table, issued_at, feeders] : restorations_.list_armed_recloses(now)) {
+    if (is_due(table)) {
+      close_rounds_.restart(now);
+      queue_by_substation(
+          {.action = BreakerAction::close,
+           .cause = TripCause::manual,
+           .issued_at = issued_at,
+           .expires_at = now + close_order_life,
+           .table = table->image.id,
+           .min_frequency_hz = static_cast<float>(context_.model.frequency.get_first_stage_hz())},
+          feeders);
+    }
+  }
+}
+
+void OrderDispatcher::queue_by_substation(const BreakerOrder& order,
+                                          std::span<const FeederId> feeders) {
+  std::map<SubstationId, BreakerOrder*> open_orders;
+  for (const FeederId feeder : feeders) {
+    const SubstationId substation = context_.model.get_feeder_substation(feeder);
+    BreakerOrder*& queued = open_orders[substation];
+    if (queued == nullptr || queued->feeders.size() == max_feeders_per_order) {
+      queue_.push_back({Destination::to_node({Role::substation, substation}), order});
+      queued = &std::get<BreakerOrder>(queue_.back().message);
+    }
+    queued->feeders.push_back(feeder);
+  }
+}
+
+void OrderDispatcher::send_test_order(TimePoint now) {
+  const TestOrder& test = context_.state.get_orders().test;
+  if (now >= test.detected_at) {
+    return;
+  }
+  for (const std::uint32_t site :
+       list_contingency_sites(context_.model.contingencies[test.event.contingency])) {
+    for (const std::uint32_t detector : {2 * site, 2 * site + 1}) {
+      context_.outbox.messages.push_back({Destination::to_node({Role::detector, detector}), test});
+    }
+  }
+}
+
+}  // namespace ras

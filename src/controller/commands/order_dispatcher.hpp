@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "controller/commands/restoration_planner.hpp"
+
+namespace ras {
+
+/// Sends the committed orders to the field, and repeats each until telemetry shows its effect or
+/// it expires. The leader starts at once; the followers join in for what is left, since they may
+/// reach a substation that the leader cannot.
+class OrderDispatcher {
+ public:
+  OrderDispatcher(const ControllerContext& context, const EventRegistry& registry,
+                  const RestorationPlanner& restorations)
+      : context_(context), registry_(registry), restorations_(restorations) {}
+
+  /// Makes the next advance send a new order without waiting for the repeat interval.
+  void expedite();
+  void advance(TimePoint now);
+  bool is_busy() const { return is_expedited_ || !queue_.empty(); }
+
+ private:
+  bool has_started(TimePoint issued_at, Duration follower_delay, TimePoint now) const;
+  void queue_trip_orders(TimePoint now);
+  void queue_close_orders(TimePoint now);
+  void send_test_order(TimePoint now);
+  /// Queues a copy of the order for each substation, with that substation's feeders.
+  void queue_by_substation(const BreakerOrder& order, std::span<const FeederId> feeders);
+
+  const ControllerContext& context_;
+  const EventRegistry& registry_;
+  const RestorationPlanner& restorations_;
+  std::deque<OutgoingMessage> queue_;
+  RateLimit trip_rounds_{250ms};
+  RateLimit close_rounds_{250ms};
+  bool is_expedited_ = false;
+};
+
+}  // namespace ras

@@ -1,0 +1,162 @@
+#include "controller/commands/request_decision.hpp"
+
+#include <cmath>
+
+#include "arming/analysis/surplus_limit.hpp"
+#include "arming/optimization/makeup.hpp"
+#include "base/errors.hpp"
+#include "controller/alarms/alarm_conditions.hpp"
+#include "controller/backup_shed/shed_state.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t max_name_size = 256;
+constexpr std::size_t max_comment_size = 2048;
+/// The substations report on a test well within this time of its detection.
+constexpr Duration test_duration = 500ms;
+
+void check_text(std::string_view field, const std::string& text, std::size_t min_size,
+                std::size_t max_size) {
+  if (text.size() < min_size || text.size() > max_size) {
+    throw InputError("{} has {} bytes; expected {} to {}", field, text.size(), min_size, max_size);
+  }
+}
+
+void check_index(std::string_view field, std::optional<std::uint32_t> index, std::size_t count) {
+  if (index && *index >= count) {
+    throw InputError("{} is {}; expected less than {}", field, *index, count);
+  }
+}
+
+CommandResult refuse(std::string message) {
+  return {CommandStatus::refused, std::move(message)};
+}
+
+CommandResult decide_manual_shed(const ControllerContext& context, const EventRegistry& registry,
+                                 const ShedManually& shed, const StoredTable& active,
+                                 TimePoint now) {
+  const GridModel& model = context.model;
+  const GridSnapshot state = take_shed_snapshot(context, registry, now);
+  const std::vector<double> feeder_mw = make_operating_point(model, state).feeder_mw;
+  CommandResult result{
+      .feeders = select_by_priority(
+          feeder_mw, list_shed_candidates(model, decode_stored_details(active), state, shed.zone),
+          shed.load_mw)};
+  std::ranges::sort(result.feeders);
+  for (const FeederId feeder : result.feeders) {
+    result.load_mw += feeder_mw[feeder];
+  }
+  if (result.load_mw < shed.load_mw) {
+    return refuse(
+        fmt::format("load_mw is {}, but only {:.1f} MW can be shed", shed.load_mw, result.load_mw));
+  }
+  if (const double max_mw = compute_safe_surplus_mw(model, state); result.load_mw > max_mw) {
+    return refuse(fmt::format(
+        "load_mw is {}, which takes {:.1f} MW of feeders, but only {:.1f} MW can be shed now "
+        "without over-frequency; shed in steps as the generators follow",
+        shed.load_mw, result.load_mw, max_mw));
+  }
+  return result;
+}
+
+CommandResult decide_restoration(const ControllerContext& context, const EventRegistry& registry,
+                                 const RestoreFeeders& restoration, TimePoint now) {
+  if (now < registry.get_latest_loss_time(now) + restoration_delay) {
+    return refuse("the episode is open: its latest event is still being shed");
+  }
+  if (std::ranges::any_of(context.state.get_orders().trips,
+                          [&](const TripOrder& order) { return now < order.expires_at; })) {
+    return refuse("a make-up or a manual shed is still being carried out");
+  }
+  const FrequencyModel& frequency = context.model.frequency;
+  if (context.telemetry.get_frequency_meter().find_time_below(
+          frequency, frequency.get_first_stage_hz(), now - restoration_delay, now)) {
+    return refuse(fmt::format("the frequency has been below {} Hz within the last second",
+                              frequency.get_first_stage_hz()));
+  }
+  if (has_unresolved_shed(context, now)) {
+    return refuse("the episode is open: some targets have not opened, and may need a make-up");
+  }
+  CommandResult result{.feeders = context.state.get_ledger().get_shed_feeders()};
+  std::erase_if(result.feeders, [&](FeederId feeder) {
+    return (restoration.zone && restoration.zone != context.model.get_feeder_zone(feeder)) ||
+           context.is_shown_closed(
+               feeder,
+               context.state.get_ledger().get_entries().at(feeder).opened_at + timing::event_life);
+  });
+  const std::vector<FeederId> inhibited = intersect_feeders(
+      result.feeders, context.get_history().settings.back()->settings.inhibited_feeders);
+  if (!inhibited.empty()) {
+    result.feeders = subtract_feeders(result.feeders, inhibited);
+    result.message =
+        fmt::format("inhibited feeders stay open: {}",
+                    list_first_names(context.model, make_elements(ElementKind::feeder, inhibited)));
+  }
+  return result;
+}
+
+CommandResult decide_functional_test(const ControllerContext& context, TimePoint now) {
+  const TestOrder& running = context.state.get_orders().test;
+  const auto has_ended = [&](const auto& action) {
+    return action->result.test_event == running.event && action->field_command &&
+           action->field_command->outcome.state != CommandState::in_progress;
+  };
+  return now < running.detected_at + test_duration &&
+                 std::ranges::none_of(context.get_history().actions, has_ended)
+             ? refuse(fmt::format("functional test {} is still running", to_string(running.event)))
+             : CommandResult{};
+}
+
+}  // namespace
+
+void validate_request(const GridModel& model, const OperatorRequest& request) {
+  check_text("request_id", request.request_id, 1, max_name_size);
+  check_text("user", request.attribution.user, 1, max_name_size);
+  check_text("comment", request.attribution.comment, 0, max_comment_size);
+  const OperatorCommand& command = request.command;
+  if (const auto* const change = std::get_if<ChangeSettings>(&command)) {
+    validate_settings(model, change->settings);
+  } else if (const auto* const test = std::get_if<StartFunctionalTest>(&command)) {
+    check_index("contingency", test->contingency, model.contingencies.size());
+    if (model.contingencies[test->contingency].is_retired) {
+      throw InputError("contingency {} is retired", test->contingency);
+    }
+  } else if (const auto* const shed = std::get_if<ShedManually>(&command)) {
+    check_index("zone", shed->zone, model.zones.size());
+    if (!std::isfinite(shed->load_mw) || shed->load_mw <= 0) {
+      throw InputError("load_mw is {}; expected a positive number", shed->load_mw);
+    }
+  } else if (const auto* const restoration = std::get_if<RestoreFeeders>(&command)) {
+    check_index("zone", restoration->zone, model.zones.size());
+  } else if (const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&command)) {
+    check_text("alarm_key", acknowledgement->alarm_key, 1, max_name_size);
+  }
+}
+
+CommandResult decide_request(const ControllerContext& context, const EventRegistry& registry,
+                             const OperatorRequest& request, TimePoint now) {
+  const auto* const shed = std::get_if<ShedManually>(&request.command);
+  const auto* const restoration = std::get_if<RestoreFeeders>(&request.command);
+  const bool is_test = std::holds_alternative<StartFunctionalTest>(request.command);
+  if (shed == nullptr && restoration == nullptr && !is_test) {
+    return {};
+  }
+  const TablePointer active = context.get_history().find_active_table(now);
+  if (!active || now > active->image.id.snapshot_time + timing::table_life) {
+    return refuse("no version is active");
+  }
+  if (restoration != nullptr && request.attribution.time < registry.get_latest_loss_time(now)) {
+    return refuse("an event has occurred since the restoration was requested");
+  }
+  CommandResult result = is_test ? decide_functional_test(context, now)
+                         : shed != nullptr
+                             ? decide_manual_shed(context, registry, *shed, *active, now)
+                             : decide_restoration(context, registry, *restoration, now);
+  result.command_id = context.state.get_orders().command_count + 1;
+  return result;
+}
+
+}  // namespace ras

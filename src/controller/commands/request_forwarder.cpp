@@ -1,0 +1,127 @@
+#include "controller/commands/request_forwarder.hpp"
+
+#include "controller/commands/request_decision.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t max_pending_count = 256;
+/// A longer time between two ticks is a pause, and its backlog is read within a quarter of it.
+constexpr Duration min_pause = 1s;
+
+RequestAnswer make_unavailable(const OperatorRequest& request, std::string message) {
+  return {request.request_id, {CommandStatus::unavailable, std::move(message)}};
+}
+
+}  // namespace
+
+TimePoint RequestForwarder::get_earliest_send_time(TimePoint now) const {
+  if (advanced_at_ < now - min_pause) {
+    return advanced_at_;
+  }
+  return std::chrono::abs(now - resumed_at_) < min_pause / 4 ? paused_at_ : now;
+}
+
+void RequestForwarder::submit_request(OperatorRequest request, TimePoint now) {
+  if (const auto action = context_.get_history().find_action(request.request_id)) {
+    add_answer({request.request_id, action->result});
+  } else if (submissions_.size() >= max_pending_count) {
+    add_answer(make_unavailable(request, "too many requests are pending"));
+  } else {
+    submissions_.push_back({std::move(request), now});
+  }
+}
+
+void RequestForwarder::record_request(OperatorRequest request) {
+  submissions_.push_back({std::move(request)});
+}
+
+void RequestForwarder::handle_forwarded_request(raft::PeerId origin, OperatorRequest request) {
+  const bool is_known = request.request_id == proposed_id_ ||
+                        std::ranges::any_of(queue_, [&](const QueuedRequest& queued) {
+                          return queued.request.request_id == request.request_id;
+                        });
+  if (!is_known && queue_.size() < max_pending_count) {
+    queue_.push_back({origin, std::move(request)});
+  }
+}
+
+void RequestForwarder::handle_answer(const RequestAnswer& answer) {
+  if (proposed_id_ == answer.request_id) {
+    proposed_id_.reset();
+  }
+  std::erase_if(submissions_, [&](const Submission& submission) {
+    const bool is_answered = submission.request.request_id == answer.request_id;
+    if (is_answered && submission.submitted_at) {
+      add_answer(answer);
+    }
+    return is_answered;
+  });
+}
+
+void RequestForwarder::advance(TimePoint now) {
+  if (const TimePoint previous = std::exchange(advanced_at_, now); previous < now - min_pause) {
+    paused_at_ = previous;
+    resumed_at_ = now;
+  }
+  std::erase_if(submissions_, [&](const Submission& submission) {
+    const OperatorRequest& request = submission.request;
+    // An installed snapshot can hold the result.
+    const auto action = context_.get_history().find_action(request.request_id);
+    if (!submission.submitted_at) {
+      return action != nullptr;
+    }
+    if (action) {
+      add_answer({request.request_id, action->result});
+    } else if (std::chrono::abs(now - *submission.submitted_at) >= timeout) {
+      add_answer(make_unavailable(
+          request, "no leader committed the request in time; repeat it with the same request ID"));
+    } else {
+      return false;
+    }
+    return true;
+  });
+  const auto leader = context_.consensus.leader;
+  for (Submission& submission : submissions_) {
+    if (!leader || !submission.repeats.try_acquire(now)) {
+      continue;
+    }
+    if (leader == context_.index) {
+      handle_forwarded_request(context_.index, submission.request);
+    } else {
+      context_.outbox.peer_messages.emplace_back(*leader, submission.request);
+    }
+  }
+  if (!context_.consensus.is_ready_leader) {
+    queue_.clear();
+    proposed_id_.reset();
+  }
+  while (!queue_.empty() && (!proposed_id_ || proposal_timeout_.is_due(now))) {
+    decide_next_request(now);
+  }
+}
+
+void RequestForwarder::decide_next_request(TimePoint now) {
+  auto [origin, request] = std::move(queue_.front());
+  queue_.pop_front();
+  // A late copy of a request that has been answered as unavailable must not act much later.
+  const bool is_stale = !std::holds_alternative<OverrideRecovery>(request.command) &&
+                        now > request.attribution.time + timeout;
+  if (is_stale || context_.get_history().find_action(request.request_id)) {
+    return;
+  }
+  CommandResult result = decide_request(context_, registry_, request, now);
+  if (result.status == CommandStatus::committed) {
+    proposed_id_ = request.request_id;
+    proposal_timeout_.restart(now);
+    context_.outbox.proposals.emplace_back(CommitOperatorRequest{
+        std::move(request), std::move(result), now, /*has_element_names=*/true});
+  } else if (origin == context_.index) {
+    handle_answer({request.request_id, std::move(result)});
+  } else {
+    context_.outbox.peer_messages.emplace_back(
+        origin, RequestAnswer{request.request_id, std::move(result)});
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+
+#include "controller/tracking/event_registry.hpp"
+
+namespace ras {
+
+/// Takes operator requests to the leader and, on the leader, into the log.
+///
+/// The accepting controller repeats a request until it has applied the result itself, so the
+/// caller then reads its own write. The request ID makes the repeats harmless. The leader decides
+/// one request at a time, each on the state that the one before has left.
+class RequestForwarder {
+ public:
+  static constexpr Duration timeout = 5s;
+
+  RequestForwarder(const ControllerContext& context, const EventRegistry& registry)
+      : context_(context), registry_(registry) {}
+
+  /// The earliest time at which a request that is read now can have been sent: it may have waited
+  /// throughout a pause of this process.
+  TimePoint get_earliest_send_time(TimePoint now) const;
+  /// The request must be valid. It is answered once, through take_answers.
+  void submit_request(OperatorRequest request, TimePoint now);
+  /// For an action that has already taken effect: repeated until it is committed, and not answered.
+  void record_request(OperatorRequest request);
+  void handle_forwarded_request(raft::PeerId origin, OperatorRequest request);
+  /// A result from the log, from the leader, or from this controller's own checks.
+  void handle_answer(const RequestAnswer& answer);
+  void advance(TimePoint now);
+
+  std::vector<RequestAnswer> take_answers() { return std::exchange(answers_, {}); }
+  /// Answers a request that was not submitted.
+  void add_answer(RequestAnswer answer) { answers_.push_back(std::move(answer)); }
+
+ private:
+  struct Submission {
+    OperatorRequest request;
+    /// Absent for record_request.
+    std::optional<TimePoint> submitted_at;
+    RateLimit repeats{500ms};
+  };
+
+  struct QueuedRequest {
+    raft::PeerId origin = 0;
+    OperatorRequest request;
+  };
+
+  void decide_next_request(TimePoint now);
+
+  const ControllerContext& context_;
+  const EventRegistry& registry_;
+  std::vector<Submission> submissions_;
+  std::vector<RequestAnswer> answers_;
+  std::deque<QueuedRequest> queue_;
+  /// The ID of the request that this leader has proposed and not yet applied.
+  std::optional<std::string> proposed_id_;
+  RateLimit proposal_timeout_{timeout};
+  TimePoint advanced_at_ = no_deadline;
+  TimePoint paused_at_{};
+  TimePoint resumed_at_{};
+};
+
+}  // namespace ras

@@ -1,0 +1,156 @@
+#include "controller/commands/restoration_planner.hpp"
+
+#include <ranges>
+
+#include "arming/estimation/snapshot_estimation.hpp"
+#include "controller/backup_shed/shed_state.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Releasing a feeder must not close it for a restoration that was ordered earlier.
+bool was_inhibited_since(const History& history, FeederId feeder, TimePoint time) {
+  for (const auto& revision : history.settings | std::views::reverse) {
+    if (std::ranges::count(revision->settings.inhibited_feeders, feeder) > 0) {
+      return true;
+    }
+    if (revision->attribution.time <= time) {
+      break;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+std::map<FeederId, TimePoint> RestorationPlanner::list_pending_feeders(TimePoint now) const {
+  const TimePoint latest_loss_at = registry_.get_latest_loss_time(now);
+  auto restorations = context_.state.get_orders().restorations;
+  std::erase_if(restorations, [&](const auto& restoration) {
+    const TimePoint issued_at = restoration.second;
+    return now >= issued_at + restoration_life || !is_restoration_after(issued_at, latest_loss_at);
+  });
+  std::map<FeederId, TimePoint> pending;
+  if (restorations.empty()) {
+    return pending;
+  }
+  for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
+    const auto restoration = entry.is_shed()
+                                 ? restorations.find(context_.model.get_feeder_zone(feeder))
+                                 : restorations.end();
+    if (restoration != restorations.end() && entry.opened_at < restoration->second &&
+        !was_inhibited_since(context_.get_history(), feeder, restoration->second) &&
+        !context_.is_shown_closed(feeder, entry.opened_at + timing::event_life)) {
+      pending.emplace_hint(pending.end(), feeder, restoration->second);
+    }
+  }
+  return pending;
+}
+
+bool RestorationPlanner::are_earlier_tables_unused(TimePoint now) const {
+  const TimePoint latest_loss_at = registry_.get_latest_loss_time(now);
+  const auto& tables = context_.get_history().tables;
+  return now > latest_loss_at + timing::table_life ||
+         std::ranges::any_of(std::views::keys(tables), [&](const TableId& table) {
+           return is_within_life(table, now) && table.snapshot_time > latest_loss_at &&
+                  field_monitor_.find_settlement_time(table, now);
+         });
+}
+
+void RestorationPlanner::record_recloses(const Listing& listing,
+                                         std::span<const FeederId> feeders) {
+  for (const FeederId feeder : feeders) {
+    Listing& latest = unconfirmed_[feeder];
+    latest = listing.activation_time > latest.activation_time ? listing : latest;
+  }
+}
+
+void RestorationPlanner::adopt_model() {
+  estimator_.adopt_model(context_.model);
+}
+
+void RestorationPlanner::update_unconfirmed_feeders() {
+  if (const TablePointer newest = context_.get_history().find_newest_table();
+      newest && std::exchange(reviewed_table_, newest->image.id) != newest->image.id &&
+      newest->image.header.recloses_feeders) {
+    record_recloses({newest->image.id.snapshot_time, newest->image.header.activation_time},
+                    details_cache_.get_details(*newest)->reclosing_feeders);
+  }
+  std::erase_if(unconfirmed_, [&](const auto& entry) {
+    const auto& [feeder, listing] = entry;
+    // A loss voids the close orders.
+    const auto events = registry_.get_log().find_events_since(listing.snapshot_time);
+    const auto loss = std::ranges::find(events, false, &EventRecord::is_disarmed);
+    const TimePoint ended_at =
+        std::min(listing.activation_time + timing::table_period,
+                 loss != events.end() ? loss->detected_at + timing::arrival_bound : no_deadline);
+    return ended_at < listing.activation_time || context_.model.feeders[feeder].is_retired ||
+           context_.is_shown_closed(feeder, listing.activation_time) ||
+           context_.is_shown_open(feeder, ended_at + timing::breaker_time);
+  });
+}
+
+GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
+  GridSnapshot snapshot = context_.telemetry.take_snapshot(now);
+  estimator_.record_loads(snapshot);
+  infer_silent_recloses(context_.model, snapshot);
+  add_shed_state(context_, registry_, snapshot);
+  if (const auto pending = list_pending_feeders(now);
+      !pending.empty() && are_earlier_tables_unused(now)) {
+    for (const FeederId feeder : std::views::keys(pending)) {
+      const SubstationId substation = context_.model.get_feeder_substation(feeder);
+      if (snapshot.substations[substation] == SubstationHealth::healthy &&
+          !context_.is_silent(substation, now)) {
+        snapshot.reclosing_feeders.push_back(feeder);
+      }
+    }
+  }
+  // A feeder that was due to close may have closed unseen, and may close at any time or never. So
+  // its load is counted, and it is not armed.
+  update_unconfirmed_feeders();
+  // After the time has been set back, no measurement can be later than an earlier listing.
+  std::erase_if(unconfirmed_, [&](const auto& entry) {
+    return entry.second.snapshot_time > now + timing::table_period;
+  });
+  const auto keys = std::views::keys(unconfirmed_);
+  const std::vector<FeederId> unconfirmed(keys.begin(), keys.end());
+  estimator_.apply_reclose(unite_feeders(snapshot.reclosing_feeders, unconfirmed), snapshot);
+  // The controllers can fail between the push and the close orders, so these are armed last.
+  for (const FeederId feeder : snapshot.reclosing_feeders) {
+    snapshot.feeders[feeder].is_trusted = false;
+  }
+  for (const FeederId feeder : unconfirmed) {
+    snapshot.feeders[feeder].is_sheddable = false;
+  }
+  return snapshot;
+}
+
+std::vector<RestorationPlanner::Reclose> RestorationPlanner::list_armed_recloses(
+    TimePoint now) const {
+  std::vector<Reclose> recloses;
+  auto pending = list_pending_feeders(now);
+  if (pending.empty()) {
+    return recloses;
+  }
+  const History& history = context_.get_history();
+  for (const TablePointer& table : {history.find_active_table(now), history.find_newest_table()}) {
+    if (!table || table->image.id.snapshot_time <= registry_.get_latest_loss_time(now)) {
+      continue;
+    }
+    std::map<TimePoint, std::vector<FeederId>> feeders_by_restoration;
+    const auto details = details_cache_.get_details(*table);
+    for (const FeederId feeder : details->reclosing_feeders) {
+      if (const auto node = pending.extract(feeder)) {
+        feeders_by_restoration[node.mapped()].push_back(feeder);
+      }
+    }
+    for (auto& [issued_at, feeders] : feeders_by_restoration) {
+      recloses.push_back({table, issued_at, std::move(feeders)});
+    }
+  }
+  return recloses;
+}
+
+}  // namespace ras

@@ -1,0 +1,68 @@
+#pragma once
+
+// A restoration is armed before it is carried out. The next table is computed for the grid with
+// the feeders closed and lists them, and each substation closes them at that table's activation.
+// So the feeders are open for as long as the table in force has them open, and no longer.
+//
+// No feeder is listed until every table from before the latest loss is out of use. No later event
+// can then be evaluated with a restored one open.
+
+#include "arming/estimation/reclose_estimator.hpp"
+#include "controller/alarms/field_monitor.hpp"
+#include "controller/tables/details_cache.hpp"
+#include "controller/tracking/event_registry.hpp"
+
+namespace ras {
+
+class RestorationPlanner {
+ public:
+  /// The feeders of one restoration that close at the activation of one table.
+  struct Reclose {
+    TablePointer table;
+    TimePoint issued_at{};
+    std::vector<FeederId> feeders;
+  };
+
+  /// The times of a table that lists a feeder.
+  struct Listing {
+    TimePoint snapshot_time{};
+    TimePoint activation_time{};
+  };
+
+  RestorationPlanner(const ControllerContext& context, const EventRegistry& registry,
+                     const FieldMonitor& field_monitor, DetailsCache& details_cache)
+      : context_(context),
+        registry_(registry),
+        field_monitor_(field_monitor),
+        details_cache_(details_cache),
+        estimator_(context.model) {}
+
+  /// The grid that the next table must secure: the measured one, after the pending restorations.
+  GridSnapshot take_planned_snapshot(TimePoint now);
+  /// Call for each table that this controller proposes.
+  void record_recloses(const Listing& listing, std::span<const FeederId> feeders);
+  /// The pending feeders that the active or the next table is computed for.
+  std::vector<Reclose> list_armed_recloses(TimePoint now) const;
+  /// Whether a restoration is still to close some feeder.
+  bool has_pending_feeders(TimePoint now) const { return !list_pending_feeders(now).empty(); }
+  /// Call after the context's model has changed.
+  void adopt_model();
+
+ private:
+  /// The feeders that are ordered to close and do not show closed, with the time of that order.
+  std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
+  bool are_earlier_tables_unused(TimePoint now) const;
+  /// Brings unconfirmed_ up to date with the committed tables and the telemetry.
+  void update_unconfirmed_feeders();
+
+  const ControllerContext& context_;
+  const EventRegistry& registry_;
+  const FieldMonitor& field_monitor_;
+  DetailsCache& details_cache_;
+  RecloseEstimator estimator_;
+  /// The feeders that a table has listed and whose position since then is unknown.
+  std::map<FeederId, Listing> unconfirmed_;
+  TableId reviewed_table_;
+};
+
+}  // namespace ras

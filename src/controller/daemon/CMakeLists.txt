@@ -1,0 +1,1 @@
+ras_add_library(ras_controller_daemon ras_controller ras_daemon ras_storage)

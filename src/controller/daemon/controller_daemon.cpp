@@ -1,0 +1,220 @@
+#include "controller/daemon/controller_daemon.hpp"
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.hpp"
+#include "base/scheduling.hpp"
+#include "controller/daemon/controller_files.hpp"
+#include "controller/daemon/controller_log.hpp"
+#include "field/daemon/daemon_program.hpp"
+#include "field/daemon/path_supervision.hpp"
+#include "field/daemon/service_watchdog.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration statistics_interval = 1s;
+/// Telemetry is stored at least this often, so that no batch is long.
+constexpr Duration telemetry_interval = 10ms;
+constexpr unsigned max_computation_thread_count = 8;
+/// Added to the nice value of the threads that compute tables.
+constexpr int table_nice_increment = 5;
+/// The AC check must not take a processor from a table.
+constexpr int ac_check_nice_increment = 15;
+
+std::size_t get_computation_thread_count() {
+  return std::clamp(std::thread::hardware_concurrency() / 2, 1U, max_computation_thread_count);
+}
+
+}  // namespace
+
+ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
+                                   const ControllerConfig& config)
+    : ControllerDaemon(std::move(config_path), config.node, load_controller_setup(config),
+                       RaftStore(config.node.data_directory, config.node.layout.deployment_id)) {}
+
+ControllerDaemon::ControllerDaemon(std::filesystem::path config_path, const NodeConfig& config,
+                                   const ControllerSetup& setup, RaftStore store)
+    : config_path_(std::move(config_path)),
+      config_(config),
+      self_(config.node),
+      log_(to_string(self_)),
+      authenticator_(self_, config.keys),
+      controller_(create_controller(setup, store)),
+      gateway_(controller_, mailbox_, setup.consensus.seed),
+      wan_(self_, config.wan,
+           {TrafficClass::protection, TrafficClass::control, TrafficClass::telemetry}),
+      ingest_(wan_, self_, config.keys),
+      store_writer_(std::move(store), [this](std::optional<std::string> error) {
+        mailbox_.post([this, error = std::move(error)] { handle_write_completion(error); });
+      }) {
+  for (const TrafficClass traffic_class : {TrafficClass::protection, TrafficClass::control}) {
+    for (std::size_t plane = 0; plane < plane_count; ++plane) {
+      wan_.watch(
+          loop_, traffic_class,
+          [this, plane](const Datagram& datagram) { handle_datagram(datagram, plane); },
+          plane == 0 ? Planes::a : Planes::b);
+    }
+  }
+  wan_.watch_addresses(loop_);
+  loop_.watch_signals({SIGTERM, SIGINT, SIGHUP}, [this](int signal) { handle_signal(signal); });
+  for (std::size_t kind = 0; kind < workers_.size(); ++kind) {
+    workers_[kind].emplace(2);
+    if (static_cast<ComputationKind>(kind) != ComputationKind::makeup) {
+      const int increment = static_cast<ComputationKind>(kind) == ComputationKind::ac_check
+                                ? ac_check_nice_increment
+                                : table_nice_increment;
+      RAS_CHECK(workers_[kind]->try_submit([=] { lower_thread_priority(increment); }),
+                "worker {} is full", kind);
+    }
+  }
+  announce_configuration();
+}
+
+Controller ControllerDaemon::create_controller(ControllerSetup setup, RaftStore& store) {
+  raft::StoredState stored = store.load_state();
+  if (!store.get_damage_description().empty()) {
+    log_.write("store_discarded", {{"error", store.get_damage_description()}});
+  }
+  setup.sign_fragments = [this](std::span<TableFragment> fragments) {
+    authenticator_.sign_fragments(fragments);
+  };
+  const ClockReading clocks = read_clocks();
+  return {std::move(setup), std::move(stored), clocks.monotonic, clocks.wall};
+}
+
+void ControllerDaemon::run() {
+  const std::jthread watchdog = start_service_watchdog(loop_);
+  minimize_timer_slack();
+  log_.write("started", {{"is_realtime", request_realtime_priority(report_path_priority)}});
+  Duration statistics_due_at = read_monotonic_clock() + statistics_interval;
+  for (Duration started_at = read_monotonic_clock(); !loop_.is_stopped();) {
+    mailbox_.run_calls();
+    store_telemetry(read_monotonic_clock());
+    const Duration monotonic = read_monotonic_clock();
+    execute_output(controller_.take_output(monotonic), monotonic);
+    if (monotonic >= statistics_due_at) {
+      statistics_due_at = monotonic + statistics_interval;
+      const ClockReading clocks = read_clocks();
+      controller_.observe_wall_clock(clocks.monotonic, clocks.wall);
+      log_statistics();
+    }
+    const Duration finished_at = read_monotonic_clock();
+    longest_cycle_ = std::max(longest_cycle_, finished_at - started_at);
+    const Duration deadline = std::min(controller_.get_deadline(), monotonic + telemetry_interval);
+    loop_.run_once(deadline);
+    // A cycle counts from when it was due, so that datagrams and a late wake-up are included.
+    started_at = std::min(read_monotonic_clock(), std::max(deadline, finished_at));
+  }
+  log_statistics();
+}
+
+void ControllerDaemon::handle_datagram(const Datagram& datagram, std::size_t plane) {
+  // Probes go to the event group, but only substations supervise their paths.
+  if (is_path_probe(datagram.payload)) {
+    return;
+  }
+  const auto result = authenticator_.open(datagram.payload);
+  if (const auto* const cause = std::get_if<DropCause>(&result)) {
+    controller_.count_drops(*cause);
+  } else {
+    controller_.handle_message(std::get<ReceivedMessage>(result), plane, read_monotonic_clock());
+  }
+}
+
+void ControllerDaemon::handle_signal(int signal) {
+  if (signal != SIGHUP) {
+    loop_.stop();
+    return;
+  }
+  try {
+    reload_keys_and_routes(config_path_, config_);
+    wan_.replace_routes(config_.wan);
+    authenticator_ = Authenticator(self_, config_.keys);
+    ingest_.replace_keys(config_.keys);
+    announce_configuration();
+  } catch (const InputError& error) {
+    log_.write("reload_failed", {{"error", error.what()}});
+  }
+}
+
+void ControllerDaemon::announce_configuration() {
+  const KeyRing& keys = config_.keys;
+  controller_.set_provisioning(keys, config_.layout.model_revision);
+  log_.write("keys_loaded",
+             {{"sending_epoch", keys.sending_epoch}, {"epochs", list_key_epochs(keys)}});
+}
+
+void ControllerDaemon::handle_write_completion(const std::optional<std::string>& error) {
+  if (error && error != last_write_error_) {
+    log_.write("write_failed", {{"error", *error}});
+  }
+  last_write_error_ = error;
+  controller_.handle_write_result(!error, read_monotonic_clock());
+}
+
+void ControllerDaemon::store_telemetry(Duration monotonic) {
+  ingest_.take_batch(telemetry_);
+  std::span<const PointSample> samples = telemetry_.samples;
+  for (const auto& [sender, sample_count] : telemetry_.origins) {
+    controller_.get_telemetry().prefetch_record(samples);
+    controller_.handle_samples(sender, samples.first(sample_count), monotonic);
+    samples = samples.subspan(sample_count);
+  }
+  for (std::size_t cause = 0; cause < telemetry_.drop_counts.size(); ++cause) {
+    controller_.count_drops(static_cast<DropCause>(cause), telemetry_.drop_counts[cause]);
+  }
+}
+
+void ControllerDaemon::execute_output(ControllerOutput output, Duration monotonic) {
+  log_controller_output(log_, output);
+  gateway_.publish_feed(std::move(output.feed), monotonic);
+  if (output.write) {
+    store_writer_.submit_write(std::move(*output.write));
+  }
+  for (const OutgoingMessage& outgoing : output.messages) {
+    authenticator_.seal(outgoing.destination, outgoing.message, datagram_);
+    wan_.send(get_traffic_class(outgoing.message), outgoing.destination, outgoing.planes,
+              datagram_);
+  }
+  controller_.set_send_failure_count(wan_.get_send_failure_count());
+  for (Computation& computation : output.computations) {
+    start_computation(std::move(computation));
+  }
+  gateway_.publish_answers(output.answers, monotonic);
+}
+
+void ControllerDaemon::start_computation(Computation computation) {
+  const auto kind = static_cast<std::size_t>(computation.kind);
+  const bool is_queued =
+      workers_.at(kind)->try_submit([this, run = std::move(computation.run)]() mutable {
+        ComputationResult result = run(get_computation_thread_count());
+        // The inputs return too, so that the thread that allocated them frees them.
+        mailbox_.post([this, result = std::move(result), inputs = std::move(run)]() mutable {
+          controller_.handle_computation_result(std::move(result), read_monotonic_clock());
+        });
+      });
+  RAS_CHECK(is_queued, "more than one computation of kind {} is outstanding", kind);
+}
+
+void ControllerDaemon::log_statistics() {
+  const ControllerStatus status = gateway_.get_view()->status;
+  log_.write("telemetry", {{"received_per_s", status.telemetry_received_per_s},
+                           {"table_computation_us", status.table_computation_time.count()},
+                           {"longest_cycle_us", std::exchange(longest_cycle_, {}).count()}});
+  std::uint64_t total =
+      ingest_.get_overflow_count() + wan_.get_overflow_count(TrafficClass::telemetry);
+  nlohmann::json counters = {{"telemetry_overflow", total},
+                             {"wan_send_failed", status.send_failure_count}};
+  total += status.send_failure_count;
+  for (std::size_t cause = 0; cause < drop_cause_names.size(); ++cause) {
+    counters[std::string(drop_cause_names[cause])] = status.drop_counts[cause];
+    total += status.drop_counts[cause];
+  }
+  if (std::exchange(logged_drop_total_, total) != total) {
+    log_.write("counters", std::move(counters));
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "admin/config/controller_config.hpp"
+#include "base/log.hpp"
+#include "controller/daemon/operator_gateway.hpp"
+#include "controller/daemon/telemetry_ingest.hpp"
+#include "raft/storage/store_writer.hpp"
+
+namespace ras {
+
+/// The shell of a Controller: its sockets, threads and disk.
+///
+/// The thread that calls run owns the state machine, and serves protection traffic first.
+/// Telemetry decoding, computations, disk writes, the log and the API have threads of their own,
+/// so that none of them can delay a report.
+class ControllerDaemon {
+ public:
+  /// Throws InputError for invalid files, and std::system_error if a socket cannot be opened.
+  ControllerDaemon(std::filesystem::path config_path, const ControllerConfig& config);
+
+  OperatorService& get_operator_service() { return gateway_; }
+  Log& get_log() { return log_; }
+  /// Returns on SIGTERM or SIGINT. SIGHUP reloads the keys and the routes.
+  void run();
+
+ private:
+  ControllerDaemon(std::filesystem::path config_path, const NodeConfig& config,
+                   const ControllerSetup& setup, RaftStore store);
+
+  Controller create_controller(ControllerSetup setup, RaftStore& store);
+  void handle_datagram(const Datagram& datagram, std::size_t plane);
+  void handle_signal(int signal);
+  void announce_configuration();
+  void handle_write_completion(const std::optional<std::string>& error);
+  void store_telemetry(Duration monotonic);
+  void execute_output(ControllerOutput output, Duration monotonic);
+  void start_computation(Computation computation);
+  void log_statistics();
+
+  const std::filesystem::path config_path_;
+  NodeConfig config_;
+  const NodeId self_;
+  Log log_;
+  EventLoop loop_;
+  Mailbox mailbox_{loop_};
+  Authenticator authenticator_;
+  Controller controller_;
+  OperatorGateway gateway_;
+  /// Opened after the disk has been read, so that no backlog collects meanwhile.
+  Wan wan_;
+  Bytes datagram_;
+  TelemetryBatch telemetry_;
+  std::optional<std::string> last_write_error_;
+  Duration longest_cycle_{};
+  std::uint64_t logged_drop_total_ = 0;
+
+  // Last, so that their threads end before the members that they use are destroyed.
+  TelemetryIngest ingest_;
+  StoreWriter store_writer_;
+  std::array<std::optional<BackgroundWorker>, computation_kind_count> workers_;
+};
+
+}  // namespace ras

@@ -1,0 +1,1 @@
+ras_add_library(ras_iec104 ras_arming ras_controller ras_toml_file ras_transport)

@@ -1,0 +1,178 @@
+#include "controller/iec104/scheme_points.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "controller/alarms/protection_state.hpp"
+#include "scheme/protocol/timing.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras::iec104 {
+namespace {
+
+/// One point for each name, on while an alarm of that name is active for any subject.
+void append_alarms(const ControllerView& view, ObjectAddress address, const std::string& prefix,
+                   std::span<const std::string_view> names, std::vector<Point>& points) {
+  for (const std::string_view name : names) {
+    const auto alarm = std::ranges::find(*view.alarms, prefix + std::string(name), &Alarm::name);
+    const bool is_active = alarm != view.alarms->end();
+    points.push_back(
+        {address++, is_active, Quality::good, is_active ? alarm->raised_at : view.status.time});
+  }
+}
+
+/// Until the controller has caught up, and while it has no leader, its history may lack events and
+/// trips.
+Quality get_history_quality(const ControllerView& view) {
+  if (!view.status.consensus.is_caught_up) {
+    return Quality::invalid;
+  }
+  return view.status.is_stale ? Quality::not_topical : Quality::good;
+}
+
+/// The time of the feeder's latest trip command, or the view's if the history has none.
+TimePoint find_trip_time(const ControllerView& view, FeederId feeder) {
+  std::optional<TimePoint> latest;
+  for (const EventPointer& event : view.history->events | std::views::reverse) {
+    const auto trip = std::ranges::lower_bound(
+        event->trips, feeder, {}, [](const StoredTrip& stored) { return stored.trip.feeder; });
+    if (!event->record.id.is_test && trip != event->trips.end() && trip->trip.feeder == feeder) {
+      latest = trip->trip.commanded_at;
+      break;
+    }
+  }
+  const auto other_trips = *view.history->other_trips | std::views::reverse;
+  if (const auto trip = std::ranges::find(other_trips, feeder, &TripRecord::feeder);
+      trip != other_trips.end()) {
+    latest = std::max(latest.value_or(trip->commanded_at), trip->commanded_at);
+  }
+  return latest.value_or(view.status.time);
+}
+
+/// With no table, every value is 0.
+std::vector<Point> compute_measurements(const GridModel& grid, const ComputedTable& computed,
+                                        const ArmingMatrix& matrix) {
+  std::vector<double> zone_mw(grid.zones.size());
+  std::vector<float> contingency_mw(grid.contingencies.size());
+  if (!computed.details.contingencies.empty()) {
+    zone_mw = matrix.zone_armed_mw;
+    for (ContingencyId index = 0; index < contingency_mw.size(); ++index) {
+      if (get_contingency_state(computed.table.common, index) == ContingencyState::armed) {
+        contingency_mw[index] = computed.details.contingencies.at(index).armed_mw;
+      }
+    }
+  }
+  std::vector<Point> points = {
+      {addresses::armed_mw, static_cast<float>(std::reduce(zone_mw.begin(), zone_mw.end()))},
+      {addresses::import_mw, computed.details.import_mw},
+      {addresses::safe_import_limit_mw, computed.details.safe_import_limit_mw}};
+  for (ZoneId zone = 0; zone < zone_mw.size(); ++zone) {
+    points.push_back({addresses::first_zone_armed_mw + zone, static_cast<float>(zone_mw[zone])});
+  }
+  for (ContingencyId index = 0; index < contingency_mw.size(); ++index) {
+    points.push_back({addresses::first_contingency_armed_mw + index, contingency_mw[index]});
+  }
+  return points;
+}
+
+}  // namespace
+
+std::vector<Point> SchemePoints::list_points(const ControllerView& view) {
+  if (const auto& grid = view.history->models.back()->grid; grid != grid_) {
+    grid_ = grid;
+    measurements_.clear();
+  }
+  const TimePoint now = view.status.time;
+  const TablePointer table = view.history->find_active_table(now);
+  std::vector<Point> points = list_measurements(view, table);
+  points.push_back({addresses::is_armed, view.status.is_armed, Quality::good, now});
+  points.push_back({addresses::is_episode_open, view.status.is_episode_open, Quality::good, now});
+  points.push_back({addresses::has_alarm, !std::ranges::all_of(*view.alarms, &Alarm::is_notice),
+                    Quality::good, now});
+  append_alarms(view, addresses::first_controller_alarm, "", alarm_names::all, points);
+  append_alarms(view, addresses::first_arming_alarm, "", arming_alarm_names, points);
+  append_alarms(view, addresses::first_field_alarm, "node_", field_alarm_names, points);
+  append_events(view, table, points);
+  append_protection(view, points);
+  append_feeders(view, points);
+  return points;
+}
+
+std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
+                                                   const TablePointer& table) {
+  if (measurements_.empty() || table != decoded_table_) {
+    computed_ = table ? decode_stored_table(*table) : ComputedTable{};
+    matrix_ = table ? compute_arming_matrix(*grid_, computed_) : ArmingMatrix{};
+    measurements_ = compute_measurements(*grid_, computed_, matrix_);
+    decoded_table_ = table;
+  }
+  Quality quality = table ? get_history_quality(view) : Quality::invalid;
+  if (quality == Quality::good &&
+      view.status.time > table->image.id.snapshot_time + timing::table_life) {
+    quality = Quality::not_topical;
+  }
+  std::vector<Point> points = measurements_;
+  for (Point& point : points) {
+    if (point.address == addresses::safe_import_limit_mw) {
+      point.value = static_cast<float>(
+          compute_import_limit_mw(*grid_, *view.field, computed_.details, matrix_.rows));
+    } else if (point.address >= addresses::first_contingency_armed_mw &&
+               is_undetectable(*grid_, *view.field,
+                               point.address - addresses::first_contingency_armed_mw)) {
+      point.value = 0.0F;
+    }
+    point.quality = quality;
+    point.time = quality == Quality::good ? table->image.header.activation_time : view.status.time;
+  }
+  return points;
+}
+
+void SchemePoints::append_events(const ControllerView& view, const TablePointer& table,
+                                 std::vector<Point>& points) const {
+  const std::size_t first_index = points.size();
+  for (ContingencyId index = 0; index < grid_->contingencies.size(); ++index) {
+    points.push_back(
+        {addresses::first_contingency_event + index, false, Quality::good, view.status.time});
+  }
+  for (const auto& [id, event] : view.tracked_events) {
+    const bool is_closed = table && is_covered(table->image.id, event->record);
+    if (!id.is_test && !is_closed && id.contingency < grid_->contingencies.size()) {
+      points[first_index + id.contingency].value = true;
+      points[first_index + id.contingency].time = event->record.detected_at;
+    }
+  }
+}
+
+void SchemePoints::append_protection(const ControllerView& view, std::vector<Point>& points) const {
+  const std::vector<Protection> protections = assess_protection(*grid_, view, computed_, matrix_);
+  for (ContingencyId index = 0; index < grid_->contingencies.size(); ++index) {
+    const bool is_known = index < protections.size();
+    points.push_back({addresses::first_contingency_unprotected + index,
+                      is_known && protections[index].state == ProtectionState::unprotected,
+                      is_known ? get_history_quality(view) : Quality::invalid, view.status.time});
+  }
+}
+
+void SchemePoints::append_feeders(const ControllerView& view, std::vector<Point>& points) {
+  const std::size_t first_index = points.size();
+  const Quality quality = get_history_quality(view);
+  for (FeederId feeder = 0; feeder < grid_->feeders.size(); ++feeder) {
+    points.push_back({addresses::first_feeder_shed + feeder, false, quality, view.status.time});
+  }
+  std::map<FeederId, TimePoint> trip_times;
+  for (const FeederId feeder : *view.shed_feeders) {
+    const auto known = trip_times_.find(feeder);
+    Point& point = points.at(first_index + feeder);
+    point.value = true;
+    if (quality == Quality::good &&
+        view.field->substations.at(grid_->get_feeder_substation(feeder)).is_silent) {
+      point.quality = Quality::not_topical;
+    }
+    point.time = known != trip_times_.end() ? known->second : find_trip_time(view, feeder);
+    trip_times.emplace(feeder, point.time);
+  }
+  trip_times_ = std::move(trip_times);
+}
+
+}  // namespace ras::iec104

@@ -1,0 +1,94 @@
+#include "controller/model/model_rollout.hpp"
+
+#include "controller/alarms/alarm_conditions.hpp"
+#include "grid/change/node_equipment.hpp"
+#include "grid/detector_sites.hpp"
+
+namespace ras {
+
+std::optional<EventSources> make_event_sources(const History& history, const KeyRing& keys) {
+  if (history.models.back()->revision == 0) {
+    return std::nullopt;
+  }
+  const GridModel& model = *history.models.back()->grid;
+  EventSources sources{
+      list_first_sites(model), list_remote_sites(model), model.retired_detector_sites,
+      static_cast<std::uint32_t>(2 * history.models.front()->grid->detector_sites.size())};
+  for (const KeyEpoch& epoch : keys.epochs) {
+    for (NodeId node{Role::detector, sources.first_added_detector};
+         node.index < 2 * model.detector_sites.size(); ++node.index) {
+      sources.added_keys[epoch.epoch].push_back(
+          derive_public_key(derive_node_secret(epoch.secret, node)));
+    }
+  }
+  return sources;
+}
+
+ModelRollout::ModelRollout(const ControllerContext& context, bool is_multicast)
+    : context_(context),
+      is_multicast_(is_multicast),
+      first_digests_(compute_equipment_digests(context.model)),
+      digests_(first_digests_) {}
+
+void ModelRollout::adopt_model() {
+  digests_ = compute_equipment_digests(context_.model);
+  route_needs_.clear();
+}
+
+bool ModelRollout::has_current_equipment(NodeId node, const ProvisionedModel& provisioned) const {
+  const auto expected = digests_.find(node);
+  const auto first =
+      provisioned.equipment_digest == 0 ? first_digests_.find(node) : first_digests_.end();
+  return expected == digests_.end() ||
+         expected->second ==
+             (first != first_digests_.end() ? first->second : provisioned.equipment_digest);
+}
+
+PendingStep ModelRollout::get_pending_step(NodeId node, const ProvisionedModel& provisioned) const {
+  const auto& models = context_.get_history().models;
+  const auto stored =
+      std::ranges::lower_bound(models, provisioned.revision, {}, &ModelRevision::revision);
+  if (!has_current_equipment(node, provisioned)) {
+    return PendingStep::restart;
+  }
+  // Files of a later revision have every route, and a retired node needs none.
+  if (stored == models.end() || (node.role != Role::controller && !digests_.contains(node))) {
+    return PendingStep::none;
+  }
+  const auto [need, is_new] = route_needs_.try_emplace({node.role, (*stored)->revision});
+  if (is_new) {
+    need->second = needs_new_routes(*(*stored)->grid, context_.model, node.role, is_multicast_);
+  }
+  return need->second ? PendingStep::reload : PendingStep::none;
+}
+
+EquipmentState ModelRollout::get_equipment_state(SubstationId substation,
+                                                 const ProvisionedModel& provisioned) const {
+  if (provisioned.zone && provisioned.zone != context_.model.substations[substation].zone) {
+    return EquipmentState::other_zone;
+  }
+  return has_current_equipment({Role::substation, substation}, provisioned)
+             ? EquipmentState::current
+             : EquipmentState::outdated;
+}
+
+void ModelRollout::add_alarms(const FieldHealth& health, PendingStep own_step,
+                              std::vector<Alarm>& alarms) const {
+  std::vector<ElementId> outdated;
+  if (own_step != PendingStep::none) {
+    outdated.push_back({ElementKind::controller, context_.index});
+  }
+  for (const auto* const nodes : {&health.detectors, &health.substations}) {
+    for (const NodeHealth& node : *nodes) {
+      if (!node.is_silent && node.pending_step != PendingStep::none) {
+        outdated.push_back(to_element(node.node));
+      }
+    }
+  }
+  if (!outdated.empty()) {
+    add_alarm(alarms, alarm_names::model_outdated, "", list_first_names(context_.model, outdated),
+              outdated);
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,80 @@
+#include "controller/state/committed_table.hpp"
+
+#include "arming/model_conversion.hpp"
+#include "arming/reporting/computed_image.hpp"
+#include "base/codec.hpp"
+#include "base/errors.hpp"
+#include "base/hex.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t max_cached_table_count = 4;
+
+StoredTable add_digest(StoredTable stored) {
+  stored.digest = compute_digest(encode(stored));
+  return stored;
+}
+
+}  // namespace
+
+StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
+                              const TableHeader& header, std::uint64_t settings_revision) {
+  TableImage image = make_table_image(computed);
+  image.id = {id.snapshot_time, id.version};
+  image.header = header;
+  StoredTable stored =
+      add_digest({std::move(image), encode_table_details(computed.details), settings_revision});
+  stored.image.id.digest_prefix = get_digest_prefix(stored.digest);
+  return stored;
+}
+
+StoredTable make_provisioned_table(TableImage image, Bytes details) {
+  return add_digest({std::move(image), std::move(details)});
+}
+
+TableDetails decode_stored_details(const StoredTable& stored) {
+  auto details = decode_table_details(stored.details);
+  RAS_CHECK(details, "the details of version {} are malformed", stored.image.id.version);
+  if (stored.later_model) {
+    extend_details(*stored.later_model, *details);
+  }
+  return std::move(*details);
+}
+
+ComputedTable decode_stored_table(const StoredTable& stored) {
+  auto computed = decode_computed_table(stored.image);
+  RAS_CHECK(computed, "the sections of version {} are malformed", stored.image.id.version);
+  computed->details = decode_stored_details(stored);
+  if (stored.later_model) {
+    extend_table(*stored.later_model, *computed);
+  }
+  return std::move(*computed);
+}
+
+TablePointer bind_table_to_model(const StoredTable& stored,
+                                 std::shared_ptr<const GridModel> model) {
+  const auto bound = std::make_shared<StoredTable>(stored);
+  bound->later_model = std::move(model);
+  return bound;
+}
+
+std::string format_digest(const Digest& digest) {
+  return to_hex(digest);
+}
+
+std::shared_ptr<const ComputedTable> DecodedTableCache::get_table(const StoredTable& stored) {
+  for (const auto& [id, table] : tables_) {
+    if (id == stored.image.id) {
+      return table;
+    }
+  }
+  if (tables_.size() == max_cached_table_count) {
+    tables_.pop_front();
+  }
+  tables_.emplace_back(stored.image.id,
+                       std::make_shared<const ComputedTable>(decode_stored_table(stored)));
+  return tables_.back().second;
+}
+
+}  // namespace ras

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "controller/state/model_revision.hpp"
+#include "controller/state/records.hpp"
+#include "scheme/protocol/episode.hpp"
+
+namespace ras {
+
+/// The readable part of the replicated state. A copy shares every record, so it is cheap, and
+/// other threads may read it while the original changes.
+struct History {
+  /// Real and test events, in detection order. Only insert_event may add one.
+  std::vector<EventPointer> events;
+  /// Under-frequency and manual trips, oldest first.
+  std::shared_ptr<const std::vector<TripRecord>> other_trips =
+      std::make_shared<const std::vector<TripRecord>>();
+  /// The recent versions, and the tables of retained episodes; oldest first.
+  std::map<TableId, TablePointer> tables;
+  TablePointer default_table;
+  /// Oldest first and never empty; the last is in force.
+  std::deque<std::shared_ptr<const SettingsRevision>> settings;
+  std::deque<std::shared_ptr<const OperatorAction>> actions;
+  /// Of the events that were inserted, indexed by is_test. Every confirmation looks up its event
+  /// before that is stored, which must not cost a search of the whole history.
+  std::array<OperationCounts, 2> highest_counts;
+  /// Revision 0, then the latest ones; never empty. The last is in force.
+  std::deque<ModelPointer> models;
+
+  /// Returns the event's index in events.
+  std::size_t insert_event(EventPointer event);
+
+  // Each of these returns null if nothing matches.
+  EventPointer find_event(const EventId& event) const;
+  /// The event of the report's loss, whatever its sequence, or that of its test.
+  EventPointer find_loss(const EventRecord& report) const;
+  TablePointer find_table(const TableId& table) const;
+  /// Version 0 is the current local default.
+  TablePointer find_version(Version version) const;
+  TablePointer find_newest_table() const;
+  /// The newest table whose activation time has passed. It may have outlived timing::table_life.
+  TablePointer find_active_table(TimePoint now) const;
+  std::shared_ptr<const SettingsRevision> find_settings(std::uint64_t revision) const;
+  ModelPointer find_model(std::uint64_t revision) const;
+  std::shared_ptr<const OperatorAction> find_action(std::string_view request_id) const;
+  std::shared_ptr<const OperatorAction> find_command(std::uint64_t command_id) const;
+
+  /// The model that a revision of the settings is for. If that is no longer stored, this is its
+  /// earliest stored successor.
+  ModelPointer get_settings_model(std::uint64_t settings_revision) const;
+
+  /// For a report that names no table: the version that was active, or an older one that the trips
+  /// show to have been in use.
+  TableId find_substitute_table(TimePoint detected_at) const;
+  /// An empty log that uses find_substitute_table. It refers to this object.
+  EventLog make_event_log() const;
+
+  /// The events of the episode that contains the event, in detection order; empty if unknown.
+  std::vector<EventPointer> find_episode(const EventId& event) const;
+  /// The latest episodes of real events, oldest first.
+  std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
+
+  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models)
+};
+
+}  // namespace ras

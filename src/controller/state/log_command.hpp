@@ -1,0 +1,104 @@
+#pragma once
+
+// The payloads of the replicated log.
+
+#include "controller/state/records.hpp"
+
+namespace ras {
+
+/// A version, or a new local default.
+struct CommitTable {
+  StoredTable table;
+
+  RAS_FIELDS(table)
+};
+
+struct RecordTrips {
+  /// Each replaces any stored record of its event.
+  std::vector<EventRecord> events;
+  /// One whose event is neither stored nor in events is ignored.
+  std::vector<StoredTrip> trips;
+  /// Among events: see StoredEvent::is_unverified.
+  std::vector<EventId> unverified_events;
+
+  RAS_FIELDS(events, trips, unverified_events)
+};
+
+/// Feeders to open on the controllers' initiative: a make-up or a manual shed.
+struct TripOrder {
+  TripCause cause = TripCause::makeup;
+  std::vector<FeederId> feeders;
+  TimePoint issued_at{};
+  TimePoint expires_at{};
+  /// Make-up only: the episode's latest event, and its version.
+  std::optional<EventRecord> event;
+  Version version = default_version;
+  /// Manual shed only: the operator's request.
+  std::string request_id;
+  /// See BreakerOrder::min_frequency_hz.
+  float min_frequency_hz = 0;
+
+  RAS_FIELDS(cause, feeders, issued_at, expires_at, event, version, removed_field, request_id,
+             min_frequency_hz)
+};
+
+/// An order of the closed loop, which may be empty, and for an episode the loop's verdict.
+struct CommitMakeup {
+  /// In a log of release 0.1, in place of previous_order_at: how many feeders the episode had
+  /// excluded or ordered.
+  std::uint64_t expected_feeder_count = 0;
+  std::vector<FeederId> excluded_feeders;
+  TripOrder order;
+  /// False if the order and deferred_mw do not give back the amount and the relief.
+  bool is_sufficient = true;
+  /// When the latest order was issued, as the plan saw it. A command that finds another is void,
+  /// so that two plans for one shortfall cannot both take effect.
+  std::optional<TimePoint> previous_order_at;
+  double deferred_mw = 0;
+
+  RAS_FIELDS(expected_feeder_count, excluded_feeders, order, is_sufficient, removed_field,
+             removed_field, previous_order_at, deferred_mw)
+};
+
+/// Telemetry has shown these feeders closed, each at the given time.
+struct RecordClosedFeeders {
+  std::map<FeederId, TimePoint> closed_at;
+
+  RAS_FIELDS(closed_at)
+};
+
+/// A request that the leader has accepted, with the feeders that it chose.
+struct CommitOperatorRequest {
+  OperatorRequest request;
+  CommandResult result;
+  TimePoint decided_at{};
+  /// Whether the action's description has element names. Those of release 0.1 have only IDs.
+  bool has_element_names = false;
+
+  RAS_FIELDS(request, result, decided_at, has_element_names)
+};
+
+struct RecordCommandOutcome {
+  std::string request_id;
+  CommandOutcome outcome;
+
+  RAS_FIELDS(request_id, outcome)
+};
+
+/// The occurrence that an alarm's acknowledgement of this time was for has ended.
+struct RemoveAcknowledgement {
+  std::string alarm_key;
+  TimePoint acknowledged_at{};
+
+  RAS_FIELDS(alarm_key, acknowledged_at)
+};
+
+/// The index of an alternative is stored: append only.
+using LogCommand = std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders,
+                                CommitOperatorRequest, RecordCommandOutcome, RemoveAcknowledgement>;
+
+Bytes encode_log_command(const LogCommand& command);
+/// Throws InputError for a command of a later release: skipping it would make replicas diverge.
+LogCommand decode_log_command(ByteView payload);
+
+}  // namespace ras

@@ -1,0 +1,84 @@
+#include "controller/state/model_history.hpp"
+
+#include <ranges>
+
+#include "arming/model_conversion.hpp"
+#include "base/errors.hpp"
+
+namespace ras {
+namespace {
+
+void bind_all_tables(History& history) {
+  history.default_table = bind_to_current_model(history, history.default_table);
+  for (TablePointer& table : std::views::values(history.tables)) {
+    table = bind_to_current_model(history, table);
+  }
+}
+
+}  // namespace
+
+void revise_model(History& history, const ChangeModel& change, const Attribution& attribution,
+                  CommandResult& result) {
+  const std::uint64_t revision = history.models.back()->revision;
+  const std::uint64_t settings_revision = history.settings.back()->revision;
+  if (change.expected_revision != revision) {
+    result = {CommandStatus::conflict,
+              fmt::format("expected_revision is {}, but the model is at revision {}",
+                          change.expected_revision, revision)};
+    return;
+  }
+  if (change.settings.expected_revision != settings_revision) {
+    result = {CommandStatus::conflict, "the settings were changed at the same time; try again"};
+    return;
+  }
+  auto grid = decode_model(change.content);
+  if (!grid) {
+    throw InputError("revision {} of the grid model has an unknown format", revision + 1);
+  }
+  history.settings.push_back(std::make_shared<const SettingsRevision>(
+      SettingsRevision{settings_revision + 1, attribution, change.settings.settings}));
+  history.models.push_back(std::make_shared<const ModelRevision>(
+      ModelRevision{revision + 1, attribution, settings_revision + 1, change.summary,
+                    change.content, std::move(grid)}));
+  bind_all_tables(history);
+}
+
+TablePointer bind_to_current_model(const History& history, const TablePointer& table) {
+  const ModelRevision& current = *history.models.back();
+  return table->settings_revision >= current.settings_revision
+             ? table
+             : bind_table_to_model(*table, current.grid);
+}
+
+std::pair<std::shared_ptr<const GridModel>, TablePointer> bind_to_own_model(
+    const History& history, const TablePointer& table) {
+  const ModelPointer model = history.get_settings_model(table->settings_revision);
+  const bool is_own = model->settings_revision <= table->settings_revision;
+  return {model->grid,
+          table->later_model ? bind_table_to_model(*table, is_own ? nullptr : model->grid) : table};
+}
+
+bool decode_models(History& history) {
+  // A snapshot of release 0.1 has none.
+  history.models.resize(std::max<std::size_t>(history.models.size(), 1));
+  history.models.front() = std::make_shared<const ModelRevision>();
+  for (ModelPointer& stored : history.models | std::views::drop(1)) {
+    const auto decoded = std::make_shared<ModelRevision>(*stored);
+    decoded->grid = decode_model(stored->content);
+    if (!decoded->grid) {
+      return false;
+    }
+    stored = decoded;
+  }
+  if (history.default_table) {
+    bind_all_tables(history);
+  }
+  return true;
+}
+
+Settings restore_settings(const History& history, const SettingsRevision& target) {
+  return extend_settings(*history.get_settings_model(target.revision)->grid, target.settings,
+                         history.settings.back()->settings);
+}
+
+}  // namespace ras

@@ -1,0 +1,133 @@
+#pragma once
+
+// What operators ask of the controllers. Any controller accepts a request, forwards it to the
+// leader, and answers once it has applied the committed result itself.
+
+#include <variant>
+
+#include "arming/settings.hpp"
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace ras {
+
+/// Replaces the settings, if their revision is still expected_revision.
+struct ChangeSettings {
+  std::uint64_t expected_revision = 0;
+  Settings settings;
+
+  RAS_FIELDS(expected_revision, settings)
+};
+
+/// Commits the settings of target_revision again, as a new revision.
+struct RollBackSettings {
+  std::uint64_t expected_revision = 0;
+  std::uint64_t target_revision = 0;
+
+  RAS_FIELDS(expected_revision, target_revision)
+};
+
+/// Exercises the whole path of one contingency with test-flagged commands.
+struct StartFunctionalTest {
+  ContingencyId contingency = 0;
+
+  RAS_FIELDS(contingency)
+};
+
+/// Opens armed feeders in priority order until they add up to load_mw.
+struct ShedManually {
+  double load_mw = 0;
+  /// Absent for the whole grid.
+  std::optional<ZoneId> zone;
+
+  RAS_FIELDS(load_mw, zone)
+};
+
+/// Recloses the feeders that the scheme has opened.
+struct RestoreFeeders {
+  /// Absent for the whole grid.
+  std::optional<ZoneId> zone;
+
+  RAS_FIELDS(zone)
+};
+
+/// Acknowledges the current occurrence of an alarm, on every controller.
+struct AcknowledgeAlarm {
+  /// Alarm::get_key.
+  std::string alarm_key;
+
+  RAS_FIELDS(alarm_key)
+};
+
+/// Ends the recovery of the controller that receives it, without the usual number of peers. It is
+/// answered at once, and recorded when a leader exists. It can lose commits if the disk is old.
+struct OverrideRecovery {
+  /// Filled in by the controller.
+  std::uint32_t controller = 0;
+
+  RAS_FIELDS(controller)
+};
+
+/// Replaces the grid model with a successor, and the settings with those for it, if both are still
+/// at their expected revisions.
+struct ChangeModel {
+  std::uint64_t expected_revision = 0;
+  /// From encode_model.
+  Bytes content;
+  std::string summary;
+  ChangeSettings settings;
+
+  RAS_FIELDS(expected_revision, content, summary, settings)
+};
+
+/// The index of an alternative is stored: append only.
+using OperatorCommand =
+    std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest, ShedManually,
+                 RestoreFeeders, AcknowledgeAlarm, OverrideRecovery, ChangeModel>;
+
+/// Who asked for a change, when and why.
+struct Attribution {
+  std::string user;
+  /// Filled in by the controller that accepts the request.
+  TimePoint time{};
+  std::string comment;
+
+  RAS_FIELDS(user, time, comment)
+};
+
+struct OperatorRequest {
+  /// Unique and not empty. A repeat of a committed request returns the first result.
+  std::string request_id;
+  Attribution attribution;
+  OperatorCommand command;
+
+  RAS_FIELDS(request_id, attribution, command)
+};
+
+enum class CommandStatus : std::uint8_t {
+  committed,
+  invalid,      ///< A value is wrong; the message names it.
+  conflict,     ///< expected_revision is not the current revision.
+  refused,      ///< Not allowed in the present state, such as a restoration in an open episode.
+  unavailable,  ///< No leader answered in time. The request may still commit: repeat its ID.
+};
+
+struct CommandResult {
+  CommandStatus status = CommandStatus::committed;
+  std::string message;
+  /// Settings commands: the current revision.
+  std::uint64_t settings_revision = 0;
+  /// Functional test: its event.
+  std::optional<EventId> test_event;
+  /// Manual shed and restoration: the feeders ordered.
+  std::vector<FeederId> feeders;
+  /// Manual shed: the armed MW of those feeders.
+  double load_mw = 0;
+  /// FieldCommand::id; 0 for a command that does not act on the field.
+  std::uint64_t command_id = 0;
+
+  RAS_FIELDS(status, message, settings_revision, test_event, feeders, load_mw, command_id)
+};
+
+}  // namespace ras

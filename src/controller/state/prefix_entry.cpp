@@ -1,0 +1,85 @@
+#include "controller/state/prefix_entry.hpp"
+
+#include "controller/state/default_targets.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "scheme/protocol/handover.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+namespace {
+
+void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const History& history,
+                         DecodedTableCache& decoded_tables) {
+  event.carried_events.clear();
+  event.carried_feeders.clear();
+  event.carried_mw = 0;
+  const TablePointer stored = history.find_table(prefix.table);
+  if (!stored || prefix.table.version == default_version) {
+    for (std::size_t index = 0;
+         event.episode == event.record.id && index + 1 < prefix.events.size(); ++index) {
+      event.carried_events.push_back({prefix.events[index].id, {}, prefix.events[index].power_kw});
+    }
+    return;
+  }
+  const auto table = decoded_tables.get_table(*stored);
+  event.carried_feeders =
+      subtract_feeders(list_entry_feeders(table->table, prefix.events), event.entry.feeders);
+  event.carried_mw = get_total_mw(table->details, event.carried_feeders);
+  std::vector<FeederId> earlier;
+  for (std::size_t count = 1; event.episode == event.record.id && count < prefix.events.size();
+       ++count) {
+    std::vector<FeederId> entry = list_entry_feeders(table->table, prefix.events.first(count));
+    const EventRecord& carried = prefix.events[count - 1];
+    event.carried_events.push_back(
+        {carried.id, subtract_feeders(entry, earlier), carried.power_kw});
+    earlier = std::move(entry);
+  }
+}
+
+}  // namespace
+
+PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix,
+                                  const History& history, DecodedTableCache& decoded_tables) {
+  const TablePointer stored = prefix.table.version == default_version
+                                  ? history.default_table
+                                  : history.find_table(prefix.table);
+  if (!stored) {
+    return {prefix.table, false};
+  }
+  const auto table = decoded_tables.get_table(*stored);
+  if (const std::optional<LocalDefault>& local_default = table->local_default) {
+    return predict_default_targets(*local_default, prefix.events, history, decoded_tables);
+  }
+  // The cache can evict a table during the computation.
+  std::vector used_tables{table};
+  const auto find_table = [&](const TableId& id) -> const ArmingTable* {
+    const TablePointer other = id.version == default_version ? nullptr : history.find_table(id);
+    return other ? &used_tables.emplace_back(decoded_tables.get_table(*other))->table : nullptr;
+  };
+  const std::vector<FeederId> feeders = list_targets(log, prefix, table->table, find_table).feeders;
+  return {stored->image.id, true, feeders, get_total_mw(table->details, feeders)};
+}
+
+void assign_episode(StoredEvent& event, const StoredEvent* previous, const EventLog& log,
+                    const EventPrefix& prefix, const History& history,
+                    DecodedTableCache& decoded_tables) {
+  event.episode = event.record.id;
+  event.entry = compute_event_targets(log, prefix, history, decoded_tables);
+  if (event.entry.is_known && prefix.table.version != default_version) {
+    const auto table = decoded_tables.get_table(*history.find_table(prefix.table));
+    std::vector<ContingencyId> contingencies;
+    list_rule_inputs(table->table.common, prefix.events, contingencies);
+    event.entry.withheld_feeders = list_withheld_feeders(table->table, contingencies);
+    event.entry.withheld_mw = get_total_mw(table->details, event.entry.withheld_feeders);
+  }
+  event.deferred_mw = event.entry.withheld_mw;
+  if (previous != nullptr && prefix.events.size() > 1 &&
+      previous->entry.table == event.entry.table) {
+    event.episode = previous->episode;
+    event.entry.feeders = unite_feeders(previous->entry.feeders, event.entry.feeders);
+    event.entry.load_mw += previous->entry.load_mw;
+  }
+  assign_carried_part(event, prefix, history, decoded_tables);
+}
+
+}  // namespace ras

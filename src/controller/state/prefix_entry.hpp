@@ -1,0 +1,17 @@
+#pragma once
+
+#include "controller/state/history.hpp"
+
+namespace ras {
+
+/// The targets of the prefix's last event alone.
+PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix,
+                                  const History& history, DecodedTableCache& decoded_tables);
+
+/// Sets the event's episode, entry and carried events. previous is the real event before it, or
+/// null.
+void assign_episode(StoredEvent& event, const StoredEvent* previous, const EventLog& log,
+                    const EventPrefix& prefix, const History& history,
+                    DecodedTableCache& decoded_tables);
+
+}  // namespace ras

@@ -1,0 +1,107 @@
+#pragma once
+
+// The records of the replicated history. Each is immutable once shared.
+
+#include "controller/state/committed_table.hpp"
+#include "controller/state/field_command.hpp"
+#include "controller/state/operator_commands.hpp"
+
+namespace ras {
+
+struct SettingsRevision {
+  /// 0 is the provisioned settings file.
+  std::uint64_t revision = 0;
+  Attribution attribution;
+  Settings settings;
+
+  RAS_FIELDS(revision, attribution, settings)
+};
+
+/// One committed operator action. For a settings change, the settings before and after are those
+/// of result.settings_revision - 1 and result.settings_revision.
+struct OperatorAction {
+  std::string request_id;
+  Attribution attribution;
+  /// Such as "restore zone 3".
+  std::string description;
+  CommandResult result;
+  std::optional<FieldCommand> field_command;
+
+  RAS_FIELDS(request_id, attribution, description, result, field_command)
+};
+
+struct StoredTrip {
+  TripRecord trip;
+  /// Telemetry showed the target open and no confirmation came. commanded_at is then the event's
+  /// detection time, and load_mw the table's. A confirmation replaces the record.
+  bool is_inferred = false;
+
+  RAS_FIELDS(trip, is_inferred)
+};
+
+/// The targets of an episode's events, up to and including one.
+struct PrefixEntry {
+  /// The episode's table, or the local default if no version was within its life.
+  TableId table;
+  /// False if the table was no longer held; feeders then lacks this event's targets.
+  bool is_known = true;
+  /// In ascending order.
+  std::vector<FeederId> feeders;
+  double load_mw = 0;
+  /// The branch relief that the storm budget keeps out of the entry, in ascending order.
+  std::vector<FeederId> withheld_feeders;
+  double withheld_mw = 0;
+
+  bool operator==(const PrefixEntry&) const = default;
+  RAS_FIELDS(table, is_known, feeders, load_mw, withheld_feeders, withheld_mw)
+};
+
+/// An event of an earlier episode that is still open against this episode's table.
+struct CarriedEvent {
+  EventId id;
+  /// What it adds to this table's entry.
+  std::vector<FeederId> feeders;
+  std::optional<std::int32_t> power_kw;
+
+  bool operator==(const CarriedEvent&) const = default;
+  RAS_FIELDS(id, feeders, power_kw)
+};
+
+/// An episode is a run of events that are open against one version, and use it.
+struct StoredEvent {
+  EventRecord record;
+  /// The first event of the episode. A test event is its own.
+  EventId episode;
+  PrefixEntry entry;
+  /// The trips whose command names this event, in ascending order of feeder.
+  std::vector<StoredTrip> trips;
+  /// Added while this was the episode's latest event, in ascending order: the targets shown not
+  /// to have opened, and the feeders ordered in their place.
+  std::vector<FeederId> excluded_feeders;
+  std::vector<FeederId> makeup_feeders;
+  bool is_makeup_sufficient = true;
+  /// In detection order; on the episode's first event only.
+  std::vector<CarriedEvent> carried_events;
+  /// What the episode still needs to shed, and the frequency does not yet allow.
+  double deferred_mw = 0;
+  /// The scheme's time has been set back since, so record's times cannot be compared with it.
+  bool precedes_time_step = false;
+  /// The rest of the table's entry up to this event: the targets of earlier episodes.
+  std::vector<FeederId> carried_feeders;
+  double carried_mw = 0;
+  /// It was stored on the word of one substation, and so causes no make-up or reclose of its entry.
+  bool is_unverified = false;
+  /// The newest that a confirmed trip of a table or the local default names.
+  std::optional<Version> used_version;
+
+  TimePoint get_comparable_time() const {
+    return precedes_time_step ? TimePoint{} : record.detected_at;
+  }
+  RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders, is_makeup_sufficient,
+             removed_field, removed_field, carried_events, deferred_mw, precedes_time_step,
+             carried_feeders, carried_mw, is_unverified, used_version)
+};
+
+using EventPointer = std::shared_ptr<const StoredEvent>;
+
+}  // namespace ras

@@ -1,0 +1,134 @@
+#include "controller/state/replicated_state.hpp"
+
+#include <utility>
+
+#include "controller/state/feeder_set.hpp"
+#include "controller/state/model_history.hpp"
+
+namespace ras {
+
+ReplicatedState::ReplicatedState(const GridModel& model, Settings initial_settings,
+                                 TablePointer provisioned_default, const RetentionLimits& limits)
+    : model_(&model), limits_(limits) {
+  history_.default_table = std::move(provisioned_default);
+  history_.settings.push_back(std::make_shared<const SettingsRevision>(
+      SettingsRevision{.settings = std::move(initial_settings)}));
+  const std::shared_ptr<const GridModel> unowned(std::shared_ptr<void>(), &model);
+  history_.models.push_back(std::make_shared<const ModelRevision>(ModelRevision{.grid = unowned}));
+}
+
+StateChanges ReplicatedState::apply_command(const LogCommand& command) {
+  StateChanges changes;
+  std::visit([&](const auto& alternative) { apply(alternative, changes); }, command);
+  // Pruning walks the whole history, so it runs with each table and not with each batch of trips.
+  if (!std::holds_alternative<RecordTrips>(command) ||
+      history_.other_trips->size() > 2 * limits_.other_trip_count) {
+    apply_retention(history_, limits_);
+  }
+  if (history_.models.size() > 1) {
+    ledger_.erase_retired_feeders(*model_);
+  }
+  ++revision_;
+  return changes;
+}
+
+void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
+  const TableId& id = command.table.image.id;
+  const bool is_default = id.version == default_version;
+  const TablePointer previous = is_default ? history_.default_table : history_.find_newest_table();
+  // Whatever a leader proposes, a version number never gets a second content.
+  if (previous && (is_default ? id.snapshot_time <= previous->image.id.snapshot_time
+                              : id.version <= previous->image.id.version)) {
+    return;
+  }
+  changes.table =
+      bind_to_current_model(history_, std::make_shared<const StoredTable>(command.table));
+  if (is_default) {
+    history_.tables[previous->image.id] = previous;
+    history_.default_table = changes.table;
+  } else {
+    history_.tables[id] = changes.table;
+    if (previous && id.snapshot_time < previous->image.id.snapshot_time - timing::table_period) {
+      apply_time_step(id.snapshot_time);
+    }
+    // A journal can deliver an event from before a step, after that step.
+    mark_events_before_step(id.snapshot_time + 2 * timing::table_life);
+  }
+}
+
+void ReplicatedState::mark_events_before_step(TimePoint detected_after) {
+  auto& events = history_.events;
+  const auto first =
+      std::ranges::upper_bound(events, detected_after, {}, &StoredEvent::get_comparable_time);
+  const std::vector<EventPointer> marked(first, events.end());
+  events.erase(first, events.end());
+  for (const EventPointer& stored : marked) {
+    StoredEvent event = *stored;
+    event.precedes_time_step = true;
+    event.deferred_mw = 0;
+    history_.insert_event(std::make_shared<const StoredEvent>(std::move(event)));
+  }
+}
+
+void ReplicatedState::apply_time_step(TimePoint now) {
+  mark_events_before_step({});
+  ledger_.limit_times(now - timing::table_life);
+  orders_.trips.clear();
+  orders_.restorations.clear();
+  orders_.test.detected_at = {};
+  orders_.command_count_at_time_step = orders_.command_count;
+}
+
+bool ReplicatedState::is_plan_current(const CommitMakeup& command) const {
+  if (command.previous_order_at) {
+    return command.previous_order_at ==
+           (orders_.trips.empty() ? TimePoint{} : orders_.trips.back().issued_at);
+  }
+  const std::vector<EventPointer> episode = history_.find_episode(command.order.event->id);
+  std::uint64_t feeder_count = 0;
+  for (const EventPointer& event : episode) {
+    feeder_count += event->excluded_feeders.size() + event->makeup_feeders.size();
+  }
+  return episode.back()->record.id == command.order.event->id &&
+         feeder_count == command.expected_feeder_count;
+}
+
+void ReplicatedState::apply(const CommitMakeup& command, StateChanges& changes) {
+  const TripOrder& order = command.order;
+  const EventPointer stored = order.event ? history_.find_event(order.event->id) : nullptr;
+  if ((order.event ? !stored : !command.previous_order_at) || !is_plan_current(command)) {
+    return;
+  }
+  if (stored) {
+    StoredEvent event = *stored;
+    event.excluded_feeders = unite_feeders(event.excluded_feeders, command.excluded_feeders);
+    event.makeup_feeders = unite_feeders(event.makeup_feeders, order.feeders);
+    event.is_makeup_sufficient = command.is_sufficient;
+    event.deferred_mw = command.deferred_mw;
+    record_targets(event, order.feeders, TripCause::makeup, order.issued_at);
+    replace_event(std::move(event));
+  }
+  if (!order.feeders.empty()) {
+    add_trip_order(order);
+    changes.makeup = order;
+  }
+}
+
+void ReplicatedState::apply(const RecordClosedFeeders& command, StateChanges& /*changes*/) {
+  for (const auto& [feeder, time] : command.closed_at) {
+    ledger_.record_closed(feeder, time);
+  }
+}
+
+void ReplicatedState::add_trip_order(const TripOrder& order) {
+  std::erase_if(orders_.trips, [&](const TripOrder& earlier) {
+    return earlier.expires_at + relief_window < order.issued_at;
+  });
+  orders_.trips.push_back(order);
+  for (const FeederId feeder : order.event ? std::span<const FeederId>{} : order.feeders) {
+    ledger_.record_target(
+        {.feeder = feeder, .cause = order.cause, .commanded_at = order.issued_at});
+  }
+}
+
+}  // namespace ras

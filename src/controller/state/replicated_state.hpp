@@ -1,0 +1,125 @@
+#pragma once
+
+#include "controller/state/log_command.hpp"
+#include "controller/state/retention.hpp"
+#include "controller/state/shed_ledger.hpp"
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+/// What operators and make-ups have ordered. Every controller carries these out.
+struct StandingOrders {
+  /// Those of the last few minutes, oldest first.
+  std::vector<TripOrder> trips;
+  /// By zone: the latest restoration. It applies to the feeders that were opened before it.
+  std::map<ZoneId, TimePoint> restorations;
+  /// The latest functional test. Tests are numbered from 1.
+  TestOrder test;
+  std::map<std::string, Attribution> alarm_acknowledgements;
+  /// The latest FieldCommand::id.
+  std::uint64_t command_count = 0;
+  /// The commands up to this ID precede the latest backward step of the time.
+  std::uint64_t command_count_at_time_step = 0;
+
+  RAS_FIELDS(trips, restorations, test, alarm_acknowledgements, command_count,
+             command_count_at_time_step)
+};
+
+/// All of a ReplicatedState. It shares the history's records, so it is cheap to take, and any
+/// thread may encode it.
+struct SnapshotContent {
+  History history;
+  ShedLedger ledger;
+  StandingOrders orders;
+
+  RAS_FIELDS(history, ledger, orders)
+};
+
+Bytes encode_snapshot(const SnapshotContent& content);
+/// Returns nullopt for an unknown format version.
+std::optional<SnapshotContent> decode_snapshot(ByteView snapshot);
+
+/// What one command added.
+struct StateChanges {
+  TablePointer table;
+  /// New or replaced.
+  std::vector<EventRecord> events;
+  std::vector<TripRecord> trips;
+  std::optional<TripOrder> makeup;
+  /// For an operator request: its ID and its result.
+  std::optional<std::pair<std::string, CommandResult>> answer;
+};
+
+/// The state machine of the replicated log. It depends on the commands alone, so every controller
+/// that has applied the same entries holds the same state.
+class ReplicatedState {
+ public:
+  /// The model is revision 0, and must outlive the state.
+  ReplicatedState(const GridModel& model, Settings initial_settings,
+                  TablePointer provisioned_default, const RetentionLimits& limits = {});
+
+  StateChanges apply_command(const LogCommand& command);
+
+  SnapshotContent take_snapshot() const { return {history_, ledger_, orders_}; }
+  void install_snapshot(SnapshotContent content);
+
+  const History& get_history() const { return history_; }
+  const ShedLedger& get_ledger() const { return ledger_; }
+  const StandingOrders& get_orders() const { return orders_; }
+  /// Increases with every change.
+  std::uint64_t get_revision() const { return revision_; }
+  /// A cache, and no part of the state.
+  DecodedTableCache& get_decoded_tables() const { return decoded_tables_; }
+
+  /// Whether storing the confirmed trip would change nothing.
+  bool has_trip(const TripRecord& trip) const;
+
+ private:
+  void apply(const CommitTable& command, StateChanges& changes);
+  void apply(const RecordTrips& command, StateChanges& changes);
+  void apply(const CommitMakeup& command, StateChanges& changes);
+  void apply(const RecordClosedFeeders& command, StateChanges& changes);
+  void apply(const RemoveAcknowledgement& command, StateChanges& changes);
+  void apply(const CommitOperatorRequest& command, StateChanges& changes);
+  void apply(const RecordCommandOutcome& command, StateChanges& changes);
+
+  /// Returns the event's ID in the history.
+  EventId store_event(EventRecord record, bool is_unverified, StateChanges& changes);
+  /// Recomputes the episodes and entries that a change of the events at the time can affect.
+  void assign_episodes(TimePoint changed_at, bool is_unverified);
+  /// Recomputes the entries that depend on a report with no table, at or before the event.
+  void revise_substitute_versions(const StoredEvent& event);
+  void record_targets(const StoredEvent& event, std::span<const FeederId> feeders, TripCause cause,
+                      TimePoint time);
+  void store_event_trips(const EventId& event, std::span<StoredTrip> trips, StateChanges& changes);
+  void store_other_trips(std::span<const StoredTrip> trips, StateChanges& changes);
+  /// The scheme has restarted at an earlier time, now. Keeps every record, and ends their effects.
+  void apply_time_step(TimePoint now);
+  /// Sets StoredEvent::precedes_time_step.
+  void mark_events_before_step(TimePoint detected_after);
+  void replace_event(StoredEvent event);
+  bool is_plan_current(const CommitMakeup& command) const;
+  void add_trip_order(const TripOrder& order);
+
+  /// Returns the description of the action; sets result.status if it cannot take effect.
+  std::string execute_request(const CommitOperatorRequest& command, CommandResult& result);
+  void revise_settings(std::uint64_t expected_revision, const Settings& settings,
+                       const Attribution& attribution, CommandResult& result);
+  void acknowledge_alarm(const std::string& key, const Attribution& attribution);
+
+  /// The one in force.
+  const GridModel* model_;
+  RetentionLimits limits_;
+  History history_;
+  ShedLedger ledger_;
+  StandingOrders orders_;
+  std::uint64_t revision_ = 1;
+  mutable DecodedTableCache decoded_tables_;
+};
+
+/// From the decision of a functional test to its event: time for the commit and a few repeats.
+inline constexpr Duration test_lead = 1500ms;
+/// Withheld relief waits this long for the frequency. An emergency rating allows about 15 minutes.
+inline constexpr Duration relief_window = 10min;
+
+}  // namespace ras

@@ -1,0 +1,247 @@
+// ReplicatedState: events, their grouping into episodes, and trips.
+
+#include <ranges>
+
+#include "controller/state/feeder_set.hpp"
+#include "controller/state/prefix_entry.hpp"
+#include "controller/state/released_episode.hpp"
+#include "controller/state/replicated_state.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Bounds what a faulty sender can store. A target's first opening is stored even beyond it.
+constexpr std::ptrdiff_t max_records_per_target = 4;
+
+auto get_trip_key(const TripRecord& trip) {
+  return std::tuple(trip.commanded_at, trip.feeder, trip.outcome);
+}
+
+auto find_feeder_trips(const std::vector<StoredTrip>& trips, FeederId feeder) {
+  return std::ranges::equal_range(trips, feeder, {},
+                                  [](const StoredTrip& stored) { return stored.trip.feeder; });
+}
+
+bool is_redundant(const std::vector<StoredTrip>& trips, const StoredTrip& added) {
+  const auto records = find_feeder_trips(trips, added.trip.feeder);
+  const auto is_confirmed_opening = [](const StoredTrip& stored) {
+    return !stored.is_inferred && stored.trip.outcome == TripOutcome::tripped;
+  };
+  const bool is_first_opening = added.trip.outcome == TripOutcome::tripped &&
+                                std::ranges::none_of(records, is_confirmed_opening);
+  return (std::ssize(records) >= max_records_per_target && !is_first_opening) ||
+         std::ranges::any_of(records, [&](const StoredTrip& stored) {
+           return added.is_inferred ? stored.trip.outcome == TripOutcome::tripped
+                                    : !stored.is_inferred &&
+                                          get_trip_key(stored.trip) == get_trip_key(added.trip);
+         });
+}
+
+bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip) {
+  return std::ranges::binary_search(trips, get_trip_key(trip), {}, get_trip_key);
+}
+
+}  // namespace
+
+bool ReplicatedState::has_trip(const TripRecord& trip) const {
+  if (!trip.event) {
+    return contains_trip(*history_.other_trips, trip);
+  }
+  const EventPointer event = history_.find_event(*trip.event);
+  return event && is_redundant(event->trips, {trip});
+}
+
+void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
+  std::map<EventId, EventId> stored_ids;
+  for (const EventRecord& record : command.events) {
+    stored_ids[record.id] =
+        store_event(record, std::ranges::count(command.unverified_events, record.id) > 0, changes);
+  }
+  std::map<std::optional<EventId>, std::vector<StoredTrip>> trips_by_event;
+  for (StoredTrip stored : command.trips) {
+    if (stored.trip.event && stored_ids.contains(*stored.trip.event)) {
+      stored.trip.event = stored_ids.at(*stored.trip.event);
+    }
+    trips_by_event[stored.trip.event].push_back(stored);
+  }
+  for (auto& [event, trips] : trips_by_event) {
+    if (event) {
+      store_event_trips(*event, trips, changes);
+    } else {
+      store_other_trips(trips, changes);
+    }
+  }
+  for (const TripRecord& trip : changes.trips) {
+    if (!trip.event || !trip.event->is_test) {
+      ledger_.record_trip(trip);
+    }
+  }
+}
+
+EventId ReplicatedState::store_event(EventRecord record, bool is_unverified,
+                                     StateChanges& changes) {
+  const EventPointer known = history_.find_loss(record);
+  if (known) {
+    record.id = known->record.id;
+  }
+  while (!known && history_.find_event(record.id)) {
+    ++record.id.sequence;
+  }
+  if (known && known->record == record) {
+    return record.id;
+  }
+  StoredEvent event =
+      known ? *known
+            : StoredEvent{.record = record, .episode = record.id, .is_unverified = is_unverified};
+  const TimePoint changed_at = std::min(record.detected_at, event.record.detected_at);
+  event.record = record;
+  if (record.id.is_test) {
+    const EventLog log = history_.make_event_log();
+    assign_episode(event, nullptr, log, log.find_prefix(record), history_, decoded_tables_);
+  }
+  if (known) {
+    std::erase(history_.events, known);
+  }
+  history_.insert_event(std::make_shared<const StoredEvent>(std::move(event)));
+  if (!record.id.is_test) {
+    assign_episodes(changed_at, is_unverified);
+  }
+  changes.events.push_back(record);
+  return record.id;
+}
+
+void ReplicatedState::assign_episodes(TimePoint changed_at, bool is_unverified) {
+  auto& events = history_.events;
+  const auto first = std::ranges::lower_bound(
+      events, changed_at - timing::table_life, {},
+      [](const EventPointer& event) { return event->get_comparable_time(); });
+  EventLog log = history_.make_event_log();
+  const StoredEvent* previous = nullptr;
+  for (EventPointer& stored : std::ranges::subrange(first, events.end())) {
+    if (stored->record.id.is_test) {
+      continue;
+    }
+    const TimePoint detected_at = stored->record.detected_at;
+    if (detected_at > changed_at + timing::table_life && stored->episode == stored->record.id) {
+      return;
+    }
+    log.replace_report(stored->record);
+    if (detected_at >= changed_at) {
+      StoredEvent event = *stored;
+      if (!assign_released_episode(event, previous, history_, decoded_tables_)) {
+        assign_episode(event, previous, log, log.find_prefix(log.get_events().back()), history_,
+                       decoded_tables_);
+      }
+      if (is_unverified || event.is_unverified) {
+        event.deferred_mw = stored->deferred_mw;
+      }
+      // A late report must not erase an entry whose table has been dropped since.
+      if (event.entry.is_known || stored->entry.feeders.empty()) {
+        const bool is_first = event.episode == event.record.id;
+        record_targets(event,
+                       is_first ? event.entry.feeders
+                                : subtract_feeders(event.entry.feeders, previous->entry.feeders),
+                       event.entry.table.version == default_version ? TripCause::local_default
+                                                                    : TripCause::table,
+                       detected_at);
+        stored = std::make_shared<const StoredEvent>(std::move(event));
+      }
+    }
+    previous = stored.get();
+  }
+}
+
+void ReplicatedState::record_targets(const StoredEvent& event, std::span<const FeederId> feeders,
+                                     TripCause cause, TimePoint time) {
+  // The local default also selects feeders that were open already, which the scheme must not
+  // claim. The newest version knows which those are.
+  const TablePointer table = cause == TripCause::local_default && history_.find_newest_table()
+                                 ? history_.find_newest_table()
+                                 : history_.find_table(event.entry.table);
+  if (!table || event.is_unverified) {
+    return;
+  }
+  const auto decoded = decoded_tables_.get_table(*table);
+  for (const FeederId feeder : feeders) {
+    const double load_mw = get_total_mw(decoded->details, {&feeder, 1});
+    if (load_mw != 0) {
+      ledger_.record_target({feeder, event.record.id, event.entry.table.version, cause,
+                             TripOutcome::tripped, time, static_cast<float>(load_mw)});
+    }
+  }
+}
+
+void ReplicatedState::store_event_trips(const EventId& event, std::span<StoredTrip> trips,
+                                        StateChanges& changes) {
+  const EventPointer known = history_.find_event(event);
+  if (!known) {
+    return;
+  }
+  StoredEvent updated = *known;
+  // A merge, since inserting each record would take time quadratic in the event's size.
+  updated.trips.clear();
+  updated.trips.reserve(known->trips.size() + trips.size());
+  std::ranges::stable_sort(trips, {}, [](const StoredTrip& stored) { return stored.trip.feeder; });
+  auto unmerged = known->trips.begin();
+  for (const StoredTrip& added : trips) {
+    for (; unmerged != known->trips.end() && unmerged->trip.feeder <= added.trip.feeder;
+         ++unmerged) {
+      updated.trips.push_back(*unmerged);
+    }
+    if (is_redundant(updated.trips, added)) {
+      continue;
+    }
+    const auto records = find_feeder_trips(updated.trips, added.trip.feeder);
+    const auto inferred = std::ranges::find_if(records, &StoredTrip::is_inferred);
+    if (inferred != records.end() && added.trip.outcome == TripOutcome::tripped) {
+      updated.trips[inferred - updated.trips.cbegin()] = added;
+    } else {
+      updated.trips.push_back(added);
+    }
+    if (!added.is_inferred && !event.is_test && added.trip.cause != TripCause::makeup) {
+      updated.used_version = std::max(updated.used_version, std::optional(added.trip.version));
+    }
+    changes.trips.push_back(added.trip);
+  }
+  updated.trips.insert(updated.trips.end(), unmerged, known->trips.end());
+  const bool has_new_version = updated.used_version != known->used_version &&
+                               updated.used_version != known->entry.table.version;
+  replace_event(std::move(updated));
+  if (has_new_version) {
+    revise_substitute_versions(*known);
+  }
+}
+
+void ReplicatedState::revise_substitute_versions(const StoredEvent& event) {
+  const TimePoint detected_at = event.get_comparable_time();
+  const auto first = std::find_if(
+      std::ranges::lower_bound(history_.events, detected_at - timing::table_life, {},
+                               &StoredEvent::get_comparable_time),
+      history_.events.end(),
+      [](const EventPointer& other) { return other->record.table.version == default_version; });
+  if (first != history_.events.end() && (*first)->record.detected_at <= detected_at) {
+    assign_episodes((*first)->record.detected_at, event.is_unverified);
+  }
+}
+
+void ReplicatedState::store_other_trips(std::span<const StoredTrip> trips, StateChanges& changes) {
+  std::vector<TripRecord> updated = *history_.other_trips;
+  for (const StoredTrip& added : trips) {
+    if (!contains_trip(updated, added.trip)) {
+      updated.insert(std::ranges::upper_bound(updated, get_trip_key(added.trip), {}, get_trip_key),
+                     added.trip);
+      changes.trips.push_back(added.trip);
+    }
+  }
+  history_.other_trips = std::make_shared<const std::vector<TripRecord>>(std::move(updated));
+}
+
+void ReplicatedState::replace_event(StoredEvent event) {
+  auto newest_first = history_.events | std::views::reverse;
+  const auto position = std::ranges::find(
+      newest_first, event.record.id, [](const EventPointer& stored) { return stored->record.id; });
+  *position = std::make_shared<const StoredEvent>(std::move(event));
+}
+
+}  // namespace ras

@@ -1,0 +1,152 @@
+// ReplicatedState: operator requests.
+
+#include <fmt/format.h>
+
+#include "controller/state/model_history.hpp"
+#include "controller/state/replicated_state.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration manual_shed_life = 3s;
+constexpr std::size_t max_alarm_acknowledgement_count = 1024;
+
+FieldCommand start_field_command(const CommitOperatorRequest& command, std::uint64_t id) {
+  FieldCommand started{.id = id,
+                       .decided_at = command.decided_at,
+                       .outcome = {.unconfirmed_feeders = command.result.feeders}};
+  if (const auto* const shed = std::get_if<ShedManually>(&command.request.command)) {
+    started.kind = FieldCommandKind::manual_shed;
+    started.zone = shed->zone;
+    started.requested_mw = shed->load_mw;
+  } else if (std::holds_alternative<RestoreFeeders>(command.request.command)) {
+    started.kind = FieldCommandKind::restoration;
+  }
+  return started;
+}
+
+}  // namespace
+
+void ReplicatedState::apply(const RecordCommandOutcome& command, StateChanges& /*changes*/) {
+  const auto stored = history_.find_action(command.request_id);
+  if (stored && stored->field_command) {
+    OperatorAction action = *stored;
+    action.field_command->outcome = command.outcome;
+    *std::ranges::find(history_.actions, stored) =
+        std::make_shared<const OperatorAction>(std::move(action));
+  }
+}
+
+void ReplicatedState::apply(const CommitOperatorRequest& command, StateChanges& changes) {
+  const OperatorRequest& request = command.request;
+  if (const auto repeated = history_.find_action(request.request_id)) {
+    changes.answer = {request.request_id, repeated->result};
+    return;
+  }
+  CommandResult result = command.result;
+  std::string description = execute_request(command, result);
+  result.settings_revision = history_.settings.back()->revision;
+  if (result.status == CommandStatus::committed) {
+    std::optional<FieldCommand> field_command;
+    if (result.command_id != 0) {
+      result.command_id = ++orders_.command_count;
+      field_command = start_field_command(command, result.command_id);
+    }
+    history_.actions.push_back(std::make_shared<const OperatorAction>(
+        OperatorAction{request.request_id, request.attribution, std::move(description), result,
+                       std::move(field_command)}));
+  }
+  changes.answer = {request.request_id, std::move(result)};
+}
+
+std::string ReplicatedState::execute_request(const CommitOperatorRequest& command,
+                                             CommandResult& result) {
+  const OperatorCommand& action = command.request.command;
+  const Attribution& attribution = command.request.attribution;
+  const auto describe_element = [&](const auto& elements, std::size_t id) {
+    return command.has_element_names ? fmt::format("{} ({})", id, elements.at(id).name)
+                                     : std::to_string(id);
+  };
+  const auto describe_scope = [&](const std::optional<ZoneId>& zone) {
+    return zone ? "zone " + describe_element(model_->zones, *zone) : "all zones";
+  };
+  if (const auto* const change = std::get_if<ChangeSettings>(&action)) {
+    revise_settings(change->expected_revision, change->settings, attribution, result);
+    return "change settings";
+  }
+  if (const auto* const rollback = std::get_if<RollBackSettings>(&action)) {
+    if (const auto target = history_.find_settings(rollback->target_revision)) {
+      revise_settings(rollback->expected_revision, restore_settings(history_, *target), attribution,
+                      result);
+    } else {
+      result = {CommandStatus::invalid,
+                fmt::format("settings revision {} is not stored", rollback->target_revision)};
+    }
+    return fmt::format("roll settings back to revision {}", rollback->target_revision);
+  }
+  if (const auto* const change = std::get_if<ChangeModel>(&action)) {
+    revise_model(history_, *change, attribution, result);
+    model_ = history_.models.back()->grid.get();
+    return fmt::format("change the grid model ({})", change->summary);
+  }
+  if (const auto* const test = std::get_if<StartFunctionalTest>(&action)) {
+    orders_.test = {{test->contingency, orders_.test.event.sequence + 1, true},
+                    command.decided_at + test_lead};
+    result.test_event = orders_.test.event;
+    return "test contingency " + describe_element(model_->contingencies, test->contingency);
+  }
+  if (const auto* const shed = std::get_if<ShedManually>(&action)) {
+    add_trip_order({.cause = TripCause::manual,
+                    .feeders = result.feeders,
+                    .issued_at = command.decided_at,
+                    .expires_at = command.decided_at + manual_shed_life,
+                    .request_id = command.request.request_id});
+    return fmt::format("shed {} MW in {}", shed->load_mw, describe_scope(shed->zone));
+  }
+  if (const auto* const restoration = std::get_if<RestoreFeeders>(&action)) {
+    for (ZoneId zone = 0; zone < model_->zones.size(); ++zone) {
+      if (restoration->zone.value_or(zone) == zone) {
+        orders_.restorations[zone] = command.decided_at;
+      }
+    }
+    return "restore " + describe_scope(restoration->zone);
+  }
+  if (const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&action)) {
+    acknowledge_alarm(acknowledgement->alarm_key, attribution);
+    return "acknowledge alarm " + acknowledgement->alarm_key;
+  }
+  return fmt::format("override the recovery of controller {}",
+                     std::get<OverrideRecovery>(action).controller);
+}
+
+void ReplicatedState::revise_settings(std::uint64_t expected_revision, const Settings& settings,
+                                      const Attribution& attribution, CommandResult& result) {
+  const std::uint64_t revision = history_.settings.back()->revision;
+  if (expected_revision != revision) {
+    result = {CommandStatus::conflict,
+              fmt::format("expected_revision is {}, but the settings are at revision {}",
+                          expected_revision, revision)};
+    return;
+  }
+  history_.settings.push_back(std::make_shared<const SettingsRevision>(
+      SettingsRevision{revision + 1, attribution, settings}));
+}
+
+void ReplicatedState::apply(const RemoveAcknowledgement& command, StateChanges& /*changes*/) {
+  const auto stored = orders_.alarm_acknowledgements.find(command.alarm_key);
+  if (stored != orders_.alarm_acknowledgements.end() &&
+      stored->second.time == command.acknowledged_at) {
+    orders_.alarm_acknowledgements.erase(stored);
+  }
+}
+
+void ReplicatedState::acknowledge_alarm(const std::string& key, const Attribution& attribution) {
+  auto& acknowledgements = orders_.alarm_acknowledgements;
+  acknowledgements[key] = attribution;
+  if (acknowledgements.size() > max_alarm_acknowledgement_count) {
+    acknowledgements.erase(std::ranges::min_element(
+        acknowledgements, {}, [](const auto& entry) { return entry.second.time; }));
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "controller/state/history.hpp"
+
+namespace ras {
+
+/// Bounds on the history, and thereby on a controller's memory, disk and restart time. They must
+/// be the same on every controller.
+struct RetentionLimits {
+  std::size_t event_count = 10'000;
+  /// Trips and entry feeders, over all events.
+  std::size_t feeder_record_count = 600'000;
+  std::size_t other_trip_count = 20'000;
+  /// The newest versions are kept for events whose confirmations are late.
+  std::size_t recent_table_count = 32;
+  /// Earlier tables are kept up to this size too, for events that a partition has delayed.
+  std::size_t recent_table_bytes = std::size_t{4} << 20;
+  /// For the older tables that episodes used, newest first.
+  std::size_t episode_table_bytes = std::size_t{16} << 20;
+  std::size_t settings_revision_count = 256;
+  std::size_t action_count = 4096;
+  /// Besides revision 0.
+  std::size_t model_revision_count = 32;
+};
+
+/// Removes the oldest records, and whole episodes only, until the history is within the limits.
+void apply_retention(History& history, const RetentionLimits& limits);
+
+}  // namespace ras

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "arming/ac/ac_findings.hpp"
+#include "controller/computation.hpp"
+
+namespace ras {
+
+/// Runs the leader's AC check in the background, one at a time, on the snapshots of its tables. No
+/// table waits for it: each uses the findings that exist when its calculation starts.
+class AcChecker {
+ public:
+  explicit AcChecker(const GridModel& model) : model_(&model) {}
+  /// Discards the findings, and those of a check that is running.
+  void adopt_model(const GridModel& successor);
+
+  /// Returns nullopt while a check is running, if the snapshot has been checked, or if the grid has
+  /// no AC data.
+  std::optional<Computation> start_check(std::shared_ptr<const GridSnapshot> snapshot,
+                                         const History& history);
+  void handle_result(ComputationResult result);
+  /// For a follower, whose findings would be outdated by the time that it leads again.
+  void discard_findings() { findings_.reset(); }
+
+  /// For a table with this revision of the settings; null until a check has finished.
+  std::shared_ptr<const AcFindings> get_findings(std::uint64_t settings_revision) const;
+
+ private:
+  const GridModel* model_;
+  bool is_running_ = false;
+  std::uint32_t check_count_ = 0;
+  /// Of the last check that was started for this model.
+  std::shared_ptr<const GridSnapshot> started_snapshot_;
+  std::uint64_t started_revision_ = 0;
+  std::shared_ptr<const AcFindings> findings_;
+  std::uint64_t findings_revision_ = 0;
+};
+
+/// For a controller with no findings of its own. newest may be null.
+std::shared_ptr<const AcFindings> inherit_stored_findings(const GridModel& model,
+                                                          const TablePointer& newest);
+
+}  // namespace ras

@@ -1,0 +1,89 @@
+#include "controller/tables/table_distributor.hpp"
+
+#include <ranges>
+
+#include "controller/ticks.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+
+std::optional<VersionPushed> TableDistributor::advance(TimePoint now) {
+  update_served_tables();
+  const TablePointer newest = context_.get_history().find_newest_table();
+  if (context_.consensus.is_ready_leader && newest && served_.contains(newest->image.id) &&
+      pushed_ != std::pair(context_.consensus.term, newest->image.id) &&
+      now < newest->image.id.snapshot_time + timing::table_life) {
+    start_push(*newest);
+    push_started_at_ = now;
+  }
+  // A fragment wakes every substation, so it waits until their trips are past the deadline. A storm
+  // has no such pause, and every node would fetch the table by itself.
+  const bool may_wait = now < push_started_at_ + timing::push_pacing + timing::trip_deadline;
+  if (queue_.empty() || (may_wait && registry_.has_event_within(timing::trip_deadline, now))) {
+    return std::nullopt;
+  }
+  for (std::size_t count = 0; count < messages_per_tick_ && !queue_.empty(); ++count) {
+    context_.outbox.messages.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+  }
+  return std::exchange(unannounced_, std::nullopt);
+}
+
+void TableDistributor::update_served_tables() {
+  const History& history = context_.get_history();
+  const TablePointer newest = history.find_newest_table();
+  if (!first_version_ && context_.consensus.is_caught_up) {
+    first_version_ = (newest ? newest->image.id.version : default_version) + 1;
+  }
+  const auto is_servable = [&](const TableId& id) {
+    return first_version_ && id.version >= *first_version_ && is_retained(id, newest->image.id);
+  };
+  if (served_.contains(history.default_table->image.id) &&
+      (!newest || served_.contains(newest->image.id) || !is_servable(newest->image.id))) {
+    return;
+  }
+  std::set<TableId> served;
+  serve_table(*history.default_table, served);
+  for (const auto& [id, table] : history.tables) {
+    if (is_servable(id)) {
+      serve_table(*table, served);
+    }
+  }
+  served_ = std::move(served);
+}
+
+void TableDistributor::serve_table(const StoredTable& table, std::set<TableId>& served) {
+  served.insert(table.image.id);
+  if (!served_.contains(table.image.id)) {
+    std::vector<TableFragment> fragments = split_into_fragments(table.image);
+    sign_fragments_(fragments);
+    server_.add_table(std::move(fragments));
+  }
+}
+
+void TableDistributor::start_push(const StoredTable& table) {
+  pushed_ = {context_.consensus.term, table.image.id};
+  unannounced_ = {table.image.id.version, table.image.header.activation_time};
+  queue_.clear();
+  const std::vector<TableFragment>& fragments = *server_.find_fragments(table.image.id);
+  // The common section goes last and in one burst, so that it wakes each substation only once.
+  for (const TableFragment& fragment : fragments) {
+    if (fragment.section != 0) {
+      queue_.push_back({Destination::to_zone(fragment.section - 1), fragment});
+      queue_.push_back({Destination::to_detectors(), fragment});
+    }
+  }
+  for (const TableFragment& fragment : fragments) {
+    if (fragment.section == 0) {
+      queue_.push_back({Destination::to_everyone(), fragment});
+    }
+  }
+  constexpr std::size_t tick_count = timing::push_pacing / ticks::fast;
+  messages_per_tick_ = (queue_.size() + tick_count - 1) / tick_count;
+}
+
+void TableDistributor::answer_request(NodeId requester, const TableRequest& request) const {
+  server_.answer_request(requester, request, context_.outbox.messages);
+}
+
+}  // namespace ras

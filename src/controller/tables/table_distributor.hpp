@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <set>
+
+#include "controller/tracking/event_registry.hpp"
+#include "scheme/protocol/table_server.hpp"
+
+namespace ras {
+
+using FragmentSigner = std::function<void(std::span<TableFragment>)>;
+
+struct VersionPushed {
+  Version version = default_version;
+  TimePoint activation_time{};
+};
+
+/// Serves the committed tables to the field. Every controller answers requests. The leader also
+/// pushes each version, and a new leader pushes the newest again: its predecessor may have died
+/// halfway.
+class TableDistributor {
+ public:
+  TableDistributor(const ControllerContext& context, const EventRegistry& registry,
+                   FragmentSigner sign_fragments)
+      : context_(context), registry_(registry), sign_fragments_(std::move(sign_fragments)) {}
+
+  /// Takes up newly committed tables, and sends the fragments that are due. Returns the version
+  /// whose first fragment it has just sent.
+  std::optional<VersionPushed> advance(TimePoint now);
+  bool is_busy() const { return !queue_.empty(); }
+  void answer_request(NodeId requester, const TableRequest& request) const;
+  /// Makes the next advance sign every served table again, after a change of keys.
+  void discard_signatures() { served_.clear(); }
+
+ private:
+  void update_served_tables();
+  void serve_table(const StoredTable& table, std::set<TableId>& served);
+  void start_push(const StoredTable& table);
+
+  const ControllerContext& context_;
+  const EventRegistry& registry_;
+  FragmentSigner sign_fragments_;
+  TableServer server_;
+  std::set<TableId> served_;
+  /// Earlier versions precede this start. Their age is unknown: the time may have been set back.
+  std::optional<Version> first_version_;
+  std::pair<raft::Term, TableId> pushed_;
+  std::optional<VersionPushed> unannounced_;
+  std::deque<OutgoingMessage> queue_;
+  std::size_t messages_per_tick_ = 0;
+  TimePoint push_started_at_{};
+};
+
+}  // namespace ras

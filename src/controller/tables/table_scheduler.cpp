@@ -1,0 +1,382 @@
+#include "controller/tables/table_scheduler.hpp"
+
+#include "arming/compute_table.hpp"
+#include "arming/estimation/operating_point.hpp"
+#include "arming/estimation/table_deviation.hpp"
+#include "arming/local_default/compute_default.hpp"
+#include "arming/local_default/default_entry.hpp"
+#include "arming/model_conversion.hpp"
+#include "arming/reporting/explain.hpp"
+#include "scheme/protocol/table_image.hpp"
+#include "scheme/protocol/timing.hpp"
+#include "scheme/table/default_codec.hpp"
+
+namespace ras {
+namespace {
+
+/// A slot is still taken this close to its activation: a table that is a little late only makes
+/// events wait for their hold, while none for another period ages the one in use.
+constexpr Duration min_snapshot_lead = 600ms;
+/// A table that is ready sooner waits until this long before its activation, and is computed again
+/// if the grid has changed. The rest is for the commit, the push, repairs and the settlement.
+Duration get_proposal_lead() {
+  return timing::table_period * 11 / 20;
+}
+/// Leaves time for an election and a new leader's table within the life of the previous one.
+Duration get_min_stall_time() {
+  return timing::table_life / 4;
+}
+/// Two snapshots further apart than this are not of the same grid.
+constexpr Duration max_comparable_skew = 200ms;
+/// An event between two controllers' snapshots makes them differ once.
+constexpr std::size_t alarmed_difference_count = 3;
+/// More than a century of versions. A larger claim comes from a faulty node.
+constexpr Version max_version_jump = Version{1} << 31;
+constexpr Version max_reserved_version = Version{1} << 52;
+
+TimePoint get_next_activation(TimePoint now) {
+  return now - now.time_since_epoch() % timing::table_period + timing::table_period;
+}
+
+/// A controller that hears no substation for this long is disconnected from the field.
+Duration get_isolation_timeout() {
+  return get_max_telemetry_gap() - 300ms;
+}
+
+bool is_isolated(const ControllerContext& context, TimePoint now) {
+  for (SubstationId id = 0; id < context.model.substations.size(); ++id) {
+    if (now - context.telemetry.get_last_heard(id) <= get_isolation_timeout()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+/// Nothing announces an element's return to service, so each of these stays armed.
+std::vector<ContingencyId> list_open_elements(const GridModel& model,
+                                              const GridSnapshot& snapshot) {
+  const Topology topology = make_operating_point(model, snapshot).topology;
+  std::vector<ContingencyId> open;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (!topology.is_in_service(model.contingencies[id]) && !model.contingencies[id].is_retired) {
+      open.push_back(id);
+    }
+  }
+  return open;
+}
+
+/// The settings with the zone priorities of order_table, unless that is null.
+Settings keep_zone_priorities(Settings settings, const TablePointer& order_table) {
+  if (order_table) {
+    const std::vector<float> costs = decode_stored_details(*order_table).zone_costs;
+    std::ranges::transform(costs, settings.zone_priorities.begin(), [&](float cost) {
+      return std::ranges::count_if(costs, [&](float other) { return other < cost; });
+    });
+  }
+  return settings;
+}
+
+}  // namespace
+
+ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
+                                     const Settings& settings, const StoredTable& local_default,
+                                     const TablePointer& newest) {
+  const ComputedTable credited = decode_stored_table(local_default);
+  return compute_corrected_table(model, snapshot, settings,
+                                 {.default_table = &credited, .includes_combinations = false},
+                                 *inherit_stored_findings(model, newest));
+}
+
+void TableScheduler::adopt_model(const GridModel& earlier) {
+  const GridModel& model = context_.model;
+  drift_meter_.adopt_model(model);
+  ac_checker_.adopt_model(model);
+  if (latest_snapshot_) {
+    planned_snapshot_ = convert_snapshot(earlier, model, std::move(planned_snapshot_), false);
+    latest_snapshot_ = std::make_shared<const GridSnapshot>(
+        convert_snapshot(earlier, model, *latest_snapshot_, false));
+  }
+  if (candidate_) {
+    extend_details(model, *candidate_->details);
+  }
+  newest_.reset();
+  own_.reset();
+}
+
+void TableScheduler::reserve_version(Version version) {
+  if (version <= std::min(highest_version_ + max_version_jump, max_reserved_version)) {
+    highest_version_ = std::max(highest_version_, version);
+  }
+}
+
+void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
+  drift_meter_.sample_telemetry(context_.telemetry, now);
+  if (!context_.consensus.is_caught_up) {
+    return;
+  }
+  const TablePointer newest = context_.get_history().find_newest_table();
+  if (newest && (!newest_ || newest_->snapshot_time != newest->image.id.snapshot_time)) {
+    newest_ = {newest->image.id.snapshot_time, details_cache_.get_details(*newest)};
+    highest_version_ = std::max(highest_version_, newest->image.id.version);
+  }
+  // An overdue table holds every event and ages the one in use, so it is finished with what it has.
+  if (is_computing_table_ && now - slot_.snapshot_time >= timing::snapshot_lead) {
+    overdue_source_.request_stop();
+  }
+  compare_with_leader();
+  review_candidate(now);
+  if (has_good_inputs && !is_computing_table_ && !candidate_) {
+    start_table(now);
+  }
+  if (context_.consensus.is_ready_leader && !is_computing_default_) {
+    start_default_table(now);
+  }
+}
+
+void TableScheduler::start_table(TimePoint now) {
+  const Slot slot{get_next_activation(now), now,
+                  context_.consensus.is_ready_leader ? context_.consensus.term : 0};
+  const Duration lead = slot.activation_time - now;
+  const TablePointer newest = context_.get_history().find_newest_table();
+  const bool is_started =
+      slot.activation_time == slot_.activation_time && (slot.term == slot_.term || slot.term == 0);
+  const bool is_committed =
+      slot.term != 0 && newest && newest->image.header.activation_time == slot.activation_time;
+  if (lead > timing::snapshot_lead || is_started || is_committed) {
+    return;
+  }
+  // After a failover the field has been waiting, so any lead will do that keeps overlapping events
+  // on one version. That does not hold for a table that recloses feeders: it is wrong from its
+  // activation until its close orders arrive.
+  const bool is_first_of_term = slot.term != 0 && slot.term != slot_.term;
+  if (lead >= min_snapshot_lead || (is_first_of_term && lead >= 2 * timing::trip_deadline &&
+                                    !restorations_.has_pending_feeders(now))) {
+    take_snapshot(slot);
+    start_computation();
+  }
+}
+
+void TableScheduler::take_snapshot(const Slot& slot) {
+  slot_ = slot;
+  planned_snapshot_ = restorations_.take_planned_snapshot(slot.snapshot_time);
+  planned_snapshot_.zone_drifts = drift_meter_.compute_zone_drifts();
+}
+
+void TableScheduler::start_computation() {
+  candidate_.reset();
+  is_computing_table_ = true;
+  overdue_source_ = {};
+  GridSnapshot snapshot = planned_snapshot_;
+  applied_losses_ = list_unsettled_losses(context_, registry_.get_log(), slot_.snapshot_time);
+  for (const UnsettledLoss& loss : applied_losses_) {
+    apply_loss(context_.model, loss, snapshot);
+  }
+  snapshot.returning_contingencies = list_open_elements(context_.model, snapshot);
+  latest_snapshot_ = std::make_shared<const GridSnapshot>(std::move(snapshot));
+  if (slot_.term != 0) {
+    context_.outbox.computations.push_back(make_proposal(slot_));
+    return;
+  }
+  ac_checker_.discard_findings();
+  const History& history = context_.get_history();
+  context_.outbox.computations.push_back(
+      {ComputationKind::table,
+       [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
+        local_default = history.default_table, newest = history.find_newest_table(),
+        order_table = find_order_table()](std::size_t /*thread_count*/) {
+         return ComputationResult{
+             .details = compute_single_entries(
+                            model, *snapshot, keep_zone_priorities(settings->settings, order_table),
+                            *local_default, newest)
+                            .details};
+       }});
+}
+
+TablePointer TableScheduler::find_order_table() const {
+  const History& history = context_.get_history();
+  const EventLog& log = registry_.get_log();
+  const TablePointer active = history.find_active_table(slot_.snapshot_time);
+  const EventRecord* const latest = log.find_latest_armed(slot_.snapshot_time);
+  if (!active || latest == nullptr || is_covered(active->image.id, *latest)) {
+    return nullptr;
+  }
+  const TableId table = log.choose_table(*latest);
+  return is_within_life(table, slot_.snapshot_time) ? history.find_table(table) : nullptr;
+}
+
+Computation TableScheduler::make_proposal(const Slot& slot) const {
+  const History& history = context_.get_history();
+  const TablePointer previous = history.find_newest_table();
+  const TableId id{slot.snapshot_time, highest_version_ + 1};
+  TableHeader header{slot.activation_time,
+                     previous ? previous->image.header.covered_counts : OperationCounts{},
+                     history.default_table->image.id, !latest_snapshot_->reclosing_feeders.empty()};
+  const TablePointer order_table = find_order_table();
+  registry_.count_events_before(slot.snapshot_time, header.covered_counts);
+  return {ComputationKind::table,
+          [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
+           local_default = history.default_table, id, overdue_token = overdue_source_.get_token(),
+           ac_findings = ac_checker_.get_findings(history.settings.back()->revision), previous,
+           order_table, base_header = std::move(header)](std::size_t thread_count) {
+            const auto kept = order_table ? decode_arming_table(order_table->image) : std::nullopt;
+            const ComputedTable credited = decode_stored_table(*local_default);
+            ComputedTable computed = compute_corrected_table(
+                model, *snapshot, keep_zone_priorities(settings->settings, order_table),
+                {.default_table = &credited,
+                 .thread_count = thread_count,
+                 .overdue_token = overdue_token,
+                 .previous_table = kept ? &*kept : nullptr},
+                *(ac_findings ? ac_findings : inherit_stored_findings(model, previous)));
+            TableHeader full_header = base_header;
+            if (credited.local_default) {
+              full_header.default_state =
+                  estimate_default_state(*credited.local_default, *snapshot);
+            }
+            StoredTable stored = make_stored_table(computed, id, full_header, settings->revision);
+            return ComputationResult{.command = CommitTable{std::move(stored)},
+                                     .details = std::move(computed.details)};
+          }};
+}
+
+void TableScheduler::start_default_table(TimePoint now) {
+  const History& history = context_.get_history();
+  const auto& settings = history.settings.back();
+  // A default that was stored as an arming table is replaced too.
+  const TableImage& image = history.default_table->image;
+  const auto is_current = [&](const StoredTable& table) {
+    return table.settings_revision == settings->revision &&
+           table.image.header.event_sources == event_sources_;
+  };
+  if (is_current(*history.default_table) &&
+      (accepted_default_ == image.id || decode_default_common(image.common))) {
+    accepted_default_ = image.id;
+    computed_default_.reset();
+    return;
+  }
+  const TimePoint earliest_time = history.default_table->image.id.snapshot_time + 1us;
+  if (computed_default_ && is_current(computed_default_->table) &&
+      computed_default_->table.image.id.snapshot_time >= earliest_time) {
+    if (default_proposals_.try_acquire(now)) {
+      context_.outbox.proposals.emplace_back(*computed_default_);
+    }
+    return;
+  }
+  is_computing_default_ = true;
+  context_.outbox.computations.push_back(
+      {ComputationKind::local_default,
+       [&model = context_.model, settings, header = TableHeader{.event_sources = event_sources_},
+        id = TableId{std::max(now, earliest_time)}](std::size_t thread_count) {
+         const ComputedTable computed =
+             compute_default_table(model, settings->settings, thread_count);
+         return ComputationResult{
+             ComputationKind::local_default,
+             CommitTable{make_stored_table(computed, id, header, settings->revision)}};
+       }});
+}
+
+void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
+  if (result.kind == ComputationKind::ac_check) {
+    return ac_checker_.handle_result(std::move(result));
+  }
+  if (result.kind == ComputationKind::local_default) {
+    is_computing_default_ = false;
+    computed_default_ = std::get<CommitTable>(std::move(*result.command));
+    default_proposals_.reset();
+    return;
+  }
+  is_computing_table_ = false;
+  // The model may have changed during the computation.
+  extend_details(context_.model, *result.details);
+  computation_time_ = now - slot_.snapshot_time;
+  if (result.command) {
+    leader_computation_time_ = computation_time_;
+    // It starts only now, so that it does not compete with this table for processors.
+    if (auto check = ac_checker_.start_check(latest_snapshot_, context_.get_history())) {
+      context_.outbox.computations.push_back(std::move(*check));
+    }
+    candidate_ = std::move(result);
+    review_candidate(now);
+  } else {
+    own_ = {slot_.snapshot_time, std::make_shared<const TableDetails>(std::move(*result.details))};
+  }
+}
+
+bool TableScheduler::is_leading_slot() const {
+  return context_.consensus.is_ready_leader && context_.consensus.term == slot_.term;
+}
+
+bool TableScheduler::is_computation_stalled(TimePoint now) const {
+  return is_computing_table_ && is_leading_slot() && leader_computation_time_ &&
+         now - slot_.snapshot_time > std::max(get_min_stall_time(), 4 * *leader_computation_time_);
+}
+
+bool TableScheduler::can_recompute(TimePoint now) const {
+  // An event changes the grid too, but the table covers it or has it open.
+  const TimePoint settled_until =
+      slot_.activation_time - timing::snapshot_lead - timing::settling_time;
+  return now >= slot_.snapshot_time &&
+         now + computation_time_ + min_snapshot_lead <= slot_.activation_time &&
+         !registry_.has_event_within(now - settled_until, now);
+}
+
+void TableScheduler::review_candidate(TimePoint now) {
+  if (!is_leading_slot() ||
+      now - slot_.snapshot_time >= timing::table_life - timing::table_period) {
+    candidate_.reset();
+  }
+  // A table covers every event before its snapshot, and an isolated leader can have missed one. It
+  // waits for the field's next reports, or skips the slot if they would come too late. It never
+  // skips two in a row, so that the table in use does not expire.
+  const bool has_recent_table =
+      newest_ && slot_.snapshot_time - newest_->snapshot_time < timing::table_period * 3 / 2;
+  if (candidate_ && has_recent_table && is_isolated(context_, now)) {
+    isolated_at_ = now;
+    if (now + get_isolation_timeout() + min_snapshot_lead > slot_.activation_time) {
+      candidate_.reset();
+    }
+  }
+  if (std::chrono::abs(now - isolated_at_) < get_isolation_timeout()) {
+    return;
+  }
+  // By this time every event from before the snapshot has been heard.
+  if (!candidate_ || std::chrono::abs(now - slot_.snapshot_time) < timing::trip_deadline) {
+    return;
+  }
+  if (applied_losses_ !=
+      list_unsettled_losses(context_, registry_.get_log(), slot_.snapshot_time)) {
+    return start_computation();
+  }
+  if (can_recompute(now)) {
+    if (now < slot_.activation_time - get_proposal_lead()) {
+      return;
+    }
+    if (describe_deviation(context_.model, *candidate_->details, now - slot_.snapshot_time,
+                           restorations_.take_planned_snapshot(now))) {
+      take_snapshot({slot_.activation_time, now, slot_.term});
+      return start_computation();
+    }
+  }
+  restorations_.record_recloses({slot_.snapshot_time, slot_.activation_time},
+                                candidate_->details->reclosing_feeders);
+  LogCommand command = std::move(*std::exchange(candidate_, std::nullopt)->command);
+  reserve_version(std::get<CommitTable>(command).table.image.id.version);
+  context_.outbox.proposals.push_back(std::move(command));
+  difference_count_ = 0;
+}
+
+void TableScheduler::compare_with_leader() {
+  if (!own_ || !newest_ ||
+      std::chrono::abs(own_->snapshot_time - newest_->snapshot_time) > max_comparable_skew) {
+    return;
+  }
+  const auto difference = compare_tables(*newest_->details, *own_->details);
+  difference_ = difference.value_or("");
+  difference_count_ = difference ? difference_count_ + 1 : 0;
+  own_.reset();
+}
+
+std::optional<std::string> TableScheduler::get_disagreement() const {
+  return difference_count_ >= alarmed_difference_count ? std::optional(difference_) : std::nullopt;
+}
+
+}  // namespace ras

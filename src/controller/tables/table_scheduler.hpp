@@ -1,0 +1,116 @@
+#pragma once
+
+#include <stop_token>
+
+#include "arming/estimation/drift_meter.hpp"
+#include "controller/commands/restoration_planner.hpp"
+#include "controller/tables/ac_checker.hpp"
+#include "controller/tables/unsettled_losses.hpp"
+
+namespace ras {
+
+/// The part of a table that a follower's check and an operator's preview need. It takes the
+/// findings of the AC check from newest, which may be null.
+ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
+                                     const Settings& settings, const StoredTable& local_default,
+                                     const TablePointer& newest);
+
+/// Starts the computation of one table for each slot, and of the local default after a change of
+/// settings. The leader proposes its tables; a follower checks the leader's against its own.
+class TableScheduler {
+ public:
+  TableScheduler(const ControllerContext& context, const EventRegistry& registry,
+                 RestorationPlanner& restorations, DetailsCache& details_cache)
+      : context_(context),
+        registry_(registry),
+        restorations_(restorations),
+        details_cache_(details_cache) {}
+
+  /// has_good_inputs is false while the telemetry or the clock cannot be trusted.
+  void advance(bool has_good_inputs, TimePoint now);
+  void handle_result(ComputationResult result, TimePoint now);
+  /// Call after the context's model has changed. The table in progress is still proposed, so that
+  /// the change costs no slot.
+  void adopt_model(const GridModel& earlier);
+  /// A local default with other sources is replaced.
+  void set_event_sources(std::optional<EventSources> sources) {
+    event_sources_ = std::move(sources);
+  }
+  /// Keeps new versions above one that a log or a field node holds.
+  void reserve_version(Version version);
+
+  /// The details of the newest committed version; null if there is none.
+  const TableDetails* get_newest_details() const {
+    return newest_ ? newest_->details.get() : nullptr;
+  }
+  /// Present while the leader's tables keep differing from this controller's.
+  std::optional<std::string> get_disagreement() const;
+  /// Null until a table has been computed.
+  std::shared_ptr<const GridSnapshot> get_latest_snapshot() const { return latest_snapshot_; }
+  Duration get_computation_time() const { return computation_time_; }
+  /// Whether this leader's table is taking so much longer than its last one that a peer should take
+  /// over. With no last one there is no verdict: on a large grid every leader may be that slow.
+  bool is_computation_stalled(TimePoint now) const;
+
+ private:
+  struct Slot {
+    TimePoint activation_time{};
+    TimePoint snapshot_time{};
+    /// The term in which this controller computes it as the leader; 0 as a follower.
+    raft::Term term = 0;
+  };
+
+  struct SlotDetails {
+    TimePoint snapshot_time{};
+    std::shared_ptr<const TableDetails> details;
+  };
+
+  void start_table(TimePoint now);
+  void take_snapshot(const Slot& slot);
+  void start_computation();
+  bool is_leading_slot() const;
+  /// Whether a new snapshot could still give a table in time for the slot.
+  bool can_recompute(TimePoint now) const;
+  /// Proposes the candidate once it is due, or computes it again if the grid has changed.
+  void review_candidate(TimePoint now);
+  /// The table whose feeder order the slot's must keep, because a storm may move from one to the
+  /// other. Null if there is none.
+  TablePointer find_order_table() const;
+  Computation make_proposal(const Slot& slot) const;
+  void start_default_table(TimePoint now);
+  void compare_with_leader();
+
+  const ControllerContext& context_;
+  const EventRegistry& registry_;
+  RestorationPlanner& restorations_;
+  DetailsCache& details_cache_;
+  DriftMeter drift_meter_{context_.model};
+  AcChecker ac_checker_{context_.model};
+  Slot slot_;
+  /// The snapshot of slot_, and the losses that latest_snapshot_ adds to it.
+  GridSnapshot planned_snapshot_;
+  std::vector<UnsettledLoss> applied_losses_;
+  /// The leader's table for slot_, from its computation until its proposal.
+  std::optional<ComputationResult> candidate_;
+  /// When a candidate was last withheld because no substation was heard.
+  TimePoint isolated_at_{};
+  bool is_computing_table_ = false;
+  std::stop_source overdue_source_;
+  bool is_computing_default_ = false;
+  /// The last local default that was found to be in the current format.
+  std::optional<TableId> accepted_default_;
+  /// The last local default that was computed, to propose again if the proposal is lost.
+  std::optional<CommitTable> computed_default_;
+  RateLimit default_proposals_{3s};
+  std::optional<EventSources> event_sources_;
+  Version highest_version_ = 0;
+  std::shared_ptr<const GridSnapshot> latest_snapshot_;
+  Duration computation_time_{};
+  std::optional<Duration> leader_computation_time_;
+  std::optional<SlotDetails> newest_;
+  std::optional<SlotDetails> own_;
+  std::string difference_;
+  std::size_t difference_count_ = 0;
+};
+
+}  // namespace ras

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "controller/context.hpp"
+
+namespace ras {
+
+/// Judges whether this controller hears enough of the grid to arm it.
+///
+/// A table arms no silent substation. So a table from partial telemetry would replace a good one,
+/// or the local default, with one that sheds too little.
+class TelemetryCoverage {
+ public:
+  explicit TelemetryCoverage(const ControllerContext& context) : context_(context) {}
+
+  void advance(TimePoint now);
+  void handle_report(raft::PeerId peer, const CoverageReport& report, TimePoint now);
+
+  bool is_sufficient() const {
+    return is_warm_ && !gap_ended_at_ && !outdone_since_ && !is_mostly_silent();
+  }
+  /// Whether, after the start, too few substations are heard to compute a table.
+  bool is_mostly_silent() const;
+  std::uint32_t get_heard_substation_count() const { return heard_substation_count_; }
+  /// Whether this leader has for a while heard much less than a follower, which should lead.
+  bool should_resign_leadership(TimePoint now) const;
+
+ private:
+  struct PeerCoverage {
+    std::uint32_t heard_substation_count = 0;
+    TimePoint reported_at{};
+  };
+
+  void update_warmup(TimePoint now);
+
+  const ControllerContext& context_;
+  std::map<raft::PeerId, PeerCoverage> peers_;
+  RateLimit reports_{500ms};
+  std::uint32_t heard_substation_count_ = 0;
+  /// During the start: how many points have been heard, and when that number last grew.
+  std::size_t heard_point_count_ = 0;
+  TimePoint grown_at_{};
+  bool is_warm_ = false;
+  /// Present after a pause or a general silence, until every point has had time to report.
+  std::optional<TimePoint> gap_ended_at_;
+  TimePoint advanced_at_ = no_deadline;
+  std::optional<TimePoint> outdone_since_;
+};
+
+}  // namespace ras

@@ -1,0 +1,51 @@
+#include "controller/tables/unsettled_losses.hpp"
+
+#include "arming/estimation/reclose_estimator.hpp"
+#include "controller/state/prefix_entry.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+
+std::vector<UnsettledLoss> list_unsettled_losses(const ControllerContext& context,
+                                                 const EventLog& log, TimePoint snapshot_time) {
+  std::vector<UnsettledLoss> losses;
+  for (const EventRecord& event : log.find_events_since(snapshot_time - timing::settling_time)) {
+    if (event.detected_at >= snapshot_time) {
+      break;
+    }
+    UnsettledLoss& loss = losses.emplace_back(UnsettledLoss{event.id.contingency});
+    if (const EventPrefix prefix = log.find_prefix(event);
+        prefix.table.version != default_version) {
+      loss.targets = compute_event_targets(log, prefix, context.get_history(),
+                                           context.state.get_decoded_tables())
+                         .feeders;
+    }
+  }
+  return losses;
+}
+
+void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot& snapshot) {
+  const auto open_point = [](PointState& state) {
+    return std::exchange(state, {.is_closed = false}).mw;
+  };
+  const Contingency& contingency = model.contingencies[loss.contingency];
+  double deficit_mw = 0;
+  if (contingency.kind == ContingencyKind::line) {
+    open_point(snapshot.branches[contingency.element]);
+  } else {
+    deficit_mw = open_point(snapshot.generators[contingency.element]);
+    snapshot.has_recent_loss = true;
+  }
+  for (const FeederId feeder : loss.targets) {
+    deficit_mw -= open_point(snapshot.feeders[feeder]);
+  }
+  // An event that arrived after the snapshot was taken may have used up a standing surplus.
+  if (std::ranges::none_of(snapshot.recent_imbalances, [&](const Imbalance& known) {
+        return known.contingency == loss.contingency;
+      })) {
+    snapshot.recent_imbalances.push_back({snapshot.time, -deficit_mw, loss.contingency});
+  }
+  dispatch_load(model, deficit_mw, snapshot);
+}
+
+}  // namespace ras

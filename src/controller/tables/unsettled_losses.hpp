@@ -1,0 +1,26 @@
+#pragma once
+
+// A table covers exactly the events before its snapshot. No later event can show in the snapshot,
+// but the latest earlier ones show only in part, or not at all. They are applied to it.
+
+#include "arming/estimation/grid_snapshot.hpp"
+#include "controller/tracking/event_registry.hpp"
+
+namespace ras {
+
+struct UnsettledLoss {
+  ContingencyId contingency = 0;
+  /// Empty on the local default, whose choice no controller knows.
+  std::vector<FeederId> targets;
+
+  bool operator==(const UnsettledLoss&) const = default;
+};
+
+/// The known losses within timing::settling_time before the snapshot.
+std::vector<UnsettledLoss> list_unsettled_losses(const ControllerContext& context,
+                                                 const EventLog& log, TimePoint snapshot_time);
+
+/// Opens the element and the targets, and shares the difference among the generators.
+void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot& snapshot);
+
+}  // namespace ras

@@ -1,0 +1,116 @@
+#include "controller/tracking/event_summary.hpp"
+
+#include "controller/state/feeder_set.hpp"
+
+namespace ras {
+namespace {
+
+void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent& event,
+                        std::map<FeederId, TargetTimeline>& targets) {
+  std::span<const FeederId> earlier;
+  for (std::size_t index = 0; episode[index].get() != &event; ++index) {
+    earlier = episode[index]->entry.feeders;
+  }
+  for (const FeederId feeder :
+       unite_feeders(subtract_feeders(event.entry.feeders, earlier), event.makeup_feeders)) {
+    targets[feeder];
+  }
+  for (const StoredTrip& stored : event.trips) {
+    if (!std::ranges::binary_search(episode.back()->entry.feeders, stored.trip.feeder)) {
+      targets[stored.trip.feeder];
+    }
+  }
+  const auto trips = collect_episode_trips(episode);
+  for (auto& [feeder, target] : targets) {
+    target.is_in_entry = std::ranges::binary_search(event.entry.feeders, feeder);
+    if (const auto trip = trips.find(feeder); trip != trips.end()) {
+      target.trip = trip->second;
+      target.status = trip->second.trip.outcome == TripOutcome::tripped
+                          ? TargetStatus::tripped
+                          : TargetStatus::breaker_failed;
+    }
+  }
+}
+
+}  // namespace
+
+std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointer> episode) {
+  std::map<FeederId, StoredTrip> trips;
+  for (const EventPointer& event : episode) {
+    for (const StoredTrip& stored : event->trips) {
+      StoredTrip& kept = trips.try_emplace(stored.trip.feeder, stored).first->second;
+      if (stored.trip.outcome == TripOutcome::tripped &&
+          (kept.is_inferred || kept.trip.outcome != TripOutcome::tripped)) {
+        kept = stored;
+      }
+    }
+  }
+  return trips;
+}
+
+EpisodeSummary summarize_episode(std::span<const EventPointer> episode) {
+  EpisodeSummary summary{.table = episode.front()->entry.table,
+                         .carried_events = episode.front()->carried_events};
+  std::vector<std::pair<FeederId, float>> openings;
+  for (const EventPointer& event : episode) {
+    summary.events.push_back(event->record);
+    summary.prefix_entries.push_back(event->entry);
+    summary.whole_entries.push_back(unite_feeders(event->entry.feeders, event->carried_feeders));
+    summary.carried_mw = event->carried_mw;
+    summary.excluded_feeders = unite_feeders(summary.excluded_feeders, event->excluded_feeders);
+    summary.makeup_feeders = unite_feeders(summary.makeup_feeders, event->makeup_feeders);
+    for (const StoredTrip& stored : event->trips) {
+      if (stored.trip.outcome == TripOutcome::tripped) {
+        openings.emplace_back(stored.trip.feeder, stored.trip.load_mw);
+      }
+    }
+  }
+  std::ranges::stable_sort(openings, {}, [](const auto& opening) { return opening.first; });
+  for (const auto& [feeder, load_mw] : openings) {
+    if (summary.tripped_feeders.empty() || summary.tripped_feeders.back() != feeder) {
+      summary.tripped_feeders.push_back(feeder);
+      summary.tripped_mw += load_mw;
+    }
+  }
+  return summary;
+}
+
+std::optional<EventSummary> summarize_event(const ControllerView& view, const EventId& event) {
+  const EventPointer stored = view.history->find_event(event);
+  const auto tracked = view.tracked_events.find(event);
+  if (!stored && tracked == view.tracked_events.end()) {
+    return std::nullopt;
+  }
+  EventSummary summary = stored ? EventSummary{stored->record, stored->episode, true, stored->entry}
+                                : EventSummary{tracked->second->record, event};
+  std::map<FeederId, TargetTimeline> targets;
+  if (stored) {
+    const std::vector<EventPointer> episode = view.history->find_episode(event);
+    const auto position = std::ranges::find(episode, stored);
+    summary.added_entry_mw =
+        stored->entry.load_mw - (position == episode.begin() ? 0 : position[-1]->entry.load_mw);
+    summary.deferred_mw = episode.back()->deferred_mw;
+    add_stored_targets(episode, *stored, targets);
+  }
+  if (tracked != view.tracked_events.end()) {
+    summary.confirmed_mw = stored && view.status.is_current() ? 0 : tracked->second->confirmed_mw;
+    for (const auto& [feeder, progress] : tracked->second->targets) {
+      if (stored && !targets.contains(feeder)) {
+        continue;
+      }
+      TargetTimeline& target = targets[feeder];
+      const TargetStatus status = progress.status.value_or(TargetStatus::unconfirmed);
+      target.status = target.trip ? std::max(target.status, status) : status;
+      if (progress.status) {
+        target.reported_at = progress.first_reported_at;
+      }
+    }
+  }
+  for (auto& [feeder, target] : targets) {
+    target.feeder = feeder;
+    summary.targets.push_back(target);
+  }
+  return summary;
+}
+
+}  // namespace ras

@@ -1,0 +1,64 @@
+#pragma once
+
+// Accounts of episodes and events, computed from a view on the reader's thread.
+
+#include "controller/controller_view.hpp"
+
+namespace ras {
+
+struct EpisodeSummary {
+  /// In detection order.
+  std::vector<EventRecord> events;
+  /// The table of the first event.
+  TableId table;
+  /// For the first event, the first two, and so on. The last is the episode's entry.
+  std::vector<PrefixEntry> prefix_entries;
+  // In ascending order. tripped_feeders includes make-up.
+  std::vector<FeederId> tripped_feeders;
+  std::vector<FeederId> excluded_feeders;
+  std::vector<FeederId> makeup_feeders;
+  double tripped_mw = 0;
+  std::vector<CarriedEvent> carried_events;
+  /// For each of events: the table's whole entry, with the carried events.
+  std::vector<std::vector<FeederId>> whole_entries;
+  double carried_mw = 0;
+};
+
+/// episode is a result of History::find_episode or History::get_episodes, and not empty.
+EpisodeSummary summarize_episode(std::span<const EventPointer> episode);
+
+/// Each feeder's record in the episode: its opening if it has one, and otherwise its failure.
+std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointer> episode);
+
+struct TargetTimeline {
+  FeederId feeder = 0;
+  TargetStatus status = TargetStatus::unreachable;
+  /// False for make-up, and for a trip from a substation's local default.
+  bool is_in_entry = true;
+  /// The committed record: command time, version, cause and MW.
+  std::optional<StoredTrip> trip;
+  /// When this controller first reported the target; absent once it no longer tracks the event.
+  std::optional<TimePoint> reported_at;
+};
+
+struct EventSummary {
+  EventRecord record;
+  EventId episode;
+  /// Whether a majority has committed the event.
+  bool is_acknowledged = false;
+  /// Empty until the event is acknowledged.
+  PrefixEntry entry;
+  /// The feeders that this event adds to its episode, in ascending order.
+  std::vector<TargetTimeline> targets;
+  /// TrackedEvent::confirmed_mw of a view without a quorum, whose history lacks recent trips.
+  double confirmed_mw = 0;
+  /// See StoredEvent::deferred_mw.
+  double deferred_mw = 0;
+  /// The part of entry.load_mw that the earlier events do not select.
+  double added_entry_mw = 0;
+};
+
+/// Returns nullopt for an event that is neither stored nor tracked. Test events are included.
+std::optional<EventSummary> summarize_event(const ControllerView& view, const EventId& event);
+
+}  // namespace ras

@@ -1,0 +1,248 @@
+// TargetTracker: which feeders are the targets of each event.
+
+#include "controller/tracking/target_tracker.hpp"
+
+#include "controller/state/feeder_set.hpp"
+#include "controller/state/model_history.hpp"
+#include "controller/state/prefix_entry.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+std::vector<FeederId> list_feeders(const TargetBitmap& bitmap, std::size_t feeder_count) {
+  std::vector<FeederId> feeders = decode_target_bitmap(bitmap);
+  std::erase_if(feeders, [&](FeederId feeder) { return feeder >= feeder_count; });
+  return feeders;
+}
+
+}  // namespace
+
+void TargetTracker::add_notice(const EventNotice& notice, TimePoint now) {
+  if (registry_revision_ != registry_.get_revision()) {
+    synchronize_events(now);
+  }
+  const auto event = events_.find(registry_.resolve_id(notice.event));
+  if (event == events_.end()) {
+    return;
+  }
+  limit_first_reports(event->second, get_deadlines({notice.event, now}, now).first_report_at);
+  if (notice.event.table != event->second.progress.record.table) {
+    return;
+  }
+  EventNotice& held = event->second.notices[notice.targets.first_feeder];
+  if (held.targets.bits.empty() || !notice.targets.bits.empty()) {
+    held = notice;
+  }
+}
+
+void TargetTracker::limit_first_reports(Event& event, TimePoint limit) {
+  if (limit >= event.first_report_limit || !event.makeup_feeders.empty()) {
+    return;
+  }
+  event.first_report_limit = limit;
+  for (auto& [feeder, target] : event.pending) {
+    target.deadlines.first_report_at = std::min(target.deadlines.first_report_at, limit);
+  }
+}
+
+void TargetTracker::add_confirmed_trip(const TripRecord& trip, TimePoint now) {
+  if (registry_revision_ != registry_.get_revision()) {
+    synchronize_events(now);
+  }
+  const auto event = trip.event ? events_.find(*trip.event) : events_.end();
+  if (event == events_.end()) {
+    return;
+  }
+  const auto [outcome, is_new] = event->second.outcomes.try_emplace(trip.feeder, trip.outcome);
+  if (!is_new && (outcome->second == trip.outcome || outcome->second == TripOutcome::tripped)) {
+    return;
+  }
+  outcome->second = trip.outcome;
+  if (trip.outcome == TripOutcome::tripped) {
+    event->second.progress.confirmed_mw += trip.load_mw;
+    event->second.view.reset();
+  }
+  for (auto& [id, other] : events_) {
+    if (const auto target = other.pending.find(trip.feeder); target != other.pending.end()) {
+      target->second.may_have_outcome = true;
+    }
+  }
+  // A feeder is also reported under the event that its command names, target of it or not.
+  add_target(event->second, trip.feeder, {now, now});
+}
+
+void TargetTracker::add_relayed_trips(const TripRelay& relay) {
+  if (const auto event = events_.find(relay.event); event != events_.end()) {
+    for (const FeederId feeder : relay.feeders) {
+      const auto target = event->second.pending.find(feeder);
+      if (target != event->second.pending.end()) {
+        target->second.is_relayed = is_busy_ = true;
+      }
+    }
+  }
+}
+
+void TargetTracker::add_makeup(const TripOrder& order, TimePoint now) {
+  synchronize_events(now);
+  const auto event = events_.find(order.event->id);
+  if (event == events_.end()) {
+    return;
+  }
+  event->second.makeup_feeders = unite_feeders(event->second.makeup_feeders, order.feeders);
+  const TimePoint report_at = std::max(order.expires_at, now + get_final_report_delay());
+  for (const FeederId feeder : order.feeders) {
+    add_target(event->second, feeder, {report_at, report_at});
+  }
+}
+
+void TargetTracker::synchronize_events(TimePoint now) {
+  if (std::exchange(registry_revision_, registry_.get_revision()) != registry_.get_revision()) {
+    for (auto& [id, event] : events_) {
+      for (auto& [feeder, target] : event.pending) {
+        target.may_have_outcome = true;
+      }
+    }
+  }
+  has_unknown_entry_ = false;
+  const auto& known_events = registry_.get_events();
+  std::erase_if(events_, [&](const auto& event) {
+    // The log can give an uncommitted event's ID to another loss.
+    const auto known = known_events.find(event.first);
+    return known == known_events.end() ||
+           !is_same_loss(known->second.record, event.second.progress.record);
+  });
+  const EventLog& log = registry_.get_log();
+  const auto track_event = [&](const EventRecord& record) {
+    // Beyond the horizon the registry forgets the events that decide the entry.
+    if (now < record.detected_at + EventRegistry::horizon) {
+      EventPrefix prefix = log.find_prefix(record);
+      if (prefix.table.version == default_version && !record.id.is_test) {
+        // The local default counts every earlier loss, also one that no quorum has committed.
+        prefix.events = {log.get_events().data(), &record + 1};
+      }
+      update_entry(find_or_track(known_events.at(record.id)), prefix, now);
+    }
+  };
+  std::ranges::for_each(log.get_events(), track_event);
+  for (const auto& [id, known] : known_events) {
+    if (id.is_test) {
+      track_event(known.record);
+    }
+  }
+}
+
+TargetTracker::Event& TargetTracker::find_or_track(const EventRegistry::KnownEvent& known) {
+  if (!events_.contains(known.record.id)) {
+    events_[known.record.id].progress = {known.record, known.heard_at};
+    context_.outbox.feed.emplace_back(EventHeard{known.record});
+    is_busy_ = true;
+  }
+  return events_.at(known.record.id);
+}
+
+void TargetTracker::add_unapplied_table(StoredTable table) {
+  if (const TableId id = table.image.id; id.version != default_version) {
+    unapplied_tables_[id] = std::make_shared<const StoredTable>(std::move(table));
+    std::erase_if(unapplied_tables_, [&](const auto& other) {
+      return other.first.snapshot_time < id.snapshot_time - timing::table_retention;
+    });
+  }
+}
+
+PrefixEntry TargetTracker::compute_targets(const EventPrefix& prefix) const {
+  const auto compute_from = [&](const History& history) {
+    return compute_event_targets(registry_.get_log(), prefix, history,
+                                 context_.state.get_decoded_tables());
+  };
+  const History& history = context_.get_history();
+  if (history.find_table(prefix.table) || !unapplied_tables_.contains(prefix.table)) {
+    return compute_from(history);
+  }
+  // Their decoded form is cached, and must have every ID of the model in force.
+  History unapplied{.default_table = history.default_table};
+  for (const auto& [id, table] : unapplied_tables_) {
+    unapplied.tables[id] = bind_to_current_model(history, table);
+  }
+  PrefixEntry entry = compute_from(unapplied);
+  // The table can be for a later grid model.
+  std::erase_if(entry.feeders,
+                [&](FeederId feeder) { return feeder >= context_.model.feeders.size(); });
+  return entry;
+}
+
+void TargetTracker::update_entry(Event& event, const EventPrefix& prefix, TimePoint now) {
+  if (event.entry.is_known && event.entry.table.version == prefix.table.version &&
+      std::ranges::equal(event.prefix, prefix.events)) {
+    return;
+  }
+  const EventRecord& record = prefix.events.back();
+  std::erase_if(event.notices,
+                [&](const auto& held) { return held.second.event.table != record.table; });
+  event.prefix.assign(prefix.events.begin(), prefix.events.end());
+  event.progress.record = record;
+  event.entry = compute_targets(prefix);
+  if (!event.entry.is_known) {
+    has_unknown_entry_ = true;
+    for (const auto& [first_feeder, notice] : event.notices) {
+      event.entry.feeders = unite_feeders(
+          event.entry.feeders, list_feeders(notice.targets, context_.model.feeders.size()));
+    }
+  }
+  const std::vector<FeederId>& targets = event.entry.feeders;
+  // Another copy or an earlier event can deselect a feeder. One that was reported stays.
+  std::erase_if(event.progress.targets, [&](const auto& target) {
+    const bool is_kept = target.second.status || event.outcomes.contains(target.first) ||
+                         std::ranges::binary_search(targets, target.first) ||
+                         std::ranges::binary_search(event.makeup_feeders, target.first);
+    return !is_kept && event.pending.erase(target.first) > 0;
+  });
+  Deadlines deadlines = get_deadlines(event.progress, now);
+  deadlines.first_report_at = std::min(deadlines.first_report_at, event.first_report_limit);
+  for (const FeederId feeder : targets) {
+    add_target(event, feeder, deadlines);
+  }
+  event.view.reset();
+}
+
+TargetTracker::Deadlines TargetTracker::get_deadlines(const TrackedEvent& event,
+                                                      TimePoint now) const {
+  // Whatever the clocks say, an event is detected before it is heard, by the longest delay at most.
+  // The report's own margin covers a small error.
+  constexpr Duration tolerated_lag = 20ms;
+  const Duration lag =
+      std::max(context_.clock.get_max_lag(event.record) - tolerated_lag, Duration{});
+  const TimePoint detected_at =
+      !context_.clock.is_checked()
+          ? event.heard_at - timing::arrival_bound
+          : std::min(
+                {event.record.detected_at, event.heard_at - context_.clock.get_max_error(),
+                 std::max(event.record.detected_at - lag, event.heard_at - timing::arrival_bound)});
+  if (now >= detected_at + get_final_report_delay()) {
+    // Too late to be unconfirmed: wait for the confirmations that are being repeated.
+    return {now + get_final_report_delay(), now + get_final_report_delay()};
+  }
+  return {detected_at + get_first_report_delay(), detected_at + get_final_report_delay()};
+}
+
+void TargetTracker::add_target(Event& event, FeederId feeder, const Deadlines& deadlines) {
+  if (const auto status = event.progress.targets[feeder].status; status != TargetStatus::tripped) {
+    event.pending.try_emplace(feeder, PendingTarget{deadlines, status});
+    event.lowest_status = std::min(event.lowest_status, status);
+    is_busy_ = true;
+  }
+}
+
+std::map<EventId, std::shared_ptr<const TrackedEvent>> TargetTracker::get_views() {
+  std::map<EventId, std::shared_ptr<const TrackedEvent>> views;
+  for (auto& [id, event] : events_) {
+    if (!event.view) {
+      event.view = std::make_shared<const TrackedEvent>(event.progress);
+    }
+    views.emplace(id, event.view);
+  }
+  return views;
+}
+
+}  // namespace ras

@@ -1,0 +1,188 @@
+#include "controller/tracking/trip_recorder.hpp"
+
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::size_t max_waiting_per_sender = 16;
+/// Keeps a forwarded batch within one peer message.
+constexpr std::size_t max_trips_per_batch = 8192;
+constexpr Duration resubmission_interval = 1s;
+/// The leader normally commits a confirmation well within this time.
+constexpr Duration forwarding_delay = 1s;
+constexpr Duration waiting_life = 10s;
+
+bool is_complete(const Acknowledgement& acknowledgement, const Confirmation& confirmation) {
+  return acknowledgement.events.size() == confirmation.events.size() &&
+         acknowledgement.trips.size() == confirmation.trips.size();
+}
+
+void append_event(RecordTrips& batch, const EventRegistry::KnownEvent& known) {
+  if (std::ranges::count(batch.events, known.record.id, &EventRecord::id) == 0) {
+    batch.events.push_back(known.record);
+    if (known.is_unverified) {
+      batch.unverified_events.push_back(known.record.id);
+    }
+  }
+}
+
+}  // namespace
+
+void TripRecorder::add_confirmation(NodeId sender, const Confirmation& confirmation,
+                                    TimePoint now) {
+  Acknowledgement acknowledgement = make_acknowledgement(confirmation);
+  const bool is_committed = is_complete(acknowledgement, confirmation);
+  if (!acknowledgement.trips.empty() || is_committed ||
+      (sender.role == Role::detector && !acknowledgement.events.empty())) {
+    context_.outbox.messages.push_back({Destination::to_node(sender), std::move(acknowledgement)});
+  }
+  const auto [first, last] = waiting_.equal_range(sender);
+  const bool is_repeat = std::any_of(first, last, [&](const auto& entry) {
+    const Confirmation& held = entry.second.confirmation;
+    return held.trips == confirmation.trips && held.events == confirmation.events;
+  });
+  if (!is_committed && !is_repeat && waiting_.count(sender) < max_waiting_per_sender) {
+    waiting_.emplace(sender, Waiting{confirmation, now, RateLimit(resubmission_interval)});
+    is_busy_ |= context_.consensus.is_ready_leader;
+  }
+}
+
+Acknowledgement TripRecorder::make_acknowledgement(const Confirmation& confirmation) const {
+  const Confirmation resolved = registry_.resolve_ids(confirmation);
+  Acknowledgement acknowledgement;
+  for (std::size_t index = 0; index < resolved.events.size(); ++index) {
+    if (context_.get_history().find_event(resolved.events[index].id)) {
+      acknowledgement.events.push_back(confirmation.events[index].id);
+    }
+  }
+  for (std::size_t index = 0; index < resolved.trips.size(); ++index) {
+    if (context_.state.has_trip(resolved.trips[index])) {
+      acknowledgement.trips.push_back(confirmation.trips[index]);
+    }
+  }
+  return acknowledgement;
+}
+
+void TripRecorder::append_trip(RecordTrips& batch, const TripRecord& trip) const {
+  batch.trips.push_back({trip});
+  if (trip.event && !context_.get_history().find_event(*trip.event) &&
+      registry_.get_events().contains(*trip.event)) {
+    append_event(batch, registry_.get_events().at(*trip.event));
+  }
+}
+
+void TripRecorder::propose_forwarded(RecordTrips forwarded) {
+  Confirmation confirmation{std::move(forwarded.events)};
+  std::ranges::transform(forwarded.trips, std::back_inserter(confirmation.trips),
+                         &StoredTrip::trip);
+  RecordTrips batch;
+  for (const TripRecord& trip : registry_.resolve_ids(confirmation).trips) {
+    append_trip(batch, trip);
+  }
+  if (!batch.trips.empty()) {
+    context_.outbox.proposals.emplace_back(std::move(batch));
+  }
+}
+
+void TripRecorder::acknowledge_committed() {
+  std::erase_if(waiting_, [&](const auto& entry) {
+    const auto& [sender, waiting] = entry;
+    Acknowledgement acknowledgement = make_acknowledgement(waiting.confirmation);
+    if (!is_complete(acknowledgement, waiting.confirmation)) {
+      return false;
+    }
+    if (waiting.was_submitted || context_.consensus.is_ready_leader) {
+      context_.outbox.messages.push_back(
+          {Destination::to_node(sender), std::move(acknowledgement)});
+    }
+    return true;
+  });
+}
+
+void TripRecorder::restart_submissions() {
+  event_submissions_.clear();
+  for (auto& [sender, waiting] : waiting_) {
+    waiting.submissions.reset();
+  }
+}
+
+bool TripRecorder::may_submit(TimePoint received_at, TimePoint now) const {
+  return context_.consensus.is_ready_leader || now >= received_at + forwarding_delay;
+}
+
+void TripRecorder::advance(TimePoint now) {
+  if (!batches_.try_acquire(now)) {
+    return;
+  }
+  is_busy_ = false;
+  std::erase_if(waiting_, [&](const auto& entry) {
+    return std::chrono::abs(now - entry.second.received_at) > waiting_life;
+  });
+  const raft::Status& consensus = context_.consensus;
+  if (!consensus.is_caught_up || !consensus.leader || !context_.clock.is_confirmed() ||
+      (consensus.leader == context_.index && !consensus.is_ready_leader)) {
+    return;
+  }
+  RecordTrips batch;
+  collect_events(batch, now);
+  collect_trips(batch, now);
+  if (batch.events.empty() && batch.trips.empty()) {
+    return;
+  }
+  if (consensus.is_ready_leader) {
+    context_.outbox.proposals.emplace_back(std::move(batch));
+  } else {
+    context_.outbox.peer_messages.emplace_back(*consensus.leader, std::move(batch));
+  }
+}
+
+void TripRecorder::collect_events(RecordTrips& batch, TimePoint now) {
+  std::erase_if(event_submissions_,
+                [&](const auto& entry) { return !registry_.get_events().contains(entry.first); });
+  for (const auto& [id, known] : registry_.get_events()) {
+    // Until the deadline another copy can still change the record.
+    const TimePoint stable_at =
+        std::min(known.record.detected_at, known.heard_at) + timing::trip_deadline;
+    const EventPointer stored = context_.get_history().find_event(id);
+    // Only the leader corrects a committed record, so that controllers cannot take turns.
+    const bool is_committed =
+        stored && (stored->record == known.record || !context_.consensus.is_ready_leader);
+    if (is_committed || now < stable_at || !may_submit(known.heard_at, now)) {
+      continue;
+    }
+    const EventSubmission fresh{known.record, RateLimit(resubmission_interval)};
+    EventSubmission& submission = event_submissions_.try_emplace(id, fresh).first->second;
+    if (submission.record != known.record) {
+      submission = fresh;
+    }
+    if (submission.submissions.try_acquire(now)) {
+      append_event(batch, known);
+    }
+  }
+}
+
+void TripRecorder::collect_trips(RecordTrips& batch, TimePoint now) {
+  const auto is_storable = [&](const TripRecord& trip) {
+    return !trip.event || event_submissions_.contains(*trip.event) ||
+           context_.get_history().find_event(*trip.event);
+  };
+  for (auto& [sender, waiting] : waiting_) {
+    if (batch.trips.size() >= max_trips_per_batch || !may_submit(waiting.received_at, now) ||
+        !waiting.submissions.is_due(now)) {
+      continue;
+    }
+    const auto trips = registry_.resolve_ids(waiting.confirmation).trips;
+    if (std::ranges::none_of(trips, is_storable) || !waiting.submissions.try_acquire(now)) {
+      continue;
+    }
+    waiting.was_submitted = true;
+    for (const TripRecord& trip : trips) {
+      if (is_storable(trip) && !context_.state.has_trip(trip)) {
+        append_trip(batch, trip);
+      }
+    }
+  }
+}
+
+}  // namespace ras

@@ -1,2 +1,0 @@
-ras_add_library(ras_controller_daemon ras_controller ras_daemon ras_storage)
-ras_add_program(ras-controller main.cpp ras_controller_daemon ras_api ras_iec104)

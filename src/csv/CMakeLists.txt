@@ -1,2 +1,0 @@
-find_library(RAS_CSV_LIBRARY csv REQUIRED)
-ras_add_library(ras_csv ras_common ${RAS_CSV_LIBRARY})

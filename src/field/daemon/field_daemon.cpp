@@ -1,0 +1,335 @@
+#include "field/daemon/field_daemon.hpp"
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.hpp"
+#include "base/scheduling.hpp"
+#include "field/daemon/service_watchdog.hpp"
+#include "field/daemon/stored_files.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration counters_interval = 5s;
+constexpr Duration path_check_interval = 1s;
+/// A state machine has at most one write of each file in progress.
+constexpr std::size_t max_queued_writes = 2;
+constexpr std::size_t max_queued_decodings = 8;
+
+}  // namespace
+
+FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node)
+    : config_path_(std::move(config_path)),
+      config_(std::move(config)),
+      node_(node),
+      log_(to_string(config_.node)),
+      authenticator_(config_.node, config_.keys),
+      wan_(config_.node, config_.wan, {TrafficClass::protection, TrafficClass::control}),
+      unicast_(config_),
+      station_lan_(config_.station_lan, node.get_time(read_monotonic_clock())) {
+  datagram_.reserve(max_datagram_size);
+  for (const TrafficClass traffic_class : {TrafficClass::protection, TrafficClass::control}) {
+    wan_.watch(loop_, traffic_class,
+               [this](const Datagram& datagram) { handle_datagram(datagram); });
+  }
+  // A detector's trip path starts on the station LAN; a substation receives measurements there.
+  const int station_priority = config_.node.role == Role::detector ? -1 : 1;
+  loop_.watch(station_lan_.get_descriptor(), station_priority, [this] {
+    handle_station_messages(station_lan_.receive(node_.get_time(read_monotonic_clock())));
+  });
+  wan_.watch_addresses(loop_);
+  loop_.watch_signals({SIGTERM, SIGINT, SIGHUP}, [this](int signal) { handle_signal(signal); });
+  // A whole table takes milliseconds to decode. A substation's one zone is not worth a thread.
+  if (config_.node.role == Role::detector) {
+    table_decoder_.emplace(max_queued_decodings);
+    node_.defer_table_decoding();
+    probe_schedule_.emplace(config_.node.index, config_.wan, read_monotonic_clock());
+  }
+}
+
+void FieldDaemon::run() {
+  const std::jthread watchdog = start_service_watchdog(loop_);
+  minimize_timer_slack();
+  log_.write("started", {{"is_realtime", request_realtime_priority()}});
+  update_accepted_detectors();
+  announce_configuration();
+  while (!loop_.is_stopped()) {
+    run_completions();
+    // A wake-up for a repeat changes nothing, and then reads none of the node's cold state.
+    if (!deadline_ || read_monotonic_clock() >= *deadline_) {
+      handle_timers();
+      deadline_ = get_deadline();
+    }
+    loop_.run_once(*deadline_);
+  }
+  log_counters();
+}
+
+void FieldDaemon::handle_datagram(const Datagram& datagram) {
+  if (path_monitor_.handle_datagram(datagram.payload, read_monotonic_clock())) {
+    return;
+  }
+  if (is_event_notice(datagram.payload) && screen_notice(datagram.payload)) {
+    return;
+  }
+  handle_deferred_notices();
+  open_datagram(datagram.payload);
+}
+
+bool FieldDaemon::screen_notice(ByteView datagram) {
+  const Duration monotonic = read_monotonic_clock();
+  const auto fingerprint = recent_notices_.compute_fingerprint(datagram);
+  if (recent_notices_.contains(fingerprint, monotonic)) {
+    return true;
+  }
+  recent_notices_.add(fingerprint, monotonic);
+  const EventNotice* const notice = peek_event_notice(datagram, last_notice_.message);
+  if (notice == nullptr) {
+    return false;
+  }
+  if (node_.drop_if_redundant(*notice, monotonic)) {
+    return true;
+  }
+  deadline_.reset();
+  return deferred_notices_.try_add(node_, *notice, monotonic, datagram.begin(), datagram.end());
+}
+
+void FieldDaemon::handle_deferred_notices() {
+  for (const Bytes& datagram : deferred_notices_.take_inputs()) {
+    open_unless_redundant(datagram);
+  }
+}
+
+void FieldDaemon::open_unless_redundant(ByteView notice) {
+  if (!node_.drop_if_redundant(*peek_event_notice(notice, last_notice_.message),
+                               read_monotonic_clock())) {
+    open_datagram(notice);
+  }
+}
+
+void FieldDaemon::open_datagram(ByteView datagram) {
+  ReceivedMessage other;
+  ReceivedMessage& received = is_event_notice(datagram) ? last_notice_ : other;
+  if (const auto cause = authenticator_.open(datagram, received)) {
+    node_.count_drop(*cause);
+    return;
+  }
+  node_.handle_message(received, read_monotonic_clock());
+  execute_actions();
+}
+
+void FieldDaemon::handle_station_messages(std::span<const StationMessage> messages) {
+  const Duration monotonic = read_monotonic_clock();
+  for (const StationMessage& message : messages) {
+    node_.handle_relay_message(message.relay_message, message.age, monotonic);
+    node_.handle_samples(message.samples, message.age, monotonic);
+  }
+  node_.set_alarm(FieldAlarm::station_lan_failure, station_lan_.has_expired_subscription());
+  execute_actions();
+}
+
+void FieldDaemon::handle_signal(int signal) {
+  if (signal != SIGHUP) {
+    loop_.stop();
+    return;
+  }
+  try {
+    reload_keys_and_routes(config_path_, config_);
+    wan_.replace_routes(config_.wan);
+    if (probe_schedule_) {
+      probe_schedule_.emplace(config_.node.index, config_.wan, read_monotonic_clock());
+    }
+    update_accepted_detectors();
+    announce_configuration();
+  } catch (const InputError& error) {
+    log_.write("reload_failed", {{"error", error.what()}});
+  }
+}
+
+void FieldDaemon::update_accepted_detectors() {
+  const KeyRing keys = add_detector_keys(config_.keys, node_.get_event_sources());
+  authenticator_ = Authenticator(config_.node, keys);
+  path_monitor_.add_detectors(keys.epochs.front().detector_public_keys.size(),
+                              read_monotonic_clock());
+}
+
+void FieldDaemon::announce_configuration() {
+  const KeyRing& keys = config_.keys;
+  node_.set_provisioned_model(
+      {config_.layout.model_revision, config_.equipment_digest,
+       config_.node.role == Role::substation ? std::optional(config_.zone) : std::nullopt});
+  node_.set_key_epochs(list_key_epochs(keys));
+  log_.write("keys_loaded",
+             {{"sending_epoch", keys.sending_epoch}, {"epochs", list_key_epochs(keys)}});
+}
+
+void FieldDaemon::handle_timers() {
+  const Duration monotonic = read_monotonic_clock();
+  if (monotonic >= deferred_notices_.get_deadline()) {
+    handle_deferred_notices();
+  }
+  if (monotonic >= node_.get_deadline()) {
+    node_.handle_timer(read_clocks());
+    execute_actions();
+  }
+  const TimePoint now = node_.get_time(monotonic);
+  if (now >= station_lan_.get_deadline()) {
+    handle_station_messages(station_lan_.handle_timers(now));
+  }
+  if (unicast_.get_deadline() != Duration::max()) {
+    send_unicast_batches();
+  }
+  if (probe_schedule_) {
+    send_path_probes(monotonic);
+  } else if (monotonic >= path_check_due_at_) {
+    path_check_due_at_ = monotonic + path_check_interval;
+    node_.set_failed_paths(path_monitor_.list_failed_paths(monotonic));
+  }
+  if (monotonic >= counters_due_at_) {
+    counters_due_at_ = monotonic + counters_interval;
+    log_counters();
+  }
+}
+
+Duration FieldDaemon::get_deadline() const {
+  const TimePoint station_deadline = station_lan_.get_deadline();
+  const Duration clock_offset = node_.get_time({}).time_since_epoch();
+  return std::min({node_.get_deadline(), station_deadline.time_since_epoch() - clock_offset,
+                   probe_schedule_ ? probe_schedule_->get_deadline() : Duration::max(),
+                   unicast_.get_deadline(), deferred_notices_.get_deadline()});
+}
+
+void FieldDaemon::send_message(const OutgoingMessage& outgoing) {
+  authenticator_.seal(outgoing.destination, outgoing.message, datagram_);
+  if (outgoing.unicast_round) {
+    unicast_.add_round(*outgoing.unicast_round, outgoing.planes, datagram_, read_monotonic_clock());
+  } else {
+    wan_.send(get_traffic_class(outgoing.message), outgoing.destination, outgoing.planes,
+              datagram_);
+  }
+}
+
+void FieldDaemon::send_unicast_batches() {
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    if (const auto batch = unicast_.take_batch(plane, read_monotonic_clock()); batch.datagram) {
+      wan_.send_to_nodes(TrafficClass::protection, plane, batch.nodes, *batch.datagram);
+    }
+  }
+}
+
+void FieldDaemon::send_path_probes(Duration monotonic) {
+  for (const Destination& destination : probe_schedule_->take_due_destinations(monotonic)) {
+    for (std::size_t plane = 0; plane < plane_count; ++plane) {
+      wan_.send(TrafficClass::protection, destination, plane == 0 ? Planes::a : Planes::b,
+                make_path_probe(config_.node.index, plane));
+    }
+  }
+}
+
+void FieldDaemon::execute_actions() {
+  deadline_.reset();
+  FieldActions& actions = node_.get_actions();
+  if (!actions.commands.empty()) {
+    station_lan_.publish(actions.commands, node_.get_time(read_monotonic_clock()));
+  }
+  for (const OutgoingMessage& outgoing : actions.messages) {
+    send_message(outgoing);
+  }
+  for (FileWrite& write : actions.writes) {
+    submit_write(std::move(write));
+  }
+  for (TableDecoding& decoding : actions.decodings) {
+    submit_decoding(std::move(decoding));
+  }
+  for (const AlarmChange& change : actions.alarms) {
+    log_.write_alarm(field_alarm_names.at(static_cast<std::size_t>(change.alarm)),
+                     change.is_active);
+  }
+  for (const EventId& event : actions.losses) {
+    log_.write("loss", {{"event_id", to_string(event)}});
+  }
+  if (actions.has_new_event_sources) {
+    update_accepted_detectors();
+  }
+  if (actions.has_become_armed) {
+    log_.write("armed");
+  }
+  actions.clear();
+}
+
+void FieldDaemon::submit_write(FileWrite write) {
+  if (!disk_writer_) {
+    disk_writer_.emplace(max_queued_writes);
+  }
+  const bool is_queued = disk_writer_->try_submit([this, write = std::move(write)] {
+    bool is_durable = true;
+    try {
+      write_stored_file(config_.data_directory, write);
+    } catch (const std::system_error& error) {
+      is_durable = false;
+      log_.write("write_failed", {{"error", error.what()}});
+    }
+    post_completion([this, file = write.file, is_durable] {
+      node_.handle_write_result(file, is_durable, read_monotonic_clock());
+    });
+  });
+  RAS_CHECK(is_queued, "more than {} writes in progress", max_queued_writes);
+}
+
+void FieldDaemon::submit_decoding(TableDecoding decoding) {
+  const auto job = [this, shared = std::make_shared<TableDecoding>(std::move(decoding))] {
+    shared->decode_table();
+    post_completion(
+        [this, shared] { node_.handle_decoded_table(std::move(*shared), read_monotonic_clock()); });
+  };
+  // The receiver does not fetch a complete table again, so none may be dropped.
+  if (!table_decoder_->try_submit(job)) {
+    job();
+  }
+}
+
+void FieldDaemon::post_completion(Completion completion) {
+  {
+    const std::lock_guard lock(completions_mutex_);
+    completions_.push_back(std::move(completion));
+  }
+  has_completions_ = true;
+  loop_.wake();
+}
+
+void FieldDaemon::run_completions() {
+  if (!has_completions_.exchange(false)) {
+    return;
+  }
+  std::vector<Completion> completions;
+  {
+    const std::lock_guard lock(completions_mutex_);
+    completions.swap(completions_);
+  }
+  for (const Completion& completion : completions) {
+    completion();
+  }
+  execute_actions();
+}
+
+void FieldDaemon::log_counters() {
+  nlohmann::json counters = nlohmann::json::object();
+  std::uint64_t total = 0;
+  const auto add_counts = [&](const auto& names, const auto& counts) {
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      if (counts[index] > 0) {
+        counters[std::string(names[index])] = counts[index];
+        total += counts[index];
+      }
+    }
+  };
+  add_counts(drop_cause_names, node_.get_drop_counts());
+  add_counts(station_drop_names, station_lan_.get_drop_counts());
+  add_counts(std::array{"wan_send_failed"}, std::array{wan_.get_send_failure_count()});
+  if (std::exchange(logged_drop_total_, total) != total) {
+    log_.write("counters", std::move(counters));
+  }
+}
+
+}  // namespace ras

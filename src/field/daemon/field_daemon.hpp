@@ -1,0 +1,87 @@
+#pragma once
+
+#include <memory>
+
+#include "base/background_worker.hpp"
+#include "base/log.hpp"
+#include "field/daemon/daemon_program.hpp"
+#include "field/daemon/path_supervision.hpp"
+#include "field/daemon/recent_datagrams.hpp"
+#include "field/daemon/unicast_scheduler.hpp"
+#include "field/deferred_notices.hpp"
+#include "net/goose/station_lan.hpp"
+#include "net/transport/event_loop.hpp"
+#include "net/transport/wan.hpp"
+
+namespace ras {
+
+/// The shell of a detector or substation: its sockets, timers and files.
+///
+/// One thread runs the state machine, and serves protection traffic first. Disk and log writes,
+/// and a detector's table decoding, run on their own threads, so that they never delay a trip.
+class FieldDaemon {
+ public:
+  FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node);
+
+  /// Returns on SIGTERM or SIGINT. SIGHUP reloads the keys and the routes.
+  void run();
+
+ private:
+  using Completion = std::function<void()>;
+
+  void handle_datagram(const Datagram& datagram);
+  /// Returns whether the notice is dropped or deferred, with no signature check.
+  bool screen_notice(ByteView datagram);
+  void handle_deferred_notices();
+  void open_unless_redundant(ByteView notice);
+  void open_datagram(ByteView datagram);
+  void handle_station_messages(std::span<const StationMessage> messages);
+  void handle_signal(int signal);
+  void announce_configuration();
+  /// Accepts the detectors of the node's files and those of its local default.
+  void update_accepted_detectors();
+  void handle_timers();
+  void send_message(const OutgoingMessage& outgoing);
+  void send_unicast_batches();
+  void send_path_probes(Duration monotonic);
+  void execute_actions();
+  void submit_write(FileWrite write);
+  void submit_decoding(TableDecoding decoding);
+  /// Passes a background job's result to the state machine's thread.
+  void post_completion(Completion completion);
+  void run_completions();
+  void log_counters();
+  Duration get_deadline() const;
+
+  const std::filesystem::path config_path_;
+  NodeConfig config_;
+  FieldNode& node_;
+  Log log_;
+  EventLoop loop_;
+  Authenticator authenticator_;
+  Wan wan_;
+  UnicastScheduler unicast_;
+  StationLan station_lan_;
+  /// Detectors only.
+  std::optional<ProbeSchedule> probe_schedule_;
+  PathMonitor path_monitor_{config_.layout.detector_count, read_monotonic_clock()};
+  /// Every notice is decoded into this one, so that the trip path allocates nothing.
+  ReceivedMessage last_notice_{.message = make_notice_buffer()};
+  RecentDatagrams recent_notices_;
+  DeferredNotices<Bytes> deferred_notices_;
+  Bytes datagram_;
+  /// The last result of get_deadline, or nullopt if it may have changed.
+  std::optional<Duration> deadline_;
+  Duration counters_due_at_{};
+  Duration path_check_due_at_{};
+  std::uint64_t logged_drop_total_ = 0;
+
+  std::mutex completions_mutex_;
+  std::vector<Completion> completions_;
+  std::atomic<bool> has_completions_ = false;
+  // Last, so that their jobs finish before the members that they use are destroyed.
+  std::optional<BackgroundWorker> disk_writer_;
+  std::optional<BackgroundWorker> table_decoder_;
+};
+
+}  // namespace ras

@@ -1,0 +1,28 @@
+#include "field/daemon/field_program.hpp"
+
+#include <malloc.h>
+
+#include "admin/config/data_directory.hpp"
+#include "base/errors.hpp"
+
+namespace ras {
+
+int run_field_program(int argument_count, char** arguments, Role role,
+                      const std::string& description, const FieldNodeFactory& create_node) {
+  return run_daemon_program(
+      argument_count, arguments, description, [&](const std::filesystem::path& config_path) {
+        NodeConfig config = load_node_config(config_path);
+        if (config.node.role != role) {
+          throw InputError("{}: node is {}, which this program cannot run", config_path.string(),
+                           to_string(config.node));
+        }
+        timing::configure(config.layout.timing);
+        claim_data_directory(config);
+        const auto node = create_node(config, load_table_image(config.default_table_path));
+        FieldDaemon daemon(config_path, std::move(config), *node);
+        malloc_trim(0);
+        daemon.run();
+      });
+}
+
+}  // namespace ras

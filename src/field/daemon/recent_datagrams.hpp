@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace ras {
+
+/// Remembers the event notices that a node has dealt with, so that a byte-identical repeat costs a
+/// hash and no decoding. The hash has a random key, so nobody can craft a collision.
+class RecentDatagrams {
+ public:
+  using Fingerprint = std::uint64_t;
+
+  /// After this time a repeat takes the full path again, which counts a replay as expired.
+  static constexpr Duration retention = 200ms;
+
+  RecentDatagrams();
+
+  Fingerprint compute_fingerprint(ByteView datagram) const;
+  bool contains(Fingerprint fingerprint, Duration monotonic) const;
+  /// Replaces the oldest entry.
+  void add(Fingerprint fingerprint, Duration monotonic);
+
+ private:
+  struct Entry {
+    Fingerprint fingerprint = 0;
+    Duration expires_at{};
+  };
+
+  std::array<std::uint8_t, 16> key_{};
+  std::array<Entry, 16> entries_{};
+  std::size_t next_index_ = 0;
+};
+
+}  // namespace ras

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace ras {
+
+struct Detection {
+  EventId id;
+  TimePoint detected_at{};
+  /// What the element carried just before the loss; absent at a site without an analogue value.
+  std::optional<std::int32_t> power_kw;
+};
+
+}  // namespace ras

@@ -1,0 +1,204 @@
+#include "field/detector/detector.hpp"
+
+#include <algorithm>
+
+#include "scheme/protocol/timing.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+namespace {
+
+/// A replayed request is not answered.
+constexpr Duration request_life = 60s;
+constexpr std::size_t max_unreported_count = 256;
+
+/// A mapping file can be shared with a site that watches other elements.
+std::vector<MonitoredElement> select_watched(std::vector<MonitoredElement> elements,
+                                             const SchemeLayout& layout, NodeId self) {
+  std::erase_if(elements, [&](const MonitoredElement& element) {
+    const ContingencyId id = element.settings.contingency;
+    return id >= layout.contingency_sites.size() || !layout.is_watched_by(id, self.index / 2);
+  });
+  return elements;
+}
+
+/// An entry or a share of the local default is right only if the substation knows the earlier
+/// losses. One that was down or cut off has no other source for them while no newer table arrives.
+void send_loss_history(const EventLog& log, const LossCount& counted, bool has_table,
+                       NodeId substation, TimePoint now, std::vector<OutgoingMessage>& messages) {
+  auto events = log.find_events_since(counted.since);
+  events = {events.begin(), std::ranges::lower_bound(events, now - timing::loss_window, {},
+                                                     &EventRecord::detected_at)};
+  if (events.size() <= counted.count) {
+    return;
+  }
+  const std::size_t max_size = has_table ? EventNotice::max_episode_size : LossHistory::max_size;
+  LossHistory history;
+  for (const EventRecord& event : events.last(std::min(events.size(), max_size))) {
+    history.events.push_back(has_table ? event
+                                       : EventRecord{.id = event.id,
+                                                     .detected_at = event.detected_at,
+                                                     .power_kw = event.power_kw});
+  }
+  messages.push_back({Destination::to_node(substation), std::move(history)});
+}
+
+}  // namespace
+
+Detector::Detector(NodeId self, SchemeLayout layout, std::vector<MonitoredElement> elements,
+                   const TableId& default_table, const ClockReading& clocks)
+    : FieldNode(self, std::move(layout), std::nullopt, clocks),
+      losses_(select_watched(std::move(elements), layout_, self), layout_.contingency_sites.size(),
+              clocks.monotonic),
+      broadcaster_(self) {
+  set_default_table(default_table);
+}
+
+void Detector::handle_relay_message(const RelayMessage& message, Duration age, Duration monotonic) {
+  const TimePoint now = get_time(monotonic);
+  const Instant received_at{monotonic - age, now - age};
+  queue_detections(losses_.handle_message(message, received_at));
+  // After a stall, the messages that are still queued must complete a vote before any timer does.
+  queue_detections(losses_.handle_timer(received_at));
+  send_reports(now);
+}
+
+void Detector::queue_detections(std::span<const Detection> detections) {
+  for (const Detection& detection : detections) {
+    if (unreported_.size() == max_unreported_count) {
+      unreported_.erase(unreported_.begin());
+    }
+    unreported_.emplace_back(detection, clock_.get_monotonic(detection.detected_at));
+  }
+}
+
+void Detector::report_event(const Detection& detection, TimePoint now) {
+  EventRecord event = stamper_.stamp(detection, tables_, clock_.get_start_time(), now);
+  event.max_clock_lead = clock_.get_max_lead();
+  if (!clock_.is_confirmed()) {
+    event.clock_correction = 0us;
+  }
+  events_.add_report(event, now);
+  broadcaster_.add_event(event, now);
+  actions_.losses.push_back(event.id);
+  // The controllers hear the broadcast too, so the acknowledged copy can follow the trips.
+  confirmations_.add_event(event, now + timing::trip_deadline);
+
+  const CachedTable* const table = tables_.find(event.table);
+  if (table != nullptr && get_contingency_state(table->content.common, event.id.contingency) ==
+                              ContingencyState::test) {
+    start_test({{event.id.contingency, test_mode_count_offset + event.id.sequence, true},
+                event.detected_at},
+               now);
+  }
+}
+
+void Detector::start_test(const TestOrder& order, TimePoint now) {
+  const TimePoint expired_before = now - timing::event_life;
+  std::erase_if(tests_, [&](const auto& test) { return test.second < expired_before; });
+  if (order.detected_at < expired_before) {
+    count_drop(DropCause::expired);
+  } else if (tests_.try_emplace(order.event, order.detected_at).second) {
+    const EventRecord event = stamper_.stamp({order.event, order.detected_at}, tables_,
+                                             clock_.get_start_time(), order.detected_at);
+    broadcaster_.add_event(event, std::max(now, order.detected_at));
+  }
+}
+
+void Detector::process_notice(const EventNotice& notice, TimePoint now) {
+  if (!notice.event.id.is_test) {
+    losses_.get_numbering().add_event(notice.event.id, notice.event.detected_at, now);
+  }
+  if (now <= notice.event.detected_at + timing::event_life) {
+    table_receiver_.request_table(events_.choose_table(notice.event), now);
+  }
+}
+
+bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
+  if (const auto* const settlement = std::get_if<Settlement>(&received.message)) {
+    stamper_.add_settlement(*settlement);
+    return true;
+  }
+  if (const auto* const request = std::get_if<TableRequest>(&received.message)) {
+    if (request->time_request) {
+      actions_.messages.push_back(
+          {Destination::to_node(received.sender),
+           DetectorTimeReply{received.sender, clock_.make_reply(*request->time_request,
+                                                                clock_.get_monotonic(now))}});
+    }
+    if (request->sent_at < now - request_life) {
+      count_drop(DropCause::expired);
+    } else {
+      table_server_.answer_request(received.sender, *request, actions_.messages);
+      if (const CachedTable* const table = tables_.find_usable(now);
+          request->loss_count &&
+          (table == nullptr || table->id.snapshot_time <= request->loss_count->since)) {
+        send_loss_history(events_, *request->loss_count, table != nullptr, received.sender, now,
+                          actions_.messages);
+      }
+    }
+    return true;
+  }
+  const auto* const order = std::get_if<TestOrder>(&received.message);
+  const ElementStatus* const status =
+      order != nullptr ? losses_.find_status(order->event.contingency) : nullptr;
+  if (status == nullptr || !order->event.is_test) {
+    return false;
+  }
+  // A test must not succeed through a detector that would miss the real loss.
+  if (status->can_detect()) {
+    start_test(*order, now);
+  }
+  return true;
+}
+
+void Detector::process_table(const TableImage& /*image*/, std::vector<TableFragment> fragments,
+                             TimePoint now) {
+  table_server_.add_table(std::move(fragments));
+  if (const CachedTable* const newest = tables_.find_newest()) {
+    EventNumbering& numbering = losses_.get_numbering();
+    for (const auto& [contingency, sequence] : newest->header.covered_counts) {
+      numbering.add_covered_sequence(contingency, sequence);
+    }
+    if (newest->id.snapshot_time >= clock_.get_start_time()) {
+      numbering.mark_complete();
+    }
+  }
+  // The heartbeat acknowledges the table, and the leader settles it once all detectors have.
+  send_heartbeat(now);
+}
+
+void Detector::process_timer(TimePoint now) {
+  queue_detections(losses_.handle_timer({clock_.get_monotonic(now), now}));
+  send_reports(now);
+}
+
+void Detector::send_reports(TimePoint now) {
+  const Instant instant{clock_.get_monotonic(now), now};
+  if (clock_.is_checked()) {
+    for (auto& [detection, monotonic] : unreported_) {
+      detection.detected_at = get_time(monotonic);
+      report_event(detection, now);
+    }
+    unreported_.clear();
+  }
+  broadcaster_.handle_timer(events_, tables_, now, actions_.messages);
+  send_telemetry(losses_.take_samples(instant), false);
+  set_alarm(FieldAlarm::signal_disagreement, losses_.has_disagreement(instant.monotonic));
+}
+
+TimePoint Detector::get_role_deadline() const {
+  return std::min(broadcaster_.get_deadline(), get_time(losses_.get_deadline()));
+}
+
+void Detector::complete_heartbeat(Heartbeat& heartbeat) {
+  heartbeat.elements = losses_.take_statuses();
+  // send_reports holds every loss until the clock is checked.
+  if (!clock_.is_checked()) {
+    for (ElementStatus& status : heartbeat.elements) {
+      status.ready_count = 0;
+    }
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "field/detector/event_broadcaster.hpp"
+#include "field/detector/event_stamper.hpp"
+#include "field/detector/loss_detector.hpp"
+#include "field/field_node.hpp"
+#include "scheme/protocol/table_server.hpp"
+
+namespace ras {
+
+/// Turns relay signals into signed events, and relays tables to nodes that missed them.
+class Detector final : public FieldNode {
+ public:
+  /// A real trip of a contingency in test mode also runs a test, numbered with this offset.
+  static constexpr std::uint32_t test_mode_count_offset = 1'000'000'000;
+
+  /// default_table is the ID of the provisioned local default.
+  Detector(NodeId self, SchemeLayout layout, std::vector<MonitoredElement> elements,
+           const TableId& default_table, const ClockReading& clocks);
+
+  void handle_relay_message(const RelayMessage& message, Duration age, Duration monotonic) override;
+
+  /// From this call on, each notice has an OutgoingMessage::unicast_round.
+  void disable_multicast() { broadcaster_.disable_multicast(); }
+
+ private:
+  /// A report that is not preferred still uses up its sequence.
+  bool needs_notice(const EventNotice& notice) const override {
+    return losses_.get_numbering().is_sequence_new(notice.event.id);
+  }
+  void process_notice(const EventNotice& notice, TimePoint now) override;
+  bool process_message(const ReceivedMessage& received, TimePoint now) override;
+  void complete_heartbeat(Heartbeat& heartbeat) override;
+  void process_table(const TableImage& image, std::vector<TableFragment> fragments,
+                     TimePoint now) override;
+  void process_timer(TimePoint now) override;
+  TimePoint get_role_deadline() const override;
+  void restart_role_timers(TimePoint now) override { broadcaster_.restart_timers(now); }
+  void discard_tables() override {
+    FieldNode::discard_tables();
+    table_server_.discard_versions();
+  }
+
+  void queue_detections(std::span<const Detection> detections);
+  void send_reports(TimePoint now);
+  void report_event(const Detection& detection, TimePoint now);
+  void start_test(const TestOrder& order, TimePoint now);
+
+  LossDetector losses_;
+  /// Each with its monotonic time. They wait until the time is checked: a report with a wrong date
+  /// counts as a second loss beside the partner's, and a replay at that date would trip.
+  std::vector<std::pair<Detection, Duration>> unreported_;
+  EventStamper stamper_;
+  EventBroadcaster broadcaster_;
+  TableServer table_server_;
+  /// The tests that have been started, with their detection times.
+  std::map<EventId, TimePoint> tests_;
+};
+
+}  // namespace ras

@@ -1,0 +1,176 @@
+#include "field/detector/event_broadcaster.hpp"
+
+#include <algorithm>
+
+#include "field/detector/event_targets.hpp"
+#include "scheme/protocol/handover.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Which copies of a round carry the bitmap, which only a substation without the table needs.
+enum class BitmapPlanes : std::uint8_t { none, own, other, both };
+
+struct Round {
+  Duration offset;
+  BitmapPlanes bitmap_planes;
+  /// Without multicast, the other rounds go only to the nodes that are likely to act.
+  bool is_for_all_nodes;
+};
+
+/// Three rounds fit in the 20 ms that the longest path leaves; the rest outlast a burst of loss.
+/// The second follows closely, so that one lost copy costs little and one wake-up often reads both.
+/// journal/event-repeats.md has the alternatives.
+constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true},
+                                          {1ms, BitmapPlanes::own, false},
+                                          {11ms, BitmapPlanes::other, true},
+                                          {40ms, BitmapPlanes::both, false},
+                                          {160ms, BitmapPlanes::both, true}}};
+
+/// A bitmap takes the room of one episode record for each max_record_size bytes.
+constexpr std::size_t max_record_size = 63;
+
+/// A second copy straight after the first makes a lost or delayed packet cost only its own time on
+/// the link. A held event would gain nothing.
+void duplicate_unheld_notices(std::vector<OutgoingMessage>& messages, std::size_t first_index) {
+  for (std::size_t index = first_index, end = messages.size(); index < end; ++index) {
+    if (std::get<EventNotice>(messages[index].message).event.hold == Duration{}) {
+      messages.push_back(messages[index]);
+    }
+  }
+}
+
+/// The prefix, and the covered events that make its version differ from an open event's table.
+std::span<const EventRecord> find_relayed_events(const EventLog& log, const EventPrefix& prefix) {
+  const EventRecord& first = prefix.events.front();
+  if (first.id.is_test || first.table.version == default_version || first.table >= prefix.table) {
+    return prefix.events;
+  }
+  return {std::min(&first, log.find_events_since(first.table.snapshot_time).data()),
+          &prefix.events.back() + 1};
+}
+
+/// The last of the events, with the earliest and the latest of the others.
+EventNotice make_notice(std::span<const EventRecord> events, const TargetBitmap& bitmap = {}) {
+  EventNotice notice{events.back(), {}, bitmap};
+  const std::size_t record_count =
+      EventNotice::max_episode_size - (bitmap.bits.size() + max_record_size - 1) / max_record_size;
+  auto others = events.first(events.size() - 1);
+  if (others.size() > record_count) {
+    notice.episode.push_back(others.front());
+    others = others.last(record_count - 1);
+  }
+  notice.episode.insert(notice.episode.end(), others.begin(), others.end());
+  return notice;
+}
+
+}  // namespace
+
+TimePoint EventBroadcaster::Broadcast::get_deadline() const {
+  return start_at + rounds[round].offset;
+}
+
+void EventBroadcaster::update_targets(Broadcast& broadcast, const EventLog& events,
+                                      const EventPrefix& prefix, const TableStore& tables) const {
+  if (std::ranges::equal(prefix.events, broadcast.target_prefix)) {
+    return;
+  }
+  broadcast = {broadcast.event, broadcast.start_at, broadcast.round};
+  const CachedTable* const table = tables.find(prefix.table);
+  if (table == nullptr) {
+    return;
+  }
+  broadcast.target_prefix.assign(prefix.events.begin(), prefix.events.end());
+  const auto [targets, has_top_up] =
+      list_targets(events, prefix, table->content, tables.make_table_finder());
+  broadcast.bitmaps = encode_target_bitmaps(prefix.table.version, targets, max_bitmap_size);
+  for (TargetBitmap& bitmap : broadcast.bitmaps) {
+    bitmap.has_top_up = has_top_up;
+  }
+  if (!has_multicast_) {
+    broadcast.unicast_targets = {targets, list_likely_feeders(table->content, prefix.events)};
+  }
+}
+
+void EventBroadcaster::add_event(const EventRecord& event, TimePoint start_at) {
+  broadcasts_.push_back({event, start_at});
+}
+
+void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& tables, TimePoint now,
+                                    std::vector<OutgoingMessage>& messages) {
+  const auto is_due = [&](const Broadcast& broadcast) { return broadcast.get_deadline() <= now; };
+  const bool has_first_round = std::ranges::any_of(broadcasts_, [&](const Broadcast& broadcast) {
+    return broadcast.round == 0 && is_due(broadcast);
+  });
+  const std::size_t initial_count = messages.size();
+  for (Broadcast& broadcast : broadcasts_) {
+    if (is_due(broadcast) && (broadcast.round == 0 || !has_first_round)) {
+      const std::size_t first_index = messages.size();
+      send_round(broadcast, events, tables, messages);
+      for (std::size_t index = first_index; !has_multicast_ && index < messages.size(); ++index) {
+        messages[index].unicast_round = {static_cast<int>(broadcast.round),
+                                         rounds[broadcast.round].is_for_all_nodes,
+                                         broadcast.unicast_targets};
+      }
+      ++broadcast.round;
+    }
+  }
+  if (has_first_round && has_multicast_) {
+    duplicate_unheld_notices(messages, initial_count);
+  }
+  std::erase_if(broadcasts_,
+                [](const Broadcast& broadcast) { return broadcast.round == rounds.size(); });
+}
+
+void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
+                                  const TableStore& tables,
+                                  std::vector<OutgoingMessage>& messages) const {
+  const EventRecord* const report =
+      broadcast.event.id.is_test ? &broadcast.event : events.find_loss(broadcast.event);
+  if (report == nullptr) {
+    return;  // Its time is so far from every table's that the log has dropped it.
+  }
+  const EventPrefix prefix = events.find_prefix(*report);
+  const auto relayed = find_relayed_events(events, prefix);
+  // The partner may lack a table that is not settled, and cannot then supply its bitmap should this
+  // detector fail between two rounds.
+  const BitmapPlanes selection =
+      broadcast.round == 0 && broadcast.event.hold >= timing::arrival_bound
+          ? BitmapPlanes::own
+          : rounds[broadcast.round].bitmap_planes;
+  if (selection != BitmapPlanes::none || !has_multicast_) {
+    update_targets(broadcast, events, prefix, tables);
+  }
+  if (selection == BitmapPlanes::none || broadcast.bitmaps.empty()) {
+    messages.push_back({Destination::to_everyone(), make_notice(relayed)});
+    return;
+  }
+  Planes bitmap_planes = Planes::both;
+  if (selection != BitmapPlanes::both) {
+    const bool is_bitmap_on_a = (self_.index % 2 == 0) == (selection == BitmapPlanes::own);
+    bitmap_planes = is_bitmap_on_a ? Planes::a : Planes::b;
+    messages.push_back(
+        {Destination::to_everyone(), make_notice(relayed), is_bitmap_on_a ? Planes::b : Planes::a});
+  }
+  for (const TargetBitmap& bitmap : broadcast.bitmaps) {
+    messages.push_back({Destination::to_everyone(), make_notice(relayed, bitmap), bitmap_planes});
+  }
+}
+
+TimePoint EventBroadcaster::get_deadline() const {
+  TimePoint deadline = no_deadline;
+  for (const Broadcast& broadcast : broadcasts_) {
+    deadline = std::min(deadline, broadcast.get_deadline());
+  }
+  return deadline;
+}
+
+void EventBroadcaster::restart_timers(TimePoint now) {
+  for (Broadcast& broadcast : broadcasts_) {
+    broadcast.start_at = std::min(broadcast.start_at, now);
+  }
+}
+
+}  // namespace ras

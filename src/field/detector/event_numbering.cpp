@@ -1,0 +1,67 @@
+#include "field/detector/event_numbering.hpp"
+
+#include <algorithm>
+
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Leaves room for the offset of a test event, and keeps a faulty report from causing a wrap.
+constexpr std::uint32_t max_sequence = 3'000'000'000;
+/// derive_sequence has exceeded this since 2023.
+constexpr std::uint32_t min_derived_sequence = 100'000'000;
+
+/// The seconds since 2020. Losses of one element are over a second apart, so no counted sequence
+/// overtakes this one.
+std::uint32_t derive_sequence(TimePoint time) {
+  constexpr std::chrono::sys_days origin = std::chrono::year(2020) / 1 / 1;
+  return static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>((time - origin) / 1s, 0, max_sequence));
+}
+
+}  // namespace
+
+void EventNumbering::add_event(const EventId& event, TimePoint detected_at, TimePoint now) {
+  // Another site may watch a contingency that was added after this detector started.
+  histories_.resize(std::max(histories_.size(), std::size_t{event.contingency} + 1));
+  add_covered_sequence(event.contingency, event.sequence);
+  History& history = histories_.at(event.contingency);
+  // A report from the future must not hide the real ones that follow it.
+  if (std::chrono::abs(now - detected_at) < std::chrono::abs(now - history.last_detected_at)) {
+    history.last_sequence = event.sequence;
+    history.last_detected_at = detected_at;
+  }
+}
+
+void EventNumbering::add_covered_sequence(ContingencyId contingency, std::uint32_t sequence) {
+  if (contingency < histories_.size() && sequence <= max_sequence) {
+    std::uint32_t& highest_sequence = histories_[contingency].highest_sequence;
+    highest_sequence = std::max(highest_sequence, sequence);
+  }
+}
+
+std::optional<std::uint32_t> EventNumbering::choose_sequence(ContingencyId contingency,
+                                                             TimePoint earliest_at,
+                                                             TimePoint detected_at) const {
+  const History& history = histories_.at(contingency);
+  if (std::chrono::abs(detected_at - history.last_detected_at) <= timing::loss_window) {
+    return history.last_sequence;
+  }
+  if (history.last_detected_at >= earliest_at && history.last_detected_at < detected_at) {
+    return std::nullopt;
+  }
+  // A count repeats the number of a loss that this detector has missed. So once a contingency's
+  // sequences are derived, they stay so.
+  const bool is_counted = is_complete_ && history.highest_sequence < min_derived_sequence;
+  return std::max(history.highest_sequence + 1, is_counted ? 0 : derive_sequence(detected_at));
+}
+
+bool EventNumbering::has_other_event_near(ContingencyId contingency, TimePoint time) const {
+  return std::ranges::any_of(histories_, [&](const History& history) {
+    return &history != &histories_.at(contingency) &&
+           std::chrono::abs(time - history.last_detected_at) <= timing::loss_window;
+  });
+}
+
+}  // namespace ras

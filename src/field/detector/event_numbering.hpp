@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace ras {
+
+/// Gives a loss the scheme's own sequence number, from what this detector knows of earlier events.
+/// Receivers merge the reports of one loss by their times, so detectors need not agree on it.
+class EventNumbering {
+ public:
+  explicit EventNumbering(std::size_t contingency_count) : histories_(contingency_count) {}
+
+  /// A real event that this or another detector has reported.
+  void add_event(const EventId& event, TimePoint detected_at, TimePoint now);
+  /// The highest sequence of a contingency that a table covers.
+  void add_covered_sequence(ContingencyId contingency, std::uint32_t sequence);
+  bool is_sequence_new(const EventId& event) const {
+    return !event.is_test && event.contingency < histories_.size() &&
+           event.sequence > histories_[event.contingency].highest_sequence;
+  }
+  /// Call once a table has covered every event from before this detector started.
+  void mark_complete() { is_complete_ = true; }
+
+  /// For a loss that occurred between earliest_at and detected_at. Absent if it has been reported,
+  /// too long ago for receivers to merge another report.
+  std::optional<std::uint32_t> choose_sequence(ContingencyId contingency, TimePoint earliest_at,
+                                               TimePoint detected_at) const;
+  /// Whether an event of another contingency was detected within the loss window of the time.
+  bool has_other_event_near(ContingencyId contingency, TimePoint time) const;
+
+ private:
+  struct History {
+    std::uint32_t highest_sequence = 0;
+    /// Of the latest event that has been heard; 0 if there is none.
+    std::uint32_t last_sequence = 0;
+    TimePoint last_detected_at{};
+  };
+
+  std::vector<History> histories_;
+  bool is_complete_ = false;
+};
+
+}  // namespace ras

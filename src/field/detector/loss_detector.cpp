@@ -1,0 +1,176 @@
+#include "field/detector/loss_detector.hpp"
+
+#include <cmath>
+
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration supervision_interval = 500ms;
+constexpr Duration sample_interval = 900ms;
+constexpr Duration disagreement_alarm_duration = 5s;
+
+std::optional<std::int32_t> to_kilowatts(std::optional<double> power_mw) {
+  constexpr double max_power_mw = 1e6;
+  if (!power_mw) {
+    return std::nullopt;
+  }
+  return std::lround(1000 * std::clamp(*power_mw, -max_power_mw, max_power_mw));
+}
+
+}  // namespace
+
+LossDetector::LossDetector(std::span<const MonitoredElement> elements,
+                           std::size_t contingency_count, Duration started_at)
+    : numbering_(contingency_count), supervision_deadline_(started_at + supervision_interval) {
+  for (const MonitoredElement& element : elements) {
+    const RelayVoter voter(element, started_at);
+    elements_.emplace(element.settings.contingency, Element{voter, voter.get_status(started_at)});
+  }
+  detections_.reserve(elements_.size());
+}
+
+std::span<const Detection> LossDetector::handle_message(const RelayMessage& message,
+                                                        Instant received_at) {
+  detections_.clear();
+  // The analogue values go last, since the position decides what a residual reading is.
+  for (const bool is_value_pass : {false, true}) {
+    for (const RelayReading& reading : message.readings) {
+      const auto element = elements_.find(reading.contingency);
+      if (element != elements_.end() && (reading.input == RelayInput::value) == is_value_pass) {
+        element->second.voter.add_reading(reading, received_at.monotonic, message.time_to_live);
+      }
+    }
+  }
+  std::optional<ContingencyId> evaluated;
+  for (const RelayReading& reading : message.readings) {
+    const auto element = elements_.find(reading.contingency);
+    if (element != elements_.end() && evaluated != reading.contingency) {
+      evaluated = reading.contingency;
+      evaluate_vote(element->second, received_at, message.max_change_age);
+      update_service_state(element->second, received_at.monotonic);
+    }
+  }
+  return detections_;
+}
+
+std::span<const Detection> LossDetector::handle_timer(Instant now) {
+  detections_.clear();
+  if (now.monotonic >= vote_deadline_) {
+    vote_deadline_ = Duration::max();
+    for (auto& [contingency, element] : elements_) {
+      evaluate_vote(element, now, {});
+    }
+  }
+  if (now.monotonic >= supervision_deadline_) {
+    supervision_deadline_ = now.monotonic + supervision_interval;
+    for (auto& [contingency, element] : elements_) {
+      supervise_element(element, now.monotonic);
+    }
+  }
+  return detections_;
+}
+
+void LossDetector::evaluate_vote(Element& element, Instant now, Duration max_change_age) {
+  if (element.lost_at && now.monotonic - *element.lost_at <= timing::loss_window) {
+    return;
+  }
+  const ContingencyId contingency = element.status.contingency;
+  const auto loss = element.voter.find_loss(now.monotonic);
+  if (!loss) {
+    vote_deadline_ = std::min(vote_deadline_, element.voter.get_deadline(now.monotonic));
+    return;
+  }
+  // Power that vanishes with another element is a consequence, for which that entry has shed.
+  if (loss->is_inferred && numbering_.has_other_event_near(contingency, now.time)) {
+    return;
+  }
+  element.lost_at = now.monotonic;
+  element.voter.suspend_voting(now.monotonic);
+  set_in_service(element, false, now.monotonic);
+  if (const auto sequence =
+          numbering_.choose_sequence(contingency, now.time - max_change_age, now.time)) {
+    detections_.push_back(
+        {{contingency, *sequence}, now.time - loss->age, to_kilowatts(loss->power_mw)});
+    numbering_.add_event(detections_.back().id, now.time, now.time);
+  }
+}
+
+void LossDetector::update_service_state(Element& element, Duration now) {
+  const RelayView view = element.voter.get_view(now);
+  const bool has_power = view.has_power.value_or(false);
+  const bool is_open = !view.is_closed.value_or(true);
+  // After a loss the analogue values lag, and an automatic reclose may yet fail.
+  if ((element.lost_at && now - *element.lost_at <= timing::loss_window) ||
+      (is_open && has_power)) {
+    return;
+  }
+  const bool has_moved = view.is_closed && element.is_closed && view.is_closed != element.is_closed;
+  if (has_power || is_open || has_moved) {
+    set_in_service(element, !is_open, now);
+  } else if (view.is_closed && !element.is_in_service) {
+    element.is_in_service = true;
+  }
+  if (view.is_closed) {
+    element.is_closed = view.is_closed;
+  }
+}
+
+void LossDetector::set_in_service(Element& element, bool is_in_service, Duration now) {
+  if (element.is_in_service != is_in_service || !element.changed_at) {
+    element.is_in_service = is_in_service;
+    element.changed_at = now;
+    element.sample_due_at = now;
+  }
+}
+
+void LossDetector::supervise_element(Element& element, Duration now) {
+  constexpr auto contradictions = to_mask(RelayFault::inconsistent) |
+                                  to_mask(RelayFault::chattering) |
+                                  to_mask(RelayFault::disagreeing);
+  element.voter.supervise_relays(now);
+  element.status = element.voter.get_status(now);
+  for (const RelayFaultMask faults : element.status.faults) {
+    if ((faults & contradictions) != 0) {
+      disagreement_until_ = now + disagreement_alarm_duration;
+    }
+  }
+}
+
+const ElementStatus* LossDetector::find_status(ContingencyId contingency) const {
+  const auto element = elements_.find(contingency);
+  return element != elements_.end() ? &element->second.status : nullptr;
+}
+
+std::vector<ElementStatus> LossDetector::take_statuses() {
+  std::vector<ElementStatus> statuses;
+  auto element = elements_.lower_bound(next_status_);
+  for (; element != elements_.end() && statuses.size() < ElementStatus::max_count_per_heartbeat;
+       ++element) {
+    statuses.push_back(element->second.status);
+  }
+  next_status_ = element != elements_.end() ? element->first : 0;
+  return statuses;
+}
+
+std::vector<PointSample> LossDetector::take_samples(Instant now) {
+  std::vector<PointSample> samples;
+  for (auto& [contingency, element] : elements_) {
+    if (now.monotonic < element.sample_due_at || !element.is_in_service) {
+      continue;
+    }
+    element.sample_due_at = now.monotonic + sample_interval;
+    const RelayView view = element.voter.get_view(now.monotonic);
+    if (view.is_closed || view.has_power) {
+      samples.push_back(
+          {.point = {PointKind::contingency, contingency},
+           .value = *element.is_in_service ? static_cast<float>(view.power_mw.value_or(0)) : 0,
+           .is_closed = *element.is_in_service,
+           .measured_at = element.changed_at ? now.to_time(*element.changed_at) : TimePoint{}});
+    }
+  }
+  return samples;
+}
+
+}  // namespace ras

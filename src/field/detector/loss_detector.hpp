@@ -1,0 +1,69 @@
+#pragma once
+
+#include "base/points.hpp"
+#include "field/detector/detection.hpp"
+#include "field/detector/event_numbering.hpp"
+#include "field/detector/relay_voter.hpp"
+
+namespace ras {
+
+/// One instant on the monotonic clock, which times the inputs, and in the scheme's time.
+struct Instant {
+  Duration monotonic{};
+  TimePoint time{};
+
+  TimePoint to_time(Duration other_monotonic) const { return time + (other_monotonic - monotonic); }
+};
+
+/// Turns the relay messages of one site into one numbered Detection for each loss.
+class LossDetector {
+ public:
+  LossDetector(std::span<const MonitoredElement> elements, std::size_t contingency_count,
+               Duration started_at);
+
+  /// Each returns the new losses, which are valid until the next call of either. Neither allocates.
+  std::span<const Detection> handle_message(const RelayMessage& message, Instant received_at);
+  std::span<const Detection> handle_timer(Instant now);
+  /// On the monotonic clock.
+  Duration get_deadline() const { return std::min(vote_deadline_, supervision_deadline_); }
+
+  EventNumbering& get_numbering() { return numbering_; }
+  const EventNumbering& get_numbering() const { return numbering_; }
+  /// As of the last supervision; null for an element that the site does not watch.
+  const ElementStatus* find_status(ContingencyId contingency) const;
+  /// Whether some relay contradicts itself or the others, or did in the last seconds.
+  bool has_disagreement(Duration now) const { return now < disagreement_until_; }
+  /// The statuses for the next heartbeat.
+  std::vector<ElementStatus> take_statuses();
+  /// The voted state of each element that has changed or is due again, as telemetry.
+  std::vector<PointSample> take_samples(Instant now);
+
+ private:
+  struct Element {
+    RelayVoter voter;
+    ElementStatus status;
+    std::optional<Duration> lost_at;
+    /// The voted position when it was last known.
+    std::optional<bool> is_closed;
+    /// False from a loss or an opening, until the breaker closes or power flows again.
+    std::optional<bool> is_in_service;
+    /// When is_in_service took its value. Absent if that says nothing of the element's other end.
+    std::optional<Duration> changed_at;
+    Duration sample_due_at{};
+  };
+
+  void evaluate_vote(Element& element, Instant now, Duration max_change_age);
+  void supervise_element(Element& element, Duration now);
+  static void update_service_state(Element& element, Duration now);
+  static void set_in_service(Element& element, bool is_in_service, Duration now);
+
+  std::map<ContingencyId, Element> elements_;
+  EventNumbering numbering_;
+  std::vector<Detection> detections_;
+  Duration vote_deadline_ = Duration::max();
+  Duration supervision_deadline_;
+  Duration disagreement_until_ = Duration::min();
+  ContingencyId next_status_ = 0;
+};
+
+}  // namespace ras

@@ -1,0 +1,297 @@
+#include "field/detector/relay_channel.hpp"
+
+#include <cmath>
+
+namespace ras {
+namespace {
+
+using Level = InputHistory::Level;
+using enum RelayInput;
+
+/// Longer than the fault current of a failed reclose.
+constexpr Duration min_power_time = 250ms;
+/// Where no input shows power, this long in service stands for it: longer than a breaker test.
+constexpr Duration min_service_time = 5s;
+/// An input that has not been heard yet is not written off for this long after the start.
+constexpr Duration first_reading_timeout = 10s;
+/// Unless the breaker is closed, a value below this share of the power before is a residual.
+constexpr double max_residual_share = 0.05;
+/// A flow that merely drifts through zero does not cross this many pickups between two scans.
+constexpr double significant_power_pickups = 5;
+/// The response time of a power measurement, during which a scan can catch any value.
+constexpr Duration power_decay_time = 100ms;
+/// More than noise, and less than the deviation at which two relays disagree.
+constexpr double min_step_share = 0.02;
+constexpr Duration contact_rest_time = 1s;
+/// A failed reclose, with the transit positions, has 6.
+constexpr std::uint32_t max_transition_count = 12;
+
+Level to_level(std::optional<double> value) {
+  if (!value) {
+    return Level::invalid;
+  }
+  return *value == position_in_transit ? Level::intermediate
+         : *value != 0                 ? Level::high
+                                       : Level::low;
+}
+
+Duration get_qualification_time(bool has_power_input) {
+  return has_power_input ? min_power_time : min_service_time;
+}
+
+PerRelayInput<InputHistory> make_histories(bool has_power_input) {
+  const InputHistory history(get_qualification_time(has_power_input));
+  return {{history, history, history, history, history}};
+}
+
+}  // namespace
+
+RelayChannel::RelayChannel(const ElementSettings& settings, const RelayInputSet& inputs,
+                           bool is_sole_relay, Duration started_at)
+    : settings_(settings),
+      is_mapped_(inputs),
+      is_sole_relay_(is_sole_relay),
+      started_at_(started_at),
+      // Only an analogue value, which lags, shows a loss in a relay's first message.
+      startup_ends_at_(inputs[value] ? started_at + min_power_time : Duration::max()),
+      histories_(make_histories(has_power_input())),
+      // An earlier run may have reported a loss whose analogue value or failed reclose is to come.
+      suspended_at_(started_at) {}
+
+void RelayChannel::add_reading(const RelayReading& reading, Duration received_at,
+                               Duration time_to_live) {
+  if (suspended_at_ && !is_switched_off(received_at) &&
+      received_at - min_power_time >=
+          std::max({*suspended_at_, histories_[position].get_change_time(),
+                    histories_[loss_signal].get_change_time()})) {
+    suspended_at_.reset();
+  }
+  if (is_starting(received_at) && !histories_[reading.input].has_reading()) {
+    startup_ends_at_ = received_at + get_qualification_time(has_power_input());
+  }
+  Level level = to_level(reading.value);
+  switch (reading.input) {
+    case value:
+      add_value(reading.value, received_at, time_to_live);
+      return;
+    case position:
+      add_position(level, received_at, time_to_live);
+      return;
+    case power_element:
+      break;
+    case loss_signal:
+      level = reading.value ? to_level(1 - *reading.value) : level;
+      break;
+    case operation_count:
+      if (reading.value && histories_[operation_count].is_valid(received_at) &&
+          reading.value != operation_count_) {
+        counted_at_ = received_at;
+      }
+      operation_count_ = reading.value;
+      break;
+  }
+  histories_[reading.input].add_reading(level, received_at, time_to_live);
+}
+
+void RelayChannel::add_value(std::optional<double> power_mw, Duration received_at,
+                             Duration time_to_live) {
+  if (power_mw && std::abs(*power_mw - power_mw_) > min_step_share * std::abs(power_mw_)) {
+    changing_until_ = received_at + coincidence_window;
+  }
+  power_mw_ = power_mw.value_or(0);
+  const double magnitude_mw = std::abs(power_mw_);
+  const bool is_residual =
+      histories_[position].is_low(received_at) &&
+      magnitude_mw <= max_residual_share *
+                          std::max(std::abs(carried_[0].power_mw), std::abs(carried_[1].power_mw));
+  Level level = magnitude_mw >= settings_.pickup_mw ? Level::high : Level::intermediate;
+  if (magnitude_mw <= settings_.dropout_mw || is_residual) {
+    level = power_mw ? Level::low : Level::invalid;
+  }
+  InputHistory& history = histories_[value];
+  const bool is_first = !history.has_reading();
+  if (level == Level::high && !history.is_high(received_at)) {
+    carried_.fill({power_mw_, received_at});
+  } else if (level == Level::high && power_mw_ != carried_[1].power_mw &&
+             received_at - carried_[1].received_at >= power_decay_time) {
+    carried_ = {carried_[1], {power_mw_, received_at}};
+  }
+  if (!history.is_valid(received_at)) {
+    first_value_at_ = received_at;
+  }
+  history.add_reading(level, received_at, time_to_live);
+  if (is_first) {
+    history.skip_qualification();
+  }
+}
+
+void RelayChannel::add_position(Level level, Duration received_at, Duration time_to_live) {
+  InputHistory& history = histories_[position];
+  const bool is_first = !history.has_reading();
+  if (level != history.get_level(received_at)) {
+    const bool has_rested = received_at - history.get_change_time() > contact_rest_time;
+    transition_count_ = has_rested ? 1 : transition_count_ + 1;
+  }
+  history.add_reading(level, received_at, time_to_live);
+  if (is_first && level == Level::high && has_power_input()) {
+    history.skip_qualification();
+  }
+}
+
+Vote RelayChannel::get_vote(Duration now) const {
+  const InputHistory& analogue = histories_[value];
+  const InputHistory& binary = histories_[power_element];
+  if (suspended_at_) {
+    return Vote::none;
+  }
+  if (is_switched_off(now) && (analogue.has_dropped(now) || binary.has_dropped(now))) {
+    return Vote::confirmed;
+  }
+  // Behind a breaker that has long been closed, brief power is a transfer from an earlier loss.
+  const bool had_power = !has_power_input() || analogue.was_high(now) || binary.was_high(now) ||
+                         (histories_[position].was_high(now) &&
+                          (analogue.was_briefly_high(now) || binary.was_briefly_high(now)));
+  // The analogue value lags, so only the power element can deny a loss.
+  if (!had_power || binary.is_high(now)) {
+    return Vote::none;
+  }
+  if (histories_[loss_signal].has_dropped(now) ||
+      (histories_[position].has_dropped(now) && binary.is_low(now) &&
+       binary.was_briefly_high(now))) {
+    return Vote::confirmed;
+  }
+  if (histories_[position].has_dropped(now)) {
+    if (!histories_[operation_count].is_valid(now)) {
+      return has_power_input() ? Vote::unconfirmed : Vote::confirmed;
+    }
+    return counted_at_ && now - *counted_at_ <= coincidence_window ? Vote::confirmed : Vote::none;
+  }
+  if (const auto lost_at = find_power_loss_time(now); lost_at && now >= *lost_at) {
+    return is_sole_relay_ ? Vote::confirmed : Vote::unconfirmed;
+  }
+  return Vote::none;
+}
+
+bool RelayChannel::is_switched_off(Duration now) const {
+  return histories_[position].is_low(now) || histories_[loss_signal].is_low(now);
+}
+
+Duration RelayChannel::get_unseen_opening_age(Duration now) const {
+  for (const RelayInput input : {position, loss_signal}) {
+    if (const InputHistory& history = histories_[input];
+        history.is_low(now) && !history.was_ever_high()) {
+      return now - history.get_change_time();
+    }
+  }
+  return {};
+}
+
+std::optional<Duration> RelayChannel::find_power_loss_time(Duration now) const {
+  const InputHistory& power =
+      histories_[power_element].is_valid(now) ? histories_[power_element] : histories_[value];
+  if (!settings_.power_loss_delay || !power.has_dropped(now)) {
+    return std::nullopt;
+  }
+  const auto before_mw = find_power_before_mw(now);
+  if (is_mapped_[value] &&
+      std::abs(before_mw.value_or(0)) < significant_power_pickups * settings_.pickup_mw) {
+    return std::nullopt;
+  }
+  return power.get_change_time() + *settings_.power_loss_delay;
+}
+
+Duration RelayChannel::get_settled_time(Duration now) const {
+  // The loss began when the first binary input dropped, or else up to a scan before the value did.
+  Duration began_at = histories_[value].is_high(now) ? now : Duration::max();
+  for (const RelayInput input : {position, power_element, loss_signal}) {
+    if (histories_[input].has_dropped(now)) {
+      began_at = std::min(began_at, histories_[input].get_change_time());
+    }
+  }
+  return began_at != Duration::max() ? began_at - power_decay_time
+                                     : histories_[value].get_change_time() - coincidence_window;
+}
+
+std::optional<double> RelayChannel::find_power_before_mw(Duration now) const {
+  if (!histories_[value].was_high(now)) {
+    return std::nullopt;
+  }
+  const auto& [older, newer] = carried_;
+  const bool may_be_decaying = newer.received_at > get_settled_time(now) &&
+                               std::abs(newer.power_mw) < std::abs(older.power_mw);
+  return may_be_decaying ? older.power_mw : newer.power_mw;
+}
+
+bool RelayChannel::had_value_before_decay(Duration now) const {
+  return first_value_at_ <= get_settled_time(now);
+}
+
+bool RelayChannel::is_available(Duration now) const {
+  const RelayInput switching_input = is_mapped_[position] ? position : loss_signal;
+  return (!is_mapped_[switching_input] || is_usable(switching_input, now)) &&
+         (!has_power_input() || is_usable(value, now) || is_usable(power_element, now));
+}
+
+RelayFaultMask RelayChannel::get_faults(Duration now) const {
+  RelayFaultMask faults = 0;
+  for (const RelayInput input : all_relay_inputs) {
+    if (is_mapped_[input] && !is_usable(input, now)) {
+      faults |=
+          to_mask(histories_[input].is_expired(now) ? RelayFault::silent : RelayFault::invalid);
+    }
+  }
+  if (is_inconsistent(now)) {
+    faults |= to_mask(RelayFault::inconsistent);
+  }
+  if (transition_count_ > max_transition_count &&
+      now - histories_[position].get_change_time() <= contact_rest_time) {
+    faults |= to_mask(RelayFault::chattering);
+  }
+  return faults;
+}
+
+RelayView RelayChannel::get_view(Duration now) const {
+  const auto find_state = [&](RelayInput input) {
+    const InputHistory& history = histories_[input];
+    return history.is_high(now) || history.is_low(now) ? std::optional(history.is_high(now))
+                                                       : std::nullopt;
+  };
+  RelayView view{find_state(position), find_state(power_element)};
+  if (histories_[value].is_valid(now)) {
+    view.power_mw = power_mw_;
+    view.is_changing = now < changing_until_;
+  }
+  if (histories_[value].is_high(now) || !view.has_power) {
+    view.has_power = find_state(value);
+  }
+  if (!has_power_input()) {
+    view.has_power = find_state(is_mapped_[position] ? position : loss_signal);
+  }
+  return view;
+}
+
+bool RelayChannel::has_power_input() const {
+  return is_mapped_[value] || is_mapped_[power_element];
+}
+
+bool RelayChannel::is_usable(RelayInput input, Duration now) const {
+  const InputHistory& history = histories_[input];
+  if (!history.has_reading()) {
+    return is_mapped_[input] && now < started_at_ + first_reading_timeout;
+  }
+  const bool is_stuck_in_transit = input == position &&
+                                   history.get_level(now) == Level::intermediate &&
+                                   now - history.get_change_time() > coincidence_window;
+  return history.is_valid(now) && !is_stuck_in_transit;
+}
+
+bool RelayChannel::is_inconsistent(Duration now) const {
+  const bool has_power = histories_[value].is_high(now) || histories_[power_element].is_high(now);
+  const bool is_significant =
+      histories_[value].is_valid(now) &&
+      std::abs(power_mw_) >= significant_power_pickups * settings_.pickup_mw;
+  return (has_power && (histories_[position].is_low(now) || histories_[loss_signal].is_low(now))) ||
+         (is_significant && histories_[power_element].is_low(now));
+}
+
+}  // namespace ras

@@ -1,0 +1,93 @@
+#pragma once
+
+#include "field/detector/input_history.hpp"
+#include "net/goose/relay_inputs.hpp"
+#include "scheme/protocol/element_status.hpp"
+
+namespace ras {
+
+enum class Vote : std::uint8_t {
+  none,
+  /// One input shows the loss, and no fast input denies it. It needs a second relay's vote.
+  unconfirmed,
+  /// Two inputs show the loss, or the only one that can.
+  confirmed,
+};
+
+/// What one relay says of its element now. A member is absent if no valid input gives it.
+struct RelayView {
+  std::optional<bool> is_closed;
+  std::optional<bool> has_power;
+  std::optional<double> power_mw;
+  /// The value has stepped since another relay can have scanned its own.
+  bool is_changing = false;
+};
+
+/// The inputs of one relay for one element, which may come from several devices in any order, and
+/// the vote that they give. Times are those of InputHistory.
+class RelayChannel {
+ public:
+  /// is_sole_relay: the site has no other relay for the element.
+  RelayChannel(const ElementSettings& settings, const RelayInputSet& inputs, bool is_sole_relay,
+               Duration started_at);
+
+  void add_reading(const RelayReading& reading, Duration received_at, Duration time_to_live);
+
+  Vote get_vote(Duration now) const;
+  /// After a loss the relay has no vote until its switching inputs have shown the element in
+  /// service again, however late its analogue value follows.
+  void suspend_voting(Duration now) { suspended_at_ = now; }
+  /// Whether the breaker is open or the loss signal is set.
+  bool is_switched_off(Duration now) const;
+  /// If it was switched off at its first reading, the vote has waited for the analogue value.
+  /// Returns the time since that reading, and otherwise 0.
+  Duration get_unseen_opening_age(Duration now) const;
+  /// When the power loss delay ends, if it is running.
+  std::optional<Duration> find_power_loss_time(Duration now) const;
+  /// Whether the inputs that a vote needs are valid, or are still awaited after the start.
+  bool is_available(Duration now) const;
+  /// Whether the inputs have been observed too briefly since the start to give a vote. A later
+  /// closing does not make it true again, so that a restoration raises no alarm.
+  bool is_starting(Duration now) const { return now < startup_ends_at_; }
+  /// All but RelayFault::disagreeing.
+  RelayFaultMask get_faults(Duration now) const;
+  RelayView get_view(Duration now) const;
+  /// The analogue value from before a loss that is detected now.
+  std::optional<double> find_power_before_mw(Duration now) const;
+  /// False if even the first value, after the start or a gap, can be from the decay of that loss.
+  bool had_value_before_decay(Duration now) const;
+
+ private:
+  struct PowerReading {
+    double power_mw = 0;
+    Duration received_at{};
+  };
+
+  void add_value(std::optional<double> power_mw, Duration received_at, Duration time_to_live);
+  void add_position(InputHistory::Level level, Duration received_at, Duration time_to_live);
+  /// The latest receive time of a value that a loss which is detected now cannot have affected.
+  Duration get_settled_time(Duration now) const;
+  bool has_power_input() const;
+  bool is_usable(RelayInput input, Duration now) const;
+  bool is_inconsistent(Duration now) const;
+
+  ElementSettings settings_;
+  RelayInputSet is_mapped_;
+  bool is_sole_relay_;
+  Duration started_at_;
+  Duration startup_ends_at_;
+  PerRelayInput<InputHistory> histories_;
+  double power_mw_ = 0;
+  Duration changing_until_{};
+  /// The last two readings above the pickup that are some time apart, the older one first.
+  std::array<PowerReading, 2> carried_{};
+  /// When the first valid value arrived, after the start or a gap.
+  Duration first_value_at_{};
+  std::optional<double> operation_count_;
+  std::optional<Duration> counted_at_;
+  std::optional<Duration> suspended_at_;
+  /// Changes of the position since it last rested.
+  std::uint32_t transition_count_ = 0;
+};
+
+}  // namespace ras

@@ -1,0 +1,212 @@
+#include "field/substation/breaker_bank.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "scheme/protocol/event_time.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// A breaker that still reports closed this long after a trip command has failed.
+Duration get_opening_timeout() {
+  return timing::breaker_time + 50ms;
+}
+/// For this long after a close command, an open position may be out of date.
+constexpr Duration closing_timeout = 1s;
+/// Confirmations wait this long, so that they do not compete with other substations' trips.
+constexpr Duration confirmation_delay = 6ms;
+/// Held trips are all commanded at one instant, and their confirmations have no time to spare.
+constexpr Duration held_confirmation_delay = 1ms;
+/// Reached only while a breaker's position stays unknown through that many commands.
+constexpr std::size_t max_pending_trip_count = 8;
+/// A load that rises by more than this factor is a meter's spike, unless it persists.
+constexpr float max_load_jump_factor = 3;
+constexpr Duration jump_confirmation_time = 400ms;
+/// A meter can lag the closing of its breaker by this long.
+constexpr Duration max_pickup_delay = 2s;
+
+}  // namespace
+
+BreakerBank::BreakerBank(std::span<const FeederConfig> feeders) : breakers_(feeders.size()) {
+  for (const FeederConfig& feeder : feeders) {
+    feeders_.push_back(feeder.feeder);
+  }
+  std::ranges::sort(feeders_);
+  for (Breaker& breaker : breakers_) {
+    breaker.pending_trips.reserve(1);
+  }
+}
+
+bool BreakerBank::has_feeder(FeederId feeder) const {
+  return std::ranges::binary_search(feeders_, feeder);
+}
+
+std::size_t BreakerBank::get_index(FeederId feeder) const {
+  return std::ranges::lower_bound(feeders_, feeder) - feeders_.begin();
+}
+
+std::optional<float> BreakerBank::get_sheddable_mw(FeederId feeder) const {
+  const Breaker& breaker = get_breaker(feeder);
+  const bool is_commanded = breaker.last_trip && breaker.reclosed_at <= breaker.commanded_at;
+  if (!breaker.is_position_valid) {
+    return is_commanded ? std::optional(0.0F) : std::nullopt;
+  }
+  // One that a command has left closed is still opening, or has failed.
+  return breaker.is_closed && !is_commanded ? breaker.load_mw : 0;
+}
+
+bool BreakerBank::is_open_by_trip(FeederId feeder) const {
+  const Breaker& breaker = get_breaker(feeder);
+  return breaker.last_trip && breaker.was_closed_at_trip && breaker.is_position_valid &&
+         !breaker.is_closed && breaker.reclosed_at <= breaker.commanded_at;
+}
+
+bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, TimePoint now) {
+  if (sample.point.kind != PointKind::feeder || !has_feeder(sample.point.index)) {
+    return false;
+  }
+  Breaker& breaker = breakers_[get_index(sample.point.index)];
+  const bool has_changed =
+      breaker.is_position_valid != sample.is_valid || breaker.is_closed != sample.is_closed;
+  if (sample.is_valid && sample.is_closed && !breaker.is_closed) {
+    breaker.reclosed_at = now;
+  }
+  breaker.is_position_valid = sample.is_valid;
+  breaker.is_closed = sample.is_closed;
+  if (sample.is_valid && sample.is_closed && std::isfinite(sample.value)) {
+    update_load(breaker, sample.value, now);
+  }
+  if (sample.is_valid && sample.is_closed) {
+    breaker.measured_closed_at = received_at;
+  }
+  discard_failed_trips(breaker);
+  if (!has_changed) {
+    return false;
+  }
+  for (PendingTrip& pending : breaker.pending_trips) {
+    const bool is_held = pending.trip.event && pending.trip.event->hold > Duration{};
+    pending.has_opened |= sample.is_valid && !sample.is_closed;
+    pending.check_at =
+        std::min(pending.check_at, now + (is_held ? held_confirmation_delay : confirmation_delay));
+  }
+  return true;
+}
+
+void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
+  if (breaker.load_mw != 0 && now - breaker.reclosed_at > max_pickup_delay &&
+      std::abs(load_mw) > max_load_jump_factor * std::abs(breaker.load_mw)) {
+    breaker.jumped_at = std::min(now, breaker.jumped_at.value_or(now));
+    if (now - *breaker.jumped_at < jump_confirmation_time) {
+      return;
+    }
+  }
+  breaker.load_mw = load_mw;
+  breaker.jumped_at.reset();
+}
+
+void BreakerBank::discard_failed_trips(Breaker& breaker) {
+  std::erase_if(breaker.pending_trips, [&](const PendingTrip& pending) {
+    // The breaker's last command stays pending, since a stuck mechanism can open at any time.
+    const TripRecord& record = pending.trip.record;
+    const bool is_last_command =
+        breaker.last_trip && breaker.last_trip->record.commanded_at == record.commanded_at;
+    return !is_last_command && record.outcome == TripOutcome::breaker_failed &&
+           !pending.has_opened &&
+           breaker.measured_closed_at >= pending.expires_at + get_opening_timeout();
+  });
+}
+
+void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventRecord>& event,
+                       TimePoint now, std::vector<BreakerCommand>& commands) {
+  Breaker& breaker = breakers_.at(get_index(command.feeder));
+  const bool may_be_closing = !breaker.last_trip && now < breaker.commanded_at + closing_timeout;
+  if (breaker.is_position_valid && !breaker.is_closed && !may_be_closing) {
+    return;
+  }
+  commands.push_back(command);
+  breaker.was_closed_at_trip = breaker.is_position_valid && breaker.is_closed;
+  breaker.commanded_at = now;
+  breaker.last_trip = {{command.feeder, command.event, command.version, command.cause,
+                        TripOutcome::tripped, now, breaker.load_mw},
+                       event};
+  // The oldest commands are the most likely to have opened the breaker.
+  if (breaker.pending_trips.size() == max_pending_trip_count) {
+    breaker.pending_trips.pop_back();
+  }
+  breaker.pending_trips.push_back(
+      {*breaker.last_trip, command.expires_at, now + get_opening_timeout()});
+}
+
+void BreakerBank::close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands) {
+  Breaker& breaker = breakers_.at(get_index(feeder));
+  commands.push_back(
+      {.feeder = feeder, .action = BreakerAction::close, .expires_at = now + timing::event_life});
+  breaker.commanded_at = now;
+  breaker.last_trip.reset();
+}
+
+std::optional<TripOutcome> BreakerBank::check_outcome(const Breaker& breaker, PendingTrip& pending,
+                                                      TimePoint now) {
+  if (now < pending.check_at) {
+    return std::nullopt;
+  }
+  pending.check_at = no_deadline;
+  if (pending.has_opened || (breaker.is_position_valid && !breaker.is_closed)) {
+    return TripOutcome::tripped;
+  }
+  if (const TimePoint timeout_at = pending.trip.record.commanded_at + get_opening_timeout();
+      now < timeout_at) {
+    pending.check_at = timeout_at;
+    return std::nullopt;
+  }
+  // Without a valid position there is no outcome: a false failure would cause a make-up.
+  return breaker.is_position_valid ? std::optional(TripOutcome::breaker_failed) : std::nullopt;
+}
+
+std::vector<CommandedTrip> BreakerBank::take_outcomes(TimePoint now) {
+  std::vector<CommandedTrip> outcomes;
+  for (Breaker& breaker : breakers_) {
+    for (auto pending = breaker.pending_trips.begin(); pending != breaker.pending_trips.end();) {
+      const std::optional<TripOutcome> outcome = check_outcome(breaker, *pending, now);
+      if (outcome) {
+        pending->trip.record.outcome = *outcome;
+        outcomes.push_back(pending->trip);
+      }
+      pending = outcome == TripOutcome::tripped ? breaker.pending_trips.erase(pending)
+                                                : std::next(pending);
+    }
+  }
+  return outcomes;
+}
+
+TimePoint BreakerBank::get_deadline() const {
+  TimePoint deadline = no_deadline;
+  for (const Breaker& breaker : breakers_) {
+    for (const PendingTrip& pending : breaker.pending_trips) {
+      deadline = std::min(deadline, pending.check_at);
+    }
+  }
+  return deadline;
+}
+
+void BreakerBank::shift_pending_trips(Duration step) {
+  for (Breaker& breaker : breakers_) {
+    breaker.measured_closed_at += step;
+    for (PendingTrip& pending : breaker.pending_trips) {
+      shift_trip_times(pending.trip.record, pending.trip.event, step);
+      pending.expires_at += step;
+      pending.check_at += pending.check_at == no_deadline ? 0us : step;
+    }
+  }
+}
+
+void BreakerBank::restart_timers(TimePoint now) {
+  for (Breaker& breaker : breakers_) {
+    breaker.commanded_at = std::min(breaker.commanded_at, now);
+    breaker.reclosed_at = std::min(breaker.reclosed_at, now);
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,96 @@
+#pragma once
+
+#include "admin/config/node_config.hpp"
+
+namespace ras {
+
+/// A trip command with the event that it names.
+struct CommandedTrip {
+  TripRecord record;
+  std::optional<EventRecord> event;
+};
+
+/// A substation's feeder breakers: their positions, their commands, and the outcome of each trip.
+///
+/// Commands to one breaker can overlap, and its position does not show which one moved it. So every
+/// trip command that can have opened it gets the outcome `tripped`, whatever was commanded since.
+class BreakerBank {
+ public:
+  explicit BreakerBank(std::span<const FeederConfig> feeders);
+
+  /// In ascending order.
+  std::span<const FeederId> get_feeders() const { return feeders_; }
+  bool has_feeder(FeederId feeder) const;
+
+  /// Returns whether the position or its validity changed. Other points are ignored.
+  bool observe(const PointSample& sample, TimePoint received_at, TimePoint now);
+  float get_load_mw(FeederId feeder) const { return get_breaker(feeder).load_mw; }
+  /// The load that a trip would shed: 0 if the breaker is open or about to open, and nullopt if it
+  /// has no valid measurement.
+  std::optional<float> get_sheddable_mw(FeederId feeder) const;
+  /// The last trip command, unless the breaker has been reclosed by command since.
+  const std::optional<CommandedTrip>& get_last_trip(FeederId feeder) const {
+    return get_breaker(feeder).last_trip;
+  }
+  TimePoint get_last_command_time(FeederId feeder) const {
+    return get_breaker(feeder).commanded_at;
+  }
+
+  /// Whether the breaker was measured closed at its last trip command, and has been open since.
+  bool is_open_by_trip(FeederId feeder) const;
+  /// When the breaker was last seen to move from open to closed.
+  TimePoint get_reclose_time(FeederId feeder) const { return get_breaker(feeder).reclosed_at; }
+
+  /// Appends a command, unless the breaker is known to be open. One of unknown position is
+  /// commanded: a needless command is harmless, and a missed one is not.
+  void trip(const BreakerCommand& command, const std::optional<EventRecord>& event, TimePoint now,
+            std::vector<BreakerCommand>& commands);
+  void close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands);
+
+  /// Returns the trips whose outcome has become known or has changed.
+  std::vector<CommandedTrip> take_outcomes(TimePoint now);
+  TimePoint get_deadline() const;
+  /// Call after the node's time has jumped.
+  void restart_timers(TimePoint now);
+  /// Adds step to the times of the trips that have no final outcome.
+  void shift_pending_trips(Duration step);
+
+ private:
+  /// A trip command that has not been reported as tripped.
+  struct PendingTrip {
+    CommandedTrip trip;
+    TimePoint expires_at{};
+    TimePoint check_at{};
+    /// The breaker has opened since the command. It may have closed again.
+    bool has_opened = false;
+  };
+
+  struct Breaker {
+    bool is_position_valid = false;
+    bool is_closed = true;
+    bool was_closed_at_trip = false;
+    float load_mw = 0;
+    /// Present while the latest values are too far above load_mw to be believed yet.
+    std::optional<TimePoint> jumped_at;
+    /// When the kernel received that position. The device's clock can be wrong.
+    TimePoint measured_closed_at{};
+    TimePoint commanded_at{};
+    TimePoint reclosed_at{};
+    std::optional<CommandedTrip> last_trip;
+    /// Oldest first.
+    std::vector<PendingTrip> pending_trips;
+  };
+
+  static void update_load(Breaker& breaker, float load_mw, TimePoint now);
+  static void discard_failed_trips(Breaker& breaker);
+  /// Returns the outcome if it is known, and schedules the next check.
+  static std::optional<TripOutcome> check_outcome(const Breaker& breaker, PendingTrip& pending,
+                                                  TimePoint now);
+  const Breaker& get_breaker(FeederId feeder) const { return breakers_.at(get_index(feeder)); }
+  std::size_t get_index(FeederId feeder) const;
+
+  std::vector<FeederId> feeders_;
+  std::vector<Breaker> breakers_;
+};
+
+}  // namespace ras

@@ -1,0 +1,215 @@
+#include "field/substation/default_engine.hpp"
+
+#include <cmath>
+#include <ranges>
+#include <utility>
+
+#include "field/table_store.hpp"
+#include "scheme/protocol/timing.hpp"
+#include "scheme/table/default_codec.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+namespace {
+
+/// Far more than the events that can be live, or open against one table, at a time.
+constexpr std::size_t max_loss_count = 256;
+/// This long after a shed, the frequency has risen at least to its lasting value.
+constexpr Duration frequency_rise_time = 5s;
+
+}  // namespace
+
+DefaultEngine::DefaultEngine(SubstationId substation, ZoneId zone, const BreakerBank& breakers)
+    : substation_id_(substation), zone_(zone), breakers_(breakers) {
+  history_.losses.reserve(max_loss_count);
+  contingencies_.reserve(max_loss_count);
+}
+
+bool DefaultEngine::adopt(const TableImage& image) {
+  auto common = decode_default_common(image.common);
+  if (!common) {
+    auto table = decode_cached_table(image, zone_, {});
+    if (table) {
+      selection_.reserve(table->content.zones.front().feeders.size());
+      stored_table_ = std::move(table->content);
+    }
+    return table.has_value();
+  }
+  auto zone =
+      zone_ < image.zones.size() ? decode_default_zone(*common, image.zones[zone_]) : std::nullopt;
+  if (!zone || zone->zone != zone_) {
+    return false;
+  }
+  const auto own =
+      std::ranges::find(zone->substations, substation_id_, &DefaultSubstation::substation);
+  substation_ = own == zone->substations.end() ? DefaultSubstation{} : std::move(*own);
+  std::erase_if(substation_.feeders,
+                [&](const DefaultFeeder& listed) { return !breakers_.has_feeder(listed.feeder); });
+  common_ = std::move(*common);
+  protected_feeders_ = std::move(zone->protected_feeders);
+  stored_table_.reset();
+  load_kw_.resize(substation_.feeders.size());
+  selection_.reserve(substation_.feeders.size());
+  return true;
+}
+
+void DefaultEngine::rebase(const TableId& table, const TableHeader& header) {
+  if (table.version == default_version || table.snapshot_time <= history_.base_time) {
+    return;
+  }
+  history_.base_time = relief_time_ = table.snapshot_time;
+  state_ = {std::clamp<std::int64_t>(header.default_state.loss_kw, 0, max_default_kw),
+            std::clamp<std::int64_t>(header.default_state.relief_kw, 0, max_default_kw)};
+  for (const CountedLoss& loss : history_.losses) {
+    // The snapshot's frequency does not yet show a shed just before it.
+    state_.loss_kw += loss.detected_at >= history_.base_time ? loss.added.loss_kw : 0;
+    state_.relief_kw +=
+        loss.detected_at + frequency_rise_time >= history_.base_time ? loss.added.relief_kw : 0;
+  }
+}
+
+LossCount DefaultEngine::get_loss_count() const {
+  const auto count = std::ranges::count_if(history_.losses, [&](const CountedLoss& loss) {
+    return loss.detected_at >= history_.base_time;
+  });
+  return {history_.base_time, static_cast<std::uint32_t>(count)};
+}
+
+void DefaultEngine::restore_loss(std::int64_t loss_kw, const DefaultHistory& history) {
+  const auto limit_power = [](std::int64_t power_kw) {
+    return std::clamp<std::int64_t>(power_kw, 0, max_default_kw);
+  };
+  state_.loss_kw = limit_power(loss_kw);
+  history_.base_time = history.base_time;
+  for (CountedLoss loss : history.losses | std::views::take(max_loss_count)) {
+    loss.added = {limit_power(loss.added.loss_kw)};
+    history_.losses.push_back(loss);
+  }
+}
+
+void DefaultEngine::observe_frequency(const PointSample& sample, TimePoint now) {
+  if (state_.relief_kw > 0 && sample.is_valid && std::isfinite(sample.value) &&
+      now >= counted_at_ + frequency_rise_time) {
+    decay_relief(now);
+    state_.relief_kw =
+        std::min(state_.relief_kw, compute_measured_relief_kw(common_, sample.value));
+  }
+}
+
+void DefaultEngine::decay_relief(TimePoint now) {
+  if (now > relief_time_) {
+    const std::chrono::duration<double, std::milli> elapsed = now - relief_time_;
+    state_.relief_kw = std::llround(static_cast<double>(state_.relief_kw) *
+                                    std::exp(-elapsed.count() / common_.relief_decay_ms));
+    relief_time_ = now;
+  }
+}
+
+bool DefaultEngine::is_counted(const EventRecord& event) const {
+  return std::ranges::any_of(history_.losses, [&](const CountedLoss& loss) {
+    return loss.contingency == event.id.contingency &&
+           std::chrono::abs(loss.detected_at - event.detected_at) <= timing::loss_window;
+  });
+}
+
+void DefaultEngine::measure_loads() {
+  std::ranges::transform(substation_.feeders, load_kw_.begin(), [&](const DefaultFeeder& listed) {
+    const std::optional<float> load_mw = breakers_.get_sheddable_mw(listed.feeder);
+    return load_mw ? convert_to_default_kw(*load_mw) : listed.nominal_kw;
+  });
+}
+
+DefaultDemand DefaultEngine::count_loss(const EventRecord& event, TimePoint now) {
+  // The generators have taken up the rounding error of a much earlier shed.
+  if (std::chrono::abs(now - std::exchange(counted_at_, now)) > frequency_rise_time) {
+    carry_kw_ = 0;
+  }
+  decay_relief(now);
+  return apply_loss(event);
+}
+
+DefaultDemand DefaultEngine::apply_loss(const EventRecord& event) {
+  measure_loads();
+  const DefaultState before = state_;
+  const DefaultDemand demand = apply_default_loss(
+      common_, substation_, {event.id.contingency, event.power_kw}, load_kw_, state_);
+  if (history_.losses.size() == max_loss_count) {
+    history_.losses.erase(history_.losses.begin());
+  }
+  history_.losses.push_back(
+      {event.id.contingency,
+       event.detected_at,
+       {state_.loss_kw - before.loss_kw, state_.relief_kw - before.relief_kw}});
+  return demand;
+}
+
+void DefaultEngine::record_loss(const EventRecord& event, TimePoint now) {
+  if (!event.id.is_test && !is_counted(event)) {
+    count_loss(event, now);
+  }
+}
+
+void DefaultEngine::record_missed_loss(const EventRecord& event, TimePoint now) {
+  if (event.id.is_test || event.detected_at < history_.base_time || is_counted(event)) {
+    return;
+  }
+  decay_relief(now);
+  apply_loss(event);
+  // The other substations have since limited its relief by the measured frequency.
+  if (now > event.detected_at + frequency_rise_time) {
+    state_.relief_kw -= std::exchange(history_.losses.back().added.relief_kw, 0);
+  }
+}
+
+std::span<const FeederId> DefaultEngine::select_feeders(const EventRecord& event, TimePoint now) {
+  selection_.clear();
+  if (event.id.is_test) {
+    measure_loads();
+    DefaultState state;
+    std::int64_t carry_kw = 0;
+    const DefaultLoss loss{.contingency = event.id.contingency, .is_test = true};
+    select_default_feeders(substation_,
+                           apply_default_loss(common_, substation_, loss, load_kw_, state),
+                           load_kw_, carry_kw, selection_);
+  } else if (is_counted(event)) {
+    return {};
+  } else {
+    const DefaultDemand demand = count_loss(event, now);
+    select_default_feeders(substation_, demand, load_kw_, carry_kw_, selection_);
+  }
+  if (stored_table_) {
+    select_table_feeders(*stored_table_, event);
+  }
+  return selection_;
+}
+
+void DefaultEngine::select_table_feeders(const ArmingTable& table, const EventRecord& event) {
+  if (event.id.is_test) {
+    select_test_feeders(table.common, table.zones.front(), event.id.contingency, selection_);
+  } else {
+    contingencies_.clear();
+    for (const CountedLoss& loss : history_.losses) {
+      if (loss.detected_at + frequency_rise_time > event.detected_at) {
+        contingencies_.push_back(loss.contingency);
+      }
+    }
+    ras::select_feeders(table.common, table.zones.front(), contingencies_, selection_);
+  }
+  // The table was computed earlier, and a feeder may have started to export since.
+  std::erase_if(selection_, [&](FeederId feeder) {
+    return !breakers_.has_feeder(feeder) || breakers_.get_load_mw(feeder) < 0;
+  });
+}
+
+bool DefaultEngine::exceeds_headroom(const EventRecord& event) const {
+  DefaultState state = state_;
+  apply_default_loss(common_, {}, {event.id.contingency, event.power_kw}, {}, state);
+  return !event.id.is_test &&
+         state.loss_kw > std::max<std::int64_t>(common_.headroom_kw, state_.loss_kw);
+}
+
+bool DefaultEngine::is_protected(FeederId feeder) const {
+  return std::ranges::binary_search(protected_feeders_, feeder);
+}
+
+}  // namespace ras

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "field/substation/breaker_bank.hpp"
+#include "field/substation/default_history.hpp"
+#include "scheme/protocol/table_fragments.hpp"
+#include "scheme/table/default_rule.hpp"
+
+namespace ras {
+
+/// Applies the local default to one substation's events and live measurements. Events may come in
+/// any order and any number of times. Only adopt allocates.
+class DefaultEngine {
+ public:
+  /// breakers must outlive this.
+  DefaultEngine(SubstationId substation, ZoneId zone, const BreakerBank& breakers);
+
+  /// Returns false, and keeps the earlier default, if the image has no valid section for the zone.
+  bool adopt(const TableImage& image);
+  /// Starts again from the state that the newest table gives, and the events that it leaves open.
+  void rebase(const TableId& table, const TableHeader& header);
+  void observe_frequency(const PointSample& sample, TimePoint now);
+  const DefaultCommon& get_common() const { return common_; }
+  const DefaultSubstation& get_substation() const { return substation_; }
+  std::int64_t get_loss_kw() const { return state_.loss_kw; }
+  const DefaultHistory& get_history() const { return history_; }
+  LossCount get_loss_count() const;
+  /// Continues from the summed loss before a restart, as the other substations do.
+  void restore_loss(std::int64_t loss_kw, const DefaultHistory& history);
+
+  /// Counts an event whose feeders a table has selected, unless it is a test.
+  void record_loss(const EventRecord& event, TimePoint now);
+  /// Counts an event that arrived too late to act on, as the substations that acted on it did.
+  void record_missed_loss(const EventRecord& event, TimePoint now);
+  /// Counts the event, and returns the feeders to open for it: none if it was counted before. A
+  /// test is not counted. The result is valid until the next call.
+  std::span<const FeederId> select_feeders(const EventRecord& event, TimePoint now);
+
+  /// Whether the event, after the earlier ones, reaches the shares.
+  bool exceeds_headroom(const EventRecord& event) const;
+  bool is_protected(FeederId feeder) const;
+
+ private:
+  bool is_counted(const EventRecord& event) const;
+  void measure_loads();
+  void decay_relief(TimePoint now);
+  DefaultDemand apply_loss(const EventRecord& event);
+  DefaultDemand count_loss(const EventRecord& event, TimePoint now);
+  void select_table_feeders(const ArmingTable& table, const EventRecord& event);
+
+  const SubstationId substation_id_;
+  const ZoneId zone_;
+  const BreakerBank& breakers_;
+  DefaultCommon common_;
+  DefaultSubstation substation_;
+  std::vector<FeederId> protected_feeders_;
+  /// A default that was stored as an arming table. It acts until the controllers replace it.
+  std::optional<ArmingTable> stored_table_;
+
+  DefaultState state_;
+  std::int64_t carry_kw_ = 0;
+  DefaultHistory history_;
+  TimePoint counted_at_{};
+  /// The time for which state_.relief_kw holds.
+  TimePoint relief_time_{};
+
+  // Buffers that the trip path reuses.
+  std::vector<std::int32_t> load_kw_;
+  std::vector<ContingencyId> contingencies_;
+  std::vector<FeederId> selection_;
+};
+
+}  // namespace ras

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "scheme/protocol/messages.hpp"
+#include "scheme/table/default_state.hpp"
+
+namespace ras {
+
+struct CountedLoss {
+  ContingencyId contingency = 0;
+  TimePoint detected_at{};
+  DefaultState added;
+
+  RAS_FIELDS(contingency, detected_at, added)
+};
+
+/// Which events a substation's summed loss includes, so that none is added twice.
+struct DefaultHistory {
+  /// The snapshot time of the table that covers all earlier events.
+  TimePoint base_time{};
+  /// The latest, in the order in which they were counted.
+  std::vector<CountedLoss> losses;
+
+  RAS_FIELDS(base_time, losses)
+};
+
+}  // namespace ras

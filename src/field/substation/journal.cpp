@@ -1,0 +1,85 @@
+#include "field/substation/journal.hpp"
+
+#include <utility>
+
+#include "base/codec.hpp"
+#include "scheme/protocol/digest.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::uint8_t journal_format_version = 1;
+
+}  // namespace
+
+Bytes encode_journal(const JournalContent& content) {
+  return add_checksum(journal_format_version, encode(content));
+}
+
+std::optional<JournalContent> decode_journal(ByteView bytes) {
+  const auto content = remove_checksum(journal_format_version, bytes);
+  return content ? decode<JournalContent>(*content) : std::nullopt;
+}
+
+bool Journal::load_file(ByteView stored, TimePoint now) {
+  if (stored.empty()) {
+    return true;
+  }
+  const auto content = decode_journal(stored);
+  if (!content) {
+    file_.mark_changed(now + 1s);
+    return false;
+  }
+  covered_counts_ = content->covered_counts;
+  newest_table_ = content->table;
+  default_loss_kw_ = content->default_loss_kw;
+  default_history_ = content->default_history;
+  for (const ConfirmationQueue::Item& item : content->unacknowledged) {
+    if (item.trip) {
+      confirmations_.restore_item(item, now);
+    }
+  }
+  return true;
+}
+
+void Journal::set_newest_table(const TableId& table, const TableHeader& header) {
+  if (table.version > newest_table_.version || table.snapshot_time > newest_table_.snapshot_time) {
+    newest_table_ = table;
+    // A substation that the table spared would still shed for a replay on the local default.
+    if (std::exchange(covered_counts_, header.covered_counts) != header.covered_counts) {
+      file_.mark_changed(header.activation_time + timing::table_period / 4);
+    }
+  }
+}
+
+bool Journal::is_finished(const EventRecord& event) const {
+  return event.detected_at + timing::event_life <= newest_table_.snapshot_time &&
+         is_covered(covered_counts_, event.id);
+}
+
+void Journal::set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, TimePoint now) {
+  if (loss_kw != default_loss_kw_) {
+    default_loss_kw_ = loss_kw;
+    default_history_ = loss_kw == 0 ? DefaultHistory{} : history;
+    file_.mark_changed(now + timing::trip_deadline);
+  }
+}
+
+std::optional<Bytes> Journal::start_write(TimePoint now) {
+  if (!file_.start_write(now)) {
+    return std::nullopt;
+  }
+  written_table_ = newest_table_;
+  return encode_journal({covered_counts_, confirmations_.get_items(), newest_table_,
+                         default_loss_kw_, default_history_});
+}
+
+void Journal::finish_write(bool is_durable, TimePoint now) {
+  file_.finish_write(is_durable, now);
+  if (is_durable) {
+    durable_table_ = written_table_;
+  }
+}
+
+}  // namespace ras

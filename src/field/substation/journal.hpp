@@ -1,0 +1,72 @@
+#pragma once
+
+// Why a feeder trips at most once for an event, with no disk on the trip path.
+//
+// An open breaker cannot trip again, so only a reclose could allow a second operation. An event has
+// expired long before any reclose. In case the node's time is wrong, the scheme also recloses only
+// once the journal durably shows the event as finished.
+
+#include "field/confirmation_queue.hpp"
+#include "field/substation/default_history.hpp"
+#include "field/substation/file_state.hpp"
+#include "scheme/protocol/table_fragments.hpp"
+
+namespace ras {
+
+/// What a substation needs after a restart. Tables are not in it: they are fetched again.
+struct JournalContent {
+  /// Those of the table.
+  OperationCounts covered_counts;
+  std::vector<ConfirmationQueue::Item> unacknowledged;
+  /// The newest that the substation has held.
+  TableId table;
+  /// The summed loss of the local default, while no table can supply it; otherwise 0.
+  std::int64_t default_loss_kw = 0;
+  DefaultHistory default_history;
+
+  RAS_FIELDS(covered_counts, unacknowledged, removed_field, table, default_loss_kw, default_history)
+};
+
+Bytes encode_journal(const JournalContent& content);
+/// Returns nullopt if the format version is unknown or the checksum is wrong.
+std::optional<JournalContent> decode_journal(ByteView bytes);
+
+/// Keeps the finished events and the unacknowledged trips across restarts.
+class Journal {
+ public:
+  /// confirmations must outlive this.
+  explicit Journal(ConfirmationQueue& confirmations) : confirmations_(confirmations) {}
+
+  /// Queues the stored trips again. Returns false, and schedules a rewrite, if the file is damaged.
+  bool load_file(ByteView stored, TimePoint now);
+  void set_newest_table(const TableId& table, const TableHeader& header);
+  /// Whether the newest table counts the event, and the event had expired by
+  /// that table's snapshot. Both are required, so that neither a wrong
+  /// sequence nor a wrong time can disarm a contingency.
+  bool is_finished(const EventRecord& event) const;
+  /// Whether the events that the table finishes would still be finished after a restart.
+  bool is_durable(const TableId& table) const { return durable_table_ >= table; }
+
+  std::int64_t get_default_loss_kw() const { return default_loss_kw_; }
+  const DefaultHistory& get_default_history() const { return default_history_; }
+  /// Schedules a write only if loss_kw has changed.
+  void set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, TimePoint now);
+
+  /// Returns the file's content if a write is due.
+  std::optional<Bytes> start_write(TimePoint now);
+  void finish_write(bool is_durable, TimePoint now);
+  FileState& get_file_state() { return file_; }
+  const FileState& get_file_state() const { return file_; }
+
+ private:
+  ConfirmationQueue& confirmations_;
+  OperationCounts covered_counts_;
+  TableId newest_table_;
+  TableId written_table_;
+  TableId durable_table_;
+  std::int64_t default_loss_kw_ = 0;
+  DefaultHistory default_history_;
+  FileState file_;
+};
+
+}  // namespace ras

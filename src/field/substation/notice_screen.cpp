@@ -1,0 +1,56 @@
+#include "field/substation/notice_screen.hpp"
+
+#include "scheme/protocol/episode_entry.hpp"
+#include "scheme/protocol/timing.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+
+NoticeScreen::NoticeScreen(const SubstationContext& context) : context_(context) {
+  losses_.reserve(ContingencySet::max_size + 1);
+  contingencies_.reserve(ContingencySet::max_size);
+}
+
+void NoticeScreen::reserve_for_table(const CachedTable& table) {
+  selection_.reserve(table.content.zones.front().feeders.size());
+}
+
+bool NoticeScreen::add_losses(std::span<const EventRecord> reports, const CachedTable& table) {
+  return std::ranges::all_of(reports, [&](const EventRecord& report) {
+    if (std::ranges::none_of(losses_,
+                             [&](const auto& loss) { return is_same_loss(loss, report); })) {
+      losses_.push_back(report);
+    }
+    return losses_.size() <= ContingencySet::max_size && !report.id.is_test &&
+           report.table == table.id && is_within_life(table.id, report.detected_at) &&
+           report.id.contingency < table.content.common.contingencies.size();
+  });
+}
+
+bool NoticeScreen::may_open_feeder(std::span<const EventRecord> unverified) {
+  const CachedTable* const table = context_.tables.find(unverified.front().table);
+  losses_.clear();
+  if (table == nullptr ||
+      !add_losses(context_.events.find_events_since(table->id.snapshot_time), *table) ||
+      !add_losses(unverified, *table)) {
+    return true;
+  }
+  std::ranges::sort(losses_, {}, &EventRecord::detected_at);
+  list_rule_inputs(table->content.common, losses_, contingencies_);
+  if (count_relieved_events(table->content.common, contingencies_) < losses_.size()) {
+    return true;
+  }
+  select_feeders(table->content.common, table->content.zones.front(), contingencies_, selection_);
+  const BreakerBank& breakers = context_.breakers;
+  return std::ranges::any_of(breakers.get_feeders(), [&](FeederId feeder) {
+    const auto& last_trip = breakers.get_last_trip(feeder);
+    const bool is_commanded =
+        last_trip && last_trip->event && !is_covered(table->id, *last_trip->event);
+    const bool is_reclosed_by_hand =
+        last_trip &&
+        breakers.get_reclose_time(feeder) > table->id.snapshot_time - timing::arrival_bound;
+    return is_reclosed_by_hand || (!is_commanded && std::ranges::binary_search(selection_, feeder));
+  });
+}
+
+}  // namespace ras

@@ -1,0 +1,33 @@
+#pragma once
+
+// Whether unverified reports could open a feeder here; see field/deferred_notices.hpp.
+//
+// Any subset of the reports may be forged. If they and the known open events all name one table,
+// that table is the version of every subset. The entry rule is monotone for so few events, so it is
+// enough to evaluate them all together.
+
+#include "field/substation/substation_context.hpp"
+
+namespace ras {
+
+class NoticeScreen {
+ public:
+  explicit NoticeScreen(const SubstationContext& context);
+
+  void reserve_for_table(const CachedTable& table);
+  /// unverified is not empty. False is certain, and true is not.
+  bool may_open_feeder(std::span<const EventRecord> unverified);
+
+ private:
+  /// Adds the reports of new losses to losses_. Returns false if they are too many, or one of them
+  /// could lead to another version.
+  bool add_losses(std::span<const EventRecord> reports, const CachedTable& table);
+
+  const SubstationContext& context_;
+  // Reused buffers.
+  std::vector<EventRecord> losses_;
+  std::vector<ContingencyId> contingencies_;
+  std::vector<FeederId> selection_;
+};
+
+}  // namespace ras

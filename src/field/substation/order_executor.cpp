@@ -1,0 +1,98 @@
+#include "field/substation/order_executor.hpp"
+
+#include <utility>
+
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// For an order that is delayed until the frequency has recovered.
+constexpr Duration nadir_retention = 3s;
+/// No running grid is this slow: such a value is a failed transducer.
+constexpr float min_plausible_hz = 35;
+
+}  // namespace
+
+void OrderExecutor::observe_frequency(const PointSample& frequency, TimePoint now) {
+  frequency_hz_ =
+      frequency.is_valid && frequency.value > min_plausible_hz ? frequency.value : HUGE_VALF;
+  const Duration time = context_.clock.get_monotonic(now);
+  if (frequency_hz_ <= nadir_hz_ || time > nadir_at_ + nadir_retention) {
+    nadir_hz_ = frequency_hz_;
+    nadir_at_ = time;
+  }
+}
+
+bool OrderExecutor::execute_order(const BreakerOrder& order, TimePoint now) {
+  if (now > order.expires_at || now < order.issued_at - timing::trip_deadline) {
+    return false;
+  }
+  const bool is_makeup = order.action == BreakerAction::trip && order.cause == TripCause::makeup;
+  const bool is_nadir_after_plan =
+      nadir_at_ >= context_.clock.get_monotonic(order.issued_at - timing::round_trip);
+  if ((is_nadir_after_plan ? nadir_hz_ : frequency_hz_) < order.min_frequency_hz ||
+      (is_makeup && order.issued_at <= void_order_at_)) {
+    void_order_at_ = std::max(void_order_at_, is_makeup ? order.issued_at : TimePoint{});
+    return false;
+  }
+  if (order.action == BreakerAction::trip) {
+    return execute_trip_order(order, now);
+  }
+  execute_close_order(order, now);
+  return true;
+}
+
+bool OrderExecutor::execute_trip_order(const BreakerOrder& order, TimePoint now) {
+  if (order.event && order.event->detected_at < reclosed_at_ - timing::event_life) {
+    return false;
+  }
+  const auto event_id = order.event ? std::optional(order.event->id) : std::nullopt;
+  for (const FeederId feeder : order.feeders) {
+    if (context_.breakers.get_last_command_time(feeder) < order.issued_at) {
+      context_.breakers.trip({feeder, BreakerAction::trip, event_id, order.version, order.cause,
+                              std::min(order.expires_at, now + timing::event_life)},
+                             order.event, now, context_.commands);
+    }
+  }
+  return true;
+}
+
+void OrderExecutor::retry_close_order(TimePoint now) {
+  close_at_ = no_deadline;
+  if (const auto order = std::exchange(pending_close_, std::nullopt)) {
+    execute_order(*order, now);
+  }
+}
+
+void OrderExecutor::execute_close_order(const BreakerOrder& order, TimePoint now) {
+  const EventRecord* const latest = context_.events.find_latest_armed(now + timing::table_life);
+  if (latest != nullptr && !is_covered(order.table, *latest)) {
+    return;
+  }
+  pending_close_ = order;
+  const CachedTable* const table = context_.tables.find(order.table);
+  if (table == nullptr) {
+    context_.table_receiver.request_table(order.table, now);
+    return;
+  }
+  // The order arrives early, so the journal is on disk by the table's activation.
+  if (!context_.journal.is_durable(order.table)) {
+    context_.journal.get_file_state().mark_changed(now);
+    return;
+  }
+  const Duration time_error = context_.clock.get_max_error();
+  if (now < table->header.activation_time + time_error) {
+    close_at_ = table->header.activation_time + time_error;
+    return;
+  }
+  pending_close_.reset();
+  reclosed_at_ = now;
+  for (const FeederId feeder : order.feeders) {
+    if (context_.breakers.get_last_command_time(feeder) < order.issued_at) {
+      context_.breakers.close(feeder, now, context_.commands);
+    }
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "field/substation/breaker_bank.hpp"
+#include "scheme/table/local_default.hpp"
+
+namespace ras {
+
+/// Recloses feeders that the substation has just shed, if the local frequency is about to exceed
+/// its limit. It needs no table and no WAN, so it bounds a surplus that no node could foresee.
+///
+/// The excess is the frequency, extrapolated by DefaultCommon::reclose_lead_ms, less a threshold
+/// just under the limit. Each open feeder integrates the excess, and closes at a value of its own.
+/// The values are spread evenly over the grid, and all substations see one frequency. So the load
+/// returns gradually, and only until the rise has slowed enough.
+class OverfrequencyRelay {
+ public:
+  /// The arguments must outlive this. Only the feeders of substation close, so no inhibited one
+  /// does.
+  OverfrequencyRelay(const BreakerBank& breakers, const DefaultCommon& settings,
+                     const DefaultSubstation& substation);
+
+  /// Returns the feeders to close. measured_at is monotonic.
+  std::vector<FeederId> select_feeders(const PointSample& frequency, Duration measured_at,
+                                       TimePoint now);
+  bool has_operated_recently(Duration monotonic) const { return monotonic < alarm_ends_at_; }
+
+ private:
+  struct Measurement {
+    Duration time{};
+    double frequency_hz = 0;
+    double excess_hz = 0;
+  };
+
+  bool is_reclosable(FeederId feeder, TimePoint now) const;
+
+  const BreakerBank& breakers_;
+  const DefaultCommon& settings_;
+  const DefaultSubstation& substation_;
+  std::optional<Measurement> previous_;
+  /// Indexed as BreakerBank::get_feeders. At 1, any feeder closes.
+  std::vector<double> integrals_;
+  Duration alarm_ends_at_ = Duration::min();
+};
+
+}  // namespace ras

@@ -1,0 +1,216 @@
+#include "field/substation/substation.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Longer than the lives of a close order and of an event together.
+constexpr Duration min_reclose_uptime = 2s;
+
+}  // namespace
+
+SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
+                               std::span<const FeederConfig> feeders,
+                               const TableImage& provisioned_default, const StoredFiles& stored,
+                               const ClockReading& clocks)
+    : FieldNode(self, std::move(layout), zone, clocks),
+      breakers_(feeders),
+      underfrequency_relay_(feeders),
+      local_default_(self.index, zone, breakers_) {
+  if (!adopt_default_table(provisioned_default)) {
+    throw InputError("the local default has no valid section for zone {}", zone);
+  }
+  // Both files can be recovered from the controllers, so a damaged one does not stop protection.
+  const auto refreshed_default = decode_table_image(stored.default_table);
+  if (refreshed_default && refreshed_default->id > provisioned_default.id) {
+    adopt_default_table(*refreshed_default);
+  }
+  set_alarm(FieldAlarm::disk_failure, !journal_.load_file(stored.journal, clocks.wall));
+  local_default_.restore_loss(journal_.get_default_loss_kw(), journal_.get_default_history());
+  events_.reserve_events(TripEngine::reserved_event_count);
+  // The first use of the local default can raise the degraded alarm.
+  actions_.alarms.reserve(actions_.alarms.size() + 1);
+}
+
+void SubstationNode::reserve_for_table(const CachedTable& table) {
+  trips_.reserve_for_table(table);
+  notice_screen_.reserve_for_table(table);
+  events_.reserve_events(TripEngine::reserved_event_count);
+}
+
+bool SubstationNode::adopt_default_table(const TableImage& image) {
+  const bool is_valid = local_default_.adopt(image);
+  if (is_valid) {
+    set_default_table(image.id);
+    adopt_event_sources(image.header);
+  }
+  return is_valid;
+}
+
+void SubstationNode::process_table(const TableImage& image,
+                                   std::vector<TableFragment> /*fragments*/, TimePoint now) {
+  if (image.id.version == default_version && adopt_default_table(image)) {
+    local_default_file_ = encode_table_image(image);
+    default_state_.mark_changed(now);
+  }
+  if (const CachedTable* const table = tables_.find(image.id)) {
+    reserve_for_table(*table);
+    local_default_.rebase(image.id, image.header);
+    journal_.set_newest_table(image.id, image.header);
+  }
+  evaluate_events(now);
+  orders_.retry_close_order(now);
+}
+
+void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {
+  trips_.add_notice(notice, now);
+  evaluate_events(now);
+}
+
+void SubstationNode::evaluate_events(TimePoint now) {
+  if (trips_.trip_targets(is_degraded(now), now)) {
+    declare_degraded();
+  }
+}
+
+void SubstationNode::complete_request(TableRequest& request) const {
+  request.loss_count = local_default_.get_loss_count();
+}
+
+bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint now) {
+  if (const auto* const history = std::get_if<LossHistory>(&received.message)) {
+    for (const EventRecord& report : history->events) {
+      if (report.table.version != default_version &&
+          report.detected_at + timing::event_life < now) {
+        events_.add_report(report, now);
+      }
+      trips_.record_missed_loss(report, now);
+    }
+    return true;
+  }
+  const auto* const order = std::get_if<BreakerOrder>(&received.message);
+  const auto is_own = [&](FeederId feeder) { return breakers_.has_feeder(feeder); };
+  if (order == nullptr || !std::ranges::all_of(order->feeders, is_own) ||
+      (order->event && order->event->id.contingency >= layout_.contingency_sites.size())) {
+    return false;
+  }
+  // An old close order could undo a later trip that a restart has erased.
+  const bool may_close =
+      clock_.is_confirmed() && now >= clock_.get_start_time() + min_reclose_uptime;
+  // A trip order from before the start may have been executed, and its feeder closed by hand since.
+  const bool may_execute = order->action == BreakerAction::trip
+                               ? order->issued_at >= clock_.get_start_time()
+                               : may_close;
+  if (may_execute && !orders_.execute_order(*order, now)) {
+    count_drop(DropCause::expired);
+  }
+  return true;
+}
+
+void SubstationNode::process_samples(std::span<const PointSample> samples, TimePoint received_at,
+                                     TimePoint now) {
+  bool has_changed = false;
+  for (const PointSample& sample : samples) {
+    has_changed |= breakers_.observe(sample, received_at, now);
+    if (sample.point.kind != PointKind::frequency) {
+      continue;
+    }
+    PointSample frequency = sample;
+    frequency.is_valid = sample.is_valid && now - received_at <= UnderfrequencyRelay::max_input_age;
+    local_default_.observe_frequency(frequency, now);
+    orders_.observe_frequency(frequency, now);
+    underfrequency_relay_.observe(frequency, clock_.get_monotonic(now));
+    trip_underfrequency_stages(now);
+    const Duration measured_at = clock_.get_monotonic(received_at);
+    for (const FeederId feeder : overfrequency_relay_.select_feeders(frequency, measured_at, now)) {
+      breakers_.close(feeder, now, actions_.commands);
+    }
+    set_alarm(FieldAlarm::overfrequency_reclose,
+              overfrequency_relay_.has_operated_recently(measured_at));
+  }
+  std::vector<PointSample> telemetry(samples.begin(), samples.end());
+  equipment_clock_.translate_times(telemetry, clock_, received_at);
+  send_telemetry(telemetry, has_changed);
+}
+
+void SubstationNode::trip_underfrequency_stages(TimePoint now) {
+  for (const FeederId feeder : underfrequency_relay_.take_due_feeders(clock_.get_monotonic(now))) {
+    // Opening a feeder that exports would deepen the deficit.
+    if (breakers_.get_load_mw(feeder) >= 0 && !local_default_.is_protected(feeder)) {
+      breakers_.trip({.feeder = feeder,
+                      .cause = TripCause::underfrequency,
+                      .expires_at = now + timing::event_life},
+                     std::nullopt, now, actions_.commands);
+    }
+  }
+}
+
+void SubstationNode::process_timer(TimePoint now) {
+  trip_underfrequency_stages(now);
+  trips_.end_holds(now);
+  evaluate_events(now);
+  if (now >= orders_.get_deadline()) {
+    orders_.retry_close_order(now);
+  }
+  for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
+    confirmations_.add_trip(trip.record, trip.event, now);
+    // A trip is journalled once the other substations' trips are past their deadline.
+    journal_.get_file_state().mark_changed(now + timing::trip_deadline);
+  }
+  write_files(now);
+}
+
+void SubstationNode::write_files(TimePoint now) {
+  const bool has_table = tables_.find_newest() != nullptr && !is_degraded(now);
+  journal_.set_default_loss(has_table ? 0 : local_default_.get_loss_kw(),
+                            local_default_.get_history(), now);
+  if (auto content = journal_.start_write(now)) {
+    actions_.writes.push_back({StoredFile::journal, std::move(*content)});
+  }
+  if (default_state_.start_write(now)) {
+    actions_.writes.push_back({StoredFile::default_table, local_default_file_});
+  }
+}
+
+void SubstationNode::handle_write_result(StoredFile file, bool is_durable, Duration monotonic) {
+  const TimePoint now = get_time(monotonic);
+  if (file == StoredFile::journal) {
+    journal_.finish_write(is_durable, now);
+  } else {
+    default_state_.finish_write(is_durable, now);
+  }
+  set_alarm(FieldAlarm::disk_failure,
+            journal_.get_file_state().has_failed() || default_state_.has_failed());
+  if (is_durable) {
+    orders_.retry_close_order(now);
+  }
+}
+
+TimePoint SubstationNode::get_role_deadline() const {
+  const auto stage_deadline = underfrequency_relay_.find_deadline();
+  return std::min({stage_deadline ? get_time(*stage_deadline) : no_deadline, trips_.get_deadline(),
+                   orders_.get_deadline(), breakers_.get_deadline(),
+                   journal_.get_file_state().get_deadline(), default_state_.get_deadline()});
+}
+
+void SubstationNode::shift_record_times(Duration step) {
+  FieldNode::shift_record_times(step);
+  breakers_.shift_pending_trips(step);
+  if (!confirmations_.get_items().empty()) {
+    journal_.get_file_state().mark_changed(TimePoint{});
+  }
+}
+
+void SubstationNode::restart_role_timers(TimePoint now) {
+  orders_.restart_timers(now);
+  breakers_.restart_timers(now);
+  journal_.get_file_state().restart_timer(now);
+  default_state_.restart_timer(now);
+}
+
+}  // namespace ras

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "field/substation/equipment_clock.hpp"
+#include "field/substation/notice_screen.hpp"
+#include "field/substation/order_executor.hpp"
+#include "field/substation/overfrequency_relay.hpp"
+#include "field/substation/trip_engine.hpp"
+#include "field/substation/underfrequency_relay.hpp"
+
+namespace ras {
+
+/// The contents of the data directory's files at start-up; empty for a missing file.
+struct StoredFiles {
+  Bytes journal;
+  Bytes default_table;
+};
+
+/// Turns events into trips with no round trip, and executes the controllers' orders.
+class SubstationNode final : public FieldNode {
+ public:
+  /// Throws InputError if provisioned_default has no valid section for the zone.
+  SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
+                 std::span<const FeederConfig> feeders, const TableImage& provisioned_default,
+                 const StoredFiles& stored, const ClockReading& clocks);
+
+  bool is_unaffected_by(std::span<const EventRecord> unverified) override {
+    return !notice_screen_.may_open_feeder(unverified);
+  }
+  void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
+
+ private:
+  bool needs_notice(const EventNotice& notice) const override {
+    return trips_.needs_notice(notice);
+  }
+  void process_notice(const EventNotice& notice, TimePoint now) override;
+  bool process_message(const ReceivedMessage& received, TimePoint now) override;
+  void process_samples(std::span<const PointSample> samples, TimePoint received_at,
+                       TimePoint now) override;
+  void process_table(const TableImage& image, std::vector<TableFragment> fragments,
+                     TimePoint now) override;
+  void complete_request(TableRequest& request) const override;
+  void process_timer(TimePoint now) override;
+  TimePoint get_role_deadline() const override;
+  void restart_role_timers(TimePoint now) override;
+  void shift_record_times(Duration step) override;
+
+  bool adopt_default_table(const TableImage& image);
+  void reserve_for_table(const CachedTable& table);
+  void evaluate_events(TimePoint now);
+  void trip_underfrequency_stages(TimePoint now);
+  void write_files(TimePoint now);
+
+  BreakerBank breakers_;
+  EquipmentClock equipment_clock_;
+  UnderfrequencyRelay underfrequency_relay_;
+  Journal journal_{confirmations_};
+  DefaultEngine local_default_;
+  OverfrequencyRelay overfrequency_relay_{breakers_, local_default_.get_common(),
+                                          local_default_.get_substation()};
+  /// The encoded image of a refreshed local default.
+  Bytes local_default_file_;
+  FileState default_state_;
+
+  const SubstationContext context_{clock_,         tables_,   events_,  table_receiver_,
+                                   confirmations_, breakers_, journal_, actions_.commands};
+  TripEngine trips_{context_, local_default_};
+  OrderExecutor orders_{context_};
+  NoticeScreen notice_screen_{context_};
+};
+
+}  // namespace ras

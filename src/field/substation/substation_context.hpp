@@ -1,0 +1,21 @@
+#pragma once
+
+#include "field/field_node.hpp"
+#include "field/substation/breaker_bank.hpp"
+#include "field/substation/journal.hpp"
+
+namespace ras {
+
+/// What the parts of a SubstationNode share.
+struct SubstationContext {
+  const NodeClock& clock;
+  const TableStore& tables;
+  const EventLog& events;
+  TableReceiver& table_receiver;
+  ConfirmationQueue& confirmations;
+  BreakerBank& breakers;
+  Journal& journal;
+  std::vector<BreakerCommand>& commands;
+};
+
+}  // namespace ras

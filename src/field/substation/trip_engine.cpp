@@ -1,0 +1,250 @@
+#include "field/substation/trip_engine.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "scheme/protocol/target_bitmap.hpp"
+#include "scheme/protocol/timing.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+
+TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_default)
+    : context_(context), local_default_(local_default) {
+  context.commands.reserve(context.breakers.get_feeders().size());
+  selection_.reserve(2 * context.breakers.get_feeders().size());
+  live_events_.reserve(reserved_event_count);
+}
+
+void TripEngine::reserve_for_table(const CachedTable& table) {
+  const std::size_t feeder_count = table.content.zones.front().feeders.size();
+  selector_.reserve_buffers(reserved_event_count, feeder_count);
+  single_entry_.reserve(feeder_count);
+}
+
+bool TripEngine::is_live(const EventRecord& event, TimePoint now) const {
+  return context_.clock.is_live(event, now) && !context_.journal.is_finished(event);
+}
+
+TripEngine::LiveEvent& TripEngine::find_or_add_live_event(const EventRecord& report) {
+  const auto live = std::ranges::find_if(
+      live_events_, [&](const LiveEvent& other) { return is_same_loss(other.report, report); });
+  return live != live_events_.end() ? *live : live_events_.emplace_back(LiveEvent{report});
+}
+
+bool TripEngine::needs_notice(const EventNotice& notice) const {
+  return std::ranges::none_of(live_events_, [&](const LiveEvent& live) {
+    return is_same_loss(live.report, notice.event) && !needs_bitmap(live, notice.targets);
+  });
+}
+
+bool TripEngine::needs_bitmap(const LiveEvent& live, const TargetBitmap& bitmap) const {
+  // Any missing version counts, since a report that is still to arrive may make it the event's.
+  return !live.is_done && !bitmap.bits.empty() && bitmap != live.bitmap &&
+         (bitmap.has_top_up || std::ranges::count(std::views::keys(context_.tables.get_tables()),
+                                                  bitmap.version, &TableId::version) == 0);
+}
+
+void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
+  if (!is_live(notice.event, now)) {
+    return;
+  }
+  LiveEvent& live = find_or_add_live_event(notice.event);
+  if (!needs_bitmap(live, notice.targets)) {
+    return;
+  }
+  live.bitmap = notice.targets;
+  for (const FeederId feeder : decode_target_bitmap(notice.targets)) {
+    const std::pair target(notice.targets.version, feeder);
+    if (context_.breakers.has_feeder(feeder) &&
+        std::ranges::count(live.bitmap_feeders, target) == 0) {
+      live.bitmap_feeders.push_back(target);
+    }
+  }
+}
+
+bool TripEngine::trip_targets(bool is_degraded, TimePoint now) {
+  release_at_ = no_deadline;
+  std::erase_if(live_events_, [&](const LiveEvent& live) {
+    const EventRecord* const known = context_.events.find_loss(live.report);
+    return !is_live(known != nullptr ? *known : live.report, now);
+  });
+  bool has_used_default = false;
+  for (const EventRecord& event : context_.events.get_events()) {
+    if (is_live(event, now)) {
+      has_used_default |= evaluate_event(find_or_add_live_event(event), event, is_degraded, now);
+    }
+  }
+  for (LiveEvent& live : live_events_) {
+    if (live.report.id.is_test) {
+      has_used_default |= evaluate_event(live, live.report, is_degraded, now);
+    }
+  }
+  return has_used_default;
+}
+
+bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool is_degraded,
+                                TimePoint now) {
+  if (live.is_done) {
+    return false;
+  }
+  const EventPrefix prefix = context_.events.find_prefix(event);
+  // A late report of an earlier loss can still change the version, but the trips have been made.
+  if (live.used_version != default_version && live.used_version != prefix.table.version &&
+      now > event.detected_at + timing::trip_deadline) {
+    return false;
+  }
+  const CachedTable* const table = context_.tables.find(prefix.table);
+  // The local default has no choice of version to wait for.
+  if (prefix.table.version == default_version || (is_degraded && table == nullptr)) {
+    if (yields_to_version(live, event, prefix.table.version, now)) {
+      return false;
+    }
+    record_earlier_losses(event, now);
+    // An earlier run may have shed the share, and this one would take it from other feeders.
+    if (event.detected_at < context_.clock.get_start_time()) {
+      local_default_.record_loss(event, now);
+      return false;
+    }
+    const std::span<const FeederId> feeders = local_default_.select_feeders(event, now);
+    selection_.assign(feeders.begin(), feeders.end());
+    command_selection(event, default_version, now);
+    live.is_done = true;
+    return true;
+  }
+  if (table == nullptr) {
+    context_.table_receiver.request_table(prefix.table, now);
+  }
+  if (is_held(prefix, now)) {
+    return false;
+  }
+  selection_.clear();
+  if (table != nullptr) {
+    std::ranges::set_intersection(selector_.select_targets(context_.events, prefix, table->content,
+                                                           context_.tables.make_table_finder()),
+                                  context_.breakers.get_feeders(), std::back_inserter(selection_));
+    append_reclosed_feeders(*table, event.id.contingency);
+    live.used_version = prefix.table.version;
+  }
+  for (const auto& [version, feeder] : live.bitmap_feeders) {
+    if (version == prefix.table.version && (table == nullptr || live.bitmap.has_top_up)) {
+      selection_.push_back(feeder);
+    }
+  }
+  command_selection(event, prefix.table.version, now);
+  local_default_.record_loss(event, now);
+  live.is_done = event.id.is_test && (table != nullptr || !selection_.empty());
+  return false;
+}
+
+void TripEngine::record_missed_loss(const EventRecord& report, TimePoint now) {
+  const EventRecord* const known = context_.events.find_loss(report);
+  if (known == nullptr || !is_live(*known, now)) {
+    local_default_.record_missed_loss(known != nullptr ? *known : report, now);
+  }
+}
+
+// The shares add up to a loss only if all substations start from the same summed loss.
+void TripEngine::record_earlier_losses(const EventRecord& event, TimePoint now) {
+  const std::span<const EventRecord> events = context_.events.get_events();
+  for (const EventRecord& earlier : events.last(std::min(events.size(), reserved_event_count))) {
+    if (earlier.detected_at < event.detected_at && !is_live(earlier, now)) {
+      local_default_.record_missed_loss(earlier, now);
+    }
+  }
+}
+
+// A version that could not hear this substation sheds the whole balance elsewhere, and the share
+// would come on top. The bitmap, which follows the first notice by 1 ms, shows whether the version
+// counts on the substation. With no bitmap, the default acts just before the deadline.
+bool TripEngine::yields_to_version(LiveEvent& live, const EventRecord& event, Version version,
+                                   TimePoint now) {
+  if (version == default_version || event.table.version != version ||
+      !local_default_.exceeds_headroom(event) ||
+      std::ranges::count(std::views::keys(live.bitmap_feeders), version) > 0) {
+    return false;
+  }
+  // A time that is wrong must not extend the wait, and a notice that is late must not skip it.
+  constexpr Duration min_bitmap_wait = 3ms;
+  live.decide_at =
+      std::min(live.decide_at, std::clamp(event.detected_at + timing::arrival_bound,
+                                          now + min_bitmap_wait, now + timing::arrival_bound));
+  if (live.decide_at > holds_ended_at_) {
+    release_at_ = std::min(release_at_, live.decide_at);
+    return true;
+  }
+  live.is_done = live.bitmap.version == version;
+  if (live.is_done) {
+    local_default_.record_loss(event, now);
+  }
+  return live.is_done;
+}
+
+bool TripEngine::is_held(const EventPrefix& prefix, TimePoint now) {
+  TimePoint held_until{};
+  for (const EventRecord& event : prefix.events) {
+    if (const TimePoint release_at = context_.clock.get_release_time(event, now);
+        release_at != now) {
+      held_until = std::max(held_until, release_at);
+    }
+  }
+  if (held_until <= holds_ended_at_) {
+    return false;
+  }
+  release_at_ = std::min(release_at_, held_until);
+  return true;
+}
+
+// A table that is older than a reclose by hand takes the earlier sheds to be still in place, and so
+// omits a line's relief. A loss of supply always adds its full amount from other feeders.
+void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId contingency) {
+  const CommonSection& common = table.content.common;
+  if (get_contingency_state(common, contingency) != ContingencyState::armed ||
+      common.contingencies[contingency].loss > 0) {
+    return;
+  }
+  for (const FeederId feeder : context_.breakers.get_feeders()) {
+    const auto& last_trip = context_.breakers.get_last_trip(feeder);
+    if (!last_trip || !last_trip->event || local_default_.is_protected(feeder) ||
+        context_.breakers.get_reclose_time(feeder) <=
+            std::max(last_trip->record.commanded_at,
+                     table.id.snapshot_time - timing::arrival_bound)) {
+      continue;
+    }
+    select_feeders(common, table.content.zones.front(), {&contingency, 1}, single_entry_);
+    if (last_trip->event->id.contingency == contingency ||
+        std::ranges::binary_search(single_entry_, feeder)) {
+      selection_.push_back(feeder);
+    }
+  }
+}
+
+void TripEngine::command_selection(const EventRecord& event, Version version, TimePoint now) {
+  BreakerBank& breakers = context_.breakers;
+  const TripCause cause = version == default_version ? TripCause::local_default : TripCause::table;
+  for (const FeederId feeder : selection_) {
+    // Events whose lives overlap share one command, and a test must not replace a real one.
+    const auto& last_trip = breakers.get_last_trip(feeder);
+    const bool is_commanded =
+        event.id.is_test ? now < breakers.get_last_command_time(feeder) + timing::event_life
+                         : last_trip && last_trip->event &&
+                               std::chrono::abs(event.detected_at - last_trip->event->detected_at) <
+                                   timing::event_life;
+    if (is_commanded) {
+      continue;
+    }
+    const BreakerCommand command{feeder,   BreakerAction::trip,
+                                 event.id, version,
+                                 cause,    event.detected_at + timing::event_life};
+    if (event.id.is_test) {
+      context_.commands.push_back(command);
+      context_.confirmations.add_trip({feeder, event.id, version, cause, TripOutcome::tripped, now,
+                                       breakers.get_load_mw(feeder)},
+                                      event, now);
+    } else {
+      breakers.trip(command, event, now, context_.commands);
+    }
+  }
+}
+
+}  // namespace ras

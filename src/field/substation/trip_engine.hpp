@@ -1,0 +1,76 @@
+#pragma once
+
+#include "field/substation/default_engine.hpp"
+#include "field/substation/substation_context.hpp"
+#include "scheme/protocol/episode_entry.hpp"
+
+namespace ras {
+
+/// The trip path: from the live events to breaker commands. It allocates nothing for up to
+/// reserved_event_count open events on a table that the substation holds.
+class TripEngine {
+ public:
+  static constexpr std::size_t reserved_event_count = 64;
+
+  /// local_default must outlive this.
+  TripEngine(const SubstationContext& context, DefaultEngine& local_default);
+
+  void reserve_for_table(const CachedTable& table);
+  /// Whether the notice has a test or a bitmap that add_notice would use.
+  bool needs_notice(const EventNotice& notice) const;
+  /// The notice's real events must be in the event log.
+  void add_notice(const EventNotice& notice, TimePoint now);
+  /// Adds a past event to the summed loss of the local default, unless it is still to be acted on.
+  void record_missed_loss(const EventRecord& report, TimePoint now);
+  /// Ends the holds that are due. Call it only from a timer: the report that a hold waits for may
+  /// be further on in a batch of datagrams.
+  void end_holds(TimePoint now) { holds_ended_at_ = now; }
+  /// Commands the targets of every live event that is not held. Returns whether the local default
+  /// has acted.
+  bool trip_targets(bool is_degraded, TimePoint now);
+  /// When the next hold ends.
+  TimePoint get_deadline() const { return release_at_; }
+
+ private:
+  struct LiveEvent {
+    EventRecord report;
+    /// This substation's feeders in the senders' bitmaps, each with its version.
+    std::vector<std::pair<Version, FeederId>> bitmap_feeders;
+    /// The last one that was decoded.
+    TargetBitmap bitmap;
+    /// A test, or an event on the local default, is evaluated only once.
+    bool is_done = false;
+    /// The table that its feeders were last selected from.
+    Version used_version = default_version;
+    /// When a degraded substation stops waiting for a bitmap.
+    TimePoint decide_at = no_deadline;
+  };
+
+  bool is_live(const EventRecord& event, TimePoint now) const;
+  LiveEvent& find_or_add_live_event(const EventRecord& report);
+  bool needs_bitmap(const LiveEvent& live, const TargetBitmap& bitmap) const;
+  /// Returns whether the local default has acted.
+  bool evaluate_event(LiveEvent& live, const EventRecord& event, bool is_degraded, TimePoint now);
+  /// Adds the expired events before event to the summed loss of the local default.
+  void record_earlier_losses(const EventRecord& event, TimePoint now);
+  /// Whether a degraded substation leaves the event to the version, for now or for good.
+  bool yields_to_version(LiveEvent& live, const EventRecord& event, Version version, TimePoint now);
+  /// Schedules the release if it returns true.
+  bool is_held(const EventPrefix& prefix, TimePoint now);
+
+  void append_reclosed_feeders(const CachedTable& table, ContingencyId contingency);
+  void command_selection(const EventRecord& event, Version version, TimePoint now);
+
+  const SubstationContext& context_;
+  DefaultEngine& local_default_;
+  std::vector<LiveEvent> live_events_;
+  TimePoint holds_ended_at_{};
+  TimePoint release_at_ = no_deadline;
+
+  // Reused buffers.
+  TargetSelector selector_;
+  std::vector<FeederId> selection_;
+  std::vector<FeederId> single_entry_;
+};
+
+}  // namespace ras

@@ -1,0 +1,76 @@
+#include "field/substation/underfrequency_relay.hpp"
+
+#include <utility>
+
+namespace ras {
+namespace {
+
+/// No running grid is this far below a stage: such a value is a dead or failed transducer.
+constexpr float min_plausible_ratio = 0.8F;
+/// A smaller rise is within the accuracy of a frequency transducer.
+constexpr float min_rise_hz = 0.01F;
+/// A relay that has had no measurement finds several stages crossed at once. They pick up in turn,
+/// as if the frequency fell at this rate, so that each sees the effect of the one before.
+constexpr float assumed_fall_hz_per_s = 1;
+
+}  // namespace
+
+UnderfrequencyRelay::UnderfrequencyRelay(std::span<const FeederConfig> feeders) {
+  for (const FeederConfig& feeder : feeders) {
+    if (feeder.underfrequency) {
+      elements_.push_back({feeder.feeder, *feeder.underfrequency});
+      first_stage_hz_ = std::max(first_stage_hz_, feeder.underfrequency->frequency_hz);
+    }
+  }
+}
+
+void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
+  const bool had_measurement = std::exchange(has_measurement_, frequency.is_valid);
+  for (Element& element : elements_) {
+    const bool is_below = frequency.is_valid && frequency.value < element.stage.frequency_hz &&
+                          frequency.value > min_plausible_ratio * element.stage.frequency_hz;
+    if (!is_below) {
+      element = {element.feeder, element.stage};
+    } else if (!element.below_since) {
+      const std::chrono::duration<float> fall_time(
+          had_measurement ? 0
+                          : (first_stage_hz_ - element.stage.frequency_hz) / assumed_fall_hz_per_s);
+      element.below_since = now + std::chrono::round<std::chrono::milliseconds>(fall_time);
+      element.reference_hz = frequency.value;
+    } else if (frequency.value >= element.reference_hz + min_rise_hz) {
+      element.below_since = std::max(now, *element.below_since);
+      element.due_at.reset();
+      element.reference_hz = frequency.value;
+      element.has_restarted = true;
+    } else if (!element.has_operated) {
+      if (!element.has_restarted) {
+        element.reference_hz = std::min(element.reference_hz, frequency.value);
+      }
+      element.due_at = std::max(now, *element.below_since + element.stage.delay);
+    }
+  }
+}
+
+std::vector<FeederId> UnderfrequencyRelay::take_due_feeders(Duration now) {
+  std::vector<FeederId> feeders;
+  for (Element& element : elements_) {
+    if (element.due_at && now >= *element.due_at &&
+        now - *std::exchange(element.due_at, std::nullopt) <= max_input_age) {
+      element.has_operated = true;
+      feeders.push_back(element.feeder);
+    }
+  }
+  return feeders;
+}
+
+std::optional<Duration> UnderfrequencyRelay::find_deadline() const {
+  std::optional<Duration> deadline;
+  for (const Element& element : elements_) {
+    if (element.due_at && (!deadline || element.due_at < deadline)) {
+      deadline = element.due_at;
+    }
+  }
+  return deadline;
+}
+
+}  // namespace ras

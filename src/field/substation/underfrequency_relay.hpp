@@ -1,0 +1,46 @@
+#pragma once
+
+#include "admin/config/node_config.hpp"
+
+namespace ras {
+
+/// Staged under-frequency shedding from the local measurement. It needs no table and no WAN.
+///
+/// A meter sends only changes beyond its deadband, so each stage has its own timer. A stage needs a
+/// second message, such as the first one's retransmission, so that one wrong sample followed by
+/// silence trips nothing. Times are monotonic.
+///
+/// A rising frequency restarts the timer: the deficit is already covered, and any more shed would
+/// become a surplus. A frequency that stalls below the stage still trips it.
+class UnderfrequencyRelay {
+ public:
+  /// A sample or a timer that has waited longer, as during a pause, may be of an excursion that has
+  /// ended.
+  static constexpr Duration max_input_age = 250ms;
+
+  explicit UnderfrequencyRelay(std::span<const FeederConfig> feeders);
+
+  void observe(const PointSample& frequency, Duration now);
+  /// Returns the feeders whose stage has timed out, once for each excursion.
+  std::vector<FeederId> take_due_feeders(Duration now);
+  std::optional<Duration> find_deadline() const;
+
+ private:
+  struct Element {
+    FeederId feeder = 0;
+    UnderfrequencyStage stage;
+    std::optional<Duration> below_since;
+    std::optional<Duration> due_at;
+    bool has_operated = false;
+    /// A rise is measured from the lowest sample until the timer first restarts, and then from the
+    /// last restart. So noise on a frequency that is not recovering cannot block the stage.
+    float reference_hz = 0;
+    bool has_restarted = false;
+  };
+
+  std::vector<Element> elements_;
+  float first_stage_hz_ = 0;
+  bool has_measurement_ = false;
+};
+
+}  // namespace ras

@@ -1,1 +1,0 @@
-ras_add_library(ras_iec104 ras_arming ras_history ras_toml_file ras_transport)

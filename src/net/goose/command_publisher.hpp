@@ -1,0 +1,37 @@
+#pragma once
+
+#include "net/goose/publisher.hpp"
+
+namespace ras::goose {
+
+/// The breaker commands of one Publication. It does no I/O, and allocates only when built.
+class CommandPublisher {
+ public:
+  /// The first message, with no command, is due at now.
+  CommandPublisher(const Publication& publication, Duration min_interval, Duration max_interval,
+                   TimePoint now);
+
+  /// Replaces the feeder's command; call poll_message next. Returns false if the command belongs
+  /// to another publication.
+  bool set_command(const BreakerCommand& command);
+
+  TimePoint get_deadline() const;
+  /// Withdraws expired commands, then returns the message that is due, if any.
+  std::optional<Pdu> poll_message(TimePoint now);
+
+  /// Follows a step of the clock, so that no command stays asserted for longer than intended.
+  void shift_deadlines(Duration step);
+
+ private:
+  void start_state(TimePoint now);
+
+  std::vector<FeederId> feeders_;
+  bool is_test_;
+  /// Parallel to feeders_.
+  std::vector<std::optional<BreakerCommand>> commands_;
+  std::vector<Member> members_;
+  Publisher publisher_;
+  bool has_changed_ = false;
+};
+
+}  // namespace ras::goose

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include "base/file_descriptor.hpp"
+#include "net/goose/station_lan_config.hpp"
+
+namespace ras::goose {
+
+/// A non-blocking socket that reports kernel receive times.
+struct LinkSocket {
+  FileDescriptor descriptor;
+  /// For sendmsg; the size is 0 where the frame itself holds the destination.
+  sockaddr_storage destination{};
+  socklen_t destination_size = 0;
+  /// Ethernet only.
+  MacAddress source_address{};
+};
+
+/// Throws std::system_error, naming the address or interface.
+LinkSocket open_link_socket(const StationLink& link);
+
+}  // namespace ras::goose

@@ -1,0 +1,49 @@
+#include "net/goose/message_order.hpp"
+
+#include <algorithm>
+
+namespace ras::goose {
+namespace {
+
+/// How many state changes may be lost while the publisher's clock steps back.
+constexpr std::uint32_t max_state_gap = 16;
+/// A longer time-to-live is cut to this: twice the longest heartbeat of IEC 61850-8-1.
+constexpr std::chrono::milliseconds max_time_to_live = 120s;
+
+}  // namespace
+
+bool MessageOrder::is_newer(const Pdu& pdu, TimePoint received_at) const {
+  if (!expires_at_ || received_at >= *expires_at_ || pdu.changed_at > changed_at_) {
+    return true;
+  }
+  // Differences are modulo 2^32, so a rollover to 0 or to 1 is a small step forward.
+  const std::uint32_t state_gap = pdu.state_number - state_number_;
+  if (state_gap != 0) {
+    return state_gap <= max_state_gap;
+  }
+  return pdu.changed_at == changed_at_ &&
+         static_cast<std::int32_t>(pdu.sequence_number - sequence_number_) > 0;
+}
+
+Duration MessageOrder::get_max_change_age(const Pdu& pdu, TimePoint received_at) const {
+  const bool is_next_state = pdu.sequence_number == 0 && pdu.state_number == state_number_ + 1;
+  return is_next_state || !expires_at_ ? Duration{}
+                                       : std::max(received_at - accepted_at_, Duration{});
+}
+
+void MessageOrder::accept(const Pdu& pdu, TimePoint received_at) {
+  accepted_at_ = received_at;
+  changed_at_ = pdu.changed_at;
+  state_number_ = pdu.state_number;
+  sequence_number_ = pdu.sequence_number;
+  expires_at_ = received_at + std::min(pdu.time_to_live, max_time_to_live);
+}
+
+void MessageOrder::shift_expiry(Duration step) {
+  if (expires_at_) {
+    *expires_at_ += step;
+    accepted_at_ += step;
+  }
+}
+
+}  // namespace ras::goose

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+
+#include "net/goose/link_socket.hpp"
+#include "net/goose/routable_session.hpp"
+
+namespace ras::goose {
+
+struct ReceivedPdu {
+  Pdu pdu;
+  /// The kernel's receive time, on the wall clock.
+  TimePoint received_at{};
+};
+
+/// Sends and receives GOOSE messages in batches, on either kind of link. No call blocks or
+/// allocates.
+class Port {
+ public:
+  static constexpr std::size_t batch_size = 16;
+  static constexpr std::size_t max_received_pdus = batch_size * max_pdus_per_datagram;
+
+  /// Throws std::system_error. drop_counts must outlive the port. On a UDP link, up to
+  /// messages_per_datagram queued messages share a datagram. That saves the receiver a wake-up for
+  /// each (journal/station-lan.md), but not every device reads more than the first.
+  Port(StationLink link, StationDropCounts& drop_counts, std::size_t messages_per_datagram = 1);
+
+  int get_descriptor() const { return socket_.descriptor.get(); }
+
+  /// Reads up to batch_size packets. The result is valid until the next call.
+  std::span<const ReceivedPdu> receive_messages();
+
+  /// Copies the message, which leaves at flush_messages or when the batch is full.
+  void queue_message(const Pdu& pdu);
+  void flush_messages();
+
+ private:
+  void decode_packet(ByteView packet, TimePoint received_at);
+  void finish_packet();
+  void send_packets();
+
+  StationLink link_;
+  StationDropCounts& drop_counts_;
+  std::size_t messages_per_datagram_;
+  LinkSocket socket_;
+  /// Present on a UDP link.
+  std::optional<RoutableSession> session_;
+  std::unique_ptr<std::uint8_t[]> receive_buffer_;
+  std::vector<Pdu> decoded_;
+  std::vector<ReceivedPdu> received_;
+  std::array<Bytes, batch_size> queued_;
+  /// The finished packets, and the messages in the one after them.
+  std::size_t queued_count_ = 0;
+  std::size_t unfinished_message_count_ = 0;
+};
+
+}  // namespace ras::goose

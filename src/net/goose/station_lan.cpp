@@ -1,0 +1,160 @@
+#include "net/goose/station_lan.hpp"
+
+#include <algorithm>
+
+#include "net/goose/command_publisher.hpp"
+#include "net/goose/port.hpp"
+#include "net/goose/subscriber.hpp"
+
+namespace ras {
+namespace {
+
+/// A caller's time that goes back by more than this has been stepped.
+constexpr Duration min_clock_step = 50ms;
+
+}  // namespace
+
+struct StationLan::State {
+  State(const StationLanConfig& config, TimePoint now)
+      : port(config.link, drop_counts), last_time(now) {
+    std::size_t max_point_count = 0;
+    std::size_t max_mapping_count = 0;
+    subscribers.reserve(config.subscriptions.size());
+    for (const Subscription& subscription : config.subscriptions) {
+      subscriber_indices.emplace(subscription.block.reference, subscribers.size());
+      subscribers.emplace_back(subscription, now);
+      max_point_count = std::max(max_point_count, subscription.points.size());
+      max_mapping_count = std::max(max_mapping_count, subscription.relays.size());
+    }
+    for (const Publication& publication : config.publications) {
+      publishers.emplace_back(publication, config.min_interval, config.max_interval, now);
+    }
+    members.reserve(goose::max_member_count);
+    samples.reserve(goose::Port::max_received_pdus * max_point_count);
+    readings.reserve(goose::Port::max_received_pdus * max_mapping_count * all_relay_inputs.size());
+    messages.reserve(std::max(goose::Port::max_received_pdus, subscribers.size()));
+  }
+
+  /// Keeps a backward step of the node's clock from postponing the timers.
+  void observe_time(TimePoint now) {
+    const Duration step = now - std::exchange(last_time, now);
+    if (step > -min_clock_step) {
+      return;
+    }
+    for (goose::Subscriber& subscriber : subscribers) {
+      subscriber.shift_deadline(step);
+    }
+    for (goose::CommandPublisher& publisher : publishers) {
+      publisher.shift_deadlines(step);
+    }
+  }
+
+  void handle_message(const goose::Pdu& pdu, Duration age, TimePoint now) {
+    const auto entry = subscriber_indices.find(pdu.reference);
+    if (entry == subscriber_indices.end()) {
+      count_drop(drop_counts, StationDrop::not_subscribed);
+      return;
+    }
+    const auto result = subscribers[entry->second].handle_message(pdu, now - age, members);
+    if (result.drop) {
+      count_drop(drop_counts, *result.drop);
+    }
+    if (RelayMessage relay_message = result.relay_message;
+        !result.samples.empty() || !relay_message.readings.empty()) {
+      // Copied, because the batch can hold a later message of the same subscription.
+      samples.insert(samples.end(), result.samples.begin(), result.samples.end());
+      readings.insert(readings.end(), relay_message.readings.begin(), relay_message.readings.end());
+      relay_message.readings = std::span(readings).last(relay_message.readings.size());
+      messages.push_back({std::span(samples).last(result.samples.size()), age, relay_message});
+    }
+  }
+
+  void send_due_messages(TimePoint now) {
+    for (goose::CommandPublisher& publisher : publishers) {
+      if (const auto pdu = publisher.poll_message(now)) {
+        port.queue_message(*pdu);
+      }
+    }
+    port.flush_messages();
+  }
+
+  StationDropCounts drop_counts{};
+  goose::Port port;
+  TimePoint last_time;
+  std::vector<goose::Subscriber> subscribers;
+  /// By gocbRef.
+  std::map<std::string, std::size_t, std::less<>> subscriber_indices;
+  std::vector<goose::CommandPublisher> publishers;
+  std::vector<goose::Member> members;
+  /// Reserved for the largest batch, so that the spans in messages stay valid.
+  std::vector<PointSample> samples;
+  std::vector<RelayReading> readings;
+  std::vector<StationMessage> messages;
+};
+
+StationLan::StationLan(const StationLanConfig& config, TimePoint now)
+    : state_(std::make_unique<State>(config, now)) {}
+
+StationLan::~StationLan() = default;
+
+int StationLan::get_descriptor() const {
+  return state_->port.get_descriptor();
+}
+
+std::span<const StationMessage> StationLan::receive(TimePoint now) {
+  state_->observe_time(now);
+  state_->samples.clear();
+  state_->readings.clear();
+  state_->messages.clear();
+  const auto batch = state_->port.receive_messages();
+  const TimePoint wall_time = read_wall_clock();
+  for (const auto& [pdu, received_at] : batch) {
+    state_->handle_message(pdu, std::max(wall_time - received_at, Duration::zero()), now);
+  }
+  return state_->messages;
+}
+
+void StationLan::publish(std::span<const BreakerCommand> commands, TimePoint now) {
+  state_->observe_time(now);
+  for (const BreakerCommand& command : commands) {
+    if (std::ranges::none_of(state_->publishers, [&](goose::CommandPublisher& publisher) {
+          return publisher.set_command(command);
+        })) {
+      count_drop(state_->drop_counts, StationDrop::unmapped_command);
+    }
+  }
+  state_->send_due_messages(now);
+}
+
+TimePoint StationLan::get_deadline() const {
+  TimePoint deadline = no_deadline;
+  for (const goose::Subscriber& subscriber : state_->subscribers) {
+    deadline = std::min(deadline, subscriber.get_deadline());
+  }
+  for (const goose::CommandPublisher& publisher : state_->publishers) {
+    deadline = std::min(deadline, publisher.get_deadline());
+  }
+  return deadline;
+}
+
+std::span<const StationMessage> StationLan::handle_timers(TimePoint now) {
+  state_->observe_time(now);
+  state_->send_due_messages(now);
+  state_->messages.clear();
+  for (goose::Subscriber& subscriber : state_->subscribers) {
+    if (const auto samples = subscriber.handle_timer(now); !samples.empty()) {
+      state_->messages.push_back({samples});
+    }
+  }
+  return state_->messages;
+}
+
+bool StationLan::has_expired_subscription() const {
+  return std::ranges::any_of(state_->subscribers, &goose::Subscriber::is_expired);
+}
+
+const StationDropCounts& StationLan::get_drop_counts() const {
+  return state_->drop_counts;
+}
+
+}  // namespace ras

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "net/goose/station_drops.hpp"
+#include "net/goose/station_lan_config.hpp"
+
+namespace ras {
+
+/// The samples of one accepted message, or of one subscription whose time-to-live has expired.
+struct StationMessage {
+  std::span<const PointSample> samples;
+  /// Time since the kernel received the message; 0 for an expiry.
+  Duration age{};
+  RelayMessage relay_message;
+};
+
+/// A detector's or substation's connection to the equipment at its site.
+///
+/// Not thread-safe. No call blocks or allocates. Returned spans are valid until the next call of
+/// receive or handle_timers, so publish may be called while iterating over them.
+class StationLan {
+ public:
+  /// Opens the socket; throws std::system_error. The first handle_timers publishes "no command".
+  StationLan(const StationLanConfig& config, TimePoint now);
+  ~StationLan();
+
+  /// Poll for input, level-triggered.
+  int get_descriptor() const;
+
+  /// Reads a bounded batch. A retransmission of an unchanged state is returned too, with its
+  /// original measured_at.
+  std::span<const StationMessage> receive(TimePoint now);
+
+  /// Sends the commands at once, in one message for each publication that they change, and
+  /// retransmits them until they expire. A command replaces the previous one for its feeder.
+  void publish(std::span<const BreakerCommand> commands, TimePoint now);
+
+  /// When handle_timers is next due. Any other call can change it.
+  TimePoint get_deadline() const;
+  /// Retransmits, and withdraws expired commands. Returns the last samples, marked invalid, of each
+  /// subscription whose time-to-live has just expired or that was not heard after the start.
+  std::span<const StationMessage> handle_timers(TimePoint now);
+
+  /// Whether any subscription's time-to-live is expired: an alarm.
+  bool has_expired_subscription() const;
+  const StationDropCounts& get_drop_counts() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ras

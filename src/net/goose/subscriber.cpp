@@ -1,0 +1,125 @@
+#include "net/goose/subscriber.hpp"
+
+#include <algorithm>
+
+#include "net/goose/relay_mapping.hpp"
+
+namespace ras::goose {
+namespace {
+
+bool has_mapped_types(const PointMapping& mapping, std::span<const Member> members) {
+  return get_number(members[mapping.value]) &&
+         (!mapping.position || get_position(members[*mapping.position])) &&
+         (!mapping.time || std::holds_alternative<TimePoint>(members[*mapping.time])) &&
+         are_qualities_usable(mapping.qualities, members).has_value();
+}
+
+/// Requires has_mapped_types. A NaN is passed on, since the breaker's position is still usable.
+PointSample read_sample(const PointMapping& mapping, std::span<const Member> members,
+                        TimePoint changed_at) {
+  PointSample sample{.point = mapping.point};
+  sample.value = static_cast<float>(*get_number(members[mapping.value]) * mapping.scale);
+  sample.measured_at = mapping.time ? std::get<TimePoint>(members[*mapping.time]) : changed_at;
+  sample.is_valid = *are_qualities_usable(mapping.qualities, members);
+  if (mapping.position) {
+    const BitString position = *get_position(members[*mapping.position]);
+    sample.is_closed = position != position_open;
+    sample.is_valid &= position == position_open || position == position_closed;
+  }
+  return sample;
+}
+
+}  // namespace
+
+Subscriber::Subscriber(Subscription subscription, TimePoint now)
+    : subscription_(std::move(subscription)), first_message_deadline_(now + first_message_timeout) {
+  for (const PointMapping& mapping : subscription_.points) {
+    samples_.push_back({.point = mapping.point, .is_valid = false});
+  }
+  readings_.reserve(subscription_.relays.size() * all_relay_inputs.size());
+}
+
+Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received_at,
+                                              std::vector<Member>& members) {
+  if (pdu.app_id != subscription_.block.app_id) {
+    return {.drop = StationDrop::not_subscribed};
+  }
+  // A test set publishes beside the real device, so its messages must not touch the order.
+  if (pdu.is_simulated) {
+    return {.drop = StationDrop::simulated};
+  }
+  if (!order_.is_newer(pdu, received_at)) {
+    return {.drop = StationDrop::out_of_order};
+  }
+  if (decode_members(pdu.data, members) != pdu.entry_count) {
+    return {.drop = StationDrop::malformed};
+  }
+  if (!matches_layout(pdu, members) || !read_relays(members)) {
+    return {.samples = invalidate_samples(),
+            .drop = StationDrop::wrong_configuration,
+            .relay_message = invalidate_readings(pdu.time_to_live)};
+  }
+  const Duration max_change_age = order_.get_max_change_age(pdu, received_at);
+  order_.accept(pdu, received_at);
+  is_expired_ = false;
+  // Retransmissions are decoded too, so a change whose first message was lost is still seen.
+  std::ranges::transform(subscription_.points, samples_.begin(), [&](const PointMapping& mapping) {
+    return read_sample(mapping, members, pdu.changed_at);
+  });
+  return {.samples = samples_,
+          .relay_message = {readings_, *order_.get_expiry() - received_at, max_change_age}};
+}
+
+TimePoint Subscriber::get_deadline() const {
+  return is_expired_ ? no_deadline : order_.get_expiry().value_or(first_message_deadline_);
+}
+
+std::span<const PointSample> Subscriber::handle_timer(TimePoint now) {
+  return now >= get_deadline() ? invalidate_samples() : std::span<const PointSample>();
+}
+
+void Subscriber::shift_deadline(Duration step) {
+  order_.shift_expiry(step);
+  first_message_deadline_ += step;
+}
+
+bool Subscriber::matches_layout(const Pdu& pdu, std::span<const Member> members) const {
+  return pdu.revision == subscription_.block.revision &&
+         pdu.data_set == subscription_.block.data_set && !pdu.needs_commissioning &&
+         members.size() == subscription_.member_count &&
+         std::ranges::all_of(subscription_.points, [&](const PointMapping& mapping) {
+           return has_mapped_types(mapping, members);
+         });
+}
+
+bool Subscriber::read_relays(std::span<const Member> members) {
+  readings_.clear();
+  return std::ranges::all_of(subscription_.relays, [&](const RelayMapping& mapping) {
+    return read_relay_inputs(mapping, members, readings_);
+  });
+}
+
+RelayMessage Subscriber::invalidate_readings(Duration time_to_live) {
+  readings_.clear();
+  for (const RelayMapping& mapping : subscription_.relays) {
+    for (const RelayInput input : all_relay_inputs) {
+      if (mapping.members[input]) {
+        readings_.push_back({mapping.contingency, mapping.relay, input});
+      }
+    }
+  }
+  return {readings_, time_to_live};
+}
+
+std::span<const PointSample> Subscriber::invalidate_samples() {
+  if (is_expired_) {
+    return {};
+  }
+  is_expired_ = true;
+  for (PointSample& sample : samples_) {
+    sample.is_valid = false;
+  }
+  return samples_;
+}
+
+}  // namespace ras::goose

@@ -1,1 +1,0 @@
-ras_add_library(ras_protocol ras_common ras_table PkgConfig::sodium)

@@ -1,0 +1,53 @@
+#pragma once
+
+// Authentication and encoding of WAN datagrams; docs/reference/protocol.md gives the layout.
+
+#include <memory>
+
+#include "scheme/protocol/keys.hpp"
+#include "scheme/protocol/routing.hpp"
+
+namespace ras {
+
+struct ReceivedMessage {
+  NodeId sender;
+  Message message;
+};
+
+/// Reads the header only.
+bool is_event_notice(ByteView datagram);
+
+/// Decodes an event notice WITHOUT checking its origin, so that a node can drop a copy that would
+/// change nothing before it pays for a signature check. The result points into buffer, and is null
+/// for any other datagram.
+const EventNotice* peek_event_notice(ByteView datagram, Message& buffer);
+
+/// A message into which a notice is decoded without allocating.
+Message make_notice_buffer();
+
+/// Seals and opens one node's datagrams. Not thread-safe: give each thread its own.
+class Authenticator {
+ public:
+  Authenticator(NodeId self, const KeyRing& keys);
+  Authenticator(Authenticator&&) noexcept;
+  Authenticator& operator=(Authenticator&&) noexcept;
+  ~Authenticator();
+
+  /// Replaces the content of datagram.
+  void seal(const Destination& destination, const Message& message, Bytes& datagram);
+
+  /// Checks the origin of a datagram, and that the sender's role may send its type. The caller
+  /// checks that the sender owns the feeders, points or contingencies that the message names.
+  std::variant<ReceivedMessage, DropCause> open(ByteView datagram);
+  /// The same into received, whose storage a notice reuses.
+  std::optional<DropCause> open(ByteView datagram, ReceivedMessage& received);
+
+  /// Signs the manifest of a table's fragments; controllers only.
+  void sign_fragments(std::span<TableFragment> fragments);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ras

@@ -1,0 +1,139 @@
+#include "scheme/protocol/episode.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+auto get_detection_order(const EventRecord& event) {
+  return std::pair(event.detected_at, event.id);
+}
+
+/// The lowest wins. That is the report that is released first, since a substation may have acted on
+/// it. A report that is held in full gains less than the margin of timing::arrival_bound for a
+/// fresher table, so it still arrives before any report that it beats is released.
+auto get_report_rank(const EventRecord& report) {
+  const Duration table_age = report.hold < timing::arrival_bound
+                                 ? timing::table_life
+                                 : std::clamp(report.detected_at - report.table.snapshot_time,
+                                              Duration{}, timing::table_life);
+  const Duration margin = timing::arrival_bound - timing::get_settings().max_delay;
+  const Duration penalty = margin * table_age.count() / timing::table_retention.count();
+  return std::tuple(report.detected_at + report.hold + penalty, report.detected_at,
+                    ~report.table.version, report.id, report.power_kw);
+}
+
+}  // namespace
+
+bool is_covered(const TableId& table, const EventRecord& event) {
+  return event.detected_at < table.snapshot_time;
+}
+
+bool is_within_life(const TableId& table, TimePoint time) {
+  return table.version != default_version && time >= table.snapshot_time &&
+         time <= table.snapshot_time + timing::table_life;
+}
+
+bool is_same_loss(const EventRecord& first, const EventRecord& second) {
+  if (first.id.is_test || second.id.is_test) {
+    return first.id == second.id;
+  }
+  return first.id.contingency == second.id.contingency &&
+         std::chrono::abs(first.detected_at - second.detected_at) <= timing::loss_window;
+}
+
+bool EventLog::is_preferred(const EventRecord& report) const {
+  const EventRecord* const known = find_loss(report);
+  return known == nullptr || get_report_rank(report) < get_report_rank(*known);
+}
+
+bool EventLog::would_change(const EventRecord& report, TimePoint now) const {
+  const EventRecord* const known = find_loss(report);
+  return known == nullptr ||
+         (is_preferred(report) &&
+          (now <= std::min(report.detected_at, known->detected_at) + timing::trip_deadline ||
+           (report.table == known->table && is_same_loss(report, *known))));
+}
+
+void EventLog::add_report(const EventRecord& report, TimePoint now) {
+  if (!report.id.is_test && would_change(report, now)) {
+    replace_report(report);
+  }
+}
+
+void EventLog::replace_report(const EventRecord& report) {
+  if (const EventRecord* const known = find_loss(report)) {
+    events_.erase(events_.begin() + (known - events_.data()));
+  }
+  events_.insert(
+      std::ranges::upper_bound(events_, get_detection_order(report), {}, get_detection_order),
+      report);
+}
+
+const EventRecord* EventLog::find_loss(const EventRecord& report) const {
+  for (const EventRecord& known : events_ | std::views::reverse) {
+    if (is_same_loss(report, known)) {
+      return &known;
+    }
+  }
+  return nullptr;
+}
+
+std::span<const EventRecord> EventLog::find_events_since(TimePoint time) const {
+  return {std::ranges::lower_bound(events_, time, {}, &EventRecord::detected_at), events_.end()};
+}
+
+const EventRecord* EventLog::find_latest_armed(TimePoint time) const {
+  for (const EventRecord& event : events_ | std::views::reverse) {
+    if (!event.is_disarmed && event.detected_at <= time) {
+      return &event;
+    }
+  }
+  return nullptr;
+}
+
+TableId EventLog::get_named_table(const EventRecord& event) const {
+  return event.table.version != default_version ? event.table : find_own_table_(event.detected_at);
+}
+
+TableId EventLog::choose_table(const EventRecord& event) const {
+  const auto is_usable = [&](const TableId& id) { return is_within_life(id, event.detected_at); };
+  auto earlier_events = find_events_since(event.detected_at - timing::table_life) |
+                        std::views::filter([&](const EventRecord& other) {
+                          return !event.id.is_test && !other.is_disarmed &&
+                                 get_detection_order(other) < get_detection_order(event);
+                        });
+  TableId newest = get_named_table(event);
+  for (const EventRecord& earlier : earlier_events) {
+    newest = is_usable(earlier.table) ? std::max(newest, earlier.table) : newest;
+  }
+  if (!is_usable(newest)) {
+    return {};
+  }
+  const EventRecord* last_covered = nullptr;
+  for (const EventRecord& earlier : earlier_events) {
+    const TableId table = get_named_table(earlier);
+    if (is_covered(newest, earlier)) {
+      last_covered = &earlier;
+    } else if (is_usable(table) && (last_covered == nullptr || is_covered(table, *last_covered))) {
+      return table;
+    }
+  }
+  return newest;
+}
+
+EventPrefix EventLog::find_prefix(const EventRecord& event) const {
+  const TableId table = choose_table(event);
+  if (event.id.is_test) {
+    return {table, {&event, 1}};
+  }
+  const TimePoint open_from = table.version == default_version
+                                  ? event.detected_at - timing::table_period
+                                  : table.snapshot_time;
+  return {table, {find_events_since(open_from).data(), &event + 1}};
+}
+
+}  // namespace ras

@@ -1,0 +1,79 @@
+#pragma once
+
+// Which table an event is evaluated on, and with which earlier events. Every node uses this code.
+//
+// A table covers the events that were detected before its snapshot. The later ones are open against
+// it, and are the input of its entry rule. An event takes the newest table that it or an earlier
+// event names, unless an open event names an older table that covers the same events: it then takes
+// the earliest such event's. So overlapping events share one version, and a storm moves to a new
+// table as soon as that table covers more.
+//
+// The result depends on the set of reports, never on their order of arrival. EventRecord::hold
+// delays action until the reports that matter have arrived: see models/episode_version.pml.
+
+#include <functional>
+
+#include "scheme/protocol/messages.hpp"
+
+namespace ras {
+
+bool is_covered(const TableId& table, const EventRecord& event);
+/// Whether the table is a committed version that an event detected at the time may use.
+bool is_within_life(const TableId& table, TimePoint time);
+
+/// Whether two reports are of one contingency within timing::loss_window, or of one test.
+bool is_same_loss(const EventRecord& first, const EventRecord& second);
+
+/// The input of the entry rule for one event.
+struct EventPrefix {
+  /// Version 0 if no table is within its life.
+  TableId table;
+  /// The open events in detection order, up to and including this one.
+  std::span<const EventRecord> events;
+};
+
+/// One report of each recent loss, in detection order. A span or pointer into it is valid until the
+/// next change.
+class EventLog {
+ public:
+  using TableLookup = std::function<TableId(TimePoint detected_at)>;
+
+  /// find_own_table gives this node's active table, which stands in for a report that names none.
+  explicit EventLog(TableLookup find_own_table) : find_own_table_(std::move(find_own_table)) {}
+
+  /// Whether the report is of a new loss, or is released before the known report.
+  bool is_preferred(const EventRecord& report) const;
+  /// The same, but a report that arrives after the trip deadline changes no table: the trips have
+  /// been made.
+  bool would_change(const EventRecord& report, TimePoint now) const;
+  /// Inserts a report that is not a test, if would_change holds.
+  void add_report(const EventRecord& report, TimePoint now);
+  /// Inserts the report, in place of any other of its loss.
+  void replace_report(const EventRecord& report);
+  /// The known report of the same loss, or nullptr.
+  const EventRecord* find_loss(const EventRecord& report) const;
+
+  /// event is a test, or a reference into the log.
+  EventPrefix find_prefix(const EventRecord& event) const;
+  /// EventPrefix::table. The event need not be in the log.
+  TableId choose_table(const EventRecord& event) const;
+  std::span<const EventRecord> get_events() const { return events_; }
+  std::span<const EventRecord> find_events_since(TimePoint time) const;
+  /// The latest loss of an armed contingency that was detected by the time, or nullptr.
+  const EventRecord* find_latest_armed(TimePoint time) const;
+
+  /// Lets count more events be added without allocating.
+  void reserve_events(std::size_t count) { events_.reserve(events_.size() + count); }
+  template <typename Predicate>
+  void erase_events(Predicate predicate) {
+    std::erase_if(events_, predicate);
+  }
+
+ private:
+  TableId get_named_table(const EventRecord& event) const;
+
+  TableLookup find_own_table_;
+  std::vector<EventRecord> events_;
+};
+
+}  // namespace ras

@@ -1,0 +1,74 @@
+#pragma once
+
+// The feeders that an event adds to the entry of the open events before it. One zone's section is
+// enough to compute them. protocol/handover.hpp has the rest that a change of version can need.
+
+#include <utility>
+
+#include "scheme/protocol/episode.hpp"
+#include "scheme/table/arming_table.hpp"
+
+namespace ras {
+
+/// Replaces contingencies with those of the events.
+void list_contingencies(std::span<const EventRecord> events,
+                        std::vector<ContingencyId>& contingencies);
+
+/// The power that the event reports, if that is less than rule.min_power_kw.
+std::optional<std::uint32_t> find_smaller_loss_kw(const ContingencyRule& rule,
+                                                  const EventRecord& event);
+
+/// The inputs of the entry rule: replaces contingencies, and returns the other supply that is lost.
+/// That is from the events which lost less than ContingencyRule::min_power_kw.
+std::uint64_t list_rule_inputs(const CommonSection& common, std::span<const EventRecord> events,
+                               std::vector<ContingencyId>& contingencies);
+
+/// The whole entry of the events, or of a single test, in ascending order.
+std::vector<FeederId> list_entry_feeders(const ArmingTable& table,
+                                         std::span<const EventRecord> events);
+
+/// Returns nullptr if the node does not hold the table.
+using TableFinder = std::function<const ArmingTable*(const TableId&)>;
+
+/// Calls visit(earlier, count) for each version that the earlier events of the prefix used before
+/// prefix.table, latest first. earlier is the prefix of the last event on that version, which is
+/// the count-th of this prefix.
+template <typename Visitor>
+void visit_earlier_versions(const EventLog& log, const EventPrefix& prefix, const Visitor& visit) {
+  TableId visited = prefix.table;
+  for (std::size_t count = prefix.events.size() - 1; count > 0; --count) {
+    const EventRecord& event = prefix.events[count - 1];
+    const EventPrefix earlier = log.find_prefix(event);
+    if (!event.is_disarmed && std::exchange(visited, earlier.table) != earlier.table) {
+      visit(earlier, count);
+    }
+  }
+}
+
+class TargetSelector {
+ public:
+  /// Lets select_targets run without allocating, for up to so many events and armed feeders.
+  void reserve_buffers(std::size_t event_count, std::size_t feeder_count);
+  /// What the last event adds to the entry, less what an open event has added on an earlier
+  /// version. table is the content of prefix.table. The result is in ascending order, and is valid
+  /// until the next call.
+  const std::vector<FeederId>& select_targets(const EventLog& log, const EventPrefix& prefix,
+                                              const ArmingTable& table,
+                                              const TableFinder& find_table);
+  /// Replaces entry with the result of list_entry_feeders.
+  void select_entry(const ArmingTable& table, std::span<const EventRecord> events,
+                    std::vector<FeederId>& entry);
+
+ private:
+  /// Replaces added with what the last count of the events add to their entry.
+  void select_added_feeders(const ArmingTable& table, std::span<const EventRecord> events,
+                            std::size_t count, std::vector<FeederId>& added);
+
+  std::vector<ContingencyId> contingencies_;
+  std::vector<FeederId> zone_entry_;
+  std::vector<FeederId> earlier_entry_;
+  std::vector<FeederId> earlier_targets_;
+  std::vector<FeederId> targets_;
+};
+
+}  // namespace ras

@@ -1,0 +1,191 @@
+#include "scheme/protocol/frame.hpp"
+
+#include "base/codec.hpp"
+
+namespace ras {
+namespace {
+
+using Scheme = AuthenticationScheme;
+
+constexpr std::uint8_t wire_version = 3;
+constexpr std::size_t header_size = 6;
+
+/// Indexed like Message. A stolen substation key yields only that substation's own data.
+constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
+    {Scheme::signature, {true, true, false}},   // EventNotice
+    {Scheme::mac, {false, true, true}},         // Telemetry
+    {Scheme::mac, {false, true, true}},         // Confirmation
+    {Scheme::mac, {true, false, false}},        // Acknowledgement
+    {Scheme::signature, {true, false, false}},  // BreakerOrder
+    {Scheme::signature, {true, false, false}},  // TestOrder
+    {Scheme::mac, {true, true, true}},          // Heartbeat
+    {Scheme::mac, {true, true, true}},          // TimeReply
+    {Scheme::signature, {true, false, false}},  // Settlement
+    {Scheme::embedded, {true, false, false}},   // TableFragment
+    // When a push is late, every substation asks at once, and signatures would saturate a
+    // controller.
+    {Scheme::signature, {true, true, true}, Scheme::mac},  // TableRequest
+    {Scheme::mac, {true, false, false}},                   // PeerPacket
+    {Scheme::signature, {false, true, false}},             // DetectorTimeReply
+    {Scheme::signature, {false, true, false}},             // LossHistory
+}};
+
+// A notice's times and table IDs travel as differences, which MessagePack stores in fewer bytes:
+// each byte delays the event on two access links. sign is -1 to encode and 1 to decode. A record
+// without a table has nothing in common with the others, and keeps its table ID.
+
+void shift_episode_records(EventNotice& notice, int sign) {
+  const EventRecord& base = notice.event;
+  for (EventRecord& record : notice.episode) {
+    record.detected_at += sign * base.detected_at.time_since_epoch();
+    if (record.table.version != default_version) {
+      record.table.snapshot_time += sign * base.table.snapshot_time.time_since_epoch();
+      record.table.digest_prefix ^= base.table.digest_prefix;
+    }
+  }
+}
+
+void shift_own_record(EventRecord& event, int sign) {
+  if (event.table.version != default_version) {
+    event.table.snapshot_time += sign * event.detected_at.time_since_epoch();
+  }
+}
+
+using Packer = msgpack::packer<codec::ByteWriter>;
+
+/// Packs a struct without its trailing fields that have their default value, which a decoder
+/// restores. That is a third of an episode record.
+template <typename T>
+void pack_trimmed(Packer& packer, const T& value) {
+  if constexpr (codec::HasFields<T>) {
+    const T defaults{};
+    const auto pack_fields = [&]<std::size_t... Index>(std::index_sequence<Index...>) {
+      const auto fields = value.tie_fields();
+      const std::size_t count = std::max(
+          {(std::get<Index>(fields) == std::get<Index>(defaults.tie_fields()) ? 0 : Index + 1)...});
+      packer.pack_array(count);
+      ((Index < count ? pack_trimmed(packer, std::get<Index>(fields)) : void()), ...);
+    };
+    pack_fields(std::make_index_sequence<std::tuple_size_v<decltype(value.tie_fields())>>());
+  } else if constexpr (std::is_same_v<T, std::vector<EventRecord>>) {
+    packer.pack_array(value.size());
+    for (const EventRecord& record : value) {
+      pack_trimmed(packer, record);
+    }
+  } else {
+    packer.pack(value);
+  }
+}
+
+/// Gives message the default notice, with the storage of the notice that it holds.
+EventNotice& reset_notice(Message& message) {
+  auto* const notice = std::get_if<EventNotice>(&message);
+  if (notice == nullptr) {
+    return message.emplace<EventNotice>();
+  }
+  notice->episode.clear();
+  notice->targets.bits.clear();
+  return *notice = {.episode = std::move(notice->episode),
+                    .targets = {.bits = std::move(notice->targets.bits)}};
+}
+
+/// Keeps its memory between datagrams, whereas msgpack::unpack allocates its stacks in each call.
+// NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDelete): it counts zone::operator delete twice.
+class BodyParser {
+ public:
+  /// The result is valid until the next call. Throws msgpack::unpack_error.
+  msgpack::object parse_body(ByteView body) {
+    unpacker_.remove_nonparsed_buffer();
+    unpacker_.reset();
+    unpacker_.reset_zone();
+    unpacker_.reserve_buffer(max_datagram_size);
+    std::ranges::copy(body, unpacker_.buffer());
+    unpacker_.buffer_consumed(body.size());
+    if (!unpacker_.parser::next() || unpacker_.nonparsed_size() > 0) {
+      throw msgpack::unpack_error("the body is not exactly one object");
+    }
+    return unpacker_.data();
+  }
+
+ private:
+  static constexpr std::size_t limit = max_datagram_size;
+
+  msgpack::unpacker unpacker_{
+      [](msgpack::type::object_type, std::size_t, void*) { return false; }, nullptr,
+      2 * max_datagram_size,
+      msgpack::unpack_limit(limit, limit, limit, limit, limit, codec::max_depth)};
+};
+
+}  // namespace
+
+ByteView Frame::get_body() const {
+  return content.subspan(header_size);
+}
+
+const TypePolicy& get_type_policy(std::size_t type) {
+  return policies.at(type);
+}
+
+void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sender,
+                          Bytes& datagram) {
+  datagram = {wire_version,
+              static_cast<std::uint8_t>(message.index()),
+              epoch,
+              static_cast<std::uint8_t>(sender.role),
+              static_cast<std::uint8_t>(sender.index >> 8),
+              static_cast<std::uint8_t>(sender.index)};
+  if (!std::holds_alternative<EventNotice>(message)) {
+    append_encoded(datagram, message);
+    return;
+  }
+  EventNotice notice = std::get<EventNotice>(message);
+  shift_episode_records(notice, -1);
+  shift_own_record(notice.event, -1);
+  codec::ByteWriter writer{datagram};
+  Packer packer(writer);
+  pack_trimmed(packer.pack_array(2).pack(event_notice_type), notice);
+}
+
+std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
+  constexpr std::array<std::size_t, 3> tag_sizes = {sizeof(Signature), sizeof(Digest), 0};
+  if (datagram.size() < header_size || datagram.size() > max_datagram_size ||
+      datagram[0] != wire_version || datagram[1] >= policies.size() ||
+      datagram[3] > static_cast<std::uint8_t>(Role::substation)) {
+    return std::nullopt;
+  }
+  const std::size_t tag_size =
+      tag_sizes[static_cast<std::size_t>(policies[datagram[1]].get_scheme(recipient))];
+  if (datagram.size() < header_size + tag_size) {
+    return std::nullopt;
+  }
+  const NodeId sender{static_cast<Role>(datagram[3]),
+                      static_cast<std::uint32_t>(datagram[4] << 8 | datagram[5])};
+  return Frame{datagram[1], datagram[2], sender, datagram.first(datagram.size() - tag_size),
+               datagram.last(tag_size)};
+}
+
+bool decode_body(const Frame& frame, Message& message) {
+  thread_local BodyParser parser;
+  try {
+    const msgpack::object object = parser.parse_body(frame.get_body());
+    const auto& body = codec::get_array(object);
+    if (body.size != 2 || body.ptr[0].as<std::size_t>() != frame.type) {
+      return false;
+    }
+    if (frame.type != event_notice_type) {
+      object.convert(message);
+      return true;
+    }
+    EventNotice& notice = reset_notice(message);
+    body.ptr[1].convert(notice);
+    shift_own_record(notice.event, 1);
+    shift_episode_records(notice, 1);
+    return true;
+  } catch (const msgpack::unpack_error&) {
+    return false;
+  } catch (const msgpack::type_error&) {
+    return false;
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,55 @@
+#pragma once
+
+// The layout of a WAN datagram, and the rules for each message type.
+
+#include "scheme/protocol/messages.hpp"
+
+namespace ras {
+
+enum class AuthenticationScheme : std::uint8_t {
+  signature,  ///< Ed25519 by the sender: whatever can trip, or goes to a node without a shared key.
+  mac,        ///< Keyed BLAKE2b with the field node's key, or the controllers' key between them.
+  embedded,   ///< The message carries its own proof.
+};
+
+struct TypePolicy {
+  AuthenticationScheme scheme;
+  /// Indexed by Role.
+  std::array<bool, 3> may_send;
+  /// Replaces scheme when the recipient is a controller.
+  std::optional<AuthenticationScheme> controller_scheme;
+
+  AuthenticationScheme get_scheme(Role recipient) const {
+    return recipient == Role::controller ? controller_scheme.value_or(scheme) : scheme;
+  }
+};
+
+inline constexpr std::uint8_t event_notice_type = 0;
+inline constexpr std::uint8_t peer_packet_type = 11;
+static_assert(std::is_same_v<std::variant_alternative_t<event_notice_type, Message>, EventNotice>);
+static_assert(std::is_same_v<std::variant_alternative_t<peer_packet_type, Message>, PeerPacket>);
+
+/// A datagram split into its fields. Nothing in it is verified yet.
+struct Frame {
+  std::uint8_t type = 0;
+  std::uint8_t epoch = 0;
+  NodeId sender;
+  ByteView content;  ///< Header and body.
+  ByteView tag;
+
+  ByteView get_body() const;
+};
+
+/// type is an index of Message.
+const TypePolicy& get_type_policy(std::size_t type);
+
+/// Replaces the content of datagram with a header and the message, and no authenticator.
+void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sender,
+                          Bytes& datagram);
+
+std::optional<Frame> split_frame(ByteView datagram, Role recipient);
+/// Replaces message, and returns whether the body is valid. A notice reuses the storage of the one
+/// that it replaces.
+bool decode_body(const Frame& frame, Message& message);
+
+}  // namespace ras

@@ -1,0 +1,356 @@
+#pragma once
+
+// Every WAN message. protocol/envelope.hpp authenticates and encodes them.
+
+#include <array>
+#include <variant>
+
+#include "base/bytes.hpp"
+#include "base/points.hpp"
+#include "scheme/protocol/element_status.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+
+inline constexpr std::size_t max_datagram_size = 1200;
+
+using Digest = std::array<std::uint8_t, 16>;
+using Signature = std::array<std::uint8_t, 64>;
+
+/// Names one committed table. Tables are ordered by version, whatever their times. For a local
+/// default the version is 0, and the snapshot time is the time at which it was computed.
+struct TableId {
+  TimePoint snapshot_time{};
+  Version version = default_version;
+  /// The first 8 bytes of the table's digest.
+  std::uint64_t digest_prefix = 0;
+
+  bool operator==(const TableId&) const = default;
+  std::strong_ordering operator<=>(const TableId& other) const {
+    return std::tie(version, snapshot_time, digest_prefix) <=>
+           std::tie(other.version, other.snapshot_time, other.digest_prefix);
+  }
+  RAS_FIELDS(snapshot_time, version, digest_prefix)
+};
+
+/// One detector's report of a loss. No node alters it; protocol/episode.hpp chooses among the
+/// reports of one loss.
+struct EventRecord {
+  EventId id;
+  TimePoint detected_at{};
+  /// The detector's active table; version 0 and no other field if it had none within its life.
+  TableId table;
+  /// No substation acts on the event before detected_at + hold.
+  Duration hold{};
+  /// Signed: what the element carried just before the loss, or what a partial loss removed. Absent
+  /// if the site has no analogue value.
+  std::optional<std::int32_t> power_kw;
+  /// The most by which detected_at can be ahead of the controllers' time; may be negative.
+  Duration max_clock_lead{};
+  /// The table does not arm the contingency. The event then decides no version and delays no
+  /// restoration.
+  bool is_disarmed = false;
+  /// Set only in stored records of wire format 2: the event joins the previous event's episode if
+  /// that one was detected at or after this time.
+  TimePoint stored_episode_start{};
+  /// Likewise: the earlier losses that counted with the event in the local default's entry.
+  std::vector<ContingencyId> stored_standing_contingencies;
+  /// In a notice: 0 if the controllers had not confirmed the detector's time, otherwise absent. In
+  /// a confirmation or the history: what has been added to detected_at. See
+  /// protocol/event_time.hpp.
+  std::optional<Duration> clock_correction;
+
+  bool operator==(const EventRecord&) const = default;
+  RAS_FIELDS(id, detected_at, table, stored_episode_start, hold, removed_field,
+             stored_standing_contingencies, power_kw, max_clock_lead, is_disarmed, clock_correction)
+};
+
+/// The feeders that the event adds to the entry, as the sender computes them, from first_feeder on,
+/// one bit each, lowest bit first. bits is one Zstandard frame, or empty in a notice without a
+/// bitmap.
+struct TargetBitmap {
+  Version version = default_version;
+  FeederId first_feeder = 0;
+  Bytes bits;
+  /// It has feeders that one zone's section does not give: see protocol/handover.hpp.
+  bool has_top_up = false;
+
+  bool operator==(const TargetBitmap&) const = default;
+  RAS_FIELDS(version, first_feeder, bits, has_top_up)
+};
+
+/// Detector to everyone; also controller to an unconfirmed substation, as a second path.
+struct EventNotice {
+  /// So many records fit in a datagram without a bitmap.
+  static constexpr std::size_t max_episode_size = 16;
+
+  EventRecord event;
+  /// The earlier events that decide this one's version and entry, as the sender knows them: the
+  /// earliest, then the latest that fit.
+  std::vector<EventRecord> episode;
+  TargetBitmap targets;
+
+  RAS_FIELDS(event, episode, targets)
+};
+
+/// Substation or detector to the controllers: the samples of one station LAN message.
+struct Telemetry {
+  std::vector<PointSample> samples;
+
+  RAS_FIELDS(samples)
+};
+
+enum class TripOutcome : std::uint8_t { tripped, breaker_failed };
+
+struct TripRecord {
+  FeederId feeder = 0;
+  /// Absent for an under-frequency or manual trip.
+  std::optional<EventId> event;
+  Version version = default_version;
+  TripCause cause = TripCause::table;
+  TripOutcome outcome = TripOutcome::tripped;
+  TimePoint commanded_at{};
+  /// The feeder's last measurement before the command.
+  float load_mw = 0;
+
+  bool operator==(const TripRecord&) const = default;
+  RAS_FIELDS(feeder, event, version, cause, outcome, commanded_at, load_mw)
+};
+
+/// Substation or detector to the controllers, repeated until acknowledged. A substation includes
+/// the events that its trips name; a detector sends events only.
+struct Confirmation {
+  std::vector<EventRecord> events;
+  std::vector<TripRecord> trips;
+  /// On the same clock as the items' times.
+  TimePoint sent_at{};
+
+  RAS_FIELDS(events, trips, sent_at)
+};
+
+/// Controller to the sender of a Confirmation: these items, echoed, are committed by a majority.
+struct Acknowledgement {
+  std::vector<EventId> events;
+  std::vector<TripRecord> trips;
+
+  RAS_FIELDS(events, trips)
+};
+
+/// Controller to one substation: a committed make-up, manual shed or restoration. Idempotent, and
+/// repeated until telemetry or a confirmation shows the result, or it expires.
+struct BreakerOrder {
+  BreakerAction action = BreakerAction::trip;
+  TripCause cause = TripCause::makeup;
+  std::vector<FeederId> feeders;
+  /// When the order was first issued. It is ignored for a feeder commanded since then.
+  TimePoint issued_at{};
+  TimePoint expires_at{};
+  /// Make-up only: the episode's latest event, and its version.
+  std::optional<EventRecord> event;
+  Version version = default_version;
+  /// Close only: the active table, whose operation counts the substation persists first. The
+  /// order is refused until the substation holds that table or a later one and knows no
+  /// event since its snapshot.
+  TableId table;
+  /// Make-up only: the first under-frequency stage that its plan did not count. The order is void
+  /// once the substation has measured a lower frequency.
+  float min_frequency_hz = 0;
+
+  RAS_FIELDS(action, cause, feeders, issued_at, expires_at, event, version, table, min_frequency_hz)
+};
+
+/// Controller to both detectors of a contingency: emit this test event at detected_at.
+struct TestOrder {
+  EventId event;
+  TimePoint detected_at{};
+
+  RAS_FIELDS(event, detected_at)
+};
+
+/// Why a datagram or station LAN message was dropped.
+enum class DropCause : std::uint8_t {
+  malformed,
+  unknown_sender,
+  unknown_key,
+  bad_authenticator,
+  unauthorized,
+  expired,
+};
+inline constexpr std::array<std::string_view, 6> drop_cause_names = {
+    "malformed", "unknown_sender", "unknown_key", "bad_authenticator", "unauthorized", "expired"};
+using DropCounts = std::array<std::uint32_t, drop_cause_names.size()>;
+
+/// Alarms that a substation or detector raises by itself.
+enum class FieldAlarm : std::uint8_t {
+  degraded,
+  clock_suspect,
+  disk_failure,
+  station_lan_failure,
+  signal_disagreement,
+  overfrequency_reclose,
+};
+inline constexpr std::array<std::string_view, 6> field_alarm_names = {"degraded",
+                                                                      "clock_suspect",
+                                                                      "disk_failure",
+                                                                      "station_lan_failure",
+                                                                      "signal_disagreement",
+                                                                      "overfrequency_reclose"};
+
+/// What a node's own files were provisioned for.
+struct ProvisionedModel {
+  /// The revision of the grid model for which it has addresses and keys.
+  std::uint64_t revision = 0;
+  /// From compute_equipment_digests; 0 for the equipment of revision 0.
+  std::uint32_t equipment_digest = 0;
+  /// A substation's.
+  std::optional<ZoneId> zone;
+
+  RAS_FIELDS(revision, equipment_digest, zone)
+};
+
+/// Every node to the controllers, each second and on any change.
+struct Heartbeat {
+  static constexpr std::size_t max_failed_path_count = 128;
+
+  TimePoint sent_at{};
+  /// Present when the sender requests a TimeReply: its monotonic clock, to be echoed.
+  std::optional<Duration> time_request;
+  /// The newest complete table, and when it became complete.
+  TableId newest_table;
+  TimePoint newest_table_received_at{};
+  TableId default_table;
+  /// Bit n is set while FieldAlarm n is active.
+  std::uint32_t alarm_mask = 0;
+  DropCounts drop_counts{};
+  /// The key epochs that the sender accepts, starting with the one that it sends under.
+  Bytes key_epochs;
+  /// Substations: 2 * site + plane for each detector site whose probes do not arrive on that plane.
+  std::vector<std::uint32_t> failed_paths;
+  std::uint32_t timing_digest = timing::compute_settings_digest();
+  /// From a detector.
+  std::vector<ElementStatus> elements;
+  ProvisionedModel provisioned_model;
+
+  RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
+             alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
+             provisioned_model)
+};
+
+/// To the sender of a Heartbeat that has a time_request.
+struct TimeReply {
+  Duration time_request{};
+  TimePoint sender_time{};
+  /// How far sender_time can be off, if it is only an estimate.
+  Duration max_error{};
+  /// Whether sender_time is the controllers' time.
+  bool is_confirmed = false;
+  /// The sender's wall clock minus sender_time.
+  Duration wall_lead{};
+  /// From a controller: the plane that carried the request and this reply.
+  std::uint8_t plane = 0;
+
+  RAS_FIELDS(time_request, sender_time, max_error, is_confirmed, wall_lead, plane)
+};
+
+/// Leader to the detectors: since settled_at, every detector that could name an older table has
+/// held this one. settled_at is the latest of their newest_table_received_at.
+struct Settlement {
+  TableId table;
+  TimePoint settled_at{};
+
+  RAS_FIELDS(table, settled_at)
+};
+
+/// What the controllers sign, once for each table.
+struct TableManifest {
+  TableId table;
+  /// Root of the hash tree over the table's fragments.
+  Digest root{};
+  std::uint32_t section_count = 0;
+
+  bool operator==(const TableManifest&) const = default;
+  RAS_FIELDS(table, root, section_count)
+};
+
+/// Part of one section of a table. It proves its own origin, so any node can relay it.
+struct TableFragment {
+  TableManifest manifest;
+  std::uint8_t key_epoch = 0;
+  Signature signature{};
+  /// 0 is the common section, and 1 + n the section of zone n.
+  std::uint32_t section = 0;
+  std::uint32_t index = 0;
+  std::uint32_t count = 0;
+  Bytes payload;
+  std::uint32_t leaf_index = 0;
+  std::vector<Digest> proof;
+
+  RAS_FIELDS(manifest, key_epoch, signature, section, index, count, payload, leaf_index, proof)
+};
+
+/// The fragments of a section that the requester lacks; all of them if indices is empty.
+struct SectionRequest {
+  std::uint32_t section = 0;
+  std::vector<std::uint32_t> indices;
+
+  RAS_FIELDS(section, indices)
+};
+
+/// How many events, detected at or after since, a substation's summed loss includes.
+struct LossCount {
+  TimePoint since{};
+  std::uint32_t count = 0;
+
+  RAS_FIELDS(since, count)
+};
+
+/// Substation or detector to a controller or detector.
+struct TableRequest {
+  TimePoint sent_at{};
+  /// With sections: the table to repair. Without: send the first fragment of each of the two
+  /// newest tables that is newer than this one.
+  TableId table;
+  std::vector<SectionRequest> sections;
+  /// Until the controllers have confirmed the sender's time: its monotonic clock, to be echoed in a
+  /// DetectorTimeReply.
+  std::optional<Duration> time_request;
+  /// Set by a substation that has no usable table.
+  std::optional<LossCount> loss_count;
+
+  RAS_FIELDS(sent_at, table, sections, time_request, loss_count)
+};
+
+/// Controller to controller: one datagram of the consensus transport.
+struct PeerPacket {
+  static constexpr std::size_t max_payload_size = 1140;
+  Bytes payload;
+
+  RAS_FIELDS(payload)
+};
+
+/// Detector to the sender of a TableRequest that has a time_request, so that a node that can hear
+/// events can also get the time. It is signed, and so must name its recipient.
+struct DetectorTimeReply {
+  NodeId recipient;
+  TimeReply reply;
+
+  RAS_FIELDS(recipient, reply)
+};
+
+/// Detector to a substation whose LossCount is lower than its own: the latest expired events. They
+/// add to the summed loss of the local default, and never trip anything.
+struct LossHistory {
+  /// So many records without a table fit in a datagram.
+  static constexpr std::size_t max_size = 20;
+
+  std::vector<EventRecord> events;
+
+  RAS_FIELDS(events)
+};
+
+/// The index of an alternative is its wire type: append only.
+using Message = std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder,
+                             TestOrder, Heartbeat, TimeReply, Settlement, TableFragment,
+                             TableRequest, PeerPacket, DetectorTimeReply, LossHistory>;
+
+}  // namespace ras

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "scheme/protocol/digest.hpp"
+#include "scheme/protocol/event_sources.hpp"
+#include "scheme/table/default_state.hpp"
+
+namespace ras {
+
+/// The start of a table's common section: what the protocol needs, apart from the entry rule.
+struct TableHeader {
+  TimePoint activation_time{};
+  /// The highest sequence of each contingency among the events before the snapshot.
+  OperationCounts covered_counts;
+  /// The current local default. A node with an older one fetches and stores this one.
+  TableId default_table;
+  /// Whether feeders reclose at this table's activation.
+  bool recloses_feeders = false;
+  /// What the snapshot shows of earlier sheds. The local default continues from it.
+  DefaultState default_state;
+  /// On a local default, once the grid model has been changed.
+  std::optional<EventSources> event_sources;
+
+  RAS_FIELDS(activation_time, removed_field, covered_counts, default_table, recloses_feeders,
+             removed_field, removed_field, default_state, event_sources)
+};
+
+/// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local
+/// default is stored as encode_table_image of this.
+struct TableImage {
+  TableId id;
+  TableHeader header;
+  Bytes common;
+  std::vector<Bytes> zones;
+
+  RAS_FIELDS(id, header, common, zones)
+};
+
+/// Whether a node that holds newest still needs table: it is later, or at most
+/// timing::table_retention older.
+bool is_retained(const TableId& table, const TableId& newest);
+
+/// Returns the fragments in section order, with their hash tree proofs and no signature yet.
+std::vector<TableFragment> split_into_fragments(const TableImage& image);
+/// Checks a fragment against its manifest's root. Authenticator::open calls this.
+bool has_valid_proof(const TableFragment& fragment);
+
+/// Rebuilds an image from its sections' joined payloads. A section that is empty, because the
+/// node does not need it, gives an empty zone. Returns nullopt if section 0 is malformed.
+std::optional<TableImage> join_sections(const TableId& table, std::vector<Bytes> sections);
+
+Bytes encode_table_image(const TableImage& image);
+/// Returns nullopt if the format version is unknown or the checksum is wrong.
+std::optional<TableImage> decode_table_image(ByteView bytes);
+
+}  // namespace ras

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "scheme/protocol/table_fragments.hpp"
+#include "scheme/table/table_codec.hpp"
+
+namespace ras {
+
+/// Fills TableImage::common and TableImage::zones; the caller sets id and header.
+TableImage make_table_image(const ArmingTable& table);
+std::optional<ArmingTable> decode_arming_table(const TableImage& image);
+
+}  // namespace ras

@@ -1,0 +1,173 @@
+#pragma once
+
+// The inputs of the entry rule; see docs/reference/table-format.md. Every quantity is an
+// integer, so that all nodes compute the same entry.
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace ras {
+
+enum class ContingencyState : std::uint8_t { armed, disarmed, test, out_of_service };
+inline constexpr std::array<std::string_view, 4> contingency_state_names = {
+    "armed", "disarmed", "test", "out_of_service"};
+
+/// One to three contingencies, in ascending order.
+class ContingencySet {
+ public:
+  static constexpr std::size_t max_size = 3;
+
+  ContingencySet() = default;
+  ContingencySet(std::initializer_list<ContingencyId> contingencies) {
+    for (const ContingencyId contingency : contingencies) {
+      insert(contingency);
+    }
+  }
+
+  /// Requires size() < max_size.
+  void insert(ContingencyId contingency) {
+    std::size_t index = size_++;
+    for (; index > 0 && members_.at(index - 1) > contingency; --index) {
+      members_.at(index) = members_.at(index - 1);
+    }
+    members_.at(index) = contingency;
+  }
+
+  const ContingencyId* begin() const { return members_.data(); }
+  const ContingencyId* end() const { return members_.data() + size_; }
+  std::size_t size() const { return size_; }
+  ContingencyId operator[](std::size_t index) const { return members_[index]; }
+  bool is_subset_of(std::span<const ContingencyId> contingencies) const {
+    return std::all_of(begin(), end(), [&](ContingencyId member) {
+      return std::ranges::find(contingencies, member) != contingencies.end();
+    });
+  }
+
+  /// Orders by size first.
+  auto operator<=>(const ContingencySet&) const = default;
+
+ private:
+  std::uint32_t size_ = 0;
+  std::array<ContingencyId, max_size> members_{};
+};
+
+/// Load that a contingency's own entry sheds within one segment of the balance list.
+struct BalanceCredit {
+  std::uint32_t segment = 0;
+  std::uint32_t amount = 0;
+
+  bool operator==(const BalanceCredit&) const = default;
+};
+
+struct ContingencyRule {
+  ContingencyState state = ContingencyState::armed;
+  /// Supply that the contingency removes, times its gain, in balance units.
+  std::uint32_t loss = 0;
+  /// In ascending order of segment. The amounts add up to at most loss. With a loss of 0 they have
+  /// no bound, and are reserves: load that the balance passes over, and does not count as shed.
+  std::vector<BalanceCredit> credits;
+  /// The loss with no gain above 1. It is at most loss.
+  std::uint32_t supply = 0;
+  /// The contingency's own entry is within this level of the balance list, plus relief. relief also
+  /// has the part of the budget that goes with a lost unit. Both are in balance units.
+  std::uint32_t depth = 0;
+  std::uint32_t relief = 0;
+  /// Its share of the grid's response to a surplus: inertia, governors or damping. At most 1,000.
+  std::uint32_t response_permille = 0;
+  /// The supply that the rule is sized for. An event that has lost less than min_power_kw counts
+  /// only as its share of supply. Both are 0 for a line.
+  std::uint32_t power_kw = 0;
+  std::uint32_t min_power_kw = 0;
+
+  bool operator==(const ContingencyRule&) const = default;
+};
+
+/// Adds weight to a sum when all of the contingencies have occurred.
+struct Term {
+  ContingencySet contingencies;
+  std::uint32_t weight = 0;
+
+  auto operator<=>(const Term&) const = default;
+};
+
+/// Bounds the load that any number of events shed beyond their lost supply, in balance units.
+struct StormBudget {
+  /// Up to this many events are within the budget by construction. The default applies no budget.
+  std::uint32_t assured_count = UINT32_MAX;
+  std::uint32_t budget = 0;
+  /// Counts once, whatever the events.
+  std::uint32_t shared_relief = 0;
+  /// Bounds on what the terms of pairs and triples shed in all zones, in ascending order.
+  std::vector<Term> terms;
+  /// Pairs, in ascending order, with a lower bound on the relief that both members count.
+  std::vector<Term> overlaps;
+
+  bool operator==(const StormBudget&) const = default;
+};
+
+/// What every node needs: the state of each contingency, and the power balance constraint.
+struct CommonSection {
+  static constexpr std::size_t max_segment_count = 1024;
+
+  std::uint32_t feeder_count = 0;
+  std::uint32_t zone_count = 0;
+  /// The deficit that needs no shed, in balance units.
+  std::uint32_t balance_headroom = 0;
+  /// The load of each consecutive run of the balance list, in balance units.
+  std::vector<std::uint32_t> segment_sizes;
+  std::vector<ContingencyRule> contingencies;
+  StormBudget storm;
+
+  bool operator==(const CommonSection&) const = default;
+};
+
+/// A feeder that is shed when the level of its constraint exceeds the threshold.
+struct ArmedFeeder {
+  /// Index into ZoneSection::feeders.
+  std::uint32_t feeder_index = 0;
+  std::uint32_t threshold = 0;
+
+  bool operator==(const ArmedFeeder&) const = default;
+};
+
+/// One zone's part of a branch constraint or of an explicit entry.
+struct Constraint {
+  /// The same in every zone; TableDetails::constraints says what it protects.
+  std::uint32_t id = 0;
+  /// In ascending order.
+  std::vector<Term> terms;
+  /// In ascending order of threshold.
+  std::vector<ArmedFeeder> feeders;
+
+  bool operator==(const Constraint&) const = default;
+};
+
+struct ZoneSection {
+  ZoneId zone = 0;
+  /// Every feeder that the section arms, in ascending order.
+  std::vector<FeederId> feeders;
+  /// The zone's part of the balance list, in ascending order of threshold.
+  std::vector<ArmedFeeder> balance_feeders;
+  /// In ascending order of id.
+  std::vector<Constraint> constraints;
+
+  bool operator==(const ZoneSection&) const = default;
+};
+
+/// Completes a section that has a FeederId in each ArmedFeeder::feeder_index: fills
+/// ZoneSection::feeders, and replaces each ID with its index.
+void index_armed_feeders(ZoneSection& zone);
+
+struct ArmingTable {
+  CommonSection common;
+  /// Indexed by ZoneId.
+  std::vector<ZoneSection> zones;
+
+  bool operator==(const ArmingTable&) const = default;
+};
+
+}  // namespace ras

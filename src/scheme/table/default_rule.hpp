@@ -1,0 +1,54 @@
+#pragma once
+
+// The local default's rule for one substation; docs/reference/local-default.md specifies it.
+//
+// Why it cannot cause over-frequency. The losses of supply cover consecutive intervals of the
+// stack, whose union does not depend on their order, so the shares shed the summed loss less the
+// headroom. Only quotas and whole feeders add a surplus, and they share one budget. Every event is
+// charged its relief, whether or not its quotas applied, and an allowance leaves room for the event
+// itself and for two that are still in flight.
+
+#include <optional>
+
+#include "scheme/table/default_state.hpp"
+#include "scheme/table/local_default.hpp"
+
+namespace ras {
+
+struct DefaultLoss {
+  ContingencyId contingency = 0;
+  /// As the event reports it.
+  std::optional<std::int32_t> power_kw;
+  /// A functional test acts as if the contingency were armed.
+  bool is_test = false;
+};
+
+/// The load that one event calls for in one substation.
+struct DefaultDemand {
+  std::int64_t share_kw = 0;
+  std::int64_t quota_kw = 0;
+};
+
+/// The part of the substation's share that a summed loss covers. Past its end the stack repeats.
+std::int64_t compute_covered_share_kw(const DefaultCommon& common,
+                                      const DefaultSubstation& substation, std::int64_t loss_kw);
+
+/// What an event with this power adds to the summed loss.
+std::int64_t compute_counted_loss_kw(const DefaultContingency& contingency, std::int64_t power_kw);
+
+/// The relief that a measured frequency shows once it has settled.
+std::int64_t compute_measured_relief_kw(const DefaultCommon& common, double frequency_hz);
+
+/// Adds the loss to state. load_kw is indexed as substation.feeders, and is at most 0 for a feeder
+/// that is open or exports.
+DefaultDemand apply_default_loss(const DefaultCommon& common, const DefaultSubstation& substation,
+                                 const DefaultLoss& loss, std::span<const std::int32_t> load_kw,
+                                 DefaultState& state);
+
+/// Appends the feeders to open to out, and sets their load_kw to 0. carry_kw is the rounding error
+/// of the earlier events, and is updated. Allocates nothing if out has room.
+void select_default_feeders(const DefaultSubstation& substation, const DefaultDemand& demand,
+                            std::span<std::int32_t> load_kw, std::int64_t& carry_kw,
+                            std::vector<FeederId>& out);
+
+}  // namespace ras

@@ -1,0 +1,277 @@
+#include "scheme/table/entry.hpp"
+
+#include <bitset>
+
+namespace ras {
+namespace {
+
+struct Balance {
+  std::uint64_t level = 0;
+  /// The reserves in the segments that the level has passed.
+  std::uint64_t passed_reserves = 0;
+};
+
+/// The multiset S of docs/reference/table-format.md, as a view of the caller's contingencies.
+class ActiveSet {
+ public:
+  ActiveSet(const CommonSection& common, std::span<const ContingencyId> contingencies, bool is_test,
+            std::size_t relieved_count = SIZE_MAX, std::uint64_t other_supply = 0)
+      : common_(common),
+        relieved_(contingencies.first(std::min(relieved_count, contingencies.size()))),
+        is_test_(is_test),
+        other_supply_(static_cast<std::int64_t>(other_supply)) {
+    for (const ContingencyId member : relieved_) {
+      member_filter_.set(member % member_filter_.size());
+    }
+    if (relieved_.size() < contingencies.size()) {
+      other_supply_ += ActiveSet(common, relieved_, false)
+                           .count_later_supply(contingencies.subspan(relieved_.size()));
+    }
+  }
+
+  std::uint64_t compute_level(std::span<const Term> terms) const {
+    std::uint64_t level = 0;
+    for (const Term& term : terms) {
+      if (std::ranges::all_of(term.contingencies, [&](auto id) { return is_member(id); })) {
+        level += term.weight;
+      }
+    }
+    return level;
+  }
+
+  Balance compute_balance() const {
+    const auto& sizes = common_.segment_sizes;
+    std::array<std::uint32_t, CommonSection::max_segment_count> credits;
+    std::array<std::uint32_t, CommonSection::max_segment_count> reserves;
+    std::fill_n(credits.begin(), sizes.size(), 0);
+    std::fill_n(reserves.begin(), sizes.size(), 0);
+    std::int64_t remaining = other_supply_ - common_.balance_headroom;
+    for (const ContingencyId member : relieved_) {
+      if (!is_active(member)) {
+        continue;
+      }
+      const ContingencyRule& rule = common_.contingencies[member];
+      remaining += rule.loss;
+      for (const auto [segment, amount] : rule.credits) {
+        if (amount > credits[segment]) {
+          remaining -= amount - credits[segment];
+          credits[segment] = amount;
+        }
+        if (rule.loss == 0 && amount > reserves[segment]) {
+          remaining += amount - reserves[segment];
+          reserves[segment] = amount;
+        }
+      }
+    }
+    Balance balance;
+    for (std::size_t segment = 0; segment < sizes.size() && remaining > 0; ++segment) {
+      const auto room = std::max<std::int64_t>(0, std::int64_t{sizes[segment]} - credits[segment]);
+      balance.level += remaining <= room ? credits[segment] + remaining : sizes[segment];
+      balance.passed_reserves +=
+          remaining <= room ? 0 : std::min(reserves[segment], sizes[segment]);
+      remaining -= room;
+    }
+    return balance;
+  }
+
+  /// An upper bound on the load that the entry sheds beyond the lost supply.
+  std::int64_t bound_surplus() const {
+    const Balance balance = compute_balance();
+    std::uint64_t depth = balance.level - balance.passed_reserves;
+    std::int64_t surplus = common_.storm.shared_relief;
+    for (auto member = relieved_.begin(); member != relieved_.end(); ++member) {
+      if (!is_active(*member)) {
+        continue;
+      }
+      const ContingencyRule& rule = common_.contingencies[*member];
+      surplus += std::int64_t{rule.relief} - rule.supply;
+      depth = std::max<std::uint64_t>(depth, rule.depth);
+      if (std::find(relieved_.begin(), member, *member) == member) {
+        surplus +=
+            sum_storm_terms(2, *member) + sum_storm_terms(3, *member) - find_max_overlap(*member);
+      }
+    }
+    return surplus + static_cast<std::int64_t>(depth);
+  }
+
+  void select_feeders(const ZoneSection& zone, std::vector<FeederId>& out) const {
+    // out first holds one flag for each feeder of the zone, and is then compacted in place.
+    out.assign(zone.feeders.size(), 0);
+    const auto mark_feeders = [&](const std::vector<ArmedFeeder>& list, std::uint64_t level) {
+      for (auto armed = list.begin(); armed != list.end() && level > armed->threshold; ++armed) {
+        out[armed->feeder_index] = 1;
+      }
+    };
+    mark_feeders(zone.balance_feeders, compute_balance().level);
+    for (const Constraint& constraint : zone.constraints) {
+      mark_feeders(constraint.feeders, compute_level(constraint.terms));
+    }
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < out.size(); ++index) {
+      if (out[index] != 0) {
+        out[count++] = zone.feeders[index];
+      }
+    }
+    out.resize(count);
+  }
+
+  std::vector<FeederId> collect_entry(const std::vector<ZoneSection>& zones) const {
+    std::vector<FeederId> entry;
+    std::vector<FeederId> zone_part;
+    for (const ZoneSection& zone : zones) {
+      select_feeders(zone, zone_part);
+      entry.insert(entry.end(), zone_part.begin(), zone_part.end());
+    }
+    std::ranges::sort(entry);
+    return entry;
+  }
+
+ private:
+  /// What the events after this set add to the balance. Its surplus raises the frequency further
+  /// once their governors have gone, so each absorbs its share of that surplus. This takes a low
+  /// estimate of it, because absorbing one that does not exist would leave a deficit.
+  std::int64_t count_later_supply(std::span<const ContingencyId> later) const {
+    std::int64_t relief = 0;
+    for (auto member = relieved_.begin(); member != relieved_.end(); ++member) {
+      if (!is_active(*member)) {
+        continue;
+      }
+      const ContingencyRule& rule = common_.contingencies[*member];
+      relief += rule.loss - rule.supply;
+      if (rule.loss == 0 && std::find(relieved_.begin(), member, *member) == member) {
+        relief += rule.relief - find_max_overlap(*member);
+      }
+    }
+    const auto surplus = std::max<std::int64_t>(0, relief - common_.balance_headroom);
+    std::int64_t supply = 0;
+    for (const ContingencyId id : later) {
+      if (is_active(id)) {
+        const ContingencyRule& rule = common_.contingencies[id];
+        supply += std::max<std::int64_t>(0, rule.supply - surplus * rule.response_permille / 1000);
+      }
+    }
+    return supply;
+  }
+
+  /// The terms of one size whose lowest member is first.
+  static std::span<const Term> find_terms(std::span<const Term> terms, std::size_t size,
+                                          ContingencyId first) {
+    return std::ranges::equal_range(terms, std::pair(size, first), {}, [](const Term& term) {
+      return std::pair(term.contingencies.size(), term.contingencies[0]);
+    });
+  }
+
+  std::int64_t sum_storm_terms(std::size_t size, ContingencyId first) const {
+    return static_cast<std::int64_t>(compute_level(find_terms(common_.storm.terms, size, first)));
+  }
+
+  /// Subtracting one overlap for each member keeps the sum an upper bound on the union.
+  std::int64_t find_max_overlap(ContingencyId first) const {
+    std::uint64_t overlap = 0;
+    for (const Term& term : find_terms(common_.storm.overlaps, 2, first)) {
+      overlap = std::max(overlap, compute_level({&term, 1}));
+    }
+    return static_cast<std::int64_t>(overlap);
+  }
+
+  bool is_member(ContingencyId id) const {
+    return member_filter_[id % member_filter_.size()] && is_active(id) &&
+           std::ranges::find(relieved_, id) != relieved_.end();
+  }
+
+  bool is_active(ContingencyId contingency) const {
+    const ContingencyState state = get_contingency_state(common_, contingency);
+    return is_test_ ? state != ContingencyState::out_of_service : state == ContingencyState::armed;
+  }
+
+  const CommonSection& common_;
+  std::span<const ContingencyId> relieved_;
+  bool is_test_;
+  std::int64_t other_supply_;
+  /// By ID, modulo its size: false if no such ID is in relieved_.
+  std::bitset<1024> member_filter_;
+};
+
+/// Whether the events are few enough to be within the budget by construction.
+bool is_assured(const CommonSection& common, std::span<const ContingencyId> events) {
+  std::size_t armed_count = 0;
+  for (const ContingencyId id : events) {
+    if (get_contingency_state(common, id) == ContingencyState::armed) {
+      const ContingencyRule& rule = common.contingencies[id];
+      if (++armed_count > common.storm.assured_count ||
+          (rule.loss != rule.supply && std::ranges::count(events, id) > 1)) {
+        return common.storm == StormBudget{};
+      }
+    }
+  }
+  return true;
+}
+
+ActiveSet apply_storm_budget(const CommonSection& common,
+                             std::span<const ContingencyId> contingencies,
+                             std::uint64_t other_supply) {
+  return {common, contingencies, false, count_relieved_events(common, contingencies), other_supply};
+}
+
+}  // namespace
+
+ContingencyState get_contingency_state(const CommonSection& common, ContingencyId contingency) {
+  return contingency < common.contingencies.size() ? common.contingencies[contingency].state
+                                                   : ContingencyState::out_of_service;
+}
+
+// No event gets its relief ahead of an earlier one. So a table that takes over in a storm allows
+// for whatever its predecessor has shed for the same events.
+std::size_t count_relieved_events(const CommonSection& common,
+                                  std::span<const ContingencyId> contingencies) {
+  while (!is_assured(common, contingencies) &&
+         ActiveSet(common, contingencies, false).bound_surplus() > common.storm.budget) {
+    contingencies = contingencies.first(contingencies.size() - 1);
+  }
+  return contingencies.size();
+}
+
+std::uint64_t compute_balance_level(const CommonSection& common,
+                                    std::span<const ContingencyId> contingencies,
+                                    std::size_t relieved_count) {
+  return ActiveSet(common, contingencies, false, relieved_count).compute_balance().level;
+}
+
+std::uint64_t compute_constraint_level(const CommonSection& common, const Constraint& constraint,
+                                       std::span<const ContingencyId> contingencies) {
+  return ActiveSet(common, contingencies, false).compute_level(constraint.terms);
+}
+
+void select_feeders(const CommonSection& common, const ZoneSection& zone,
+                    std::span<const ContingencyId> contingencies, std::vector<FeederId>& out,
+                    std::uint64_t other_supply) {
+  apply_storm_budget(common, contingencies, other_supply).select_feeders(zone, out);
+}
+
+void select_test_feeders(const CommonSection& common, const ZoneSection& zone,
+                         ContingencyId contingency, std::vector<FeederId>& out) {
+  ActiveSet(common, {&contingency, 1}, true).select_feeders(zone, out);
+}
+
+std::vector<FeederId> get_entry(const ArmingTable& table,
+                                std::span<const ContingencyId> contingencies,
+                                std::uint64_t other_supply) {
+  return apply_storm_budget(table.common, contingencies, other_supply).collect_entry(table.zones);
+}
+
+std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId contingency) {
+  return ActiveSet(table.common, {&contingency, 1}, true).collect_entry(table.zones);
+}
+
+std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,
+                                            std::span<const ContingencyId> contingencies) {
+  std::vector<FeederId> withheld;
+  if (count_relieved_events(table.common, contingencies) < contingencies.size()) {
+    std::ranges::set_difference(
+        ActiveSet(table.common, contingencies, false).collect_entry(table.zones),
+        get_entry(table, contingencies), std::back_inserter(withheld));
+  }
+  return withheld;
+}
+
+}  // namespace ras

@@ -1,0 +1,50 @@
+#pragma once
+
+// The entry rule. Contingencies are listed in detection order, and the entry of a list contains
+// that of each of its prefixes. Within the storm budget the order is irrelevant. A contingency is
+// listed once for each of its trips: a unit that returns and trips again needs the balance again,
+// from feeders that are still closed. Contingencies that are not armed, or that the table does not
+// know, are ignored.
+
+#include "scheme/table/arming_table.hpp"
+
+namespace ras {
+
+/// out_of_service for a contingency that the table does not know.
+ContingencyState get_contingency_state(const CommonSection& common, ContingencyId contingency);
+
+/// How many of the contingencies, from the first, get their branch relief. The others shed only for
+/// the supply that they lose, because more could take the frequency above its limit.
+std::size_t count_relieved_events(const CommonSection& common,
+                                  std::span<const ContingencyId> contingencies);
+
+/// The depth that the contingencies reach in the balance list, in balance units, if the first
+/// relieved_count get their relief.
+std::uint64_t compute_balance_level(const CommonSection& common,
+                                    std::span<const ContingencyId> contingencies,
+                                    std::size_t relieved_count = SIZE_MAX);
+/// contingencies are those that get their relief.
+std::uint64_t compute_constraint_level(const CommonSection& common, const Constraint& constraint,
+                                       std::span<const ContingencyId> contingencies);
+
+/// Replaces out with the zone's part of the entry, in ascending order. Allocates nothing if the
+/// capacity of out is at least zone.feeders.size(). other_supply is lost as well, in balance units.
+void select_feeders(const CommonSection& common, const ZoneSection& zone,
+                    std::span<const ContingencyId> contingencies, std::vector<FeederId>& out,
+                    std::uint64_t other_supply = 0);
+
+/// As select_feeders, for a functional test: the entry of one contingency as if it were armed.
+void select_test_feeders(const CommonSection& common, const ZoneSection& zone,
+                         ContingencyId contingency, std::vector<FeederId>& out);
+
+/// The whole entry, in ascending order.
+std::vector<FeederId> get_entry(const ArmingTable& table,
+                                std::span<const ContingencyId> contingencies,
+                                std::uint64_t other_supply = 0);
+std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId contingency);
+
+/// The feeders that the storm budget keeps out of the entry, in ascending order.
+std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,
+                                            std::span<const ContingencyId> contingencies);
+
+}  // namespace ras

@@ -1,0 +1,247 @@
+#include "scheme/table/table_codec.hpp"
+
+#include "scheme/table/column_codec.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::int64_t id_end = std::int64_t{1} << 32;
+constexpr std::uint32_t storm_format_version = 2;
+
+enum CommonColumn : std::uint8_t {
+  common_scalars,
+  segment_sizes,
+  states,
+  losses,
+  credit_counts,
+  credit_segments,
+  credit_amounts,
+  // Format 2 adds the storm budget.
+  gain_losses,
+  depths,
+  reliefs,
+  responses,
+  storm_term_sizes,
+  storm_term_members,
+  storm_term_weights,
+  powers,
+  min_powers,
+  common_column_count,
+};
+
+enum ZoneColumn : std::uint8_t {
+  zone_counts,
+  feeder_ids,
+  feeder_indices,
+  thresholds,
+  constraint_ids,
+  term_sizes,
+  term_members,
+  term_weights,
+  zone_column_count,
+};
+
+struct TermColumns {
+  std::size_t counts = 0;
+  std::size_t sizes = 0;
+  std::size_t members = 0;
+  std::size_t weights = 0;
+};
+
+constexpr TermColumns zone_term_columns = {zone_counts, term_sizes, term_members, term_weights};
+constexpr TermColumns storm_term_columns = {common_scalars, storm_term_sizes, storm_term_members,
+                                            storm_term_weights};
+
+void append_ascending(std::vector<std::int64_t>& column, std::int64_t& next, std::int64_t value) {
+  column.push_back(value - next);
+  next = value + 1;
+}
+
+void append_armed_feeders(Columns& columns, const std::vector<ArmedFeeder>& list) {
+  columns[zone_counts].push_back(std::ssize(list));
+  ArmedFeeder previous;
+  for (const ArmedFeeder& armed : list) {
+    columns[feeder_indices].push_back(std::int64_t{armed.feeder_index} - previous.feeder_index);
+    columns[thresholds].push_back(std::int64_t{armed.threshold} - previous.threshold);
+    previous = armed;
+  }
+}
+
+std::vector<ArmedFeeder> read_armed_feeders(ColumnReader& reader, std::int64_t feeder_count) {
+  std::vector<ArmedFeeder> list(reader.read_count(zone_counts, feeder_indices));
+  ArmedFeeder previous;
+  for (ArmedFeeder& armed : list) {
+    armed.feeder_index = reader.read(feeder_indices, previous.feeder_index, 0, feeder_count);
+    armed.threshold = reader.read(thresholds, previous.threshold, previous.threshold);
+    previous = armed;
+  }
+  return list;
+}
+
+/// Sorted terms share leading members, so each member is stored as its difference from the same
+/// member of the previous term.
+void append_terms(Columns& columns, const TermColumns& layout, const std::vector<Term>& terms) {
+  columns[layout.counts].push_back(std::ssize(terms));
+  std::array<std::int64_t, ContingencySet::max_size> previous{};
+  for (const Term& term : terms) {
+    columns[layout.sizes].push_back(std::ssize(term.contingencies));
+    for (std::size_t index = 0; index < term.contingencies.size(); ++index) {
+      columns[layout.members].push_back(term.contingencies[index] - previous[index]);
+      previous[index] = term.contingencies[index];
+    }
+    columns[layout.weights].push_back(term.weight);
+  }
+}
+
+std::vector<Term> read_terms(ColumnReader& reader, const TermColumns& layout,
+                             std::int64_t contingency_count) {
+  std::vector<Term> terms(reader.read_count(layout.counts, layout.sizes));
+  std::array<std::int64_t, ContingencySet::max_size> previous{};
+  for (Term& term : terms) {
+    const std::size_t size = reader.read(layout.sizes, 0, 1, ContingencySet::max_size + 1);
+    for (std::size_t index = 0; index < size; ++index) {
+      const std::int64_t minimum = index == 0 ? 0 : previous[index - 1] + 1;
+      const ContingencyId member =
+          reader.read(layout.members, previous[index], minimum, contingency_count);
+      term.contingencies.insert(member);
+      previous[index] = member;
+    }
+    term.weight = reader.read(layout.weights);
+  }
+  return terms;
+}
+
+ContingencyRule read_contingency_rule(ColumnReader& reader, std::int64_t segment_count) {
+  ContingencyRule rule;
+  rule.state = ContingencyState(reader.read(states, 0, 0, contingency_state_names.size()));
+  rule.loss = reader.read(losses);
+  rule.credits.resize(reader.read_count(credit_counts, credit_segments));
+  std::int64_t next_segment = 0;
+  std::uint64_t total = 0;
+  for (BalanceCredit& credit : rule.credits) {
+    credit.segment = reader.read_ascending(credit_segments, next_segment, segment_count);
+    credit.amount = reader.read(credit_amounts);
+    total += credit.amount;
+  }
+  reader.require(total <= rule.loss || rule.loss == 0);
+  return rule;
+}
+
+void append_storm_budget(Columns& columns, const CommonSection& common) {
+  const StormBudget& storm = common.storm;
+  columns[common_scalars].insert(columns[common_scalars].end(),
+                                 {storm.assured_count, storm.budget, storm.shared_relief});
+  for (const ContingencyRule& rule : common.contingencies) {
+    columns[gain_losses].push_back(std::int64_t{rule.loss} - rule.supply);
+    columns[depths].push_back(rule.depth);
+    columns[reliefs].push_back(rule.relief);
+    columns[powers].push_back(rule.power_kw);
+    columns[min_powers].push_back(rule.min_power_kw);
+    columns[responses].push_back(rule.response_permille);
+  }
+  append_terms(columns, storm_term_columns, storm.terms);
+  append_terms(columns, storm_term_columns, storm.overlaps);
+}
+
+void read_storm_budget(ColumnReader& reader, CommonSection& common) {
+  common.storm = {reader.read(common_scalars), reader.read(common_scalars),
+                  reader.read(common_scalars)};
+  for (ContingencyRule& rule : common.contingencies) {
+    rule.supply = rule.loss - reader.read(gain_losses, 0, 0, std::int64_t{rule.loss} + 1);
+    rule.depth = reader.read(depths);
+    rule.relief = reader.read(reliefs);
+    rule.power_kw = reader.read(powers);
+    rule.min_power_kw = reader.read(min_powers, 0, 0, std::int64_t{rule.power_kw} + 1);
+    rule.response_permille = reader.read(responses, 0, 0, 1001);
+  }
+  for (std::vector<Term>* terms : {&common.storm.terms, &common.storm.overlaps}) {
+    *terms = read_terms(reader, storm_term_columns, std::ssize(common.contingencies));
+    reader.require(std::ranges::is_sorted(*terms));
+  }
+}
+
+}  // namespace
+
+Bytes encode_common_section(const CommonSection& common) {
+  Columns columns(common_column_count);
+  columns[common_scalars] = {common.feeder_count, common.zone_count, common.balance_headroom,
+                             std::ssize(common.segment_sizes), std::ssize(common.contingencies)};
+  columns[segment_sizes].assign(common.segment_sizes.begin(), common.segment_sizes.end());
+  for (const ContingencyRule& rule : common.contingencies) {
+    columns[states].push_back(static_cast<std::int64_t>(rule.state));
+    columns[losses].push_back(rule.loss);
+    columns[credit_counts].push_back(std::ssize(rule.credits));
+    std::int64_t next_segment = 0;
+    for (const BalanceCredit& credit : rule.credits) {
+      append_ascending(columns[credit_segments], next_segment, credit.segment);
+      columns[credit_amounts].push_back(credit.amount);
+    }
+  }
+  // A table with no budget keeps the bytes, and so the digest, that it was stored with.
+  if (common.storm == StormBudget{}) {
+    columns.resize(gain_losses);
+    return encode_columns(columns);
+  }
+  append_storm_budget(columns, common);
+  return encode_columns(columns, storm_format_version);
+}
+
+std::optional<CommonSection> decode_common_section(ByteView bytes) {
+  ColumnReader reader(bytes, {gain_losses, common_column_count});
+  CommonSection common;
+  common.feeder_count = reader.read(common_scalars);
+  common.zone_count = reader.read(common_scalars);
+  common.balance_headroom = reader.read(common_scalars);
+  common.segment_sizes.resize(reader.read_count(common_scalars, segment_sizes));
+  reader.require(common.segment_sizes.size() <= CommonSection::max_segment_count);
+  for (std::uint32_t& size : common.segment_sizes) {
+    size = reader.read(segment_sizes);
+  }
+  common.contingencies.resize(reader.read_count(common_scalars, states));
+  for (ContingencyRule& rule : common.contingencies) {
+    rule = read_contingency_rule(reader, std::ssize(common.segment_sizes));
+  }
+  if (reader.get_format_version() >= storm_format_version) {
+    read_storm_budget(reader, common);
+  }
+  return reader.is_complete() ? std::optional(std::move(common)) : std::nullopt;
+}
+
+Bytes encode_zone_section(const ZoneSection& zone) {
+  Columns columns(zone_column_count);
+  columns[zone_counts] = {zone.zone, std::ssize(zone.feeders), std::ssize(zone.constraints)};
+  std::int64_t next_feeder = 0;
+  for (const FeederId feeder : zone.feeders) {
+    append_ascending(columns[feeder_ids], next_feeder, feeder);
+  }
+  append_armed_feeders(columns, zone.balance_feeders);
+  std::int64_t next_id = 0;
+  for (const Constraint& constraint : zone.constraints) {
+    append_ascending(columns[constraint_ids], next_id, constraint.id);
+    append_terms(columns, zone_term_columns, constraint.terms);
+    append_armed_feeders(columns, constraint.feeders);
+  }
+  return encode_columns(columns);
+}
+
+std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView bytes) {
+  ColumnReader reader(bytes, {zone_column_count});
+  ZoneSection zone;
+  zone.zone = reader.read(zone_counts, 0, 0, common.zone_count);
+  zone.feeders.resize(reader.read_count(zone_counts, feeder_ids));
+  zone.constraints.resize(reader.read_count(zone_counts, constraint_ids));
+  std::int64_t next_feeder = 0;
+  for (FeederId& feeder : zone.feeders) {
+    feeder = reader.read_ascending(feeder_ids, next_feeder, common.feeder_count);
+  }
+  zone.balance_feeders = read_armed_feeders(reader, std::ssize(zone.feeders));
+  std::int64_t next_id = 0;
+  for (Constraint& constraint : zone.constraints) {
+    constraint.id = reader.read_ascending(constraint_ids, next_id, id_end);
+    constraint.terms = read_terms(reader, zone_term_columns, std::ssize(common.contingencies));
+    constraint.feeders = read_armed_feeders(reader, std::ssize(zone.feeders));
+  }
+  return reader.is_complete() ? std::optional(std::move(zone)) : std::nullopt;
+}
+
+}  // namespace ras

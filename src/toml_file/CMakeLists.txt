@@ -1,1 +1,0 @@
-ras_add_library(ras_toml_file ras_common PkgConfig::toml)

@@ -1,1 +1,0 @@
-ras_add_library(ras_transport ras_common)

@@ -1,0 +1,164 @@
+#include <ranges>
+
+#include "arming/analysis/surplus_limit.hpp"
+#include "arming/local_default/compute_default.hpp"
+#include "arming/local_default/load_range.hpp"
+#include "arming/reporting/computed_image.hpp"
+#include "tests/arming/arming_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+using testing::Not;
+
+class LocalDefaultTest : public ArmingTest {
+ protected:
+  LocalDefault compute_default() const {
+    return compute_default_table(model, settings).local_default.value_or(LocalDefault{});
+  }
+
+  StudiedLoad solve_load(double load_scale) const {
+    return solve_studied_load(model, PowerFlow(model, Topology(model)),
+                              make_nominal_snapshot(model, load_scale));
+  }
+
+  double compute_shed_mw(const LocalDefault& local_default, const Contingencies& ids,
+                         double load_scale = 1) const {
+    const StudiedLoad load = solve_load(load_scale);
+    return load.compute_load_mw(load.get_entry(local_default, ids));
+  }
+
+  double get_import_mw(const Contingencies& ids) const {
+    double import_mw = 0;
+    for (const ContingencyId id : ids) {
+      import_mw += model.generators[model.contingencies[id].element].output_mw;
+    }
+    return import_mw;
+  }
+};
+
+TEST_F(LocalDefaultTest, ShedsTheSummedLossLessOneHeadroomAtEveryLoad) {
+  const LocalDefault local_default = compute_default();
+  for (const Contingencies& ids : {Contingencies{0}, {0, 1, 2}}) {
+    const double expected_mw = get_import_mw(ids) - local_default.common.headroom_kw / 1000.0;
+    for (const double load_scale : {0.7, 0.93, 1.1}) {
+      EXPECT_NEAR(compute_shed_mw(local_default, ids, load_scale), expected_mw, 0.07 * expected_mw);
+    }
+  }
+}
+
+TEST_F(LocalDefaultTest, SharesRoundDownWhereAWholeFeederWouldCauseOverfrequency) {
+  // The first feeder of the stack takes half of the grid's load.
+  for (Feeder& feeder : model.feeders | std::views::drop(1)) {
+    model.feeders[0].load_mw += feeder.load_mw /= 2;
+  }
+  const LocalDefault local_default = compute_default();
+  for (const Contingencies& ids : {Contingencies{0}, {0, 1}, {0, 1, 2}}) {
+    EXPECT_LE(compute_shed_mw(local_default, ids),
+              get_import_mw(ids) + compute_quiet_surplus_mw(model, make_nominal_snapshot(model)));
+  }
+}
+
+TEST_F(LocalDefaultTest, ImageAndNominalTableGiveTheSameEntries) {
+  const ComputedTable computed = compute_default_table(model, settings);
+  TableImage image = make_table_image(computed);
+  const ComputedTable decoded = decode_computed_table(image).value_or(ComputedTable{});
+  EXPECT_TRUE(decoded.local_default == computed.local_default && decoded.table == computed.table);
+  const LocalDefault local_default = compute_default();
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    EXPECT_EQ(list_entry(decoded, {id}), solve_load(1).get_entry(local_default, {&id, 1})) << id;
+  }
+  std::swap(image.zones[0], image.zones[1]);
+  EXPECT_FALSE(decode_computed_table(image));
+}
+
+TEST_F(LocalDefaultTest, FollowsPrioritiesGainsAndModes) {
+  const double original_mw = compute_shed_mw(compute_default(), {1});
+  std::ranges::reverse(settings.zone_priorities);
+  settings.gains[1] = 0.6;
+  settings.modes[2] = ContingencyMode::disarmed;
+  const LocalDefault local_default = compute_default();
+  const StudiedLoad load = solve_load(1);
+  EXPECT_EQ(model.get_feeder_zone(load.get_entry(local_default, Contingencies{3}).front()), 3);
+  EXPECT_NEAR(compute_shed_mw(local_default, {1}), original_mw - 0.4 * get_import_mw({1}), 30);
+  EXPECT_THAT(get_default_entry(local_default, std::array{DefaultLoss{2}}, load.feeder_kw),
+              IsEmpty());
+}
+
+TEST_F(LocalDefaultTest, KeepsWithinTheCaps) {
+  settings.contingency_caps_mw[0] = 200;
+  settings.zone_caps_mw[0] = 150;
+  const LocalDefault local_default = compute_default();
+  for (const double load_scale : {0.7, 1.1}) {
+    EXPECT_THAT(compute_shed_mw(local_default, {0}, load_scale),
+                testing::AllOf(testing::Gt(120), testing::Le(200)));
+    const StudiedLoad load = solve_load(load_scale);
+    std::vector<FeederId> entry = load.get_entry(local_default, Contingencies{1, 2, 3});
+    std::erase_if(entry, [&](FeederId feeder) { return model.get_feeder_zone(feeder) != 0; });
+    EXPECT_LE(load.compute_load_mw(entry), 150);
+  }
+}
+
+TEST_F(LocalDefaultTest, StatePassesOverTheSharesOfAnUnrestoredShed) {
+  const LocalDefault local_default = compute_default();
+  EXPECT_EQ(estimate_default_state(local_default, snapshot), DefaultState{});
+  StudiedLoad load = solve_load(1);
+  for (const FeederId feeder : list_entry(compute({.includes_combinations = false}), {0})) {
+    snapshot.feeders[feeder] = {.is_closed = false};
+    load.feeder_kw[feeder] = 0;
+  }
+  const std::vector<FeederId> entry =
+      get_default_entry(local_default, {&load.losses[1], 1}, load.feeder_kw,
+                        estimate_default_state(local_default, snapshot));
+  EXPECT_NEAR(load.compute_load_mw(entry), get_import_mw({1}), 0.07 * get_import_mw({1}));
+}
+
+TEST_F(LocalDefaultTest, LiveTableCreditsDegradedSubstationsInCombinationsToo) {
+  const ComputedTable default_table = compute_default_table(model, settings);
+  const ComputedTable healthy = compute();
+  for (std::size_t substation = 0; substation < snapshot.substations.size(); substation += 3) {
+    snapshot.substations[substation] = SubstationHealth::degraded;
+  }
+  const auto is_degraded = [&](FeederId feeder) {
+    return model.get_feeder_substation(feeder) % 3 == 0;
+  };
+  const auto compute_total_mw = [&](const ComputedTable& computed, const Contingencies& ids) {
+    std::vector<FeederId> shed = list_entry(computed, ids);
+    std::erase_if(shed, is_degraded);
+    std::ranges::copy_if(solve_load(1).get_entry(compute_default(), ids), std::back_inserter(shed),
+                         is_degraded);
+    return get_total_mw(computed.details, shed);
+  };
+  const ComputedTable credited = compute({.default_table = &default_table});
+  for (const Contingencies& ids : {Contingencies{0}, {0, 1, 2}}) {
+    const double required_mw = get_entry_mw(healthy, ids);
+    EXPECT_GT(compute_total_mw(compute(), ids), 1.25 * required_mw);
+    EXPECT_NEAR(compute_total_mw(credited, ids), required_mw, 0.03 * required_mw);
+  }
+  // A substation that recovers before the event sheds the same feeders from the table.
+  EXPECT_DOUBLE_EQ(get_entry_mw(credited, {0}), compute_total_mw(credited, {0}));
+}
+
+TEST_F(LocalDefaultTest, SilentZoneIsArmedOnlyAsALastResortAndAlarmed) {
+  const ComputedTable healthy = compute();
+  const ContingencyId line = find_largest_line(healthy);
+  const ZoneId zone = model.get_feeder_zone(list_entry(healthy, {line}).front());
+  settings.zone_priorities.assign(model.zones.size(), 1);
+  settings.zone_priorities[zone] = 0;
+  for (SubstationId id = 0; id < model.substations.size(); ++id) {
+    if (model.substations[id].zone == zone) {
+      snapshot.substations[id] = SubstationHealth::silent;
+    }
+  }
+  const ComputedTable computed = compute();
+  const EntryExplanation explanation = explain_entry(model, computed, {&line, 1});
+  EXPECT_TRUE(explanation.is_secure);
+  EXPECT_EQ(explanation.assurance, Assurance::alarmed);
+  EXPECT_THAT(explain_entry(model, computed, Contingencies{3}).zones,
+              Not(Contains(testing::Field(&ExplainedZone::zone, zone))));
+}
+
+}  // namespace
+}  // namespace ras

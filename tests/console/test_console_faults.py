@@ -1,0 +1,52 @@
+"""What the console shows while parts of the scheme fail."""
+
+from cluster_support import wait_until
+from selenium.webdriver import ActionChains
+from selenium.webdriver.common.by import By
+
+
+def test_eight_tabs_stay_current_and_a_double_click_acknowledges_one_alarm(cluster, console):
+    for _ in range(7):
+        console.driver.switch_to.new_window("tab")
+        console.driver.get(f"{cluster.urls[0]}/#/matrix")
+        console.wait_for_text("protected")
+    cluster.run_step("kill", "nodes=detectors")
+    console.wait_for_text("unprotected: no working detector")
+    console.open_page("what-if/0")
+    console.wait_for_text("would not be detected")
+
+    console.open_page("alarms")
+    console.retry_until(lambda: "detector side lost" not in console.get_text())
+    console.wait_for_text("detector site lost", "tbody tr")
+    console.click("Runbook")
+    console.wait_for_text("Both detectors of a site are silent", "dialog")
+    console.find_element("dialog button").click()
+    button = console.driver.find_element(By.XPATH, "//button[. = 'Acknowledge']")
+    ActionChains(console.driver).click(button).pause(0.3).click().perform()
+    console.wait_for_text(f"by {cluster.description['user']}")
+    assert len(cluster.read_api("/actions")["items"]) == 1
+
+
+def test_failover_to_another_host_name_keeps_the_session_and_the_page(cluster, console):
+    console.driver.delete_all_cookies()
+    console.driver.get(f"https://localhost:{cluster.urls[0].rsplit(':', 1)[1]}/#/health")
+    console.log_in(cluster.description["user"], cluster.description["password"])
+    console.wait_for_text("Version rollout")
+    cluster.run_step("kill", "nodes=controller:0")
+    console.retry_until(lambda: "localhost" not in console.driver.current_url)
+    console.wait_for_text("unreachable")
+    assert console.driver.current_url.endswith("/#/health")
+
+
+def test_a_feeder_is_found_and_inhibited_by_name(cluster, console):
+    grid = cluster.read_api("/grid")
+    feeder = grid["feeders"][7]
+    name = f"{grid['substations'][feeder['substation']]['name']}/{feeder['name']}"
+    console.open_page("settings")
+    console.fill("feeder", name.upper())
+    console.find_element("[name='inhibited_feeders.7']").click()
+    console.click("Preview changes")
+    console.wait_for_text(f"inhibited feeders, {name}", "dialog")
+    console.confirm_dialog()
+    console.wait_for_text(f"inhibited feeders, {name}")
+    wait_until(lambda: cluster.read_api("/settings")["settings"]["inhibited_feeders"] == [7])

@@ -1,0 +1,197 @@
+#include "tests/controller/shed_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class CommandOutcomes : public ShedFixture {
+ protected:
+  void start_command(OperatorCommand command) {
+    result = execute(get_follower(), std::move(command));
+    ASSERT_EQ(result.status, CommandStatus::committed) << result.message;
+  }
+
+  CommandOutcome get_outcome() {
+    return get_view(0)->history->find_command(result.command_id)->field_command->outcome;
+  }
+
+  /// Returns the feeders, once a restoration would be accepted.
+  std::vector<FeederId> complete_manual_shed() {
+    start_command(ShedManually{100});
+    execute_orders_for(3500ms);
+    return result.feeders;
+  }
+
+  /// Plays the detector and the substations, until the test has an outcome.
+  void run_functional_test(ContingencyId contingency) {
+    start_command(StartFunctionalTest{contingency});
+    run_for(nodes[get_leader()].record.get_messages<TestOrder>().back().detected_at - get_now());
+    const EventRecord test{*result.test_event, get_now(),
+                           get_history().find_active_table(get_now())->image.id};
+    send_to_controllers(get_detector(test.id), EventNotice{test});
+    for (const FeederId feeder : list_targets(contingency)) {
+      confirm_trip(test, feeder);
+    }
+    run_until([&] { return get_outcome().state != CommandState::in_progress; });
+  }
+
+  CommandResult result;
+};
+
+TEST_F(CommandOutcomes, ManualShedCompletesWhenItsBreakersHaveOpened) {
+  start_command(ShedManually{100});
+  run_for(500ms);
+  EXPECT_EQ(get_outcome().state, CommandState::in_progress);
+  EXPECT_EQ(get_outcome().actual_mw, 0);
+  execute_orders_for(600ms);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_EQ(get_outcome().operated_feeders, result.feeders);
+  EXPECT_NEAR(get_outcome().actual_mw, shed_mw, 0.5);
+}
+
+TEST_F(CommandOutcomes, JammedBreakerOfAManualShedIsReplacedInItsZoneAndAlarmed) {
+  start_command(ShedManually{100, 2});
+  jammed_feeders = {result.feeders.begin(), result.feeders.begin() + 3};
+  execute_orders_for(3s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_THAT(get_outcome().failed_feeders, ElementsAreArray(jammed_feeders));
+  EXPECT_THAT(shed_mw, AllOf(Ge(97), Lt(125), DoubleNear(get_outcome().actual_mw, 0.5)));
+  EXPECT_THAT(ordered_feeders,
+              Each(ResultOf([&](FeederId feeder) { return model.get_feeder_zone(feeder); }, 2)));
+  EXPECT_TRUE(has_alarm(0, alarm_names::breaker_failed));
+  EXPECT_FALSE(has_alarm(0, alarm_names::command_failed));
+}
+
+TEST_F(CommandOutcomes, ManualShedInACutOffZoneIsUnconfirmedUntilTheZoneShowsItFailed) {
+  start_command(ShedManually{100, 2});
+  silent_substations = unreachable_substations = list_zone_substations(2);
+  execute_orders_for(7s);
+  EXPECT_EQ(get_outcome().state, CommandState::unconfirmed);
+  EXPECT_TRUE(has_alarm(0, alarm_names::command_failed));
+  silent_substations = unreachable_substations = {};
+  execute_orders_for(3s);
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+  EXPECT_EQ(get_outcome().failed_feeders, result.feeders);
+  EXPECT_EQ(shed_mw, 0);
+}
+
+TEST_F(CommandOutcomes, NewLeaderCompletesAManualShedWhoseOrderExpired) {
+  start_command(ShedManually{100, 2});
+  unreachable_substations = list_zone_substations(2);
+  cut_links = {{0, 1}, {0, 2}, {1, 2}};
+  execute_orders_for(3200ms);
+  cut_links.clear();
+  unreachable_substations.clear();
+  execute_orders_for(4s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_THAT(shed_mw, AllOf(Ge(97), Lt(125), DoubleNear(get_outcome().actual_mw, 0.5)));
+}
+
+TEST_F(CommandOutcomes, ManualShedsStopAtTheOverfrequencyLimit) {
+  while ((result = execute(0, ShedManually{100})).status == CommandStatus::committed) {
+    execute_orders_for(100ms);
+  }
+  EXPECT_THAT(result.message, HasSubstr("over-frequency"));
+  execute_orders_for(10s);
+  EXPECT_THAT(grid.get_max_frequency_hz(), AllOf(Gt(50.5), Le(51.5)));
+}
+
+TEST_F(CommandOutcomes, RestorationLeavesAnInhibitedFeederOpen) {
+  const std::vector<FeederId> feeders = complete_manual_shed();
+  change_settings([&](Settings& settings) { settings.inhibited_feeders = {feeders.front()}; });
+  start_command(RestoreFeeders{});
+  EXPECT_THAT(result.message, HasSubstr("inhibited"));
+  execute_orders_for(5s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_THAT(get_outcome().operated_feeders, ElementsAreArray(std::span(feeders).subspan(1)));
+  EXPECT_FALSE(grid.is_feeder_closed(feeders.front()));
+}
+
+TEST_F(CommandOutcomes, RestorationWithABreakerThatStaysOpenIsPartialUntilItCloses) {
+  jammed_feeders = {complete_manual_shed().front()};
+  start_command(RestoreFeeders{});
+  start_command(RestoreFeeders{});
+  execute_orders_for(17s);
+  EXPECT_EQ(get_outcome().state, CommandState::partial);
+  EXPECT_THAT(get_outcome().failed_feeders, ElementsAreArray(jammed_feeders));
+  EXPECT_EQ(std::ranges::count(*get_view(0)->alarms, alarm_names::command_failed, &Alarm::name), 1);
+  jammed_feeders.clear();
+  execute_orders_for(4s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_NEAR(get_outcome().actual_mw, shed_mw, 0.05 * shed_mw);
+}
+
+TEST_F(CommandOutcomes, RestorationThatWasRequestedBeforeAnEventIsRefused) {
+  const std::uint32_t follower = get_follower();
+  nodes[follower].is_cut_from_peers = true;
+  nodes[follower].controller->submit_request({"early", {"operator"}, RestoreFeeders{}},
+                                             get_now() - nodes[follower].controller->get_time(0s));
+  run_for(100ms);
+  shed_for(find_large_contingency());
+  run_for(1500ms);
+  nodes[follower].is_cut_from_peers = false;
+  run_for(2s);
+  EXPECT_THAT(nodes[follower].record.answers["early"].message, HasSubstr("since the restoration"));
+}
+
+TEST_F(CommandOutcomes, FunctionalTestFailsIfNoDetectorAnswers) {
+  start_command(StartFunctionalTest{find_large_contingency()});
+  run_for(6s);
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+  EXPECT_THAT(get_outcome().message, HasSubstr("no detector"));
+  EXPECT_TRUE(has_alarm(0, alarm_names::command_failed));
+}
+
+TEST_F(CommandOutcomes, TripAndRestorationRaiseNoTelemetryAlarm) {
+  do_detectors_acknowledge = true;
+  const auto watch_alarms_for = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
+      execute_orders_for(50ms);
+      const TelemetryStore& telemetry = nodes[0].controller->get_telemetry();
+      for (const ArmingAlarm& alarm : telemetry.take_snapshot(get_now()).alarms) {
+        ASSERT_EQ(alarm.kind, ArmingAlarmKind::topology_change) << alarm.detail;
+      }
+    }
+  };
+  shed_for(find_large_contingency());
+  watch_alarms_for(3s);
+  grid.restore_element(event.id.contingency);
+  start_command(RestoreFeeders{});
+  watch_alarms_for(7s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+}
+
+TEST_F(CommandOutcomes, ReleasedFeederWaitsForANewRestoration) {
+  const FeederId feeder = complete_manual_shed().front();
+  change_settings([&](Settings& settings) { settings.inhibited_feeders = {feeder}; });
+  start_command(RestoreFeeders{});
+  EXPECT_THAT(result.message, EndsWith("/" + model.feeders[feeder].name));
+  change_settings([](Settings& settings) { settings.inhibited_feeders.clear(); });
+  execute_orders_for(8s);
+  EXPECT_FALSE(grid.is_feeder_closed(feeder));
+  start_command(RestoreFeeders{});
+  execute_orders_for(6s);
+  EXPECT_TRUE(grid.is_feeder_closed(feeder));
+}
+
+TEST_F(CommandOutcomes, JammedFeedersAreNeverShownAsShed) {
+  start_command(ShedManually{100});
+  jammed_feeders.insert(result.feeders.begin(), result.feeders.end());
+  for (Duration elapsed{}; elapsed < 4s; elapsed += 100ms) {
+    execute_orders_for(100ms);
+    ASSERT_THAT(*get_view(0)->shed_feeders, Each(Not(AnyOfArray(result.feeders))));
+  }
+  EXPECT_THAT(*get_view(0)->shed_feeders,
+              AllOf(Not(IsEmpty()), Eq(get_outcome().operated_feeders)));
+}
+
+TEST_F(CommandOutcomes, FunctionalTestCanFollowOneThatHasPassed) {
+  const ContingencyId contingency = find_large_contingency();
+  run_functional_test(contingency);
+  ASSERT_EQ(get_outcome().state, CommandState::completed) << get_outcome().message;
+  start_command(StartFunctionalTest{contingency});
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,43 @@
+#include "arming/compute_table.hpp"
+#include "arming/local_default/load_range.hpp"
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+using LocalDefaults = ControllerCluster;
+
+TEST_F(LocalDefaults, OneThatWasStoredAsAnArmingTableIsReplacedOnce) {
+  provisioned_default = std::make_shared<const StoredTable>(make_stored_table(
+      compute_table(model, make_nominal_snapshot(model), make_default_settings(model)), {}, {}, 0));
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_until_armed();
+  const TablePointer replacement = get_history().default_table;
+  EXPECT_TRUE(decode_stored_table(*replacement).local_default);
+  run_for(5s);
+  EXPECT_EQ(get_history().find_newest_table()->image.header.default_table, replacement->image.id);
+}
+
+TEST_F(LocalDefaults, ReportedTargetsAreOpenedAtEveryLoad) {
+  run_until([&] { return nodes[0].controller->get_consensus_status().is_caught_up; });
+  const EventRecord event{{0, 1}, get_now()};
+  send_to_controllers(get_detector(event.id), EventNotice{event});
+  run_for(150ms);
+  std::vector<FeederId> reported;
+  for (const auto& [feeder, status] : nodes[0].record.get_statuses(event.id)) {
+    reported.push_back(feeder);
+  }
+  const LocalDefault local_default =
+      decode_stored_table(*provisioned_default).local_default.value_or(LocalDefault{});
+  for (const StudiedLoad& level : solve_load_range(model, make_default_settings(model), 3)) {
+    const std::vector<FeederId> opened = level.get_entry(local_default, {&event.id.contingency, 1});
+    EXPECT_THAT(reported, AllOf(IsSubsetOf(opened), SizeIs(Gt(opened.size() / 2))));
+  }
+}
+
+}  // namespace
+}  // namespace ras

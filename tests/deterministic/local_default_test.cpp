@@ -1,0 +1,106 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "sim/deterministic/simulation.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+TEST(LocalDefault, ControllersWithNoQuorumReportSuccessiveLossesTruly) {
+  auto result = simulate_scenario(parse_scenario(R"(
+duration_s = 32
+grid = {substations = 24, zones = 6, feeders = 180, contingencies = 8}
+system = {telemetry_per_s = 500}
+step = [
+  {at_s = 1, action = "kill", nodes = ["controller:0", "controller:1", "controller:2"]},
+  {at_s = 14, action = "trip", contingencies = [0]},
+  {at_s = 20, action = "close_by_hand"},
+  {at_s = 26, action = "trip", contingencies = [0]},
+])"));
+  EXPECT_THAT(result.findings.violations, testing::IsEmpty());
+  std::set<std::string> reported_events;
+  for (const auto& report : result.records["reports"]) {
+    reported_events.insert(report.at("event_id").get<std::string>());
+    EXPECT_NE(report.at("status"), "unreachable") << report.dump();
+  }
+  EXPECT_EQ(reported_events.size(), 2);
+  for (const auto& alarm : result.records["alarms"]) {
+    EXPECT_NE(alarm.at("alarm"), "entry_insecure") << alarm.dump();
+  }
+}
+
+/// Plays the steps on a 1,000 MW grid, and checks the frequency of every episode.
+void expect_frequency_within(double min_hz, double max_hz, int duration_s, std::string_view steps) {
+  auto result = simulate_scenario(parse_scenario(fmt::format(R"(
+duration_s = {}
+grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10}}
+system = {{controllers = 3, telemetry_per_s = 1000}}
+step = [{}])",
+                                                             duration_s, steps)));
+  ASSERT_FALSE(result.records["physics"].empty());
+  for (const auto& episode : result.records["physics"]) {
+    EXPECT_GE(episode.at("min_frequency_hz").get<double>(), min_hz) << episode.dump();
+    EXPECT_LE(episode.at("max_frequency_hz").get<double>(), max_hz) << episode.dump();
+  }
+}
+
+TEST(UnderfrequencyStages, SubstationsThatStartDuringAnExcursionCauseNoOverfrequency) {
+  expect_frequency_within(47.5, 51.5, 6, R"(
+  {at_s = 0.5, action = "kill", nodes = "detectors"},
+  {at_s = 0.5, action = "kill", nodes = "zone:0"},
+  {at_s = 1, action = "trip", contingencies = [0]},
+  {at_s = 2.6, action = "restart", nodes = "zone:0"})");
+}
+
+TEST(OverfrequencyReclose, RemovesTheSurplusOfAllStagesAfterASteepFall) {
+  expect_frequency_within(47.5, 51.5, 16, R"(
+  {at_s = 0.5, action = "kill", nodes = "detectors"},
+  {at_s = 1, action = "trip", contingencies = [1, 3, 4, 6], offsets_ms = [0, 145, 250, 280]})");
+}
+
+TEST(SmallerLoss, UnitsThatDispatchHasLoweredSinceTheTableCauseNoSurplus) {
+  expect_frequency_within(48.8, 50.7, 16, R"(
+  {at_s = 1, action = "trip", contingencies = [0]},
+  {at_s = 6.5, action = "kill", nodes = "controllers"},
+  {at_s = 7, action = "restore"},
+  {at_s = 9, action = "trip", contingencies = [4, 5, 6]})");
+}
+
+TEST(Restoration, ImportThatRisesWithTheRecloseIsShedForInFull) {
+  expect_frequency_within(48.8, 51.5, 16, R"(
+  {at_s = 1, action = "trip", contingencies = [0, 1, 2]},
+  {at_s = 8.2, action = "restore"},
+  {at_s = 11, action = "trip", contingencies = [0]})");
+}
+
+TEST(Headroom, LossJustBeforeASnapshotUsesUpAStandingSurplus) {
+  expect_frequency_within(48.95, 51.5, 12, R"(
+  {at_s = 2, action = "trip", contingencies = [9]},
+  {at_s = 6.595, action = "trip", contingencies = [0]},
+  {at_s = 8.8, action = "trip", contingencies = [6]})");
+}
+
+TEST(Restoration, FeedersAreArmedAgainWhileTheSchemesTimeIsAnHourAheadOfTheMeters) {
+  expect_frequency_within(48.8, 51.5, 52, R"(
+  {at_s = 1, action = "skew_clock", nodes = "all", offset_ms = 3600000},
+  {at_s = 1, action = "restart", nodes = "all"},
+  {at_s = 5, action = "skew_clock", nodes = "all", offset_ms = 0},
+  {at_s = 14, action = "trip", contingencies = [0, 1, 2]},
+  {at_s = 20, action = "restore"},
+  {at_s = 30, action = "trip", contingencies = [0, 1, 2]},
+  {at_s = 36, action = "restore"},
+  {at_s = 46, action = "trip", contingencies = [0, 1, 2]})");
+}
+
+TEST(LocalDefault, SubstationsThatLostTheSummedLossCauseNoOverfrequency) {
+  expect_frequency_within(48.8, 51.5, 28, R"(
+  {at_s = 1, action = "kill", nodes = "controllers"},
+  {at_s = 14, action = "trip", contingencies = [0, 1]},
+  {at_s = 18, action = "close_by_hand"},
+  {at_s = 19, action = "restart", nodes = "zone:0", disk = "empty"},
+  {at_s = 24, action = "trip", contingencies = [0]})");
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

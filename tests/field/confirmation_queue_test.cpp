@@ -1,0 +1,31 @@
+#include "field/confirmation_queue.hpp"
+
+#include <gmock/gmock.h>
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+constexpr TimePoint start_time{10'000s};
+
+TEST(ConfirmationQueue, StepOfTheTimeMovesOnlyWhatThisRunDatedOnUnconfirmedTime) {
+  ConfirmationQueue queue;
+  queue.restore_item({.trip = TripRecord{.feeder = 1, .commanded_at = start_time}}, start_time);
+  queue.add_trip({.feeder = 2, .commanded_at = start_time + 1h},
+                 EventRecord{.detected_at = start_time + 1h, .clock_correction = 0us}, start_time);
+  queue.add_trip({.feeder = 3, .commanded_at = start_time}, EventRecord{{1, 1}, start_time},
+                 start_time);
+  queue.shift_times(-1h);
+  std::vector<OutgoingMessage> messages;
+  queue.handle_timer(start_time + 1s, messages);
+  const auto& confirmation = std::get<Confirmation>(messages.at(0).message);
+  EXPECT_EQ(confirmation.sent_at, start_time + 1s);
+  EXPECT_THAT(confirmation.trips,
+              AllOf(SizeIs(3), Each(Field(&TripRecord::commanded_at, start_time))));
+  EXPECT_THAT(confirmation.events, Each(Field(&EventRecord::detected_at, start_time)));
+  EXPECT_EQ(confirmation.events.at(1).clock_correction, -1h);
+}
+
+}  // namespace
+}  // namespace ras

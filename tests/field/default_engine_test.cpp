@@ -1,0 +1,152 @@
+#include "scheme/protocol/target_bitmap.hpp"
+#include "tests/field/substation_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// A degraded substation whose feeders carry 2 MW each; see restart_on_default for its default.
+class DefaultEngineTest : public SubstationTest {
+ protected:
+  DefaultEngineTest() { restart_on_default(); }
+
+  std::vector<FeederId> lose_power(ContingencyId contingency,
+                                   std::optional<std::int32_t> power_kw) {
+    advance_to(now + 1500ms);
+    event = make_event(contingency, default_version);
+    event.id.sequence = ++sequence;
+    event.power_kw = power_kw;
+    return deliver_event();
+  }
+
+  std::vector<FeederId> deliver_event(std::vector<EventRecord> earlier_events = {}) {
+    deliver(detector_a, EventNotice{event, std::move(earlier_events)});
+    std::vector<FeederId> feeders;
+    for (const BreakerCommand& command : std::exchange(node->get_actions().commands, {})) {
+      EXPECT_EQ(command.cause, TripCause::local_default);
+      feeders.push_back(command.feeder);
+      report_feeder(command.feeder, event.id.is_test);
+    }
+    return feeders;
+  }
+
+  EventRecord event;
+  std::uint32_t sequence = 0;
+};
+
+TEST_F(DefaultEngineTest, ShedsItsPartOfTheSummedLossesOnce) {
+  EXPECT_THAT(lose_power(0, 20'000), IsEmpty());
+  EXPECT_THAT(lose_power(0, 13'500), ElementsAre(0, 1));
+  ++event.id.sequence;
+  EXPECT_THAT(deliver_event(), IsEmpty());
+  EXPECT_THAT(lose_power(0, 90'000), ElementsAre(2, 3));
+}
+
+TEST_F(DefaultEngineTest, KeepsTheSummedLossAcrossARestart) {
+  EXPECT_THAT(lose_power(0, 20'000), IsEmpty());
+  advance_to(now + 1s);
+  advance_to(now + 1s);
+  finish_writes();
+  restart_on_default();
+  EXPECT_THAT(lose_power(0, 13'500), ElementsAre(0, 1));
+}
+
+TEST_F(DefaultEngineTest, CountsAMissedLossThatALaterNoticeLists) {
+  EventRecord missed = make_event(0, default_version);
+  missed.power_kw = 20'000;
+  advance_to(now + 20s);
+  event = make_event(0, default_version);
+  event.id.sequence = 2;
+  event.power_kw = 13'500;
+  EXPECT_THAT(deliver_event({missed}), ElementsAre(0, 1));
+}
+
+TEST_F(DefaultEngineTest, CountsALossHistoryOnceAndTripsNothingForIt) {
+  EventRecord missed = make_event(0, default_version);
+  missed.power_kw = 31'500;
+  sequence = missed.id.sequence;
+  deliver(detector_a, LossHistory{{missed}});
+  deliver(detector_a, LossHistory{{missed}});
+  EXPECT_THAT(take_commands(), IsEmpty());
+  EXPECT_THAT(lose_power(0, 2'000), ElementsAre(0));
+}
+
+TEST_F(DefaultEngineTest, DoesNotCountAListedLossAgainAfterARestart) {
+  EXPECT_THAT(lose_power(0, 20'000), IsEmpty());
+  advance_to(now + 1s);
+  advance_to(now + 1s);
+  finish_writes();
+  restart_on_default();
+  const EventRecord earlier = std::exchange(event, make_event(0, default_version));
+  event.id.sequence = 2;
+  event.power_kw = 13'500;
+  EXPECT_THAT(deliver_event({earlier}), ElementsAre(0, 1));
+}
+
+TEST_F(DefaultEngineTest, ChoosesByMeasuredLoadAndPosition) {
+  report_feeder(0, false);
+  report_feeder(1, true, -1);
+  report_feeder(2, true, 6.5);
+  advance_to(now + 1s);
+  report_feeder(2, true, 6.5);
+  EXPECT_THAT(lose_power(0, 90'000), ElementsAre(2, 3));
+}
+
+TEST_F(DefaultEngineTest, ReplacesAnAbsentOrImplausiblePower) {
+  for (const auto power_kw :
+       std::vector<std::optional<std::int32_t>>{std::nullopt, 0, 100'001, -20'000, INT32_MIN}) {
+    restart_on_default();
+    EXPECT_THAT(lose_power(0, power_kw), ElementsAre(0, 1));
+  }
+  restart_on_default();
+  EXPECT_THAT(lose_power(0, -5'000), IsEmpty());
+}
+
+TEST_F(DefaultEngineTest, RoundsAQuotaUpWhicheverEndReportsIt) {
+  EXPECT_THAT(lose_power(1, -16'000), ElementsAre(0, 1));
+}
+
+TEST_F(DefaultEngineTest, WithholdsQuotasInAStormUntilTheFrequencyHasRecovered) {
+  EXPECT_THAT(lose_power(1, 15'000), ElementsAre(0));
+  EXPECT_THAT(lose_power(1, 15'000), ElementsAre(1));
+  EXPECT_THAT(lose_power(1, 15'000), IsEmpty());
+  const auto report_frequency = [&](float frequency_hz) {
+    advance_to(now + 6s);
+    deliver_sample({{PointKind::frequency, 0}, frequency_hz, true, true});
+  };
+  report_frequency(51);
+  EXPECT_THAT(lose_power(1, 15'000), IsEmpty());
+  report_frequency(50.1F);
+  EXPECT_THAT(lose_power(1, 15'000), ElementsAre(2));
+}
+
+TEST_F(DefaultEngineTest, ShedsNoShareThatALiveVersionHasPlacedElsewhere) {
+  const auto count_trips = [&](const std::vector<FeederId>& targets) {
+    restart_on_default();
+    advance_to(now + 3s);
+    EventNotice notice{make_event(0, 9)};
+    notice.event.table.snapshot_time = TimePoint(now - 2s);
+    deliver(detector_a, notice);
+    if (!targets.empty()) {
+      notice.targets = encode_target_bitmaps(9, targets, 100).at(0);
+      deliver(detector_a, notice);
+    }
+    advance_to(now + 70ms);
+    return take_commands().size();
+  };
+  EXPECT_EQ(count_trips({40}), 0);
+  EXPECT_EQ(count_trips({0, 1, 40}), 2);
+  EXPECT_EQ(count_trips({}), 2);
+}
+
+TEST_F(DefaultEngineTest, AFunctionalTestDoesNotCountAsALoss) {
+  event = make_event(0, default_version);
+  event.id.is_test = true;
+  EXPECT_THAT(deliver_event(), ElementsAre(0, 1));
+  EXPECT_THAT(lose_power(0, 20'000), IsEmpty());
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,124 @@
+#include "field/substation/overfrequency_relay.hpp"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <functional>
+#include <map>
+
+#include "base/time_units.hpp"
+
+namespace ras {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+
+class OverfrequencyRelayTest : public testing::Test {
+ protected:
+  void report_feeder(FeederId feeder, bool is_closed, float load_mw = 5) {
+    now_ += 1ms;
+    breakers_.observe(
+        {.point = {PointKind::feeder, feeder}, .value = load_mw, .is_closed = is_closed}, now_,
+        now_);
+  }
+
+  void trip_feeder(FeederId feeder, TripCause cause = TripCause::table) {
+    breakers_.trip({.feeder = feeder, .cause = cause}, std::nullopt, now_, commands_);
+    report_feeder(feeder, false);
+  }
+
+  void shed_all_feeders() {
+    for (const FeederId feeder : breakers_.get_feeders()) {
+      report_feeder(feeder, true);
+      trip_feeder(feeder);
+    }
+  }
+
+  /// Samples get_frequency_hz(seconds) every 250 ms for 5 s.
+  std::map<FeederId, Duration> record_close_times(
+      const std::function<double(double)>& get_frequency_hz) {
+    OverfrequencyRelay relay(breakers_, settings_, substation_);
+    std::map<FeederId, Duration> close_times;
+    for (Duration time{}; time < 5s; time += 250ms) {
+      const PointSample sample{{PointKind::frequency, 0},
+                               static_cast<float>(get_frequency_hz(to_seconds(time)))};
+      for (const FeederId feeder : relay.select_feeders(sample, time, now_ + time)) {
+        breakers_.close(feeder, now_ + time, commands_);
+        EXPECT_TRUE(close_times.emplace(feeder, time).second);
+      }
+    }
+    return close_times;
+  }
+
+  static double get_steep_rise_hz(double time_s) { return 50 + time_s; }
+
+  BreakerBank breakers_{std::vector<FeederConfig>{{0}, {1}, {2}, {3}, {4}, {5}}};
+  DefaultCommon settings_{
+      .nominal_millihertz = 50'000, .reclose_window_ms = 20'000, .reclose_lead_ms = 1400};
+  DefaultSubstation substation_{.feeders = {{0}, {1}, {2}, {3}, {4}, {5}}};
+  std::vector<BreakerCommand> commands_;
+  TimePoint now_{100s};
+};
+
+TEST_F(OverfrequencyRelayTest, ClosesFeedersOnlyUntilTheRiseStops) {
+  shed_all_feeders();
+  EXPECT_THAT(record_close_times([](double time_s) { return std::min(50 + time_s / 2, 51.25); }),
+              ElementsAre(Key(0), Key(2), Key(4), Key(5)));
+}
+
+TEST_F(OverfrequencyRelayTest, IgnoresARiseThatEndsWithinTheLimit) {
+  shed_all_feeders();
+  EXPECT_THAT(record_close_times([](double time_s) { return 51.4 - 1.4 * std::exp(-time_s / 2); }),
+              IsEmpty());
+}
+
+TEST_F(OverfrequencyRelayTest, IgnoresAFailedTransducer) {
+  shed_all_feeders();
+  for (const double wrong_hz : {53.0, 500.0, 0.0, std::nan("")}) {
+    EXPECT_THAT(record_close_times(
+                    [=](double time_s) { return time_s == 2 ? wrong_hz : 50.6 + time_s / 20; }),
+                IsEmpty());
+    EXPECT_THAT(record_close_times(
+                    [=](double time_s) { return time_s >= 2 ? wrong_hz : 50.6 + time_s / 20; }),
+                IsEmpty());
+  }
+}
+
+TEST_F(OverfrequencyRelayTest, ClosesOnlyLoadThatItsOwnAutomaticTripHasOpened) {
+  report_feeder(0, true);
+  trip_feeder(0, TripCause::manual);
+  report_feeder(1, true, -5);
+  trip_feeder(1);
+  // Feeder 2 was open already, and feeder 3 had no known position.
+  report_feeder(2, false);
+  trip_feeder(2);
+  trip_feeder(3);
+  // Someone has closed feeder 4, and opened it again.
+  report_feeder(4, true);
+  trip_feeder(4);
+  report_feeder(4, true);
+  report_feeder(4, false);
+  report_feeder(5, true);
+  trip_feeder(5, TripCause::underfrequency);
+  EXPECT_THAT(record_close_times(get_steep_rise_hz), ElementsAre(Key(5)));
+}
+
+TEST_F(OverfrequencyRelayTest, SparesFeedersThatTheDefaultLeavesOut) {
+  shed_all_feeders();
+  substation_.feeders = {{3}};
+  EXPECT_THAT(record_close_times(get_steep_rise_hz), ElementsAre(Key(3)));
+}
+
+TEST_F(OverfrequencyRelayTest, ClosesNothingAfterItsWindowOrWithNone) {
+  shed_all_feeders();
+  settings_.reclose_window_ms = 0;
+  EXPECT_THAT(record_close_times(get_steep_rise_hz), IsEmpty());
+  settings_.reclose_window_ms = 20'000;
+  now_ += 20s;
+  EXPECT_THAT(record_close_times(get_steep_rise_hz), IsEmpty());
+}
+
+}  // namespace
+}  // namespace ras

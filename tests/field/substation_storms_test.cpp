@@ -1,0 +1,175 @@
+// Events that follow each other, and several reports of one loss.
+
+#include "tests/field/substation_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::ElementsAre;
+
+class SubstationStormTest : public SubstationTest {
+ protected:
+  void deliver_loss(ContingencyId contingency, Version version, std::uint32_t sequence = 1) {
+    EventRecord event = make_event(contingency, version);
+    event.id.sequence = sequence;
+    deliver(detector_a, EventNotice{event});
+  }
+
+  void reclose_by_hand(FeederId feeder) {
+    report_feeder(feeder, false);
+    advance_to(now + 2s);
+    report_feeder(feeder, true);
+    take_commands();
+  }
+};
+
+TEST_F(SubstationStormTest, TableWithAnotherOrderDoesNotShedAgainForACarriedEvent) {
+  deliver({Role::detector, 2}, EventNotice{make_event(2, 5)});
+  push_table(6);
+  deliver_loss(0, 5);
+  advance_to(12'500ms);
+  deliver_loss(1, 6);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1", "4 table 6 1-1", "5 table 6 1-1"));
+}
+
+TEST_F(SubstationStormTest, HandoverOpensAFeederThatACoveredEventHasLeftClosed) {
+  deliver(detector_a, EventNotice{make_event(0, 5, 500ms)});
+  advance_to(13s);
+  deliver({Role::detector, 2}, EventNotice{make_event(2, 5)});
+  push_table(7);
+  advance_to(14'500ms);
+  deliver_loss(0, 7, 2);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 7 0-2"));
+}
+
+TEST_F(SubstationStormTest, LateReportOfAnEarlierLossDoesNotShedAnEventOnASecondVersion) {
+  push_table(6);
+  advance_to(12'500ms);
+  deliver_loss(1, 6);
+  advance_to(now + 120ms);
+  deliver(detector_a, EventNotice{make_event(0, 5, 1s)});
+  EXPECT_THAT(take_commands(), ElementsAre("4 table 6 1-1"));
+}
+
+TEST_F(SubstationStormTest, LossFromADetectorsHistoryCountsInTheNextEntry) {
+  deliver(detector_a, LossHistory{{make_event(0, 5, 1200ms)}});
+  deliver_loss(1, 5);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1", "2 table 5 1-1"));
+}
+
+TEST_F(SubstationStormTest, FlappingDisarmedElementLeavesTheNextLossOnItsOwnTable) {
+  for (Version version = 6; version <= 12; ++version) {
+    push_table(version);
+    EventRecord flap = make_event(2, version - 1);
+    flap.id.sequence = version;
+    flap.is_disarmed = true;
+    deliver({Role::detector, 2}, EventNotice{flap});
+  }
+  advance_to(24'500ms);
+  deliver_loss(0, 12);
+  EXPECT_THAT(take_commands(), ElementsAre("3 table 12 0-1"));
+}
+
+TEST_F(SubstationStormTest, ReportWithNoTableUsesTheTableThatWasHeldAtTheDetection) {
+  advance_to(12'100ms);
+  deliver(detector_a, EventNotice{make_event(0, default_version, 20ms, 85ms)});
+  deliver_image(make_image(6, make_table(6)));
+  advance_to(now + 300ms);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
+  EXPECT_FALSE(has_alarm(FieldAlarm::degraded));
+}
+
+TEST_F(SubstationStormTest, DefaultIsFlaggedAtStartUpAndNoTableAddsToIt) {
+  restart();
+  deliver_loss(0, default_version);
+  EXPECT_TRUE(has_alarm(FieldAlarm::degraded));
+  deliver_image(make_image(5, make_table(5)));
+  advance_to(now + 300ms);
+  EXPECT_THAT(take_commands(), ElementsAre("6 default 0 0-1"));
+}
+
+TEST_F(SubstationStormTest, HoldThatEndedDuringAStallWaitsForTheRestOfTheBatch) {
+  push_table(6);
+  advance_to(12s);
+  now = 12'090ms;
+  deliver(detector_a, EventNotice{make_event(1, 6, 89ms, 84ms)});
+  deliver(detector_a, EventNotice{make_event(0, 5, 91ms)});
+  advance_to(now);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1", "1 table 5 1-1", "2 table 5 1-1"));
+}
+
+TEST_F(SubstationStormTest, RemoteEndsReportAfterASwitchShedsNothingMore) {
+  push_table(6);
+  advance_to(12'010ms);
+  deliver_loss(0, 5);
+  advance_to(12'320ms);
+  deliver_loss(0, 6, 2);
+  advance_to(now + 300ms);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
+}
+
+TEST_F(SubstationStormTest, SupplyWithLessThanItsMinimumPowerShedsOnlyItsShare) {
+  ArmingTable table = make_table(7);
+  table.common.storm.assured_count = 3;
+  table.common.segment_sizes = {30};
+  table.common.contingencies[0] = {
+      .loss = 30, .supply = 30, .power_kw = 30'000, .min_power_kw = 25'000};
+  table.zones[0].balance_feeders = {{2, 0}, {1, 10}, {0, 20}};
+  advance_to(14'500ms);
+  deliver_image(make_image(7, table));
+  EventRecord event = make_event(0, 7);
+  event.power_kw = 9000;
+  deliver(detector_a, EventNotice{event});
+  EXPECT_THAT(take_commands(), ElementsAre("2 table 7 0-1"));
+}
+
+TEST_F(SubstationStormTest, HighestSequenceDoesNotDisarmAContingency) {
+  push_table(7, {{0, UINT32_MAX}});
+  advance_to(14'500ms);
+  deliver_loss(0, 7);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 7 0-1"));
+}
+
+TEST_F(SubstationStormTest, LossAfterARecloseByHandIsShedOnTheSameTable) {
+  deliver_loss(0, 5);
+  reclose_by_hand(0);
+  deliver_loss(0, 5, 2);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-2"));
+}
+
+TEST_F(SubstationStormTest, TableThatHasMeasuredARecloseByHandDecidesAlone) {
+  deliver_loss(0, 5);
+  reclose_by_hand(0);
+  push_table(8);
+  advance_to(16'500ms);
+  deliver_loss(0, 8, 2);
+  EXPECT_THAT(take_commands(), ElementsAre("3 table 8 0-2"));
+}
+
+TEST_F(SubstationStormTest, LossAfterARecloseByHandIsShedWithNoControllers) {
+  advance_to(30s);
+  deliver_loss(0, default_version);
+  reclose_by_hand(6);
+  advance_to(now + 15min);
+  deliver_loss(0, default_version, 2);
+  EXPECT_THAT(take_commands(), ElementsAre("6 default 0 0-2"));
+}
+
+TEST(TableStore, KeepsWhatThePreviousTableRetainedUntilTheNextPush) {
+  const auto make_id = [](Version version, Duration snapshot_time) {
+    return TableId{TimePoint(snapshot_time), version};
+  };
+  TableStore tables;
+  for (const TableId& id : {make_id(1, 1s), make_id(2, 9s), make_id(3, 15s)}) {
+    tables.add({id});
+  }
+  EXPECT_NE(tables.find(make_id(1, 1s)), nullptr);
+  tables.add({make_id(4, 17s)});
+  EXPECT_EQ(tables.find(make_id(1, 1s)), nullptr);
+  // An older version with a later snapshot is misdated.
+  tables.add({make_id(5, 16s)});
+  EXPECT_EQ(tables.find(make_id(4, 17s)), nullptr);
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,153 @@
+"""The current daemons on the files that release 0.1.0 wrote. record_release.py made the archive."""
+
+import json
+import re
+import tarfile
+import time
+from pathlib import Path
+
+import pytest
+from cluster_support import BIN_DIRECTORY, wait_until
+from field_equipment import FEEDER_MW, IMPORT_MW
+from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S, Deployment
+from upgrade_grid import CONTROLLER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, PROTECTED_FEEDER
+
+ARCHIVE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
+# Not stored: when this process learnt of a trip, and what today's model concludes from a table.
+COMPUTED_MEMBERS = re.compile(
+    r" (/events/.* report_delay_ms|/matrix.* state"
+    r"|/entry.* (is_secure|max_loading_percent|min_frequency_hz))"
+)
+CAUSE_MEMBER = 6
+CAUSE_TABLE, CAUSE_DEFAULT = b"\x00", b"\x01"
+# With no shed, an import's loss gives 48.4 Hz against 49.2, and the line's 800 MW against 680.
+IMPORT_SHED_MW, LINE_SHED_MW = 100, 120
+
+
+def list_differences(expected, actual, path=""):
+    """Returns a line for each value that is missing or changed. Objects may have new members."""
+    if COMPUTED_MEMBERS.fullmatch(path):
+        return []
+    if isinstance(expected, dict) and isinstance(actual, dict):
+        members = [(key, value, actual.get(key, "<missing>")) for key, value in expected.items()]
+    elif isinstance(expected, list) and isinstance(actual, list) and len(expected) == len(actual):
+        members = zip(range(len(expected)), expected, actual, strict=True)
+    else:
+        return [] if expected == actual else [f"{path}: expected {expected!r}, got {actual!r}"]
+    return [line for key, *values in members for line in list_differences(*values, f"{path} {key}")]
+
+
+@pytest.fixture
+def deployment(namespace, tmp_path):
+    """New keys and accounts. Every other file is the release's."""
+    deployment = Deployment(namespace, tmp_path, BIN_DIRECTORY)
+    deployment.provision_nodes()
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        for name in archive.getnames():
+            # It may be a hard link.
+            (deployment.root / name).unlink(missing_ok=True)
+        archive.extractall(deployment.root)
+    return deployment
+
+
+@pytest.fixture
+def expected(deployment):
+    return json.loads((deployment.root / "expected.json").read_text())
+
+
+def shed_for_loss(equipment, contingency, cause):
+    """Checks that the loss opens enough feeders and no more, and returns them."""
+    required_mw = LINE_SHED_MW if contingency == LINE_CONTINGENCY else IMPORT_SHED_MW
+    earlier_feeders = set(equipment.trips)
+    equipment.trip_element(contingency)
+    wait_until(lambda: (len(equipment.trips) - len(earlier_feeders)) * FEEDER_MW >= required_mw, 10)
+    # A second shed or a make-up would come within this time.
+    time.sleep(1.5)
+    feeders = sorted(set(equipment.trips) - earlier_feeders)
+    assert len(feeders) * FEEDER_MW <= IMPORT_MW
+    assert {equipment.trips[feeder][CAUSE_MEMBER] for feeder in feeders} == {cause}
+    assert PROTECTED_FEEDER not in feeders
+    assert contingency != LINE_CONTINGENCY or max(feeders) < FEEDERS_PER_BUS
+    return feeders
+
+
+def wait_for_new_table(deployment):
+    """Skips the tables from the 5 s after a loss, which round the whole import up to feeders."""
+
+    def get_version():
+        return deployment.read_document("/status")["active_table"]["version"]
+
+    version = get_version()
+    wait_until(lambda: get_version() >= version + 2)
+    wait_until(
+        lambda: deployment.read_document(f"/tables/{get_version()}")["common"]["balance_headroom"]
+    )
+
+
+def list_tripped_feeders(deployment, event_id):
+    trips = deployment.read_document("/trips?limit=1000")["items"]
+    return sorted(trip["feeder"] for trip in trips if trip["event_id"] == event_id)
+
+
+def wait_for_journal_trips(deployment, expected):
+    deployment.start_nodes(CONTROLLERS + FIELD_NODES)
+    deployment.wait_until_armed()
+    event_id = f"1-{expected['operation_counts'][1]}"
+    wait_until(
+        lambda: list_tripped_feeders(deployment, event_id) == expected["journal_feeders"], 15
+    )
+
+
+def test_journal_trips_are_stored_after_their_element_has_returned(deployment, expected):
+    state = {key: expected[key] for key in ("operation_counts", "open_feeders")}
+    with deployment.create_equipment(**state):
+        wait_for_journal_trips(deployment, expected)
+
+
+def test_every_released_record_reads_back_on_every_controller(deployment, expected):
+    # The second start opens what the first has migrated.
+    for _ in range(2):
+        deployment.start_controllers()
+        for controller in range(CONTROLLER_COUNT):
+            documents = deployment.read_documents(expected["documents"], controller)
+            assert list_differences(expected["documents"], documents) == []
+        deployment.stop_nodes(CONTROLLERS)
+
+
+@pytest.mark.parametrize("contingency", [0, LINE_CONTINGENCY])
+def test_field_nodes_shed_on_the_released_default(deployment, expected, contingency):
+    with deployment.create_equipment(operation_counts=expected["operation_counts"]) as equipment:
+        deployment.start_nodes(FIELD_NODES)
+        # With no controller, nothing reports that the detectors have heard their relays.
+        time.sleep(5)
+        shed_for_loss(equipment, contingency, CAUSE_DEFAULT)
+
+
+@pytest.mark.parametrize("first_loss", [1, LINE_CONTINGENCY])
+def test_shed_feeders_are_restored_and_new_losses_are_shed_for(deployment, expected, first_loss):
+    state = {key: expected[key] for key in ("operation_counts", "open_feeders")}
+    with deployment.create_equipment(**state) as equipment:
+        # The recording ends with this element open.
+        equipment.loss_times[1] = time.time()
+        wait_for_journal_trips(deployment, expected)
+        equipment.close_elements()
+        wait_for_new_table(deployment)
+        assert sorted(equipment.trips) == expected["open_feeders"]
+        alarms = deployment.read_document("/alarms")["items"]
+        assert "breaker_failed" not in [alarm["name"] for alarm in alarms], "it was acknowledged"
+
+        deployment.run_rasctl("restore", "--all", "--interval-s", "0")
+        wait_until(lambda: not equipment.trips)
+        for contingency in [first_loss, 2]:
+            wait_for_new_table(deployment)
+            earlier_events = deployment.read_document("/events")["items"]
+            feeders = shed_for_loss(equipment, contingency, CAUSE_TABLE)
+            event, *others = deployment.read_document("/events")["items"]
+            assert (event["contingency"], len(others)) == (contingency, len(earlier_events))
+            assert list_tripped_feeders(deployment, event["event_id"]) == feeders
+
+        wait_for_new_table(deployment)
+        assert "local_default" in deployment.read_document("/tables/0")
+        deployment.stop_nodes(CONTROLLERS)
+        time.sleep(TABLE_EXPIRY_S)
+        shed_for_loss(equipment, 0, CAUSE_DEFAULT)

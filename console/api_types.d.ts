@@ -85,6 +85,7 @@ type Zones = {
   import_mw: number;
   safe_import_limit_mw: number;
   protection_counts: ProtectionCounts;
+  shed_revision: number;
   zones: Zone[];
 };
 

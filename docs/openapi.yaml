@@ -468,13 +468,20 @@ paths:
   /restorations:
     post:
       summary: Reclose the feeders that the scheme has opened
-      description: The feeders close at the activation of the next table that is computed. 409 within 1 to 3 s of an event.
+      description: >-
+        Only the reply's feeders close, at the activation of the next table that is computed. A new event or under-frequency trip ends the
+        restoration. 409 within 1 to 3 s of an event, or if an event or a shed has become known since the request.
       x-role: operator
       parameters: *write
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {zone: *zone, comment: *comment}}
+            schema:
+              type: object
+              properties:
+                zone: *zone
+                expected_shed_revision: {type: integer, description: "`shed_revision` of `/zones`, as the operator saw it. The answer is 409 if it has changed."}
+                comment: *comment
       responses:
         "200":
           description: OK
@@ -832,6 +839,7 @@ components:
           type: object
           description: How many contingencies have each protection state.
           properties: {protected: {type: integer}, on_default: {type: integer}, unprotected: {type: integer}, out_of_service: {type: integer}}
+        shed_revision: {type: integer, description: "Increases with each armed event, under-frequency trip, make-up and manual shed."}
         zones:
           type: array
           items:

@@ -70,13 +70,19 @@ function createShedControls(context) {
   );
 }
 
-/** @param {Context} context @param {Zone[]} zones */
-function createRestorationSection(context, zones) {
+/** @param {Context} context @param {Zones} state */
+function createRestorationSection(context, { zones, shed_revision: shedRevision }) {
   /** @param {string} label @param {number | null} zone @param {number} feederCount */
   const createRestoreButton = (label, zone, feederCount) => {
     const text = `Reclose ${feederCount} feeders in ${zone === null ? "all zones" : context.grid.zones[zone].name}, except inhibited ones. Check first that the grid can carry them.`;
     /** @param {string} comment @param {string} key */
-    const restore = (comment, key) => callApi("POST", "/restorations", { zone, comment }, key);
+    const restore = (comment, key) =>
+      callApi(
+        "POST",
+        "/restorations",
+        { zone, expected_shed_revision: shedRevision, comment },
+        key,
+      );
     return createButton(
       label,
       () => confirmAction("Restore", [createParagraph(text)], restore),
@@ -159,7 +165,7 @@ export function createOperationsPage(context, cursor) {
       createElement(
         "div",
         { class: "columns" },
-        createRestorationSection(context, zones.zones),
+        createRestorationSection(context, zones),
         createSection(
           "Operator actions",
           createTable(["Time", "User", "Action", "Result", "Comment"], rows),

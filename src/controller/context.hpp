@@ -55,6 +55,12 @@ struct ControllerContext {
   bool is_shown_closed(FeederId feeder, TimePoint since) const {
     return is_breaker_shown(feeder, true, since);
   }
+  /// Whether telemetry shows that the breaker has been closed at or after the time, however
+  /// briefly.
+  bool was_closed_since(FeederId feeder, TimePoint since) const {
+    const PointRecord& point = get_feeder_point(feeder);
+    return is_shown_closed(feeder, since) || std::min(point.reclosed_at, point.closed_at) >= since;
+  }
   bool is_silent(SubstationId substation, TimePoint now) const {
     return telemetry.get_last_heard(substation) < now - get_max_telemetry_gap();
   }

@@ -339,6 +339,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
       std::exchange(view_revision_, state_.get_revision()) != state_.get_revision();
   if (has_state_changed) {
     view_.history = std::make_shared<const History>(state_.get_history());
+    view_.shed_revision = state_.get_orders().shed_revision;
   }
   const auto previous_events = std::exchange(view_.tracked_events, tracker_.get_views());
   const bool is_field_due = field_views_.try_acquire(now);

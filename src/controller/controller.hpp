@@ -170,10 +170,10 @@ class Controller {
   EventRegistry registry_{context_};
   TargetTracker tracker_{context_, registry_};
   TripRecorder trip_recorder_{context_, registry_};
-  LedgerReconciler reconciler_{context_, registry_};
   DetailsCache details_cache_;
   MakeupPlanner makeup_planner_{context_, registry_, details_cache_};
   FieldMonitor field_monitor_;
+  LedgerReconciler reconciler_{context_, registry_, field_monitor_};
   RestorationPlanner restorations_{context_, registry_, field_monitor_, details_cache_};
   OrderDispatcher dispatcher_{context_, registry_, restorations_};
   TelemetryCoverage coverage_{context_};

@@ -183,7 +183,7 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
         registry_.add_report(event, now);
       }
     }
-    trip_recorder_.propose_forwarded(std::move(forwarded));
+    trip_recorder_.propose_forwarded(std::move(forwarded), now);
     is_tick_requested_ = true;
   }
 }

@@ -95,6 +95,8 @@ struct ControllerView {
   std::shared_ptr<const std::vector<Alarm>> alarms;
   /// The feeders that the scheme has opened and no restoration has closed, in ascending order.
   std::shared_ptr<const std::vector<FeederId>> shed_feeders;
+  /// See StandingOrders::shed_revision.
+  std::uint64_t shed_revision = 0;
   std::map<EventId, std::shared_ptr<const TrackedEvent>> tracked_events;
   /// The grid as this controller last saw it for a table; null before the first.
   std::shared_ptr<const GridSnapshot> grid_snapshot;

@@ -49,6 +49,7 @@ TEST_F(TrippedSubstationTest, ConfirmationIsRepeatedAcrossRestartUntilAcknowledg
 TEST_F(TrippedSubstationTest, RestartDoesNotLetAnEarlierCloseOrderUndoATrip) {
   const BreakerOrder order = make_close_order(5);
   restart();
+  report_feeder(0, false);
   confirm_time();
   deliver_image(make_image(5, make_table(5)));
   deliver(controller, order);
@@ -58,6 +59,7 @@ TEST_F(TrippedSubstationTest, RestartDoesNotLetAnEarlierCloseOrderUndoATrip) {
 
 TEST_F(TrippedSubstationTest, RecloseNeedsAConfirmedTime) {
   restart_unconfirmed();
+  report_feeder(0, false);
   push_table(6, {{0, 1}});
   advance_to(13s);
   deliver(controller, make_close_order(6));
@@ -123,6 +125,7 @@ TEST_F(TrippedSubstationTest, UnknownPositionIsNotBreakerFailure) {
 }
 
 TEST_F(TrippedSubstationTest, RecloseWaitsForCoverageAndDurability) {
+  report_feeder(0, false);
   deliver(controller, make_close_order(5));
   finish_writes();
   EXPECT_THAT(take_commands(), IsEmpty());
@@ -139,6 +142,7 @@ TEST_F(TrippedSubstationTest, RecloseWaitsForCoverageAndDurability) {
 }
 
 TEST_F(TrippedSubstationTest, RecloseIsHeldUntilItsTableActivates) {
+  report_feeder(0, false);
   push_table(6, {{0, 1}});
   push_table(7, {{0, 1}});
   deliver(controller, make_close_order(7));
@@ -151,6 +155,7 @@ TEST_F(TrippedSubstationTest, RecloseIsHeldUntilItsTableActivates) {
 }
 
 TEST_F(TrippedSubstationTest, EventVoidsAHeldReclose) {
+  report_feeder(0, false);
   push_table(6, {{0, 1}});
   push_table(7, {{0, 1}});
   deliver(controller, make_close_order(7));
@@ -162,6 +167,7 @@ TEST_F(TrippedSubstationTest, EventVoidsAHeldReclose) {
 }
 
 TEST_F(TrippedSubstationTest, ClosedEventTripsNothingAfterRestartWithClockSetBack) {
+  report_feeder(0, false);
   const Duration event_time = now;
   push_table(7, {{0, 1}});
   advance_to(14s);
@@ -177,6 +183,7 @@ TEST_F(TrippedSubstationTest, ClosedEventTripsNothingAfterRestartWithClockSetBac
 }
 
 TEST_F(TrippedSubstationTest, NextOperationTripsAgainAndReplayedCloseIsIgnored) {
+  report_feeder(0, false);
   push_table(7, {{0, 1}});
   advance_to(14s);
   const BreakerOrder order = make_close_order(7);

@@ -112,8 +112,7 @@ void shed_load(Session& session, const ActionArguments& arguments) {
 }
 
 /// The zones that have shed feeders. Those that are shed last are restored first.
-std::vector<ZoneId> list_zones_to_restore(Session& session) {
-  const Json document = session.get_connection().fetch_json("/zones");
+std::vector<ZoneId> list_zones_to_restore(const Json& document) {
   std::multimap<std::uint32_t, ZoneId, std::greater<>> zones_by_priority;
   for (const Json& zone : document.at("zones")) {
     if (!zone.at("shed_feeders").empty()) {
@@ -125,37 +124,32 @@ std::vector<ZoneId> list_zones_to_restore(Session& session) {
   return zones;
 }
 
-/// Changes with each new event or under-frequency trip.
-Json fetch_latest_disturbances(Connection& connection) {
-  const Json episodes = connection.fetch_items("/episodes", 1);
-  return Json::array({episodes.empty() ? Json() : episodes.front().at("event_ids"),
-                      connection.fetch_items("/underfrequency-sheds", 1)});
-}
-
 void restore_load(Session& session, const ActionArguments& arguments) {
+  const Json initial_state = session.get_connection().fetch_json("/zones");
+  const Json& shed_revision = initial_state.at("shed_revision");
   std::vector<ZoneId> zones =
-      arguments.is_for_all ? list_zones_to_restore(session) : std::vector<ZoneId>{};
+      arguments.is_for_all ? list_zones_to_restore(initial_state) : std::vector<ZoneId>{};
   for (const std::string& zone : arguments.subjects) {
     zones.push_back(session.resolve_zone(zone));
   }
   if (zones.empty() && !session.options.is_json) {
     fmt::print("No feeder is shed.\n");
   }
-  const Json disturbances = fetch_latest_disturbances(session.get_connection());
   std::vector<Json> stages;
   for (const ZoneId& zone : zones) {
     if (&zone != &zones.front()) {
       std::this_thread::sleep_for(std::chrono::duration<double>(arguments.interval_s));
-      if (fetch_latest_disturbances(session.get_connection()) != disturbances) {
-        fmt::print(stderr,
-                   "rasctl: stopped before {}: a new event or under-frequency shed has occurred\n",
+      if (session.get_connection().fetch_json("/zones").at("shed_revision") != shed_revision) {
+        fmt::print(stderr, "rasctl: stopped before {}: a new event or shed has occurred\n",
                    format_value(session.get_grid().zones[zone].name));
         session.exit_status = ExitStatus::failure;
         break;
       }
     }
-    Json stage = session.get_connection().send_json(
-        "POST", "/restorations", {{"zone", zone}, {"comment", arguments.comment}});
+    Json stage = session.get_connection().send_json("POST", "/restorations",
+                                                    {{"zone", zone},
+                                                     {"expected_shed_revision", shed_revision},
+                                                     {"comment", arguments.comment}});
     stage["zone"] = zone;
     if (!session.options.is_json) {
       fmt::print("{}: ordered {} feeders closed.\n",

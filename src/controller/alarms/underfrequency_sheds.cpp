@@ -35,7 +35,8 @@ void add_underfrequency_alarm(const ControllerContext& context, std::vector<Alar
   double load_mw = 0;
   for (const TripRecord& trip : *context.get_history().other_trips) {
     const auto entry = is_underfrequency_trip(trip) ? ledger.find(trip.feeder) : ledger.end();
-    if (entry != ledger.end() && entry->second.closed_at < trip.commanded_at) {
+    if (entry != ledger.end() && entry->second.is_shed() &&
+        entry->second.closed_at < trip.commanded_at) {
       feeders.push_back({ElementKind::feeder, trip.feeder});
       load_mw += trip.load_mw;
     }

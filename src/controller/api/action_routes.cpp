@@ -152,9 +152,12 @@ Reply shed_manually(Context& context, const Request& request) {
 }
 
 Reply restore_feeders(Context& context, const Request& request) {
-  request.check_members({"zone", "comment"});
-  const CommandResult result =
-      execute_command(context, request, RestoreFeeders{find_zone_member(context, request)});
+  request.check_members({"zone", "expected_shed_revision", "comment"});
+  RestoreFeeders restoration{find_zone_member(context, request)};
+  if (request.has_member("expected_shed_revision")) {
+    restoration.expected_shed_revision = request.get_integer_member("expected_shed_revision");
+  }
+  const CommandResult result = execute_command(context, request, restoration);
   return Json{{"feeders", result.feeders}, {"command", read_command(context, result)}};
 }
 

@@ -225,6 +225,7 @@ Reply get_zones(Context& context, const Request& request) {
        round_mw(compute_import_limit_mw(*table->grid, *request.view->field, details, matrix.rows))},
       {"protection_counts",
        convert_counts(protection_state_names, count_protection_states(protections))},
+      {"shed_revision", request.view->shed_revision},
       {"zones", std::move(zones)}};
 }
 

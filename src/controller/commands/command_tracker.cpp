@@ -71,7 +71,8 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
                                                   TimePoint now) const {
   const FieldCommand& command = *action.field_command;
   const TimePoint latest_loss_at = registry_.get_latest_loss_time(now);
-  const bool is_void = latest_loss_at > command.decided_at;
+  const bool is_void = latest_loss_at > command.decided_at ||
+                       command.id <= context_.state.get_orders().cancelled_command_count;
   // Feeders close once the tables from before the latest loss are out of use.
   const bool is_overdue = now >= command.decided_at + timing::table_life + 3 * timing::table_period;
   CommandOutcome outcome{.actual_mw = command.outcome.actual_mw,

@@ -10,7 +10,7 @@ namespace {
 
 /// Each order is signed, so a round over a thousand substations is spread over several ticks.
 constexpr std::size_t max_orders_per_tick = 48;
-constexpr std::size_t max_feeders_per_order = 128;
+constexpr std::size_t max_feeders_per_order = 64;
 constexpr Duration trip_follower_delay = 600ms;
 /// A substation holds a close order until its table activates. By this long before, the push has
 /// ended, and there is time for three rounds.
@@ -106,7 +106,8 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
            .issued_at = issued_at,
            .expires_at = now + close_order_life,
            .table = table->image.id,
-           .min_frequency_hz = static_cast<float>(context_.model.frequency.get_first_stage_hz())},
+           .min_frequency_hz = static_cast<float>(context_.model.frequency.get_first_stage_hz()),
+           .latest_loss_at = registry_.get_latest_loss_time(now)},
           feeders);
     }
   }
@@ -123,6 +124,9 @@ void OrderDispatcher::queue_by_substation(const BreakerOrder& order,
       queued = &std::get<BreakerOrder>(queue_.back().message);
     }
     queued->feeders.push_back(feeder);
+    if (order.action == BreakerAction::close) {
+      queued->opened_at.push_back(context_.state.get_ledger().get_entries().at(feeder).opened_at);
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include "base/errors.hpp"
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/backup_shed/shed_state.hpp"
+#include "controller/commands/restoration_planner.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -62,6 +63,18 @@ CommandResult decide_manual_shed(const ControllerContext& context, const EventRe
   return result;
 }
 
+/// Whether there is an event or a shed that the operator cannot have seen.
+bool is_restoration_outdated(const ControllerContext& context, const EventRegistry& registry,
+                             const RestoreFeeders& restoration, TimePoint requested_at,
+                             TimePoint now) {
+  const StandingOrders& orders = context.state.get_orders();
+  return restoration.expected_shed_revision.value_or(orders.shed_revision) !=
+             orders.shed_revision ||
+         requested_at < registry.get_latest_loss_time(now) ||
+         (requested_at < orders.shed_revised_at && orders.shed_revised_at <= now) ||
+         has_uncommitted_loss(context, registry);
+}
+
 CommandResult decide_restoration(const ControllerContext& context, const EventRegistry& registry,
                                  const RestoreFeeders& restoration, TimePoint now) {
   if (now < registry.get_latest_loss_time(now) + restoration_delay) {
@@ -80,7 +93,8 @@ CommandResult decide_restoration(const ControllerContext& context, const EventRe
   if (has_unresolved_shed(context, now)) {
     return refuse("the episode is open: some targets have not opened, and may need a make-up");
   }
-  CommandResult result{.feeders = context.state.get_ledger().get_shed_feeders()};
+  CommandResult result{.feeders = context.state.get_ledger().get_shed_feeders(),
+                       .shed_revision = context.state.get_orders().shed_revision};
   std::erase_if(result.feeders, [&](FeederId feeder) {
     return (restoration.zone && restoration.zone != context.model.get_feeder_zone(feeder)) ||
            context.is_shown_closed(
@@ -148,8 +162,9 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
   if (!active || now > active->image.id.snapshot_time + timing::table_life) {
     return refuse("no version is active");
   }
-  if (restoration != nullptr && request.attribution.time < registry.get_latest_loss_time(now)) {
-    return refuse("an event has occurred since the restoration was requested");
+  if (restoration != nullptr &&
+      is_restoration_outdated(context, registry, *restoration, request.attribution.time, now)) {
+    return refuse(std::string(outdated_restoration_message));
   }
   CommandResult result = is_test ? decide_functional_test(context, now)
                          : shed != nullptr

@@ -25,25 +25,27 @@ bool was_inhibited_since(const History& history, FeederId feeder, TimePoint time
 
 }  // namespace
 
+bool has_uncommitted_loss(const ControllerContext& context, const EventRegistry& registry) {
+  return std::ranges::any_of(registry.get_log().get_events(), [&](const EventRecord& event) {
+    return !event.is_disarmed && !context.get_history().find_event(event.id);
+  });
+}
+
 std::map<FeederId, TimePoint> RestorationPlanner::list_pending_feeders(TimePoint now) const {
   const TimePoint latest_loss_at = registry_.get_latest_loss_time(now);
-  auto restorations = context_.state.get_orders().restorations;
-  std::erase_if(restorations, [&](const auto& restoration) {
-    const TimePoint issued_at = restoration.second;
-    return now >= issued_at + restoration_life || !is_restoration_after(issued_at, latest_loss_at);
-  });
   std::map<FeederId, TimePoint> pending;
-  if (restorations.empty()) {
+  // Its commit cancels every restoration.
+  if (has_uncommitted_loss(context_, registry_)) {
     return pending;
   }
   for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
-    const auto restoration = entry.is_shed()
-                                 ? restorations.find(context_.model.get_feeder_zone(feeder))
-                                 : restorations.end();
-    if (restoration != restorations.end() && entry.opened_at < restoration->second &&
-        !was_inhibited_since(context_.get_history(), feeder, restoration->second) &&
+    const std::optional<TimePoint>& issued_at = entry.restoration_at;
+    if (issued_at && entry.is_proven() && now < *issued_at + restoration_life &&
+        is_restoration_after(*issued_at, latest_loss_at) &&
+        !was_inhibited_since(context_.get_history(), feeder, *issued_at) &&
+        !context_.was_closed_since(feeder, *issued_at) &&
         !context_.is_shown_closed(feeder, entry.opened_at + timing::event_life)) {
-      pending.emplace_hint(pending.end(), feeder, restoration->second);
+      pending.emplace_hint(pending.end(), feeder, *issued_at);
     }
   }
   return pending;

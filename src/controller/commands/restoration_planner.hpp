@@ -14,6 +14,9 @@
 
 namespace ras {
 
+/// Whether the controller knows a loss of an armed contingency that the history lacks.
+bool has_uncommitted_loss(const ControllerContext& context, const EventRegistry& registry);
+
 class RestorationPlanner {
  public:
   /// The feeders of one restoration that close at the activation of one table.

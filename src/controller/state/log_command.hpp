@@ -20,8 +20,10 @@ struct RecordTrips {
   std::vector<StoredTrip> trips;
   /// Among events: see StoredEvent::is_unverified.
   std::vector<EventId> unverified_events;
+  /// The leader's time. Absent for inferred trips, and in a log of release 0.1.
+  std::optional<TimePoint> proposed_at;
 
-  RAS_FIELDS(events, trips, unverified_events)
+  RAS_FIELDS(events, trips, unverified_events, proposed_at)
 };
 
 /// Feeders to open on the controllers' initiative: a make-up or a manual shed.
@@ -60,11 +62,16 @@ struct CommitMakeup {
              removed_field, previous_order_at, deferred_mw)
 };
 
-/// Telemetry has shown these feeders closed, each at the given time.
+/// Corrections of the shed ledger, from telemetry and the substations' heartbeats.
 struct RecordClosedFeeders {
+  /// No trip held these feeders open at the given time.
   std::map<FeederId, TimePoint> closed_at;
+  /// See ShedLedger::record_opened.
+  std::map<FeederId, TimePoint> opened_at;
+  /// See ShedLedger::Entry::is_unproven.
+  std::vector<FeederId> unproven_feeders;
 
-  RAS_FIELDS(closed_at)
+  RAS_FIELDS(closed_at, opened_at, unproven_feeders)
 };
 
 /// A request that the leader has accepted, with the feeders that it chose.

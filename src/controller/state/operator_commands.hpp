@@ -48,9 +48,17 @@ struct ShedManually {
 struct RestoreFeeders {
   /// Absent for the whole grid.
   std::optional<ZoneId> zone;
+  /// StandingOrders::shed_revision as the operator saw it. Absent for the one at the request's
+  /// time.
+  std::optional<std::uint64_t> expected_shed_revision;
+  /// Skips the check that the grid can carry the load without an element that is still out.
+  bool allows_overload = false;
 
-  RAS_FIELDS(zone)
+  RAS_FIELDS(zone, expected_shed_revision, allows_overload)
 };
+
+inline constexpr std::string_view outdated_restoration_message =
+    "a new event or shed has occurred since the restoration was requested";
 
 /// Acknowledges the current occurrence of an alarm, on every controller.
 struct AcknowledgeAlarm {
@@ -126,8 +134,11 @@ struct CommandResult {
   double load_mw = 0;
   /// FieldCommand::id; 0 for a command that does not act on the field.
   std::uint64_t command_id = 0;
+  /// Restoration: StandingOrders::shed_revision at the decision. Absent in a log of release 0.1.
+  std::optional<std::uint64_t> shed_revision;
 
-  RAS_FIELDS(status, message, settings_revision, test_event, feeders, load_mw, command_id)
+  RAS_FIELDS(status, message, settings_revision, test_event, feeders, load_mw, command_id,
+             shed_revision)
 };
 
 }  // namespace ras

@@ -75,6 +75,7 @@ void ReplicatedState::apply_time_step(TimePoint now) {
   ledger_.limit_times(now - timing::table_life);
   orders_.trips.clear();
   orders_.restorations.clear();
+  ledger_.cancel_restorations();
   orders_.test.detected_at = {};
   orders_.command_count_at_time_step = orders_.command_count;
 }
@@ -110,6 +111,9 @@ void ReplicatedState::apply(const CommitMakeup& command, StateChanges& changes) 
   }
   if (!order.feeders.empty()) {
     add_trip_order(order);
+    if (command.previous_order_at) {
+      increment_shed_revision(order.issued_at);
+    }
     changes.makeup = order;
   }
 }
@@ -118,6 +122,23 @@ void ReplicatedState::apply(const RecordClosedFeeders& command, StateChanges& /*
   for (const auto& [feeder, time] : command.closed_at) {
     ledger_.record_closed(feeder, time);
   }
+  for (const auto& [feeder, time] : command.opened_at) {
+    ledger_.record_opened(feeder, time);
+  }
+  for (const FeederId feeder : command.unproven_feeders) {
+    ledger_.record_unproven(feeder);
+  }
+}
+
+void ReplicatedState::cancel_restorations(TimePoint now) {
+  ledger_.cancel_restorations();
+  orders_.cancelled_command_count = orders_.command_count;
+  increment_shed_revision(now);
+}
+
+void ReplicatedState::increment_shed_revision(TimePoint now) {
+  ++orders_.shed_revision;
+  orders_.shed_revised_at = now;
 }
 
 void ReplicatedState::add_trip_order(const TripOrder& order) {

@@ -11,7 +11,7 @@ namespace ras {
 struct StandingOrders {
   /// Those of the last few minutes, oldest first.
   std::vector<TripOrder> trips;
-  /// By zone: the latest restoration. It applies to the feeders that were opened before it.
+  /// By zone: the latest restoration. It ends the make-up. The ledger has its feeders.
   std::map<ZoneId, TimePoint> restorations;
   /// The latest functional test. Tests are numbered from 1.
   TestOrder test;
@@ -20,9 +20,14 @@ struct StandingOrders {
   std::uint64_t command_count = 0;
   /// The commands up to this ID precede the latest backward step of the time.
   std::uint64_t command_count_at_time_step = 0;
+  /// Increases with each armed event, under-frequency trip, make-up and manual shed.
+  std::uint64_t shed_revision = 0;
+  TimePoint shed_revised_at{};
+  /// The restorations up to this FieldCommand::id have been cancelled.
+  std::uint64_t cancelled_command_count = 0;
 
   RAS_FIELDS(trips, restorations, test, alarm_acknowledgements, command_count,
-             command_count_at_time_step)
+             command_count_at_time_step, shed_revision, shed_revised_at, cancelled_command_count)
 };
 
 /// All of a ReplicatedState. It shares the history's records, so it is cheap to take, and any
@@ -100,6 +105,10 @@ class ReplicatedState {
   void replace_event(StoredEvent event);
   bool is_plan_current(const CommitMakeup& command) const;
   void add_trip_order(const TripOrder& order);
+  /// Call for a disturbance that the operators of the standing restorations have not seen.
+  void cancel_restorations(TimePoint now);
+  /// Not for a command of release 0.1, whose log must give the same state as its snapshot.
+  void increment_shed_revision(TimePoint now);
 
   /// Returns the description of the action; sets result.status if it cannot take effect.
   std::string execute_request(const CommitOperatorRequest& command, CommandResult& result);

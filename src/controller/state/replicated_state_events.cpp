@@ -53,6 +53,9 @@ bool ReplicatedState::has_trip(const TripRecord& trip) const {
 }
 
 void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
+  bool has_new_disturbance = std::ranges::any_of(command.events, [&](const EventRecord& record) {
+    return !record.id.is_test && !record.is_disarmed && !history_.find_loss(record);
+  });
   std::map<EventId, EventId> stored_ids;
   for (const EventRecord& record : command.events) {
     stored_ids[record.id] =
@@ -72,10 +75,16 @@ void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
       store_other_trips(trips, changes);
     }
   }
-  for (const TripRecord& trip : changes.trips) {
+  for (TripRecord trip : changes.trips) {
     if (!trip.event || !trip.event->is_test) {
+      // A journal can deliver a trip that a fast clock has dated.
+      trip.commanded_at = std::min(trip.commanded_at, command.proposed_at.value_or(no_deadline));
       ledger_.record_trip(trip);
+      has_new_disturbance |= trip.cause == TripCause::underfrequency;
     }
+  }
+  if (has_new_disturbance && command.proposed_at) {
+    cancel_restorations(*command.proposed_at);
   }
 }
 

@@ -101,9 +101,19 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
                     .issued_at = command.decided_at,
                     .expires_at = command.decided_at + manual_shed_life,
                     .request_id = command.request.request_id});
+    if (result.command_id != 0) {
+      increment_shed_revision(command.decided_at);
+    }
     return fmt::format("shed {} MW in {}", shed->load_mw, describe_scope(shed->zone));
   }
   if (const auto* const restoration = std::get_if<RestoreFeeders>(&action)) {
+    if (result.shed_revision.value_or(orders_.shed_revision) != orders_.shed_revision) {
+      result = {CommandStatus::refused, std::string(outdated_restoration_message)};
+      return "restore " + describe_scope(restoration->zone);
+    }
+    if (result.shed_revision) {
+      ledger_.record_restoration(result.feeders, command.decided_at);
+    }
     for (ZoneId zone = 0; zone < model_->zones.size(); ++zone) {
       if (restoration->zone.value_or(zone) == zone) {
         orders_.restorations[zone] = command.decided_at;

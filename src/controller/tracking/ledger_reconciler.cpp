@@ -1,5 +1,6 @@
 #include "controller/tracking/ledger_reconciler.hpp"
 
+#include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -30,12 +31,70 @@ void LedgerReconciler::advance(TimePoint now) {
   if (!context_.consensus.is_ready_leader) {
     return;
   }
-  if (std::vector<StoredTrip> trips = infer_trips(now); !trips.empty()) {
-    context_.outbox.proposals.emplace_back(RecordTrips{.trips = std::move(trips)});
+  RecordClosedFeeders corrections = closed_;
+  for (const NodeHealth& substation : field_monitor_.get_health().substations) {
+    for (const BreakerOpening& opening : substation.heartbeat.openings) {
+      if (!substation.is_silent && opening.feeder < context_.model.feeders.size() &&
+          !context_.model.feeders[opening.feeder].is_retired &&
+          context_.model.get_feeder_substation(opening.feeder) == substation.node.index) {
+        add_reported_opening(opening, now, corrections);
+      }
+    }
   }
-  if (!closed_.closed_at.empty()) {
-    context_.outbox.proposals.emplace_back(closed_);
+  RecordTrips inferred;
+  for (const StoredTrip& stored : infer_trips(now)) {
+    const TripRecord& trip = stored.trip;
+    if (corrections.closed_at.contains(trip.feeder) ||
+        corrections.opened_at.contains(trip.feeder)) {
+      continue;
+    }
+    if (trip.event) {
+      inferred.trips.push_back(stored);
+    }
+    if (trip.event && !has_opened_in_time(trip)) {
+      corrections.unproven_feeders.push_back(trip.feeder);
+    } else if (!trip.event && has_opened_in_time(trip)) {
+      corrections.opened_at[trip.feeder] = trip.commanded_at;
+    }
   }
+  if (!corrections.closed_at.empty() || !corrections.opened_at.empty() ||
+      !corrections.unproven_feeders.empty()) {
+    context_.outbox.proposals.emplace_back(std::move(corrections));
+  }
+  if (!inferred.trips.empty()) {
+    context_.outbox.proposals.emplace_back(std::move(inferred));
+  }
+}
+
+void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimePoint now,
+                                            RecordClosedFeeders& corrections) const {
+  const FeederId feeder = opening.feeder;
+  const auto& entries = context_.state.get_ledger().get_entries();
+  const ShedLedger::Entry entry =
+      entries.contains(feeder) ? entries.at(feeder) : ShedLedger::Entry{};
+  if (opening.known_at > now + max_dating_error || corrections.closed_at.contains(feeder)) {
+    return;
+  }
+  if (opening.cause == OpeningCause::local && entry.is_shed() &&
+      opening.known_at > entry.opened_at + timing::event_life) {
+    corrections.closed_at[feeder] = opening.known_at;
+  }
+  // The ledger lacks an acknowledged trip after a restore from backup.
+  const bool is_missing =
+      entry.is_proven()
+          ? opening.opened_at > entry.opened_at + opening_time_tolerance
+          : opening.known_at > std::max(entry.opened_at, entry.closed_at + opening_time_tolerance);
+  if (opening.cause == OpeningCause::trip && is_missing &&
+      now >= opening.opened_at + inference_delay &&
+      context_.is_shown_open(feeder, opening.opened_at) &&
+      !context_.was_closed_since(feeder, opening.known_at)) {
+    corrections.opened_at[feeder] = opening.opened_at;
+  }
+}
+
+bool LedgerReconciler::has_opened_in_time(const TripRecord& trip) const {
+  return context_.get_feeder_point(trip.feeder).opened_at <=
+         trip.commanded_at + timing::scale_to_telemetry(max_position_gap);
 }
 
 void LedgerReconciler::update_closed_feeders(TimePoint now) {
@@ -44,8 +103,10 @@ void LedgerReconciler::update_closed_feeders(TimePoint now) {
     if (!entry.is_shed()) {
       continue;
     }
-    if (context_.is_shown_closed(feeder, entry.opened_at + command_life)) {
-      closed_.closed_at[feeder] = std::min(now, context_.get_feeder_point(feeder).position_at);
+    if (context_.was_closed_since(feeder, entry.opened_at + command_life)) {
+      const PointRecord& point = context_.get_feeder_point(feeder);
+      closed_.closed_at[feeder] =
+          std::min(point.is_closed ? now : point.reclosed_at, point.closed_at);
     } else if (entry.expected_trip &&
                context_.is_shown_open(feeder, entry.opened_at + timing::event_life) &&
                context_.get_feeder_point(feeder).opened_at < entry.opened_at - timing::event_life) {
@@ -73,16 +134,17 @@ std::vector<StoredTrip> LedgerReconciler::infer_trips(TimePoint now) const {
     }
     // A controller that learned of the event late may have missed other events.
     const TimePoint expired_at = trip.commanded_at + timing::event_life;
-    const auto known = registry_.get_events().find(*trip.event);
+    const auto known =
+        trip.event ? registry_.get_events().find(*trip.event) : registry_.get_events().end();
     return opened_at > expired_at &&
            (registry_.has_event_between(expired_at, opened_at) ||
             (known != registry_.get_events().end() && known->second.heard_at > expired_at));
   };
   for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
-    if (entry.is_shed() && entry.expected_trip && entry.expected_trip->event &&
-        now >= entry.opened_at + inference_delay && !closed_.closed_at.contains(feeder) &&
-        context_.is_shown_open(feeder, entry.opened_at) &&
-        may_have_tripped(context_.get_history(), *entry.expected_trip) &&
+    if (entry.is_shed() && entry.expected_trip && now >= entry.opened_at + inference_delay &&
+        !closed_.closed_at.contains(feeder) && context_.is_shown_open(feeder, entry.opened_at) &&
+        (!entry.expected_trip->event ||
+         may_have_tripped(context_.get_history(), *entry.expected_trip)) &&
         !may_have_other_cause(*entry.expected_trip)) {
       trips.push_back({*entry.expected_trip, true});
     }

@@ -1,25 +1,33 @@
 #pragma once
 
+#include "controller/alarms/field_monitor.hpp"
 #include "controller/tracking/event_registry.hpp"
 
 namespace ras {
 
 /// Brings the shed ledger in line with telemetry. The leader records the trip of a target
 /// that is open and was never confirmed, as when its substation died before journalling the trip,
-/// and it records the feeders that are closed again.
+/// and it records the feeders that are closed again. A substation's own report of what opened a
+/// breaker overrides the ledger.
 class LedgerReconciler {
  public:
-  LedgerReconciler(const ControllerContext& context, const EventRegistry& registry)
-      : context_(context), registry_(registry) {}
+  LedgerReconciler(const ControllerContext& context, const EventRegistry& registry,
+                   const FieldMonitor& field_monitor)
+      : context_(context), registry_(registry), field_monitor_(field_monitor) {}
 
   void advance(TimePoint now);
 
  private:
   void update_closed_feeders(TimePoint now);
+  void add_reported_opening(const BreakerOpening& opening, TimePoint now,
+                            RecordClosedFeeders& corrections) const;
+  /// Whether telemetry showed the breaker open soon enough after the command to attribute it.
+  bool has_opened_in_time(const TripRecord& trip) const;
   std::vector<StoredTrip> infer_trips(TimePoint now) const;
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
+  const FieldMonitor& field_monitor_;
   /// The ledger's shed feeders that have been shown closed. Followers keep them too: by the time
   /// that there is a leader, another cause may have opened one.
   RecordClosedFeeders closed_;

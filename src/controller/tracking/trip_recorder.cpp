@@ -66,17 +66,24 @@ Acknowledgement TripRecorder::make_acknowledgement(const Confirmation& confirmat
 
 void TripRecorder::append_trip(RecordTrips& batch, const TripRecord& trip) const {
   batch.trips.push_back({trip});
+  // A substation that has just started can trip a feeder before its first measurement.
+  if (const PointRecord* const point =
+          context_.telemetry.find_point({PointKind::feeder, trip.feeder});
+      trip.load_mw == 0 && point != nullptr) {
+    batch.trips.back().trip.load_mw =
+        point->is_closed ? point->value : point->value_before_opening.value_or(0);
+  }
   if (trip.event && !context_.get_history().find_event(*trip.event) &&
       registry_.get_events().contains(*trip.event)) {
     append_event(batch, registry_.get_events().at(*trip.event));
   }
 }
 
-void TripRecorder::propose_forwarded(RecordTrips forwarded) {
+void TripRecorder::propose_forwarded(RecordTrips forwarded, TimePoint now) {
   Confirmation confirmation{std::move(forwarded.events)};
   std::ranges::transform(forwarded.trips, std::back_inserter(confirmation.trips),
                          &StoredTrip::trip);
-  RecordTrips batch;
+  RecordTrips batch{.proposed_at = now};
   for (const TripRecord& trip : registry_.resolve_ids(confirmation).trips) {
     append_trip(batch, trip);
   }
@@ -124,7 +131,7 @@ void TripRecorder::advance(TimePoint now) {
       (consensus.leader == context_.index && !consensus.is_ready_leader)) {
     return;
   }
-  RecordTrips batch;
+  RecordTrips batch{.proposed_at = now};
   collect_events(batch, now);
   collect_trips(batch, now);
   if (batch.events.empty() && batch.trips.empty()) {

@@ -18,7 +18,7 @@ class TripRecorder {
   void add_confirmation(NodeId sender, const Confirmation& confirmation, TimePoint now);
   /// Proposes a follower's batch under this controller's event IDs and records. The registry must
   /// have been given its events.
-  void propose_forwarded(RecordTrips forwarded);
+  void propose_forwarded(RecordTrips forwarded, TimePoint now);
   /// Call after committed entries have been applied.
   void acknowledge_committed();
   /// Call when the leader changes: what was submitted may be lost.

@@ -34,8 +34,9 @@ BreakerBank::BreakerBank(std::span<const FeederConfig> feeders) : breakers_(feed
     feeders_.push_back(feeder.feeder);
   }
   std::ranges::sort(feeders_);
-  for (Breaker& breaker : breakers_) {
-    breaker.pending_trips.reserve(1);
+  for (std::size_t index = 0; index < breakers_.size(); ++index) {
+    breakers_[index].pending_trips.reserve(1);
+    breakers_[index].opening = OpeningTracker({.opening = {feeders_[index]}});
   }
 }
 
@@ -60,7 +61,28 @@ std::optional<float> BreakerBank::get_sheddable_mw(FeederId feeder) const {
 bool BreakerBank::is_open_by_trip(FeederId feeder) const {
   const Breaker& breaker = get_breaker(feeder);
   return breaker.last_trip && breaker.was_closed_at_trip && breaker.is_position_valid &&
-         !breaker.is_closed && breaker.reclosed_at <= breaker.commanded_at;
+         breaker.opening.get_cause() == OpeningCause::trip &&
+         breaker.reclosed_at <= breaker.commanded_at;
+}
+
+bool BreakerBank::is_restorable(FeederId feeder, TimePoint opened_at) const {
+  const Breaker& breaker = get_breaker(feeder);
+  return breaker.is_position_valid && breaker.opening.is_open_by_trip_at(opened_at);
+}
+
+std::vector<OpeningTracker::State> BreakerBank::list_openings() const {
+  std::vector<OpeningTracker::State> states(breakers_.size());
+  std::ranges::transform(breakers_, states.begin(),
+                         [](const Breaker& breaker) { return breaker.opening.get_state(); });
+  return states;
+}
+
+void BreakerBank::restore_openings(std::span<const OpeningTracker::State> states) {
+  for (const OpeningTracker::State& state : states) {
+    if (has_feeder(state.opening.feeder)) {
+      get_opening(state.opening.feeder) = OpeningTracker(state);
+    }
+  }
 }
 
 bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, TimePoint now) {
@@ -81,7 +103,15 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
   if (sample.is_valid && sample.is_closed) {
     breaker.measured_closed_at = received_at;
   }
-  discard_failed_trips(breaker);
+  if (sample.is_valid) {
+    const OpeningCause earlier_cause = breaker.opening.get_cause();
+    breaker.opening.observe_position(sample.is_closed, received_at);
+    has_opening_changed_ |= breaker.opening.get_cause() != earlier_cause;
+    for (PendingTrip& pending : breaker.pending_trips) {
+      pending.was_closed |= sample.is_closed;
+    }
+    discard_failed_trips(breaker);
+  }
   if (!has_changed) {
     return false;
   }
@@ -108,12 +138,15 @@ void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
 
 void BreakerBank::discard_failed_trips(Breaker& breaker) {
   std::erase_if(breaker.pending_trips, [&](const PendingTrip& pending) {
-    // The breaker's last command stays pending, since a stuck mechanism can open at any time.
+    if (!pending.was_closed) {
+      return true;
+    }
+    // The breaker's last command stays pending for longer, since a slow mechanism can still open.
     const TripRecord& record = pending.trip.record;
     const bool is_last_command =
         breaker.last_trip && breaker.last_trip->record.commanded_at == record.commanded_at;
-    return !is_last_command && record.outcome == TripOutcome::breaker_failed &&
-           !pending.has_opened &&
+    return (!is_last_command || breaker.opening.has_trip_failed()) &&
+           record.outcome == TripOutcome::breaker_failed && !pending.has_opened &&
            breaker.measured_closed_at >= pending.expires_at + get_opening_timeout();
   });
 }
@@ -127,6 +160,8 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   }
   commands.push_back(command);
   breaker.was_closed_at_trip = breaker.is_position_valid && breaker.is_closed;
+  const bool was_closed =
+      breaker.opening.record_trip_command(breaker.is_position_valid, command.expires_at, now);
   breaker.commanded_at = now;
   breaker.last_trip = {{command.feeder, command.event, command.version, command.cause,
                         TripOutcome::tripped, now, breaker.load_mw},
@@ -135,8 +170,10 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   if (breaker.pending_trips.size() == max_pending_trip_count) {
     breaker.pending_trips.pop_back();
   }
-  breaker.pending_trips.push_back(
-      {*breaker.last_trip, command.expires_at, now + get_opening_timeout()});
+  breaker.pending_trips.push_back({.trip = *breaker.last_trip,
+                                   .expires_at = command.expires_at,
+                                   .check_at = now + get_opening_timeout(),
+                                   .was_closed = was_closed || may_be_closing});
 }
 
 void BreakerBank::close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands) {
@@ -145,6 +182,7 @@ void BreakerBank::close(FeederId feeder, TimePoint now, std::vector<BreakerComma
       {.feeder = feeder, .action = BreakerAction::close, .expires_at = now + timing::event_life});
   breaker.commanded_at = now;
   breaker.last_trip.reset();
+  breaker.opening.record_close_command(now);
 }
 
 std::optional<TripOutcome> BreakerBank::check_outcome(const Breaker& breaker, PendingTrip& pending,
@@ -194,6 +232,7 @@ TimePoint BreakerBank::get_deadline() const {
 void BreakerBank::shift_pending_trips(Duration step) {
   for (Breaker& breaker : breakers_) {
     breaker.measured_closed_at += step;
+    breaker.opening.shift_times(step);
     for (PendingTrip& pending : breaker.pending_trips) {
       shift_trip_times(pending.trip.record, pending.trip.event, step);
       pending.expires_at += step;

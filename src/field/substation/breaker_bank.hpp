@@ -1,6 +1,9 @@
 #pragma once
 
+#include <utility>
+
 #include "admin/config/node_config.hpp"
+#include "field/substation/opening_tracker.hpp"
 
 namespace ras {
 
@@ -38,6 +41,15 @@ class BreakerBank {
 
   /// Whether the breaker was measured closed at its last trip command, and has been open since.
   bool is_open_by_trip(FeederId feeder) const;
+  /// Whether the breaker is measured open, by the trip that the ledger dates at opened_at.
+  bool is_restorable(FeederId feeder, TimePoint opened_at) const;
+  OpeningTracker& get_opening(FeederId feeder) { return breakers_.at(get_index(feeder)).opening; }
+  /// In ascending order of feeder.
+  std::vector<OpeningTracker::State> list_openings() const;
+  /// Takes the journal's states. Those of other feeders are ignored.
+  void restore_openings(std::span<const OpeningTracker::State> states);
+  /// Whether any OpeningCause has changed since the last call.
+  bool take_opening_change() { return std::exchange(has_opening_changed_, false); }
   /// When the breaker was last seen to move from open to closed.
   TimePoint get_reclose_time(FeederId feeder) const { return get_breaker(feeder).reclosed_at; }
 
@@ -63,6 +75,8 @@ class BreakerBank {
     TimePoint check_at{};
     /// The breaker has opened since the command. It may have closed again.
     bool has_opened = false;
+    /// While false, an open position is no result of the command.
+    bool was_closed = true;
   };
 
   struct Breaker {
@@ -77,6 +91,7 @@ class BreakerBank {
     TimePoint commanded_at{};
     TimePoint reclosed_at{};
     std::optional<CommandedTrip> last_trip;
+    OpeningTracker opening;
     /// Oldest first.
     std::vector<PendingTrip> pending_trips;
   };
@@ -91,6 +106,7 @@ class BreakerBank {
 
   std::vector<FeederId> feeders_;
   std::vector<Breaker> breakers_;
+  bool has_opening_changed_ = false;
 };
 
 }  // namespace ras

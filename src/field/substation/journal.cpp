@@ -35,6 +35,7 @@ bool Journal::load_file(ByteView stored, TimePoint now) {
   newest_table_ = content->table;
   default_loss_kw_ = content->default_loss_kw;
   default_history_ = content->default_history;
+  stored_openings_ = content->openings;
   for (const ConfirmationQueue::Item& item : content->unacknowledged) {
     if (item.trip) {
       confirmations_.restore_item(item, now);
@@ -58,6 +59,13 @@ bool Journal::is_finished(const EventRecord& event) const {
          is_covered(covered_counts_, event.id);
 }
 
+bool Journal::is_durable(const BreakerOrder& order) const {
+  // Any table from after the restoration suffices. A slow disk never holds the newest one.
+  return durable_table_ >= order.table ||
+         (durable_table_.snapshot_time >= order.issued_at &&
+          durable_table_.snapshot_time <= order.table.snapshot_time);
+}
+
 void Journal::set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, TimePoint now) {
   if (loss_kw != default_loss_kw_) {
     default_loss_kw_ = loss_kw;
@@ -66,13 +74,13 @@ void Journal::set_default_loss(std::int64_t loss_kw, const DefaultHistory& histo
   }
 }
 
-std::optional<Bytes> Journal::start_write(TimePoint now) {
+std::optional<Bytes> Journal::start_write(const BreakerBank& breakers, TimePoint now) {
   if (!file_.start_write(now)) {
     return std::nullopt;
   }
   written_table_ = newest_table_;
   return encode_journal({covered_counts_, confirmations_.get_items(), newest_table_,
-                         default_loss_kw_, default_history_});
+                         default_loss_kw_, default_history_, breakers.list_openings()});
 }
 
 void Journal::finish_write(bool is_durable, TimePoint now) {

@@ -7,6 +7,7 @@
 // once the journal durably shows the event as finished.
 
 #include "field/confirmation_queue.hpp"
+#include "field/substation/breaker_bank.hpp"
 #include "field/substation/default_history.hpp"
 #include "field/substation/file_state.hpp"
 #include "scheme/protocol/table_fragments.hpp"
@@ -23,15 +24,17 @@ struct JournalContent {
   /// The summed loss of the local default, while no table can supply it; otherwise 0.
   std::int64_t default_loss_kw = 0;
   DefaultHistory default_history;
+  std::vector<OpeningTracker::State> openings;
 
-  RAS_FIELDS(covered_counts, unacknowledged, removed_field, table, default_loss_kw, default_history)
+  RAS_FIELDS(covered_counts, unacknowledged, removed_field, table, default_loss_kw, default_history,
+             openings)
 };
 
 Bytes encode_journal(const JournalContent& content);
 /// Returns nullopt if the format version is unknown or the checksum is wrong.
 std::optional<JournalContent> decode_journal(ByteView bytes);
 
-/// Keeps the finished events and the unacknowledged trips across restarts.
+/// Keeps the finished events, the unacknowledged trips and the causes of openings across restarts.
 class Journal {
  public:
   /// confirmations must outlive this.
@@ -44,8 +47,11 @@ class Journal {
   /// that table's snapshot. Both are required, so that neither a wrong
   /// sequence nor a wrong time can disarm a contingency.
   bool is_finished(const EventRecord& event) const;
-  /// Whether the events that the table finishes would still be finished after a restart.
-  bool is_durable(const TableId& table) const { return durable_table_ >= table; }
+  /// Whether the events before the close order would still be finished after a restart.
+  bool is_durable(const BreakerOrder& order) const;
+
+  /// Those of the loaded file.
+  std::span<const OpeningTracker::State> get_stored_openings() const { return stored_openings_; }
 
   std::int64_t get_default_loss_kw() const { return default_loss_kw_; }
   const DefaultHistory& get_default_history() const { return default_history_; }
@@ -53,7 +59,7 @@ class Journal {
   void set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, TimePoint now);
 
   /// Returns the file's content if a write is due.
-  std::optional<Bytes> start_write(TimePoint now);
+  std::optional<Bytes> start_write(const BreakerBank& breakers, TimePoint now);
   void finish_write(bool is_durable, TimePoint now);
   FileState& get_file_state() { return file_; }
   const FileState& get_file_state() const { return file_; }
@@ -66,6 +72,7 @@ class Journal {
   TableId durable_table_;
   std::int64_t default_loss_kw_ = 0;
   DefaultHistory default_history_;
+  std::vector<OpeningTracker::State> stored_openings_;
   FileState file_;
 };
 

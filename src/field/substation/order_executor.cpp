@@ -65,19 +65,43 @@ void OrderExecutor::retry_close_order(TimePoint now) {
   }
 }
 
+std::vector<FeederId> OrderExecutor::list_restorable_feeders(const BreakerOrder& order) const {
+  const BreakerBank& breakers = context_.breakers;
+  std::vector<FeederId> feeders;
+  for (std::size_t index = 0; index < order.feeders.size(); ++index) {
+    const FeederId feeder = order.feeders[index];
+    const TimePoint opened_at =
+        index < order.opened_at.size() ? order.opened_at[index] : order.issued_at;
+    const bool has_later_trip =
+        breakers.get_last_trip(feeder) && breakers.get_last_command_time(feeder) >= order.issued_at;
+    if (!has_later_trip && breakers.is_restorable(feeder, opened_at)) {
+      feeders.push_back(feeder);
+    }
+  }
+  return feeders;
+}
+
 void OrderExecutor::execute_close_order(const BreakerOrder& order, TimePoint now) {
   const EventRecord* const latest = context_.events.find_latest_armed(now + timing::table_life);
-  if (latest != nullptr && !is_covered(order.table, *latest)) {
+  if (latest != nullptr && (!is_covered(order.table, *latest) ||
+                            (order.latest_loss_at &&
+                             latest->detected_at > *order.latest_loss_at + timing::loss_window))) {
     return;
   }
   pending_close_ = order;
+  const std::vector<FeederId> feeders = list_restorable_feeders(order);
+  for (const FeederId feeder : feeders) {
+    if (context_.breakers.get_opening(feeder).record_restoration(order.issued_at)) {
+      context_.journal.get_file_state().mark_changed(now);
+    }
+  }
   const CachedTable* const table = context_.tables.find(order.table);
   if (table == nullptr) {
     context_.table_receiver.request_table(order.table, now);
     return;
   }
   // The order arrives early, so the journal is on disk by the table's activation.
-  if (!context_.journal.is_durable(order.table)) {
+  if (!context_.journal.is_durable(order)) {
     context_.journal.get_file_state().mark_changed(now);
     return;
   }
@@ -88,8 +112,8 @@ void OrderExecutor::execute_close_order(const BreakerOrder& order, TimePoint now
   }
   pending_close_.reset();
   reclosed_at_ = now;
-  for (const FeederId feeder : order.feeders) {
-    if (context_.breakers.get_last_command_time(feeder) < order.issued_at) {
+  for (const FeederId feeder : feeders) {
+    if (context_.breakers.get_opening(feeder).is_close_command_due()) {
       context_.breakers.close(feeder, now, context_.commands);
     }
   }

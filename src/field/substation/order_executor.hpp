@@ -17,6 +17,7 @@ class OrderExecutor {
   /// Call at get_deadline, and after a table has arrived or the journal has been written.
   void retry_close_order(TimePoint now);
   TimePoint get_deadline() const { return close_at_; }
+  bool has_pending_close() const { return pending_close_.has_value(); }
   /// Call after the node's time has jumped.
   void restart_timers(TimePoint now) {
     reclosed_at_ = std::min(reclosed_at_, now);
@@ -26,6 +27,7 @@ class OrderExecutor {
  private:
   bool execute_trip_order(const BreakerOrder& order, TimePoint now);
   void execute_close_order(const BreakerOrder& order, TimePoint now);
+  std::vector<FeederId> list_restorable_feeders(const BreakerOrder& order) const;
 
   const SubstationContext& context_;
   /// A close order that waits for its table, the table's activation or the journal.

@@ -31,6 +31,7 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
     adopt_default_table(*refreshed_default);
   }
   set_alarm(FieldAlarm::disk_failure, !journal_.load_file(stored.journal, clocks.wall));
+  breakers_.restore_openings(journal_.get_stored_openings());
   local_default_.restore_loss(journal_.get_default_loss_kw(), journal_.get_default_history());
   events_.reserve_events(TripEngine::reserved_event_count);
   // The first use of the local default can raise the degraded alarm.
@@ -80,6 +81,28 @@ void SubstationNode::evaluate_events(TimePoint now) {
 
 void SubstationNode::complete_request(TableRequest& request) const {
   request.loss_count = local_default_.get_loss_count();
+}
+
+void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
+  if (!clock_.is_confirmed()) {
+    return;
+  }
+  std::vector<BreakerOpening> openings;
+  for (const FeederId feeder : breakers_.get_feeders()) {
+    OpeningTracker& tracker = breakers_.get_opening(feeder);
+    tracker.discard_future_times(heartbeat.sent_at + opening_time_tolerance);
+    // A trip reaches the ledger by its confirmation first, so that its event is known by then.
+    const auto is_unacknowledged = [&](const ConfirmationQueue::Item& item) {
+      return item.trip && item.trip->feeder == feeder;
+    };
+    if (tracker.get_cause() != OpeningCause::none &&
+        std::ranges::none_of(confirmations_.get_items(), is_unacknowledged)) {
+      openings.push_back(tracker.get_state().opening);
+    }
+  }
+  while (heartbeat.openings.size() < std::min(openings.size(), Heartbeat::max_opening_count)) {
+    heartbeat.openings.push_back(openings[reported_opening_count_++ % openings.size()]);
+  }
 }
 
 bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint now) {
@@ -133,6 +156,9 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
     set_alarm(FieldAlarm::overfrequency_reclose,
               overfrequency_relay_.has_operated_recently(measured_at));
   }
+  if (breakers_.take_opening_change()) {
+    journal_.get_file_state().mark_changed(now + timing::trip_deadline);
+  }
   std::vector<PointSample> telemetry(samples.begin(), samples.end());
   equipment_clock_.translate_times(telemetry, clock_, received_at);
   send_telemetry(telemetry, has_changed);
@@ -169,7 +195,7 @@ void SubstationNode::write_files(TimePoint now) {
   const bool has_table = tables_.find_newest() != nullptr && !is_degraded(now);
   journal_.set_default_loss(has_table ? 0 : local_default_.get_loss_kw(),
                             local_default_.get_history(), now);
-  if (auto content = journal_.start_write(now)) {
+  if (auto content = journal_.start_write(breakers_, now)) {
     actions_.writes.push_back({StoredFile::journal, std::move(*content)});
   }
   if (default_state_.start_write(now)) {

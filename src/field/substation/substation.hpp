@@ -24,7 +24,8 @@ class SubstationNode final : public FieldNode {
                  const StoredFiles& stored, const ClockReading& clocks);
 
   bool is_unaffected_by(std::span<const EventRecord> unverified) override {
-    return !notice_screen_.may_open_feeder(unverified);
+    // Any event makes a close order void.
+    return !orders_.has_pending_close() && !notice_screen_.may_open_feeder(unverified);
   }
   void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
 
@@ -39,6 +40,7 @@ class SubstationNode final : public FieldNode {
   void process_table(const TableImage& image, std::vector<TableFragment> fragments,
                      TimePoint now) override;
   void complete_request(TableRequest& request) const override;
+  void complete_heartbeat(Heartbeat& heartbeat) override;
   void process_timer(TimePoint now) override;
   TimePoint get_role_deadline() const override;
   void restart_role_timers(TimePoint now) override;
@@ -60,6 +62,8 @@ class SubstationNode final : public FieldNode {
   /// The encoded image of a refreshed local default.
   Bytes local_default_file_;
   FileState default_state_;
+  /// Rotates Heartbeat::openings.
+  std::size_t reported_opening_count_ = 0;
 
   const SubstationContext context_{clock_,         tables_,   events_,  table_receiver_,
                                    confirmations_, breakers_, journal_, actions_.commands};

@@ -7,6 +7,7 @@
 
 #include "base/bytes.hpp"
 #include "base/points.hpp"
+#include "scheme/protocol/breaker_opening.hpp"
 #include "scheme/protocol/element_status.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -142,7 +143,7 @@ struct BreakerOrder {
   BreakerAction action = BreakerAction::trip;
   TripCause cause = TripCause::makeup;
   std::vector<FeederId> feeders;
-  /// When the order was first issued. It is ignored for a feeder commanded since then.
+  /// When the order was first issued. It is ignored for a feeder tripped since then.
   TimePoint issued_at{};
   TimePoint expires_at{};
   /// Make-up only: the episode's latest event, and its version.
@@ -155,8 +156,14 @@ struct BreakerOrder {
   /// Make-up only: the first under-frequency stage that its plan did not count. The order is void
   /// once the substation has measured a lower frequency.
   float min_frequency_hz = 0;
+  /// Close only, parallel to feeders: the ledger's time of the trip that the order undoes. The
+  /// default is issued_at.
+  std::vector<TimePoint> opened_at;
+  /// Close only: the latest loss that the controllers know. A later one makes the order void.
+  std::optional<TimePoint> latest_loss_at;
 
-  RAS_FIELDS(action, cause, feeders, issued_at, expires_at, event, version, table, min_frequency_hz)
+  RAS_FIELDS(action, cause, feeders, issued_at, expires_at, event, version, table, min_frequency_hz,
+             opened_at, latest_loss_at)
 };
 
 /// Controller to both detectors of a contingency: emit this test event at detected_at.
@@ -211,6 +218,7 @@ struct ProvisionedModel {
 /// Every node to the controllers, each second and on any change.
 struct Heartbeat {
   static constexpr std::size_t max_failed_path_count = 128;
+  static constexpr std::size_t max_opening_count = 16;
 
   TimePoint sent_at{};
   /// Present when the sender requests a TimeReply: its monotonic clock, to be echoed.
@@ -230,10 +238,12 @@ struct Heartbeat {
   /// From a detector.
   std::vector<ElementStatus> elements;
   ProvisionedModel provisioned_model;
+  /// From a substation: its open breakers, in rotation if there are more than fit.
+  std::vector<BreakerOpening> openings;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
-             provisioned_model)
+             provisioned_model, openings)
 };
 
 /// To the sender of a Heartbeat that has a time_request.

@@ -1,0 +1,94 @@
+#include "field/substation/opening_tracker.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// A slow mechanism, or a slow report of its position, can lag a command's expiry by this long.
+constexpr Duration max_opening_lag = 1s;
+constexpr Duration close_retry_interval = 2s;
+constexpr std::uint32_t max_close_count = 4;
+
+}  // namespace
+
+void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
+  BreakerOpening& opening = state_.opening;
+  measured_at_ = received_at;
+  if (is_closed) {
+    opening.cause = OpeningCause::none;
+    measured_closed_at_ = received_at;
+    is_observed_ = true;
+  } else if (opening.cause == OpeningCause::none) {
+    opening.opened_at = received_at;
+    opening.cause = OpeningCause::local;
+    if (trip_deadline_ != TimePoint{} && !has_trip_failed()) {
+      const bool is_timely =
+          received_at - position_gap_start_ <= timing::scale_to_telemetry(max_position_gap);
+      opening.cause = is_timely ? OpeningCause::trip : OpeningCause::unproven;
+      is_observed_ = true;
+      // Only a command that is still asserted can open the breaker a second time.
+      trip_deadline_ -= max_opening_lag;
+    }
+  }
+  if (is_observed_) {
+    opening.known_at = received_at;
+  }
+}
+
+bool OpeningTracker::record_trip_command(bool is_position_valid, TimePoint expires_at,
+                                         TimePoint now) {
+  trip_deadline_ = std::max(now, expires_at) + max_opening_lag;
+  position_gap_start_ = is_position_valid || measured_at_ == TimePoint{} ? now : measured_at_;
+  close_commanded_at_ = {};
+  return get_cause() == OpeningCause::none &&
+         now - position_gap_start_ <= timing::scale_to_telemetry(max_position_gap);
+}
+
+bool OpeningTracker::is_open_by_trip_at(TimePoint opened_at) const {
+  const BreakerOpening& opening = state_.opening;
+  const TimePoint limit = opened_at + opening_time_tolerance;
+  return opening.cause == OpeningCause::trip
+             ? opening.opened_at <= limit
+             : opening.cause != OpeningCause::none && !is_observed_ && opening.known_at <= limit;
+}
+
+bool OpeningTracker::record_restoration(TimePoint issued_at) {
+  const bool is_new = std::exchange(state_.restoration_at, issued_at) != issued_at;
+  if (is_new) {
+    remaining_close_count_ = max_close_count;
+  }
+  return is_new;
+}
+
+bool OpeningTracker::is_close_command_due() const {
+  return remaining_close_count_ > 0 && measured_at_ >= close_commanded_at_ + close_retry_interval;
+}
+
+void OpeningTracker::record_close_command(TimePoint now) {
+  close_commanded_at_ = now;
+  trip_deadline_ = {};
+  remaining_close_count_ -= std::min(remaining_close_count_, 1U);
+}
+
+void OpeningTracker::shift_times(Duration step) {
+  for (TimePoint* const time : {&measured_at_, &measured_closed_at_, &trip_deadline_,
+                                &position_gap_start_, &close_commanded_at_}) {
+    *time += *time == TimePoint{} ? 0us : step;
+  }
+  if (is_observed_) {
+    state_.opening.opened_at += step;
+    state_.opening.known_at += step;
+  }
+}
+
+void OpeningTracker::discard_future_times(TimePoint limit) {
+  if (!is_observed_ && state_.opening.known_at > limit) {
+    state_.opening.opened_at = state_.opening.known_at = {};
+  }
+}
+
+}  // namespace ras

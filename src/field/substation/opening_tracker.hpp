@@ -1,0 +1,63 @@
+#pragma once
+
+#include "scheme/protocol/breaker_opening.hpp"
+
+namespace ras {
+
+/// Follows what opened one breaker, and thereby decides whether a restoration may close it.
+///
+/// A breaker that opened while the substation was not running is left to the controllers' ledger,
+/// unless the journal shows that it was closed after the trip that the order names.
+class OpeningTracker {
+ public:
+  /// The part that is journalled.
+  struct State {
+    BreakerOpening opening;
+    /// BreakerOrder::issued_at of the latest restoration that may have commanded the breaker.
+    TimePoint restoration_at{};
+
+    RAS_FIELDS(opening, restoration_at)
+  };
+
+  OpeningTracker() = default;
+  /// The restoration of state.restoration_at gets no further command: one may have been executed.
+  explicit OpeningTracker(const State& state) : state_(state) {}
+
+  const State& get_state() const { return state_; }
+  OpeningCause get_cause() const { return state_.opening.cause; }
+
+  /// The position must be valid.
+  void observe_position(bool is_closed, TimePoint received_at);
+  /// Returns whether the breaker's last position, if any, is recent and closed.
+  bool record_trip_command(bool is_position_valid, TimePoint expires_at, TimePoint now);
+  /// Whether the breaker has been measured closed too late for the last trip command to open it.
+  bool has_trip_failed() const { return measured_closed_at_ > trip_deadline_; }
+
+  /// Whether the breaker is open by the trip that the ledger dates at opened_at.
+  bool is_open_by_trip_at(TimePoint opened_at) const;
+  /// Returns whether the state has changed.
+  bool record_restoration(TimePoint issued_at);
+  /// A close command is repeated a few times, and only once it is measured to have had no effect.
+  bool is_close_command_due() const;
+  void record_close_command(TimePoint now);
+
+  /// Call after the node's time has stepped.
+  void shift_times(Duration step);
+  /// Discards journalled times that are after limit: a wrong clock has dated them.
+  void discard_future_times(TimePoint limit);
+
+ private:
+  State state_;
+  /// Whether this run of the process has dated state_.opening.
+  bool is_observed_ = false;
+  TimePoint measured_at_{};
+  TimePoint measured_closed_at_{};
+  /// A breaker that is measured closed after this time is not opened by the last trip command.
+  TimePoint trip_deadline_{};
+  /// The last trip command's time, or that of the last valid position if there was none then.
+  TimePoint position_gap_start_{};
+  TimePoint close_commanded_at_{};
+  std::uint32_t remaining_close_count_ = 0;
+};
+
+}  // namespace ras

@@ -1,0 +1,167 @@
+// Which openings the ledger holds, and which of them a restoration undoes.
+
+#include "tests/controller/shed_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class Restorations : public ShedFixture {
+ protected:
+  Restorations() { do_detectors_acknowledge = true; }
+
+  std::vector<FeederId> shed_manually() {
+    const CommandResult result = execute(get_leader(), ShedManually{10, 5});
+    execute_orders_for(3500ms);
+    return result.feeders;
+  }
+
+  TripRecord trip_on_underfrequency(FeederId feeder) {
+    open_feeder(feeder);
+    return {.feeder = feeder, .cause = TripCause::underfrequency, .commanded_at = get_now()};
+  }
+
+  void send_confirmation(const TripRecord& trip) {
+    send_to_controllers(get_substation(trip.feeder), Confirmation{{}, {trip}, get_now()});
+  }
+
+  void report_opening(FeederId feeder, OpeningCause cause, TimePoint opened_at) {
+    send_to_controllers(
+        get_substation(feeder),
+        Heartbeat{.sent_at = get_now(), .openings = {{feeder, cause, opened_at, get_now()}}});
+    run_for(1s);
+  }
+
+  CommandOutcome restore_feeders(Duration duration = 8s) {
+    const CommandResult result = execute(get_leader(), RestoreFeeders{});
+    EXPECT_EQ(result.status, CommandStatus::committed) << result.message;
+    execute_orders_for(duration);
+    return get_outcome();
+  }
+
+  CommandOutcome get_outcome() const {
+    return get_history().actions.back()->field_command->outcome;
+  }
+
+  auto is_open() const {
+    return Truly([this](FeederId feeder) { return !grid.is_feeder_closed(feeder); });
+  }
+};
+
+TEST_F(Restorations, EarlierEventThatIsLearnedLaterEndsTheRestoration) {
+  const std::vector<FeederId> listed = shed_manually();
+  for (Node& node : nodes) {
+    node.is_cut_from_field = true;
+  }
+  shed_for(find_large_contingency());
+  for (Node& node : nodes) {
+    node.is_cut_from_field = false;
+  }
+  run_for(2s);
+  ASSERT_EQ(execute(get_leader(), RestoreFeeders{}).feeders, listed);
+  for (const FeederId feeder : targets) {
+    confirm_trip(event, feeder);
+  }
+  execute_orders_for(8s);
+  EXPECT_THAT(unite_feeders(targets, listed), Each(is_open()));
+  EXPECT_THAT(get_outcome().message, HasSubstr("a new event"));
+}
+
+TEST_F(Restorations, UnderfrequencyTripEndsTheRestoration) {
+  const std::vector<FeederId> listed = shed_manually();
+  const TripRecord trip = trip_on_underfrequency(0);
+  execute(get_leader(), RestoreFeeders{});
+  send_confirmation(trip);
+  execute_orders_for(8s);
+  EXPECT_THAT(listed, Each(is_open()));
+  EXPECT_THAT(0, is_open());
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+}
+
+TEST_F(Restorations, RequestForAnEarlierShedRevisionIsRefused) {
+  shed_manually();
+  const RestoreFeeders outdated{.expected_shed_revision = get_view(0)->shed_revision};
+  shed_manually();
+  EXPECT_EQ(execute(0, outdated).status, CommandStatus::refused);
+  EXPECT_EQ(execute(0, RestoreFeeders{.expected_shed_revision = get_view(0)->shed_revision}).status,
+            CommandStatus::committed);
+}
+
+TEST_F(Restorations, TargetThatItsSubstationReportsAsLocallyOpenedIsNeitherStoredNorClosed) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  open_feeder(feeder);
+  shed_for(contingency);
+  run_for(1s);
+  report_opening(feeder, OpeningCause::local, event.detected_at);
+  grid.restore_element(contingency);
+  run_for(4s);
+  EXPECT_EQ(restore_feeders().state, CommandState::completed);
+  EXPECT_THAT(feeder, is_open());
+  EXPECT_THAT(summarize_episode(get_history().events).tripped_feeders, Not(Contains(feeder)));
+}
+
+TEST_F(Restorations, TargetThatIsFirstSeenOpenLongAfterItsEventStaysOpenAndIsReported) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  silent_substations = {get_substation(feeder).index};
+  shed_for(contingency);
+  run_for(20s);
+  silent_substations.clear();
+  grid.restore_element(contingency);
+  run_for(4s);
+  EXPECT_THAT(restore_feeders(17s).failed_feeders, Contains(feeder));
+  EXPECT_THAT(feeder, is_open());
+  report_opening(feeder, OpeningCause::trip, event.detected_at);
+  execute_orders_for(5s);
+  EXPECT_THAT(feeder, Not(is_open()));
+}
+
+TEST_F(Restorations, BriefCloseOntoAFaultRemovesTheFeederFromTheLedger) {
+  const FeederId feeder = shed_manually().front();
+  execute(get_leader(), RestoreFeeders{});
+  for (const bool is_closed : {true, false}) {
+    grid.set_feeder_closed(feeder, is_closed);
+    send_telemetry(get_substation(feeder).index);
+  }
+  execute_orders_for(8s);
+  EXPECT_THAT(feeder, is_open());
+  EXPECT_THAT(*get_view(0)->shed_feeders, IsEmpty());
+}
+
+TEST_F(Restorations, TripThatOnlyItsSubstationKnowsIsRestored) {
+  const TripRecord trip = trip_on_underfrequency(0);
+  run_for(3s);
+  report_opening(0, OpeningCause::trip, trip.commanded_at);
+  EXPECT_THAT(restore_feeders().operated_feeders, ElementsAre(0));
+}
+
+TEST_F(Restorations, TripFromAFastClockIsRestored) {
+  TripRecord trip = trip_on_underfrequency(0);
+  trip.commanded_at += 1h;
+  send_confirmation(trip);
+  run_for(3s);
+  EXPECT_THAT(restore_feeders().operated_feeders, ElementsAre(0));
+  EXPECT_THAT(*get_view(0)->shed_feeders, IsEmpty());
+  EXPECT_FALSE(has_alarm(0, alarm_names::underfrequency_shed));
+}
+
+TEST_F(Restorations, ManualTripWhoseConfirmationIsLostIsRestored) {
+  const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{10, 5}).feeders;
+  for (const FeederId feeder : feeders) {
+    open_feeder(feeder);
+  }
+  run_for(4s);
+  EXPECT_EQ(restore_feeders().operated_feeders, feeders);
+}
+
+TEST_F(Restorations, TripWithoutAMeasurementIsStoredWithTheLoadFromTelemetry) {
+  const double load_mw = grid.get_feeder_load_mw(0);
+  send_confirmation(trip_on_underfrequency(0));
+  run_for(1s);
+  EXPECT_NEAR(get_history().other_trips->at(0).load_mw, load_mw, 0.05 * load_mw);
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,191 @@
+// Which breakers a substation closes for a restoration, and how often.
+
+#include "tests/field/substation_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class RestorationTest : public SubstationTest {
+ protected:
+  RestorationTest() { report_feeder(0, true); }
+
+  void command_manual_trip() {
+    deliver(controller, BreakerOrder{.cause = TripCause::manual,
+                                     .feeders = {0},
+                                     .issued_at = TimePoint(now),
+                                     .expires_at = TimePoint(now + 1s)});
+    ASSERT_THAT(take_commands(), ElementsAre("0 manual 0 none"));
+  }
+
+  void shed_feeder() {
+    command_manual_trip();
+    report_position_for(false, 1s);
+  }
+
+  /// Publishes feeder 0 every 250 ms, and completes the journal's writes.
+  void report_position_for(bool is_closed, Duration duration, bool is_valid = true) {
+    for (const Duration end = now + duration; now < end;) {
+      report_feeder(0, is_closed, 2, is_valid);
+      advance_to(now + 250ms);
+      finish_writes();
+    }
+  }
+
+  /// Delivers the next table, and an order that names it and the trip at the test's start.
+  void deliver_close_order() {
+    issued_at = issued_at.value_or(TimePoint(now));
+    const Version version = (now + 1s) / 2s + 1;
+    push_table(version);
+    deliver(controller, BreakerOrder{.action = BreakerAction::close,
+                                     .feeders = {0},
+                                     .issued_at = *issued_at,
+                                     .expires_at = TimePoint(now + 1500ms),
+                                     .table = get_table_id(version),
+                                     .opened_at = {started_at},
+                                     .latest_loss_at = TimePoint{}});
+  }
+
+  std::vector<std::string> execute_close_order() {
+    deliver_close_order();
+    report_position_for(false, 1250ms);
+    return take_commands();
+  }
+
+  std::size_t count_confirmed_openings() {
+    std::set<TimePoint> times;
+    for (const Confirmation& confirmation : take_messages<Confirmation>()) {
+      for (const TripRecord& trip : confirmation.trips) {
+        if (trip.outcome == TripOutcome::tripped) {
+          times.insert(trip.commanded_at);
+        }
+      }
+    }
+    return times.size();
+  }
+
+  const TimePoint started_at{now};
+  std::optional<TimePoint> issued_at;
+};
+
+TEST_F(RestorationTest, LocallyOpenedFeederStaysOpenAcrossARestartAndIsReported) {
+  report_position_for(true, 3s);
+  report_position_for(false, 2s);
+  EXPECT_THAT(take_messages<Heartbeat>().back().openings,
+              ElementsAre(Field(&BreakerOpening::cause, OpeningCause::local)));
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+  restart(disk);
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, FeederThatWasClosedAndOpenedLocallyAfterItsTripStaysOpen) {
+  shed_feeder();
+  report_feeder(0, true);
+  report_position_for(false, 1s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, OrderDoesNotUndoALaterTripThanItNames) {
+  shed_feeder();
+  report_position_for(true, 2s);
+  shed_feeder();
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, FailedBreakerThatIsOpenedLaterIsNoTrip) {
+  command_manual_trip();
+  report_position_for(true, 2s);
+  report_position_for(false, 1s);
+  EXPECT_EQ(count_confirmed_openings(), 0);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, CommandToAnOpenBayUnderTestIsNoTrip) {
+  report_feeder(0, false);
+  report_feeder(0, false, 0, false);
+  shed_feeder();
+  EXPECT_EQ(count_confirmed_openings(), 0);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, OpeningAfterALongPositionGapStaysOpen) {
+  command_manual_trip();
+  report_position_for(true, 6s, false);
+  report_position_for(false, 1s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, CommandBeforeTheFirstPositionDoesNotRepeatAJournalledOpening) {
+  shed_feeder();
+  restart(disk);
+  shed_feeder();
+  EXPECT_EQ(count_confirmed_openings(), 1);
+}
+
+TEST_F(RestorationTest, TripIsRestoredAfterARestartWithOrWithoutTheJournal) {
+  shed_feeder();
+  for (const StoredFiles& stored : {disk, StoredFiles{}}) {
+    restart(stored);
+    report_position_for(false, 3s);
+    EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+  }
+}
+
+TEST_F(RestorationTest, LostCloseCommandIsRepeatedALimitedNumberOfTimes) {
+  shed_feeder();
+  std::size_t command_count = 0;
+  for (int order_index = 0; order_index < 20; ++order_index) {
+    command_count += execute_close_order().size();
+  }
+  EXPECT_EQ(command_count, 4);
+}
+
+TEST_F(RestorationTest, CloseOntoAFaultIsNotRepeated) {
+  shed_feeder();
+  ASSERT_THAT(execute_close_order(), ElementsAre("0 close"));
+  report_feeder(0, true);
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, CloseWhoseResultIsLostInARestartNeedsANewRestoration) {
+  shed_feeder();
+  ASSERT_THAT(execute_close_order(), ElementsAre("0 close"));
+  restart(disk);
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+  issued_at.reset();
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
+TEST_F(RestorationTest, JournalWriteThatOutlastsATablePeriodDelaysTheCloseOnly) {
+  shed_feeder();
+  for (int order_index = 0; order_index < 3; ++order_index) {
+    deliver_close_order();
+    advance_to(now);
+    deliver_close_order();
+    finish_writes();
+    advance_to(now + 1100ms);
+  }
+  EXPECT_THAT(take_commands(), ElementsAre("0 close"));
+}
+
+TEST_F(RestorationTest, NoNoticeIsDeferredWhileACloseOrderIsHeld) {
+  shed_feeder();
+  ASSERT_TRUE(node->is_unaffected_by(std::array{make_event(2, 5)}));
+  deliver_close_order();
+  EXPECT_FALSE(node->is_unaffected_by(std::array{make_event(2, 5)}));
+}
+
+TEST_F(RestorationTest, EventThatTheControllersDoNotKnowMakesTheOrderVoid) {
+  shed_feeder();
+  deliver(detector_a, EventNotice{make_event(1, 5)});
+  report_position_for(false, 3s);
+  take_commands();
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace ras

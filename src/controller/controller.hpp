@@ -173,14 +173,15 @@ class Controller {
   DetailsCache details_cache_;
   MakeupPlanner makeup_planner_{context_, registry_, details_cache_};
   FieldMonitor field_monitor_;
-  LedgerReconciler reconciler_{context_, registry_, field_monitor_};
+  LedgerReconciler reconciler_{context_, registry_, field_monitor_, tracker_};
   RestorationPlanner restorations_{context_, registry_, field_monitor_, details_cache_};
   OrderDispatcher dispatcher_{context_, registry_, restorations_};
   TelemetryCoverage coverage_{context_};
   TableScheduler scheduler_{context_, registry_, restorations_, details_cache_};
   TableMonitor table_monitor_{context_, registry_, details_cache_};
   TableDistributor distributor_;
-  CommandTracker command_tracker_{context_, registry_, field_monitor_, details_cache_};
+  CommandTracker command_tracker_{context_, registry_, field_monitor_, restorations_,
+                                  details_cache_};
   RequestForwarder forwarder_{context_, registry_};
   EpisodeAlarms episode_alarms_;
   MeterBalance meter_balance_;

@@ -100,6 +100,7 @@ TEST_F(Requests, RestorationIsRepeatedUntilEachBreakerShowsClosed) {
 
 TEST_F(Requests, ExpiredTableClosesNothing) {
   shed_and_wait_for_cover();
+  grid.restore_element(get_history().events.back()->record.id.contingency);
   execute(0, RestoreFeeders{});
   run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
   for (Node& node : nodes) {

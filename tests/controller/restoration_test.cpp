@@ -163,5 +163,83 @@ TEST_F(Restorations, TripWithoutAMeasurementIsStoredWithTheLoadFromTelemetry) {
   EXPECT_NEAR(get_history().other_trips->at(0).load_mw, load_mw, 0.05 * load_mw);
 }
 
+TEST_F(Restorations, ShedForALineStaysOpenUntilTheLineReturns) {
+  std::size_t rank = 0;
+  while (model.contingencies[find_large_contingency(rank)].kind != ContingencyKind::line) {
+    ++rank;
+  }
+  shed_for(find_large_contingency(rank));
+  run_for(4s);
+  EXPECT_THAT(restore_feeders(17s).message, HasSubstr("emergency rating"));
+  EXPECT_THAT(targets, AllOf(Not(IsEmpty()), Each(is_open())));
+  grid.restore_element(event.id.contingency);
+  execute_orders_for(6s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+}
+
+TEST_F(Restorations, InhibitWithdrawsACloseOrderThatIsHeld) {
+  const std::vector<FeederId> feeders = shed_manually();
+  execute(get_leader(), RestoreFeeders{});
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  change_settings([&](Settings& settings) { settings.inhibited_feeders = feeders; });
+  run_for(300ms);
+  EXPECT_THAT(nodes[get_leader()].record.get_messages<BreakerOrder>().back().feeders, IsEmpty());
+}
+
+TEST_F(Restorations, LaterRestorationDoesNotCompleteACancelledOne) {
+  shed_manually();
+  const CommandResult cancelled = execute(get_leader(), RestoreFeeders{});
+  send_confirmation(trip_on_underfrequency(0));
+  execute_orders_for(4s);
+  EXPECT_EQ(restore_feeders().state, CommandState::completed);
+  EXPECT_EQ(get_history().find_command(cancelled.command_id)->field_command->outcome.state,
+            CommandState::failed);
+}
+
+TEST_F(Restorations, LaterShedDoesNotCompleteAFailedOne) {
+  unreachable_substations = list_zone_substations(5);
+  const std::vector<FeederId> feeders = shed_manually();
+  execute_orders_for(8s);
+  unreachable_substations.clear();
+  ASSERT_EQ(shed_manually(), feeders);
+  EXPECT_EQ(get_history().actions.front()->field_command->outcome.state, CommandState::failed);
+}
+
+TEST_F(Restorations, TargetThatIsNotKnownToHaveOpenedIsNotOrdered) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  silent_substations = unreachable_substations = {get_substation(feeder).index};
+  shed_for(contingency);
+  execute_orders_for(12s);
+  const CommandResult result = execute(get_leader(), RestoreFeeders{});
+  EXPECT_THAT(result.feeders, AllOf(Not(IsEmpty()), Not(Contains(feeder))));
+  EXPECT_THAT(result.message, HasSubstr("not known to have opened"));
+}
+
+TEST_F(Restorations, StatusOfATargetThatWasOpenAlreadyOutlastsTheTracking) {
+  const ContingencyId contingency = find_large_contingency();
+  open_feeder(list_targets(contingency).front());
+  run_for(800ms);
+  shed_for(contingency);
+  run_for(65s);
+  const EventSummary summary = summarize_event(*get_view(get_follower()), event.id).value();
+  EXPECT_THAT(summary.targets,
+              Contains(AllOf(Field(&TargetTimeline::feeder, targets.front()),
+                             Field(&TargetTimeline::status, TargetStatus::tripped))));
+}
+
+TEST_F(Restorations, MakeupFeederIsNoTargetOfALaterEventOfItsEpisode) {
+  const EventId first{0, 1};
+  const EventId second{1, 1};
+  History history = get_history();
+  history.insert_event(std::make_shared<const StoredEvent>(StoredEvent{
+      .record = {first}, .episode = first, .entry = {.feeders = {1}}, .makeup_feeders = {2}}));
+  history.insert_event(std::make_shared<const StoredEvent>(
+      StoredEvent{.record = {second}, .episode = first, .entry = {.feeders = {1, 2, 3}}}));
+  const ControllerView view{.history = std::make_shared<const History>(history)};
+  EXPECT_THAT(summarize_event(view, second)->targets,
+              ElementsAre(Field(&TargetTimeline::feeder, 3)));
+}
+
 }  // namespace
 }  // namespace ras

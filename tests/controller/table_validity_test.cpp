@@ -35,6 +35,14 @@ class TableValidity : public ControllerCluster {
     return contingency;
   }
 
+  /// The same, and then runs until a table has the element in service again.
+  ContingencyId shed_and_return_element() {
+    const ContingencyId contingency = shed_largest();
+    grid.restore_element(contingency);
+    run_for(2 * timing::table_period);
+    return contingency;
+  }
+
   void close_feeders(std::span<const FeederId> feeders) {
     for (const FeederId feeder : feeders) {
       grid.set_feeder_closed(feeder, true);
@@ -79,8 +87,10 @@ TEST_F(TableValidity, CloseOrdersNameATableThatArmsTheRestoredGrid) {
 
 TEST_F(TableValidity, EarlyRestorationFollowsTheFirstCoveringTable) {
   run_until_lead(1900ms);
-  open_targets(trip_contingency(find_large_contingency()));
+  const ContingencyId contingency = find_large_contingency();
+  open_targets(trip_contingency(contingency));
   run_for(1100ms);
+  grid.restore_element(contingency);
   EXPECT_EQ(execute(0, RestoreFeeders{}).status, CommandStatus::committed);
   run_until([&] { return !get_view(get_leader())->status.is_episode_open; });
   run_for(timing::table_period);
@@ -108,7 +118,7 @@ TEST_F(TableValidity, FeedersThatFailedToCloseAreAlarmedAndNoLongerArmed) {
 }
 
 TEST_F(TableValidity, FeederThatMayHaveClosedUnseenStaysInTheTable) {
-  shed_largest();
+  shed_and_return_element();
   execute(0, RestoreFeeders{});
   run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
   silent_substations = {get_substation(targets.front()).index};
@@ -123,7 +133,7 @@ TEST_F(TableValidity, FeederThatMayHaveClosedUnseenStaysInTheTable) {
 }
 
 TEST_F(TableValidity, RecloseOfATableThatCommitsLateIsInTheNextOne) {
-  shed_largest();
+  shed_and_return_element();
   run_until_lead(1900ms);
   execute(0, RestoreFeeders{});
   run_until_lead(1200ms);
@@ -142,7 +152,7 @@ TEST_F(TableValidity, RecloseOfATableThatCommitsLateIsInTheNextOne) {
 }
 
 TEST_F(TableValidity, PositionFromBeforeARecloseIsNotBelievedAfterAnEvent) {
-  shed_largest();
+  shed_and_return_element();
   const FeederId unseen = targets.front();
   const SubstationId substation = get_substation(unseen).index;
   execute(0, RestoreFeeders{});
@@ -162,7 +172,7 @@ TEST_F(TableValidity, PositionFromBeforeARecloseIsNotBelievedAfterAnEvent) {
 }
 
 TEST_F(TableValidity, SilentSubstationIsRestoredOnceItIsHeard) {
-  shed_largest();
+  shed_and_return_element();
   silent_substations = {get_substation(targets.front()).index};
   run_for(1s);
   execute(0, RestoreFeeders{});
@@ -208,7 +218,7 @@ TEST_F(TableValidity, LossJustAfterTheSnapshotIsNotInTheTable) {
 }
 
 TEST_F(TableValidity, DisarmedEventsDoNotDelayARestoration) {
-  const ContingencyId other = (shed_largest() + 1) % model.contingencies.size();
+  const ContingencyId other = (shed_and_return_element() + 1) % model.contingencies.size();
   execute(0, RestoreFeeders{});
   for (std::uint32_t sequence = 1; sequence <= 3; ++sequence, run_for(1200ms)) {
     const EventRecord event{.id = {other, sequence},
@@ -242,7 +252,7 @@ TEST_F(TableValidity, LoadStepIsAlarmedUntilATableHasIt) {
 }
 
 TEST_F(TableValidity, AlarmPrecedesAReclose) {
-  shed_largest();
+  shed_and_return_element();
   execute(0, RestoreFeeders{});
   run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
   EXPECT_FALSE(is_outdated());

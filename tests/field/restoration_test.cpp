@@ -150,6 +150,33 @@ TEST_F(RestorationTest, CloseOntoAFaultIsNotRepeated) {
   EXPECT_THAT(execute_close_order(), IsEmpty());
 }
 
+TEST_F(RestorationTest, CloseThatReachesOnlyTheIntermediatePositionIsNotRepeated) {
+  shed_feeder();
+  ASSERT_THAT(execute_close_order(), ElementsAre("0 close"));
+  report_feeder(0, true, 0, false);
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST(BreakerBankTest, CloseThroughTheIntermediatePositionEndsTheTrip) {
+  BreakerBank bank{std::array{FeederConfig{0}}};
+  TimePoint now{1000s};
+  const auto observe_position = [&](bool is_closed, bool is_valid) {
+    now += 1s;
+    bank.observe({.value = 5, .is_closed = is_closed, .is_valid = is_valid}, now, now);
+  };
+  std::vector<BreakerCommand> commands;
+  observe_position(true, true);
+  bank.trip({}, std::nullopt, now, commands);
+  observe_position(false, true);
+  ASSERT_TRUE(bank.is_open_by_trip(0));
+  observe_position(true, false);
+  observe_position(true, true);
+  EXPECT_EQ(bank.get_sheddable_mw(0), 5);
+  observe_position(false, true);
+  EXPECT_FALSE(bank.is_open_by_trip(0));
+}
+
 TEST_F(RestorationTest, CloseWhoseResultIsLostInARestartNeedsANewRestoration) {
   shed_feeder();
   ASSERT_THAT(execute_close_order(), ElementsAre("0 close"));

@@ -32,11 +32,45 @@ CommandState classify_failure(const CommandOutcome& outcome) {
   return outcome.operated_feeders.empty() ? CommandState::failed : CommandState::partial;
 }
 
+/// Removes from an ended manual shed the feeders that a crew or a later shed has opened.
+std::vector<FeederId> take_feeders_opened_later(const ControllerContext& context,
+                                                const CommandOutcome& recorded,
+                                                ShedDemand& demand) {
+  std::vector<FeederId> feeders;
+  const auto& ledger = context.state.get_ledger().get_entries();
+  for (const auto& [feeder, command] : demand.commands) {
+    const bool has_other_cause =
+        std::ranges::binary_search(recorded.failed_feeders, feeder) ||
+        (ledger.contains(feeder) && ledger.at(feeder).opened_at > command.expires_at);
+    if (recorded.state != CommandState::in_progress && has_other_cause &&
+        !command.has_outcome(TripOutcome::tripped) &&
+        !std::ranges::binary_search(recorded.operated_feeders, feeder) &&
+        context.get_feeder_point(feeder).opened_at > command.expires_at) {
+      feeders.push_back(feeder);
+    }
+  }
+  for (const FeederId feeder : feeders) {
+    demand.commands.erase(feeder);
+  }
+  return feeders;
+}
+
+bool is_restoration_void(const ControllerContext& context, const FieldCommand& command,
+                         TimePoint latest_loss_at, TimePoint now) {
+  const StandingOrders& orders = context.state.get_orders();
+  // Telemetry must first show the effect of a close order that was under way.
+  return (latest_loss_at > command.decided_at || command.id <= orders.cancelled_command_count) &&
+         (command.outcome.state != CommandState::in_progress ||
+          now >= std::max(latest_loss_at, orders.shed_revised_at) + timing::settling_time);
+}
+
 }  // namespace
 
 CommandOutcome CommandTracker::assess_manual_shed(
     const std::shared_ptr<const OperatorAction>& action, TimePoint now) const {
-  const ShedDemand demand = make_manual_demand(context_, action);
+  ShedDemand demand = make_manual_demand(context_, action);
+  const CommandOutcome& recorded = action->field_command->outcome;
+  const std::vector<FeederId> opened_later = take_feeders_opened_later(context_, recorded, demand);
   const TablePointer table =
       demand.table ? demand.table : context_.get_history().find_newest_table();
   const ShedAccount account = compute_shed_account(
@@ -53,6 +87,14 @@ CommandOutcome CommandTracker::assess_manual_shed(
                        [&](FeederId feeder) {
                          return demand.commands.at(feeder).has_outcome(TripOutcome::breaker_failed);
                        });
+  outcome.unconfirmed_feeders = subtract_feeders(outcome.unconfirmed_feeders, opened_later);
+  outcome.failed_feeders = unite_feeders(outcome.failed_feeders, opened_later);
+  outcome.jammed_feeders = unite_feeders(outcome.jammed_feeders,
+                                         intersect_feeders(recorded.jammed_feeders, opened_later));
+  if (recorded.state != CommandState::in_progress &&
+      outcome.operated_feeders == recorded.operated_feeders) {
+    outcome.actual_mw = recorded.actual_mw;
+  }
   if (!account.pending_feeders.empty()) {
     return outcome;
   }
@@ -70,9 +112,8 @@ CommandOutcome CommandTracker::assess_manual_shed(
 CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
                                                   TimePoint now) const {
   const FieldCommand& command = *action.field_command;
-  const TimePoint latest_loss_at = registry_.get_latest_loss_time(now);
-  const bool is_void = latest_loss_at > command.decided_at ||
-                       command.id <= context_.state.get_orders().cancelled_command_count;
+  const bool is_void =
+      is_restoration_void(context_, command, registry_.get_latest_loss_time(now), now);
   // Feeders close once the tables from before the latest loss are out of use.
   const bool is_overdue = now >= command.decided_at + timing::table_life + 3 * timing::table_period;
   CommandOutcome outcome{.actual_mw = command.outcome.actual_mw,
@@ -82,12 +123,14 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
     const PointRecord& point = context_.get_feeder_point(feeder);
     const bool has_closed = point.reclosed_at >= command.decided_at ||
                             context_.is_shown_closed(feeder, command.decided_at);
+    const bool has_failed_finally =
+        is_void && std::ranges::binary_search(command.outcome.failed_feeders, feeder);
     // A meter can lag its breaker.
-    if (has_closed && (!point.fault || is_overdue || is_void)) {
+    if (has_closed && !has_failed_finally && (!point.fault || is_overdue || is_void)) {
       outcome.operated_feeders.push_back(feeder);
       outcome.actual_mw += point.is_closed ? point.value : point.value_before_opening.value_or(0);
-    } else if ((is_overdue || is_void) && !point.is_closed &&
-               !context_.is_unmeasured(point.substation, now)) {
+    } else if (has_failed_finally || ((is_overdue || is_void) && !point.is_closed &&
+                                      !context_.is_unmeasured(point.substation, now))) {
       outcome.failed_feeders.push_back(feeder);
     } else {
       outcome.unconfirmed_feeders.push_back(feeder);
@@ -101,6 +144,10 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
     outcome.message = fmt::format("{} of {} feeders are known to have closed{}",
                                   outcome.operated_feeders.size(), action.result.feeders.size(),
                                   is_void ? "; a new event has ended the restoration" : "");
+    if (const auto& violations = restorations_.get_violations();
+        violations.contains(command.decided_at)) {
+      outcome.message += "; a lost element is still out, and " + violations.at(command.decided_at);
+    }
   }
   return outcome;
 }

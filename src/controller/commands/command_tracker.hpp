@@ -1,8 +1,6 @@
 #pragma once
 
-#include "controller/alarms/field_monitor.hpp"
-#include "controller/tables/details_cache.hpp"
-#include "controller/tracking/event_registry.hpp"
+#include "controller/commands/restoration_planner.hpp"
 
 namespace ras {
 
@@ -11,10 +9,12 @@ namespace ras {
 class CommandTracker {
  public:
   CommandTracker(const ControllerContext& context, const EventRegistry& registry,
-                 const FieldMonitor& field_monitor, DetailsCache& details_cache)
+                 const FieldMonitor& field_monitor, const RestorationPlanner& restorations,
+                 DetailsCache& details_cache)
       : context_(context),
         registry_(registry),
         field_monitor_(field_monitor),
+        restorations_(restorations),
         details_cache_(details_cache) {}
 
   void advance(TimePoint now);
@@ -28,6 +28,7 @@ class CommandTracker {
   const ControllerContext& context_;
   const EventRegistry& registry_;
   const FieldMonitor& field_monitor_;
+  const RestorationPlanner& restorations_;
   DetailsCache& details_cache_;
   RateLimit checks_{190ms};
 };

@@ -111,6 +111,20 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
           feeders);
     }
   }
+  queue_withdrawals(now);
+}
+
+void OrderDispatcher::queue_withdrawals(TimePoint now) {
+  std::erase_if(close_orders_, [&](const auto& item) {
+    const TablePointer table = context_.get_history().find_table(item.second.table);
+    return !table || now >= table->image.header.activation_time;
+  });
+  for (const auto& [substation, order] : close_orders_) {
+    if (order.expires_at != now + close_order_life) {
+      close_rounds_.restart(now);
+      queue_.push_back({Destination::to_node({Role::substation, substation}), order});
+    }
+  }
 }
 
 void OrderDispatcher::queue_by_substation(const BreakerOrder& order,
@@ -125,6 +139,7 @@ void OrderDispatcher::queue_by_substation(const BreakerOrder& order,
     }
     queued->feeders.push_back(feeder);
     if (order.action == BreakerAction::close) {
+      close_orders_[substation] = order;
       queued->opened_at.push_back(context_.state.get_ledger().get_entries().at(feeder).opened_at);
     }
   }

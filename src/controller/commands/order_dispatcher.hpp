@@ -24,6 +24,8 @@ class OrderDispatcher {
   bool has_started(TimePoint issued_at, Duration follower_delay, TimePoint now) const;
   void queue_trip_orders(TimePoint now);
   void queue_close_orders(TimePoint now);
+  /// Replaces the held orders of the substations that have no feeder left to close with empty ones.
+  void queue_withdrawals(TimePoint now);
   void send_test_order(TimePoint now);
   /// Queues a copy of the order for each substation, with that substation's feeders.
   void queue_by_substation(const BreakerOrder& order, std::span<const FeederId> feeders);
@@ -32,6 +34,8 @@ class OrderDispatcher {
   const EventRegistry& registry_;
   const RestorationPlanner& restorations_;
   std::deque<OutgoingMessage> queue_;
+  /// The latest close order for each substation, without its feeders, until its table activates.
+  std::map<SubstationId, BreakerOrder> close_orders_;
   RateLimit trip_rounds_{250ms};
   RateLimit close_rounds_{250ms};
   bool is_expedited_ = false;

@@ -101,14 +101,22 @@ CommandResult decide_restoration(const ControllerContext& context, const EventRe
                feeder,
                context.state.get_ledger().get_entries().at(feeder).opened_at + timing::event_life);
   });
-  const std::vector<FeederId> inhibited = intersect_feeders(
-      result.feeders, context.get_history().settings.back()->settings.inhibited_feeders);
-  if (!inhibited.empty()) {
-    result.feeders = subtract_feeders(result.feeders, inhibited);
-    result.message =
-        fmt::format("inhibited feeders stay open: {}",
-                    list_first_names(context.model, make_elements(ElementKind::feeder, inhibited)));
-  }
+  const auto exclude_feeders = [&](std::span<const FeederId> feeders, std::string_view reason) {
+    if (const auto excluded = intersect_feeders(result.feeders, feeders); !excluded.empty()) {
+      result.feeders = subtract_feeders(result.feeders, excluded);
+      result.message += fmt::format(
+          "{}{}: {}", result.message.empty() ? "" : "; ", reason,
+          list_first_names(context.model, make_elements(ElementKind::feeder, excluded)));
+    }
+  };
+  exclude_feeders(context.get_history().settings.back()->settings.inhibited_feeders,
+                  "inhibited feeders stay open");
+  std::vector<FeederId> unconfirmed;
+  std::ranges::copy_if(result.feeders, std::back_inserter(unconfirmed), [&](FeederId feeder) {
+    return context.state.get_ledger().get_entries().at(feeder).expected_trip &&
+           context.get_feeder_point(feeder).is_closed;
+  });
+  exclude_feeders(unconfirmed, "targets that are not known to have opened are not ordered");
   return result;
 }
 

@@ -4,6 +4,7 @@
 
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "controller/backup_shed/shed_state.hpp"
+#include "controller/commands/reclose_check.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -94,21 +95,41 @@ void RestorationPlanner::update_unconfirmed_feeders() {
   });
 }
 
+void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
+  const GridModel& model = context_.model;
+  std::map<TimePoint, std::vector<FeederId>> restorations;
+  for (const auto& [feeder, issued_at] : list_pending_feeders(snapshot.time)) {
+    const SubstationId substation = model.get_feeder_substation(feeder);
+    if (snapshot.substations[substation] == SubstationHealth::healthy &&
+        !context_.is_silent(substation, snapshot.time)) {
+      restorations[issued_at].push_back(feeder);
+    }
+  }
+  violations_.clear();
+  if (restorations.empty() || !are_earlier_tables_unused(snapshot.time)) {
+    return;
+  }
+  const bool needs_check = has_lost_element(model, context_.get_history(), snapshot);
+  for (const auto& [issued_at, feeders] : restorations) {
+    std::vector<FeederId> selected = unite_feeders(snapshot.reclosing_feeders, feeders);
+    if (needs_check) {
+      GridSnapshot restored = snapshot;
+      estimator_.apply_reclose(selected, restored);
+      if (auto violation = find_reclose_violation(model, snapshot, restored)) {
+        violations_[issued_at] = std::move(*violation);
+        continue;
+      }
+    }
+    snapshot.reclosing_feeders = std::move(selected);
+  }
+}
+
 GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
   GridSnapshot snapshot = context_.telemetry.take_snapshot(now);
   estimator_.record_loads(snapshot);
   infer_silent_recloses(context_.model, snapshot);
   add_shed_state(context_, registry_, snapshot);
-  if (const auto pending = list_pending_feeders(now);
-      !pending.empty() && are_earlier_tables_unused(now)) {
-    for (const FeederId feeder : std::views::keys(pending)) {
-      const SubstationId substation = context_.model.get_feeder_substation(feeder);
-      if (snapshot.substations[substation] == SubstationHealth::healthy &&
-          !context_.is_silent(substation, now)) {
-        snapshot.reclosing_feeders.push_back(feeder);
-      }
-    }
-  }
+  select_reclosing_feeders(snapshot);
   // A feeder that was due to close may have closed unseen, and may close at any time or never. So
   // its load is counted, and it is not armed.
   update_unconfirmed_feeders();

@@ -48,6 +48,8 @@ class RestorationPlanner {
   std::vector<Reclose> list_armed_recloses(TimePoint now) const;
   /// Whether a restoration is still to close some feeder.
   bool has_pending_feeders(TimePoint now) const { return !list_pending_feeders(now).empty(); }
+  /// By the time of its decision: why the grid cannot carry a restoration while an element is out.
+  const std::map<TimePoint, std::string>& get_violations() const { return violations_; }
   /// Call after the context's model has changed.
   void adopt_model();
 
@@ -55,6 +57,7 @@ class RestorationPlanner {
   /// The feeders that are ordered to close and do not show closed, with the time of that order.
   std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
   bool are_earlier_tables_unused(TimePoint now) const;
+  void select_reclosing_feeders(GridSnapshot& snapshot);
   /// Brings unconfirmed_ up to date with the committed tables and the telemetry.
   void update_unconfirmed_feeders();
 
@@ -65,6 +68,7 @@ class RestorationPlanner {
   RecloseEstimator estimator_;
   /// The feeders that a table has listed and whose position since then is unknown.
   std::map<FeederId, Listing> unconfirmed_;
+  std::map<TimePoint, std::string> violations_;
   TableId reviewed_table_;
 };
 

@@ -22,8 +22,10 @@ struct RecordTrips {
   std::vector<EventId> unverified_events;
   /// The leader's time. Absent for inferred trips, and in a log of release 0.1.
   std::optional<TimePoint> proposed_at;
+  /// Added to StoredEvent::open_targets.
+  std::map<EventId, std::vector<FeederId>> open_targets;
 
-  RAS_FIELDS(events, trips, unverified_events, proposed_at)
+  RAS_FIELDS(events, trips, unverified_events, proposed_at, open_targets)
 };
 
 /// Feeders to open on the controllers' initiative: a make-up or a manual shed.

@@ -51,10 +51,8 @@ struct RestoreFeeders {
   /// StandingOrders::shed_revision as the operator saw it. Absent for the one at the request's
   /// time.
   std::optional<std::uint64_t> expected_shed_revision;
-  /// Skips the check that the grid can carry the load without an element that is still out.
-  bool allows_overload = false;
 
-  RAS_FIELDS(zone, expected_shed_revision, allows_overload)
+  RAS_FIELDS(zone, expected_shed_revision)
 };
 
 inline constexpr std::string_view outdated_restoration_message =

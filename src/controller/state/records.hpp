@@ -93,13 +93,15 @@ struct StoredEvent {
   bool is_unverified = false;
   /// The newest that a confirmed trip of a table or the local default names.
   std::optional<Version> used_version;
+  /// Reported as tripped on the evidence of telemetry alone; in ascending order.
+  std::vector<FeederId> open_targets;
 
   TimePoint get_comparable_time() const {
     return precedes_time_step ? TimePoint{} : record.detected_at;
   }
   RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders, is_makeup_sufficient,
              removed_field, removed_field, carried_events, deferred_mw, precedes_time_step,
-             carried_feeders, carried_mw, is_unverified, used_version)
+             carried_feeders, carried_mw, is_unverified, used_version, open_targets)
 };
 
 using EventPointer = std::shared_ptr<const StoredEvent>;

@@ -75,6 +75,13 @@ void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
       store_other_trips(trips, changes);
     }
   }
+  for (const auto& [id, feeders] : command.open_targets) {
+    if (const EventPointer stored = history_.find_event(id)) {
+      StoredEvent event = *stored;
+      event.open_targets = unite_feeders(event.open_targets, feeders);
+      replace_event(std::move(event));
+    }
+  }
   for (TripRecord trip : changes.trips) {
     if (!trip.event || !trip.event->is_test) {
       // A journal can deliver a trip that a fast clock has dated.

@@ -8,11 +8,15 @@ namespace {
 void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent& event,
                         std::map<FeederId, TargetTimeline>& targets) {
   std::span<const FeederId> earlier;
+  std::vector<FeederId> added = event.entry.feeders;
   for (std::size_t index = 0; episode[index].get() != &event; ++index) {
     earlier = episode[index]->entry.feeders;
+    if (!episode[index]->makeup_feeders.empty()) {
+      added = subtract_feeders(added, episode[index]->makeup_feeders);
+    }
   }
   for (const FeederId feeder :
-       unite_feeders(subtract_feeders(event.entry.feeders, earlier), event.makeup_feeders)) {
+       unite_feeders(subtract_feeders(added, earlier), event.makeup_feeders)) {
     targets[feeder];
   }
   for (const StoredTrip& stored : event.trips) {
@@ -28,6 +32,9 @@ void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent
       target.status = trip->second.trip.outcome == TripOutcome::tripped
                           ? TargetStatus::tripped
                           : TargetStatus::breaker_failed;
+    }
+    if (std::ranges::binary_search(event.open_targets, feeder)) {
+      target.status = TargetStatus::tripped;
     }
   }
 }

@@ -41,7 +41,7 @@ void LedgerReconciler::advance(TimePoint now) {
       }
     }
   }
-  RecordTrips inferred;
+  RecordTrips inferred{.open_targets = list_unstored_targets(now)};
   for (const StoredTrip& stored : infer_trips(now)) {
     const TripRecord& trip = stored.trip;
     if (corrections.closed_at.contains(trip.feeder) ||
@@ -61,9 +61,32 @@ void LedgerReconciler::advance(TimePoint now) {
       !corrections.unproven_feeders.empty()) {
     context_.outbox.proposals.emplace_back(std::move(corrections));
   }
-  if (!inferred.trips.empty()) {
+  if (!inferred.trips.empty() || !inferred.open_targets.empty()) {
     context_.outbox.proposals.emplace_back(std::move(inferred));
   }
+}
+
+std::map<EventId, std::vector<FeederId>> LedgerReconciler::list_unstored_targets(
+    TimePoint now) const {
+  std::map<EventId, std::vector<FeederId>> targets;
+  for (const auto& [id, tracked] : tracker_.get_views()) {
+    const EventPointer event = context_.get_history().find_event(id);
+    if (!event || id.is_test || now < event->record.detected_at + inference_delay) {
+      continue;
+    }
+    for (const auto& [feeder, progress] : tracked->targets) {
+      const auto records = std::ranges::equal_range(
+          event->trips, feeder, {}, [](const StoredTrip& stored) { return stored.trip.feeder; });
+      if (progress.status == TargetStatus::tripped &&
+          !std::ranges::binary_search(event->open_targets, feeder) &&
+          std::ranges::none_of(records, [](const StoredTrip& stored) {
+            return stored.trip.outcome == TripOutcome::tripped;
+          })) {
+        targets[id].push_back(feeder);
+      }
+    }
+  }
+  return targets;
 }
 
 void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimePoint now,

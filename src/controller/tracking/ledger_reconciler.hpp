@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/alarms/field_monitor.hpp"
-#include "controller/tracking/event_registry.hpp"
+#include "controller/tracking/target_tracker.hpp"
 
 namespace ras {
 
@@ -12,8 +12,8 @@ namespace ras {
 class LedgerReconciler {
  public:
   LedgerReconciler(const ControllerContext& context, const EventRegistry& registry,
-                   const FieldMonitor& field_monitor)
-      : context_(context), registry_(registry), field_monitor_(field_monitor) {}
+                   const FieldMonitor& field_monitor, TargetTracker& tracker)
+      : context_(context), registry_(registry), field_monitor_(field_monitor), tracker_(tracker) {}
 
   void advance(TimePoint now);
 
@@ -23,11 +23,14 @@ class LedgerReconciler {
                             RecordClosedFeeders& corrections) const;
   /// Whether telemetry showed the breaker open soon enough after the command to attribute it.
   bool has_opened_in_time(const TripRecord& trip) const;
+  /// The targets that have been reported as tripped, and whose events do not show that.
+  std::map<EventId, std::vector<FeederId>> list_unstored_targets(TimePoint now) const;
   std::vector<StoredTrip> infer_trips(TimePoint now) const;
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
   const FieldMonitor& field_monitor_;
+  TargetTracker& tracker_;
   /// The ledger's shed feeders that have been shown closed. Followers keep them too: by the time
   /// that there is a leader, another cause may have opened one.
   RecordClosedFeeders closed_;

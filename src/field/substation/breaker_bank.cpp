@@ -92,7 +92,7 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
   Breaker& breaker = breakers_[get_index(sample.point.index)];
   const bool has_changed =
       breaker.is_position_valid != sample.is_valid || breaker.is_closed != sample.is_closed;
-  if (sample.is_valid && sample.is_closed && !breaker.is_closed) {
+  if (sample.is_valid && sample.is_closed && breaker.opening.get_cause() != OpeningCause::none) {
     breaker.reclosed_at = now;
   }
   breaker.is_position_valid = sample.is_valid;
@@ -111,6 +111,8 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
       pending.was_closed |= sample.is_closed;
     }
     discard_failed_trips(breaker);
+  } else if (sample.is_closed) {
+    breaker.opening.observe_intermediate_position();
   }
   if (!has_changed) {
     return false;

@@ -39,6 +39,12 @@ void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
   }
 }
 
+void OpeningTracker::observe_intermediate_position() {
+  if (remaining_close_count_ < max_close_count) {
+    remaining_close_count_ = 0;
+  }
+}
+
 bool OpeningTracker::record_trip_command(bool is_position_valid, TimePoint expires_at,
                                          TimePoint now) {
   trip_deadline_ = std::max(now, expires_at) + max_opening_lag;

@@ -28,6 +28,8 @@ class OpeningTracker {
 
   /// The position must be valid.
   void observe_position(bool is_closed, TimePoint received_at);
+  /// A close command that has moved the breaker at all is not repeated: it may have met a fault.
+  void observe_intermediate_position();
   /// Returns whether the breaker's last position, if any, is recent and closed.
   bool record_trip_command(bool is_position_valid, TimePoint expires_at, TimePoint now);
   /// Whether the breaker has been measured closed too late for the last trip command to open it.

@@ -9,6 +9,7 @@
 #include "controller/computation.hpp"
 #include "controller/feed_item.hpp"
 #include "controller/peer_message.hpp"
+#include "controller/report_intervals.hpp"
 #include "controller/state/replicated_state.hpp"
 #include "raft/node.hpp"
 #include "scheme/protocol/node_clock.hpp"
@@ -39,6 +40,7 @@ struct ControllerContext {
   const raft::Status& consensus;
   const NodeClock& clock;
   Outbox& outbox;
+  const ReportIntervals& report_intervals;
 
   const History& get_history() const { return state.get_history(); }
   const PointRecord& get_feeder_point(FeederId feeder) const {
@@ -62,11 +64,13 @@ struct ControllerContext {
     return is_shown_closed(feeder, since) || std::min(point.reclosed_at, point.closed_at) >= since;
   }
   bool is_silent(SubstationId substation, TimePoint now) const {
-    return telemetry.get_last_heard(substation) < now - get_max_telemetry_gap();
+    const TimePoint heard_at = telemetry.get_last_heard(substation);
+    return heard_at < now - report_intervals.get_max_gap(substation, heard_at);
   }
   /// Silent but for repeats of its old samples, which do not show that it runs.
   bool is_unmeasured(SubstationId substation, TimePoint now) const {
-    return telemetry.get_last_updated(substation) < now - get_max_telemetry_gap();
+    const TimePoint updated_at = telemetry.get_last_updated(substation);
+    return updated_at < now - report_intervals.get_max_gap(substation, updated_at);
   }
 };
 

@@ -62,7 +62,8 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       state_(*model_, std::move(setup.initial_settings), std::move(setup.provisioned_default),
              setup.retention),
       telemetry_(*model_),
-      context_{setup.consensus.self, *model_, state_, telemetry_, consensus_, clock_, outbox_},
+      context_{setup.consensus.self, *model_, state_,  telemetry_,
+               consensus_,           clock_,  outbox_, report_intervals_},
       field_monitor_(context_, wall),
       distributor_(context_, registry_, std::move(setup.sign_fragments)),
       rollout_(context_, setup.is_multicast),
@@ -111,8 +112,8 @@ void Controller::adopt_model() {
     return;
   }
   replaced_models_.push_back(std::exchange(model_, current));
-  reconstruct_object(context_,
-                     {context_.index, *model_, state_, telemetry_, consensus_, clock_, outbox_});
+  reconstruct_object(context_, {context_.index, *model_, state_, telemetry_, consensus_, clock_,
+                                outbox_, report_intervals_});
   state_.get_decoded_tables() = {};
   details_cache_ = {};
   telemetry_.adopt_model(*model_);

@@ -164,6 +164,7 @@ class Controller {
   std::deque<raft::Entry> unapplied_entries_;
   ReplicatedState state_;
   TelemetryStore telemetry_;
+  ReportIntervals report_intervals_;
   Outbox outbox_;
   ControllerContext context_;
 

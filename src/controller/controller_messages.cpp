@@ -47,6 +47,9 @@ void Controller::handle_samples(NodeId sender, std::span<const PointSample> samp
                                 Duration monotonic) {
   const TimePoint now = get_time(monotonic);
   ++view_.status.telemetry_datagram_count;
+  if (sender.role == Role::substation && is_field_node(*model_, sender)) {
+    report_intervals_.record_report(sender.index, telemetry_.get_last_heard(sender.index), now);
+  }
   for (const PointSample& sample : samples) {
     if (may_send(*model_, telemetry_, sender, sample)) {
       telemetry_.add_sample(sample, now);

@@ -1,6 +1,8 @@
 // Which openings the ledger holds, and which of them a restoration undoes.
 
+#include "grid/measurement_points.hpp"
 #include "tests/controller/shed_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -239,6 +241,25 @@ TEST_F(Restorations, MakeupFeederIsNoTargetOfALaterEventOfItsEpisode) {
   const ControllerView view{.history = std::make_shared<const History>(history)};
   EXPECT_THAT(summarize_event(view, second)->targets,
               ElementsAre(Field(&TargetTimeline::feeder, 3)));
+}
+
+TEST_F(Restorations, SubstationThatReportsOnceASecondIsRestored) {
+  const FeederId feeder = shed_manually().front();
+  const NodeId substation = get_substation(feeder);
+  const std::vector<PointId> points = list_substation_points(model)[substation.index];
+  silent_substations = {substation.index};
+  // Each snapshot is taken 700 ms after a report.
+  run_for(1900ms - get_now().time_since_epoch() % 1s);
+  execute(get_leader(), RestoreFeeders{});
+  for (int report_index = 0; report_index < 8; ++report_index) {
+    execute_orders_for(1s - (get_now().time_since_epoch() + 100ms) % 1s);
+    Telemetry telemetry;
+    for (const PointId point : points) {
+      telemetry.samples.push_back(grid.measure_point(point));
+    }
+    send_to_controllers(substation, telemetry);
+  }
+  EXPECT_THAT(feeder, Not(is_open()));
 }
 
 }  // namespace

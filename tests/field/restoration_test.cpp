@@ -1,6 +1,7 @@
 // Which breakers a substation closes for a restoration, and how often.
 
 #include "tests/field/substation_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -212,6 +213,21 @@ TEST_F(RestorationTest, EventThatTheControllersDoNotKnowMakesTheOrderVoid) {
   report_position_for(false, 3s);
   take_commands();
   EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, UnderfrequencyTripIsConfirmedAfterACrashBeforeTheJournalWrite) {
+  report_feeder(9, true);
+  for (int sample_index = 0; sample_index < 4; ++sample_index) {
+    deliver_sample({.point = {PointKind::frequency, 0},
+                    .value = 48.9F - 0.01F * static_cast<float>(sample_index),
+                    .measured_at = TimePoint(now)});
+    advance_to(now + 40ms);
+  }
+  ASSERT_THAT(take_commands(), Contains("9 underfrequency 0 none"));
+  restart(disk);
+  report_feeder(9, false);
+  advance_to(now + 3s);
+  EXPECT_KNOWN_BUG(count_confirmed_openings() == 1);
 }
 
 }  // namespace

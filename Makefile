@@ -6,8 +6,8 @@ SEEDS ?= 1000
 FIRST_SEED ?= 1
 MIX ?= broad
 PYTEST = /usr/bin/python3 -m pytest -q
-# A cluster test mostly waits, but it needs cores at once when an event comes.
-PYTEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 4) / 3 )))
+# Each worker gets its own cores, and a small cluster needs three.
+PYTEST_WORKERS ?= $(shell echo $$(( $$(nproc) / 3 )))
 # These need the host to themselves.
 LARGE_CASE_TESTS = tests/cluster/test_large_cases.py
 CONFIGURE = cmake -S . -B build -G Ninja --log-level=WARNING

@@ -1,6 +1,8 @@
 import pytest
 from network_namespace import NamespaceRefusedError, NetworkNamespace
 
+pytest_plugins = ["host_starvation"]
+
 
 @pytest.fixture
 def namespace():

@@ -73,6 +73,8 @@ class RecordReader {
       *limit = Duration(limits.value(key, static_cast<std::uint32_t>(limit->count())));
     }
     run_.report_deadline = run_.trip_deadline + 50ms;
+    run_.stalls.set_emulator_lateness(
+        Duration(record.value("/emulator/protection/lateness_max_us"_json_pointer, 0U)));
     const json cores = record.value("node_cores", json::object());
     for (const auto& [node, core] : cores.items()) {
       run_.stalls.pin_node(read_node(node), core);

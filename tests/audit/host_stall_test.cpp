@@ -46,6 +46,23 @@ TEST_F(HostStallTest, MissingTripNeedsALongExternalStallOfItsOwnCore) {
   EXPECT_TRUE(is_explained("P2"));
 }
 
+TEST_F(HostStallTest, StallsAlongThePathAddUp) {
+  fail_target(3, "unreachable");
+  add_stall(5050, 130, 1);
+  add_stall(5200, 130, 0);
+  EXPECT_TRUE(is_explained("P2"));
+}
+
+TEST_F(HostStallTest, StallOfAnotherCoreCountsOnlyIfTheEmulatorWasAsLate) {
+  fail_target(3, "unreachable");
+  description_["emulator"]["protection"]["lateness_max_us"] = 300'000;
+  EXPECT_FALSE(is_explained("P2")) << "the emulator's own lateness is not a stall";
+  add_stall(5050, 300, 2);
+  EXPECT_TRUE(is_explained("P2"));
+  description_["emulator"]["protection"]["lateness_max_us"] = 200'000;
+  EXPECT_FALSE(is_explained("P2"));
+}
+
 TEST_F(HostStallTest, StallThatHasEndedExplainsNoMissingTrip) {
   fail_target(3, "unreachable");
   add_stall(4300, 300);

@@ -13,9 +13,9 @@ from cluster_support import (
     RUN_TIMEOUT_S,
     RunRecords,
     list_processes,
+    run_and_audit,
     run_ras_sim,
     run_small_scenario,
-    run_until_judged,
     wait_until,
     write_small_scenario,
 )
@@ -67,7 +67,7 @@ def test_records_have_their_fields_with_relative_paths_and_a_reused_directory(tm
     (output / "notes.txt").write_text("kept")
     for name in ("first.toml", "second.toml"):
         arguments = ("run", name, "-o", "my runs/output", "--seed", "7")
-        records = run_until_judged(output, *arguments, cwd=tmp_path)
+        records = run_and_audit(output, *arguments, cwd=tmp_path)
 
     assert (output / "notes.txt").read_text() == "kept"
     assert records.read_json("run.json")["seed"] == 7

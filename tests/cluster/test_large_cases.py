@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from cluster_support import run_until_judged
+from cluster_support import run_and_audit
 
 MIN_CORE_COUNT = 16
 SCENARIO = """
@@ -27,7 +27,7 @@ def test_single_and_close_triple(name, tmp_path):
     case = Path(os.environ["RAS_GRID_DIRECTORY"]).resolve() / f"{name}.m"
     path = tmp_path / "scenario.toml"
     path.write_text(f"{SCENARIO}grid = {{ case = '{case}' }}\n")
-    records = run_until_judged(tmp_path / "output", "run", path, "-o", tmp_path / "output")
+    records = run_and_audit(tmp_path / "output", "run", path, "-o", tmp_path / "output")
     for episode in records.find_records("episodes"):
         assert episode["entry_feeders"]
         assert set(episode["entry_feeders"]) <= set(episode["tripped_feeders"])

@@ -190,7 +190,8 @@ def check_scenario(name, records):
 
 @pytest.mark.parametrize("name", NAMES)
 def test_scenario(name, tmp_path):
-    check_scenario(name, run_small_scenario(tmp_path, load_scenario(name)))
+    records = run_small_scenario(tmp_path, load_scenario(name), SAFETY_CHECKS.get(name))
+    check_scenario(name, records)
 
 
 @pytest.mark.parametrize("name", filter(can_be_simulated, NAMES))

@@ -6,7 +6,15 @@ import subprocess
 import time
 
 import pytest
-from cluster_support import RAS_SIM, RUN_TIMEOUT_S, run_ras_sim, write_small_scenario
+from cluster_support import (
+    RAS_SIM,
+    RUN_TIMEOUT_S,
+    RunRecords,
+    check_safety_rules,
+    run_ras_sim,
+    write_small_scenario,
+)
+from steal_time import STEAL_HISTORY
 
 PREPARATION_S = 25
 HOSTS = {
@@ -38,6 +46,20 @@ def make_host_arguments(directory, name, start_time_s, output_name):
         *("--name", name, "--start-at", str(start_time_s)),
         *("--data-directory", directory / "data", "-o", directory / output_name),
     ]
+
+
+def is_lateness_stolen(records):
+    """Whether the steal time after a detection covers the excess of the latest trip and report."""
+    times_s = [detection["time_us"] / 1e6 for detection in records.find_records("detections")]
+
+    def is_covered(name, deadline_s):
+        latency_s = records.summary[name]["max"] / 1000
+        return any(
+            sum(STEAL_HISTORY.get_steal_times(time_s, time_s + latency_s)) >= latency_s - deadline_s
+            for time_s in times_s
+        )
+
+    return is_covered("trip_latency_ms", 0.1) and is_covered("report_latency_ms", 0.15)
 
 
 def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
@@ -73,10 +95,11 @@ def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
         *("-o", tmp_path / "merged"),
     )
     summary = json.loads((tmp_path / "merged/summary.json").read_text())
-    if summary["has_only_timing_violations"]:
-        pytest.skip(
-            f"a run on several hosts records no stalls to explain its late results: {result.stdout}"
-        )
+    check_safety_rules(summary, result.stdout)
+    if summary["has_only_timing_violations"] and is_lateness_stolen(
+        RunRecords(tmp_path / "merged")
+    ):
+        pytest.skip(f"the hypervisor took as much time as the results were late: {result.stdout}")
     assert summary["passed"], result.stdout
     assert [event["event_id"] for event in summary["events"]] == ["0-1", "1-1", "0-2", "1-2"]
     assert summary["promises"]["P2"]["checked"] > 100

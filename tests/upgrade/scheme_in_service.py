@@ -11,13 +11,11 @@ import tomllib
 from cluster_support import BIN_DIRECTORY, wait_until
 from field_equipment import FEEDER_MW, IMPORT_MW
 from goose_wire import EthernetWire
+from host_starvation import require_despite_starvation
 from model_plant import ModelPlant
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, ApiConnection, Deployment
 from upgrade_grid import make_grid, make_inventory
 
-# A host that stalls for an event's life turns a trip into a make-up. A fault of the scheme does so
-# at every attempt, since the test changes nothing between them.
-MAX_LOSS_ATTEMPTS = 3
 TRIP_TIMEOUT_S = 5
 MAX_OPENING_DELAY_S = 0.15
 MULTICAST_KEY = 'multicast_groups = ["239.10.0.1:7400", "239.20.0.1:7400"]\n'
@@ -177,28 +175,23 @@ class SchemeInService(Deployment):
 
     def check_protection(self, contingency):
         """Checks that an import's loss opens exactly its table's entry. Returns the event."""
-        for _ in range(MAX_LOSS_ATTEMPTS):
-            event = self.record_loss(contingency)
-            expected = dict.fromkeys(event["episode"]["entry_feeders"], "table")
-            self.poll_plant(
-                lambda expected=expected: expected.keys() <= self.plant.trips.keys(), TRIP_TIMEOUT_S
+        event = self.record_loss(contingency)
+        expected = dict.fromkeys(event["episode"]["entry_feeders"], "table")
+        self.poll_plant(lambda: expected.keys() <= self.plant.trips.keys(), TRIP_TIMEOUT_S)
+        # A second shed or a make-up would come within this time.
+        time.sleep(1)
+        with self.plant.lock:
+            trips = dict(self.plant.trips)
+            opened_at = max(
+                (self.plant.opening_times.get(feeder, 0) for feeder in expected), default=0
             )
-            # A second shed or a make-up would come within this time.
-            time.sleep(1)
-            with self.plant.lock:
-                trips = dict(self.plant.trips)
-                opened_at = max(
-                    (self.plant.opening_times.get(feeder, 0) for feeder in expected), default=0
-                )
-            # The scheme is right to replace a mock breaker that the host has delayed.
-            if opened_at > self.plant.loss_times[contingency] + MAX_OPENING_DELAY_S:
-                trips = {feeder: cause for feeder, cause in trips.items() if cause != "makeup"}
-            # No stall explains a wrong feeder, so that is not tried again.
+        # The scheme is right to replace a mock breaker that the host has delayed.
+        if opened_at > self.plant.loss_times[contingency] + MAX_OPENING_DELAY_S:
+            trips = {feeder: cause for feeder, cause in trips.items() if cause != "makeup"}
+        with require_despite_starvation():
             assert {feeder for feeder, cause in trips.items() if cause == "table"} <= set(expected)
-            self.restore_grid()
-            if trips == expected:
-                # Soon after another loss there is no headroom, and the shed is rounded up.
-                assert FEEDER_MW <= FEEDER_MW * len(trips) <= IMPORT_MW + FEEDER_MW
-                return event
-            print(f"event {event['event_id']} opened {trips}; expected {expected}")
-        raise AssertionError(f"contingency {contingency} is not protected")
+        self.restore_grid()
+        assert trips == expected, f"contingency {contingency} is not protected"
+        # Soon after another loss there is no headroom, and the shed is rounded up.
+        assert FEEDER_MW <= FEEDER_MW * len(trips) <= IMPORT_MW + FEEDER_MW
+        return event

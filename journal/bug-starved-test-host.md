@@ -23,7 +23,7 @@ Whether that load provoked the hypervisor is not known.
 - The test on several hosts skipped on any lateness. It now needs steal time that covers it.
 
 **Check.** A busy loop above every priority took one or all of a cluster's cores for 20 ms to 1 s at a time, through 23 scenarios.
-Eighteen passed, and four had only late results that the stalls covered. The storm also commanded four feeders that its version does
+Eighteen passed, and four had only late results that the stalls covered. The storm also commanded a feeder that its version does
 not select, which is in the README's known issues.
 
 **Cost.** Ten workers instead of twelve on 32 cores. On a starved host, a test outside the audit cannot tell a wrong answer from a late one.

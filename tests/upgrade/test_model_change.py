@@ -9,7 +9,7 @@ import pytest
 from cluster_support import wait_until
 from field_equipment import FEEDER_MW
 from network_namespace import DAEMON_INTERFACE
-from scheme_in_service import MAX_LOSS_ATTEMPTS, SchemeInService
+from scheme_in_service import SchemeInService
 from upgrade_deployment import CONTROLLERS, FIELD_NODES
 from upgrade_grid import FEEDER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, make_grid
 
@@ -228,7 +228,7 @@ def test_the_stored_default_protects_a_new_site_without_controllers(scheme):
         scheme.plant.trip_element(PORT_CONTINGENCY)
         return scheme.poll_plant(lambda: scheme.plant.trips, 5)
 
-    assert any(shed_for_loss() for _ in range(MAX_LOSS_ATTEMPTS))
+    assert shed_for_loss()
     trips = dict(scheme.plant.trips)
     assert set(trips.values()) == {"default"} and min(trips) < FEEDER_COUNT
 

@@ -104,9 +104,9 @@ void measure_makeup(benchmark::State& state) {
                             .max_mw = missing_mw,
                             .has_lost_supply = true};
   for ([[maybe_unused]] auto iteration : state) {
-    benchmark::DoNotOptimize(
-        select_makeup(inputs.model, point,
-                      list_shed_candidates(inputs.model, computed.details, snapshot), target));
+    benchmark::DoNotOptimize(select_makeup(
+        inputs.model, point,
+        list_shed_candidates(inputs.model, computed.details, inputs.settings, snapshot), target));
   }
 }
 

@@ -79,12 +79,13 @@ class TableCalculation {
     for (FeederId feeder = 0; feeder < uses.size(); ++feeder) {
       const SubstationHealth health = snapshot_.substations[model_.get_feeder_substation(feeder)];
       if (point_.feeder_mw[feeder] < min_feeder_mw || !snapshot_.feeders[feeder].is_sheddable ||
-          !power_flow_.is_energized(model_.feeders[feeder].bus)) {
+          !power_flow_.is_energized(model_.feeders[feeder].bus) ||
+          power_flow_.get_island(model_.feeders[feeder].bus) != 0) {
         continue;
       }
       if (health == SubstationHealth::degraded) {
         uses[feeder] = FeederUse::credited;
-      } else if (health == SubstationHealth::silent) {
+      } else if (health == SubstationHealth::silent || snapshot_.feeders[feeder].is_bay_silent) {
         uses[feeder] = FeederUse::silent;
       } else {
         uses[feeder] =

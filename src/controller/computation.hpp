@@ -39,6 +39,8 @@ struct ComputationResult {
   /// Absent if the format is unknown.
   std::optional<SnapshotContent> decoded_snapshot;
   std::shared_ptr<const AcFindings> ac_findings;
+  /// Why the computation has failed. Only kind is then set besides.
+  std::optional<std::string> error;
 };
 
 struct Computation {

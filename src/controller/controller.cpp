@@ -78,6 +78,7 @@ void Controller::count_drops(DropCause cause, std::uint32_t count) {
 
 void Controller::handle_computation_result(ComputationResult result, Duration monotonic) {
   --outstanding_computation_count_;
+  computation_failures_.record_result(result, monotonic);
   switch (result.kind) {
     case ComputationKind::makeup:
       return makeup_planner_.handle_result(std::move(result), get_time(monotonic));
@@ -167,6 +168,7 @@ ControllerOutput Controller::take_output(Duration monotonic) {
   output.feed = std::exchange(outbox_.feed, {});
   output.messages = std::exchange(outbox_.messages, {});
   output.computations = std::exchange(outbox_.computations, {});
+  std::ranges::for_each(output.computations, catch_computation_errors);
   outstanding_computation_count_ += output.computations.size();
   if (outstanding_computation_count_ == 0) {
     replaced_models_.clear();
@@ -296,6 +298,7 @@ void Controller::update_alarms(Duration monotonic) {
     add_alarm(alarms, alarm_names::clock_suspect, "",
               "the wall clock differs from the scheme's time");
   }
+  computation_failures_.add_alarms(monotonic, alarms);
   if (auto difference = scheduler_.get_disagreement()) {
     add_alarm(alarms, alarm_names::table_disagreement, "", std::move(*difference));
   }

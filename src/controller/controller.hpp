@@ -18,6 +18,7 @@
 #include "controller/commands/command_tracker.hpp"
 #include "controller/commands/order_dispatcher.hpp"
 #include "controller/commands/request_forwarder.hpp"
+#include "controller/computation_failures.hpp"
 #include "controller/model/model_rollout.hpp"
 #include "controller/tables/table_distributor.hpp"
 #include "controller/tables/table_monitor.hpp"
@@ -186,6 +187,7 @@ class Controller {
   RequestForwarder forwarder_{context_, registry_};
   EpisodeAlarms episode_alarms_;
   MeterBalance meter_balance_;
+  ComputationFailures computation_failures_;
   AlarmManager alarm_manager_{context_};
   ModelRollout rollout_;
   KeyRing keys_;

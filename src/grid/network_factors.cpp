@@ -36,6 +36,65 @@ std::vector<Eigen::Index> order_columns(const LowerFactor& lower) {
   return order;
 }
 
+/// A larger element of L loses more accuracy than solve_block has to spare. With positive
+/// reactances none exceeds 1.
+constexpr double max_stable_element = 30;
+constexpr int max_reorder_count = 100;
+
+struct Factorization {
+  /// The bus of each column.
+  Eigen::VectorXi buses;
+  LowerFactor lower;
+  Eigen::VectorXd diagonal;
+};
+
+/// LDLT does not pivot, and a series capacitor can cancel the other susceptances of a bus. Such a
+/// bus is eliminated last, when its neighbors have changed its pivot.
+Factorization factor_matrix(const Eigen::SparseMatrix<double>& matrix) {
+  Eigen::PermutationMatrix<Eigen::Dynamic> order;
+  Eigen::AMDOrdering<int>()(matrix, order);
+  std::optional<Factorization> best;
+  double best_max_element = HUGE_VAL;
+  for (int count = 0; count <= max_reorder_count && best_max_element > max_stable_element;
+       ++count) {
+    Eigen::SparseMatrix<double> permuted(matrix.rows(), matrix.cols());
+    permuted.selfadjointView<Eigen::Upper>() =
+        matrix.selfadjointView<Eigen::Lower>().twistedBy(order.inverse().eval());
+    const Eigen::SimplicialLDLT<LowerFactor, Eigen::Upper, Eigen::NaturalOrdering<int>> factors(
+        permuted);
+    const Eigen::VectorXd diagonal = factors.vectorD();
+    Eigen::VectorXi& buses = order.indices();
+    std::vector<bool> is_stable(buses.size(), true);
+    if (factors.info() == Eigen::Success) {
+      const LowerFactor& lower = factors.matrixL().nestedExpression();
+      double max_element = 0;
+      for (Eigen::Index column = 0; column < lower.cols(); ++column) {
+        for (LowerFactor::InnerIterator entry(lower, column); entry; ++entry) {
+          max_element = std::max(max_element, std::abs(entry.value()));
+          if (std::abs(entry.value()) > max_stable_element) {
+            is_stable[buses[column]] = false;
+          }
+        }
+      }
+      if (max_element < best_max_element) {
+        best_max_element = max_element;
+        best = {buses, lower, diagonal};
+      }
+    } else {
+      // The factorization has stopped at its first zero pivot.
+      is_stable[buses[std::find(diagonal.begin(), diagonal.end(), 0.0) - diagonal.begin()]] = false;
+      for (Eigen::Index bus = 0; bus < buses.size() && count == 0; ++bus) {
+        is_stable[bus] = is_stable[bus] && matrix.coeff(bus, bus) != 0;
+      }
+    }
+    std::stable_partition(buses.begin(), buses.end(), [&](int bus) { return is_stable[bus]; });
+  }
+  if (!best) {
+    throw InputError("the network equations are singular: negative reactances cancel others");
+  }
+  return std::move(*best);
+}
+
 }  // namespace
 
 NetworkFactors::NetworkFactors(const GridModel& model, const std::vector<bool>& is_closed)
@@ -57,14 +116,7 @@ NetworkFactors::NetworkFactors(const GridModel& model, const std::vector<bool>& 
   const Eigen::Index bus_count = std::ssize(model.buses);
   Eigen::SparseMatrix<double> matrix(bus_count, bus_count);
   matrix.setFromTriplets(triplets.begin(), triplets.end());
-  const Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>> factors(matrix);
-  if (factors.info() != Eigen::Success) {
-    throw InputError("the network equations are singular: negative reactances cancel others");
-  }
-
-  const auto& buses = factors.permutationPinv().indices();
-  const LowerFactor& lower = factors.matrixL().nestedExpression();
-  const Eigen::VectorXd diagonal = factors.vectorD();
+  const auto [buses, lower, diagonal] = factor_matrix(matrix);
   column_indices_.resize(bus_count);
   for (const Eigen::Index index : order_columns(lower)) {
     const auto begin = static_cast<std::uint32_t>(entries_.size());

@@ -59,6 +59,28 @@ TEST_F(DriftTest, LoadStepsAndOpenFeedersAreNoDrift) {
   EXPECT_THAT(meter.compute_zone_drifts(), Each(0));
 }
 
+TEST_F(DriftTest, PickupAfterARecloseCountsOnlyWhileItLasts) {
+  TelemetryStore store(model);
+  const auto report_until = [&](Duration end) {
+    for (; now < start + end; now += DriftMeter::sample_period) {
+      const double time_s = to_seconds(now - start);
+      const double scale = std::min(0.5 + 0.1 * time_s, 1 + 1e-5 * time_s);
+      for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+        store.add_sample({.point = {PointKind::feeder, feeder},
+                          .value = float(scale * model.feeders[feeder].load_mw),
+                          .is_closed = now > start,
+                          .measured_at = now},
+                         now);
+      }
+      meter.sample_telemetry(store, now);
+    }
+  };
+  report_until(4s);
+  EXPECT_THAT(meter.compute_zone_drifts(), Each(testing::Gt(0.3)));
+  report_until(25s);
+  EXPECT_THAT(meter.compute_zone_drifts(), Each(testing::Lt(0.01)));
+}
+
 TEST_F(DriftTest, SteadyZoneGetsTheDriftOfTheOthers) {
   add_samples(20s, [&](double time_s, FeederId feeder) {
     return model.get_feeder_zone(feeder) == 0 ? 1 : get_ramp(time_s, feeder);

@@ -24,7 +24,8 @@ TEST_F(Incidents, FeederThatStartsToExportIsNeverArmed) {
       EXPECT_GT(snapshot.feeders[armed].mw, 0) << armed;
     }
   }
-  EXPECT_THAT(list_shed_candidates(model, computed.details, snapshot), Not(Contains(feeder)));
+  EXPECT_THAT(list_shed_candidates(model, computed.details, settings, snapshot),
+              Not(Contains(feeder)));
 }
 
 // Great Britain, 2019: three losses within half a second.
@@ -45,9 +46,9 @@ TEST_F(Incidents, ShortfallIsAlarmedBeforehandWithASafeImportLimit) {
   const double required_mw = before.details.contingencies[0].required_mw;
   EXPECT_GE(before.details.safe_import_limit_mw, before.details.import_mw);
 
-  const std::vector<FeederId> sheddable =
-      select_by_priority(make_operating_point(model, snapshot).feeder_mw,
-                         list_shed_candidates(model, before.details, snapshot), 0.85 * required_mw);
+  const std::vector<FeederId> sheddable = select_by_priority(
+      make_operating_point(model, snapshot).feeder_mw,
+      list_shed_candidates(model, before.details, settings, snapshot), 0.85 * required_mw);
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
     if (std::ranges::count(sheddable, feeder) == 0) {
       settings.inhibited_feeders.push_back(feeder);

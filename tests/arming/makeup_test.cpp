@@ -28,7 +28,7 @@ class Makeup : public ArmingTest {
     const double missing_mw = get_entry_mw(computed, ids) - get_total_mw(computed.details, shed);
     const double tolerance_mw = max_shed_error * get_entry_mw(computed, ids);
     MakeupSelection selection = select_makeup(
-        model, point, list_shed_candidates(model, computed.details, state),
+        model, point, list_shed_candidates(model, computed.details, settings, state),
         {EntryPhysics(model, computed.details, ids).solve_after_shed(entry).branch_flow_mw,
          missing_mw, tolerance_mw, missing_mw + tolerance_mw, ids.front() != line, 0.05});
     shed.insert(shed.end(), selection.feeders.begin(), selection.feeders.end());
@@ -74,7 +74,7 @@ TEST_F(Makeup, ManualShedFollowsThePriorities) {
   const TableDetails details = compute().details;
   const std::vector<FeederId> feeders =
       select_by_priority(make_operating_point(model, snapshot).feeder_mw,
-                         list_shed_candidates(model, details, snapshot), 200);
+                         list_shed_candidates(model, details, settings, snapshot), 200);
   EXPECT_EQ(model.get_feeder_zone(feeders.front()), 3);
   EXPECT_GE(get_total_mw(details, feeders), 200);
   EXPECT_LT(get_total_mw(details, std::span(feeders).first(feeders.size() - 1)), 200);

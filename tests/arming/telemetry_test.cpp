@@ -2,10 +2,7 @@
 #include <random>
 
 #include "arming/estimation/snapshot_estimation.hpp"
-#include "arming/estimation/telemetry_store.hpp"
-#include "grid/measurement_points.hpp"
-#include "sim/physics/grid_simulation.hpp"
-#include "tests/arming/arming_fixture.hpp"
+#include "tests/arming/telemetry_fixture.hpp"
 
 namespace ras {
 namespace {
@@ -13,42 +10,14 @@ namespace {
 using testing::IsEmpty;
 using testing::Not;
 
-class Telemetry : public ArmingTest {
+class Telemetry : public TelemetryFixture {
  protected:
-  /// Changes a sample, or returns false to lose it.
-  using Fault = std::function<bool(PointSample&)>;
-
-  /// Reports every point four times a second, and then takes a snapshot.
-  void run_for(Duration duration, const Fault& fault = {}) {
-    for (const TimePoint end = now + duration; now < end;) {
-      now += 250ms;
-      simulation.advance_to(now);
-      auto lists = list_substation_points(model);
-      for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-        lists.push_back({{PointKind::contingency, id}});
-      }
-      for (const PointId point : lists | std::views::join) {
-        if (PointSample sample = simulation.measure_point(point); !fault || fault(sample)) {
-          store.add_sample(sample, now);
-        }
-      }
-    }
-    snapshot = store.take_snapshot(now);
-  }
-
   static Fault on_first_feeder(const std::function<void(PointSample&)>& change) {
     return [change](PointSample& sample) {
       if (sample.point == PointId{PointKind::feeder, 0}) {
         change(sample);
       }
       return true;
-    };
-  }
-
-  Fault silence(SubstationId substation) const {
-    return [this, substation](PointSample& sample) {
-      return sample.point.kind == PointKind::contingency ||
-             find_point_substation(model, sample.point) != substation;
     };
   }
 
@@ -64,10 +33,6 @@ class Telemetry : public ArmingTest {
     EXPECT_NEAR(snapshot.feeders[0].mw / simulation.get_feeder_load_mw(0), 1, 0.04);
     EXPECT_THAT(list_entry(compute(), {0}), Not(testing::Contains(0)));
   }
-
-  TimePoint now{1'800'000'000s};
-  sim::GridSimulation simulation{model, {}, now};
-  TelemetryStore store{model};
 };
 
 TEST_F(Telemetry, FlowsShowWhetherASilentSubstationHasBeenReclosed) {

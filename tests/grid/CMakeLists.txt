@@ -1,1 +1,1 @@
-ras_add_test(grid_test ras_grid)
+ras_add_test(grid_test ras_grid Eigen3::Eigen)

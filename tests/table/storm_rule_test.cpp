@@ -2,6 +2,7 @@
 
 #include "scheme/table/entry.hpp"
 #include "scheme/table/table_codec.hpp"
+#include "tests/support/known_bugs.hpp"
 #include "tests/table/random_table.hpp"
 
 namespace ras {
@@ -73,6 +74,16 @@ TEST(StormRule, AllowanceForLostGovernorsIsNoSurplusToAbsorb) {
   const Events events = {4, 4};
   ASSERT_EQ(count_relieved_events(table.common, events), 1);
   EXPECT_EQ(compute_balance_level(table.common, events, 1), 20);
+}
+
+TEST(StormRule, ReleasedLossKeepsTheFeedersThatItShedWhileItWasWithheld) {
+  ArmingTable table = make_storm_table();
+  table.common.segment_sizes = {30, 30};
+  table.common.contingencies[4] = {.loss = 15, .credits = {{1, 30}}, .supply = 15, .relief = 30};
+  table.common.contingencies.push_back({.loss = 15, .supply = 15});
+  const std::vector<FeederId> withheld_entry = get_entry(table, Events{0, 1, 4});
+  ASSERT_THAT(withheld_entry, ElementsAre(0, 1, 4));
+  EXPECT_KNOWN_BUG(std::ranges::includes(get_entry(table, Events{0, 1, 4, 5}), withheld_entry));
 }
 
 TEST(StormRule, AnyBudgetSurvivesEncodingAndKeepsThePrefixesNested) {

@@ -48,7 +48,7 @@ void export_register(Session& session, const RegisterArguments& arguments) {
   const Register& kind = *get_registers().at(arguments.register_name);
   const bool is_local = !arguments.grid_file.empty();
   const GridModel grid =
-      is_local ? load_case(arguments.grid_file, arguments.overrides) : session.get_grid();
+      is_local ? load_case(arguments.grid_file, arguments.overrides).model : session.get_grid();
   write_output(arguments.file, kind.export_csv(grid, is_local ? make_default_settings(grid)
                                                               : fetch_settings(session).settings));
 }
@@ -65,14 +65,14 @@ void add_encoding_option(CLI::App& command, std::string& encoding) {
       ->capture_default_str();
 }
 
-GridModel load_case(const std::filesystem::path& path, const CaseOverrides& overrides,
-                    bool omits_contingencies) {
+ImportedGrid load_case(const std::filesystem::path& path, const CaseOverrides& overrides,
+                       bool omits_contingencies) {
   if (fold_name(path.extension().string()) == ".json") {
     if (overrides != CaseOverrides{}) {
       throw InputError("{}: the options of the MATPOWER import do not apply to a grid file",
                        path.string());
     }
-    return load_grid(path);
+    return {load_grid(path)};
   }
   // One feeder for each load bus: any finer division must come from the feeder register.
   ImportedGrid imported = import_matpower_case(
@@ -81,7 +81,7 @@ GridModel load_case(const std::filesystem::path& path, const CaseOverrides& over
   for (const std::string& note : imported.notes) {
     fmt::print(stderr, "note: {}: {}\n", path.string(), note);
   }
-  return std::move(imported.model);
+  return imported;
 }
 
 CsvTable load_register_file(const Register& kind, const std::string& path,

@@ -13,6 +13,46 @@ double get_total_load_mw(const GridModel& grid) {
                                std::mem_fn(&Feeder::load_mw));
 }
 
+void check_dc_contingencies(const std::string& path, const ImportedGrid& imported,
+                            const GridModel& grid) {
+  for (const Contingency& contingency : grid.contingencies) {
+    if (contingency.kind != ContingencyKind::line &&
+        std::ranges::count(imported.embedded_dc_terminals, contingency.element) > 0) {
+      throw InputError(
+          "{}: contingency '{}' is a DC line within one AC island. Its trip loses no supply and "
+          "moves its power to the AC branches, which the scheme cannot model; remove the row",
+          path, contingency.name);
+    }
+  }
+}
+
+/// The controllers know only the load that is on feeders, so any other falsifies every flow.
+void check_registered_load(const std::string& path, const GridModel& source,
+                           const GridModel& grid) {
+  constexpr double min_total_share = 0.9;
+  constexpr double max_unlisted_share = 0.02;
+  constexpr std::string_view remedy =
+      "list all load, with protected = yes where it must not be shed, or correct the case";
+  const double case_mw = get_total_load_mw(source);
+  if (get_total_load_mw(grid) < min_total_share * case_mw) {
+    throw InputError("{}: the feeders have {:.1f} MW of load, but the case has {:.1f} MW; {}", path,
+                     get_total_load_mw(grid), case_mw, remedy);
+  }
+  std::vector<double> unlisted_mw(source.substations.size());
+  for (FeederId feeder = 0; feeder < source.feeders.size(); ++feeder) {
+    unlisted_mw[source.get_feeder_substation(feeder)] += source.feeders[feeder].load_mw;
+  }
+  for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
+    unlisted_mw[grid.get_feeder_substation(feeder)] = 0;
+  }
+  if (std::reduce(unlisted_mw.begin(), unlisted_mw.end()) > max_unlisted_share * case_mw) {
+    const auto largest = std::ranges::max_element(unlisted_mw);
+    throw InputError("{}: substation '{}' has no feeder, but {:.1f} MW of load in the case; {}",
+                     path, source.substations[largest - unlisted_mw.begin()].name, *largest,
+                     remedy);
+  }
+}
+
 }  // namespace
 
 void add_model_options(CLI::App& command, SchemeFiles& files) {
@@ -27,9 +67,10 @@ void add_model_options(CLI::App& command, SchemeFiles& files) {
 }
 
 std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridModel& base) {
-  GridModel grid = files.grid_file.empty() ? base
-                                           : load_case(files.grid_file, files.overrides,
-                                                       !files.contingencies_file.empty());
+  ImportedGrid imported = files.grid_file.empty() ? ImportedGrid{base}
+                                                  : load_case(files.grid_file, files.overrides,
+                                                              !files.contingencies_file.empty());
+  GridModel grid = imported.model;
   const double case_load_mw = get_total_load_mw(grid);
   if (!files.contingencies_file.empty() && files.groups_file.empty() && !grid.groups.empty()) {
     fmt::print(
@@ -52,7 +93,11 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
     }
   }
   validate_grid(grid);
+  check_dc_contingencies(files.contingencies_file, imported, grid);
   if (!files.feeders_file.empty()) {
+    if (!files.grid_file.empty()) {
+      check_registered_load(files.feeders_file, imported.model, grid);
+    }
     fmt::print(stderr, "note: the feeder register has {:.1f} MW of load, and the case {:.1f} MW\n",
                get_total_load_mw(grid), case_load_mw);
   }

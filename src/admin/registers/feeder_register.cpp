@@ -28,6 +28,7 @@ void replace_feeders(const CsvTable& table, GridModel& grid) {
   table.reject_similar_header("underfrequency_stage", "stage");
   check_unique_names(table, "feeder", "substation");
   const NameIndex substations("substation", grid.substations);
+  const NameIndex zones("zone", grid.zones);
   const auto substation_buses = group_buses_by_substation(grid);
   const auto stage_count =
       static_cast<std::uint32_t>(grid.frequency.underfrequency_stages_hz.size());
@@ -37,6 +38,13 @@ void replace_feeders(const CsvTable& table, GridModel& grid) {
     const auto& buses = substation_buses[substation];
     if (buses.empty() || grid.substations[substation].is_retired) {
       table.throw_error(row, "substation", buses.empty() ? "which has no bus" : "which is retired");
+    }
+    const ZoneId zone = grid.substations[substation].zone;
+    if (const auto named = zones.find_ids(table.get_text(row, "zone"));
+        !named.empty() && std::ranges::count(named, zone) == 0) {
+      table.throw_error(
+          row, "zone",
+          "but a feeder is in the zone of its substation, '" + grid.zones[zone].name + "'");
     }
     Feeder feeder{std::string(table.get_text(row, "feeder")),
                   buses[get_ordinal(table, row, "bus", buses.size())],

@@ -35,6 +35,11 @@ Eigen::Index Outage::get_element_row(std::size_t member) const {
 }
 
 const float* Outage::get_column(std::size_t member) const {
+  // An absent member has a weight of 0, so any finite column serves. A grid with no contingency
+  // has only that of the flows.
+  if (model_->outage_columns_.cols() == 0) {
+    return model_->intact_flows_.data();
+  }
   const ContingencyId contingency = contingencies_[member < contingencies_.size() ? member : 0];
   return model_->outage_columns_.col(contingency).data();
 }

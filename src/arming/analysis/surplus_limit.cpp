@@ -31,7 +31,7 @@ void balance_dispatch(const GridModel& model, double load_mw, OperatingPoint& po
 
 FrequencyResponse compute_response(const GridModel& model, const GridSnapshot& snapshot,
                                    double shed_mw) {
-  OperatingPoint point = make_operating_point(model, snapshot);
+  OperatingPoint point = restrict_to_main_island(model, make_operating_point(model, snapshot));
   const double load_mw = std::reduce(point.feeder_mw.begin(), point.feeder_mw.end());
   balance_dispatch(model, load_mw, point);
   return compute_frequency_response(model, point.topology, load_mw - shed_mw, point.generator_mw);

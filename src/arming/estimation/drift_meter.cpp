@@ -12,6 +12,8 @@ namespace ras {
 namespace {
 
 constexpr Duration history_length = 60s;
+/// A feeder's load has returned by this time after its reclose.
+constexpr Duration max_pickup_time = 30s;
 /// After a longer gap, or a step of the clock, the history starts again.
 constexpr Duration max_interval = 2s;
 /// A feeder whose value has not changed for this long is frozen, late or missing.
@@ -61,6 +63,7 @@ void DriftMeter::adopt_model(const GridModel& successor) {
   feeder_mw_.resize(feeder_mw_.empty() ? 0 : successor.feeders.size());
   for (Interval& interval : intervals_) {
     interval.changes.resize(successor.zones.size());
+    interval.pickup_changes.resize(successor.zones.size());
   }
 }
 
@@ -69,34 +72,42 @@ void DriftMeter::sample_telemetry(const TelemetryStore& telemetry, TimePoint now
     return;
   }
   std::vector<float> feeder_mw(model_->feeders.size());
+  std::vector<bool> is_picking_up(feeder_mw.size());
   for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
     const PointRecord& record = *telemetry.find_point({PointKind::feeder, feeder});
     if (record.is_closed && !record.fault &&
         now - record.changed_at <= timing::scale_to_telemetry(max_unchanged_time)) {
       feeder_mw[feeder] = record.value;
+      is_picking_up[feeder] = now - record.reclosed_at < max_pickup_time;
     }
   }
-  add_sample(std::move(feeder_mw), now);
+  add_sample(std::move(feeder_mw), now, is_picking_up);
 }
 
-void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time) {
+void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time,
+                            const std::vector<bool>& is_picking_up) {
   if (feeder_mw_.empty() || time <= sampled_at_ ||
       time - sampled_at_ > timing::scale_to_telemetry(max_interval)) {
     intervals_.clear();
   } else {
     std::vector<float> changes(model_->zones.size());
     std::vector<float> magnitudes_mw(changes.size());
+    std::vector<float> pickup_changes(changes.size());
     for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
       if (feeder_mw[feeder] != 0 && feeder_mw_[feeder] != 0) {
         const ZoneId zone = model_->get_feeder_zone(feeder);
-        changes[zone] += std::abs(feeder_mw[feeder]) - std::abs(feeder_mw_[feeder]);
+        const float change_mw = std::abs(feeder_mw[feeder]) - std::abs(feeder_mw_[feeder]);
+        changes[zone] += change_mw;
+        pickup_changes[zone] += !is_picking_up.empty() && is_picking_up[feeder] ? change_mw : 0;
         magnitudes_mw[zone] += std::abs(feeder_mw_[feeder]);
       }
     }
     for (ZoneId zone = 0; zone < changes.size(); ++zone) {
       changes[zone] = magnitudes_mw[zone] > 0 ? changes[zone] / magnitudes_mw[zone] : 0;
+      pickup_changes[zone] =
+          magnitudes_mw[zone] > 0 ? pickup_changes[zone] / magnitudes_mw[zone] : 0;
     }
-    intervals_.push_back({sampled_at_, std::move(changes)});
+    intervals_.push_back({sampled_at_, std::move(changes), std::move(pickup_changes)});
     while (time - intervals_.front().start > history_length) {
       intervals_.pop_front();
     }
@@ -107,8 +118,11 @@ void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time) {
 
 float DriftMeter::compute_zone_drift(ZoneId zone) const {
   std::vector<float> measured(intervals_.size());
-  std::ranges::transform(intervals_, measured.begin(),
-                         [&](const Interval& interval) { return interval.changes[zone]; });
+  const Duration usual_table_age = timing::snapshot_lead + timing::table_period;
+  std::ranges::transform(intervals_, measured.begin(), [&](const Interval& interval) {
+    const bool is_recent = sampled_at_ - interval.start <= usual_table_age;
+    return interval.changes[zone] - (is_recent ? 0 : interval.pickup_changes[zone]);
+  });
   std::vector<float> changes(measured.size());
   for (std::size_t index = 0; index < measured.size(); ++index) {
     changes[index] = is_step(measured, index) ? 0 : measured[index];
@@ -119,7 +133,6 @@ float DriftMeter::compute_zone_drift(ZoneId zone) const {
     return static_cast<std::size_t>(std::ceil(to_seconds(duration) / to_seconds(mean_interval)));
   };
   const std::size_t window_size = count_intervals(timing::table_life);
-  const Duration usual_table_age = timing::snapshot_lead + timing::table_period;
   const float drift = find_max_change(changes, window_size);
   const float extrapolated = drift * float(window_size) / float(changes.size());
   return std::max({drift, std::min(extrapolated, max_extrapolated_drift),

@@ -20,8 +20,10 @@ class DriftMeter {
 
   /// Adds a sample of the feeders if sample_period has passed since the last.
   void sample_telemetry(const TelemetryStore& telemetry, TimePoint now);
-  /// feeder_mw has an element for each feeder: 0 if it is open or not measured.
-  void add_sample(std::vector<float> feeder_mw, TimePoint time);
+  /// feeder_mw has an element for each feeder: 0 if it is open or not measured. So has
+  /// is_picking_up, unless it is empty: whether the load may still be returning after a reclose.
+  void add_sample(std::vector<float> feeder_mw, TimePoint time,
+                  const std::vector<bool>& is_picking_up = {});
 
   /// By zone: the fraction by which its load can change within timing::table_life, judging by the
   /// last minute. Empty until there are two samples.
@@ -32,6 +34,8 @@ class DriftMeter {
     TimePoint start{};
     /// By zone: the relative change of the feeders that are measured at both ends.
     std::vector<float> changes;
+    /// The part of changes that is pick-up after a reclose. It does not recur once it has ended.
+    std::vector<float> pickup_changes;
   };
 
   float compute_zone_drift(ZoneId zone) const;

@@ -22,10 +22,13 @@ struct PointState {
   bool is_trusted = true;
   /// A plausible value to which the point has jumped, and which has not yet persisted.
   std::optional<float> jump_mw;
-  /// For an untrusted unit: a high estimate, for which its loss is sized.
+  /// For an untrusted unit: a high estimate, for which its loss is sized. For an open feeder: its
+  /// load before the opening, if that is known.
   float max_mw = 0;
   /// False for a feeder that counts as load although it may be open.
   bool is_sheddable = true;
+  /// For a feeder: its substation has no valid position of it, so a command may not reach it.
+  bool is_bay_silent = false;
 };
 
 /// The measured course of the frequency. A drop is nominal frequency minus frequency.

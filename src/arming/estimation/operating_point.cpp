@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "grid/islands.hpp"
+
 namespace ras {
 namespace {
 
@@ -49,6 +51,38 @@ OperatingPoint make_operating_point(const GridModel& model, const TableDetails& 
   }
   point.generator_mw.assign(details.generator_mw.begin(), details.generator_mw.end());
   return point;
+}
+
+OperatingPoint restrict_to_main_island(const GridModel& model, OperatingPoint point) {
+  const Islands islands = find_islands(model, point.topology.branches);
+  for (std::size_t index = 0; index < model.generators.size(); ++index) {
+    if (islands.bus_islands[model.generators[index].bus] != 0) {
+      point.topology.generators[index] = false;
+      point.generator_mw[index] = 0;
+    }
+  }
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    if (islands.bus_islands[model.feeders[feeder].bus] != 0) {
+      point.feeder_mw[feeder] = 0;
+    }
+  }
+  return point;
+}
+
+std::vector<ContingencyId> list_islanded_supplies(const GridModel& model, const Topology& topology,
+                                                  const FlowSolution& solution) {
+  const Islands islands = find_islands(model, topology.branches);
+  std::vector<ContingencyId> islanded;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const Contingency& contingency = model.contingencies[id];
+    // A supply that is de-energized is expected to return on the main island.
+    if (contingency.kind != ContingencyKind::line &&
+        get_element_flow_mw(contingency, solution) > 0 &&
+        islands.bus_islands[model.generators[contingency.element].bus] != 0) {
+      islanded.push_back(id);
+    }
+  }
+  return islanded;
 }
 
 void store_operating_point(const OperatingPoint& point, TableDetails& details) {

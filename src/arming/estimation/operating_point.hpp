@@ -16,6 +16,11 @@ struct OperatingPoint {
 OperatingPoint make_operating_point(const GridModel& model, const GridSnapshot& snapshot);
 /// The state that a table was computed for.
 OperatingPoint make_operating_point(const GridModel& model, const TableDetails& details);
+/// Without the supplies and the load of the other islands, which have their own frequency.
+OperatingPoint restrict_to_main_island(const GridModel& model, OperatingPoint point);
+/// The losses of supply outside the main island, for which no shed on it makes up.
+std::vector<ContingencyId> list_islanded_supplies(const GridModel& model, const Topology& topology,
+                                                  const FlowSolution& solution);
 void store_operating_point(const OperatingPoint& point, TableDetails& details);
 
 /// The power through a contingency's element: signed for a line.

@@ -5,9 +5,11 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "arming/estimation/operating_point.hpp"
 #include "arming/reporting/alarm_text.hpp"
+#include "base/errors.hpp"
 #include "base/quantile.hpp"
 #include "grid/element_names.hpp"
 
@@ -18,6 +20,10 @@ namespace {
 constexpr double min_step_share = 0.25;
 /// A smaller change of the flows, as the norm of its shares of their ratings, is model error.
 constexpr double min_flow_change = 0.03;
+/// Two measurements of a supply agree within this share of its capacity.
+constexpr double max_supply_error = 0.05;
+/// The other meters of a bus do not show that a supply is further above its capacity than this.
+constexpr double max_inferred_capacity_multiple = 1.2;
 
 /// Believes the feeders' jumps at once if they are a step of the whole load.
 void accept_load_step(std::vector<PointState>& feeders) {
@@ -124,6 +130,69 @@ void substitute_generators(const GridModel& model, const LoadRatio& load_ratio, 
   }
 }
 
+/// The output that replaces that of a trusted meter, if two sources agree against it. surplus_mw is
+/// the grid's supply less its load, with meter_mw.
+std::optional<float> find_refuting_mw(const Generator& unit, const SupplyEvidence& evidence,
+                                      float meter_mw, double surplus_mw) {
+  const auto improves_balance = [&](float output_mw) {
+    return std::abs(surplus_mw + output_mw - meter_mw) < std::abs(surplus_mw);
+  };
+  const auto& [relay_mw, bus_mw, is_constant] = evidence;
+  if (relay_mw) {
+    const bool is_confirmed = bus_mw ? std::abs(*relay_mw - *bus_mw) < std::abs(meter_mw - *bus_mw)
+                                     : is_constant || improves_balance(*relay_mw);
+    return is_confirmed ? relay_mw : std::nullopt;
+  }
+  return is_constant && bus_mw && improves_balance(*bus_mw) &&
+                 std::abs(*bus_mw) <= max_inferred_capacity_multiple * unit.capacity_mw &&
+                 (*bus_mw > 0 || unit.is_interconnector)
+             ? bus_mw
+             : std::nullopt;
+}
+
+/// A supply's relays replace an estimate that differs from them. A trusted meter gives way only to
+/// two sources. Supplies with relays go first, so that no other is blamed for their error.
+void replace_refuted_supplies(const GridModel& model, const LoadRatio& load_ratio, double load_mw,
+                              std::span<const SupplyEvidence> evidence, GridSnapshot& snapshot) {
+  std::vector<PointState> estimates = snapshot.generators;
+  substitute_generators(model, load_ratio, load_mw, estimates);
+  double surplus_mw = sum_mw(snapshot.generators) - load_mw;
+  std::vector<std::uint32_t> order(estimates.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_partition(order,
+                                [&](auto index) { return evidence[index].relay_mw.has_value(); });
+  std::set<BusIndex> corrected_buses;
+  for (const std::uint32_t index : order) {
+    const Generator& unit = model.generators[index];
+    PointState& state = snapshot.generators[index];
+    if (!state.is_closed || (!evidence[index].relay_mw && corrected_buses.contains(unit.bus))) {
+      continue;
+    }
+    const std::optional<float> output_mw =
+        state.is_trusted ? find_refuting_mw(unit, evidence[index], state.mw, surplus_mw)
+                         : evidence[index].relay_mw;
+    if (!output_mw ||
+        std::abs(*output_mw - estimates[index].mw) <=
+            max_supply_error * std::max<double>(unit.capacity_mw, std::abs(*output_mw))) {
+      continue;
+    }
+    if (const ElementId element{ElementKind::generator, index}; state.is_trusted) {
+      add_alarm_item(
+          snapshot.alarms,
+          evidence[index].is_meter_constant ? ArmingAlarmKind::telemetry_frozen
+                                            : ArmingAlarmKind::telemetry_invalid,
+          [&] {
+            return fmt::format("{} reads {:.0f} MW but carries {:.0f} MW",
+                               get_element_name(model, element), state.mw, *output_mw);
+          },
+          element);
+    }
+    surplus_mw += *output_mw - state.mw;
+    corrected_buses.insert(unit.bus);
+    state = {.mw = *output_mw, .max_mw = estimates[index].max_mw};
+  }
+}
+
 PointState merge_branch_ends(const PointState& from_end, const PointState& to_end) {
   if (from_end.is_trusted != to_end.is_trusted) {
     return from_end.is_trusted ? from_end : to_end;
@@ -162,11 +231,21 @@ void report_topology_changes(const GridModel& model, ElementKind kind,
   }
 }
 
+/// Absent for a singular network, which the calculation of the table reports.
+std::optional<PowerFlow> try_factor_network(const GridModel& model, const GridSnapshot& snapshot) {
+  try {
+    return PowerFlow(model, make_operating_point(model, snapshot).topology);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 void complete_snapshot(const GridModel& model, std::span<const PointState> from_ends,
                        std::span<const PointState> to_ends, std::span<const PointState> frequencies,
-                       std::span<const ContingencyId> open_relays, GridSnapshot& snapshot) {
+                       std::span<const ContingencyId> open_relays,
+                       std::span<const SupplyEvidence> evidence, GridSnapshot& snapshot) {
   accept_load_step(snapshot.feeders);
   const LoadRatio load_ratio = compute_grid_ratio(model, snapshot.feeders);
   substitute_feeders(model, load_ratio, snapshot.feeders);
@@ -182,6 +261,7 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
   }
   const double load_mw = sum_mw(snapshot.feeders);
   accept_redispatch(load_mw, snapshot.generators);
+  replace_refuted_supplies(model, load_ratio, load_mw, evidence, snapshot);
   substitute_generators(model, load_ratio, load_mw, snapshot.generators);
   snapshot.frequency_hz = compute_median_hz(model, frequencies);
   report_topology_changes(model, ElementKind::branch, model.branches, snapshot.branches,
@@ -203,10 +283,13 @@ void infer_silent_recloses(const GridModel& model, GridSnapshot& snapshot) {
       std::ranges::none_of(snapshot.branches, &PointState::is_trusted)) {
     return;
   }
-  const PowerFlow power_flow(model, make_operating_point(model, snapshot).topology);
+  const std::optional<PowerFlow> power_flow = try_factor_network(model, snapshot);
+  if (!power_flow) {
+    return;
+  }
   const auto compute_flows_mw = [&](const GridSnapshot& state) {
     const OperatingPoint point = make_operating_point(model, state);
-    return power_flow.solve(point.feeder_mw, point.generator_mw).branch_flow_mw;
+    return power_flow->solve(point.feeder_mw, point.generator_mw).branch_flow_mw;
   };
   std::vector<double> open_mw = compute_flows_mw(snapshot);
   for (const auto& [zone, feeders] : suspects) {

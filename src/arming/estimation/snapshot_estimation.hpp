@@ -6,12 +6,22 @@
 
 namespace ras {
 
+/// What devices other than a supply's own meter say about its output.
+struct SupplyEvidence {
+  std::optional<float> relay_mw;
+  /// The output with which the measurements at its bus add up to 0.
+  std::optional<float> bus_balance_mw;
+  /// The meter has repeated one value for seconds, which may or may not be a fault.
+  bool is_meter_constant = false;
+};
+
 /// Completes a snapshot whose feeders and generators are screened: replaces their untrusted
 /// values, merges the two ends of each branch, sets the frequency and alarms topology changes.
 /// open_relays report their element open, which counts where its own points are not trusted.
 void complete_snapshot(const GridModel& model, std::span<const PointState> from_ends,
                        std::span<const PointState> to_ends, std::span<const PointState> frequencies,
-                       std::span<const ContingencyId> open_relays, GridSnapshot& snapshot);
+                       std::span<const ContingencyId> open_relays,
+                       std::span<const SupplyEvidence> evidence, GridSnapshot& snapshot);
 
 /// The supply that an element that is out of service would carry after its return; 0 for a line.
 double estimate_returning_supply_mw(const GridModel& model, const GridSnapshot& snapshot,

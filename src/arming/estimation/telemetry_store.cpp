@@ -9,6 +9,7 @@
 #include <cmath>
 #include <utility>
 
+#include "arming/estimation/cross_checks.hpp"
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "arming/reporting/alarm_text.hpp"
 #include "base/time_units.hpp"
@@ -20,28 +21,16 @@
 namespace ras {
 namespace {
 
-/// A value that was measured longer ago than this is late.
-Duration get_max_value_age() {
-  return timing::scale_to_telemetry(3500ms);
-}
 /// A substation that sends nothing for this long is silent.
 Duration get_silence_time() {
   return timing::scale_to_telemetry(1500ms);
 }
 /// A sample from further in the future has a wrong clock, and would mask the samples after it.
 constexpr Duration max_clock_lead = 500ms;
-/// A live measurement of a load or a unit never repeats bit for bit for this long.
-Duration get_frozen_time() {
-  return timing::scale_to_telemetry(5s);
-}
 /// A jump is believed once the new value has persisted for this long.
 constexpr Duration step_confirmation_time = 400ms;
 /// The frequency has reached its lowest point by this time after a loss of supply.
 constexpr Duration max_nadir_delay = 5s;
-/// A point that is live has changed within this time.
-Duration get_max_report_gap() {
-  return timing::scale_to_telemetry(1200ms);
-}
 /// A change between two samples by this share of the value is a step. A step of the load needs this
 /// share of the feeders that have changed since, in one direction.
 double get_min_step() {
@@ -86,7 +75,8 @@ bool is_plausible(const GridModel& model, const PointSample& sample, float scale
 bool confirm_value(PointRecord& record, const PointSample& sample,
                    std::optional<float> earlier_jump, bool has_moved) {
   const float tolerance = max_jump * record.scale;
-  if (has_moved || record.value_at == TimePoint() ||
+  // The relays have voted on a contingency point's value, and its samples are not dated.
+  if (has_moved || record.value_at == TimePoint() || sample.point.kind == PointKind::contingency ||
       std::abs(sample.value - record.value) <= tolerance) {
     return true;
   }
@@ -201,6 +191,18 @@ void add_recent_loss(const GridModel& model, std::size_t unit, const PointRecord
 
 }  // namespace
 
+Duration get_max_value_age() {
+  return timing::scale_to_telemetry(3500ms);
+}
+
+Duration get_frozen_time() {
+  return timing::scale_to_telemetry(5s);
+}
+
+Duration get_max_report_gap() {
+  return timing::scale_to_telemetry(1200ms);
+}
+
 Duration get_max_telemetry_gap() {
   return 600ms + (timing::telemetry_period > 1s ? timing::telemetry_period : 0s);
 }
@@ -291,9 +293,10 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   PointRecord& record = points_[get_kind_index(sample.point.kind)][sample.point.index];
   // After the time has been set back, the record must not mask the samples that follow.
   if (const Duration step = std::exchange(record.received_at, now) - now; step > max_clock_lead) {
-    for (TimePoint* const time : {&record.value_at, &record.position_at, &record.closed_at,
-                                  &record.opened_at, &record.reclosed_at, &record.measured_at,
-                                  &record.changed_at, &record.stepped_at, &record.suspect_since}) {
+    for (TimePoint* const time :
+         {&record.value_at, &record.position_at, &record.closed_at, &record.opened_at,
+          &record.reclosed_at, &record.measured_at, &record.changed_at, &record.stepped_at,
+          &record.suspect_since, &record.open_value_changed_at}) {
       *time = std::max(TimePoint(), *time - step);
     }
   }
@@ -332,6 +335,9 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   }
   record.is_closed = sample.is_closed;
   record.position_at = sample.measured_at;
+  if (!sample.is_closed && std::exchange(record.open_value, sample.value) != sample.value) {
+    record.open_value_changed_at = sample.measured_at;
+  }
   const float value = sample.is_closed ? sample.value : 0;
   if (!std::isfinite(value)) {
     record.fault = ArmingAlarmKind::telemetry_invalid;
@@ -347,7 +353,7 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
       record.has_stepped_up = std::abs(value) > std::abs(record.value);
     }
     if (value != record.value || record.value_at == TimePoint()) {
-      record.changed_at = sample.measured_at;
+      record.changed_at = sample.point.kind == PointKind::contingency ? now : sample.measured_at;
       if (sample.point.kind == PointKind::frequency && sample.is_closed) {
         frequency_meter_.add_sample(value, sample.measured_at);
       }
@@ -393,6 +399,7 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   auto to_ends = screen_points(PointKind::branch_to, load_stepped_at, snapshot);
   auto frequencies = screen_points(PointKind::frequency, load_stepped_at, snapshot);
   prefer_live_frequencies(now, frequencies);
+  overrule_false_contacts(*model_, *this, from_ends, to_ends, snapshot);
   std::vector<ContingencyId> open_relays;
   for (ContingencyId id = 0; id < model_->contingencies.size(); ++id) {
     const PointRecord& relay = points_[get_kind_index(PointKind::contingency)][id];
@@ -400,8 +407,11 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
       open_relays.push_back(id);
       const Contingency& contingency = model_->contingencies[id];
       const auto distrust_if_older = [&](PointKind kind, std::vector<PointState>& states) {
+        // A point that maps no position always reads closed, so only power refutes the relays.
+        const PointRecord& record = *find_point({kind, contingency.element});
         states[contingency.element].is_trusted &=
-            find_point({kind, contingency.element})->position_at >= relay.position_at;
+            record.position_at >= relay.position_at &&
+            (!record.is_closed || is_carrying_power(record, record.value));
       };
       if (contingency.kind == ContingencyKind::line) {
         distrust_if_older(PointKind::branch_from, from_ends);
@@ -413,7 +423,8 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
       }
     }
   }
-  complete_snapshot(*model_, from_ends, to_ends, frequencies, open_relays, snapshot);
+  complete_snapshot(*model_, from_ends, to_ends, frequencies, open_relays,
+                    list_supply_evidence(*model_, *this, from_ends, to_ends, snapshot), snapshot);
   // Until every point has reported since a switching, the flows do not belong to one state.
   for (PointState& branch : snapshot.branches) {
     branch.is_trusted &= now - switched_at_ > get_max_report_gap() + step_confirmation_time;
@@ -496,6 +507,12 @@ std::vector<PointState> TelemetryStore::screen_points(PointKind kind, TimePoint 
     states.push_back(
         {record.is_closed ? record.value : 0, record.is_closed, is_trusted,
          fault == ArmingAlarmKind::telemetry_spike ? record.suspect_value : std::nullopt});
+    states.back().is_bay_silent = fault == ArmingAlarmKind::telemetry_invalid &&
+                                  snapshot.time - record.position_at > get_silence_time() &&
+                                  record.position_at < record.received_at - get_max_report_gap();
+    if (kind == PointKind::feeder && !record.is_closed) {
+      states.back().max_mw = record.value_before_opening.value_or(0);
+    }
     const EquipmentState equipment = equipment_states_[record.substation];
     states.back().is_sheddable =
         equipment == EquipmentState::current ||

@@ -28,6 +28,7 @@ struct PointRecord {
 
   // Screening state.
   TimePoint measured_at{};
+  /// For a contingency point, whose samples are not dated: when the change was received.
   TimePoint changed_at{};
   /// When the value last stepped by more than drift and noise do, and in which direction.
   TimePoint stepped_at{};
@@ -36,6 +37,9 @@ struct PointRecord {
   TimePoint suspect_since{};
   /// Present while the latest sample is a plausible jump that is not yet believed.
   std::optional<float> suspect_value;
+  /// While the contact reads open: what the meter reads, and when that last changed.
+  float open_value = 0;
+  TimePoint open_value_changed_at{};
   /// Nominal magnitude, against which a jump is judged.
   float scale = 0;
   /// False where a constant value is normal.
@@ -55,6 +59,12 @@ enum class EquipmentState : std::uint8_t {
 
 /// Every substation sends telemetry at least four times a second, or at each slower scan.
 Duration get_max_telemetry_gap();
+/// A value that was measured longer ago than this is late.
+Duration get_max_value_age();
+/// A live measurement of a load or a unit never repeats bit for bit for this long.
+Duration get_frozen_time();
+/// A point that is live has changed within this time.
+Duration get_max_report_gap();
 
 /// Screens samples as they arrive, in constant time and with no allocation. Not thread-safe.
 class TelemetryStore {

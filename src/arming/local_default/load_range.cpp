@@ -28,7 +28,8 @@ double StudiedLoad::compute_load_mw(std::span<const FeederId> feeders) const {
 double StudiedLoad::compute_nadir_hz(const GridModel& model,
                                      std::span<const ContingencyId> contingencies,
                                      double shed_mw) const {
-  Topology topology = point.topology;
+  const OperatingPoint main_island = restrict_to_main_island(model, point);
+  Topology topology = main_island.topology;
   double loss_mw = 0;
   for (const ContingencyId id : contingencies) {
     const Contingency& contingency = model.contingencies[id];
@@ -37,7 +38,7 @@ double StudiedLoad::compute_nadir_hz(const GridModel& model,
       loss_mw += get_element_flow_mw(contingency, solution);
     }
   }
-  const double load_mw = std::reduce(point.feeder_mw.begin(), point.feeder_mw.end());
+  const double load_mw = std::reduce(main_island.feeder_mw.begin(), main_island.feeder_mw.end());
   const FrequencyResponse response =
       compute_frequency_response(model, topology, load_mw - shed_mw, solution.generator_output_mw);
   return model.frequency.nominal_hz -

@@ -52,10 +52,11 @@ double compute_allowed_drop_hz(const GridModel& model, const GridSnapshot& snaps
 std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& snapshot,
                                    const FlowSolution& solution) {
   // The power flow spreads the error of an estimate over every unit, which must not make a loss
-  // smaller than it was measured or may be.
+  // smaller than it was measured or may be. Nor must load that is on no feeder.
   const bool has_estimate = std::ranges::any_of(snapshot.generators, [](const PointState& state) {
     return state.is_closed && !state.is_trusted;
   });
+  const bool is_measured = snapshot.time != TimePoint{};
   std::vector<double> losses_mw;
   for (const Contingency& contingency : model.contingencies) {
     double& loss_mw = losses_mw.emplace_back();
@@ -63,6 +64,9 @@ std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& s
       const PointState& unit = snapshot.generators[contingency.element];
       loss_mw = std::max({0.0, get_element_flow_mw(contingency, solution),
                           has_estimate ? std::max(unit.mw, unit.max_mw) : 0.0});
+      if (is_measured && loss_mw > 0 && loss_mw < (1 - max_power_error) * unit.mw) {
+        loss_mw = unit.mw;
+      }
     }
   }
   for (const ContingencyId id : snapshot.returning_contingencies) {
@@ -83,15 +87,19 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
                                      const GridSnapshot& snapshot, const FlowSolution& solution,
                                      const Settings& settings)
     : model_(model),
-      point_(point),
+      point_(restrict_to_main_island(model, point)),
       solution_(solution),
-      load_mw_(std::reduce(point.feeder_mw.begin(), point.feeder_mw.end())),
+      load_mw_(std::reduce(point_.feeder_mw.begin(), point_.feeder_mw.end())),
       max_drop_hz_(compute_allowed_drop_hz(model, snapshot)),
       headroom_mw_(compute_max_loss_mw(
           compute_response({}, 0), model.frequency.nominal_hz - model.frequency.security_limit_hz)),
       losses_mw_(model.contingencies.size()),
       supplies_mw_(losses_mw_),
       real_losses_mw_(list_losses_mw(model, snapshot, solution)) {
+  for (const ContingencyId id : list_islanded_supplies(model, point.topology, solution)) {
+    real_losses_mw_[id] = 0;
+    trimmed_cases_.push_back({id});
+  }
   headroom_mw_ *=
       (1 - settings.balance_margin_percent / 100) * compute_free_headroom_share(model, snapshot);
   for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {

@@ -15,7 +15,7 @@ using timing::shed_delay;
 
 class BalanceConstraint {
  public:
-  /// model, point and solution must outlive this.
+  /// model and solution must outlive this.
   BalanceConstraint(const GridModel& model, const OperatingPoint& point,
                     const GridSnapshot& snapshot, const FlowSolution& solution,
                     const Settings& settings);
@@ -67,7 +67,8 @@ class BalanceConstraint {
   double compute_safe_total_mw(const WorstCase& worst, double max_total_mw) const;
 
   const GridModel& model_;
-  const OperatingPoint& point_;
+  /// Of the main island.
+  OperatingPoint point_;
   const FlowSolution& solution_;
   double load_mw_;
   /// From the frequency at the event to just above the first under-frequency stage.
@@ -85,7 +86,7 @@ class BalanceConstraint {
   std::vector<double> lowering_shares_;
   /// By contingency: the part of its loss that the rule does not count.
   std::vector<double> undersheds_mw_;
-  /// The singles that limit_loss has taken below their supply.
+  /// The singles that limit_loss has taken below their supply, and those on other islands.
   std::vector<ContingencySet> trimmed_cases_;
 };
 

@@ -21,6 +21,9 @@ constexpr std::size_t max_optimization_count = 10;
 /// In terms. A term takes about as many bytes as feeders_per_term feeders of an explicit entry.
 constexpr std::size_t max_amendment_size = 250;
 constexpr std::size_t feeders_per_term = 8;
+/// In terms. The batch that uses up the budget may exceed it by this much, which keeps a zone's
+/// section well within the size that its decoder accepts.
+constexpr std::size_t max_amendment_overrun = 100'000;
 /// With more insecure triples than this, only the coupled ones are amended.
 constexpr std::size_t max_selected_triple_count = 100;
 /// See TripleSearchOptions.
@@ -140,16 +143,21 @@ class CombinationSearch {
   }
 
   void apply_results(const VerificationResults& results) {
+    std::vector<ContingencySet> insecure_cases = results.insecure_cases;
     for (const Amendment& amendment : results.amendments) {
+      if (amendment_size_ > get_budget(max_amendment_size) + max_amendment_overrun) {
+        insecure_cases.push_back(amendment.contingencies);
+        continue;
+      }
       table_.add_amendment(amendment);
       amendment_size_ += amendment.weights.size() + amendment.plan.ranks.size() / feeders_per_term;
     }
-    for (const ContingencySet& insecure : results.insecure_cases) {
+    for (const ContingencySet& insecure : insecure_cases) {
       if (insecure.size() == 2) {
         insecure_pairs_.insert(insecure[0], insecure[1]);
       }
     }
-    append(summary_.insecure_cases, results.insecure_cases);
+    append(summary_.insecure_cases, insecure_cases);
     optimization_count_ += results.optimization_count;
   }
 

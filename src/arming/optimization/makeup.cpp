@@ -7,6 +7,8 @@
 #include <cmath>
 #include <map>
 
+#include "arming/optimization/zone_caps.hpp"
+
 namespace ras {
 namespace {
 
@@ -173,7 +175,8 @@ class MakeupSearch {
 }  // namespace
 
 std::vector<FeederId> list_shed_candidates(const GridModel& model, const TableDetails& details,
-                                           const GridSnapshot& state, std::optional<ZoneId> zone) {
+                                           const Settings& settings, const GridSnapshot& state,
+                                           std::optional<ZoneId> zone) {
   std::vector<FeederId> candidates;
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
     if (state.feeders[feeder].is_sheddable && (!zone || zone == model.get_feeder_zone(feeder)) &&
@@ -183,9 +186,23 @@ std::vector<FeederId> list_shed_candidates(const GridModel& model, const TableDe
   }
   std::ranges::stable_sort(candidates, {}, [&](FeederId feeder) {
     const ZoneId feeder_zone = model.get_feeder_zone(feeder);
-    return std::tuple(!state.feeders[feeder].is_trusted, details.zone_costs[feeder_zone],
+    return std::tuple(!state.feeders[feeder].is_trusted, settings.zone_priorities[feeder_zone],
                       feeder_zone);
   });
+  // The table has applied the caps of its own settings only.
+  for (const auto& cap : settings.zone_caps_mw) {
+    const ZoneId capped_zone = cap.first;
+    double free_mw = cap.second - compute_committed_mw(model, state, {}, capped_zone);
+    std::erase_if(candidates, [&](FeederId feeder) {
+      if (model.get_feeder_zone(feeder) != capped_zone) {
+        return false;
+      }
+      const double load_mw = get_total_mw(details, {&feeder, 1});
+      const bool exceeds_cap = load_mw > free_mw;
+      free_mw -= exceeds_cap ? 0 : load_mw;
+      return exceeds_cap;
+    });
+  }
   return candidates;
 }
 

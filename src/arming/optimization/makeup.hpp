@@ -3,16 +3,17 @@
 // The choice of feeders for a make-up or a manual shed, on the measured grid.
 
 #include "arming/estimation/operating_point.hpp"
+#include "arming/settings.hpp"
 
 namespace ras {
 
 /// A shed may differ from the committed amount by 5%, of which the rest is left for load drift.
 inline constexpr double max_shed_error = 0.03;
 
-/// The feeders that the table makes available and that are sheddable in the state, in priority
-/// order. With no zone, those of the whole grid.
+/// The feeders that the table makes available and that are sheddable in the state, in the priority
+/// order of settings, which can be newer than the table. With no zone, those of the whole grid.
 std::vector<FeederId> list_shed_candidates(const GridModel& model, const TableDetails& details,
-                                           const GridSnapshot& state,
+                                           const Settings& settings, const GridSnapshot& state,
                                            std::optional<ZoneId> zone = {});
 
 /// The first candidates, until their load reaches amount_mw or none is left.

@@ -322,9 +322,26 @@ class ShedProblem {
     return false;
   }
 
+  /// Lost supply is made up in strict order of priority, so unless a branch has a say, only the
+  /// last zone that the shed reaches may give a feeder back.
+  std::vector<Candidate> list_exchangeable_feeders() const {
+    std::vector<Candidate> candidates = chosen_;
+    const auto is_binding = [&](const Row& row) {
+      return row.loading && program_.is_binding(row.index);
+    };
+    if (is_for_balance() && !chosen_.empty() && std::ranges::none_of(rows_, is_binding) &&
+        chosen_mw_ <= goal_.max_added_mw) {
+      const Candidate last = std::ranges::max(
+          chosen_, {}, [&](const Candidate& item) { return groups_[item.group]->cost; });
+      std::erase_if(candidates, [&](const Candidate& item) {
+        return groups_[item.group]->zone != groups_[last.group]->zone;
+      });
+    }
+    return candidates;
+  }
+
   void exchange_feeders() {
-    for (std::size_t count = chosen_.size(); count > 0; --count) {
-      const Candidate removed = chosen_.front();
+    for (const Candidate& removed : list_exchangeable_feeders()) {
       remove_feeder(removed);
       if (!is_gap_closed()) {
         add_feeder(find_closing_feeder().value_or(removed));

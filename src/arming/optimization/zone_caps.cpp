@@ -24,20 +24,21 @@ std::vector<std::vector<Rank>> list_groups(const DraftTable& table, ZoneId zone)
   return groups;
 }
 
-/// The load that the zone has lost already, or can lose to the local default.
+}  // namespace
+
 double compute_committed_mw(const GridModel& model, const GridSnapshot& snapshot,
                             const std::vector<FeederUse>& uses, ZoneId zone) {
   double load_mw = 0;
-  for (FeederId feeder = 0; feeder < uses.size(); ++feeder) {
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
     if (model.get_feeder_zone(feeder) == zone &&
-        (!snapshot.feeders[feeder].is_closed || uses[feeder] == FeederUse::credited)) {
-      load_mw += std::max(0.0, model.feeders[feeder].load_mw);
+        (!snapshot.feeders[feeder].is_closed ||
+         (!uses.empty() && uses[feeder] == FeederUse::credited))) {
+      const PointState& state = snapshot.feeders[feeder];
+      load_mw += std::max<double>({0, model.feeders[feeder].load_mw, state.mw, state.max_mw});
     }
   }
   return load_mw;
 }
-
-}  // namespace
 
 void apply_zone_caps(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
                      const DraftTable& uncapped_table, std::vector<FeederUse>& uses) {

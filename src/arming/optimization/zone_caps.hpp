@@ -4,6 +4,10 @@
 
 namespace ras {
 
+/// The load that the zone has lost already, or can lose to the local default. uses may be empty.
+double compute_committed_mw(const GridModel& model, const GridSnapshot& snapshot,
+                            const std::vector<FeederUse>& uses, ZoneId zone);
+
 /// Makes feeders unavailable until those of each capped zone, with its open ones, are within its
 /// cap. The cap then holds for any number of events, and for every other shed from this table.
 /// The feeders of the smallest single entries of uncapped_table are kept first.

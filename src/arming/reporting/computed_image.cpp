@@ -1,18 +1,23 @@
 #include "arming/reporting/computed_image.hpp"
 
 #include "arming/local_default/default_entry.hpp"
+#include "base/errors.hpp"
 #include "scheme/table/default_codec.hpp"
 
 namespace ras {
 
 TableImage make_table_image(const ComputedTable& computed) {
-  if (!computed.local_default) {
-    return make_table_image(computed.table);
-  }
   TableImage image;
-  image.common = encode_default_common(computed.local_default->common);
-  std::ranges::transform(computed.local_default->zones, std::back_inserter(image.zones),
-                         encode_default_zone);
+  if (computed.local_default) {
+    image.common = encode_default_common(computed.local_default->common);
+    std::ranges::transform(computed.local_default->zones, std::back_inserter(image.zones),
+                           encode_default_zone);
+  } else {
+    image = make_table_image(computed.table);
+  }
+  if (!decode_computed_table(image)) {
+    throw InputError("a section of the table exceeds the limits of the table format");
+  }
   return image;
 }
 

@@ -88,8 +88,14 @@ void report_import_limit(const GridModel& model, const Settings& settings,
       continue;
     }
     const bool is_armed = settings.modes[id] == ContingencyMode::armed;
-    double covered_mw = (details.balance_headroom_mw + (is_armed ? available_mw : 0)) /
-                        (settings.gains[id] * settings.gain_scale);
+    const double gain = settings.gains[id] * settings.gain_scale;
+    double covered_mw =
+        (details.balance_headroom_mw + (is_armed ? available_mw : 0)) / std::max(1.0, gain);
+    // A gain below 1 leaves a share of each further MW unshed, which no check has covered.
+    if (gain < 1) {
+      covered_mw =
+          std::min<double>(covered_mw, std::max(contingency.flow_mw, details.balance_headroom_mw));
+    }
     if (!contingency.is_secure()) {
       covered_mw =
           std::clamp<double>(contingency.flow_mw - contingency.shortfall_mw, 0, covered_mw);

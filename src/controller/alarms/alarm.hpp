@@ -38,14 +38,16 @@ inline constexpr std::string_view event_path_degraded = "event_path_degraded";
 inline constexpr std::string_view underfrequency_shed = "underfrequency_shed";
 inline constexpr std::string_view model_outdated = "model_outdated";
 inline constexpr std::string_view meter_imbalance = "meter_imbalance";
+inline constexpr std::string_view computation_failed = "computation_failed";
 /// The order gives the IEC 104 addresses: append only.
 inline constexpr std::array all = {
-    no_quorum,       recovering,         peer_lost,       disk_failure,        clock_suspect,
-    table_stale,     table_disagreement, node_silent,     detector_side_lost,  detector_site_lost,
-    plane_lost,      mixed_versions,     unknown_event,   shed_incomplete,     breaker_failed,
-    entry_insecure,  table_outdated,     timing_mismatch, detection_degraded,  detection_lost,
-    relief_withheld, command_failed,     event_path_lost, event_path_degraded, underfrequency_shed,
-    model_outdated,  meter_imbalance};
+    no_quorum,           recovering,         peer_lost,          disk_failure,
+    clock_suspect,       table_stale,        table_disagreement, node_silent,
+    detector_side_lost,  detector_site_lost, plane_lost,         mixed_versions,
+    unknown_event,       shed_incomplete,    breaker_failed,     entry_insecure,
+    table_outdated,      timing_mismatch,    detection_degraded, detection_lost,
+    relief_withheld,     command_failed,     event_path_lost,    event_path_degraded,
+    underfrequency_shed, model_outdated,     meter_imbalance,    computation_failed};
 }  // namespace alarm_names
 
 struct Alarm {

@@ -126,8 +126,8 @@ class MakeupPlan {
  private:
   std::vector<FeederId> list_candidates(const Shortfall& shortfall,
                                         std::optional<ZoneId> zone) const {
-    std::vector<FeederId> candidates =
-        list_shed_candidates(model_, *inputs_.newest_details, inputs_.state, zone);
+    std::vector<FeederId> candidates = list_shed_candidates(
+        model_, *inputs_.newest_details, inputs_.settings->settings, inputs_.state, zone);
     // A zone's cap holds within the feeders that one table makes available.
     std::erase_if(candidates, [&](FeederId feeder) {
       return point_.feeder_mw[feeder] == 0 || shortfall.demand.commands.contains(feeder) ||

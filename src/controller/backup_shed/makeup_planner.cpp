@@ -145,6 +145,7 @@ void MakeupPlanner::start_plan(MakeupInputs inputs, TimePoint now) {
   }
   const History& history = context_.get_history();
   inputs.settings = history.settings.back();
+  planned_revision_ = inputs.settings->revision;
   inputs.newest_details = details_cache_.get_details(*history.find_newest_table());
   inputs.promised_surplus_mw = inputs.newest_details->safe_surplus_mw;
   if (const TablePointer active = history.find_active_table(now)) {
@@ -167,6 +168,9 @@ void MakeupPlanner::start_plan(MakeupInputs inputs, TimePoint now) {
 
 void MakeupPlanner::handle_result(ComputationResult result, TimePoint now) {
   is_computing_ = false;
+  if (planned_revision_ != context_.get_history().settings.back()->revision) {
+    return reviews_.reset();
+  }
   if (result.command && now < planned_at_ + max_plan_age) {
     TripOrder& order = std::get<CommitMakeup>(*result.command).order;
     const bool is_commit_time_recent = now < last_proposed_at_ + 2 * max_commit_time;

@@ -52,6 +52,8 @@ class MakeupPlanner {
   TimePoint last_proposed_at_{};
   Duration commit_time_{};
   bool is_computing_ = false;
+  /// Of the settings that the latest plan obeys.
+  std::uint64_t planned_revision_ = 0;
 };
 
 }  // namespace ras

@@ -44,7 +44,9 @@ CommandResult decide_manual_shed(const ControllerContext& context, const EventRe
   const std::vector<double> feeder_mw = make_operating_point(model, state).feeder_mw;
   CommandResult result{
       .feeders = select_by_priority(
-          feeder_mw, list_shed_candidates(model, decode_stored_details(active), state, shed.zone),
+          feeder_mw,
+          list_shed_candidates(model, decode_stored_details(active),
+                               context.get_history().settings.back()->settings, state, shed.zone),
           shed.load_mw)};
   std::ranges::sort(result.feeders);
   for (const FeederId feeder : result.feeders) {

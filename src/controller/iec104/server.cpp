@@ -39,12 +39,9 @@ FileDescriptor open_listener(const Endpoint& endpoint) {
 }  // namespace
 
 Server::Server(ServerConfig config, const OperatorService& service, Log& log)
-    : config_(std::move(config)),
-      service_(service),
-      log_(log),
-      listener_(open_listener(config_.listen)) {
+    : config_(std::move(config)), service_(service), log_(log) {
   refresh_image();
-  loop_.watch(listener_.get(), 1, [this] { accept_connection(); });
+  try_listen();
   thread_ = std::thread([this] { run_loop(); });
 }
 
@@ -53,10 +50,25 @@ Server::~Server() {
   thread_.join();
 }
 
+void Server::try_listen() {
+  try {
+    listener_ = open_listener(config_.listen);
+  } catch (const std::system_error& error) {
+    if (std::exchange(listen_error_, error.code()) != error.code()) {
+      log_.write("iec104_listen_failed", {{"error", error.what()}});
+    }
+    return;
+  }
+  loop_.watch(listener_.get(), 1, [this] { accept_connection(); });
+}
+
 void Server::run_loop() {
   Duration deadline{};
   while (!loop_.is_stopped()) {
     loop_.run_once(deadline);
+    if (listener_.get() < 0) {
+      try_listen();
+    }
     refresh_image();
     const Duration now = read_monotonic_clock();
     deadline = now + refresh_interval;

@@ -15,7 +15,7 @@ namespace ras::iec104 {
 /// A read-only IEC 60870-5-104 server on a thread of its own. It only reads the controller's views.
 class Server {
  public:
-  /// Throws std::system_error if it cannot listen. service and log must outlive the server.
+  /// Retries for as long as it cannot listen. service and log must outlive the server.
   Server(ServerConfig config, const OperatorService& service, Log& log);
   ~Server();
 
@@ -28,6 +28,7 @@ class Server {
     std::optional<std::string_view> close_reason;
   };
 
+  void try_listen();
   void run_loop();
   void refresh_image();
   void accept_connection();
@@ -40,6 +41,7 @@ class Server {
   std::shared_ptr<const ControllerView> view_;
   ProcessImage image_;
   FileDescriptor listener_;
+  std::error_code listen_error_;
   std::list<Connection> connections_;
   /// For each redundancy group, the first event that it has not acknowledged.
   std::map<std::size_t, std::uint64_t> resume_events_;

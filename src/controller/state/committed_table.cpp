@@ -26,6 +26,9 @@ StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
   StoredTable stored =
       add_digest({std::move(image), encode_table_details(computed.details), settings_revision});
   stored.image.id.digest_prefix = get_digest_prefix(stored.digest);
+  if (!can_split_into_fragments(stored.image) || !decode_table_details(stored.details)) {
+    throw InputError("version {} is too large to be distributed", id.version);
+  }
   return stored;
 }
 

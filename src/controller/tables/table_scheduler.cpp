@@ -128,7 +128,8 @@ void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
   if (has_good_inputs && !is_computing_table_ && !candidate_) {
     start_table(now);
   }
-  if (context_.consensus.is_ready_leader && !is_computing_default_) {
+  if (context_.consensus.is_ready_leader && !is_computing_default_ &&
+      default_retries_.is_due(now)) {
     start_default_table(now);
   }
 }
@@ -280,11 +281,17 @@ void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
   }
   if (result.kind == ComputationKind::local_default) {
     is_computing_default_ = false;
+    if (result.error) {
+      return default_retries_.restart(now);
+    }
     computed_default_ = std::get<CommitTable>(std::move(*result.command));
     default_proposals_.reset();
     return;
   }
   is_computing_table_ = false;
+  if (result.error) {
+    return;
+  }
   // The model may have changed during the computation.
   extend_details(context_.model, *result.details);
   computation_time_ = now - slot_.snapshot_time;

@@ -102,6 +102,7 @@ class TableScheduler {
   /// The last local default that was computed, to propose again if the proposal is lost.
   std::optional<CommitTable> computed_default_;
   RateLimit default_proposals_{3s};
+  RateLimit default_retries_{3s};
   std::optional<EventSources> event_sources_;
   Version highest_version_ = 0;
   std::shared_ptr<const GridSnapshot> latest_snapshot_;

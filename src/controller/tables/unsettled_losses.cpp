@@ -37,7 +37,10 @@ void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot&
     snapshot.has_recent_loss = true;
   }
   for (const FeederId feeder : loss.targets) {
-    deficit_mw -= open_point(snapshot.feeders[feeder]);
+    PointState& state = snapshot.feeders[feeder];
+    const float load_mw = std::max(state.mw, state.max_mw);
+    deficit_mw -= open_point(state);
+    state.max_mw = load_mw;
   }
   // An event that arrived after the snapshot was taken may have used up a standing surplus.
   if (std::ranges::none_of(snapshot.recent_imbalances, [&](const Imbalance& known) {

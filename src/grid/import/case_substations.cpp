@@ -53,9 +53,10 @@ std::vector<ZoneId> partition_graph(const Adjacency& adjacency, std::uint32_t zo
 }
 
 /// Numbers the distinct values of a bus column; empty if it has only one.
-std::vector<ZoneId> read_zone_column(GridModel& model, const MatpowerCase& source,
+std::vector<ZoneId> read_zone_column(ImportedGrid& grid, const MatpowerCase& source,
                                      const Islands& groups, double MatpowerBus::*column,
                                      std::string_view label) {
+  GridModel& model = grid.model;
   std::map<double, ZoneId> ids;
   for (const BusIndex bus : groups.first_buses) {
     ids.emplace(source.buses[bus].*column, 0);
@@ -69,6 +70,17 @@ std::vector<ZoneId> read_zone_column(GridModel& model, const MatpowerCase& sourc
     for (const BusIndex bus : groups.first_buses) {
       zones.push_back(ids.at(source.buses[bus].*column));
     }
+    std::vector<std::string> items;
+    for (BusIndex bus = 0; bus < source.buses.size(); ++bus) {
+      const MatpowerBus& own = source.buses[bus];
+      const MatpowerBus& first = source.buses[groups.first_buses[groups.bus_islands[bus]]];
+      if (own.load_mw != 0 && own.*column != first.*column) {
+        items.push_back(fmt::format("{0}: {1} {2} becomes {1} {3}, that of {4}", own.name, label,
+                                    own.*column, first.*column, first.name));
+      }
+    }
+    add_itemized_note(grid.notes, "Changed: buses with load take the zone of their substation",
+                      items);
   }
   return zones;
 }
@@ -77,9 +89,9 @@ std::vector<ZoneId> read_zone_column(GridModel& model, const MatpowerCase& sourc
 std::vector<ZoneId> derive_zones(ImportedGrid& grid, const MatpowerCase& source,
                                  const Islands& groups, std::uint32_t zone_count) {
   GridModel& model = grid.model;
-  std::vector<ZoneId> zones = read_zone_column(model, source, groups, &MatpowerBus::zone, "Zone");
+  std::vector<ZoneId> zones = read_zone_column(grid, source, groups, &MatpowerBus::zone, "Zone");
   if (zones.empty()) {
-    zones = read_zone_column(model, source, groups, &MatpowerBus::area, "Area");
+    zones = read_zone_column(grid, source, groups, &MatpowerBus::area, "Area");
   }
   if (zones.empty()) {
     Adjacency adjacency(groups.first_buses.size());

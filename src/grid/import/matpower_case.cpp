@@ -69,7 +69,7 @@ class CaseReader {
                                         "mpc.gen: MBASE, and the columns after PMIN",
                                         "mpc.branch: the columns after BR_STATUS"};
     if (has_rows("dcline")) {
-      ignored.emplace_back("mpc.dcline: the columns after PT");
+      ignored.emplace_back("mpc.dcline: QF, QT, VF, VT, and the columns after PMAX");
     }
     for (const auto& [name, literal] : fields_) {
       if (!known.contains(name)) {
@@ -242,6 +242,11 @@ class CaseReader {
                        .output_mw = -read_finite(row, {"PF", 4}),
                        .is_interconnector = true,
                        .is_in_service = read_finite(row, {"BR_STATUS", 3}) > 0};
+    if (row.cells.size() >= 11) {
+      const double reverse_mw = -read_number(row, {"PMIN", 10});
+      terminal.capacity_mw =
+          std::max(read_limit(row, {"PMAX", 11}), reverse_mw <= 1e9 ? reverse_mw : 0);
+    }
     add_generator(terminal);
     terminal.bus = read_bus_index(row, {"T_BUS", 2});
     terminal.output_mw = read_finite(row, {"PT", 5});

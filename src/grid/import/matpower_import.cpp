@@ -7,6 +7,8 @@
 #include "base/files.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/import/case_derivation.hpp"
+#include "grid/islands.hpp"
+#include "grid/power_flow.hpp"
 
 namespace ras {
 namespace {
@@ -60,6 +62,24 @@ void scale_frequencies(FrequencyModel& frequency, double nominal_hz) {
   frequency.nominal_hz = nominal_hz;
 }
 
+void find_embedded_dc_lines(ImportedGrid& grid, const MatpowerCase& source) {
+  const Islands islands = find_islands(grid.model, Topology(grid.model).branches);
+  std::vector<std::string> items;
+  for (std::uint32_t index =
+           std::ranges::count(source.generators, false, &Generator::is_interconnector);
+       index < source.generators.size(); index += 2) {
+    const BusIndex from_bus = source.generators[index].bus;
+    const BusIndex to_bus = source.generators[index + 1].bus;
+    if (islands.bus_islands[from_bus] == islands.bus_islands[to_bus]) {
+      grid.embedded_dc_terminals.insert(grid.embedded_dc_terminals.end(), {index, index + 1});
+      items.push_back(
+          fmt::format("{} - {}", source.buses[from_bus].name, source.buses[to_bus].name));
+    }
+  }
+  add_itemized_note(grid.notes, "Warning: DC lines within one AC island cannot be contingencies",
+                    items);
+}
+
 ImportedGrid derive_grid(const MatpowerCase& source, const ImportOptions& options) {
   if (options.feeder_count > max_feeder_count) {
     throw InputError("{} feeders are requested, but the limit is {}", options.feeder_count,
@@ -73,6 +93,7 @@ ImportedGrid derive_grid(const MatpowerCase& source, const ImportOptions& option
   copy_ac_data(grid, source, options.is_stressed);
   scale_frequencies(grid.model.frequency, options.overrides.nominal_hz);
   derive_substations(grid, source, options.zone_count);
+  find_embedded_dc_lines(grid, source);
   derive_feeders(grid, source, options);
   derive_ratings(grid, source, derive_generation(grid, source, options), options);
   if (!options.omits_contingencies) {

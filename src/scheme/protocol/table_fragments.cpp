@@ -47,6 +47,15 @@ void append_section(std::uint32_t section, ByteView bytes, std::vector<TableFrag
   }
 }
 
+std::vector<TableFragment> split_sections(const TableImage& image) {
+  std::vector<TableFragment> fragments;
+  append_section(0, encode(FirstSection{image.header, image.common}), fragments);
+  for (std::uint32_t zone = 0; zone < image.zones.size(); ++zone) {
+    append_section(1 + zone, image.zones[zone], fragments);
+  }
+  return fragments;
+}
+
 }  // namespace
 
 bool is_retained(const TableId& table, const TableId& newest) {
@@ -54,13 +63,13 @@ bool is_retained(const TableId& table, const TableId& newest) {
   return table > newest || (age >= 0us && age <= timing::table_retention);
 }
 
+bool can_split_into_fragments(const TableImage& image) {
+  return split_sections(image).size() <= std::size_t{1} << max_proof_length;
+}
+
 std::vector<TableFragment> split_into_fragments(const TableImage& image) {
-  std::vector<TableFragment> fragments;
-  append_section(0, encode(FirstSection{image.header, image.common}), fragments);
-  std::uint32_t section_count = 1;
-  for (const Bytes& zone : image.zones) {
-    append_section(section_count++, zone, fragments);
-  }
+  std::vector<TableFragment> fragments = split_sections(image);
+  const auto section_count = static_cast<std::uint32_t>(1 + image.zones.size());
   const std::size_t leaf_count = std::bit_ceil(fragments.size());
   RAS_CHECK(leaf_count <= std::size_t{1} << max_proof_length, "version {} has {} fragments",
             image.id.version, fragments.size());

@@ -41,6 +41,8 @@ bool is_retained(const TableId& table, const TableId& newest);
 
 /// Returns the fragments in section order, with their hash tree proofs and no signature yet.
 std::vector<TableFragment> split_into_fragments(const TableImage& image);
+/// The precondition of split_into_fragments: false if the image needs too many fragments.
+bool can_split_into_fragments(const TableImage& image);
 /// Checks a fragment against its manifest's root. Authenticator::open calls this.
 bool has_valid_proof(const TableFragment& fragment);
 

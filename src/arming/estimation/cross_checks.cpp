@@ -1,0 +1,137 @@
+#include "arming/estimation/cross_checks.hpp"
+
+#include <cmath>
+
+#include "arming/reporting/alarm_text.hpp"
+#include "grid/element_names.hpp"
+
+namespace ras {
+namespace {
+
+/// The zero error of a meter: the larger of these MW and this share of PointRecord::scale.
+constexpr float min_power_mw = 0.5F;
+constexpr float min_power_share = 0.02F;
+/// Limits that share, since the scale of an unrated branch or a relay is the whole grid's load.
+constexpr float max_zero_error_mw = 10;
+
+/// Whether the point shows its element closed and carrying power, later than `time`.
+bool has_carried_power_since(const PointRecord* record, TimePoint time, TimePoint now) {
+  return record != nullptr && record->is_closed && !record->fault && record->changed_at > time &&
+         now - record->received_at <= get_max_value_age() &&
+         is_carrying_power(*record, record->value);
+}
+
+/// By branch if is_line, and otherwise by generator; null for an element that no relay watches.
+std::vector<const PointRecord*> list_relays(const GridModel& model, const TelemetryStore& store,
+                                            bool is_line) {
+  std::vector<const PointRecord*> relays(is_line ? model.branches.size() : model.generators.size());
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const Contingency& contingency = model.contingencies[id];
+    if ((contingency.kind == ContingencyKind::line) == is_line && !contingency.is_retired) {
+      relays[contingency.element] = store.find_point({PointKind::contingency, id});
+    }
+  }
+  return relays;
+}
+
+/// By bus: the MW that its feeders and branches take; NaN if one of them is not measured. A branch
+/// counts by its far end if possible, which a fault of this substation's meters does not affect.
+std::vector<float> sum_bus_outflows(const GridModel& model, std::span<const PointState> from_ends,
+                                    std::span<const PointState> to_ends,
+                                    std::span<const PointState> feeders) {
+  const auto get_mw = [](const PointState& preferred, const PointState& other) {
+    return preferred.is_trusted ? preferred.mw : other.is_trusted ? other.mw : std::nanf("");
+  };
+  std::vector<float> outflows_mw(model.buses.size());
+  for (FeederId feeder = 0; feeder < feeders.size(); ++feeder) {
+    outflows_mw[model.feeders[feeder].bus] += get_mw(feeders[feeder], feeders[feeder]);
+  }
+  for (std::size_t index = 0; index < model.branches.size(); ++index) {
+    outflows_mw[model.branches[index].from_bus] += get_mw(to_ends[index], from_ends[index]);
+    outflows_mw[model.branches[index].to_bus] -= get_mw(from_ends[index], to_ends[index]);
+  }
+  return outflows_mw;
+}
+
+}  // namespace
+
+bool is_carrying_power(const PointRecord& record, float value_mw) {
+  return std::abs(value_mw) >
+         std::clamp(min_power_share * record.scale, min_power_mw, max_zero_error_mw);
+}
+
+void overrule_false_contacts(const GridModel& model, const TelemetryStore& store,
+                             std::span<PointState> from_ends, std::span<PointState> to_ends,
+                             GridSnapshot& snapshot) {
+  const auto check_contact = [&](const PointRecord& record, ElementId element,
+                                 std::initializer_list<const PointRecord*> others,
+                                 PointState& state) {
+    if (record.is_closed || !state.is_trusted) {
+      return;
+    }
+    // Meters lag a real opening, and a frozen one never follows it.
+    const TimePoint settled_at = record.closed_at + get_max_report_gap();
+    if (record.open_value_changed_at > settled_at && std::isfinite(record.open_value) &&
+        is_carrying_power(record, record.open_value) &&
+        std::ranges::any_of(others, [&](const PointRecord* other) {
+          return has_carried_power_since(other, settled_at, snapshot.time) &&
+                 std::abs(record.open_value) < 2 * std::abs(other->value);
+        })) {
+      state = {record.open_value};
+      add_alarm_item(
+          snapshot.alarms, ArmingAlarmKind::telemetry_invalid,
+          [&] { return get_element_name(model, element) + " reads open but carries power"; },
+          element);
+    }
+  };
+  const auto line_relays = list_relays(model, store, true);
+  for (std::uint32_t index = 0; index < model.branches.size(); ++index) {
+    const PointRecord* const from_end = store.find_point({PointKind::branch_from, index});
+    const PointRecord* const to_end = store.find_point({PointKind::branch_to, index});
+    if (const ElementId element{ElementKind::branch, index}; !model.branches[index].is_retired) {
+      check_contact(*from_end, element, {to_end, line_relays[index]}, from_ends[index]);
+      check_contact(*to_end, element, {from_end, line_relays[index]}, to_ends[index]);
+    }
+  }
+  const auto supply_relays = list_relays(model, store, false);
+  for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
+    check_contact(*store.find_point({PointKind::generator, index}), {ElementKind::generator, index},
+                  {supply_relays[index]}, snapshot.generators[index]);
+  }
+}
+
+std::vector<SupplyEvidence> list_supply_evidence(const GridModel& model,
+                                                 const TelemetryStore& store,
+                                                 std::span<const PointState> from_ends,
+                                                 std::span<const PointState> to_ends,
+                                                 const GridSnapshot& snapshot) {
+  const TimePoint now = snapshot.time;
+  // From then on, every meter shows the state after the latest switching.
+  const TimePoint settled_at = store.get_last_switching_time() + 2 * get_max_report_gap();
+  std::vector<float> unexplained_mw = sum_bus_outflows(model, from_ends, to_ends, snapshot.feeders);
+  for (std::size_t index = 0; index < model.generators.size(); ++index) {
+    const PointState& state = snapshot.generators[index];
+    unexplained_mw[model.generators[index].bus] -= state.is_trusted ? state.mw : std::nanf("");
+  }
+  const auto relays = list_relays(model, store, false);
+  std::vector<SupplyEvidence> evidence(model.generators.size());
+  for (std::uint32_t index = 0; index < evidence.size(); ++index) {
+    const Generator& unit = model.generators[index];
+    const PointRecord& meter = *store.find_point({PointKind::generator, index});
+    SupplyEvidence& item = evidence[index];
+    item.is_meter_constant = now - meter.changed_at > get_frozen_time();
+    // Switching moves a governed unit, and its meter and its relays show that at different times.
+    const TimePoint since = item.is_meter_constant   ? meter.changed_at + get_max_report_gap()
+                            : unit.participation > 0 ? settled_at
+                                                     : TimePoint{};
+    if (has_carried_power_since(relays[index], since, now)) {
+      item.relay_mw = relays[index]->value;
+    }
+    if (now > settled_at && std::isfinite(unexplained_mw[unit.bus])) {
+      item.bus_balance_mw = snapshot.generators[index].mw + unexplained_mw[unit.bus];
+    }
+  }
+  return evidence;
+}
+
+}  // namespace ras

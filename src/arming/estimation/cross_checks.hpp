@@ -1,0 +1,27 @@
+#pragma once
+
+// Compares measurements that show the same thing: a contact with the power through it, and a
+// supply's meter with its relays and with the other meters of its bus.
+
+#include "arming/estimation/snapshot_estimation.hpp"
+#include "arming/estimation/telemetry_store.hpp"
+
+namespace ras {
+
+/// Whether value_mw is more than the point's meter can read while its element is open.
+bool is_carrying_power(const PointRecord& record, float value_mw);
+
+/// Closes each branch end and supply whose contact reads open although its own meter and a second
+/// device have measured power since, and alarms it.
+void overrule_false_contacts(const GridModel& model, const TelemetryStore& store,
+                             std::span<PointState> from_ends, std::span<PointState> to_ends,
+                             GridSnapshot& snapshot);
+
+/// By generator. The feeders and generators of snapshot are screened, and not yet substituted.
+std::vector<SupplyEvidence> list_supply_evidence(const GridModel& model,
+                                                 const TelemetryStore& store,
+                                                 std::span<const PointState> from_ends,
+                                                 std::span<const PointState> to_ends,
+                                                 const GridSnapshot& snapshot);
+
+}  // namespace ras

@@ -1,0 +1,47 @@
+#include "controller/computation_failures.hpp"
+
+#include "controller/alarms/alarm_conditions.hpp"
+
+namespace ras {
+namespace {
+
+/// By ComputationKind, for the kinds that may fail.
+constexpr std::array<std::string_view, 5> kind_names = {"table", "local_default", "ac_check",
+                                                        "makeup", "entry_review"};
+/// Ends the alarm of a kind that does not run again.
+constexpr Duration alarm_timeout = 5min;
+
+}  // namespace
+
+void catch_computation_errors(Computation& computation) {
+  if (static_cast<std::size_t>(computation.kind) >= kind_names.size()) {
+    return;
+  }
+  computation.run = [kind = computation.kind,
+                     run = std::move(computation.run)](std::size_t thread_count) {
+    try {
+      return run(thread_count);
+    } catch (const std::exception& error) {
+      return ComputationResult{.kind = kind, .error = error.what()};
+    }
+  };
+}
+
+void ComputationFailures::record_result(const ComputationResult& result, Duration monotonic) {
+  if (result.error) {
+    failures_[result.kind] = {*result.error, monotonic + alarm_timeout};
+  } else {
+    failures_.erase(result.kind);
+  }
+}
+
+void ComputationFailures::add_alarms(Duration monotonic, std::vector<Alarm>& alarms) const {
+  for (const auto& [kind, failure] : failures_) {
+    if (monotonic < failure.expires_at) {
+      add_alarm(alarms, alarm_names::computation_failed,
+                std::string(kind_names.at(static_cast<std::size_t>(kind))), failure.error);
+    }
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,119 @@
+#include "tests/arming/telemetry_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::IsEmpty;
+using testing::Not;
+
+class CrossChecks : public TelemetryFixture {
+ protected:
+  static Fault force_value(PointId point, float value_mw) {
+    return [=](PointSample& sample) {
+      sample.value = sample.point == point ? value_mw : sample.value;
+      return true;
+    };
+  }
+
+  void expect_true_output(std::uint32_t unit) const {
+    const double output_mw = simulation.get_flows().generator_output_mw[unit];
+    EXPECT_NEAR(snapshot.generators[unit].mw, output_mw, 0.03 * output_mw);
+  }
+
+  static bool is_branch_end(const PointSample& sample, std::uint32_t branch) {
+    return sample.point == PointId{PointKind::branch_from, branch} ||
+           sample.point == PointId{PointKind::branch_to, branch};
+  }
+
+  const std::uint32_t link = model.contingencies[0].element;
+  const ContingencyId line = find_largest_line(compute());
+  const std::uint32_t branch = model.contingencies[line].element;
+};
+
+TEST_F(CrossChecks, RelaysOverruleAFrozenImportMeter) {
+  run_for(1s);
+  const double entry_mw = get_entry_mw(compute(), {0});
+  run_for(7s, force_value({PointKind::generator, link}, snapshot.generators[link].mw / 3));
+  EXPECT_NEAR(get_entry_mw(compute(), {0}), entry_mw, 0.05 * entry_mw);
+  EXPECT_THAT(snapshot.alarms, has_alarm(ArmingAlarmKind::telemetry_frozen));
+}
+
+TEST_F(CrossChecks, MeterThatIsStuckAtZeroIsReplacedForEveryUnit) {
+  for (std::uint32_t unit = 0; unit < model.generators.size(); ++unit) {
+    run_for(7s, force_value({PointKind::generator, unit}, 0));
+    for (std::uint32_t other = 0; other < model.generators.size(); ++other) {
+      SCOPED_TRACE(testing::Message() << "stuck unit " << unit << ", checked unit " << other);
+      expect_true_output(other);
+    }
+  }
+}
+
+TEST_F(CrossChecks, WrongRelayValueDoesNotOverruleAMeter) {
+  run_for(7s, [](PointSample& sample) {
+    sample.value *= sample.point == PointId{PointKind::contingency, 0} ? 0.5F : 1;
+    return true;
+  });
+  expect_true_output(link);
+}
+
+TEST_F(CrossChecks, PowerAtBothEndsOverrulesOneOpenContact) {
+  run_for(3s, [&](PointSample& sample) {
+    sample.is_closed &= sample.point != PointId{PointKind::branch_to, branch};
+    return true;
+  });
+  EXPECT_TRUE(snapshot.branches[branch].is_closed);
+  EXPECT_THAT(snapshot.alarms, has_alarm(ArmingAlarmKind::telemetry_invalid));
+}
+
+TEST_F(CrossChecks, FrozenMetersDoNotOverruleARealOpening) {
+  run_for(1s);
+  const float flow_mw = snapshot.branches[branch].mw;
+  simulation.trip_element(line);
+  run_for(3s, [&](PointSample& sample) {
+    if (is_branch_end(sample, branch)) {
+      sample.value = flow_mw;
+      sample.is_closed = sample.point.kind == PointKind::branch_from;
+    }
+    return true;
+  });
+  EXPECT_FALSE(snapshot.branches[branch].is_closed);
+}
+
+TEST_F(CrossChecks, RelaysOpenALineWhosePointsHaveNoPosition) {
+  run_for(1s);
+  simulation.trip_element(line);
+  run_for(5s, [&](PointSample& sample) {
+    sample.is_closed |= is_branch_end(sample, branch);
+    return true;
+  });
+  EXPECT_FALSE(snapshot.branches[branch].is_closed);
+}
+
+TEST_F(CrossChecks, EntryThatNeedsABayWithNoValidPositionIsAlarmed) {
+  run_for(1s);
+  const ZoneId zone = model.get_feeder_zone(list_entry(compute(), {line}).front());
+  run_for(3s, [&](PointSample& sample) {
+    sample.is_valid =
+        sample.point.kind != PointKind::feeder || model.get_feeder_zone(sample.point.index) != zone;
+    return true;
+  });
+  const ComputedTable computed = compute();
+  EXPECT_THAT(list_entry(computed, {line}), Not(IsEmpty()));
+  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{line}));
+}
+
+TEST_F(CrossChecks, LoadThatIsOnNoFeederDoesNotShrinkAMeasuredLoss) {
+  run_for(3s, [](PointSample& sample) {
+    sample.value *= sample.point.kind == PointKind::feeder ? 0.6F : 1;
+    return true;
+  });
+  const auto unit =
+      std::ranges::find(model.contingencies, ContingencyKind::generator, &Contingency::kind);
+  const double output_mw = simulation.get_flows().generator_output_mw[unit->element];
+  EXPECT_NEAR(
+      compute().table.common.contingencies[unit - model.contingencies.begin()].power_kw / 1000.0,
+      output_mw, 0.02 * output_mw);
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,93 @@
+#include "arming/local_default/compute_default.hpp"
+#include "arming/parallel_for.hpp"
+#include "arming/reporting/computed_image.hpp"
+#include "base/errors.hpp"
+#include "tests/arming/arming_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::Each;
+
+/// A 200 MW import and a unit supply four 25 MW feeders in zone 0, and six of 150 MW in zone 1.
+class SmallGrid : public ArmingTest {
+ protected:
+  SmallGrid() {
+    model = {.zones = {{"first"}, {"second"}},
+             .substations = {{"plant", 0}, {"town", 0}, {"city", 1}},
+             .buses = {{0}, {1}, {2}},
+             .branches = {{0, 1, 0.02, 0, 3000}, {0, 2, 0.02, 0, 3000}},
+             .generators = {{.output_mw = 200, .capacity_mw = 5000, .is_interconnector = true},
+                            {0, 800, 1200, 1, 4800}},
+             .contingencies = {{"import", ContingencyKind::interconnector, 0, 0}},
+             .detector_sites = {0}};
+    model.feeders.insert(model.feeders.end(), 4, {"small", 1, 25});
+    model.feeders.insert(model.feeders.end(), 6, {"large", 2, 150});
+    reset_state();
+  }
+
+  void reset_state() {
+    settings = make_default_settings(model);
+    snapshot = make_nominal_snapshot(model);
+  }
+
+  /// Zone 0 runs alone, on two units of which the first is contingency 1.
+  void separate_town() {
+    model.branches[0].is_in_service = false;
+    model.generators[1].output_mw = 700;
+    model.generators.insert(model.generators.end(), 2, {1, 50, 5000, 1, 20000});
+    model.contingencies.push_back({"island unit", ContingencyKind::generator, 2, 0});
+    reset_state();
+  }
+};
+
+TEST_F(SmallGrid, BalanceTakesAllOfTheFirstZoneBeforeALargeFeederOfTheSecond) {
+  EXPECT_THAT(list_entry(compute(), {0}), testing::IsSupersetOf({0, 1, 2, 3}));
+}
+
+TEST_F(SmallGrid, AnotherIslandGivesNeitherFeedersNorGovernorsToALoss) {
+  separate_town();
+  for (const ComputedTable& computed : {compute(), compute_default_table(model, settings, 1)}) {
+    EXPECT_GE(get_entry_mw(computed, {0}), 150);
+    EXPECT_THAT(list_entry(computed, {0}), Each(testing::Ge(4)));
+  }
+}
+
+TEST_F(SmallGrid, LossOnAnotherIslandIsAlarmedAndShedsNothingOnTheMainOne) {
+  separate_town();
+  settings.balance_margin_percent = 100;
+  const ComputedTable computed = compute();
+  EXPECT_THAT(list_entry(computed, {1}), testing::IsEmpty());
+  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{1}));
+}
+
+TEST_F(SmallGrid, GainBelowOneDoesNotRaiseTheImportLimit) {
+  const float limit_mw = compute().details.safe_import_limit_mw;
+  settings.gain_scale = 0.8;
+  EXPECT_LT(compute().details.safe_import_limit_mw, limit_mw);
+}
+
+TEST_F(SmallGrid, GridWithNoContingencyHasAnEmptyTableAndDefault) {
+  model.contingencies.clear();
+  reset_state();
+  for (const ComputedTable& computed : {compute(), compute_default_table(model, settings, 1)}) {
+    EXPECT_THAT(computed.details.contingencies, testing::IsEmpty());
+    EXPECT_NO_THROW(make_table_image(computed));
+  }
+}
+
+TEST_F(SmallGrid, TableThatItsReadersWouldRefuseIsNotEncoded) {
+  ComputedTable computed = compute();
+  computed.table.zones[0].constraints.assign(1, {0, {{{0}, 1}}, {{0, 0}}});
+  EXPECT_NO_THROW(make_table_image(computed));
+  computed.table.zones[0].constraints[0].terms.assign(2'000'000, {{0}, 1});
+  EXPECT_THROW(make_table_image(computed), InputError);
+}
+
+TEST(ParallelFor, RethrowsTheExceptionOfAnyThreadOnTheCaller) {
+  const auto throw_error = [](std::size_t index) { throw InputError("index {}", index); };
+  EXPECT_THROW(run_parallel_for(100, 4, throw_error), InputError);
+}
+
+}  // namespace
+}  // namespace ras

@@ -29,11 +29,11 @@ class TableCalculation {
         point_(make_operating_point(model, snapshot)),
         power_flow_(model, point_.topology),
         solution_(power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
-        uses_(classify_feeders()),
-        credit_(options.default_table, snapshot, point_.feeder_mw) {}
+        uses_(classify_feeders()) {}
 
   ComputedTable compute() {
     BalanceConstraint balance(model_, point_, snapshot_, solution_, settings_);
+    credit_ = {options_.default_table, snapshot_, point_.feeder_mw, balance.get_headroom_mw()};
     const ShedLimits limits = make_shed_limits(model_, snapshot_, settings_, balance,
                                                list_load_cuts(model_, power_flow_, solution_));
     OutageOptions outage_options{.thread_count = options_.thread_count,
@@ -117,7 +117,7 @@ class TableCalculation {
   ShedOrder make_order(const OutageModel& outages, const BalanceConstraint& balance) const {
     return make_shed_order(model_, outages, settings_, point_.feeder_mw, uses_,
                            balance.compute_max_deficit_mw(), options_.previous_table,
-                           credit_.list_balance_feeders(balance.get_headroom_mw()));
+                           credit_.list_balance_feeders());
   }
 
   /// The rules have only their states. The headroom rounds down, which never reduces a shed.

@@ -36,6 +36,19 @@ void ConfirmationQueue::add_trip(const TripRecord& trip, const std::optional<Eve
   add_item({event, trip}, send_at);
 }
 
+void ConfirmationQueue::cancel_trip(const BreakerCommand& command,
+                                    std::span<OutgoingMessage> messages) {
+  const auto is_cancelled = [&](const TripRecord& trip) {
+    return trip.feeder == command.feeder && trip.event == command.event;
+  };
+  std::erase_if(items_, [&](const Item& item) { return item.trip && is_cancelled(*item.trip); });
+  for (OutgoingMessage& outgoing : messages) {
+    if (auto* const confirmation = std::get_if<Confirmation>(&outgoing.message)) {
+      std::erase_if(confirmation->trips, is_cancelled);
+    }
+  }
+}
+
 void ConfirmationQueue::restore_item(const Item& item, TimePoint send_at) {
   add_item({item.event, item.trip, true}, send_at);
 }

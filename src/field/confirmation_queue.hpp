@@ -20,6 +20,8 @@ class ConfirmationQueue {
   void add_event(const EventRecord& event, TimePoint send_at);
   /// Replaces an earlier outcome of the same command. event is the record that the trip names.
   void add_trip(const TripRecord& trip, const std::optional<EventRecord>& event, TimePoint send_at);
+  /// Removes the command's record from the queue, and from messages that have not been sent yet.
+  void cancel_trip(const BreakerCommand& command, std::span<OutgoingMessage> messages);
   void restore_item(const Item& item, TimePoint send_at);
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
 

@@ -33,6 +33,11 @@ class FieldNode {
   virtual void handle_write_result(StoredFile /*file*/, bool /*is_durable*/,
                                    Duration /*monotonic*/) {}
 
+  /// Call it for a test command that has not been delivered, before the actions' messages are sent.
+  void cancel_test_confirmation(const BreakerCommand& command) {
+    confirmations_.cancel_trip(command, actions_.messages);
+  }
+
   /// From this call on, the shell decodes tables: see FieldActions::decodings.
   void defer_table_decoding() { is_decoding_deferred_ = true; }
   void handle_decoded_table(TableDecoding decoding, Duration monotonic);

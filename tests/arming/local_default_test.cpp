@@ -103,16 +103,31 @@ TEST_F(LocalDefaultTest, KeepsWithinTheCaps) {
 
 TEST_F(LocalDefaultTest, StatePassesOverTheSharesOfAnUnrestoredShed) {
   const LocalDefault local_default = compute_default();
-  EXPECT_EQ(estimate_default_state(local_default, snapshot), DefaultState{});
+  const ComputedTable live = compute({.includes_combinations = false});
+  EXPECT_EQ(
+      estimate_default_state(local_default.common, snapshot, live.details.balance_headroom_mw),
+      DefaultState{});
+  EXPECT_THAT(list_stack_gaps(local_default, snapshot), IsEmpty());
   StudiedLoad load = solve_load(1);
-  for (const FeederId feeder : list_entry(compute({.includes_combinations = false}), {0})) {
+  for (const FeederId feeder : list_entry(live, {0})) {
     snapshot.feeders[feeder] = {.is_closed = false};
     load.feeder_kw[feeder] = 0;
   }
   const std::vector<FeederId> entry =
-      get_default_entry(local_default, {&load.losses[1], 1}, load.feeder_kw,
-                        estimate_default_state(local_default, snapshot));
+      get_default_entry(remove_stack_gaps(local_default, list_stack_gaps(local_default, snapshot)),
+                        {&load.losses[1], 1}, load.feeder_kw,
+                        estimate_default_state(local_default.common, snapshot, 0));
   EXPECT_NEAR(load.compute_load_mw(entry), get_import_mw({1}), 0.07 * get_import_mw({1}));
+}
+
+TEST_F(LocalDefaultTest, ShedsForASupplyThatTheModelHasOutOfService) {
+  const StudiedLoad load = solve_load(1);
+  const DefaultLoss loss{1, load.losses[1].power_kw};
+  model.generators[model.contingencies[1].element].is_in_service = false;
+  const LocalDefault local_default = compute_default();
+  const double expected_mw = get_import_mw({1}) - local_default.common.headroom_kw / 1000.0;
+  EXPECT_NEAR(load.compute_load_mw(get_default_entry(local_default, {&loss, 1}, load.feeder_kw)),
+              expected_mw, 0.1 * expected_mw);
 }
 
 TEST_F(LocalDefaultTest, LiveTableCreditsDegradedSubstationsInCombinationsToo) {

@@ -1,5 +1,6 @@
 #include "tests/detection/site_fixture.hpp"
 #include "tests/support/allocation_counter.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -221,6 +222,80 @@ TEST(EventNumbering, WithoutATableTheSequenceExceedsEveryCountedOne) {
   const std::uint32_t first = numbering.choose_sequence(0, time, time).value_or(0);
   EXPECT_GT(first, 100'000'000);
   EXPECT_GT(numbering.choose_sequence(0, time + 2s, time + 2s), first + 1);
+}
+
+TEST_F(VotingTest, AFaultBeforeTheOpeningDoesNotReduceASupplysLostPower) {
+  for (const auto& [value_mw, duration, expected_kw] :
+       std::vector<std::tuple<double, Duration, int>>{{37, 300ms, 150'000},
+                                                      {-200, 150ms, 150'000},
+                                                      {90, 900ms, 150'000},
+                                                      {90, 1500ms, 90'000},
+                                                      {180, 300ms, 180'000}}) {
+    start_site(3, all_inputs);
+    site.set_supply(0, true);
+    for (std::uint8_t relay = 0; relay < 3; ++relay) {
+      publish(relay, {{value, value_mw}});
+    }
+    run_for(duration);
+    open_breaker();
+    EXPECT_EQ(events.at(0).power_kw, expected_kw) << value_mw;
+  }
+}
+
+TEST_F(VotingTest, AFallingValueConfirmsALossSignalAndAFailedRestartIsNoLoss) {
+  site.set_supply(0, true);
+  for (const auto& [inputs, duration] :
+       std::vector<std::pair<Inputs, Duration>>{{{{loss_signal, 1}}, 700ms},
+                                                {{{value, 100}}, 1s},
+                                                {{{value, 0}, {power_element, 0}}, 1s},
+                                                {{{loss_signal, 0}}, 300ms},
+                                                {{{power_element, 1}}, 80ms},
+                                                {{{power_element, 0}, {loss_signal, 1}}, 2s}}) {
+    for (std::uint8_t relay = 0; relay < 3; ++relay) {
+      publish(relay, inputs);
+    }
+    run_for(duration);
+  }
+  ASSERT_THAT(events, SizeIs(1));
+  EXPECT_EQ(events[0].power_kw, 150'000);
+}
+
+TEST_F(VotingTest, ASecondOpeningWithinTheLossWindowIsNoSecondEvent) {
+  start_site(1, {{position, 1}, {power_element, 1}});
+  publish(0, opening);
+  run_for(300ms);
+  publish(0, {{position, 1}, {power_element, 1}});
+  run_for(400ms);
+  publish(0, opening);
+  run_for(350ms);
+  publish(0, opening);
+  EXPECT_THAT(events, SizeIs(1));
+}
+
+TEST_F(VotingTest, ABriefExpiryDoesNotHideALoss) {
+  silence_relay(0);
+  silence_relay(1);
+  run_for(time_to_live + 20ms);
+  open_breaker();
+  EXPECT_THAT(events, SizeIs(1));
+}
+
+TEST_F(VotingTest, AnUnrelatedEventHidesVanishedPowerOnlyOfALine) {
+  for (const bool is_supply : {true, false}) {
+    start_site(3, basic_inputs, {.power_loss_delay = 300ms});
+    site.set_supply(0, is_supply);
+    const TimePoint lost_at(now);
+    site.get_numbering().add_event({1, 1}, lost_at, lost_at);
+    publish(0, {{value, 0}});
+    publish(1, {{value, 0}});
+    run_for(2s);
+    if (is_supply) {
+      ASSERT_THAT(events, SizeIs(1));
+      EXPECT_KNOWN_BUG(events[0].detected_at < lost_at + 100ms);
+    } else {
+      EXPECT_KNOWN_BUG(!events.empty());
+    }
+  }
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sim/deterministic/simulation.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -100,6 +101,35 @@ TEST(LocalDefault, SubstationsThatLostTheSummedLossCauseNoOverfrequency) {
   {at_s = 18, action = "close_by_hand"},
   {at_s = 19, action = "restart", nodes = "zone:0", disk = "empty"},
   {at_s = 24, action = "trip", contingencies = [0]})");
+}
+
+TEST(LocalDefault, PassesOverTheSharesOfSubstationsThatWereDownAtTheLastTable) {
+  expect_frequency_within(49, 51.5, 26, R"(
+  {at_s = 1, action = "kill", nodes = "substations:50%"},
+  {at_s = 8, action = "kill", nodes = "controllers"},
+  {at_s = 20, action = "trip", contingencies = [0]})");
+}
+
+TEST(LocalDefault, PassesOverAStandingShedAfterARestartOfTheWholeField) {
+  expect_frequency_within(48.9, 51.5, 64, R"(
+  {at_s = 1, action = "trip", contingencies = [0]},
+  {at_s = 50, action = "kill", nodes = "controllers"},
+  {at_s = 51, action = "restart", nodes = ["detectors", "substations"]},
+  {at_s = 58, action = "trip", contingencies = [1, 2]})");
+}
+
+TEST(LocalDefault, ReplacesJammedBreakers) {
+  auto result = simulate_scenario(parse_scenario(R"(
+duration_s = 20
+grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
+system = {controllers = 3, telemetry_per_s = 1000}
+step = [
+  {at_s = 1, action = "kill", nodes = "controllers"},
+  {at_s = 1, action = "jam_breakers", percent = 60},
+  {at_s = 14, action = "trip", contingencies = [0]},
+])"));
+  const double nadir_hz = result.records["physics"].at(0).at("min_frequency_hz");
+  EXPECT_KNOWN_BUG(nadir_hz > 48.8);
 }
 
 }  // namespace

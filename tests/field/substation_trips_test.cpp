@@ -1,5 +1,6 @@
 #include "scheme/protocol/target_bitmap.hpp"
 #include "tests/field/substation_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -223,6 +224,23 @@ TEST_F(SubstationTest, UnderfrequencyStageRunsOnItsOwnTimer) {
   EXPECT_THAT(take_commands(), IsEmpty());
   advance_to(now + 1ms);
   EXPECT_THAT(take_commands(), ElementsAre("9 underfrequency 0 none"));
+}
+
+TEST_F(SubstationTest, UnderfrequencyTripIsRepeatedWhileTheBreakerStaysClosed) {
+  for (int step = 0; step < 10; ++step) {
+    report_feeder(9, true);
+    deliver_sample({{PointKind::frequency, 0}, 48.7F});
+    advance_to(now + 100ms);
+  }
+  EXPECT_EQ(take_commands().size(), 2);
+}
+
+TEST_F(SubstationTest, OneWrongFrequencyScanWithItsRetransmissionTripsNothing) {
+  for (const Duration interval : {4ms, 246ms}) {
+    deliver_sample({{PointKind::frequency, 0}, 48.5F});
+    advance_to(now + interval);
+  }
+  EXPECT_KNOWN_BUG(take_commands().empty());
 }
 
 }  // namespace

@@ -59,6 +59,8 @@ TEST_F(CommandPublisherTest, SendsAllCommandsInOneMessageAndWithdrawsEachAtItsEx
       list_commanded_feeders(publisher.poll_message(start_time).value(), publication).empty());
   publisher.set_command(make_trip(10, 100ms));
   publisher.set_command(make_trip(12, 400ms));
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false});
+  publisher.observe_position({{PointKind::feeder, 12}, 0, false});
   EXPECT_THAT(list_commanded_feeders(publisher.poll_message(start_time).value(), publication),
               ElementsAre(10, 12));
   EXPECT_FALSE(publisher.poll_message(start_time));
@@ -71,6 +73,15 @@ TEST_F(CommandPublisherTest, SendsAllCommandsInOneMessageAndWithdrawsEachAtItsEx
   EXPECT_EQ(command_counts,
             (std::map<Duration, std::size_t>{
                 {8ms, 2}, {40ms, 2}, {100ms, 1}, {108ms, 1}, {140ms, 1}, {268ms, 1}, {400ms, 0}}));
+}
+
+TEST_F(CommandPublisherTest, RepeatsWithoutBackoffWhileTheBreakerStaysClosed) {
+  publisher.set_command(make_trip(10, 400ms));
+  publisher.observe_position({{PointKind::feeder, 10}, 5, true});
+  for (Duration offset{}; offset < 400ms; offset += 8ms) {
+    EXPECT_EQ(publisher.poll_message(start_time + offset).value().time_to_live, 500ms - offset);
+    EXPECT_EQ(publisher.get_deadline(), start_time + offset + 8ms);
+  }
 }
 
 TEST_F(CommandPublisherTest, NeverAssertsAnExpiredCommand) {

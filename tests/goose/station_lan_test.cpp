@@ -93,5 +93,21 @@ TEST_F(StationLanTest, SendsAllCommandsInOneDatagramAndNeverAllocates) {
   EXPECT_EQ(lan.get_drop_counts().at(static_cast<std::size_t>(StationDrop::unmapped_command)), 1);
 }
 
+TEST_F(StationLanTest, AnUnmappedCommandOrAFailedSendIsNoDelivery) {
+  const BreakerCommand trip{.feeder = 10, .expires_at = start_time + 400ms};
+  lan.publish({&trip, 1}, start_time);
+  EXPECT_TRUE(lan.is_delivered(trip));
+  EXPECT_FALSE(lan.is_delivered({.feeder = 10, .event = EventId{1, 1, true}}));
+
+  UdpLink link = make_link(3, 2);
+  link.destination = {};
+  StationLan failing({.link = link, .publications = {{make_relay_block(), false, {10}}}},
+                     start_time);
+  failing.publish({&trip, 1}, start_time);
+  EXPECT_FALSE(failing.is_delivered(trip));
+  failing.handle_timers(start_time + 200ms);
+  EXPECT_TRUE(failing.has_send_failure());
+}
+
 }  // namespace
 }  // namespace ras::goose

@@ -201,5 +201,15 @@ TEST_F(SubscriberTest, APublisherThatIsNeverHeardExpires) {
   EXPECT_FALSE(subscriber.handle_timer(start_time + first_message_timeout)[0].is_valid);
 }
 
+TEST(MessageOrder, EstimatesTheAgeOfAMissedChangeOnAWrongClock) {
+  MessageOrder order;
+  Pdu pdu{.time_to_live = 10s, .changed_at = start_time - 1h, .state_number = 1};
+  order.accept(pdu, start_time);
+  pdu.changed_at += 1s;
+  pdu.state_number = 2;
+  pdu.sequence_number = 9;
+  EXPECT_EQ(order.estimate_change_age(pdu, start_time + 5s), 4s);
+}
+
 }  // namespace
 }  // namespace ras::goose

@@ -3,20 +3,23 @@
 namespace ras {
 namespace {
 
-/// A share is passed over if more than this part of its substation's load is open. After a shed at
-/// peak load, about two thirds are.
-constexpr double max_open_fraction = 0.2;
 /// Further below the nominal frequency, an earlier loss is using the headroom.
 constexpr double max_headroom_drop_hz = 0.1;
 
-double compute_open_fraction(const DefaultSubstation& substation, const GridSnapshot& snapshot) {
-  double open_kw = 0;
-  double total_kw = 0;
-  for (const auto [feeder, nominal_kw] : substation.feeders) {
-    open_kw += snapshot.feeders[feeder].is_closed ? 0 : nominal_kw;
-    total_kw += nominal_kw;
+/// The load that the substation can be relied on to shed. A reclose may never be ordered.
+double compute_sheddable_mw(const DefaultSubstation& substation, const GridSnapshot& snapshot) {
+  if (snapshot.substations.at(substation.substation) == SubstationHealth::silent) {
+    return 0;
   }
-  return total_kw > 0 ? open_kw / total_kw : 0;
+  double load_mw = 0;
+  for (const DefaultFeeder& listed : substation.feeders) {
+    const PointState& point = snapshot.feeders.at(listed.feeder);
+    if (point.is_closed && point.is_sheddable && point.mw > 0 &&
+        !std::ranges::binary_search(snapshot.reclosing_feeders, listed.feeder)) {
+      load_mw += point.mw;
+    }
+  }
+  return load_mw;
 }
 
 /// Whether the losses can call for any load in the substation. Most substations have no quota.
@@ -120,33 +123,35 @@ std::vector<DueFeeder> list_due_feeders(const DefaultCommon& common, const Defau
   return due_feeders;
 }
 
-DefaultState estimate_default_state(const LocalDefault& local_default,
-                                    const GridSnapshot& snapshot) {
-  // By the end of a share: what passing over it gains.
-  std::vector<std::pair<std::int64_t, double>> gains_kw;
+std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default,
+                                      const GridSnapshot& snapshot) {
+  std::vector<StackGap> gaps;
   for (const DefaultZone& zone : local_default.zones) {
     for (const DefaultSubstation& substation : zone.substations) {
-      gains_kw.emplace_back(
-          std::int64_t{substation.start_kw} + substation.share_kw,
-          substation.share_kw * (compute_open_fraction(substation, snapshot) - max_open_fraction));
+      const std::int32_t load_kw =
+          convert_to_default_kw(compute_sheddable_mw(substation, snapshot));
+      if (load_kw < substation.share_kw) {
+        gaps.push_back({substation.start_kw + substation.share_kw, substation.share_kw - load_kw});
+      }
     }
   }
-  std::ranges::sort(gains_kw);
-  std::int64_t depth_kw = 0;
-  double total_kw = 0;
-  double best_total_kw = 0;
-  for (const auto& [end_kw, gain_kw] : gains_kw) {
-    total_kw += gain_kw;
-    if (total_kw > best_total_kw) {
-      best_total_kw = total_kw;
-      depth_kw = end_kw;
-    }
+  std::ranges::sort(gaps, {}, &StackGap::end_kw);
+  std::int32_t total_kw = 0;
+  for (StackGap& gap : gaps) {
+    gap.total_kw = total_kw += gap.total_kw;
   }
-  const DefaultCommon& common = local_default.common;
+  // An empty stack would shed nothing once load has returned.
+  return total_kw < local_default.common.stack_kw ? gaps : std::vector<StackGap>{};
+}
+
+DefaultState estimate_default_state(const DefaultCommon& common, const GridSnapshot& snapshot,
+                                    double live_headroom_mw) {
   const bool has_headroom =
-      depth_kw == 0 && !snapshot.has_recent_loss &&
+      !snapshot.has_recent_loss &&
       snapshot.frequency_hz > common.nominal_millihertz / 1000.0 - max_headroom_drop_hz;
-  return {has_headroom ? 0 : common.headroom_kw + depth_kw,
+  const std::int32_t headroom_kw =
+      has_headroom ? convert_to_default_kw(default_headroom_fraction * live_headroom_mw) : 0;
+  return {common.headroom_kw - std::clamp(headroom_kw, 0, common.headroom_kw),
           compute_measured_relief_kw(common, snapshot.frequency_hz)};
 }
 

@@ -32,10 +32,18 @@ std::vector<DueFeeder> list_due_feeders(const DefaultCommon& common, const Defau
                                         std::span<const std::int32_t> feeder_kw,
                                         const DefaultState& state = {});
 
-/// The state that the measurements imply: the summed loss passes over the shares whose feeders are
-/// open, and the relief is what the frequency shows.
-DefaultState estimate_default_state(const LocalDefault& local_default,
-                                    const GridSnapshot& snapshot);
+/// The shares that exceed the load of their substation's closed feeders, or whose substation is
+/// silent.
+std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default,
+                                      const GridSnapshot& snapshot);
+
+/// Of a live table's headroom. The rest absorbs the rounding of the shares.
+inline constexpr double default_headroom_fraction = 0.9;
+
+/// The state that the measurements imply: the summed loss is the part of the default's headroom
+/// that the grid lacks now, and the relief is what the frequency shows.
+DefaultState estimate_default_state(const DefaultCommon& common, const GridSnapshot& snapshot,
+                                    double live_headroom_mw);
 
 /// The default at nominal load as an arming table, for display. Its entries are exact for singles,
 /// and for larger sets without quotas.

@@ -11,8 +11,6 @@ namespace {
 
 /// Of a substation's light load. The rest lets it meet its share when its own load is lower still.
 constexpr double share_fraction = 0.98;
-/// Of a live table's headroom at light load. The rest absorbs the rounding of the shares.
-constexpr double headroom_fraction = 0.9;
 constexpr int headroom_step_count = 6;
 /// The part of the gap from the security limit to the first under-frequency stage that is kept.
 constexpr double kept_gap_fraction = 0.5;
@@ -36,6 +34,11 @@ DefaultContingency describe_contingency(const GridModel& model, const Settings& 
             .max_power_kw = max_default_kw,
             .light_power_kw = std::abs(light_kw),
             .peak_power_kw = std::abs(peak_kw)};
+  }
+  // A supply that the model has out of service can be running when it is lost.
+  if (state == ContingencyState::out_of_service && !contingency.is_retired &&
+      settings.modes[id] == ContingencyMode::armed) {
+    state = ContingencyState::armed;
   }
   const Generator& unit = model.generators[contingency.element];
   const double capacity_mw = std::max({unit.capacity_mw, light_kw / 1000.0, peak_kw / 1000.0});
@@ -181,8 +184,9 @@ LocalDefault plan_default_shares(const GridModel& model, const Settings& setting
   }
   stack_shares(model, settings, rank_feeders(light.table, peak.table), local_default);
 
-  const double max_headroom_mw = headroom_fraction * std::min(light.details.balance_headroom_mw,
-                                                              peak.details.balance_headroom_mw);
+  const double max_headroom_mw =
+      default_headroom_fraction *
+      std::min(light.details.balance_headroom_mw, peak.details.balance_headroom_mw);
   for (int step = headroom_step_count; step >= 0; --step) {
     local_default.common.headroom_kw =
         convert_to_default_kw(max_headroom_mw * step / headroom_step_count);

@@ -82,7 +82,12 @@ PrefixEntry predict_default_targets(const LocalDefault& local_default,
   for (const DefaultLoss& earlier : std::span(losses).first(losses.size() - 1)) {
     apply_default_loss(local_default.common, {}, earlier, {}, state);
   }
-  entry.feeders = get_default_entry(local_default, std::span(losses).last(1), feeder_kw, state);
+  std::span<const StackGap> gaps;
+  if (base && base->image.header.default_table == entry.table) {
+    gaps = base->image.header.default_gaps;
+  }
+  entry.feeders = get_default_entry(remove_stack_gaps(local_default, gaps),
+                                    std::span(losses).last(1), feeder_kw, state);
   for (const FeederId feeder : entry.feeders) {
     entry.load_mw += feeder_kw[feeder] / 1000.0;
   }

@@ -230,8 +230,9 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
                 *(ac_findings ? ac_findings : inherit_stored_findings(model, previous)));
             TableHeader full_header = base_header;
             if (credited.local_default) {
-              full_header.default_state =
-                  estimate_default_state(*credited.local_default, *snapshot);
+              full_header.default_state = estimate_default_state(
+                  credited.local_default->common, *snapshot, computed.details.balance_headroom_mw);
+              full_header.default_gaps = list_stack_gaps(*credited.local_default, *snapshot);
             }
             StoredTable stored = make_stored_table(computed, id, full_header, settings->revision);
             return ComputationResult{.command = CommitTable{std::move(stored)},

@@ -38,6 +38,9 @@ FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, F
   loop_.watch(station_lan_.get_descriptor(), station_priority, [this] {
     handle_station_messages(station_lan_.receive(node_.get_time(read_monotonic_clock())));
   });
+  if (const int descriptor = station_lan_.get_change_descriptor(); descriptor >= 0) {
+    loop_.watch(descriptor, station_priority, [this] { station_lan_.handle_network_changes(); });
+  }
   wan_.watch_addresses(loop_);
   loop_.watch_signals({SIGTERM, SIGINT, SIGHUP}, [this](int signal) { handle_signal(signal); });
   // A whole table takes milliseconds to decode. A substation's one zone is not worth a thread.
@@ -63,7 +66,16 @@ void FieldDaemon::run() {
     }
     loop_.run_once(*deadline_);
   }
+  finish_commands();
   log_counters();
+}
+
+void FieldDaemon::finish_commands() {
+  while (station_lan_.has_command()) {
+    std::this_thread::sleep_for(station_lan_.get_deadline() -
+                                node_.get_time(read_monotonic_clock()));
+    station_lan_.handle_timers(node_.get_time(read_monotonic_clock()));
+  }
 }
 
 void FieldDaemon::handle_datagram(const Datagram& datagram) {
@@ -125,7 +137,8 @@ void FieldDaemon::handle_station_messages(std::span<const StationMessage> messag
     node_.handle_relay_message(message.relay_message, message.age, monotonic);
     node_.handle_samples(message.samples, message.age, monotonic);
   }
-  node_.set_alarm(FieldAlarm::station_lan_failure, station_lan_.has_expired_subscription());
+  node_.set_alarm(FieldAlarm::station_lan_failure,
+                  station_lan_.has_expired_subscription() || station_lan_.has_send_failure());
   execute_actions();
 }
 
@@ -232,6 +245,11 @@ void FieldDaemon::execute_actions() {
   FieldActions& actions = node_.get_actions();
   if (!actions.commands.empty()) {
     station_lan_.publish(actions.commands, node_.get_time(read_monotonic_clock()));
+  }
+  for (const BreakerCommand& command : actions.commands) {
+    if (command.event && command.event->is_test && !station_lan_.is_delivered(command)) {
+      node_.cancel_test_confirmation(command);
+    }
   }
   for (const OutgoingMessage& outgoing : actions.messages) {
     send_message(outgoing);

@@ -45,6 +45,8 @@ class FieldDaemon {
   void send_unicast_batches();
   void send_path_probes(Duration monotonic);
   void execute_actions();
+  /// Repeats the live commands until they expire, and withdraws them.
+  void finish_commands();
   void submit_write(FileWrite write);
   void submit_decoding(TableDecoding decoding);
   /// Passes a background job's result to the state machine's thread.

@@ -52,6 +52,10 @@ Detector::Detector(NodeId self, SchemeLayout layout, std::vector<MonitoredElemen
               clocks.monotonic),
       broadcaster_(self) {
   set_default_table(default_table);
+  // Until a table arrives, only an element with two sites is known to be a line.
+  for (ContingencyId id = 0; id < layout_.contingency_sites.size(); ++id) {
+    losses_.set_supply(id, !layout_.remote_sites.contains(id));
+  }
 }
 
 void Detector::handle_relay_message(const RelayMessage& message, Duration age, Duration monotonic) {
@@ -162,6 +166,12 @@ void Detector::process_table(const TableImage& /*image*/, std::vector<TableFragm
     }
     if (newest->id.snapshot_time >= clock_.get_start_time()) {
       numbering.mark_complete();
+    }
+    const auto& rules = newest->content.common.contingencies;
+    for (ContingencyId id = 0; id < rules.size(); ++id) {
+      if (rules[id].state == ContingencyState::armed) {
+        losses_.set_supply(id, rules[id].power_kw > 0);
+      }
     }
   }
   // The heartbeat acknowledges the table, and the leader settles it once all detectors have.

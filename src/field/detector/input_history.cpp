@@ -10,7 +10,8 @@ void InputHistory::add_reading(Level level, Duration received_at, Duration time_
     changed_at_ = received_at;
   }
   level_ = level;
-  expires_at_ = received_at + time_to_live;
+  // Many relays allow twice their next interval, which one lost frame exceeds while intervals grow.
+  expires_at_ = received_at + time_to_live + coincidence_window;
 }
 
 bool InputHistory::was_high(Duration now) const {

@@ -23,7 +23,7 @@ class InputHistory {
   /// Treats the present high level as having lasted for the qualification time.
   void skip_qualification() { changed_at_ -= qualification_time_; }
 
-  /// invalid before the first reading, and after the time-to-live.
+  /// invalid before the first reading, and from a coincidence window after the time-to-live.
   Level get_level(Duration now) const { return is_expired(now) ? Level::invalid : level_; }
   bool is_valid(Duration now) const { return get_level(now) != Level::invalid; }
   bool is_high(Duration now) const { return get_level(now) == Level::high; }

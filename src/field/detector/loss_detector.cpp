@@ -48,7 +48,7 @@ std::span<const Detection> LossDetector::handle_message(const RelayMessage& mess
     const auto element = elements_.find(reading.contingency);
     if (element != elements_.end() && evaluated != reading.contingency) {
       evaluated = reading.contingency;
-      evaluate_vote(element->second, received_at, message.max_change_age);
+      evaluate_vote(element->second, received_at, message);
       update_service_state(element->second, received_at.monotonic);
     }
   }
@@ -72,28 +72,40 @@ std::span<const Detection> LossDetector::handle_timer(Instant now) {
   return detections_;
 }
 
-void LossDetector::evaluate_vote(Element& element, Instant now, Duration max_change_age) {
-  if (element.lost_at && now.monotonic - *element.lost_at <= timing::loss_window) {
-    return;
-  }
+void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessage& message) {
   const ContingencyId contingency = element.status.contingency;
   const auto loss = element.voter.find_loss(now.monotonic);
   if (!loss) {
     vote_deadline_ = std::min(vote_deadline_, element.voter.get_deadline(now.monotonic));
     return;
   }
-  // Power that vanishes with another element is a consequence, for which that entry has shed.
-  if (loss->is_inferred && numbering_.has_other_event_near(contingency, now.time)) {
+  // It is the same event, and the vote must not outlast the window.
+  if (element.lost_at && now.monotonic - *element.lost_at <= timing::loss_window) {
+    element.voter.suspend_voting(now.monotonic);
+    return;
+  }
+  // A flow that vanishes with another element is a consequence, for which that entry has shed.
+  if (loss->is_inferred && !element.is_supply &&
+      numbering_.has_other_event_near(contingency, now.time)) {
     return;
   }
   element.lost_at = now.monotonic;
   element.voter.suspend_voting(now.monotonic);
   set_in_service(element, false, now.monotonic);
   if (const auto sequence =
-          numbering_.choose_sequence(contingency, now.time - max_change_age, now.time)) {
-    detections_.push_back(
-        {{contingency, *sequence}, now.time - loss->age, to_kilowatts(loss->power_mw)});
+          numbering_.choose_sequence(contingency, now.time - message.max_change_age, now.time)) {
+    // Under-frequency stages may have shed for an old loss. With its true date it trips nothing,
+    // and the make-up adds what is missing.
+    const Duration age = message.change_age > timing::loss_window ? message.change_age : loss->age;
+    detections_.push_back({{contingency, *sequence}, now.time - age, to_kilowatts(loss->power_mw)});
     numbering_.add_event(detections_.back().id, now.time, now.time);
+  }
+}
+
+void LossDetector::set_supply(ContingencyId contingency, bool is_supply) {
+  if (const auto element = elements_.find(contingency); element != elements_.end()) {
+    element->second.is_supply = is_supply;
+    element->second.voter.set_supply(is_supply);
   }
 }
 

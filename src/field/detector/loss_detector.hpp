@@ -27,6 +27,9 @@ class LossDetector {
   /// On the monotonic clock.
   Duration get_deadline() const { return std::min(vote_deadline_, supervision_deadline_); }
 
+  /// An element is a line until this is called. A supply's power can fall before its loss is seen,
+  /// and no other event's entry sheds for that fall.
+  void set_supply(ContingencyId contingency, bool is_supply);
   EventNumbering& get_numbering() { return numbering_; }
   const EventNumbering& get_numbering() const { return numbering_; }
   /// As of the last supervision; null for an element that the site does not watch.
@@ -50,9 +53,10 @@ class LossDetector {
     /// When is_in_service took its value. Absent if that says nothing of the element's other end.
     std::optional<Duration> changed_at;
     Duration sample_due_at{};
+    bool is_supply = false;
   };
 
-  void evaluate_vote(Element& element, Instant now, Duration max_change_age);
+  void evaluate_vote(Element& element, Instant now, const RelayMessage& message);
   void supervise_element(Element& element, Duration now);
   static void update_service_state(Element& element, Duration now);
   static void set_in_service(Element& element, bool is_in_service, Duration now);

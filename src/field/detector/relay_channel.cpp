@@ -20,6 +20,14 @@ constexpr double max_residual_share = 0.05;
 constexpr double significant_power_pickups = 5;
 /// The response time of a power measurement, during which a scan can catch any value.
 constexpr Duration power_decay_time = 100ms;
+/// A fault depresses the power until it is cleared, which takes backup protection up to this long.
+/// The governors have not replaced a supply's fall by then.
+constexpr Duration max_fault_time = 1s;
+/// A loss signal is confirmed if the value falls below this share within max_run_down_time.
+constexpr double max_run_down_share = 0.8;
+constexpr Duration max_run_down_time = 10s;
+/// For this long after a loss, brief power is an attempt to restart.
+constexpr Duration restart_window = 60s;
 /// More than noise, and less than the deviation at which two relays disagree.
 constexpr double min_step_share = 0.02;
 constexpr Duration contact_rest_time = 1s;
@@ -80,8 +88,9 @@ void RelayChannel::add_reading(const RelayReading& reading, Duration received_at
     case power_element:
       break;
     case loss_signal:
-      level = reading.value ? to_level(1 - *reading.value) : level;
-      break;
+      add_loss_signal(reading.value ? to_level(1 - *reading.value) : level, received_at,
+                      time_to_live);
+      return;
     case operation_count:
       if (reading.value && histories_[operation_count].is_valid(received_at) &&
           reading.value != operation_count_) {
@@ -95,11 +104,13 @@ void RelayChannel::add_reading(const RelayReading& reading, Duration received_at
 
 void RelayChannel::add_value(std::optional<double> power_mw, Duration received_at,
                              Duration time_to_live) {
-  if (power_mw && std::abs(*power_mw - power_mw_) > min_step_share * std::abs(power_mw_)) {
+  const double previous_mw = power_.get_latest_mw();
+  if (power_mw && std::abs(*power_mw - previous_mw) > min_step_share * std::abs(previous_mw)) {
     changing_until_ = received_at + coincidence_window;
   }
-  power_mw_ = power_mw.value_or(0);
-  const double magnitude_mw = std::abs(power_mw_);
+  const double latest_mw = power_mw.value_or(0);
+  power_.add_value(latest_mw, received_at);
+  const double magnitude_mw = std::abs(latest_mw);
   const bool is_residual =
       histories_[position].is_low(received_at) &&
       magnitude_mw <= max_residual_share *
@@ -111,13 +122,14 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
   InputHistory& history = histories_[value];
   const bool is_first = !history.has_reading();
   if (level == Level::high && !history.is_high(received_at)) {
-    carried_.fill({power_mw_, received_at});
-  } else if (level == Level::high && power_mw_ != carried_[1].power_mw &&
+    carried_.fill({latest_mw, received_at});
+  } else if (level == Level::high && latest_mw != carried_[1].power_mw &&
              received_at - carried_[1].received_at >= power_decay_time) {
-    carried_ = {carried_[1], {power_mw_, received_at}};
+    carried_ = {carried_[1], {latest_mw, received_at}};
   }
   if (!history.is_valid(received_at)) {
     first_value_at_ = received_at;
+    power_ = PowerHistory(latest_mw);
   }
   history.add_reading(level, received_at, time_to_live);
   if (is_first) {
@@ -138,6 +150,15 @@ void RelayChannel::add_position(Level level, Duration received_at, Duration time
   }
 }
 
+void RelayChannel::add_loss_signal(Level level, Duration received_at, Duration time_to_live) {
+  InputHistory& history = histories_[loss_signal];
+  const bool was_set = history.is_low(received_at);
+  history.add_reading(level, received_at, time_to_live);
+  if (!was_set) {
+    signalled_mw_ = history.has_dropped(received_at) ? find_carried_mw(received_at).value_or(0) : 0;
+  }
+}
+
 Vote RelayChannel::get_vote(Duration now) const {
   const InputHistory& analogue = histories_[value];
   const InputHistory& binary = histories_[power_element];
@@ -147,12 +168,13 @@ Vote RelayChannel::get_vote(Duration now) const {
   if (is_switched_off(now) && (analogue.has_dropped(now) || binary.has_dropped(now))) {
     return Vote::confirmed;
   }
-  // Behind a breaker that has long been closed, brief power is a transfer from an earlier loss.
-  const bool had_power = !has_power_input() || analogue.was_high(now) || binary.was_high(now) ||
-                         (histories_[position].was_high(now) &&
-                          (analogue.was_briefly_high(now) || binary.was_briefly_high(now)));
+  // A turbine's power element stays picked up for a second or more after its trip.
+  if (is_running_down(now) && analogue.is_valid(now) &&
+      std::abs(power_.get_latest_mw()) < max_run_down_share * std::abs(signalled_mw_)) {
+    return Vote::confirmed;
+  }
   // The analogue value lags, so only the power element can deny a loss.
-  if (!had_power || binary.is_high(now)) {
+  if (!had_power(now) || binary.is_high(now)) {
     return Vote::none;
   }
   if (histories_[loss_signal].has_dropped(now) ||
@@ -170,6 +192,22 @@ Vote RelayChannel::get_vote(Duration now) const {
     return is_sole_relay_ ? Vote::confirmed : Vote::unconfirmed;
   }
   return Vote::none;
+}
+
+bool RelayChannel::is_running_down(Duration now) const {
+  const InputHistory& signal = histories_[loss_signal];
+  return is_supply_ && signalled_mw_ != 0 && signal.is_low(now) &&
+         now - signal.get_change_time() <= max_run_down_time;
+}
+
+bool RelayChannel::had_power(Duration now) const {
+  const InputHistory& analogue = histories_[value];
+  const InputHistory& binary = histories_[power_element];
+  // Behind a breaker that has long been closed, brief power is a transfer from an earlier loss.
+  const bool may_be_transfer =
+      histories_[position].was_high(now) && (!lost_at_ || now - *lost_at_ > restart_window);
+  return !has_power_input() || analogue.was_high(now) || binary.was_high(now) ||
+         (may_be_transfer && (analogue.was_briefly_high(now) || binary.was_briefly_high(now)));
 }
 
 bool RelayChannel::is_switched_off(Duration now) const {
@@ -213,13 +251,22 @@ Duration RelayChannel::get_settled_time(Duration now) const {
 }
 
 std::optional<double> RelayChannel::find_power_before_mw(Duration now) const {
+  return is_running_down(now) ? signalled_mw_ : find_carried_mw(now);
+}
+
+std::optional<double> RelayChannel::find_carried_mw(Duration now) const {
   if (!histories_[value].was_high(now)) {
     return std::nullopt;
   }
+  const Duration settled_at = get_settled_time(now);
   const auto& [older, newer] = carried_;
-  const bool may_be_decaying = newer.received_at > get_settled_time(now) &&
-                               std::abs(newer.power_mw) < std::abs(older.power_mw);
-  return may_be_decaying ? older.power_mw : newer.power_mw;
+  const bool may_be_decaying =
+      newer.received_at > settled_at && std::abs(newer.power_mw) < std::abs(older.power_mw);
+  const double carried_mw = may_be_decaying ? older.power_mw : newer.power_mw;
+  // The grid lacks all that a supply has lost since before a fault. A line's flow has only moved.
+  const double earlier_mw = power_.get_value_mw(settled_at - max_fault_time);
+  return is_supply_ && earlier_mw >= settings_.pickup_mw ? std::max(carried_mw, earlier_mw)
+                                                         : carried_mw;
 }
 
 bool RelayChannel::had_value_before_decay(Duration now) const {
@@ -258,7 +305,7 @@ RelayView RelayChannel::get_view(Duration now) const {
   };
   RelayView view{find_state(position), find_state(power_element)};
   if (histories_[value].is_valid(now)) {
-    view.power_mw = power_mw_;
+    view.power_mw = power_.get_latest_mw();
     view.is_changing = now < changing_until_;
   }
   if (histories_[value].is_high(now) || !view.has_power) {
@@ -289,7 +336,7 @@ bool RelayChannel::is_inconsistent(Duration now) const {
   const bool has_power = histories_[value].is_high(now) || histories_[power_element].is_high(now);
   const bool is_significant =
       histories_[value].is_valid(now) &&
-      std::abs(power_mw_) >= significant_power_pickups * settings_.pickup_mw;
+      std::abs(power_.get_latest_mw()) >= significant_power_pickups * settings_.pickup_mw;
   return (has_power && (histories_[position].is_low(now) || histories_[loss_signal].is_low(now))) ||
          (is_significant && histories_[power_element].is_low(now));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "field/detector/input_history.hpp"
+#include "field/detector/power_history.hpp"
 #include "net/goose/relay_inputs.hpp"
 #include "scheme/protocol/element_status.hpp"
 
@@ -33,10 +34,12 @@ class RelayChannel {
 
   void add_reading(const RelayReading& reading, Duration received_at, Duration time_to_live);
 
+  void set_supply(bool is_supply) { is_supply_ = is_supply; }
+
   Vote get_vote(Duration now) const;
   /// After a loss the relay has no vote until its switching inputs have shown the element in
   /// service again, however late its analogue value follows.
-  void suspend_voting(Duration now) { suspended_at_ = now; }
+  void suspend_voting(Duration now) { suspended_at_ = lost_at_ = now; }
   /// Whether the breaker is open or the loss signal is set.
   bool is_switched_off(Duration now) const;
   /// If it was switched off at its first reading, the vote has waited for the analogue value.
@@ -65,8 +68,14 @@ class RelayChannel {
 
   void add_value(std::optional<double> power_mw, Duration received_at, Duration time_to_live);
   void add_position(InputHistory::Level level, Duration received_at, Duration time_to_live);
+  void add_loss_signal(InputHistory::Level level, Duration received_at, Duration time_to_live);
+  /// find_power_before_mw, for a loss that has begun within the coincidence window.
+  std::optional<double> find_carried_mw(Duration now) const;
   /// The latest receive time of a value that a loss which is detected now cannot have affected.
   Duration get_settled_time(Duration now) const;
+  /// Whether a supply's loss signal was set so recently that the power can still be decaying.
+  bool is_running_down(Duration now) const;
+  bool had_power(Duration now) const;
   bool has_power_input() const;
   bool is_usable(RelayInput input, Duration now) const;
   bool is_inconsistent(Duration now) const;
@@ -74,18 +83,22 @@ class RelayChannel {
   ElementSettings settings_;
   RelayInputSet is_mapped_;
   bool is_sole_relay_;
+  bool is_supply_ = false;
   Duration started_at_;
   Duration startup_ends_at_;
   PerRelayInput<InputHistory> histories_;
-  double power_mw_ = 0;
+  PowerHistory power_;
   Duration changing_until_{};
   /// The last two readings above the pickup that are some time apart, the older one first.
   std::array<PowerReading, 2> carried_{};
+  /// The power before the loss signal was last set.
+  double signalled_mw_ = 0;
   /// When the first valid value arrived, after the start or a gap.
   Duration first_value_at_{};
   std::optional<double> operation_count_;
   std::optional<Duration> counted_at_;
   std::optional<Duration> suspended_at_;
+  std::optional<Duration> lost_at_;
   /// Changes of the position since it last rested.
   std::uint32_t transition_count_ = 0;
 };

@@ -109,6 +109,12 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
   return std::nullopt;
 }
 
+void RelayVoter::set_supply(bool is_supply) {
+  for (Relay& relay : relays_) {
+    relay.channel.set_supply(is_supply);
+  }
+}
+
 void RelayVoter::suspend_voting(Duration now) {
   for (Relay& relay : relays_) {
     relay.channel.suspend_voting(now);

@@ -29,6 +29,7 @@ class RelayVoter {
   RelayVoter(const MonitoredElement& element, Duration started_at);
 
   void add_reading(const RelayReading& reading, Duration received_at, Duration time_to_live);
+  void set_supply(bool is_supply);
   /// Present while enough relays vote, which lasts for up to the coincidence window.
   std::optional<VotedLoss> find_loss(Duration now) const;
   /// Call when a loss has been found: see RelayChannel::suspend_voting.

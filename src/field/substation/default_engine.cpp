@@ -48,9 +48,24 @@ bool DefaultEngine::adopt(const TableImage& image) {
   common_ = std::move(*common);
   protected_feeders_ = std::move(zone->protected_feeders);
   stored_table_.reset();
+  default_id_ = image.id;
+  original_interval_ = compute_stack_interval(common_, substation_, {});
+  update_interval();
   load_kw_.resize(substation_.feeders.size());
   selection_.reserve(substation_.feeders.size());
   return true;
+}
+
+// Gaps fit only the default that their table names. With another default the substation keeps its
+// last interval, as the others do, so that the shares still avoid the open feeders.
+void DefaultEngine::update_interval() {
+  set_stack_interval(original_interval_, common_, substation_);
+  if (gaps_default_id_ && gaps_.empty()) {
+    history_.interval.reset();
+  } else if (gaps_default_id_ == default_id_) {
+    history_.interval = compute_stack_interval(common_, substation_, gaps_);
+  }
+  set_stack_interval(history_.interval.value_or(original_interval_), common_, substation_);
 }
 
 void DefaultEngine::rebase(const TableId& table, const TableHeader& header) {
@@ -58,6 +73,9 @@ void DefaultEngine::rebase(const TableId& table, const TableHeader& header) {
     return;
   }
   history_.base_time = relief_time_ = table.snapshot_time;
+  gaps_ = header.default_gaps;
+  gaps_default_id_ = header.default_table;
+  update_interval();
   state_ = {std::clamp<std::int64_t>(header.default_state.loss_kw, 0, max_default_kw),
             std::clamp<std::int64_t>(header.default_state.relief_kw, 0, max_default_kw)};
   for (const CountedLoss& loss : history_.losses) {
@@ -81,6 +99,8 @@ void DefaultEngine::restore_loss(std::int64_t loss_kw, const DefaultHistory& his
   };
   state_.loss_kw = limit_power(loss_kw);
   history_.base_time = history.base_time;
+  history_.interval = history.interval;
+  update_interval();
   for (CountedLoss loss : history.losses | std::views::take(max_loss_count)) {
     loss.added = {limit_power(loss.added.loss_kw)};
     history_.losses.push_back(loss);

@@ -8,7 +8,7 @@
 namespace ras {
 
 /// Applies the local default to one substation's events and live measurements. Events may come in
-/// any order and any number of times. Only adopt allocates.
+/// any order and any number of times. Only adopt and rebase allocate.
 class DefaultEngine {
  public:
   /// breakers must outlive this.
@@ -40,6 +40,7 @@ class DefaultEngine {
   bool is_protected(FeederId feeder) const;
 
  private:
+  void update_interval();
   bool is_counted(const EventRecord& event) const;
   void measure_loads();
   void decay_relief(TimePoint now);
@@ -50,12 +51,18 @@ class DefaultEngine {
   const SubstationId substation_id_;
   const ZoneId zone_;
   const BreakerBank& breakers_;
+  TableId default_id_;
+  /// As in the default. common_ and substation_ have history_.interval instead, if that is present.
+  StackInterval original_interval_;
   DefaultCommon common_;
   DefaultSubstation substation_;
   std::vector<FeederId> protected_feeders_;
   /// A default that was stored as an arming table. It acts until the controllers replace it.
   std::optional<ArmingTable> stored_table_;
 
+  /// Those of the newest table, and the default that they refer to.
+  std::vector<StackGap> gaps_;
+  std::optional<TableId> gaps_default_id_;
   DefaultState state_;
   std::int64_t carry_kw_ = 0;
   DefaultHistory history_;

@@ -19,8 +19,10 @@ struct DefaultHistory {
   TimePoint base_time{};
   /// The latest, in the order in which they were counted.
   std::vector<CountedLoss> losses;
+  /// The substation's share without that table's gaps; absent if the table has none.
+  std::optional<StackInterval> interval;
 
-  RAS_FIELDS(base_time, losses)
+  RAS_FIELDS(base_time, losses, interval)
 };
 
 }  // namespace ras

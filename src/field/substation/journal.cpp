@@ -11,6 +11,18 @@ namespace {
 
 constexpr std::uint8_t journal_format_version = 1;
 
+/// Whether two intervals differ by no more than the drift of the load causes.
+bool is_near(const std::optional<StackInterval>& first,
+             const std::optional<StackInterval>& second) {
+  if (!first || !second) {
+    return first == second;
+  }
+  const std::int64_t tolerance_kw = first->share_kw / 10;
+  return std::abs(std::int64_t{first->share_kw} - second->share_kw) <= tolerance_kw &&
+         std::abs(std::int64_t{first->start_kw} - second->start_kw) <=
+             tolerance_kw + first->start_kw / 50;
+}
+
 }  // namespace
 
 Bytes encode_journal(const JournalContent& content) {
@@ -66,10 +78,14 @@ bool Journal::is_durable(const BreakerOrder& order) const {
           durable_table_.snapshot_time <= order.table.snapshot_time);
 }
 
-void Journal::set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, TimePoint now) {
-  if (loss_kw != default_loss_kw_) {
+void Journal::set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, bool has_table,
+                               TimePoint now) {
+  loss_kw = has_table ? 0 : loss_kw;
+  if (loss_kw != default_loss_kw_ ||
+      (has_table ? !is_near(history.interval, default_history_.interval)
+                 : history.interval != default_history_.interval)) {
     default_loss_kw_ = loss_kw;
-    default_history_ = loss_kw == 0 ? DefaultHistory{} : history;
+    default_history_ = loss_kw == 0 ? DefaultHistory{.interval = history.interval} : history;
     file_.mark_changed(now + timing::trip_deadline);
   }
 }

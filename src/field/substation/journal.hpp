@@ -55,8 +55,10 @@ class Journal {
 
   std::int64_t get_default_loss_kw() const { return default_loss_kw_; }
   const DefaultHistory& get_default_history() const { return default_history_; }
-  /// Schedules a write only if loss_kw has changed.
-  void set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, TimePoint now);
+  /// Schedules a write if loss_kw or the interval has changed. While the substation has a table,
+  /// the measurements move both all the time, so only an interval that has moved far is stored.
+  void set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, bool has_table,
+                        TimePoint now);
 
   /// Returns the file's content if a write is due.
   std::optional<Bytes> start_write(const BreakerBank& breakers, TimePoint now);

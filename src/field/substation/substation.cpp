@@ -141,6 +141,7 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
   for (const PointSample& sample : samples) {
     has_changed |= breakers_.observe(sample, received_at, now);
     if (sample.point.kind != PointKind::frequency) {
+      rearm_failed_stage(sample, received_at);
       continue;
     }
     PointSample frequency = sample;
@@ -162,6 +163,22 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
   std::vector<PointSample> telemetry(samples.begin(), samples.end());
   equipment_clock_.translate_times(telemetry, clock_, received_at);
   send_telemetry(telemetry, has_changed);
+}
+
+void SubstationNode::rearm_failed_stage(const PointSample& sample, TimePoint received_at) {
+  const FeederId feeder = sample.point.index;
+  if (sample.point.kind != PointKind::feeder || !sample.is_valid || !sample.is_closed ||
+      !breakers_.has_feeder(feeder)) {
+    return;
+  }
+  // A breaker acts on a rising edge, so it must see the withdrawal of the last command first.
+  constexpr Duration min_command_gap = 100ms;
+  const auto& trip = breakers_.get_last_trip(feeder);
+  if (trip && breakers_.get_reclose_time(feeder) <= trip->record.commanded_at &&
+      received_at >
+          trip->record.commanded_at + timing::event_life + timing::breaker_time + min_command_gap) {
+    underfrequency_relay_.rearm_stage(feeder);
+  }
 }
 
 void SubstationNode::trip_underfrequency_stages(TimePoint now) {
@@ -193,8 +210,8 @@ void SubstationNode::process_timer(TimePoint now) {
 
 void SubstationNode::write_files(TimePoint now) {
   const bool has_table = tables_.find_newest() != nullptr && !is_degraded(now);
-  journal_.set_default_loss(has_table ? 0 : local_default_.get_loss_kw(),
-                            local_default_.get_history(), now);
+  journal_.set_default_loss(local_default_.get_loss_kw(), local_default_.get_history(), has_table,
+                            now);
   if (auto content = journal_.start_write(breakers_, now)) {
     actions_.writes.push_back({StoredFile::journal, std::move(*content)});
   }

@@ -49,6 +49,7 @@ class SubstationNode final : public FieldNode {
   bool adopt_default_table(const TableImage& image);
   void reserve_for_table(const CachedTable& table);
   void evaluate_events(TimePoint now);
+  void rearm_failed_stage(const PointSample& sample, TimePoint received_at);
   void trip_underfrequency_stages(TimePoint now);
   void write_files(TimePoint now);
 

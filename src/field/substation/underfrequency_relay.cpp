@@ -63,6 +63,13 @@ std::vector<FeederId> UnderfrequencyRelay::take_due_feeders(Duration now) {
   return feeders;
 }
 
+void UnderfrequencyRelay::rearm_stage(FeederId feeder) {
+  if (const auto element = std::ranges::find(elements_, feeder, &Element::feeder);
+      element != elements_.end()) {
+    element->has_operated = false;
+  }
+}
+
 std::optional<Duration> UnderfrequencyRelay::find_deadline() const {
   std::optional<Duration> deadline;
   for (const Element& element : elements_) {

@@ -23,6 +23,8 @@ class UnderfrequencyRelay {
   void observe(const PointSample& frequency, Duration now);
   /// Returns the feeders whose stage has timed out, once for each excursion.
   std::vector<FeederId> take_due_feeders(Duration now);
+  /// The feeder's breaker has not opened, so its stage may operate again in this excursion.
+  void rearm_stage(FeederId feeder);
   std::optional<Duration> find_deadline() const;
 
  private:

@@ -5,25 +5,52 @@
 #include "net/goose/command_data_set.hpp"
 
 namespace ras::goose {
+namespace {
+
+/// A message outlives its commands by this long, which leaves time for their withdrawal to arrive.
+constexpr Duration withdrawal_time = 100ms;
+
+}  // namespace
 
 CommandPublisher::CommandPublisher(const Publication& publication, Duration min_interval,
                                    Duration max_interval, TimePoint now)
     : feeders_(publication.feeders),
       is_test_(publication.is_test),
       commands_(feeders_.size()),
+      is_unanswered_(feeders_.size()),
       publisher_(publication.block, feeders_.size() * members_per_command,
                  {min_interval, max_interval, publication.is_test}) {
   start_state(now);
 }
 
+bool CommandPublisher::accepts_command(const BreakerCommand& command) const {
+  return is_test_ == (command.event && command.event->is_test) &&
+         std::ranges::count(feeders_, command.feeder) > 0;
+}
+
 bool CommandPublisher::set_command(const BreakerCommand& command) {
-  const auto feeder = std::ranges::find(feeders_, command.feeder);
-  if (feeder == feeders_.end() || is_test_ != (command.event && command.event->is_test)) {
+  if (!accepts_command(command)) {
     return false;
   }
-  commands_[static_cast<std::size_t>(feeder - feeders_.begin())] = command;
+  const auto index =
+      static_cast<std::size_t>(std::ranges::find(feeders_, command.feeder) - feeders_.begin());
+  commands_[index] = command;
+  is_unanswered_[index] = !is_test_;
   has_changed_ = true;
   return true;
+}
+
+void CommandPublisher::observe_position(const PointSample& sample) {
+  for (std::size_t index = 0; index < commands_.size(); ++index) {
+    const auto& command = commands_[index];
+    if (command && sample.is_valid && sample.point == PointId{PointKind::feeder, command->feeder}) {
+      is_unanswered_[index] = sample.is_closed != (command->action == BreakerAction::close);
+    }
+  }
+}
+
+bool CommandPublisher::has_command() const {
+  return std::ranges::any_of(commands_, [](const auto& command) { return command.has_value(); });
 }
 
 TimePoint CommandPublisher::get_deadline() const {
@@ -35,17 +62,35 @@ TimePoint CommandPublisher::get_deadline() const {
 }
 
 std::optional<Pdu> CommandPublisher::poll_message(TimePoint now) {
-  for (auto& command : commands_) {
+  TimePoint last_expiry = now;
+  bool is_unanswered = false;
+  for (std::size_t index = 0; index < commands_.size(); ++index) {
+    std::optional<BreakerCommand>& command = commands_[index];
     if (command && command->expires_at <= now) {
       command.reset();
       has_changed_ = true;
+    } else if (command) {
+      last_expiry = std::max(last_expiry, command->expires_at);
+      is_unanswered |= is_unanswered_[index];
     }
   }
   if (has_changed_) {
     start_state(now);
   }
-  return now >= publisher_.get_deadline() ? std::optional(publisher_.emit_message(now))
-                                          : std::nullopt;
+  if (now < publisher_.get_deadline()) {
+    return std::nullopt;
+  }
+  if (is_unanswered) {
+    publisher_.restart_backoff();
+  }
+  Pdu pdu = publisher_.emit_message(now);
+  // If this process dies, the devices must not hold a command for the heartbeat's time-to-live.
+  if (last_expiry > now) {
+    pdu.time_to_live =
+        std::min(pdu.time_to_live,
+                 std::chrono::ceil<std::chrono::milliseconds>(last_expiry - now + withdrawal_time));
+  }
+  return pdu;
 }
 
 void CommandPublisher::shift_deadlines(Duration step) {

@@ -11,9 +11,13 @@ class CommandPublisher {
   CommandPublisher(const Publication& publication, Duration min_interval, Duration max_interval,
                    TimePoint now);
 
+  bool accepts_command(const BreakerCommand& command) const;
   /// Replaces the feeder's command; call poll_message next. Returns false if the command belongs
   /// to another publication.
   bool set_command(const BreakerCommand& command);
+  /// A real command is repeated at min_interval until its breaker reports the commanded position.
+  void observe_position(const PointSample& sample);
+  bool has_command() const;
 
   TimePoint get_deadline() const;
   /// Withdraws expired commands, then returns the message that is due, if any.
@@ -29,6 +33,8 @@ class CommandPublisher {
   bool is_test_;
   /// Parallel to feeders_.
   std::vector<std::optional<BreakerCommand>> commands_;
+  /// Parallel to feeders_: the breaker has not reported the commanded position yet.
+  std::vector<bool> is_unanswered_;
   std::vector<Member> members_;
   Publisher publisher_;
   bool has_changed_ = false;

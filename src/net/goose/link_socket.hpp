@@ -15,9 +15,16 @@ struct LinkSocket {
   socklen_t destination_size = 0;
   /// Ethernet only.
   MacAddress source_address{};
+  /// Readable after a change of the host's interfaces or routes. It is open only if the socket
+  /// depends on an interface.
+  FileDescriptor network_changes{-1};
 };
 
 /// Throws std::system_error, naming the address or interface.
 LinkSocket open_link_socket(const StationLink& link);
+
+/// Reads network_changes, and attaches the socket to the link's interface if that has been created
+/// again. The descriptors stay the same.
+void follow_network_changes(const StationLink& link, LinkSocket& socket);
 
 }  // namespace ras::goose

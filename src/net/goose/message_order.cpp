@@ -7,6 +7,8 @@ namespace {
 
 /// How many state changes may be lost while the publisher's clock steps back.
 constexpr std::uint32_t max_state_gap = 16;
+/// These first retransmissions follow a change within milliseconds, whatever the clocks say.
+constexpr std::uint32_t max_fast_repeat_count = 2;
 /// A longer time-to-live is cut to this: twice the longest heartbeat of IEC 61850-8-1.
 constexpr std::chrono::milliseconds max_time_to_live = 120s;
 
@@ -31,7 +33,21 @@ Duration MessageOrder::get_max_change_age(const Pdu& pdu, TimePoint received_at)
                                        : std::max(received_at - accepted_at_, Duration{});
 }
 
+Duration MessageOrder::estimate_change_age(const Pdu& pdu, TimePoint received_at) const {
+  constexpr Duration scan_interval = 250ms;
+  // Only a difference of the publisher's times is used, so its clock may have any offset.
+  const Duration state_age = (received_at - state_received_at_) - (pdu.changed_at - changed_at_);
+  const std::uint32_t missed_state_count = std::max(pdu.state_number - state_number_, 1U) - 1;
+  return std::min(
+      get_max_change_age(pdu, received_at),
+      (pdu.sequence_number > max_fast_repeat_count ? std::max(state_age, Duration{}) : Duration{}) +
+          missed_state_count * scan_interval);
+}
+
 void MessageOrder::accept(const Pdu& pdu, TimePoint received_at) {
+  if (!expires_at_ || pdu.changed_at != changed_at_) {
+    state_received_at_ = received_at;
+  }
   accepted_at_ = received_at;
   changed_at_ = pdu.changed_at;
   state_number_ = pdu.state_number;
@@ -43,6 +59,7 @@ void MessageOrder::shift_expiry(Duration step) {
   if (expires_at_) {
     *expires_at_ += step;
     accepted_at_ += step;
+    state_received_at_ += step;
   }
 }
 

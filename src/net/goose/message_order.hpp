@@ -17,6 +17,8 @@ class MessageOrder {
   /// How long ago the state of a newer message can have begun, judged without the publisher's
   /// clock: 0 for the first message of the next state, else since the last accepted message.
   Duration get_max_change_age(const Pdu& pdu, TimePoint received_at) const;
+  /// See RelayMessage::change_age. Call it before accept.
+  Duration estimate_change_age(const Pdu& pdu, TimePoint received_at) const;
   void accept(const Pdu& pdu, TimePoint received_at);
 
   /// When the time-to-live of the last accepted message expires; absent before the first.
@@ -26,6 +28,8 @@ class MessageOrder {
 
  private:
   TimePoint changed_at_{};
+  /// When the first message with changed_at_ arrived.
+  TimePoint state_received_at_{};
   TimePoint accepted_at_{};
   std::uint32_t state_number_ = 0;
   std::uint32_t sequence_number_ = 0;

@@ -10,6 +10,8 @@ namespace {
 
 /// A full Ethernet frame with a VLAN tag.
 constexpr std::size_t max_packet_size = 1536;
+/// A UDP datagram can arrive in fragments. Pages that no packet reaches stay unmapped.
+constexpr std::size_t max_received_size = 65536;
 /// With the element header, the signature and the IP and UDP headers, this fits in 1,500 bytes.
 constexpr std::size_t max_shared_datagram_size = 1440;
 
@@ -35,8 +37,9 @@ Port::Port(StationLink link, StationDropCounts& drop_counts, std::size_t message
       messages_per_datagram_(messages_per_datagram),
       socket_(open_link_socket(link_)),
       receive_buffer_(
-          std::make_unique_for_overwrite<std::uint8_t[]>(batch_size * max_packet_size)) {
+          std::make_unique_for_overwrite<std::uint8_t[]>(batch_size * max_received_size)) {
   if (const auto* udp = std::get_if<UdpLink>(&link_)) {
+    next_hop_.emplace(*udp);
     session_.emplace(udp->key, udp->key_id);
   }
   decoded_.reserve(max_pdus_per_datagram);
@@ -51,7 +54,7 @@ std::span<const ReceivedPdu> Port::receive_messages() {
   std::array<TimestampBuffer, batch_size> timestamps{};
   std::array<mmsghdr, batch_size> headers{};
   for (std::size_t index = 0; index < batch_size; ++index) {
-    vectors[index] = {&receive_buffer_[index * max_packet_size], max_packet_size};
+    vectors[index] = {&receive_buffer_[index * max_received_size], max_received_size};
     headers[index].msg_hdr = {.msg_iov = &vectors[index],
                               .msg_iovlen = 1,
                               .msg_control = &timestamps[index],
@@ -98,9 +101,10 @@ void Port::queue_message(const Pdu& pdu) {
   }
 }
 
-void Port::flush_messages() {
+bool Port::flush_messages() {
   finish_packet();
   send_packets();
+  return !std::exchange(has_send_failed_, false);
 }
 
 void Port::finish_packet() {
@@ -126,11 +130,15 @@ void Port::send_packets() {
         .msg_iov = &vectors[index],
         .msg_iovlen = 1};
   }
+  const bool is_routable =
+      queued_count_ == 0 || !next_hop_ || next_hop_->try_resolve(get_descriptor());
   // A refused message is skipped: its retransmission is the retry.
   for (std::size_t index = 0; index < queued_count_;) {
-    const int count = sendmmsg(get_descriptor(), &headers[index], queued_count_ - index, 0);
+    const int count =
+        is_routable ? sendmmsg(get_descriptor(), &headers[index], queued_count_ - index, 0) : 0;
     if (count <= 0) {
       count_drop(drop_counts_, StationDrop::send_failed);
+      has_send_failed_ = true;
     }
     index += std::max(count, 1);
   }

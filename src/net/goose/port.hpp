@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "net/goose/link_socket.hpp"
+#include "net/goose/next_hop.hpp"
 #include "net/goose/routable_session.hpp"
 
 namespace ras::goose {
@@ -26,13 +27,18 @@ class Port {
   Port(StationLink link, StationDropCounts& drop_counts, std::size_t messages_per_datagram = 1);
 
   int get_descriptor() const { return socket_.descriptor.get(); }
+  /// See LinkSocket::network_changes; -1 if that is not open.
+  int get_change_descriptor() const { return socket_.network_changes.get(); }
+  /// Unlike the other calls, it allocates.
+  void handle_network_changes() { follow_network_changes(link_, socket_); }
 
   /// Reads up to batch_size packets. The result is valid until the next call.
   std::span<const ReceivedPdu> receive_messages();
 
   /// Copies the message, which leaves at flush_messages or when the batch is full.
   void queue_message(const Pdu& pdu);
-  void flush_messages();
+  /// Returns false if a message that was queued since the last call has not been sent.
+  bool flush_messages();
 
  private:
   void decode_packet(ByteView packet, TimePoint received_at);
@@ -43,7 +49,8 @@ class Port {
   StationDropCounts& drop_counts_;
   std::size_t messages_per_datagram_;
   LinkSocket socket_;
-  /// Present on a UDP link.
+  /// Both are present on a UDP link.
+  std::optional<NextHop> next_hop_;
   std::optional<RoutableSession> session_;
   std::unique_ptr<std::uint8_t[]> receive_buffer_;
   std::vector<Pdu> decoded_;
@@ -52,6 +59,7 @@ class Port {
   /// The finished packets, and the messages in the one after them.
   std::size_t queued_count_ = 0;
   std::size_t unfinished_message_count_ = 0;
+  bool has_send_failed_ = false;
 };
 
 }  // namespace ras::goose

@@ -26,6 +26,9 @@ class Publisher {
   /// Starts a new state, whose first message is due at once.
   void set_state(std::span<const Member> members, TimePoint now);
 
+  /// The next message is followed by another after min_interval.
+  void restart_backoff() { interval_ = options_.min_interval; }
+
   /// As a restart of the device does: the next state has stNum 1.
   void reset_counters() { state_number_ = 0; }
 

@@ -52,6 +52,8 @@ struct RelayMessage {
   Duration time_to_live{};
   /// How long before the receipt an input can have changed: 0 unless messages have been missed.
   Duration max_change_age{};
+  /// An estimate of the same time, from the counters and the clock of the publisher.
+  Duration change_age{};
 };
 
 /// The thresholds of one monitored element at one site.

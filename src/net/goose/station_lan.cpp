@@ -11,6 +11,7 @@ namespace {
 
 /// A caller's time that goes back by more than this has been stepped.
 constexpr Duration min_clock_step = 50ms;
+constexpr Duration send_failure_delay = 100ms;
 
 }  // namespace
 
@@ -41,6 +42,9 @@ struct StationLan::State {
     if (step > -min_clock_step) {
       return;
     }
+    if (failing_since) {
+      *failing_since += step;
+    }
     for (goose::Subscriber& subscriber : subscribers) {
       subscriber.shift_deadline(step);
     }
@@ -59,6 +63,11 @@ struct StationLan::State {
     if (result.drop) {
       count_drop(drop_counts, *result.drop);
     }
+    for (goose::CommandPublisher& publisher : publishers) {
+      for (const PointSample& sample : result.samples) {
+        publisher.observe_position(sample);
+      }
+    }
     if (RelayMessage relay_message = result.relay_message;
         !result.samples.empty() || !relay_message.readings.empty()) {
       // Copied, because the batch can hold a later message of the same subscription.
@@ -70,17 +79,24 @@ struct StationLan::State {
   }
 
   void send_due_messages(TimePoint now) {
+    bool is_due = false;
     for (goose::CommandPublisher& publisher : publishers) {
       if (const auto pdu = publisher.poll_message(now)) {
         port.queue_message(*pdu);
+        is_due = true;
       }
     }
-    port.flush_messages();
+    if (is_due) {
+      failing_since =
+          port.flush_messages() ? std::nullopt : std::optional(failing_since.value_or(now));
+    }
   }
 
   StationDropCounts drop_counts{};
   goose::Port port;
   TimePoint last_time;
+  /// Present if the last transmission failed.
+  std::optional<TimePoint> failing_since;
   std::vector<goose::Subscriber> subscribers;
   /// By gocbRef.
   std::map<std::string, std::size_t, std::less<>> subscriber_indices;
@@ -99,6 +115,14 @@ StationLan::~StationLan() = default;
 
 int StationLan::get_descriptor() const {
   return state_->port.get_descriptor();
+}
+
+int StationLan::get_change_descriptor() const {
+  return state_->port.get_change_descriptor();
+}
+
+void StationLan::handle_network_changes() {
+  state_->port.handle_network_changes();
 }
 
 std::span<const StationMessage> StationLan::receive(TimePoint now) {
@@ -126,6 +150,19 @@ void StationLan::publish(std::span<const BreakerCommand> commands, TimePoint now
   state_->send_due_messages(now);
 }
 
+bool StationLan::is_delivered(const BreakerCommand& command) const {
+  const auto is_mapped = [&](const auto& publisher) { return publisher.accepts_command(command); };
+  const auto is_silent = [&](const goose::Subscriber& subscriber) {
+    return subscriber.is_expired() && subscriber.has_point({PointKind::feeder, command.feeder});
+  };
+  return !state_->failing_since && std::ranges::any_of(state_->publishers, is_mapped) &&
+         std::ranges::none_of(state_->subscribers, is_silent);
+}
+
+bool StationLan::has_command() const {
+  return std::ranges::any_of(state_->publishers, &goose::CommandPublisher::has_command);
+}
+
 TimePoint StationLan::get_deadline() const {
   TimePoint deadline = no_deadline;
   for (const goose::Subscriber& subscriber : state_->subscribers) {
@@ -151,6 +188,10 @@ std::span<const StationMessage> StationLan::handle_timers(TimePoint now) {
 
 bool StationLan::has_expired_subscription() const {
   return std::ranges::any_of(state_->subscribers, &goose::Subscriber::is_expired);
+}
+
+bool StationLan::has_send_failure() const {
+  return state_->last_time - state_->failing_since.value_or(state_->last_time) > send_failure_delay;
 }
 
 const StationDropCounts& StationLan::get_drop_counts() const {

@@ -28,6 +28,9 @@ class StationLan {
 
   /// Poll for input, level-triggered.
   int get_descriptor() const;
+  /// Unless it is -1, call handle_network_changes when it is readable. That call allocates.
+  int get_change_descriptor() const;
+  void handle_network_changes();
 
   /// Reads a bounded batch. A retransmission of an unchanged state is returned too, with its
   /// original measured_at.
@@ -37,6 +40,11 @@ class StationLan {
   /// retransmits them until they expire. A command replaces the previous one for its feeder.
   void publish(std::span<const BreakerCommand> commands, TimePoint now);
 
+  /// Whether a command of the last publish has left the host, and its bay is heard on the LAN.
+  bool is_delivered(const BreakerCommand& command) const;
+  /// Whether a command is still to be withdrawn.
+  bool has_command() const;
+
   /// When handle_timers is next due. Any other call can change it.
   TimePoint get_deadline() const;
   /// Retransmits, and withdraws expired commands. Returns the last samples, marked invalid, of each
@@ -45,6 +53,8 @@ class StationLan {
 
   /// Whether any subscription's time-to-live is expired: an alarm.
   bool has_expired_subscription() const;
+  /// Whether every transmission has failed for longer than address resolution takes: an alarm.
+  bool has_send_failure() const;
   const StationDropCounts& get_drop_counts() const;
 
  private:

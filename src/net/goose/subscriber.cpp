@@ -60,14 +60,20 @@ Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received
             .relay_message = invalidate_readings(pdu.time_to_live)};
   }
   const Duration max_change_age = order_.get_max_change_age(pdu, received_at);
+  const Duration change_age = order_.estimate_change_age(pdu, received_at);
   order_.accept(pdu, received_at);
   is_expired_ = false;
   // Retransmissions are decoded too, so a change whose first message was lost is still seen.
   std::ranges::transform(subscription_.points, samples_.begin(), [&](const PointMapping& mapping) {
     return read_sample(mapping, members, pdu.changed_at);
   });
-  return {.samples = samples_,
-          .relay_message = {readings_, *order_.get_expiry() - received_at, max_change_age}};
+  return {
+      .samples = samples_,
+      .relay_message = {readings_, *order_.get_expiry() - received_at, max_change_age, change_age}};
+}
+
+bool Subscriber::has_point(PointId point) const {
+  return std::ranges::count(samples_, point, &PointSample::point) > 0;
 }
 
 TimePoint Subscriber::get_deadline() const {

@@ -34,6 +34,7 @@ class Subscriber {
 
   /// Whether the samples were invalidated, by a timeout or a changed layout, and not replaced.
   bool is_expired() const { return is_expired_; }
+  bool has_point(PointId point) const;
 
  private:
   bool matches_layout(const Pdu& pdu, std::span<const Member> members) const;

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "net/transport/netlink.hpp"
+
 namespace ras {
 namespace {
 
@@ -54,17 +56,6 @@ bool has_multicast_group(const WanConfig& config, std::size_t plane) {
          });
 }
 
-FileDescriptor subscribe_to_address_changes() {
-  FileDescriptor descriptor(
-      check_system_call(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
-                        "open a netlink socket"));
-  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_IPV4_IFADDR};
-  check_system_call(
-      bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-      "subscribe to address changes");
-  return descriptor;
-}
-
 }  // namespace
 
 Wan::Wan(NodeId self, WanConfig config, std::initializer_list<TrafficClass> received_classes)
@@ -77,7 +68,7 @@ Wan::Wan(NodeId self, WanConfig config, std::initializer_list<TrafficClass> rece
     }
   }
   if (has_multicast_group(config_, 0) || has_multicast_group(config_, 1)) {
-    address_changes_ = subscribe_to_address_changes();
+    address_changes_ = open_route_socket(RTMGRP_IPV4_IFADDR);
   }
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
     join_groups(plane);

@@ -19,9 +19,11 @@ struct TableHeader {
   DefaultState default_state;
   /// On a local default, once the grid model has been changed.
   std::optional<EventSources> event_sources;
+  /// The shares of default_table that the snapshot's closed feeders cannot meet.
+  std::vector<StackGap> default_gaps;
 
   RAS_FIELDS(activation_time, removed_field, covered_counts, default_table, recloses_feeders,
-             removed_field, removed_field, default_state, event_sources)
+             removed_field, removed_field, default_state, event_sources, default_gaps)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local

@@ -66,6 +66,39 @@ std::int32_t convert_to_default_kw(double power_mw) {
       std::lround(std::clamp<double>(1000 * power_mw, -max_default_kw, max_default_kw)));
 }
 
+StackInterval compute_stack_interval(const DefaultCommon& common,
+                                     const DefaultSubstation& substation,
+                                     std::span<const StackGap> gaps) {
+  const auto subtract_gaps = [&](std::int64_t offset_kw) {
+    const auto next = std::ranges::upper_bound(gaps, offset_kw, {}, &StackGap::end_kw);
+    const std::int64_t gap_kw = next == gaps.begin() ? 0 : std::prev(next)->total_kw;
+    return static_cast<std::int32_t>(
+        std::clamp<std::int64_t>(offset_kw - gap_kw, 0, max_default_kw));
+  };
+  const std::int32_t start_kw = subtract_gaps(substation.start_kw);
+  return {start_kw,
+          subtract_gaps(std::int64_t{substation.start_kw} + substation.share_kw) - start_kw,
+          subtract_gaps(common.stack_kw)};
+}
+
+void set_stack_interval(const StackInterval& interval, DefaultCommon& common,
+                        DefaultSubstation& substation) {
+  common.stack_kw = std::clamp(interval.stack_kw, 1, max_default_kw);
+  substation.start_kw = std::clamp(interval.start_kw, 0, common.stack_kw);
+  substation.share_kw = std::clamp(interval.share_kw, 0, common.stack_kw - substation.start_kw);
+}
+
+LocalDefault remove_stack_gaps(LocalDefault local_default, std::span<const StackGap> gaps) {
+  const DefaultCommon original{.stack_kw = local_default.common.stack_kw};
+  for (DefaultZone& zone : local_default.zones) {
+    for (DefaultSubstation& substation : zone.substations) {
+      set_stack_interval(compute_stack_interval(original, substation, gaps), local_default.common,
+                         substation);
+    }
+  }
+  return local_default;
+}
+
 std::int64_t compute_covered_share_kw(const DefaultCommon& common,
                                       const DefaultSubstation& substation, std::int64_t loss_kw) {
   const std::int64_t depth_kw = std::max<std::int64_t>(0, loss_kw - common.headroom_kw);

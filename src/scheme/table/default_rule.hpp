@@ -29,6 +29,16 @@ struct DefaultDemand {
   std::int64_t quota_kw = 0;
 };
 
+/// The substation's share once the gaps are removed from the stack.
+StackInterval compute_stack_interval(const DefaultCommon& common,
+                                     const DefaultSubstation& substation,
+                                     std::span<const StackGap> gaps);
+/// Limits each member of interval to its valid range.
+void set_stack_interval(const StackInterval& interval, DefaultCommon& common,
+                        DefaultSubstation& substation);
+/// Applies compute_stack_interval to every substation.
+LocalDefault remove_stack_gaps(LocalDefault local_default, std::span<const StackGap> gaps);
+
 /// The part of the substation's share that a summed loss covers. Past its end the stack repeats.
 std::int64_t compute_covered_share_kw(const DefaultCommon& common,
                                       const DefaultSubstation& substation, std::int64_t loss_kw);

@@ -17,4 +17,25 @@ struct DefaultState {
   RAS_FIELDS(loss_kw, relief_kw)
 };
 
+/// A share that its substation cannot meet in full. Lists of them are in the order of the stack.
+struct StackGap {
+  /// Where the share ends in the stack.
+  std::int32_t end_kw = 0;
+  /// What this share and all earlier ones lack together.
+  std::int32_t total_kw = 0;
+
+  bool operator==(const StackGap&) const = default;
+  RAS_FIELDS(end_kw, total_kw)
+};
+
+/// A substation's share, in a stack from which the gaps have been removed.
+struct StackInterval {
+  std::int32_t start_kw = 0;
+  std::int32_t share_kw = 0;
+  std::int32_t stack_kw = 1;
+
+  bool operator==(const StackInterval&) const = default;
+  RAS_FIELDS(start_kw, share_kw, stack_kw)
+};
+
 }  // namespace ras

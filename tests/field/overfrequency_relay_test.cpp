@@ -120,5 +120,19 @@ TEST_F(OverfrequencyRelayTest, ClosesNothingAfterItsWindowOrWithNone) {
   EXPECT_THAT(record_close_times(get_steep_rise_hz), IsEmpty());
 }
 
+TEST_F(OverfrequencyRelayTest, ALateRetransmissionDoesNotInterruptARise) {
+  shed_all_feeders();
+  OverfrequencyRelay relay(breakers_, settings_, substation_);
+  std::size_t close_count = 0;
+  for (Duration scan_time{}; scan_time < 2s; scan_time += 333ms) {
+    const PointSample sample{{PointKind::frequency, 0},
+                             static_cast<float>(get_steep_rise_hz(to_seconds(scan_time)))};
+    for (const Duration time : {scan_time, scan_time + 168ms}) {
+      close_count += relay.select_feeders(sample, time, now_ + time).size();
+    }
+  }
+  EXPECT_GT(close_count, 0);
+}
+
 }  // namespace
 }  // namespace ras

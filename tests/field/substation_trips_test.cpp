@@ -1,6 +1,5 @@
 #include "scheme/protocol/target_bitmap.hpp"
 #include "tests/field/substation_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -236,11 +235,19 @@ TEST_F(SubstationTest, UnderfrequencyTripIsRepeatedWhileTheBreakerStaysClosed) {
 }
 
 TEST_F(SubstationTest, OneWrongFrequencyScanWithItsRetransmissionTripsNothing) {
-  for (const Duration interval : {4ms, 246ms}) {
-    deliver_sample({{PointKind::frequency, 0}, 48.5F});
-    advance_to(now + interval);
+  const auto deliver_scan = [&](float frequency_hz) {
+    const PointSample sample{{PointKind::frequency, 0}, frequency_hz, true, true, TimePoint(now)};
+    for (const Duration interval : {4ms, 200ms, 46ms}) {
+      deliver_sample(sample);
+      advance_to(now + interval);
+    }
+  };
+  for (const float frequency_hz : {50.0F, 48.5F, 50.0F, 50.0F, 48.5F}) {
+    deliver_scan(frequency_hz);
   }
-  EXPECT_KNOWN_BUG(take_commands().empty());
+  EXPECT_THAT(take_commands(), IsEmpty());
+  advance_to(now + 150ms);
+  EXPECT_THAT(take_commands(), ElementsAre("9 underfrequency 0 none"));
 }
 
 }  // namespace

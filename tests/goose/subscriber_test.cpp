@@ -211,5 +211,21 @@ TEST(MessageOrder, EstimatesTheAgeOfAMissedChangeOnAWrongClock) {
   EXPECT_EQ(order.estimate_change_age(pdu, start_time + 5s), 4s);
 }
 
+TEST_F(SubscriberTest, AnOpenPositionNeedsOnlyItsOwnQuality) {
+  Subscription mapped = subscription;
+  mapped.points[0].qualities = {2, 5};
+  mapped.member_count = 6;
+  subscriber = Subscriber(mapped, start_time);
+  std::uint32_t state_number = 0;
+  for (const auto& [position, own_quality, is_valid] :
+       {std::tuple(position_open, quality_good, true),
+        std::tuple(position_open, quality_invalid, false),
+        std::tuple(position_closed, quality_good, false)}) {
+    members = make_relay_members(250, position, own_quality);
+    members.emplace_back(quality_invalid);
+    EXPECT_EQ(deliver_message(++state_number, 0).samples[0].is_valid, is_valid);
+  }
+}
+
 }  // namespace
 }  // namespace ras::goose

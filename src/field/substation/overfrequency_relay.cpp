@@ -23,6 +23,8 @@ constexpr double gain_per_hz_s = 1;
 constexpr Duration min_interval = 150ms;
 /// A longer gap between measurements counts as this long.
 constexpr Duration max_interval = 300ms;
+/// Within this time the same value is a retransmission, which says nothing of the slope.
+constexpr Duration max_repeat_interval = 600ms;
 constexpr double min_slope_hz_per_s = 0.01;
 constexpr Duration alarm_duration = 60s;
 
@@ -49,7 +51,8 @@ std::vector<FeederId> OverfrequencyRelay::select_feeders(const PointSample& freq
     previous_.reset();
     return {};
   }
-  if (previous_ && measured_at < previous_->time + min_interval) {
+  if (previous_ &&
+      measured_at < previous_->time + (frequency.value == previous_->frequency_hz ? max_repeat_interval : min_interval)) {
     return {};
   }
   const auto earlier = std::exchange(previous_, Measurement{measured_at, frequency.value});

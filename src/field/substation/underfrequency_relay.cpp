@@ -12,6 +12,15 @@ constexpr float min_rise_hz = 0.01F;
 /// A relay that has had no measurement finds several stages crossed at once. They pick up in turn,
 /// as if the frequency fell at this rate, so that each sees the effect of the one before.
 constexpr float assumed_fall_hz_per_s = 1;
+/// A fall of 2 Hz/s, the most that generators withstand, over a scan of 250 ms.
+constexpr float max_plausible_step_hz = 0.5F;
+/// A meter that has sent no other value for this long has measured the same one again.
+constexpr Duration max_scan_interval = 400ms;
+
+bool is_retransmission(const PointSample& sample, const PointSample& previous) {
+  return sample.value == previous.value && sample.measured_at == previous.measured_at &&
+         sample.measured_at != TimePoint{};
+}
 
 }  // namespace
 
@@ -25,10 +34,14 @@ UnderfrequencyRelay::UnderfrequencyRelay(std::span<const FeederConfig> feeders) 
 }
 
 void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
-  const bool had_measurement = std::exchange(has_measurement_, frequency.is_valid);
+  const PointSample previous = std::exchange(previous_, frequency);
+  const bool had_measurement = previous.is_valid;
   for (Element& element : elements_) {
     const bool is_below = frequency.is_valid && frequency.value < element.stage.frequency_hz &&
                           frequency.value > min_plausible_ratio * element.stage.frequency_hz;
+    if (!is_retransmission(frequency, previous)) {
+      element.blocked_until = Duration::min();
+    }
     if (!is_below) {
       element = {element.feeder, element.stage};
     } else if (!element.below_since) {
@@ -36,6 +49,9 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
           had_measurement ? 0
                           : (first_stage_hz_ - element.stage.frequency_hz) / assumed_fall_hz_per_s);
       element.below_since = now + std::chrono::round<std::chrono::milliseconds>(fall_time);
+      if (had_measurement && previous.value - frequency.value > max_plausible_step_hz) {
+        element.blocked_until = now + max_scan_interval;
+      }
       element.reference_hz = frequency.value;
     } else if (frequency.value >= element.reference_hz + min_rise_hz) {
       element.below_since = std::max(now, *element.below_since);
@@ -46,7 +62,7 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
       if (!element.has_restarted) {
         element.reference_hz = std::min(element.reference_hz, frequency.value);
       }
-      element.due_at = std::max(now, *element.below_since + element.stage.delay);
+      element.due_at = std::max({now, *element.below_since + element.stage.delay, element.blocked_until});
     }
   }
 }

@@ -8,7 +8,8 @@ namespace ras {
 ///
 /// A meter sends only changes beyond its deadband, so each stage has its own timer. A stage needs a
 /// second message, such as the first one's retransmission, so that one wrong sample followed by
-/// silence trips nothing. Times are monotonic.
+/// silence trips nothing. After a step that is too large for one scan, a retransmission counts only
+/// once the next scan is overdue. Times are monotonic.
 ///
 /// A rising frequency restarts the timer: the deficit is already covered, and any more shed would
 /// become a surplus. A frequency that stalls below the stage still trips it.
@@ -38,11 +39,13 @@ class UnderfrequencyRelay {
     /// last restart. So noise on a frequency that is not recovering cannot block the stage.
     float reference_hz = 0;
     bool has_restarted = false;
+    /// Set by an implausible step, until another measurement confirms it.
+    Duration blocked_until = Duration::min();
   };
 
   std::vector<Element> elements_;
   float first_stage_hz_ = 0;
-  bool has_measurement_ = false;
+  PointSample previous_{.is_valid = false};
 };
 
 }  // namespace ras

@@ -25,6 +25,13 @@ PointSample read_sample(const PointMapping& mapping, std::span<const Member> mem
     const BitString position = *get_position(members[*mapping.position]);
     sample.is_closed = position != position_open;
     sample.is_valid &= position == position_open || position == position_closed;
+    // Many meters mark the power of a dead feeder as invalid, which does not concern the position.
+    if (const std::uint32_t own_quality = *mapping.position + 1;
+        !sample.is_valid && position == position_open &&
+        std::ranges::count(mapping.qualities, own_quality) > 0) {
+      sample.is_valid = *are_qualities_usable({&own_quality, 1}, members);
+      sample.value = 0;
+    }
   }
   return sample;
 }

@@ -298,5 +298,13 @@ TEST_F(VotingTest, AnUnrelatedEventHidesVanishedPowerOnlyOfALine) {
   }
 }
 
+TEST_F(VotingTest, ALossThatALanOutageHasDelayedIsDatedBack) {
+  start_site(1, {{position, 1}});
+  const RelayReading reading{0, 0, position, 0};
+  const auto detections = site.handle_message({{&reading, 1}, time_to_live, 2s, 1500ms}, get_instant());
+  ASSERT_THAT(detections, SizeIs(1));
+  EXPECT_EQ(detections[0].detected_at, TimePoint(now - 1500ms));
+}
+
 }  // namespace
 }  // namespace ras

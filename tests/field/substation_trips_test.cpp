@@ -246,7 +246,7 @@ TEST_F(SubstationTest, OneWrongFrequencyScanWithItsRetransmissionTripsNothing) {
     deliver_scan(frequency_hz);
   }
   EXPECT_THAT(take_commands(), IsEmpty());
-  advance_to(now + 150ms);
+  advance_to(now + 25ms);
   EXPECT_THAT(take_commands(), ElementsAre("9 underfrequency 0 none"));
 }
 

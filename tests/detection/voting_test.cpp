@@ -228,8 +228,8 @@ TEST_F(VotingTest, AFaultBeforeTheOpeningDoesNotReduceASupplysLostPower) {
   for (const auto& [value_mw, duration, expected_kw] :
        std::vector<std::tuple<double, Duration, int>>{{37, 300ms, 150'000},
                                                       {-200, 150ms, 150'000},
-                                                      {90, 900ms, 150'000},
-                                                      {90, 1500ms, 90'000},
+                                                      {90, 700ms, 150'000},
+                                                      {90, 800ms, 90'000},
                                                       {180, 300ms, 180'000}}) {
     start_site(3, all_inputs);
     site.set_supply(0, true);
@@ -301,7 +301,8 @@ TEST_F(VotingTest, AnUnrelatedEventHidesVanishedPowerOnlyOfALine) {
 TEST_F(VotingTest, ALossThatALanOutageHasDelayedIsDatedBack) {
   start_site(1, {{position, 1}});
   const RelayReading reading{0, 0, position, 0};
-  const auto detections = site.handle_message({{&reading, 1}, time_to_live, 2s, 1500ms}, get_instant());
+  const auto detections =
+      site.handle_message({{&reading, 1}, time_to_live, 2s, 1500ms}, get_instant());
   ASSERT_THAT(detections, SizeIs(1));
   EXPECT_EQ(detections[0].detected_at, TimePoint(now - 1500ms));
 }

@@ -21,8 +21,8 @@ constexpr double significant_power_pickups = 5;
 /// The response time of a power measurement, during which a scan can catch any value.
 constexpr Duration power_decay_time = 100ms;
 /// A fault depresses the power until it is cleared, which takes backup protection up to this long.
-/// The governors have not replaced a supply's fall by then.
-constexpr Duration max_fault_time = 1s;
+/// With power_decay_time and one scan, a reported value is at most 1 s old.
+constexpr Duration max_fault_time = 650ms;
 /// A loss signal is confirmed if the value falls below this share within max_run_down_time.
 constexpr double max_run_down_share = 0.8;
 constexpr Duration max_run_down_time = 10s;

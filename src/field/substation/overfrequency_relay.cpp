@@ -51,8 +51,9 @@ std::vector<FeederId> OverfrequencyRelay::select_feeders(const PointSample& freq
     previous_.reset();
     return {};
   }
-  if (previous_ &&
-      measured_at < previous_->time + (frequency.value == previous_->frequency_hz ? max_repeat_interval : min_interval)) {
+  if (previous_ && measured_at < previous_->time + (frequency.value == previous_->frequency_hz
+                                                        ? max_repeat_interval
+                                                        : min_interval)) {
     return {};
   }
   const auto earlier = std::exchange(previous_, Measurement{measured_at, frequency.value});

@@ -14,7 +14,8 @@ constexpr float min_rise_hz = 0.01F;
 constexpr float assumed_fall_hz_per_s = 1;
 /// A fall of 2 Hz/s, the most that generators withstand, over a scan of 250 ms.
 constexpr float max_plausible_step_hz = 0.5F;
-/// A meter with that scan that has sent no other value for this long has measured the same one again.
+/// A meter with that scan that has sent no other value for this long has measured the same one
+/// again.
 constexpr Duration max_scan_interval = 275ms;
 
 bool is_retransmission(const PointSample& sample, const PointSample& previous) {
@@ -62,7 +63,8 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
       if (!element.has_restarted) {
         element.reference_hz = std::min(element.reference_hz, frequency.value);
       }
-      element.due_at = std::max({now, *element.below_since + element.stage.delay, element.blocked_until});
+      element.due_at =
+          std::max({now, *element.below_since + element.stage.delay, element.blocked_until});
     }
   }
 }

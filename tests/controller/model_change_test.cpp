@@ -107,6 +107,16 @@ TEST_F(ModelChange, AFeederIsArmedOnlyOnceItsSubstationHasIt) {
   EXPECT_THAT(wait_for_table().details.unavailable_feeders, testing::Not(Contains(added)));
 }
 
+TEST_F(ModelChange, FilesOfARevisionThatARestoreHasLostNeedAReload) {
+  run_until_armed();
+  const NodeId detector{Role::detector, 0};
+  const ProvisionedModel provisioned{4, compute_equipment_digests(model).at(detector)};
+  commit_model(add_substation(model));
+  send_to_controllers(detector, Heartbeat{.sent_at = get_now(), .provisioned_model = provisioned});
+  run_for(1s);
+  EXPECT_EQ(get_view(get_leader())->field->detectors.at(0).pending_step, PendingStep::reload);
+}
+
 TEST_F(ModelChange, ARetiredFeederIsNeitherArmedNorReclosed) {
   run_until_armed();
   const ContingencyId contingency = find_large_contingency();

@@ -1,1 +1,1 @@
-ras_add_test(provisioning_test ras_physics ras_provisioning)
+ras_add_test(provisioning_test ras_physics ras_rasctl)

@@ -1,6 +1,7 @@
 #include "admin/rasctl/model_request.hpp"
 
 #include "admin/provisioning/inventory.hpp"
+#include "admin/rasctl/grid_replacement.hpp"
 #include "arming/model_conversion.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/element_names.hpp"
@@ -11,7 +12,12 @@ namespace ras::rasctl {
 namespace {
 
 /// Returns the element of the request's renames.
-Json apply_rename(GridModel& grid, const std::string& text) {
+Json apply_rename(GridModel& grid, const Rename& rename) {
+  rename_element(grid, rename.kind, rename.id, rename.name);
+  return {{"kind", rename.kind}, {"id", rename.id}, {"name", rename.name}};
+}
+
+Rename parse_rename(const GridModel& grid, const std::string& text) {
   const std::size_t colon = text.find(':');
   const std::size_t equals = text.find('=', colon);
   const std::string kind = text.substr(0, colon);
@@ -24,24 +30,33 @@ Json apply_rename(GridModel& grid, const std::string& text) {
   }
   const std::uint32_t id =
       indices.at(kind).resolve_argument(text.substr(colon + 1, equals - colon - 1));
-  const std::string name = text.substr(equals + 1);
-  rename_element(grid, kind, id, name);
-  return {{"kind", kind}, {"id", id}, {"name", name}};
+  return {kind, id, text.substr(equals + 1)};
 }
 
 /// A register may be older than the settings in force, so only its added elements take theirs from
-/// it.
-void copy_added_settings(const GridModel& current, const Settings& listed, const IdMaps& ids,
-                         Settings& settings) {
+/// it. A reinstated element keeps its own where the register has the default.
+void copy_added_settings(const GridModel& current, const GridModel& proposed,
+                         const Settings& listed, Settings& settings) {
+  const IdMaps ids = match_models(current, proposed);
+  const Settings defaults = make_default_settings(proposed);
+  const auto is_added = [](const auto& elements, std::uint32_t id) {
+    return id >= elements.size() || elements[id].is_retired;
+  };
   for (std::size_t row = 0; row < ids.contingencies.size(); ++row) {
-    if (const ContingencyId id = ids.contingencies[row]; id >= current.contingencies.size()) {
-      settings.gains[id] = listed.gains[row];
-      settings.modes[id] = listed.modes[row];
-    }
+    const auto copy_setting = [&, id = ids.contingencies[row]](auto list) {
+      if (is_added(current.contingencies, id) && (listed.*list)[row] != (defaults.*list)[row]) {
+        (settings.*list)[id] = (listed.*list)[row];
+      }
+    };
+    copy_setting(&Settings::gains);
+    copy_setting(&Settings::modes);
   }
-  for (const FeederId row : listed.inhibited_feeders) {
-    if (ids.feeders[row] >= current.feeders.size()) {
-      set_membership(settings.inhibited_feeders, ids.feeders[row], true);
+  for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
+    for (const FeederId row : listed.*list) {
+      const FeederId id = ids.feeders[row];
+      if (is_added(current.feeders, id) && !proposed.feeders[row].is_retired) {
+        set_membership(settings.*list, id, true);
+      }
     }
   }
 }
@@ -62,17 +77,24 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
                                 const ModelFiles& files, bool requires_addresses) {
   Json renames = Json::array();
   for (const std::string& text : files.renames) {
-    renames.push_back(apply_rename(current, text));
+    renames.push_back(apply_rename(current, parse_rename(current, text)));
+  }
+  for (const Rename& rename : list_deployed_renames(current, files.grid_file)) {
+    renames.push_back(apply_rename(current, rename));
   }
   // The groups refer to IDs, which a contingency list has only after the merge.
   const std::vector<ContingencyGroup> groups = std::exchange(current.groups, {});
   const auto [proposed, listed_settings] = load_scheme(files, current);
+  if (!files.grid_file.empty()) {
+    check_grid_replacement(current, proposed, files);
+  }
   GridModel successor = merge_model(current, proposed);
-  if (files.grid_file.empty() && files.groups_file.empty()) {
+  // A MATPOWER case has no groups of its own.
+  if (!is_json_grid(files.grid_file) && files.groups_file.empty()) {
     successor.groups = groups;
   }
   Settings changed = convert_settings(current, successor, settings);
-  copy_added_settings(current, listed_settings, match_models(current, proposed), changed);
+  copy_added_settings(current, proposed, listed_settings, changed);
   if (!files.inventory_file.empty()) {
     load_inventory(files.inventory_file, successor);
     // It has removed the ends of lines that have no detectors, and renumbered the sites.

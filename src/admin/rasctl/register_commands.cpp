@@ -67,7 +67,7 @@ void add_encoding_option(CLI::App& command, std::string& encoding) {
 
 ImportedGrid load_case(const std::filesystem::path& path, const CaseOverrides& overrides,
                        bool omits_contingencies) {
-  if (fold_name(path.extension().string()) == ".json") {
+  if (is_json_grid(path)) {
     if (overrides != CaseOverrides{}) {
       throw InputError("{}: the options of the MATPOWER import do not apply to a grid file",
                        path.string());

@@ -8,6 +8,10 @@ namespace ras::rasctl {
 
 void add_encoding_option(CLI::App& command, std::string& encoding);
 
+inline bool is_json_grid(const std::filesystem::path& path) {
+  return fold_name(path.extension().string()) == ".json";
+}
+
 /// Reads a .json grid file or a MATPOWER case, and prints the notes of the import.
 ImportedGrid load_case(const std::filesystem::path& path, const CaseOverrides& overrides,
                        bool omits_contingencies = false);

@@ -51,9 +51,13 @@ PendingStep ModelRollout::get_pending_step(NodeId node, const ProvisionedModel& 
   if (!has_current_equipment(node, provisioned)) {
     return PendingStep::restart;
   }
-  // Files of a later revision have every route, and a retired node needs none.
-  if (stored == models.end() || (node.role != Role::controller && !digests_.contains(node))) {
+  // A retired node needs no route.
+  if (node.role != Role::controller && !digests_.contains(node)) {
     return PendingStep::none;
+  }
+  // After a restore from a backup, a later revision's number will be used again for another model.
+  if (stored == models.end()) {
+    return node.role == Role::substation ? PendingStep::none : PendingStep::reload;
   }
   const auto [need, is_new] = route_needs_.try_emplace({node.role, (*stored)->revision});
   if (is_new) {

@@ -1,0 +1,117 @@
+#include "admin/rasctl/model_request.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "grid/change/model_merge.hpp"
+#include "grid/grid_file.hpp"
+#include "sim/physics/grid_generator.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace ras::rasctl {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::string_view triangle_case = R"(mpc.baseMVA = 100;
+mpc.bus = [1 3 0 0 0 0 1 1 0 220 1 1.1 0.9; 2 1 90 0 0 0 1 1 0 220 1 1.1 0.9;
+           3 1 30 0 0 0 1 1 0 220 1 1.1 0.9];
+mpc.gen = [1 80 0 99 -99 1 100 1 300 0; 2 40 0 99 -99 1 100 1 100 0];
+mpc.branch = [1 2 0 0.1 0 200 0 0 0 0 1; 1 3 0 0.1 0 200 0 0 0 0 1; 2 3 0 0.1 0 200 0 0 0 0 1];
+)";
+
+class ModelRequestTest : public testing::Test {
+ protected:
+  std::string write_file(const std::string& name, std::string_view text) const {
+    const auto path = directory.get_path() / name;
+    std::filesystem::create_directories(path.parent_path());
+    std::ofstream(path) << text;
+    return path;
+  }
+
+  ModelRequest make_request() const {
+    return make_model_request(model, make_default_settings(model), files, false);
+  }
+
+  GridModel make_renamed_and_extended_model() const {
+    GridModel deployed = model;
+    deployed.feeders[3].name = "Quay";
+    deployed.feeders.push_back({"Hospital", model.feeders[3].bus, 1, true});
+    return deployed;
+  }
+
+  void commission_from_case() {
+    files.grid_file = write_file("case.m", triangle_case);
+    model = load_scheme(files).first;
+  }
+
+  const TemporaryDirectory directory;
+  GridModel model = sim::generate_grid({60, 6, 300, 20}, 1);
+  ModelFiles files;
+};
+
+TEST_F(ModelRequestTest, TheDeployedModelKeepsItsIdsAfterARestore) {
+  GridModel deployed = make_renamed_and_extended_model();
+  std::swap(deployed.substations[0].name, deployed.substations[1].name);
+  std::swap(deployed.feeders[0].name, deployed.feeders[1].name);
+  deployed.zones[0].name = "Coast";
+  files.grid_file = write_file("authority/grid.json", format_grid(deployed));
+  EXPECT_EQ(format_grid(make_request().successor), format_grid(deployed));
+}
+
+TEST_F(ModelRequestTest, ACopyOfTheDeployedModelNeedsItsRenames) {
+  const GridModel deployed = make_renamed_and_extended_model();
+  files.grid_file = write_file("copy.json", format_grid(deployed));
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--rename")));
+  files.renames = {"feeder:3=Quay"};
+  EXPECT_EQ(format_grid(make_request().successor), format_grid(deployed));
+}
+
+TEST_F(ModelRequestTest, ACaseAloneDiscardsNoFeederRegister) {
+  commission_from_case();
+  for (Feeder& feeder : model.feeders) {
+    feeder.name = "Registered " + feeder.name;
+  }
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--feeders")));
+}
+
+TEST_F(ModelRequestTest, ACaseAloneDiscardsNoContingencyList) {
+  commission_from_case();
+  for (Contingency& contingency : model.contingencies) {
+    contingency.name = "Registered " + contingency.name;
+  }
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--contingencies")));
+}
+
+TEST_F(ModelRequestTest, ACaseAloneKeepsTheGroups) {
+  commission_from_case();
+  model.groups = {{"Tower", {0, 1}}};
+  EXPECT_EQ(make_request().successor.groups.size(), 1);
+}
+
+TEST_F(ModelRequestTest, AReinstatedFeederIsInhibitedAsItsRowSays) {
+  Settings listed = make_default_settings(model);
+  listed.inhibited_feeders = {3};
+  files.feeders_file = write_file("feeders.csv", get_feeder_register().export_csv(model, listed));
+  GridModel without = model;
+  without.feeders[3].is_retired = true;
+  model = merge_model(model, without);
+  EXPECT_THAT(make_request().body.at("settings").at("inhibited_feeders"), Contains(3));
+}
+
+TEST_F(ModelRequestTest, AReinstatedContingencyHasTheGainOfItsRow) {
+  Settings listed = make_default_settings(model);
+  listed.gains[2] = 1.5;
+  files.contingencies_file =
+      write_file("list.csv", get_contingency_register().export_csv(model, listed));
+  GridModel without = model;
+  without.contingencies[2].is_retired = true;
+  model = merge_model(model, without);
+  EXPECT_EQ(make_request().body.at("settings").at("gains").at(2), 1.5);
+}
+
+}  // namespace
+}  // namespace ras::rasctl

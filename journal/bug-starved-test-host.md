@@ -19,6 +19,8 @@ Whether that load provoked the hypervisor is not known.
 - The audit's safety rules, a crash and a scenario's own safety check fail a test whatever the host did.
 - Another failure becomes a visible skip only if the kernel's steal time shows a quarter of a second lost within one second, on one of
   the worker's cores, during the test. The product cannot add to that counter. Every scenario that can also runs in virtual time, with no skip.
+  The first version skipped any failure but a safety rule's. An independent reviewer (a model) showed that it could hide an excessive shed, a lost
+  record or a wrong read-back. Now only a timeout, or a rule that nothing but a late or missing result violates, can be skipped.
 - Stalls on the detector's and the substation's cores add up, where the audit used to need one core to explain everything.
 - The test on several hosts skipped on any lateness. It now needs steal time that covers it.
 
@@ -26,6 +28,6 @@ Whether that load provoked the hypervisor is not known.
 Eighteen passed, and four had only late results that the stalls covered. The storm also commanded a feeder that its version does
 not select, which is in the README's known issues.
 
-**Cost.** Ten workers instead of twelve on 32 cores. On a starved host, a test outside the audit cannot tell a wrong answer from a late one.
+**Cost.** Ten workers instead of twelve on 32 cores. On a starved host, a timeout can hide a hang.
 
-**Tests.** `tests/audit/host_stall_test.cpp`.
+**Tests.** `tests/audit/host_stall_test.cpp` and `tests/cluster/test_host_starvation.py`.

@@ -9,7 +9,7 @@ import warnings
 from pathlib import Path
 
 import pytest
-from host_starvation import require_despite_starvation
+from host_starvation import DeadlineError
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 SCENARIO_DIRECTORY = REPOSITORY / "scenarios"
@@ -17,16 +17,12 @@ BIN_DIRECTORY = Path(os.environ.get("RAS_BIN_DIRECTORY", REPOSITORY / "build/bin
 RAS_SIM = BIN_DIRECTORY / "ras-sim"
 RUN_TIMEOUT_S = 400
 TEST_BED_FAILED = 3
-# The audit's rules that need something to happen in time. All others hold on a starved host too.
+# The audit's rules that only something late or missing violates. All others hold on a starved host.
 TIME_DEPENDENT_RULES = {
-    *("P1 one version", "P1 mixed alarm", "P1 recorded version", "P1 shared episode"),
     *("P2 trip deadline", "P2 default deadline", "P3 first report", "P3 final report"),
-    *("P5 lower bound", "P5 upper bound", "P5 shortfall alarm"),
-    *("P6 tables flow", "P6 degraded flag", "P6 flagged default", "P7 complete history"),
-    *("P8 detected loss", "P8 secure grid"),
-    *("P8 lost site alarm", "P8 outdated alarm", "P8 overload alarm"),
-    *("P9 over-frequency", "P9 no reclose", "P9 withheld relief"),
-    *("expect limit", "run complete"),
+    *("P5 lower bound", "P6 tables flow", "P6 degraded flag", "P8 detected loss", "P8 secure grid"),
+    *("P1 mixed alarm", "P5 shortfall alarm", "P8 lost site alarm", "P8 outdated alarm"),
+    *("P8 overload alarm", "P9 withheld relief", "expect limit", "run complete"),
 }
 
 SMALL_GRID = {"substations": 60, "zones": 6, "feeders": 300, "contingencies": 20}
@@ -71,7 +67,8 @@ def run_ras_sim(*arguments, **options):
 def wait_until(condition, timeout_s=150):
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
-        assert time.monotonic() < deadline, f"the condition was still false after {timeout_s} s"
+        if time.monotonic() >= deadline:
+            raise DeadlineError(f"the condition was still false after {timeout_s} s")
         time.sleep(0.05)
     return result
 
@@ -117,9 +114,8 @@ class RunRecords:
 
 
 def check_safety_rules(summary, output):
-    with require_despite_starvation():
-        violated_rules = {name for name, rule in summary["rules"].items() if rule["violated"]}
-        assert violated_rules <= TIME_DEPENDENT_RULES, output
+    violated_rules = {name for name, rule in summary["rules"].items() if rule["violated"]}
+    assert violated_rules <= TIME_DEPENDENT_RULES, output
 
 
 def run_and_audit(directory, *arguments, check_safety=None, **options):
@@ -127,18 +123,18 @@ def run_and_audit(directory, *arguments, check_safety=None, **options):
     The test is skipped if every violation is a missed deadline that a measured stall covers."""
     result = run_ras_sim(*arguments, **options)
     output = result.stdout + result.stderr
-    with require_despite_starvation():
-        assert "was killed by signal" not in output, output
-        assert not list_processes(directory)
-    assert (directory / "summary.json").exists(), output
+    assert "was killed by signal" not in output, output
+    assert not list_processes(directory)
+    if not (directory / "summary.json").exists():
+        raise DeadlineError(f"the run did not reach its audit: {output}")
     records = RunRecords(directory)
     stalls_ms = [stall["duration_us"] // 1000 for stall in records.find_records("stalls")]
     output += f"{len(stalls_ms)} stalls; the longest in ms: {sorted(stalls_ms)[-10:]}"
     check_safety_rules(records.summary, output)
     if check_safety:
-        with require_despite_starvation():
-            check_safety(records)
-    assert result.returncode in (0, TEST_BED_FAILED), output
+        check_safety(records)
+    if result.returncode not in (0, TEST_BED_FAILED):
+        raise DeadlineError(output)
     causes = "; ".join(line for line in output.splitlines() if line.startswith("test bed:"))
     if not records.summary["passed"]:
         pytest.skip(causes)
@@ -158,6 +154,5 @@ def simulate_small_scenario(tmp_path, scenario):
     path = write_small_scenario(tmp_path / "scenario.toml", scenario)
     command = [BIN_DIRECTORY / "ras-simulate", path, "-o", tmp_path / "output"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=RUN_TIMEOUT_S)
-    with require_despite_starvation():
-        assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == 0, result.stdout + result.stderr
     return RunRecords(tmp_path / "output")

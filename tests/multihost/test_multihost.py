@@ -14,6 +14,7 @@ from cluster_support import (
     run_ras_sim,
     write_small_scenario,
 )
+from host_starvation import DeadlineError
 from steal_time import STEAL_HISTORY
 
 PREPARATION_S = 25
@@ -100,7 +101,8 @@ def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
         RunRecords(tmp_path / "merged")
     ):
         pytest.skip(f"the hypervisor took as much time as the results were late: {result.stdout}")
-    assert summary["passed"], result.stdout
+    if not summary["passed"]:
+        raise DeadlineError(result.stdout)
     assert [event["event_id"] for event in summary["events"]] == ["0-1", "1-1", "0-2", "1-2"]
     assert summary["promises"]["P2"]["checked"] > 100
 

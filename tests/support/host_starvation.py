@@ -1,11 +1,11 @@
 """A pytest plugin that gives each worker its own cores, and detects when a hypervisor takes them.
 
-No scheme makes progress without a processor. A real-time test that fails on a starved core is
-reported as skipped, with its failure, unless that is a SafetyViolationError. Nothing is retried.
+No scheme makes progress without a processor. A test whose result does not come in time on a starved
+core is reported as skipped. A wrong result always fails its test. Nothing is retried.
 """
 
-import contextlib
 import os
+import subprocess
 import time
 
 import pytest
@@ -13,29 +13,12 @@ from steal_time import STEAL_HISTORY
 
 WINDOW_S = 1
 MIN_STARVED_S = 0.25
-REAL_TIME_DIRECTORIES = {
-    "cluster",
-    "console",
-    "interop",
-    "multihost",
-    "operator",
-    "promises",
-    "upgrade",
-}
 START_TIME = pytest.StashKey[float]()
+INTERRUPTED_TEST = pytest.StashKey[str]()
 
 
-class SafetyViolationError(AssertionError):
-    """A failure that no lack of processor time can explain."""
-
-
-@contextlib.contextmanager
-def require_despite_starvation():
-    """Makes the enclosed assertions fail their test on a starved host too."""
-    try:
-        yield
-    except AssertionError as error:
-        raise SafetyViolationError(*error.args) from error
+class DeadlineError(AssertionError):
+    """A result did not come in time."""
 
 
 def pytest_configure(config):
@@ -49,25 +32,25 @@ def pytest_configure(config):
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     item.stash[START_TIME] = time.time()
+    if "cluster" in item.fixturenames and (name := item.parent.stash.get(INTERRUPTED_TEST, None)):
+        pytest.skip(f"not run: starvation interrupted {name}, which may have shared its cluster")
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
 def pytest_runtest_makereport(item, call):
     report = (yield).get_result()
-    if (
-        not report.failed
-        or item.path.parent.name not in REAL_TIME_DIRECTORIES
-        or (call.excinfo and call.excinfo.errisinstance(SafetyViolationError))
-    ):
+    timeouts = (DeadlineError, TimeoutError, subprocess.TimeoutExpired)
+    if not (report.failed and call.excinfo and call.excinfo.errisinstance(timeouts)):
         return
-    # A test that was cut short leaves its module's cluster in an unknown state.
-    scope = item.parent if "cluster" in item.fixturenames else item
-    start_s = scope.stash.get(START_TIME, item.stash[START_TIME])
     STEAL_HISTORY.add_sample()
-    steal_s = STEAL_HISTORY.find_peak_steal_time(start_s, WINDOW_S)
+    steal_s = STEAL_HISTORY.find_peak_steal_time(item.stash[START_TIME], WINDOW_S)
     if steal_s >= MIN_STARVED_S:
-        scope.stash[START_TIME] = start_s
-        failure = call.excinfo.exconly() if call.excinfo else report.longrepr
-        reason = f"the hypervisor took {steal_s:.2f} s of a core in {WINDOW_S} s: {failure}"
+        if "cluster" in item.fixturenames:
+            item.parent.stash[INTERRUPTED_TEST] = item.name
+        reason = f"the hypervisor took {steal_s:.2f} s of a core in {WINDOW_S} s"
         report.outcome = "skipped"
-        report.longrepr = (str(item.path), item.location[1], f"{item.name}: {reason}")
+        report.longrepr = (
+            str(item.path),
+            item.location[1],
+            f"{item.name}: {reason}: {call.excinfo.exconly()}",
+        )

@@ -55,7 +55,7 @@ def expected(deployment):
     return json.loads((deployment.root / "expected.json").read_text())
 
 
-def shed_for_loss(equipment, contingency, cause):
+def shed_for_loss(equipment, contingency, cause, max_shed_mw=IMPORT_MW):
     """Checks that the loss opens enough feeders and no more, and returns them."""
     required_mw = LINE_SHED_MW if contingency == LINE_CONTINGENCY else IMPORT_SHED_MW
     earlier_feeders = set(equipment.trips)
@@ -64,7 +64,7 @@ def shed_for_loss(equipment, contingency, cause):
     # A second shed or a make-up would come within this time.
     time.sleep(1.5)
     feeders = sorted(set(equipment.trips) - earlier_feeders)
-    assert len(feeders) * FEEDER_MW <= IMPORT_MW
+    assert len(feeders) * FEEDER_MW <= max_shed_mw
     assert {equipment.trips[feeder][CAUSE_MEMBER] for feeder in feeders} == {cause}
     assert PROTECTED_FEEDER not in feeders
     assert contingency != LINE_CONTINGENCY or max(feeders) < FEEDERS_PER_BUS
@@ -151,3 +151,14 @@ def test_shed_feeders_are_restored_and_new_losses_are_shed_for(deployment, expec
         deployment.stop_nodes(CONTROLLERS)
         time.sleep(TABLE_EXPIRY_S)
         shed_for_loss(equipment, 0, CAUSE_DEFAULT)
+
+
+def test_a_loss_just_after_another_is_shed_for_within_one_feeder(deployment, expected):
+    with deployment.create_equipment(operation_counts=expected["operation_counts"]) as equipment:
+        deployment.start_nodes(CONTROLLERS + FIELD_NODES)
+        deployment.wait_until_armed()
+        # A detector watches an element once it has seen it carry power.
+        time.sleep(5)
+        wait_for_new_table(deployment)
+        shed_for_loss(equipment, 0, CAUSE_TABLE)
+        shed_for_loss(equipment, 2, CAUSE_TABLE, IMPORT_MW + FEEDER_MW)

@@ -25,6 +25,8 @@ mpc.branch = [1 2 0 0.1 0 200 0 0 0 0 1; 1 3 0 0.1 0 200 0 0 0 0 1; 2 3 0 0.1 0 
 
 class ModelRequestTest : public testing::Test {
  protected:
+  ModelRequestTest() { files.encoding = "UTF-8"; }
+
   std::string write_file(const std::string& name, std::string_view text) const {
     const auto path = directory.get_path() / name;
     std::filesystem::create_directories(path.parent_path());

@@ -28,6 +28,10 @@ class FieldNode {
   /// The same for its relay inputs, which only a detector has.
   virtual void handle_relay_message(const RelayMessage& /*message*/, Duration /*age*/,
                                     Duration /*monotonic*/) {}
+  /// Call it before handle_samples if StationMessage::has_missed_state is set.
+  virtual void handle_missed_state(std::span<const PointSample> /*samples*/) {}
+  /// The last call before a clean stop. The shell must finish the writes that it adds.
+  virtual void handle_stop(Duration /*monotonic*/) {}
   void handle_timer(const ClockReading& clocks);
   /// Results arrive in the order of the writes.
   virtual void handle_write_result(StoredFile /*file*/, bool /*is_durable*/,

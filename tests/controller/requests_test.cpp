@@ -85,6 +85,8 @@ TEST_F(Requests, RestorationIsRepeatedUntilEachBreakerShowsClosed) {
   grid.set_feeder_closed(opened_by_hand, false);
   run_for(4s);
   shed_and_wait_for_cover();
+  grid.restore_element(get_history().events.back()->record.id.contingency);
+  run_for(2 * timing::table_period);
   EXPECT_EQ(execute(get_follower(), RestoreFeeders{}).feeders, targets);
   run_for(2s);
   EXPECT_THAT(get_ordered_feeders(BreakerAction::close), ElementsAreArray(targets));
@@ -114,6 +116,8 @@ TEST_F(Requests, ExpiredTableClosesNothing) {
 
 TEST_F(Requests, RestorationOfOneZoneEndsAtTheNextEvent) {
   shed_and_wait_for_cover();
+  grid.restore_element(get_history().events.back()->record.id.contingency);
+  run_for(2 * timing::table_period);
   const ZoneId zone = model.get_feeder_zone(targets.front());
   execute(0, RestoreFeeders{zone});
   run_for(2s);

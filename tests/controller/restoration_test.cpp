@@ -1,5 +1,6 @@
 // Which openings the ledger holds, and which of them a restoration undoes.
 
+#include "controller/commands/reclose_check.hpp"
 #include "grid/measurement_points.hpp"
 #include "tests/controller/shed_fixture.hpp"
 #include "tests/support/known_bugs.hpp"
@@ -260,6 +261,45 @@ TEST_F(Restorations, SubstationThatReportsOnceASecondIsRestored) {
     send_to_controllers(substation, telemetry);
   }
   EXPECT_THAT(feeder, Not(is_open()));
+}
+
+TEST_F(Restorations, TargetThatIsOpenedWhileItsSubstationIsDownIsNeitherStoredNorClosed) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  silent_substations = unreachable_substations = {get_substation(feeder).index};
+  run_for(800ms);
+  open_feeder(feeder);
+  shed_for(contingency);
+  ASSERT_THAT(targets, Contains(feeder));
+  run_for(2s);
+  silent_substations = unreachable_substations = {};
+  grid.restore_element(contingency);
+  run_for(6s);
+  restore_feeders();
+  EXPECT_THAT(feeder, is_open());
+  EXPECT_THAT(summarize_episode(get_history().events).tripped_feeders, Not(Contains(feeder)));
+}
+
+TEST(RecloseCheckTest, HeadroomOfAUnitWithoutParticipationIsNoReserve) {
+  GridModel model;
+  model.generators = {{.output_mw = 100, .capacity_mw = 110, .participation = 1},
+                      {.output_mw = 50, .capacity_mw = 400, .is_interconnector = true}};
+  model.buses.resize(1);
+  model.feeders = {{.load_mw = 150}, {.load_mw = 25}};
+  GridSnapshot before;
+  before.generators = {{100, true, true}, {50, true, true}};
+  before.feeders = {{150, true, true}, {0, false, true}};
+  GridSnapshot after = before;
+  after.feeders[1] = {25, true, true};
+  EXPECT_THAT(find_reclose_violation(model, before, after),
+              Optional(HasSubstr("reserve of 10.0 MW")));
+}
+
+TEST_F(Restorations, OpeningThatItsSubstationDoubtsIsNotOrdered) {
+  const FeederId feeder = shed_manually().front();
+  report_opening(feeder, OpeningCause::unproven, get_now() - 3s);
+  EXPECT_THAT(restore_feeders(17s).failed_feeders, ElementsAre(feeder));
+  EXPECT_THAT(feeder, is_open());
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ TEST_F(TableValidity, EarlyRestorationFollowsTheFirstCoveringTable) {
 TEST_F(TableValidity, RestorationWaitsUntilASilentDetectorsTableHasExpired) {
   do_detectors_acknowledge = false;
   const TimePoint detected_at = get_now();
-  shed_largest();
+  grid.restore_element(shed_largest());
   execute(0, RestoreFeeders{});
   run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); }, 15s);
   EXPECT_THAT(get_history().find_newest_table()->image.header.activation_time - detected_at,

@@ -54,6 +54,12 @@ class RestorationTest : public SubstationTest {
     return take_commands();
   }
 
+  void restart_cleanly() {
+    node->handle_stop(now);
+    finish_writes();
+    restart(disk);
+  }
+
   std::size_t count_confirmed_openings() {
     std::set<TimePoint> times;
     for (const Confirmation& confirmation : take_messages<Confirmation>()) {
@@ -228,6 +234,68 @@ TEST_F(RestorationTest, UnderfrequencyTripIsConfirmedAfterACrashBeforeTheJournal
   report_feeder(9, false);
   advance_to(now + 3s);
   EXPECT_KNOWN_BUG(count_confirmed_openings() == 1);
+}
+
+TEST_F(RestorationTest, CloseIsNotRepeatedAfterALostState) {
+  shed_feeder();
+  ASSERT_THAT(execute_close_order(), ElementsAre("0 close"));
+  node->handle_missed_state(std::array{PointSample{{PointKind::feeder, 0}}});
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, CloseIsNotRepeatedAfterAnOpenPositionOfBadQuality) {
+  shed_feeder();
+  ASSERT_THAT(execute_close_order(), ElementsAre("0 close"));
+  report_feeder(0, false, 0, false);
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, CrashBetweenTheOrderAndItsActivationDelaysTheCloseOnly) {
+  shed_feeder();
+  advance_to(13'100ms);
+  deliver_close_order();
+  finish_writes();
+  report_position_for(false, 500ms);
+  ASSERT_THAT(take_commands(), IsEmpty());
+  restart(disk);
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
+TEST_F(RestorationTest, CloseWaitsUntilTheJournalShowsItsRestoration) {
+  shed_feeder();
+  ASSERT_THAT(execute_close_order(), ElementsAre("0 close"));
+  report_position_for(false, 3s);
+  issued_at = TimePoint(now - 10s);
+  deliver_close_order();
+  advance_to(now + 1100ms);
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
+TEST_F(RestorationTest, FeederThatOpensAfterACleanStopStaysOpenAndIsReported) {
+  restart_cleanly();
+  report_position_for(false, 3s);
+  EXPECT_THAT(take_messages<Heartbeat>().back().openings,
+              ElementsAre(AllOf(Field(&BreakerOpening::cause, OpeningCause::local),
+                                Field(&BreakerOpening::known_at, Gt(started_at + 1s)))));
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, TripJustBeforeACleanStopIsRestored) {
+  command_manual_trip();
+  restart_cleanly();
+  restart_cleanly();
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
+TEST_F(RestorationTest, CommandBeforeTheFirstPositionAfterARestartProvesNoOpening) {
+  restart_cleanly();
+  shed_feeder();
+  report_position_for(false, 2s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
 }
 
 }  // namespace

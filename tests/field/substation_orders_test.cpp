@@ -68,6 +68,7 @@ TEST_F(TrippedSubstationTest, RecloseNeedsAConfirmedTime) {
   confirm_time();
   deliver(controller, make_close_order(6));
   finish_writes();
+  finish_writes();
   EXPECT_THAT(take_commands(), ElementsAre("0 close"));
 }
 
@@ -102,6 +103,8 @@ TEST_F(TrippedSubstationTest, MakeupIsExecutedAfterTheCoveringTableAndRefusedAft
   deliver(controller, make_makeup_order(4));
   advance_to(12'100ms);
   deliver(controller, make_close_order(6));
+  finish_writes();
+  finish_writes();
   deliver(controller, make_makeup_order(5));
   EXPECT_THAT(take_commands(), ElementsAre("4 makeup 5 0-1", "0 close"));
 }

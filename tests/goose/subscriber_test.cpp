@@ -97,6 +97,13 @@ TEST_F(SubscriberTest, ARetransmissionKeepsTheTimeOfItsState) {
   EXPECT_EQ(sample.value, -2.5);
 }
 
+TEST_F(SubscriberTest, ReportsAStateOfWhichNoMessageArrived) {
+  EXPECT_FALSE(deliver_message(7, 0).has_missed_state);
+  EXPECT_FALSE(deliver_message(8, 2).has_missed_state);
+  EXPECT_TRUE(deliver_message(10, 0).has_missed_state);
+  EXPECT_FALSE(deliver_message(10, 1).has_missed_state);
+}
+
 TEST_F(SubscriberTest, RefusesALowerStateNumberAndADuplicate) {
   deliver_message(10, 3, 1s);
   EXPECT_EQ(deliver_message(9, 7).drop, StationDrop::out_of_order);

@@ -16,7 +16,8 @@ constexpr double min_flow_increase = 0.005;
 double compute_reserve_mw(const GridModel& model, const OperatingPoint& point) {
   double reserve_mw = 0;
   for (std::size_t unit = 0; unit < model.generators.size(); ++unit) {
-    if (point.topology.generators[unit]) {
+    // A unit without participation, such as a scheduled import, picks up no load.
+    if (point.topology.generators[unit] && model.generators[unit].participation > 0) {
       reserve_mw += std::max(0.0, model.generators[unit].capacity_mw - point.generator_mw[unit]);
     }
   }

@@ -53,7 +53,7 @@ void ShedLedger::record_opened(FeederId feeder, TimePoint time) {
 
 void ShedLedger::record_unproven(FeederId feeder) {
   Entry& entry = entries_[feeder];
-  entry.is_unproven |= entry.expected_trip.has_value();
+  entry.is_unproven = entry.is_shed();
 }
 
 void ShedLedger::record_restoration(std::span<const FeederId> feeders, TimePoint decided_at) {

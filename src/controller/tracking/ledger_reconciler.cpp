@@ -24,9 +24,13 @@ bool may_have_tripped(const History& history, const TripRecord& trip) {
 }  // namespace
 
 void LedgerReconciler::advance(TimePoint now) {
+  if (outage_checks_.try_acquire(now)) {
+    update_outages(now);
+  }
   if (!scans_.try_acquire(now)) {
     return;
   }
+  update_missed_commands();
   update_closed_feeders(now);
   if (!context_.consensus.is_ready_leader) {
     return;
@@ -102,6 +106,11 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
       opening.known_at > entry.opened_at + timing::event_life) {
     corrections.closed_at[feeder] = opening.known_at;
   }
+  // The substation would refuse the close, so no table may count on it.
+  if (opening.cause == OpeningCause::unproven && entry.is_proven() &&
+      opening.known_at > entry.opened_at) {
+    corrections.unproven_feeders.push_back(feeder);
+  }
   // The ledger lacks an acknowledged trip after a restore from backup.
   const bool is_missing =
       entry.is_proven()
@@ -118,6 +127,26 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
 bool LedgerReconciler::has_opened_in_time(const TripRecord& trip) const {
   return context_.get_feeder_point(trip.feeder).opened_at <=
          trip.commanded_at + timing::scale_to_telemetry(max_position_gap);
+}
+
+void LedgerReconciler::update_outages(TimePoint now) {
+  for (SubstationId substation = 0; substation < context_.model.substations.size(); ++substation) {
+    if (context_.is_silent(substation, now)) {
+      const TimePoint heard_at = context_.telemetry.get_last_heard(substation);
+      outages_[substation] = {
+          heard_at + context_.report_intervals.get_max_gap(substation, heard_at), now};
+    }
+  }
+}
+
+void LedgerReconciler::update_missed_commands() {
+  for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
+    const auto outage = outages_.find(context_.model.get_feeder_substation(feeder));
+    if (entry.expected_trip && outage != outages_.end() &&
+        outage->second.started_at < entry.opened_at && entry.opened_at < outage->second.ended_at) {
+      missed_commands_[feeder] = entry.opened_at;
+    }
+  }
 }
 
 void LedgerReconciler::update_closed_feeders(TimePoint now) {
@@ -153,6 +182,10 @@ std::vector<StoredTrip> LedgerReconciler::infer_trips(TimePoint now) const {
     const TimePoint opened_at = context_.get_feeder_point(trip.feeder).opened_at;
     if (opened_at < trip.commanded_at || now < opened_at + confirmation_delay ||
         context_.clock.get_start_time() + timing::telemetry_period > trip.commanded_at) {
+      return true;
+    }
+    if (const auto missed = missed_commands_.find(trip.feeder);
+        missed != missed_commands_.end() && missed->second == trip.commanded_at) {
       return true;
     }
     // A controller that learned of the event late may have missed other events.

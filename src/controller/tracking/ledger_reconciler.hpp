@@ -18,6 +18,14 @@ class LedgerReconciler {
   void advance(TimePoint now);
 
  private:
+  /// An interval in which a substation was overdue.
+  struct Outage {
+    TimePoint started_at{};
+    TimePoint ended_at{};
+  };
+
+  void update_outages(TimePoint now);
+  void update_missed_commands();
   void update_closed_feeders(TimePoint now);
   void add_reported_opening(const BreakerOpening& opening, TimePoint now,
                             RecordClosedFeeders& corrections) const;
@@ -34,6 +42,12 @@ class LedgerReconciler {
   /// The ledger's shed feeders that have been shown closed. Followers keep them too: by the time
   /// that there is a leader, another cause may have opened one.
   RecordClosedFeeders closed_;
+  /// The latest of each substation that has had one.
+  std::map<SubstationId, Outage> outages_;
+  /// The times of the expected trips that fell in an outage. Nothing shows that they were
+  /// commanded.
+  std::map<FeederId, TimePoint> missed_commands_;
+  RateLimit outage_checks_{90ms};
   RateLimit scans_{500ms};
 };
 

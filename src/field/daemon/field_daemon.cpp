@@ -13,8 +13,8 @@ namespace {
 
 constexpr Duration counters_interval = 5s;
 constexpr Duration path_check_interval = 1s;
-/// A state machine has at most one write of each file in progress.
-constexpr std::size_t max_queued_writes = 2;
+/// A state machine has at most one write of each file in progress, and adds one at its stop.
+constexpr std::size_t max_queued_writes = 3;
 constexpr std::size_t max_queued_decodings = 8;
 
 }  // namespace
@@ -68,6 +68,10 @@ void FieldDaemon::run() {
   }
   finish_commands();
   log_counters();
+  node_.handle_stop(read_monotonic_clock());
+  execute_actions();
+  // This finishes the queued writes.
+  disk_writer_.reset();
 }
 
 void FieldDaemon::finish_commands() {
@@ -135,6 +139,9 @@ void FieldDaemon::handle_station_messages(std::span<const StationMessage> messag
   const Duration monotonic = read_monotonic_clock();
   for (const StationMessage& message : messages) {
     node_.handle_relay_message(message.relay_message, message.age, monotonic);
+    if (message.has_missed_state) {
+      node_.handle_missed_state(message.samples);
+    }
     node_.handle_samples(message.samples, message.age, monotonic);
   }
   node_.set_alarm(FieldAlarm::station_lan_failure,

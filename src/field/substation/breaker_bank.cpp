@@ -36,7 +36,7 @@ BreakerBank::BreakerBank(std::span<const FeederConfig> feeders) : breakers_(feed
   std::ranges::sort(feeders_);
   for (std::size_t index = 0; index < breakers_.size(); ++index) {
     breakers_[index].pending_trips.reserve(1);
-    breakers_[index].opening = OpeningTracker({.opening = {feeders_[index]}});
+    breakers_[index].opening = OpeningTracker(feeders_[index]);
   }
 }
 
@@ -111,8 +111,8 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
       pending.was_closed |= sample.is_closed;
     }
     discard_failed_trips(breaker);
-  } else if (sample.is_closed) {
-    breaker.opening.observe_intermediate_position();
+  } else {
+    breaker.opening.observe_unknown_position();
   }
   if (!has_changed) {
     return false;

@@ -15,12 +15,18 @@ constexpr std::uint32_t max_close_count = 4;
 
 }  // namespace
 
+OpeningTracker::OpeningTracker(const State& stored)
+    : state_{stored.opening, stored.restoration_at},
+      origin_(stored.is_final ? Origin::clean_stop : Origin::crash) {}
+
 void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
   BreakerOpening& opening = state_.opening;
+  // The breaker can have been opened locally while the substation was down.
+  const bool is_first_since_restart = measured_at_ == TimePoint{} && origin_ != Origin::no_journal;
   measured_at_ = received_at;
   if (is_closed) {
     opening.cause = OpeningCause::none;
-    measured_closed_at_ = received_at;
+    measured_closed_at_ = position_gap_start_ = received_at;
     is_observed_ = true;
   } else if (opening.cause == OpeningCause::none) {
     opening.opened_at = received_at;
@@ -28,18 +34,20 @@ void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
     if (trip_deadline_ != TimePoint{} && !has_trip_failed()) {
       const bool is_timely =
           received_at - position_gap_start_ <= timing::scale_to_telemetry(max_position_gap);
-      opening.cause = is_timely ? OpeningCause::trip : OpeningCause::unproven;
+      opening.cause =
+          is_timely && !is_first_since_restart ? OpeningCause::trip : OpeningCause::unproven;
       is_observed_ = true;
       // Only a command that is still asserted can open the breaker a second time.
       trip_deadline_ -= max_opening_lag;
     }
   }
+  is_observed_ |= origin_ == Origin::clean_stop && opening.cause != OpeningCause::trip;
   if (is_observed_) {
     opening.known_at = received_at;
   }
 }
 
-void OpeningTracker::observe_intermediate_position() {
+void OpeningTracker::observe_unknown_position() {
   if (remaining_close_count_ < max_close_count) {
     remaining_close_count_ = 0;
   }
@@ -52,6 +60,14 @@ bool OpeningTracker::record_trip_command(bool is_position_valid, TimePoint expir
   close_commanded_at_ = {};
   return get_cause() == OpeningCause::none &&
          now - position_gap_start_ <= timing::scale_to_telemetry(max_position_gap);
+}
+
+void OpeningTracker::record_stop() {
+  const bool may_open =
+      get_cause() == OpeningCause::none && trip_deadline_ != TimePoint{} && !has_trip_failed();
+  const bool is_left_to_ledger =
+      origin_ != Origin::clean_stop && !is_observed_ && get_cause() != OpeningCause::trip;
+  state_.is_final = !may_open && !is_left_to_ledger;
 }
 
 bool OpeningTracker::is_open_by_trip_at(TimePoint opened_at) const {

@@ -6,8 +6,8 @@ namespace ras {
 
 /// Follows what opened one breaker, and thereby decides whether a restoration may close it.
 ///
-/// A breaker that opened while the substation was not running is left to the controllers' ledger,
-/// unless the journal shows that it was closed after the trip that the order names.
+/// A crash can lose the record of a trip. A breaker that is first seen open after one is left to
+/// the controllers' ledger, unless the journal shows it closed after the trip that the order names.
 class OpeningTracker {
  public:
   /// The part that is journalled.
@@ -15,25 +15,30 @@ class OpeningTracker {
     BreakerOpening opening;
     /// BreakerOrder::issued_at of the latest restoration that may have commanded the breaker.
     TimePoint restoration_at{};
+    /// Set at a clean stop if opening shows the effect of every command.
+    bool is_final = false;
 
-    RAS_FIELDS(opening, restoration_at)
+    RAS_FIELDS(opening, restoration_at, is_final)
   };
 
-  OpeningTracker() = default;
+  explicit OpeningTracker(FeederId feeder = 0) : state_{.opening = {feeder}} {}
   /// The restoration of state.restoration_at gets no further command: one may have been executed.
-  explicit OpeningTracker(const State& state) : state_(state) {}
+  explicit OpeningTracker(const State& stored);
 
   const State& get_state() const { return state_; }
   OpeningCause get_cause() const { return state_.opening.cause; }
 
   /// The position must be valid.
   void observe_position(bool is_closed, TimePoint received_at);
-  /// A close command that has moved the breaker at all is not repeated: it may have met a fault.
-  void observe_intermediate_position();
+  /// The position is invalid or intermediate, or one was lost. A close command that can have moved
+  /// the breaker is not repeated: it may have met a fault.
+  void observe_unknown_position();
   /// Returns whether the breaker's last position, if any, is recent and closed.
   bool record_trip_command(bool is_position_valid, TimePoint expires_at, TimePoint now);
   /// Whether the breaker has been measured closed too late for the last trip command to open it.
   bool has_trip_failed() const { return measured_closed_at_ > trip_deadline_; }
+  /// Sets State::is_final, unless a trip of this run or of one that crashed can be missing.
+  void record_stop();
 
   /// Whether the breaker is open by the trip that the ledger dates at opened_at.
   bool is_open_by_trip_at(TimePoint opened_at) const;
@@ -49,7 +54,11 @@ class OpeningTracker {
   void discard_future_times(TimePoint limit);
 
  private:
+  /// How the run that wrote the initial state ended.
+  enum class Origin : std::uint8_t { no_journal, crash, clean_stop };
+
   State state_;
+  Origin origin_ = Origin::no_journal;
   /// Whether this run of the process has dated state_.opening.
   bool is_observed_ = false;
   TimePoint measured_at_{};

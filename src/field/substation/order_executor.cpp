@@ -11,6 +11,8 @@ namespace {
 constexpr Duration nadir_retention = 3s;
 /// No running grid is this slow: such a value is a failed transducer.
 constexpr float min_plausible_hz = 35;
+/// The journal records a restoration at least this long before its close is due.
+constexpr Duration min_record_lead = 100ms;
 
 }  // namespace
 
@@ -81,6 +83,18 @@ std::vector<FeederId> OrderExecutor::list_restorable_feeders(const BreakerOrder&
   return feeders;
 }
 
+bool OrderExecutor::store_restoration(const BreakerOrder& order, std::span<const FeederId> feeders,
+                                      TimePoint now) {
+  bool is_stored = true;
+  for (const FeederId feeder : feeders) {
+    if (context_.breakers.get_opening(feeder).record_restoration(order.issued_at)) {
+      context_.journal.get_file_state().mark_changed(now);
+    }
+    is_stored &= context_.journal.has_stored_restoration(feeder, order.issued_at);
+  }
+  return is_stored;
+}
+
 void OrderExecutor::execute_close_order(const BreakerOrder& order, TimePoint now) {
   const EventRecord* const latest = context_.events.find_latest_armed(now + timing::table_life);
   if (latest != nullptr && (!is_covered(order.table, *latest) ||
@@ -90,11 +104,6 @@ void OrderExecutor::execute_close_order(const BreakerOrder& order, TimePoint now
   }
   pending_close_ = order;
   const std::vector<FeederId> feeders = list_restorable_feeders(order);
-  for (const FeederId feeder : feeders) {
-    if (context_.breakers.get_opening(feeder).record_restoration(order.issued_at)) {
-      context_.journal.get_file_state().mark_changed(now);
-    }
-  }
   const CachedTable* const table = context_.tables.find(order.table);
   if (table == nullptr) {
     context_.table_receiver.request_table(order.table, now);
@@ -103,11 +112,19 @@ void OrderExecutor::execute_close_order(const BreakerOrder& order, TimePoint now
   // The order arrives early, so the journal is on disk by the table's activation.
   if (!context_.journal.is_durable(order)) {
     context_.journal.get_file_state().mark_changed(now);
+  }
+  const TimePoint due_at = table->header.activation_time + context_.clock.get_max_error();
+  // A restart after this record cannot rule out a close, so it is written as late as possible.
+  const TimePoint record_at = due_at - min_record_lead - 2 * context_.journal.get_write_duration();
+  if (now < record_at) {
+    close_at_ = record_at;
     return;
   }
-  const Duration time_error = context_.clock.get_max_error();
-  if (now < table->header.activation_time + time_error) {
-    close_at_ = table->header.activation_time + time_error;
+  if (!store_restoration(order, feeders, now) || !context_.journal.is_durable(order)) {
+    return;
+  }
+  if (now < due_at) {
+    close_at_ = due_at;
     return;
   }
   pending_close_.reset();

@@ -27,6 +27,9 @@ class OrderExecutor {
  private:
   bool execute_trip_order(const BreakerOrder& order, TimePoint now);
   void execute_close_order(const BreakerOrder& order, TimePoint now);
+  /// Returns whether the journal durably shows that the order may have closed each of feeders.
+  bool store_restoration(const BreakerOrder& order, std::span<const FeederId> feeders,
+                         TimePoint now);
   std::vector<FeederId> list_restorable_feeders(const BreakerOrder& order) const;
 
   const SubstationContext& context_;

@@ -220,6 +220,25 @@ void SubstationNode::write_files(TimePoint now) {
   }
 }
 
+void SubstationNode::handle_missed_state(std::span<const PointSample> samples) {
+  for (const PointSample& sample : samples) {
+    if (sample.point.kind == PointKind::feeder && breakers_.has_feeder(sample.point.index)) {
+      breakers_.get_opening(sample.point.index).observe_unknown_position();
+    }
+  }
+}
+
+void SubstationNode::handle_stop(Duration monotonic) {
+  const TimePoint now = get_time(monotonic);
+  for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
+    confirmations_.add_trip(trip.record, trip.event, now);
+  }
+  for (const FeederId feeder : breakers_.get_feeders()) {
+    breakers_.get_opening(feeder).record_stop();
+  }
+  actions_.writes.push_back({StoredFile::journal, journal_.encode_content(breakers_)});
+}
+
 void SubstationNode::handle_write_result(StoredFile file, bool is_durable, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
   if (file == StoredFile::journal) {

@@ -27,6 +27,10 @@ bool MessageOrder::is_newer(const Pdu& pdu, TimePoint received_at) const {
          static_cast<std::int32_t>(pdu.sequence_number - sequence_number_) > 0;
 }
 
+bool MessageOrder::has_missed_state(const Pdu& pdu) const {
+  return expires_at_ && pdu.state_number - state_number_ > 1;
+}
+
 Duration MessageOrder::get_max_change_age(const Pdu& pdu, TimePoint received_at) const {
   const bool is_next_state = pdu.sequence_number == 0 && pdu.state_number == state_number_ + 1;
   return is_next_state || !expires_at_ ? Duration{}

@@ -14,6 +14,8 @@ namespace ras::goose {
 class MessageOrder {
  public:
   bool is_newer(const Pdu& pdu, TimePoint received_at) const;
+  /// Whether a newer message shows that every message of some state was lost.
+  bool has_missed_state(const Pdu& pdu) const;
   /// How long ago the state of a newer message can have begun, judged without the publisher's
   /// clock: 0 for the first message of the next state, else since the last accepted message.
   Duration get_max_change_age(const Pdu& pdu, TimePoint received_at) const;

@@ -74,7 +74,8 @@ struct StationLan::State {
       samples.insert(samples.end(), result.samples.begin(), result.samples.end());
       readings.insert(readings.end(), relay_message.readings.begin(), relay_message.readings.end());
       relay_message.readings = std::span(readings).last(relay_message.readings.size());
-      messages.push_back({std::span(samples).last(result.samples.size()), age, relay_message});
+      messages.push_back({std::span(samples).last(result.samples.size()), age, relay_message,
+                          result.has_missed_state});
     }
   }
 

@@ -14,6 +14,8 @@ struct StationMessage {
   /// Time since the kernel received the message; 0 for an expiry.
   Duration age{};
   RelayMessage relay_message;
+  /// The state before this one was not received, so a breaker can have moved twice unseen.
+  bool has_missed_state = false;
 };
 
 /// A detector's or substation's connection to the equipment at its site.

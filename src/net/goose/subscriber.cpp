@@ -66,6 +66,7 @@ Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received
             .drop = StationDrop::wrong_configuration,
             .relay_message = invalidate_readings(pdu.time_to_live)};
   }
+  const bool has_missed_state = order_.has_missed_state(pdu);
   const Duration max_change_age = order_.get_max_change_age(pdu, received_at);
   const Duration change_age = order_.estimate_change_age(pdu, received_at);
   order_.accept(pdu, received_at);
@@ -76,7 +77,8 @@ Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received
   });
   return {
       .samples = samples_,
-      .relay_message = {readings_, *order_.get_expiry() - received_at, max_change_age, change_age}};
+      .relay_message = {readings_, *order_.get_expiry() - received_at, max_change_age, change_age},
+      .has_missed_state = has_missed_state};
 }
 
 bool Subscriber::has_point(PointId point) const {

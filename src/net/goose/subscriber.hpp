@@ -19,6 +19,7 @@ class Subscriber {
     std::optional<StationDrop> drop;
     /// It states its own time-to-live, so an expiry produces none.
     RelayMessage relay_message;
+    bool has_missed_state = false;
   };
 
   Subscriber(Subscription subscription, TimePoint now);

@@ -17,19 +17,27 @@ export class ApiError extends Error {
  * @param {string} [idempotencyKey] A repeat with the same key and body is executed once.
  * @returns {Promise<any>}
  */
-export async function callApi(method, path, body, idempotencyKey = "") {
+export async function callApi(method, path, body, idempotencyKey = crypto.randomUUID()) {
+  const sentToken = csrfToken;
   const response = await fetch(`/api/v1${path}`, {
     method,
     headers: {
       "Content-Type": "application/json",
-      "X-CSRF-Token": csrfToken,
-      ...(idempotencyKey && { "Idempotency-Key": idempotencyKey }),
+      "X-CSRF-Token": sentToken,
+      // A browser repeats a request by itself if its connection is reset.
+      "Idempotency-Key": idempotencyKey,
     },
     body: JSON.stringify(body),
     // @ts-ignore: TypeScript 4.8 does not declare AbortSignal.timeout.
     signal: AbortSignal.timeout(requestTimeoutMs),
   });
   const result = await response.json();
+  // A login in another tab has replaced the cookie.
+  if (response.status === 403 && method !== "GET") {
+    if ((await openSession()).csrf_token !== sentToken) {
+      return callApi(method, path, body, idempotencyKey);
+    }
+  }
   if (!response.ok) {
     throw new ApiError(response.status, result.error);
   }

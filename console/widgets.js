@@ -121,7 +121,7 @@ export function confirmAction(title, description, execute) {
     "The command has been sent and cannot be cancelled. The Operations page shows its result.",
   );
   const cancelButton = createButton("Cancel", () => dialog.close());
-  const idempotencyKey = crypto.randomUUID();
+  let idempotencyKey = crypto.randomUUID();
   /** @param {boolean} isSent */
   function setSent(isSent) {
     // With another comment, a repeat would be another command.
@@ -137,8 +137,11 @@ export function confirmAction(title, description, execute) {
       await execute?.(comment.value, idempotencyKey);
       dialog.close();
     } catch (error) {
-      const isRefused = error instanceof ApiError && error.status < 500;
-      setSent(wasSent || !isRefused);
+      const isRefused =
+        error instanceof ApiError && (wasSent ? error.status === 409 : error.status < 500);
+      // A refusal is final for its key, so another attempt is another command.
+      idempotencyKey = isRefused ? crypto.randomUUID() : idempotencyKey;
+      setSent(!isRefused);
       errorText.textContent = describeError(error);
       errorText.hidden = confirmButton.disabled = false;
     }

@@ -28,7 +28,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} contingencies have too little armed load."}
       - alert: RasNodesNotCurrent
-        expr: min by (role, state) (ras_nodes{state!="current"}) > 0
+        expr: min by (role, state) (ras_nodes{state!~"current|retired"} and on (instance) ras_caught_up == 1) > 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} {{ $labels.role }} nodes are {{ $labels.state }}."}
@@ -47,4 +47,4 @@ groups:
           and time() - ras_last_event_timestamp_seconds < 3600)
         for: 10s
         labels: {severity: critical}
-        annotations: {summary: The latest event had a late or missing trip.}
+        annotations: {summary: The latest episode had a late or missing trip.}

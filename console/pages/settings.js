@@ -48,9 +48,9 @@ export function createSettingsPage(context, cursor) {
    */
   async function previewChange(title, request, method, path) {
     const expectedRevision = form?.revision;
-    /** @param {string} comment */
-    const commit = (comment) =>
-      callApi(method, path, { ...request, comment, expected_revision: expectedRevision }).then(
+    /** @param {string} comment @param {string} key */
+    const commit = (comment, key) =>
+      callApi(method, path, { ...request, comment, expected_revision: expectedRevision }, key).then(
         discardEdits,
       );
     try {

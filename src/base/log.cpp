@@ -1,12 +1,16 @@
 #include "base/log.hpp"
 
 #include <climits>
+#include <future>
 #include <nlohmann/json.hpp>
+
+#include "base/background_worker.hpp"
 
 namespace ras {
 namespace {
 
 constexpr std::size_t max_queued_lines = 4096;
+constexpr std::chrono::seconds flush_timeout{1};
 
 std::string format_line(const nlohmann::json& fields) {
   return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
@@ -14,18 +18,42 @@ std::string format_line(const nlohmann::json& fields) {
 
 }  // namespace
 
+struct Log::Output {
+  Output(std::string name, int output_descriptor)
+      : node_name(std::move(name)), descriptor(output_descriptor) {}
+
+  void emit_line(const std::string& event, nlohmann::json fields);
+
+  std::string node_name;
+  int descriptor;
+  std::atomic<std::uint64_t> dropped_line_count = 0;
+  BackgroundWorker worker{max_queued_lines};
+};
+
 Log::Log(std::string node_name, int descriptor)
-    : node_name_(std::move(node_name)), descriptor_(descriptor), worker_(max_queued_lines) {}
+    : output_(std::make_unique<Output>(std::move(node_name), descriptor)) {}
+
+Log::~Log() {
+  // The worker may be blocked in write() for good, so another thread joins it.
+  std::packaged_task<void()> flush([output = std::move(output_)]() mutable { output.reset(); });
+  const std::future<void> completion = flush.get_future();
+  std::thread thread(std::move(flush));
+  if (completion.wait_for(flush_timeout) == std::future_status::ready) {
+    thread.join();
+  } else {
+    thread.detach();
+  }
+}
 
 void Log::write(std::string_view event) {
   write(event, nlohmann::json::object());
 }
 
 void Log::write(std::string_view event, nlohmann::json fields) {
-  if (!worker_.try_submit([this, name = std::string(event), fields = std::move(fields)]() mutable {
-        emit_line(name, std::move(fields));
-      })) {
-    ++dropped_line_count_;
+  if (!output_->worker.try_submit(
+          [output = output_.get(), name = std::string(event),
+           fields = std::move(fields)]() mutable { output->emit_line(name, std::move(fields)); })) {
+    ++output_->dropped_line_count;
   }
 }
 
@@ -39,9 +67,9 @@ void Log::write_alarm(std::string_view alarm, bool is_active, std::string_view d
   write("alarm", std::move(fields));
 }
 
-void Log::emit_line(const std::string& event, nlohmann::json fields) {
-  nlohmann::json header = {{"node", node_name_}, {"event", event}};
-  const std::uint64_t dropped_count = dropped_line_count_.exchange(0);
+void Log::Output::emit_line(const std::string& event, nlohmann::json fields) {
+  nlohmann::json header = {{"node", node_name}, {"event", event}};
+  const std::uint64_t dropped_count = dropped_line_count.exchange(0);
   if (dropped_count > 0) {
     header["dropped_line_count"] = dropped_count;
   }
@@ -51,8 +79,8 @@ void Log::emit_line(const std::string& event, nlohmann::json fields) {
     header["truncated"] = true;
     line = format_line(header);
   }
-  if (::write(descriptor_, line.data(), line.size()) < 0) {
-    dropped_line_count_ += dropped_count + 1;
+  if (::write(descriptor, line.data(), line.size()) < 0) {
+    dropped_line_count += dropped_count + 1;
   }
 }
 

@@ -2,12 +2,10 @@
 
 #include <unistd.h>
 
-#include <atomic>
+#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
-
-#include "base/background_worker.hpp"
 
 namespace ras {
 
@@ -20,6 +18,8 @@ namespace ras {
 class Log {
  public:
   explicit Log(std::string node_name, int descriptor = STDOUT_FILENO);
+  /// Waits up to a second for the queued lines.
+  ~Log();
 
   void write(std::string_view event);
   /// fields is a JSON object.
@@ -27,12 +27,9 @@ class Log {
   void write_alarm(std::string_view alarm, bool is_active, std::string_view detail = {});
 
  private:
-  void emit_line(const std::string& event, nlohmann::json fields);
+  struct Output;
 
-  std::string node_name_;
-  int descriptor_;
-  std::atomic<std::uint64_t> dropped_line_count_ = 0;
-  BackgroundWorker worker_;
+  std::unique_ptr<Output> output_;
 };
 
 }  // namespace ras

@@ -10,7 +10,7 @@ constexpr const char* footer = R"(Zones, feeders and contingencies are given by 
 The token comes from --token-file, RASCTL_TOKEN or the profile, in that order.
 
 Exit status: 0 success, 1 refused or a check failed, 2 invalid input,
-3 no controller answered, 4 not authenticated or not permitted.)";
+3 no controller answered or the outcome is unknown, 4 not authenticated or not permitted.)";
 
 void add_global_options(CLI::App& app, GlobalOptions& options) {
   app.add_option("--profile", options.profile, "A rasctl.toml with the URLs, CA file and token")
@@ -24,9 +24,17 @@ void add_global_options(CLI::App& app, GlobalOptions& options) {
   app.set_version_flag("--version", RAS_VERSION);
 }
 
-ExitStatus report_error(ExitStatus status, const std::exception& error) {
+ExitStatus report_error(const Session& session, ExitStatus status, const std::exception& error) {
   fmt::print(stderr, "rasctl: {}\n", error.what());
-  return status;
+  if (session.get_committed_count() == 0) {
+    return status;
+  }
+  fmt::print(stderr,
+             "rasctl: {} of this command's requests had been committed, and may still take effect: "
+             "check `rasctl actions` before repeating it.\n",
+             session.get_committed_count());
+  // The other statuses say that nothing has changed.
+  return status == ExitStatus::failure ? status : ExitStatus::unavailable;
 }
 
 ExitStatus run_rasctl(int argument_count, char** arguments) {
@@ -41,6 +49,7 @@ ExitStatus run_rasctl(int argument_count, char** arguments) {
         add_user_commands, add_key_commands}) {
     add_commands(app, session);
   }
+  add_value_checks(app);
   app.require_subcommand(1)->footer(footer);
   try {
     app.parse(argument_count, arguments);
@@ -54,11 +63,11 @@ ExitStatus run_rasctl(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? ExitStatus::success : ExitStatus::invalid_input;
   } catch (const CommandError& error) {
-    return report_error(error.get_status(), error);
+    return report_error(session, error.get_status(), error);
   } catch (const InputError& error) {
-    return report_error(ExitStatus::invalid_input, error);
+    return report_error(session, ExitStatus::invalid_input, error);
   } catch (const std::exception& error) {
-    return report_error(ExitStatus::failure, error);
+    return report_error(session, ExitStatus::failure, error);
   }
 }
 

@@ -166,10 +166,8 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
   if (!message) {
     count_drops(DropCause::malformed);
   } else if (auto* const request = std::get_if<OperatorRequest>(&*message)) {
-    forwarder_.handle_forwarded_request(received.peer, std::move(*request));
+    forwarder_.handle_forwarded_request(std::move(*request));
     is_tick_requested_ = true;
-  } else if (const auto* const answer = std::get_if<RequestAnswer>(&*message)) {
-    forwarder_.handle_answer(*answer);
   } else if (const auto* const report = std::get_if<CoverageReport>(&*message)) {
     coverage_.handle_report(received.peer, *report, now);
   } else if (auto* const removal = std::get_if<RemoveAcknowledgement>(&*message)) {
@@ -194,6 +192,9 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
 void Controller::submit_request(OperatorRequest request, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
   request.attribution.time = forwarder_.get_earliest_send_time(now);
+  if (const auto result = state_.find_result(request.request_id)) {
+    return forwarder_.add_answer({request.request_id, *result});
+  }
   try {
     validate_request(*model_, request);
   } catch (const InputError& error) {
@@ -201,26 +202,29 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
     return;
   }
   const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&request.command);
-  const bool is_repeat = state_.get_history().find_action(request.request_id) != nullptr;
-  if (!is_repeat && acknowledgement && !alarm_manager_.is_active(acknowledgement->alarm_key)) {
-    forwarder_.add_answer({request.request_id,
-                           {CommandStatus::invalid,
-                            fmt::format("alarm {} is not active", acknowledgement->alarm_key)}});
-  } else if (!is_repeat && std::holds_alternative<OverrideRecovery>(request.command)) {
-    override_recovery(std::move(request));
-  } else {
-    forwarder_.submit_request(std::move(request), now);
-    is_tick_requested_ = true;
+  if (acknowledgement && !alarm_manager_.is_active(acknowledgement->alarm_key)) {
+    if (!consensus_.is_caught_up || !consensus_.leader) {
+      return forwarder_.add_answer(
+          {request.request_id,
+           {CommandStatus::unavailable,
+            fmt::format("controller {} has not caught up with a majority", context_.index)}});
+    }
+    request.command =
+        RejectCommand{fmt::format("alarm {} is not active", acknowledgement->alarm_key)};
+  } else if (std::holds_alternative<OverrideRecovery>(request.command)) {
+    if (forwarder_.is_recording(request.request_id)) {
+      return forwarder_.add_answer({request.request_id, {}});
+    }
+    if (consensus_.role == raft::NodeRole::recovering || !consensus_.leader) {
+      return override_recovery(std::move(request));
+    }
+    request.command = RejectCommand{fmt::format("controller {} is not recovering", context_.index)};
   }
+  forwarder_.submit_request(std::move(request), now);
+  is_tick_requested_ = true;
 }
 
 void Controller::override_recovery(OperatorRequest request) {
-  if (consensus_.role != raft::NodeRole::recovering && consensus_.leader) {
-    forwarder_.add_answer(
-        {request.request_id,
-         {CommandStatus::refused, fmt::format("controller {} is not recovering", context_.index)}});
-    return;
-  }
   raft_.force_recovery();
   request.command = OverrideRecovery{context_.index};
   forwarder_.add_answer({request.request_id, {}});

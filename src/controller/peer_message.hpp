@@ -7,14 +7,6 @@
 
 namespace ras {
 
-/// Leader to the controller that forwarded a request: the result of one that adds no log entry.
-struct RequestAnswer {
-  std::string request_id;
-  CommandResult result;
-
-  RAS_FIELDS(request_id, result)
-};
-
 /// Follower to leader: how many substations the follower hears.
 struct CoverageReport {
   std::uint32_t heard_substation_count = 0;
@@ -32,8 +24,8 @@ struct TripRelay {
 
 /// A follower forwards OperatorRequests, and the RecordTrips that the leader seems not to have
 /// received itself. The index of an alternative is its wire type: append only.
-using PeerMessage = std::variant<OperatorRequest, RequestAnswer, RecordTrips, CoverageReport,
-                                 TripRelay, RemoveAcknowledgement>;
+using PeerMessage =
+    std::variant<OperatorRequest, RecordTrips, CoverageReport, TripRelay, RemoveAcknowledgement>;
 
 Bytes encode_peer_message(const PeerMessage& message);
 std::optional<PeerMessage> decode_peer_message(ByteView bytes);

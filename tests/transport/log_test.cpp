@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/background_worker.hpp"
 #include "base/file_descriptor.hpp"
 
 namespace ras {

@@ -88,6 +88,10 @@ KeyRing load_key_ring(const std::filesystem::path& directory, NodeId node) {
       throw InputError("{}: the secret of epoch {} does not match the public key of {}",
                        path.string(), epoch.epoch, to_string(node));
     }
+    if (node.role == Role::substation) {
+      // A substation accepts no message from another.
+      epoch.substation_public_keys = std::vector<PublicKey>();
+    }
   }
   return keys;
 }

@@ -96,7 +96,17 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
 
 void reload_keys_and_routes(const std::filesystem::path& path, NodeConfig& config) {
   SchemeFile scheme = load_scheme_file(path.parent_path() / file_names::scheme);
-  config.keys = load_key_ring(path.parent_path(), config.node);
+  KeyRing keys = load_key_ring(path.parent_path(), config.node);
+  // A substation's files from release 0.1 have no public key to check its secret against.
+  for (const KeyEpoch& epoch : keys.epochs) {
+    const auto loaded = std::ranges::find(config.keys.epochs, epoch.controller_public_key,
+                                          &KeyEpoch::controller_public_key);
+    if (loaded != config.keys.epochs.end() && loaded->secret != epoch.secret) {
+      throw InputError("{}: the secret of epoch {} differs from the one in use",
+                       (path.parent_path() / file_names::secrets).string(), epoch.epoch);
+    }
+  }
+  config.keys = std::move(keys);
   scheme.wan.listen = config.wan.listen;
   scheme.wan.multicast = config.wan.multicast;
   config.wan = std::move(scheme.wan);

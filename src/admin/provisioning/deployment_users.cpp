@@ -2,6 +2,7 @@
 
 #include "admin/config/file_names.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
+#include "admin/provisioning/file_writer.hpp"
 #include "base/files.hpp"
 
 namespace ras {
@@ -15,9 +16,8 @@ void save_deployment_users(const std::filesystem::path& deployment, const UsersF
   const std::string text = format_users_file(users);
   write_file_durably(get_authority_directory(deployment) / file_names::users, as_byte_view(text));
   for (std::uint32_t index = 0; index < controller_count; ++index) {
-    write_file_durably(
-        get_node_directory(deployment, {Role::controller, index}) / file_names::users,
-        as_byte_view(text));
+    const auto path = get_node_directory(deployment, {Role::controller, index}) / file_names::users;
+    replace_with_later_time(path, [&] { write_file_durably(path, as_byte_view(text)); });
   }
 }
 

@@ -31,6 +31,16 @@ void FileWriter::write_shared(const std::filesystem::path& path, std::string_vie
   std::filesystem::rename(temporary_path, path);
 }
 
+void replace_with_later_time(const std::filesystem::path& path,
+                             const std::function<void()>& replace_file) {
+  std::error_code error;
+  const auto min_time = std::filesystem::last_write_time(path, error) + std::chrono::seconds(1);
+  replace_file();
+  if (!error && std::filesystem::last_write_time(path) < min_time) {
+    std::filesystem::last_write_time(path, min_time);
+  }
+}
+
 void sync_file_system(const std::filesystem::path& directory) {
   const FileDescriptor file(check_system_call(::open(directory.c_str(), O_RDONLY | O_CLOEXEC),
                                               "open " + directory.string()));

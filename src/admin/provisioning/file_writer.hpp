@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 
@@ -23,5 +24,10 @@ class FileWriter {
 
 /// Makes everything on the directory's file system durable.
 void sync_file_system(const std::filesystem::path& directory);
+
+/// Calls replace_file, and leaves the file's modification time at least a second after its earlier
+/// one. rsync skips a file with the same size and the same time in whole seconds.
+void replace_with_later_time(const std::filesystem::path& path,
+                             const std::function<void()>& replace_file);
 
 }  // namespace ras

@@ -28,15 +28,12 @@ void write_public_keys(const std::filesystem::path& deployment, const std::vecto
     }
   }
   const Bytes all_keys = encode_public_keys(epoch);
-  epoch.substation_public_keys.clear();
-  const Bytes keys_for_substations = encode_public_keys(epoch);
 
   FileWriter writer;
   for (const NodeId node : nodes) {
     const auto path =
         get_node_directory(deployment, node) / file_names::get_public_keys(epoch.epoch);
-    writer.write_shared(path,
-                        as_text(node.role == Role::substation ? keys_for_substations : all_keys));
+    writer.write_shared(path, as_text(all_keys));
   }
 }
 
@@ -49,8 +46,10 @@ void write_secrets(const std::filesystem::path& deployment, const std::vector<No
         epoch.secret = derive_node_secret(epoch.secret, node);
       }
     }
-    FileWriter::write(get_node_directory(deployment, node) / file_names::secrets,
-                      format_secrets(keys, to_string(node)), FileAccess::owner_only);
+    const auto path = get_node_directory(deployment, node) / file_names::secrets;
+    replace_with_later_time(path, [&] {
+      FileWriter::write(path, format_secrets(keys, to_string(node)), FileAccess::owner_only);
+    });
   }
 }
 
@@ -107,6 +106,19 @@ void write_key_files(const std::filesystem::path& deployment, const std::vector<
 
 KeyRing load_master_keys(const std::filesystem::path& deployment) {
   return load_secrets(get_master_path(deployment), master_owner);
+}
+
+bool is_step_interrupted(const std::filesystem::path& deployment, RotationStep step) {
+  KeyRing master = load_master_keys(deployment);
+  const Bytes epochs = list_key_epochs(master);
+  if (std::ranges::all_of(load_node_counts(deployment).list_nodes(), [&](NodeId node) {
+        const auto path = get_node_directory(deployment, node) / file_names::secrets;
+        return list_key_epochs(load_secrets(path, to_string(node))) == epochs;
+      })) {
+    return false;
+  }
+  advance_master_keys(master, step);
+  return list_key_epochs(master) == epochs;
 }
 
 KeyRing apply_rotation_step(const std::filesystem::path& deployment, RotationStep step) {

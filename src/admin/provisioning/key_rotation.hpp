@@ -26,6 +26,9 @@ void write_key_files(const std::filesystem::path& deployment, const std::vector<
 /// The master secrets, oldest first.
 KeyRing load_master_keys(const std::filesystem::path& deployment);
 
+/// Whether the authority's keys have taken the step, and some node's files have not.
+bool is_step_interrupted(const std::filesystem::path& deployment, RotationStep step);
+
 /// Rewrites the key files of every node, durably. Repeating the latest step is harmless, and
 /// completes it after an interruption. Throws InputError for a step that is out of order.
 KeyRing apply_rotation_step(const std::filesystem::path& deployment, RotationStep step);

@@ -125,6 +125,7 @@ std::vector<ZoneId> list_zones_to_restore(const Json& document) {
 }
 
 void restore_load(Session& session, const ActionArguments& arguments) {
+  session.get_connection().require_current_reads();
   const Json initial_state = session.get_connection().fetch_json("/zones");
   const Json& shed_revision = initial_state.at("shed_revision");
   std::vector<ZoneId> zones =
@@ -199,6 +200,14 @@ void show_alarms(Session& session, const ActionArguments& arguments) {
 }
 
 void acknowledge_alarms(Session& session, const ActionArguments& arguments) {
+  session.get_connection().require_current_reads();
+  const Json items = session.get_connection().fetch_json("/alarms?allow_stale=false").at("items");
+  for (const std::string& key : arguments.subjects) {
+    if (std::ranges::none_of(items, [&](const Json& alarm) { return alarm.at("key") == key; })) {
+      throw CommandError(ExitStatus::failure,
+                         fmt::format("alarm {} is not active; nothing was acknowledged", key));
+    }
+  }
   for (const std::string& key : arguments.subjects) {
     const Json body{{"key", key}, {"comment", arguments.comment}};
     session.print_result(

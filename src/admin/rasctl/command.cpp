@@ -1,9 +1,45 @@
 #include "admin/rasctl/command.hpp"
 
+#include <charconv>
+#include <cmath>
 #include <fstream>
 #include <thread>
 
 namespace ras::rasctl {
+namespace {
+
+/// Rewrites text in its canonical form. Returns the error message, which is empty for a number.
+template <typename Number>
+std::string normalize_decimal(std::string& text) {
+  Number value{};
+  const std::string_view digits = std::string_view(text).substr(text.starts_with('+') ? 1 : 0);
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
+  if (error != std::errc{} || end != digits.end() || !std::isfinite(value)) {
+    return fmt::format("'{}' is not a decimal {}", text,
+                       std::is_integral_v<Number> ? "integer from 0" : "number");
+  }
+  text = fmt::format("{}", value);
+  return {};
+}
+
+}  // namespace
+
+void add_value_checks(CLI::App& command) {
+  for (CLI::Option* const option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("UINT")) {
+      option->transform(CLI::Validator(normalize_decimal<std::uint64_t>, ""));
+    } else if (type_name.starts_with("FLOAT")) {
+      option->transform(CLI::Validator(normalize_decimal<double>, ""));
+    } else if (type_name.starts_with("TEXT") && !option->check_lname("comment")) {
+      option->check(
+          [](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+    }
+  }
+  for (CLI::App* const subcommand : command.get_subcommands({})) {
+    add_value_checks(*subcommand);
+  }
+}
 
 Connection& Session::get_connection() {
   if (!connection_) {

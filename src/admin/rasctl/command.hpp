@@ -22,6 +22,10 @@ class Session {
   /// Reads the profile at the first call, so that local commands need none.
   Connection& get_connection();
   const GridModel& get_grid() { return get_connection().get_grid(); }
+  /// The writes that this process knows to be committed.
+  std::size_t get_committed_count() const {
+    return connection_ ? connection_->get_committed_count() : 0;
+  }
 
   /// Prints the document with --json, and otherwise passes it to print_text.
   void print_result(const Json& document, const std::function<void(const Json&)>& print_text) const;
@@ -61,6 +65,9 @@ void add_limit_option(CLI::App& command, std::size_t& limit);
 void add_deployment_option(CLI::App& command, std::string& deployment);
 void add_comment_option(CLI::App& command, std::string& comment);
 void add_output_option(CLI::App& command, std::string& output_file);
+/// Makes every option of the command and its subcommands refuse an empty value, and read numbers as
+/// decimal. CLI11 takes "" for 0 or for an absent option, and "010" for 8.
+void add_value_checks(CLI::App& command);
 
 /// Returns the first result of fetch that is_complete accepts, or the last one at the timeout.
 /// Until then, an unavailable controller is no error.

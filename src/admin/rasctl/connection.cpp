@@ -44,6 +44,21 @@ ClientProfile resolve_profile(const GlobalOptions& options) {
   return profile;
 }
 
+bool is_write(std::string_view method, std::string_view path) {
+  return method != "GET" && !path.ends_with("/preview");
+}
+
+/// A command that has failed in the field was still committed.
+bool is_committed(const ApiResponse& response) {
+  return response.is_success() || response.status == http_status::bad_gateway;
+}
+
+/// Only the log's decision, a commit or 409, also holds for an earlier copy of a write.
+bool is_outcome_known(const ApiResponse& response, bool has_earlier_copy) {
+  return is_committed(response) || response.status == http_status::conflict ||
+         (!has_earlier_copy && response.status < http_status::internal_error);
+}
+
 }  // namespace
 
 Connection::Connection(const GlobalOptions& options) : allows_stale_(!options.is_json) {
@@ -76,7 +91,8 @@ ApiResponse Connection::send_with_failover(const std::string& method, const std:
     try {
       ApiResponse response =
           clients_[preferred_client_].send_request(method, "/api/v1" + path, body, headers);
-      if (response.status == http_status::unavailable) {
+      if (response.status == http_status::unavailable ||
+          (is_write(method, path) && !is_outcome_known(response, may_commit))) {
         message += "\n  " + response.get_error_message();
         may_commit = true;
       } else if (!response.is_stale || is_stale_) {
@@ -98,8 +114,10 @@ ApiResponse Connection::send_with_failover(const std::string& method, const std:
     preferred_client_ = first_stale->first;
     return std::move(first_stale->second);
   }
-  if (may_commit && method != "GET") {
-    message += "\nThe command may still take effect: check `rasctl actions` before repeating it.";
+  if (may_commit && is_write(method, path)) {
+    message +=
+        "\nThe outcome is unknown. The command may still take effect: check `rasctl actions` "
+        "before repeating it.";
   }
   throw CommandError(ExitStatus::unavailable, message);
 }
@@ -159,24 +177,24 @@ Json Connection::fetch_items(const std::string& path, std::size_t count) {
 Json Connection::send_json(const std::string& method, const std::string& path, const Json& body) {
   const ApiResponse response =
       send_with_failover(method, path, body.dump(-1, ' ', false, Json::error_handler_t::replace));
-  // A command that has failed in the field still has a result.
-  if (!response.is_success() && response.status != http_status::bad_gateway) {
+  if (!is_committed(response)) {
     throw_response_error(response);
   }
+  committed_count_ += is_write(method, path) ? 1 : 0;
   return response.parse_json();
 }
 
-std::vector<Json> Connection::fetch_every_status() {
-  std::vector<Json> statuses;
+std::vector<Json> Connection::fetch_from_every_controller(const std::string& path) {
+  std::vector<Json> documents;
   for (ApiClient& client : clients_) {
     try {
-      const ApiResponse response = client.get("/api/v1/status");
-      statuses.push_back(response.is_success() ? response.parse_json() : Json());
+      const ApiResponse response = client.get("/api/v1" + path);
+      documents.push_back(response.is_success() ? response.parse_json() : Json());
     } catch (const ApiConnectionError&) {
-      statuses.emplace_back();
+      documents.emplace_back();
     }
   }
-  return statuses;
+  return documents;
 }
 
 const GridModel& Connection::get_grid() {

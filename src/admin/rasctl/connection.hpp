@@ -32,13 +32,17 @@ class Connection {
   std::string fetch_text(const std::string& path);
   Json fetch_json(const std::string& path) { return Json::parse(fetch_text(path)); }
   /// One for each URL; null for a controller that does not answer.
-  std::vector<Json> fetch_every_status();
+  std::vector<Json> fetch_from_every_controller(const std::string& path);
   /// Returns nullopt for a resource that does not exist.
   std::optional<Json> find_json(const std::string& path);
   /// Follows the pages of a list until it has count items. path has no limit or cursor.
   Json fetch_items(const std::string& path, std::size_t count);
   /// Every attempt has the same idempotency key, so a failover cannot repeat the command.
   Json send_json(const std::string& method, const std::string& path, const Json& body);
+
+  /// For a command that acts on what it reads: without a quorum, a read fails.
+  void require_current_reads() { allows_stale_ = is_stale_ = false; }
+  std::size_t get_committed_count() const { return committed_count_; }
 
   /// Fetched once.
   const GridModel& get_grid();
@@ -59,6 +63,7 @@ class Connection {
   bool allows_stale_;
   bool is_stale_ = false;
   bool has_warned_ = false;
+  std::size_t committed_count_ = 0;
   std::vector<ApiClient> clients_;
   std::size_t preferred_client_ = 0;
   std::optional<GridModel> grid_;

@@ -5,7 +5,7 @@ namespace ras::rasctl {
 namespace {
 
 constexpr const char* procedure =
-    R"(A rotation is accept, send, retire. After each step, copy each node's directory to it and
+    R"(A rotation is accept, send, retire. After each step, copy each node's key files to it and
 send it SIGHUP. The next step is refused until `keys status` passes.)";
 
 struct KeyArguments {
@@ -19,7 +19,7 @@ struct KeyArguments {
 Json fetch_key_status(Session& session, const std::string& deployment) {
   const Json expected_epochs = list_key_epochs(load_master_keys(deployment));
   std::map<NodeId, Json> epochs;
-  for (const Json& status : session.get_connection().fetch_every_status()) {
+  for (const Json& status : session.get_connection().fetch_from_every_controller("/status")) {
     if (!status.is_null()) {
       epochs[{Role::controller, status.at("controller")}] = status.at("key_epochs");
     }
@@ -66,7 +66,7 @@ void show_key_status(Session& session, const KeyArguments& arguments) {
 template <RotationStep step>
 void rotate_keys(Session& session, const KeyArguments& arguments) {
   const FileDescriptor lock = lock_deployment(arguments.deployment);
-  if (!arguments.is_forced) {
+  if (!arguments.is_forced && !is_step_interrupted(arguments.deployment, step)) {
     const Json status = fetch_key_status(session, arguments.deployment);
     if (!is_step_loaded(status)) {
       throw CommandError(
@@ -79,7 +79,7 @@ void rotate_keys(Session& session, const KeyArguments& arguments) {
   session.print_result({{"key_epochs", epochs}}, [&](const Json&) {
     fmt::print(
         "Nodes will send under epoch {} and accept {}.\n"
-        "Copy each node's directory to it, and send it SIGHUP.\n",
+        "Copy each node's key files, and no others, to it, and send it SIGHUP.\n",
         format_value(epochs.at(0)), format_value(epochs));
   });
 }

@@ -107,7 +107,8 @@ void roll_back_model(Session& session, const ModelArguments& arguments) {
 Json fetch_model_status(Session& session) {
   Json status = session.get_connection().fetch_json("/model");
   Json& pending = status.at("pending_nodes");
-  const std::vector<Json> controllers = session.get_connection().fetch_every_status();
+  const std::vector<Json> controllers =
+      session.get_connection().fetch_from_every_controller("/status");
   for (std::size_t index = controllers.size(); index-- > 0;) {
     const Json& controller = controllers[index];
     Json step = controller.is_null() ? Json("start") : controller.at("pending_step");

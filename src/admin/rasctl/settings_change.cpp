@@ -63,13 +63,6 @@ CurrentSettings fetch_settings(Session& session) {
 void submit_settings(Session& session, const ChangeOptions& options, const CurrentSettings& current,
                      const Settings& settings) {
   check_revision(options, current.revision);
-  if (settings == current.settings && !options.is_preview) {
-    session.print_result(
-        {{"revision", current.revision}, {"changes", Json::array()}}, [&](const Json&) {
-          fmt::print("Nothing changes; the revision is still {}.\n", current.revision);
-        });
-    return;
-  }
   submit_request(session, options, current.revision, "PATCH", "/settings",
                  {{"changes", convert_settings_to_json(settings)}});
 }
@@ -127,7 +120,7 @@ void print_changes(const GridModel& grid, const Json& changes) {
                    index.is_null() ? "" : get_element_name(grid, {get_element_kind(field), index}),
                    change.at("before"), change.at("after")});
   }
-  table.print("No changes.");
+  table.print("Nothing changes.");
 }
 
 }  // namespace ras::rasctl

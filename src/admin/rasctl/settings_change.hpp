@@ -25,7 +25,8 @@ struct CurrentSettings {
 CurrentSettings fetch_settings(Session& session);
 
 /// Previews or commits the settings, and prints the result. The commit is refused if anyone has
-/// changed the settings since current was fetched. Commits nothing if they are equal.
+/// changed the settings since current was fetched. Equal settings are committed too, so that an
+/// earlier change whose outcome is unknown cannot take effect afterwards.
 void submit_settings(Session& session, const ChangeOptions& options, const CurrentSettings& current,
                      const Settings& settings);
 void submit_rollback(Session& session, const ChangeOptions& options, std::uint64_t target_revision);

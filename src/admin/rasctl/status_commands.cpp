@@ -76,17 +76,61 @@ bool is_healthy(const Json& status) {
                              [](const Json& peer) { return peer.at("is_reachable") == true; });
 }
 
+/// What /status does not show: each controller's own state, and the nodes' disks and station LANs.
+std::vector<std::string> list_node_faults(Session& session) {
+  std::vector<std::string> faults;
+  GlobalOptions options = session.options;
+  options.controller.reset();
+  Connection connection(options);
+  const std::vector<Json> statuses = connection.fetch_from_every_controller("/status");
+  const std::vector<Json> alarms = connection.fetch_from_every_controller("/alarms");
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index].is_null() || alarms[index].is_null()) {
+      faults.push_back(fmt::format("controller:{} does not answer", index));
+    } else if (statuses[index].at("is_caught_up") == false ||
+               statuses[index].at("role") == "recovering") {
+      faults.push_back(fmt::format("controller:{} has not caught up", index));
+    } else if (std::ranges::any_of(alarms[index].at("items"), [](const Json& alarm) {
+                 return alarm.at("name") == "disk_failure";
+               })) {
+      faults.push_back(fmt::format("controller:{} has disk_failure", index));
+    }
+  }
+  const Json health = session.get_connection().fetch_json("/health");
+  for (const std::string role : {"detector", "substation"}) {
+    for (std::size_t index = 0; index < health.at(role + "s").size(); ++index) {
+      const Json& node = health.at(role + "s")[index];
+      for (const Json& alarm : node.at("alarms")) {
+        if (node.at("state") != "retired" &&
+            (alarm == "disk_failure" || alarm == "station_lan_failure")) {
+          faults.push_back(fmt::format("{}:{} has {}", role, index, format_value(alarm)));
+        }
+      }
+    }
+  }
+  return faults;
+}
+
 struct StatusArguments {
   std::optional<double> timeout_s;
 };
 
 void show_status(Session& session, const StatusArguments& arguments) {
-  const auto is_ready = [&](const Json& status) {
-    return arguments.timeout_s ? is_healthy(status) : status.at("is_armed") == true;
+  std::vector<std::string> faults;
+  const auto fetch_status = [&] {
+    Json status = session.get_connection().fetch_json("/status");
+    faults = arguments.timeout_s && is_healthy(status) ? list_node_faults(session)
+                                                       : std::vector<std::string>();
+    return status;
   };
-  const Json status = poll_until(
-      arguments.timeout_s.value_or(0),
-      [&] { return session.get_connection().fetch_json("/status"); }, is_ready);
+  const auto is_ready = [&](const Json& status) {
+    return arguments.timeout_s ? is_healthy(status) && faults.empty()
+                               : status.at("is_armed") == true;
+  };
+  const Json status = poll_until(arguments.timeout_s.value_or(0), fetch_status, is_ready);
+  for (const std::string& fault : faults) {
+    fmt::print(stderr, "rasctl: {}\n", fault);
+  }
   session.print_result(status,
                        [&](const Json&) { print_status(session.get_connection(), status); });
   session.exit_status = is_ready(status) ? ExitStatus::success : ExitStatus::failure;

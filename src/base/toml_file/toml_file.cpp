@@ -14,6 +14,33 @@ std::string describe_location(const toml::source_region& source) {
   return fmt::format("{}:{}", source.path ? *source.path : "", std::max(source.begin.line, 1U));
 }
 
+/// toml++ recurses once for each part of a dotted key, with no limit.
+void check_key_depth(const std::filesystem::path& path, std::string_view text) {
+  constexpr std::size_t max_key_depth = 64;
+  std::size_t line_number = 1;
+  std::size_t dot_count = 0;
+  // The character that ends the current string or comment; 0 outside them.
+  char terminator = 0;
+  bool is_escaped = false;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      dot_count = 0;
+      terminator = 0;
+    } else if (terminator != 0) {
+      terminator = character == terminator && !is_escaped ? '\0' : terminator;
+    } else if (character == '"' || character == '\'' || character == '#') {
+      terminator = character == '#' ? '\n' : character;
+    } else if (character == ',' || character == '=') {
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count >= max_key_depth) {
+      throw InputError("{}:{}: a key has more than {} parts", path.string(), line_number,
+                       max_key_depth);
+    }
+    is_escaped = terminator == '"' && character == '\\' && !is_escaped;
+  }
+}
+
 }  // namespace
 
 std::string TomlValue::get_location() const {
@@ -120,8 +147,10 @@ std::vector<TomlValue> TomlValue::find_array(std::string_view key) const {
 }
 
 TomlFile::TomlFile(const std::filesystem::path& path) {
+  const std::string text = read_file(path);
+  check_key_depth(path, text);
   try {
-    table_ = toml::parse(read_file(path), path.string());
+    table_ = toml::parse(text, path.string());
   } catch (const toml::parse_error& error) {
     throw InputError("{}: {}", describe_location(error.source()), error.description());
   }

@@ -1,6 +1,7 @@
 #include "controller/api/access_control.hpp"
 
 #include "admin/accounts/secrets.hpp"
+#include "base/files.hpp"
 #include "controller/api/request.hpp"
 
 namespace ras::api {
@@ -29,15 +30,20 @@ AccessControl::AccessControl(std::filesystem::path users_path)
       users_(std::make_shared<UsersFile>(load_users_file(users_path_))) {}
 
 std::shared_ptr<const UsersFile> AccessControl::get_users() {
-  std::error_code error;
-  const auto modified_at = std::filesystem::last_write_time(users_path_, error);
   const std::scoped_lock lock(mutex_);
-  if (!error && modified_at != users_modified_at_) {
-    users_modified_at_ = modified_at;
-    try {
+  try {
+    if (const std::string text = read_file(users_path_); text != users_text_) {
       users_ = std::make_shared<UsersFile>(load_users_file(users_path_));
-    } catch (const InputError& input_error) {
-      fmt::print(stderr, "the previous users stay in force: {}\n", input_error.what());
+      users_text_.reset();
+      // The file may have been replaced between the reads.
+      if (read_file(users_path_) == text) {
+        users_text_ = text;
+      }
+    }
+    logged_error_.clear();
+  } catch (const std::runtime_error& error) {
+    if (std::exchange(logged_error_, error.what()) != error.what()) {
+      log_.write("users_not_loaded", {{"error", logged_error_}});
     }
   }
   return users_;
@@ -72,13 +78,21 @@ Principal AccessControl::authenticate_session(const UsersFile& users, const std:
   if (now >= expires_at || revoked_sessions_.contains(cookie)) {
     throw HttpError(http_status::unauthorized, "the session has ended");
   }
-  return {user->name, user->role, compute_mac(users.session_key, "csrf " + claims)};
+  return {user->name, user->role, compute_mac(users.session_key, "csrf " + claims),
+          fmt::format("{:020}{}", expires_at.time_since_epoch().count(),
+                      claims.substr(claims.rfind(':')))};
 }
 
 std::string AccessControl::log_in(const std::string& user, const std::string& password,
                                   const std::string& client_address, TimePoint now) {
-  const auto users = get_users();
+  if (++waiting_login_count_ > max_waiting_login_count) {
+    --waiting_login_count_;
+    throw HttpError(http_status::too_many_requests, "{} logins are waiting, which is the limit",
+                    max_waiting_login_count);
+  }
   const std::scoped_lock lock(login_mutex_);
+  --waiting_login_count_;
+  const auto users = get_users();
   std::erase_if(login_failures_, [&](const auto& entry) { return entry.second.expires_at <= now; });
   LoginFailures& failures =
       login_failures_.try_emplace(client_address, LoginFailures{0, now + login_window})

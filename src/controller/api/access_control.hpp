@@ -10,8 +10,10 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "admin/accounts/users_file.hpp"
+#include "base/log.hpp"
 #include "base/realtime_sync.hpp"
 #include "base/time.hpp"
 
@@ -27,6 +29,8 @@ struct Principal {
   UserRole role = UserRole::viewer;
   /// What a write must present with the session cookie. Empty for a bearer token.
   std::string csrf_token;
+  /// For EndedSessions. Empty for a bearer token.
+  std::string session_id;
 };
 
 /// Thread-safe. Each function throws HttpError when it refuses.
@@ -37,6 +41,8 @@ class AccessControl {
   /// A client address may fail this many logins within login_window.
   static constexpr std::uint32_t max_login_failure_count = 10;
   static constexpr Duration login_window = 60s;
+  /// Logins that wait for a password check must not occupy every connection.
+  static constexpr std::uint32_t max_waiting_login_count = 128;
 
   /// Throws InputError if the file is invalid.
   explicit AccessControl(std::filesystem::path users_path);
@@ -58,20 +64,24 @@ class AccessControl {
     TimePoint expires_at{};
   };
 
-  /// Reads the file again if it has changed. An invalid file leaves the previous users in force.
+  /// Parses the file if its content has changed. An invalid one leaves the previous users.
   std::shared_ptr<const UsersFile> get_users();
   Principal authenticate_session(const UsersFile& users, const std::string& cookie, TimePoint now);
 
   const std::filesystem::path users_path_;
   /// Real-time stream threads take it too.
   InheritingMutex mutex_;
-  std::filesystem::file_time_type users_modified_at_;
+  /// The content that users_ was parsed from; absent if that is not known.
+  std::optional<std::string> users_text_;
+  std::string logged_error_;
   std::shared_ptr<const UsersFile> users_;
   /// Both maps grow by at most one entry for each password check, and entries expire.
   std::map<std::string, TimePoint> revoked_sessions_;
   /// Held during a password check, which bounds their CPU and memory use.
   std::mutex login_mutex_;
+  std::atomic<std::uint32_t> waiting_login_count_ = 0;
   std::map<std::string, LoginFailures> login_failures_;
+  Log log_{"api", STDERR_FILENO};
 };
 
 }  // namespace ras::api

@@ -72,13 +72,17 @@ Json read_command(const Context& context, const CommandResult& result) {
 
 }  // namespace
 
-CommandResult execute_command(Context& context, const Request& request, OperatorCommand command) {
+CommandResult execute_command(Context& context, const Request& request, OperatorCommand command,
+                              const std::string& rejection) {
   const std::string comment =
       request.has_member("comment") ? request.get_text_member("comment") : "";
   std::string request_id = make_request_id(request, command);
+  if (!rejection.empty()) {
+    command = RejectCommand{rejection};
+  }
   const BlockingSection blocking;
   CommandResult result = context.service.execute_request(
-      {std::move(request_id), {request.user, {}, comment}, std::move(command)});
+      {std::move(request_id), {request.user, {}, comment}, std::move(command), request.session_id});
   if (result.status != CommandStatus::committed) {
     throw HttpError(get_failure_status(result.status), "{}", result.message);
   }

@@ -61,13 +61,14 @@ Reply acknowledge_alarm(Context& context, const Request& request) {
   request.check_members({"key", "raised_at_us", "comment"});
   const std::string key = request.get_text_member("key");
   const auto alarm = std::ranges::find(*request.view->alarms, key, &Alarm::get_key);
+  std::string rejection;
   if (request.has_member("raised_at_us") && alarm != request.view->alarms->end() &&
       std::cmp_not_equal(request.get_integer_member("raised_at_us"),
                          to_microseconds(alarm->raised_at))) {
-    throw HttpError(http_status::conflict, "alarm {} has been raised again since raised_at_us: {}",
-                    key, alarm->detail);
+    rejection =
+        fmt::format("alarm {} has been raised again since raised_at_us: {}", key, alarm->detail);
   }
-  execute_command(context, request, AcknowledgeAlarm{key});
+  execute_command(context, request, AcknowledgeAlarm{key}, rejection);
   return Json{{"key", key}};
 }
 

@@ -47,12 +47,25 @@ class ApiServer::Dispatcher {
     };
   }
 
+  Principal authenticate(const Credentials& credentials) {
+    const auto view = first_context_.service.get_view();
+    Principal principal = access_.authenticate(credentials, view->status.time);
+    check_session(principal, *view);
+    return principal;
+  }
+
+  static void check_session(const Principal& principal, const ControllerView& view) {
+    if (view.history->ended_sessions->contains(principal.session_id)) {
+      throw HttpError(http_status::unauthorized, "the session has ended");
+    }
+  }
+
   void check_large_request(const httplib::Request& http, httplib::Response& /*response*/) {
     if (http.path.ends_with("/session")) {
       throw HttpError(http_status::content_too_large, "the body of a login exceeds {} bytes",
                       HttpsServer::max_unchecked_body_size);
     }
-    const Principal principal = access_.authenticate(get_credentials(http), get_time());
+    const Principal principal = authenticate(get_credentials(http));
     const bool may_send_model = principal.role >= UserRole::operator_role &&
                                 http.path.starts_with(std::string(api_prefix) + "/model");
     if (!may_send_model &&
@@ -78,7 +91,7 @@ class ApiServer::Dispatcher {
       return set_reply(response, log_in(http));
     }
     const Credentials credentials = get_credentials(http);
-    const Principal principal = access_.authenticate(credentials, get_time());
+    const Principal principal = authenticate(credentials);
     if (!is_read(http) && !principal.csrf_token.empty() &&
         !equals_in_constant_time(principal.csrf_token, http.get_header_value("X-CSRF-Token"))) {
       throw HttpError(http_status::forbidden, "X-CSRF-Token must be the session's csrf_token");
@@ -107,6 +120,8 @@ class ApiServer::Dispatcher {
     Request request{principal.user, match.parameter, get_query(http, query_names), std::move(body),
                     http.get_header_value("Idempotency-Key")};
     request.view = read_view(first_context_, match.route, request.query);
+    request.session_id = principal.session_id;
+    check_session(principal, *request.view);
     Reply reply = match.route.handle(*get_context(request.view->history->models.back()), request);
     if (is_read(http) && !request.view->status.is_current()) {
       reply.headers[stale_header] = "true";
@@ -123,7 +138,7 @@ class ApiServer::Dispatcher {
   }
 
   Json convert_session(const Credentials& credentials) {
-    const Principal principal = access_.authenticate(credentials, get_time());
+    const Principal principal = authenticate(credentials);
     return {
         {"user", principal.user},
         {"role", to_string(principal.role)},
@@ -153,10 +168,16 @@ class ApiServer::Dispatcher {
   }
 
   Reply log_out(const Principal& principal, const Credentials& credentials) {
-    if (!principal.csrf_token.empty()) {
-      access_.log_out(credentials.session_cookie, get_time());
-    }
     Reply reply(Json::object());
+    if (!principal.session_id.empty()) {
+      access_.log_out(credentials.session_cookie, get_time());
+      const BlockingSection blocking;
+      const CommandResult result = first_context_.service.execute_request(
+          {principal.session_id, {principal.user}, EndSession{principal.session_id}});
+      if (result.status != CommandStatus::committed) {
+        reply.status = http_status::accepted;
+      }
+    }
     reply.headers["Set-Cookie"] = format_session_cookie("", 0s);
     return reply;
   }
@@ -185,7 +206,7 @@ class ApiServer::Dispatcher {
           return false;
         }
         // Ends the stream of a user who is removed or logs out.
-        access_.authenticate(credentials, get_time());
+        authenticate(credentials);
         return true;
       } catch (const std::exception&) {
         return false;

@@ -57,6 +57,30 @@ void describe_library_error(const httplib::Request& /*request*/, httplib::Respon
   }
 }
 
+/// Whatever follows an incompletely read request would be taken for further requests.
+void announce_close(const httplib::Request& /*request*/, httplib::Response& response) {
+  if (!current_connection->is_request_complete()) {
+    response.headers.erase("Keep-Alive");
+    response.headers.erase("Connection");
+    response.set_header("Connection", "close");
+  }
+}
+
+/// Throws InputError unless the header says exactly where the request ends.
+std::uint64_t get_body_size(const httplib::Request& request) {
+  const std::size_t length_count = request.get_header_value_count("Content-Length");
+  const bool takes_body =
+      request.method == "POST" || request.method == "PUT" || request.method == "PATCH";
+  // The library limits the size of neither a chunked nor a compressed body.
+  if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding") ||
+      length_count > 1 || (length_count == 0 && takes_body)) {
+    throw InputError("a request body must have a Content-Length and no encoding");
+  }
+  return length_count == 0 ? 0
+                           : parse_integer(request.get_header_value("Content-Length"),
+                                           "Content-Length", 0, UINT64_MAX);
+}
+
 }  // namespace
 
 void set_error(httplib::Response& response, int status, std::string_view message) {
@@ -91,6 +115,7 @@ HttpsServer::HttpsServer(const ApiConfig& config, const httplib::Headers& header
   set_payload_max_length(max_body_size);
   set_default_headers(headers);
   set_pre_routing_handler(std::bind_front(&HttpsServer::prepare_request, this));
+  set_post_routing_handler(announce_close);
   set_error_handler(Handler(describe_library_error));
   // std::regex recurses once for each character, so the pattern bounds the length.
   const std::string any_path = "/.{0,200}";
@@ -98,6 +123,10 @@ HttpsServer::HttpsServer(const ApiConfig& config, const httplib::Headers& header
                                                  httplib::Response& response) {
     current_connection->mark_serving();
     handle_request(request, response);
+    // A client that does not read its response keeps no other client out.
+    if (!response.content_provider_) {
+      current_connection->mark_waiting();
+    }
   };
   Get(any_path, serve_request);
   Post(any_path, serve_request);
@@ -137,6 +166,10 @@ bool HttpsServer::process_and_close_socket(socket_t descriptor) {
     bool is_last_request = false;
     is_open = connection.wait_for_request() &&
               process_request(connection, false, is_last_request, nullptr) && !is_last_request;
+    if (!connection.is_request_complete()) {
+      connection.drain_input();
+      is_open = false;
+    }
     // A thread that has left the quota, for a stream, serves nothing more.
     is_open &= CpuQuota::release_core() != nullptr;
   }
@@ -162,27 +195,26 @@ httplib::Server::HandlerResponse HttpsServer::prepare_request(const httplib::Req
                                                               httplib::Response& response) {
   // The library offers no setting for these, and its Request object is not const.
   auto& request = const_cast<httplib::Request&>(received);
-  // It would compress with Brotli at its slowest level, and return parts of documents.
+  // It would compress with Brotli at its slowest level.
   request.headers.erase("Accept-Encoding");
-  request.ranges.clear();
-  // It would wait for a body until the client closes the connection.
-  if (!request.has_header("Content-Length")) {
-    request.set_header("Content-Length", "0");
+  // It would parse a form, and a multipart one with std::regex.
+  if (!request.get_header_value("Content-Type").starts_with(json_content_type)) {
+    request.headers.erase("Content-Type");
   }
-  const auto body_size = request.get_header_value<std::uint64_t>("Content-Length");
-  current_connection->set_body_size(body_size);
-  // It limits the size of neither a chunked nor a compressed body.
-  if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding")) {
-    set_error(response, http_status::bad_request,
-              "a request body must have a Content-Length and no encoding");
-  } else if (body_size > max_unchecked_body_size) {
-    check_large_request_(request, response);
+  try {
+    const std::uint64_t body_size = get_body_size(request);
+    current_connection->set_body_size(body_size);
+    // It would wait for a body until the client closes the connection.
+    if (!request.has_header("Content-Length")) {
+      request.set_header("Content-Length", "0");
+    }
+    if (body_size > max_unchecked_body_size) {
+      check_large_request_(request, response);
+    }
+  } catch (const InputError& error) {
+    set_error(response, http_status::bad_request, error.what());
   }
-  if (response.body.empty()) {
-    return HandlerResponse::Unhandled;
-  }
-  current_connection->discard_body();
-  return HandlerResponse::Handled;
+  return response.body.empty() ? HandlerResponse::Unhandled : HandlerResponse::Handled;
 }
 
 }  // namespace ras::api

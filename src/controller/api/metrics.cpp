@@ -125,15 +125,22 @@ void add_event_metrics(const ControllerView& view, MetricList& metrics) {
   if (latest == events.rend()) {
     return;
   }
-  const EventSummary event = summarize_event(view, (*latest)->record.id).value();
+  std::size_t untripped_count = 0;
+  std::optional<Duration> latency;
+  for (const EventPointer& member : view.history->find_episode((*latest)->record.id)) {
+    const EventSummary event = summarize_event(view, member->record.id).value();
+    untripped_count += std::ranges::count_if(event.targets, [](const TargetTimeline& target) {
+      return target.status != TargetStatus::tripped;
+    });
+    latency = std::max(latency, find_event_latency(event));
+  }
   metrics.add_metric("last_event_timestamp_seconds", "Detection time of the latest real event.",
-                     to_seconds(event.record.detected_at.time_since_epoch()));
-  metrics.add_metric("last_event_untripped_targets", "Its targets that did not trip.",
-                     std::ranges::count_if(event.targets, [](const TargetTimeline& target) {
-                       return target.status != TargetStatus::tripped;
-                     }));
-  if (const auto latency = find_event_latency(event)) {
-    metrics.add_metric("last_event_latency_seconds", "From its detection to its last command.",
+                     to_seconds((*latest)->record.detected_at.time_since_epoch()));
+  metrics.add_metric("last_event_untripped_targets",
+                     "The targets of its episode that did not trip.", untripped_count);
+  if (latency) {
+    metrics.add_metric("last_event_latency_seconds",
+                       "Its episode's longest time from a detection to a command.",
                        to_seconds(*latency));
   }
 }

@@ -26,6 +26,11 @@ void check_depth(std::string_view text) {
   }
 }
 
+/// text is valid UTF-8, which the JSON parser has checked.
+std::size_t count_characters(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xC0) != 0x80; });
+}
+
 }  // namespace
 
 const History& Request::get_history() const {
@@ -72,8 +77,9 @@ std::uint64_t Request::get_integer_member(const std::string& name, std::uint64_t
 
 std::string Request::get_text_member(const std::string& name) const {
   const Json& value = get_member(name);
-  if (!value.is_string() || value.get_ref<const std::string&>().size() > max_text_length) {
-    throw InputError("{} must be a string of at most {} bytes", name, max_text_length);
+  if (!value.is_string() ||
+      count_characters(value.get_ref<const std::string&>()) > max_text_length) {
+    throw InputError("{} must be a string of at most {} characters", name, max_text_length);
   }
   return value;
 }

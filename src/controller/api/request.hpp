@@ -36,6 +36,8 @@ struct Request {
   Json body = Json::object();
   std::string idempotency_key;
   std::shared_ptr<const ControllerView> view;
+  /// Empty for a bearer token.
+  std::string session_id;
 
   /// Throws HttpError while the controller has not caught up.
   const History& get_history() const;

@@ -80,8 +80,10 @@ Reply get_settings_revision(Context& context, const Request& request);
 Reply preview_settings(Context& context, const Request& request);
 
 // action_routes.cpp
-/// Returns the result of a command once it is committed. Throws HttpError otherwise.
-CommandResult execute_command(Context& context, const Request& request, OperatorCommand command);
+/// Returns the result of a command once it is committed. Throws HttpError otherwise. With a
+/// rejection, the command is refused with that message, unless an earlier copy was committed.
+CommandResult execute_command(Context& context, const Request& request, OperatorCommand command,
+                              const std::string& rejection = {});
 Reply list_actions(Context& context, const Request& request);
 Reply get_command(Context& context, const Request& request);
 Reply start_functional_test(Context& context, const Request& request);

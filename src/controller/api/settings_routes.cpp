@@ -54,8 +54,9 @@ Json convert_revision_with_settings(const ControllerView& view, const SettingsRe
   return document;
 }
 
-Json commit_settings(Context& context, const Request& request, OperatorCommand command) {
-  const CommandResult result = execute_command(context, request, std::move(command));
+Json commit_settings(Context& context, const Request& request, OperatorCommand command,
+                     const std::string& rejection = {}) {
+  const CommandResult result = execute_command(context, request, std::move(command), rejection);
   const auto view = context.service.get_view();
   return convert_revision_with_settings(*view,
                                         get_revision(*view->history, result.settings_revision));
@@ -103,9 +104,9 @@ Reply change_settings(Context& context, const Request& request) {
   const History& history = request.get_history();
   const auto base = history.find_settings(expected_revision);
   if (!base) {
-    throw HttpError(http_status::conflict,
-                    "expected_revision is {}, but the current revision is {}", expected_revision,
-                    history.settings.back()->revision);
+    return commit_settings(context, request, ChangeSettings{},
+                           fmt::format("expected_revision is {}, but the current revision is {}",
+                                       expected_revision, history.settings.back()->revision));
   }
   Settings settings = apply_settings_patch(context.grid, restore_settings(history, *base),
                                            request.get_member("changes"));

@@ -13,6 +13,14 @@ constexpr Duration write_timeout = 3s;
 /// One TLS record.
 constexpr std::size_t max_transfer_size = 16 << 10;
 
+/// Returns false at the deadline.
+bool wait_for_socket(int descriptor, short events, Duration deadline) {
+  const BlockingSection blocking;
+  pollfd request{descriptor, events};
+  const auto timeout_ms = static_cast<int>((deadline - read_monotonic_clock()) / 1ms);
+  return poll(&request, 1, std::max(timeout_ms, 0)) != 0;
+}
+
 }  // namespace
 
 TlsConnection::TlsConnection(FileDescriptor descriptor, SSL_CTX& context)
@@ -31,29 +39,39 @@ int TlsConnection::run_until(Duration deadline, const auto& call_ssl) {
       return result;
     }
     const int error = SSL_get_error(ssl_.get(), result);
-    const BlockingSection blocking;
-    pollfd request{descriptor_.get(),
-                   static_cast<short>(error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT)};
-    const auto timeout_ms = static_cast<int>((deadline - read_monotonic_clock()) / 1ms);
     has_failed_ = (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) ||
-                  poll(&request, 1, std::max(timeout_ms, 0)) == 0;
+                  !wait_for_socket(descriptor_.get(),
+                                   error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT, deadline);
   }
   return -1;
 }
 
 bool TlsConnection::wait_for_request() {
-  waiting_since_ = read_monotonic_clock();
+  mark_waiting();
   char first_byte = 0;
   run_until(read_monotonic_clock() + idle_timeout,
             [&] { return SSL_peek(ssl_.get(), &first_byte, 1); });
   request_deadline_ = read_monotonic_clock() + request_timeout;
   remaining_size_ = max_header_size;
+  is_in_header_ = true;
   return !has_failed_;
 }
 
-void TlsConnection::discard_body() {
-  std::array<char, max_transfer_size> buffer;
-  while (remaining_size_ > 0 && read(buffer.data(), buffer.size()) > 0) {
+void TlsConnection::set_body_size(std::size_t size) {
+  is_in_header_ = false;
+  remaining_size_ = size;
+}
+
+void TlsConnection::drain_input() {
+  constexpr std::size_t max_discarded_size = 1 << 20;
+  if (has_failed_) {
+    return;
+  }
+  SSL_shutdown(ssl_.get());
+  ::shutdown(descriptor_.get(), SHUT_WR);
+  while (wait_for_socket(descriptor_.get(), POLLIN, request_deadline_) &&
+         read_monotonic_clock() < request_deadline_ &&
+         ::recv(descriptor_.get(), nullptr, max_discarded_size, MSG_TRUNC) > 0) {
   }
 }
 
@@ -62,7 +80,35 @@ void TlsConnection::shut_down() {
   ::shutdown(descriptor_.get(), SHUT_RDWR);
 }
 
+bool TlsConnection::read_header_line() {
+  // The library parses this field with std::regex, which recurses once for each character.
+  constexpr std::string_view range_prefix = "Range:";
+  header_line_offset_ = 0;
+  do {
+    header_line_.clear();
+    for (char byte = 0; byte != '\n'; header_line_ += byte) {
+      if (read_decrypted(&byte, 1) != 1) {
+        header_line_.clear();
+        return false;
+      }
+    }
+  } while (::strncasecmp(header_line_.c_str(), range_prefix.data(), range_prefix.size()) == 0);
+  return true;
+}
+
 ssize_t TlsConnection::read(char* data, std::size_t size) {
+  if (!is_in_header_) {
+    return read_decrypted(data, size);
+  }
+  if (header_line_offset_ == header_line_.size() && !read_header_line()) {
+    return -1;
+  }
+  const std::size_t count = header_line_.copy(data, size, header_line_offset_);
+  header_line_offset_ += count;
+  return static_cast<ssize_t>(count);
+}
+
+ssize_t TlsConnection::read_decrypted(char* data, std::size_t size) {
   has_failed_ |= remaining_size_ == 0 || read_monotonic_clock() > request_deadline_;
   const auto limit = static_cast<int>(std::min({size, remaining_size_, max_transfer_size}));
   const int count = run_until(request_deadline_, [&] { return SSL_read(ssl_.get(), data, limit); });

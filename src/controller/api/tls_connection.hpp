@@ -20,10 +20,15 @@ class TlsConnection final : public httplib::Stream {
   /// Returns false if the client closes the connection or stays idle.
   bool wait_for_request();
   /// Ends the header: the request may have this many more bytes.
-  void set_body_size(std::size_t size) { remaining_size_ = size; }
-  void discard_body();
-  /// From this call until the next wait_for_request, get_waiting_since is Duration::max().
+  void set_body_size(std::size_t size);
+  /// Whether the request has been read to its end, so that the next byte starts another.
+  bool is_request_complete() const { return !is_in_header_ && remaining_size_ == 0; }
+  /// Ends the output, and discards the input until the client closes or the request's time is over.
+  /// Closing a socket that has unread input could destroy the response.
+  void drain_input();
+  /// From this call until mark_waiting, get_waiting_since is Duration::max().
   void mark_serving() { waiting_since_ = Duration::max(); }
+  void mark_waiting() { waiting_since_ = read_monotonic_clock(); }
 
   // Any thread may call these two.
   Duration get_waiting_since() const { return waiting_since_; }
@@ -42,12 +47,18 @@ class TlsConnection final : public httplib::Stream {
   /// Repeats an OpenSSL call until it succeeds, and returns its result; -1 on an error or at the
   /// deadline.
   int run_until(Duration deadline, const auto& call_ssl);
+  ssize_t read_decrypted(char* data, std::size_t size);
+  /// Fills header_line_ with the next line that is not a Range field.
+  bool read_header_line();
 
   FileDescriptor descriptor_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
   std::atomic<Duration> waiting_since_ = read_monotonic_clock();
   Duration request_deadline_{};
   std::size_t remaining_size_ = 0;
+  bool is_in_header_ = true;
+  std::string header_line_;
+  std::size_t header_line_offset_ = 0;
   bool has_failed_ = false;
 };
 

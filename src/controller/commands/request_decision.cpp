@@ -162,6 +162,18 @@ void validate_request(const GridModel& model, const OperatorRequest& request) {
 
 CommandResult decide_request(const ControllerContext& context, const EventRegistry& registry,
                              const OperatorRequest& request, TimePoint now) {
+  if (const auto* const rejection = std::get_if<RejectCommand>(&request.command)) {
+    return refuse(rejection->message);
+  }
+  if (context.get_history().ended_sessions->contains(request.session_id)) {
+    return refuse("the session has ended");
+  }
+  try {
+    // The accepting controller may have had another model.
+    validate_request(context.model, request);
+  } catch (const InputError& error) {
+    return {CommandStatus::invalid, error.what()};
+  }
   const auto* const shed = std::get_if<ShedManually>(&request.command);
   const auto* const restoration = std::get_if<RestoreFeeders>(&request.command);
   const bool is_test = std::holds_alternative<StartFunctionalTest>(request.command);

@@ -22,9 +22,17 @@ TimePoint RequestForwarder::get_earliest_send_time(TimePoint now) const {
   return std::chrono::abs(now - resumed_at_) < min_pause / 4 ? paused_at_ : now;
 }
 
+std::optional<CommandResult> RequestForwarder::find_result(const OperatorRequest& request) const {
+  const auto* const logout = std::get_if<EndSession>(&request.command);
+  if (logout != nullptr && context_.get_history().ended_sessions->contains(logout->session_id)) {
+    return CommandResult{};
+  }
+  return context_.state.find_result(request.request_id);
+}
+
 void RequestForwarder::submit_request(OperatorRequest request, TimePoint now) {
-  if (const auto action = context_.get_history().find_action(request.request_id)) {
-    add_answer({request.request_id, action->result});
+  if (const auto result = find_result(request)) {
+    add_answer({request.request_id, *result});
   } else if (submissions_.size() >= max_pending_count) {
     add_answer(make_unavailable(request, "too many requests are pending"));
   } else {
@@ -36,13 +44,18 @@ void RequestForwarder::record_request(OperatorRequest request) {
   submissions_.push_back({std::move(request)});
 }
 
-void RequestForwarder::handle_forwarded_request(raft::PeerId origin, OperatorRequest request) {
-  const bool is_known = request.request_id == proposed_id_ ||
-                        std::ranges::any_of(queue_, [&](const QueuedRequest& queued) {
-                          return queued.request.request_id == request.request_id;
-                        });
+bool RequestForwarder::is_recording(const std::string& request_id) const {
+  return std::ranges::any_of(submissions_, [&](const Submission& submission) {
+    return !submission.submitted_at && submission.request.request_id == request_id;
+  });
+}
+
+void RequestForwarder::handle_forwarded_request(OperatorRequest request) {
+  const bool is_known =
+      request.request_id == proposed_id_ ||
+      std::ranges::count(queue_, request.request_id, &OperatorRequest::request_id) > 0;
   if (!is_known && queue_.size() < max_pending_count) {
-    queue_.push_back({origin, std::move(request)});
+    queue_.push_back(std::move(request));
   }
 }
 
@@ -64,30 +77,38 @@ void RequestForwarder::advance(TimePoint now) {
     paused_at_ = previous;
     resumed_at_ = now;
   }
+  std::vector<OperatorRequest> overdue_logouts;
   std::erase_if(submissions_, [&](const Submission& submission) {
     const OperatorRequest& request = submission.request;
     // An installed snapshot can hold the result.
-    const auto action = context_.get_history().find_action(request.request_id);
+    const auto result = find_result(request);
     if (!submission.submitted_at) {
-      return action != nullptr;
+      return result.has_value();
     }
-    if (action) {
-      add_answer({request.request_id, action->result});
+    if (result) {
+      add_answer({request.request_id, *result});
     } else if (std::chrono::abs(now - *submission.submitted_at) >= timeout) {
-      add_answer(make_unavailable(
-          request, "no leader committed the request in time; repeat it with the same request ID"));
+      add_answer(make_unavailable(request,
+                                  "no leader decided the request in time, so its outcome is "
+                                  "unknown; repeat it with the same request ID"));
+      if (std::holds_alternative<EndSession>(request.command)) {
+        overdue_logouts.push_back(request);
+      }
     } else {
       return false;
     }
     return true;
   });
+  for (OperatorRequest& logout : overdue_logouts) {
+    record_request(std::move(logout));
+  }
   const auto leader = context_.consensus.leader;
   for (Submission& submission : submissions_) {
     if (!leader || !submission.repeats.try_acquire(now)) {
       continue;
     }
     if (leader == context_.index) {
-      handle_forwarded_request(context_.index, submission.request);
+      handle_forwarded_request(submission.request);
     } else {
       context_.outbox.peer_messages.emplace_back(*leader, submission.request);
     }
@@ -102,25 +123,25 @@ void RequestForwarder::advance(TimePoint now) {
 }
 
 void RequestForwarder::decide_next_request(TimePoint now) {
-  auto [origin, request] = std::move(queue_.front());
+  OperatorRequest request = std::move(queue_.front());
   queue_.pop_front();
   // A late copy of a request that has been answered as unavailable must not act much later.
   const bool is_stale = !std::holds_alternative<OverrideRecovery>(request.command) &&
+                        !std::holds_alternative<EndSession>(request.command) &&
                         now > request.attribution.time + timeout;
-  if (is_stale || context_.get_history().find_action(request.request_id)) {
+  if (is_stale || find_result(request)) {
     return;
   }
   CommandResult result = decide_request(context_, registry_, request, now);
   if (result.status == CommandStatus::committed) {
     proposed_id_ = request.request_id;
     proposal_timeout_.restart(now);
-    context_.outbox.proposals.emplace_back(CommitOperatorRequest{
-        std::move(request), std::move(result), now, /*has_element_names=*/true});
-  } else if (origin == context_.index) {
-    handle_answer({request.request_id, std::move(result)});
+    context_.outbox.proposals.emplace_back(
+        CommitOperatorRequest{std::move(request), std::move(result), now,
+                              /*has_element_names=*/true, /*is_conflict_final=*/true});
   } else {
-    context_.outbox.peer_messages.emplace_back(
-        origin, RequestAnswer{request.request_id, std::move(result)});
+    context_.outbox.proposals.emplace_back(
+        RefuseOperatorRequest{request.request_id, std::move(result)});
   }
 }
 

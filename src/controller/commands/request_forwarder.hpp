@@ -6,11 +6,17 @@
 
 namespace ras {
 
+struct RequestAnswer {
+  std::string request_id;
+  CommandResult result;
+};
+
 /// Takes operator requests to the leader and, on the leader, into the log.
 ///
 /// The accepting controller repeats a request until it has applied the result itself, so the
-/// caller then reads its own write. The request ID makes the repeats harmless. The leader decides
-/// one request at a time, each on the state that the one before has left.
+/// caller then reads its own write. A refusal is a log entry too, and the first entry for a request
+/// ID is its result, whichever copy or leader it comes from. The leader accepts one request at a
+/// time, each on the state that the one before has left.
 class RequestForwarder {
  public:
   static constexpr Duration timeout = 5s;
@@ -25,8 +31,9 @@ class RequestForwarder {
   void submit_request(OperatorRequest request, TimePoint now);
   /// For an action that has already taken effect: repeated until it is committed, and not answered.
   void record_request(OperatorRequest request);
-  void handle_forwarded_request(raft::PeerId origin, OperatorRequest request);
-  /// A result from the log, from the leader, or from this controller's own checks.
+  bool is_recording(const std::string& request_id) const;
+  void handle_forwarded_request(OperatorRequest request);
+  /// A result from the log.
   void handle_answer(const RequestAnswer& answer);
   void advance(TimePoint now);
 
@@ -42,18 +49,14 @@ class RequestForwarder {
     RateLimit repeats{500ms};
   };
 
-  struct QueuedRequest {
-    raft::PeerId origin = 0;
-    OperatorRequest request;
-  };
-
+  std::optional<CommandResult> find_result(const OperatorRequest& request) const;
   void decide_next_request(TimePoint now);
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
   std::vector<Submission> submissions_;
   std::vector<RequestAnswer> answers_;
-  std::deque<QueuedRequest> queue_;
+  std::deque<OperatorRequest> queue_;
   /// The ID of the request that this leader has proposed and not yet applied.
   std::optional<std::string> proposed_id_;
   RateLimit proposal_timeout_{timeout};

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "controller/state/ended_sessions.hpp"
 #include "controller/state/model_revision.hpp"
 #include "controller/state/records.hpp"
 #include "scheme/protocol/episode.hpp"
@@ -28,6 +29,7 @@ struct History {
   std::array<OperationCounts, 2> highest_counts;
   /// Revision 0, then the latest ones; never empty. The last is in force.
   std::deque<ModelPointer> models;
+  std::shared_ptr<const EndedSessions> ended_sessions = std::make_shared<const EndedSessions>();
 
   /// Returns the event's index in events.
   std::size_t insert_event(EventPointer event);
@@ -62,7 +64,7 @@ struct History {
   /// The latest episodes of real events, oldest first.
   std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
 
-  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models)
+  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions)
 };
 
 }  // namespace ras

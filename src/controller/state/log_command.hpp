@@ -83,8 +83,10 @@ struct CommitOperatorRequest {
   TimePoint decided_at{};
   /// Whether the action's description has element names. Those of release 0.1 have only IDs.
   bool has_element_names = false;
+  /// Whether a conflict is remembered. In a log of release 0.1, a later copy can still succeed.
+  bool is_conflict_final = false;
 
-  RAS_FIELDS(request, result, decided_at, has_element_names)
+  RAS_FIELDS(request, result, decided_at, has_element_names, is_conflict_final)
 };
 
 struct RecordCommandOutcome {
@@ -102,9 +104,18 @@ struct RemoveAcknowledgement {
   RAS_FIELDS(alarm_key, acknowledged_at)
 };
 
+/// Makes a refusal final: a later entry for the same request has no effect.
+struct RefuseOperatorRequest {
+  std::string request_id;
+  CommandResult result;
+
+  RAS_FIELDS(request_id, result)
+};
+
 /// The index of an alternative is stored: append only.
-using LogCommand = std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders,
-                                CommitOperatorRequest, RecordCommandOutcome, RemoveAcknowledgement>;
+using LogCommand =
+    std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders, CommitOperatorRequest,
+                 RecordCommandOutcome, RemoveAcknowledgement, RefuseOperatorRequest>;
 
 Bytes encode_log_command(const LogCommand& command);
 /// Throws InputError for a command of a later release: skipping it would make replicas diverge.

@@ -87,10 +87,25 @@ struct ChangeModel {
   RAS_FIELDS(expected_revision, content, summary, settings)
 };
 
+/// Revokes a session on every controller. It is not listed as an action.
+struct EndSession {
+  std::string session_id;
+
+  RAS_FIELDS(session_id)
+};
+
+/// Stands for a command that the accepting controller rejects. Another copy of the request may be
+/// on its way to the log, so only the log can make the rejection final.
+struct RejectCommand {
+  std::string message;
+
+  RAS_FIELDS(message)
+};
+
 /// The index of an alternative is stored: append only.
-using OperatorCommand =
-    std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest, ShedManually,
-                 RestoreFeeders, AcknowledgeAlarm, OverrideRecovery, ChangeModel>;
+using OperatorCommand = std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest,
+                                     ShedManually, RestoreFeeders, AcknowledgeAlarm,
+                                     OverrideRecovery, ChangeModel, EndSession, RejectCommand>;
 
 /// Who asked for a change, when and why.
 struct Attribution {
@@ -103,12 +118,14 @@ struct Attribution {
 };
 
 struct OperatorRequest {
-  /// Unique and not empty. A repeat of a committed request returns the first result.
+  /// Unique and not empty. A repeat of a decided request returns the first result.
   std::string request_id;
   Attribution attribution;
   OperatorCommand command;
+  /// Empty for a bearer token.
+  std::string session_id;
 
-  RAS_FIELDS(request_id, attribution, command)
+  RAS_FIELDS(request_id, attribution, command, session_id)
 };
 
 enum class CommandStatus : std::uint8_t {

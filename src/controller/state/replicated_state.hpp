@@ -25,9 +25,12 @@ struct StandingOrders {
   TimePoint shed_revised_at{};
   /// The restorations up to this FieldCommand::id have been cancelled.
   std::uint64_t cancelled_command_count = 0;
+  /// The latest refused requests, oldest first.
+  std::deque<RefuseOperatorRequest> refusals;
 
   RAS_FIELDS(trips, restorations, test, alarm_acknowledgements, command_count,
-             command_count_at_time_step, shed_revision, shed_revised_at, cancelled_command_count)
+             command_count_at_time_step, shed_revision, shed_revised_at, cancelled_command_count,
+             refusals)
 };
 
 /// All of a ReplicatedState. It shares the history's records, so it is cheap to take, and any
@@ -76,6 +79,8 @@ class ReplicatedState {
   /// A cache, and no part of the state.
   DecodedTableCache& get_decoded_tables() const { return decoded_tables_; }
 
+  /// The first decision on the request in the log, which is its only one.
+  std::optional<CommandResult> find_result(std::string_view request_id) const;
   /// Whether storing the confirmed trip would change nothing.
   bool has_trip(const TripRecord& trip) const;
 
@@ -86,6 +91,7 @@ class ReplicatedState {
   void apply(const RecordClosedFeeders& command, StateChanges& changes);
   void apply(const RemoveAcknowledgement& command, StateChanges& changes);
   void apply(const CommitOperatorRequest& command, StateChanges& changes);
+  void apply(const RefuseOperatorRequest& command, StateChanges& changes);
   void apply(const RecordCommandOutcome& command, StateChanges& changes);
 
   /// Returns the event's ID in the history.

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration manual_shed_life = 3s;
 constexpr std::size_t max_alarm_acknowledgement_count = 1024;
+constexpr std::size_t max_refusal_count = 4096;
 
 FieldCommand start_field_command(const CommitOperatorRequest& command, std::uint64_t id) {
   FieldCommand started{.id = id,
@@ -37,10 +38,37 @@ void ReplicatedState::apply(const RecordCommandOutcome& command, StateChanges& /
   }
 }
 
+std::optional<CommandResult> ReplicatedState::find_result(std::string_view request_id) const {
+  if (const auto action = history_.find_action(request_id)) {
+    return action->result;
+  }
+  const auto refusal =
+      std::ranges::find(orders_.refusals, request_id, &RefuseOperatorRequest::request_id);
+  return refusal == orders_.refusals.end() ? std::nullopt : std::optional(refusal->result);
+}
+
+void ReplicatedState::apply(const RefuseOperatorRequest& command, StateChanges& changes) {
+  const auto earlier = find_result(command.request_id);
+  changes.answer = {command.request_id, earlier.value_or(command.result)};
+  if (!earlier) {
+    orders_.refusals.push_back(command);
+  }
+  if (orders_.refusals.size() > max_refusal_count) {
+    orders_.refusals.pop_front();
+  }
+}
+
 void ReplicatedState::apply(const CommitOperatorRequest& command, StateChanges& changes) {
   const OperatorRequest& request = command.request;
-  if (const auto repeated = history_.find_action(request.request_id)) {
-    changes.answer = {request.request_id, repeated->result};
+  if (const auto earlier = find_result(request.request_id)) {
+    changes.answer = {request.request_id, *earlier};
+    return;
+  }
+  if (const auto* const logout = std::get_if<EndSession>(&request.command)) {
+    auto sessions = std::make_shared<EndedSessions>(*history_.ended_sessions);
+    sessions->insert(logout->session_id);
+    history_.ended_sessions = std::move(sessions);
+    changes.answer = {request.request_id, command.result};
     return;
   }
   CommandResult result = command.result;
@@ -55,6 +83,8 @@ void ReplicatedState::apply(const CommitOperatorRequest& command, StateChanges& 
     history_.actions.push_back(std::make_shared<const OperatorAction>(
         OperatorAction{request.request_id, request.attribution, std::move(description), result,
                        std::move(field_command)}));
+  } else if (command.is_conflict_final) {
+    apply(RefuseOperatorRequest{request.request_id, result}, changes);
   }
   changes.answer = {request.request_id, std::move(result)};
 }

@@ -1,0 +1,66 @@
+// One request has one result, whichever copy or leader decides it.
+
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class RequestDecision : public ControllerCluster {
+ protected:
+  void SetUp() override { run_until_armed(); }
+};
+
+TEST_F(RequestDecision, RefusalHoldsForALaterCopyAfterEveryControllerRestarts) {
+  const StartFunctionalTest test{find_large_contingency()};
+  ASSERT_EQ(execute(0, test).status, CommandStatus::committed);
+  ASSERT_EQ(execute(1, test, "second").status, CommandStatus::refused);
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_for(10s);
+  run_until_armed();
+  EXPECT_EQ(execute(2, test, "second").status, CommandStatus::refused);
+  EXPECT_THAT(get_history().actions, SizeIs(1));
+  EXPECT_EQ(execute(2, test, "third").status, CommandStatus::committed);
+}
+
+TEST_F(RequestDecision, ConflictHoldsOnceTheExpectedRevisionExists) {
+  const Settings settings = make_default_settings(model);
+  ASSERT_EQ(execute(0, ChangeSettings{1, settings}, "early").status, CommandStatus::conflict);
+  ASSERT_EQ(execute(0, ChangeSettings{0, settings}).status, CommandStatus::committed);
+  EXPECT_EQ(execute(1, ChangeSettings{1, settings}, "early").status, CommandStatus::conflict);
+}
+
+TEST_F(RequestDecision, LeaderThatCannotCommitRefusesNothing) {
+  const std::uint32_t leader = get_leader();
+  nodes[leader].is_cut_from_peers = true;
+  EXPECT_EQ(execute(leader, ShedManually{1e9}).status, CommandStatus::unavailable);
+  EXPECT_EQ(execute(leader, AcknowledgeAlarm{"none"}).status, CommandStatus::unavailable);
+}
+
+TEST_F(RequestDecision, LogoutWithoutAQuorumIsCommittedAfterThePartition) {
+  const std::uint32_t follower = get_follower();
+  nodes[follower].is_cut_from_peers = true;
+  ASSERT_EQ(execute(follower, EndSession{"session"}).status, CommandStatus::unavailable);
+  run_for(10s);
+  nodes[follower].is_cut_from_peers = false;
+  run_for(10s);
+  EXPECT_TRUE(get_history().ended_sessions->contains("session"));
+  EXPECT_THAT(get_history().actions, IsEmpty());
+}
+
+TEST(EndedSessions, ForgottenSessionStaysEnded) {
+  EndedSessions sessions;
+  for (std::size_t index = 0; index < EndedSessions::max_count + 10; ++index) {
+    sessions.insert(std::to_string(10'000 + index));
+  }
+  EXPECT_THAT(sessions.session_ids, SizeIs(EndedSessions::max_count));
+  EXPECT_TRUE(sessions.contains("10000"));
+  EXPECT_FALSE(sessions.contains("20000"));
+  EXPECT_FALSE(sessions.contains(""));
+}
+
+}  // namespace
+}  // namespace ras

@@ -1,0 +1,107 @@
+"""The answer to a write is its outcome, and a revoked credential stops working."""
+
+import json
+import os
+import socket
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+from cluster_support import wait_until
+
+
+def exchange_bytes(cluster, request_line, fields, body=""):
+    """Returns all that the server sends until it closes the connection."""
+    address = urlsplit(cluster.urls[0])
+    token = cluster.description["token"]
+    header = [f"{request_line} HTTP/1.1", f"Authorization: Bearer {token}", *fields]
+    text = "\r\n".join([*header, "Content-Type: application/json", "", body])
+    plain = socket.create_connection((address.hostname, address.port), 30)
+    with cluster.tls_context.wrap_socket(plain, server_hostname=address.hostname) as connection:
+        connection.sendall(text.encode())
+        return connection.makefile("rb").read().decode()
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        [],
+        ["Content-Length: x"],
+        ["Content-Length: 0", "Content-Length: 13"],
+        ["Transfer-Encoding: chunked"],
+    ],
+)
+def test_body_of_unknown_length_gets_one_refusal_and_a_closed_connection(cluster, fields):
+    response = exchange_bytes(cluster, "POST /api/v1/restorations", fields, '{"zone": 1}\r\n')
+    assert response.startswith("HTTP/1.1 400") and response.count("HTTP/1.1") == 1
+    assert "Connection: close" in response
+
+
+def test_range_header_is_not_parsed(cluster):
+    fields = ["Range: bytes=" + "0-," * 2600 + "9-1", "Connection: close"]
+    assert exchange_bytes(cluster, "GET /api/v1/status", fields).startswith("HTTP/1.1 200")
+
+
+def test_empty_or_prefixed_number_commits_nothing(cluster):
+    revision = cluster.read_api("/settings")["revision"]
+    for arguments in ([""], ["0x0"], ["0", "--expected-revision", ""]):
+        cluster.check_rasctl("settings", "rollback", *arguments, status=2)
+    assert "revision 100 " in cluster.check_rasctl("settings", "rollback", "0100", status=2)
+    assert cluster.read_api("/settings")["revision"] == revision
+
+
+def test_unchanged_settings_are_committed_with_a_comment_of_500_characters(cluster):
+    revision = cluster.read_api("/settings")["revision"]
+    cluster.check_rasctl("settings", "set", "gain_scale=1", "-m", "ж" * 500)
+    settings = cluster.read_api("/settings")
+    assert (settings["revision"], settings["comment"]) == (revision + 1, "ж" * 500)
+
+
+def test_logout_ends_the_session_on_every_controller(cluster):
+    credentials = {name: cluster.description[name] for name in ("user", "password")}
+    login = cluster.send_request("POST", "/session", credentials, token="")
+    headers = {
+        "Cookie": login.headers["Set-Cookie"].split(";")[0],
+        "X-CSRF-Token": login.json["csrf_token"],
+    }
+
+    def get_status(method, path, controller):
+        return cluster.send_request(
+            method, path, headers=headers, controller=controller, token=""
+        ).status
+
+    assert get_status("GET", "/settings", 1) == 200
+    assert get_status("DELETE", "/session", 0) == 200
+    assert {get_status("GET", "/settings", index) for index in range(len(cluster.urls))} == {401}
+
+
+def test_reset_applies_although_the_file_keeps_its_time_and_size(cluster):
+    token = json.loads(cluster.manage_deployment("user", "add", "shift", "viewer", "--json"))[
+        "token"
+    ]
+    assert cluster.send_request("GET", "/status", token=token).status == 200
+    path = Path(cluster.description["deployment_directory"], "nodes/controller-0/users.toml")
+    before = path.stat()
+    cluster.manage_deployment("user", "reset", "shift")
+    assert int(path.stat().st_mtime) > int(before.st_mtime)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert cluster.send_request("GET", "/status", token=token).status == 401
+
+
+def test_full_disk_fails_the_health_gate_and_no_alarm_list_is_half_acknowledged(cluster):
+    def find_alarm():
+        alarms = cluster.read_api("/alarms", 2)["items"]
+        return next((alarm for alarm in alarms if alarm["key"] == "disk_failure"), None)
+
+    cluster.run_step("fill_disk", "nodes=controller:2")
+    try:
+        wait_until(find_alarm)
+        cluster.check_rasctl("status", "--wait-healthy", 1, status=1)
+        result = cluster.run_rasctl(
+            "alarms", "acknowledge", "disk_failure", "none", "--controller", "2"
+        )
+        assert result.returncode != 0
+        actions = cluster.read_rasctl("actions")
+        assert not any("acknowledge" in action["description"] for action in actions)
+    finally:
+        cluster.run_step("heal")

@@ -55,7 +55,10 @@ paths:
     delete:
       summary: Log out
       x-role: viewer
-      responses: {"200": {description: OK, content: {application/json: {}}}, default: *error}
+      responses:
+        "200": {description: The session has ended on every controller., content: {application/json: {}}}
+        "202": {description: It has ended on this controller only. The others follow when a quorum returns., content: {application/json: {}}}
+        default: *error
 
   /status:
     get:
@@ -646,7 +649,7 @@ components:
       name: Idempotency-Key
       in: header
       schema: {type: string, maxLength: 100}
-      description: A repeat with the same user, key and body, at any controller, returns the first result.
+      description: A repeat with the same user, key and body, at any controller, returns the first result, also if that was 409.
 
   responses:
     Error:

@@ -174,7 +174,7 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
     outbox_.proposals.emplace_back(std::move(*removal));
   } else if (const auto* const relay = std::get_if<TripRelay>(&*message)) {
     tracker_.add_relayed_trips(*relay);
-  } else if (consensus_.is_ready_leader) {
+  } else if (consensus_.is_ready_leader && std::holds_alternative<RecordTrips>(*message)) {
     // No other controller is sure to have the grid model that the sender has.
     auto& forwarded = std::get<RecordTrips>(*message);
     for (const EventRecord& event : forwarded.events) {

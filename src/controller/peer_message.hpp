@@ -7,6 +7,14 @@
 
 namespace ras {
 
+/// The result of a request. As a peer message it is ignored: only the log decides a request.
+struct RequestAnswer {
+  std::string request_id;
+  CommandResult result;
+
+  RAS_FIELDS(request_id, result)
+};
+
 /// Follower to leader: how many substations the follower hears.
 struct CoverageReport {
   std::uint32_t heard_substation_count = 0;
@@ -24,8 +32,8 @@ struct TripRelay {
 
 /// A follower forwards OperatorRequests, and the RecordTrips that the leader seems not to have
 /// received itself. The index of an alternative is its wire type: append only.
-using PeerMessage =
-    std::variant<OperatorRequest, RecordTrips, CoverageReport, TripRelay, RemoveAcknowledgement>;
+using PeerMessage = std::variant<OperatorRequest, RequestAnswer, RecordTrips, CoverageReport,
+                                 TripRelay, RemoveAcknowledgement>;
 
 Bytes encode_peer_message(const PeerMessage& message);
 std::optional<PeerMessage> decode_peer_message(ByteView bytes);

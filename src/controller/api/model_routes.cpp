@@ -161,32 +161,30 @@ Reply change_model(Context& context, const Request& request) {
   // With an earlier revision, the empty command is a conflict, unless it repeats a committed
   // request.
   ChangeModel change{request.get_integer_member("expected_revision")};
+  const std::uint64_t settings_revision = request.get_history().settings.back()->revision;
+  std::string rejection;
   if (change.expected_revision > context.model->revision) {
-    throw HttpError(http_status::conflict,
-                    "expected_revision is {}, but the model is at revision {}",
-                    change.expected_revision, context.model->revision);
-  }
-  if (change.expected_revision == context.model->revision) {
+    rejection = fmt::format("expected_revision is {}, but the model is at revision {}",
+                            change.expected_revision, context.model->revision);
+  } else if (change.expected_revision == context.model->revision &&
+             request.has_member("expected_settings_revision") &&
+             request.get_integer_member("expected_settings_revision") != settings_revision) {
+    rejection =
+        fmt::format("the settings have been changed, and are at revision {}", settings_revision);
+  } else if (change.expected_revision == context.model->revision) {
     const auto [grid, settings] = make_proposal(context.grid, request);
     change.summary = summarize_model_changes(list_model_changes(context.grid, *grid));
     if (change.summary.empty()) {
       throw InputError("the model is the same as revision {}", context.model->revision);
     }
     change.content = encode_model(*grid);
-    change.settings = {request.get_history().settings.back()->revision, settings};
-    if (request.has_member("expected_settings_revision") &&
-        request.get_integer_member("expected_settings_revision") !=
-            change.settings.expected_revision) {
-      throw HttpError(http_status::conflict,
-                      "the settings have been changed, and are at revision {}",
-                      change.settings.expected_revision);
-    }
+    change.settings = {settings_revision, settings};
     // A model for which no table can be computed must fail here, and not on every controller.
     const BlockingSection blocking;
     const std::scoped_lock lock(context.preview_mutex);
     compute_table(*grid, make_nominal_snapshot(*grid), settings, {.includes_combinations = false});
   }
-  const CommandResult result = execute_command(context, request, std::move(change));
+  const CommandResult result = execute_command(context, request, std::move(change), rejection);
   const auto view = context.service.get_view();
   return convert_revision_with_changes(
       *view->history, *view->history->get_settings_model(result.settings_revision));

@@ -13,12 +13,15 @@ constexpr Duration write_timeout = 3s;
 /// One TLS record.
 constexpr std::size_t max_transfer_size = 16 << 10;
 
-/// Returns false at the deadline.
-bool wait_for_socket(int descriptor, short events, Duration deadline) {
+/// Subtracts the wait for the client from timeout, and returns false if it expires. The wait for a
+/// core of the quota is the server's delay, and is not subtracted.
+bool wait_for_socket(int descriptor, short events, Duration& timeout) {
   const BlockingSection blocking;
   pollfd request{descriptor, events};
-  const auto timeout_ms = static_cast<int>((deadline - read_monotonic_clock()) / 1ms);
-  return poll(&request, 1, std::max(timeout_ms, 0)) != 0;
+  const Duration start = read_monotonic_clock();
+  const bool is_ready = poll(&request, 1, static_cast<int>(std::max(timeout, 0us) / 1ms)) != 0;
+  timeout -= read_monotonic_clock() - start;
+  return is_ready;
 }
 
 }  // namespace
@@ -32,7 +35,7 @@ TlsConnection::TlsConnection(FileDescriptor descriptor, SSL_CTX& context)
   }
 }
 
-int TlsConnection::run_until(Duration deadline, const auto& call_ssl) {
+int TlsConnection::run_with_timeout(Duration& timeout, const auto& call_ssl) {
   while (!has_failed_) {
     const int result = call_ssl();
     if (result > 0) {
@@ -41,7 +44,7 @@ int TlsConnection::run_until(Duration deadline, const auto& call_ssl) {
     const int error = SSL_get_error(ssl_.get(), result);
     has_failed_ = (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) ||
                   !wait_for_socket(descriptor_.get(),
-                                   error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT, deadline);
+                                   error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT, timeout);
   }
   return -1;
 }
@@ -49,9 +52,9 @@ int TlsConnection::run_until(Duration deadline, const auto& call_ssl) {
 bool TlsConnection::wait_for_request() {
   mark_waiting();
   char first_byte = 0;
-  run_until(read_monotonic_clock() + idle_timeout,
-            [&] { return SSL_peek(ssl_.get(), &first_byte, 1); });
-  request_deadline_ = read_monotonic_clock() + request_timeout;
+  Duration timeout = idle_timeout;
+  run_with_timeout(timeout, [&] { return SSL_peek(ssl_.get(), &first_byte, 1); });
+  remaining_time_ = request_timeout;
   remaining_size_ = max_header_size;
   is_in_header_ = true;
   return !has_failed_;
@@ -69,8 +72,9 @@ void TlsConnection::drain_input() {
   }
   SSL_shutdown(ssl_.get());
   ::shutdown(descriptor_.get(), SHUT_WR);
-  while (wait_for_socket(descriptor_.get(), POLLIN, request_deadline_) &&
-         read_monotonic_clock() < request_deadline_ &&
+  const Duration deadline = read_monotonic_clock() + request_timeout;
+  while (wait_for_socket(descriptor_.get(), POLLIN, remaining_time_) &&
+         read_monotonic_clock() < deadline &&
          ::recv(descriptor_.get(), nullptr, max_discarded_size, MSG_TRUNC) > 0) {
   }
 }
@@ -109,16 +113,17 @@ ssize_t TlsConnection::read(char* data, std::size_t size) {
 }
 
 ssize_t TlsConnection::read_decrypted(char* data, std::size_t size) {
-  has_failed_ |= remaining_size_ == 0 || read_monotonic_clock() > request_deadline_;
+  has_failed_ |= remaining_size_ == 0 || remaining_time_ < 0us;
   const auto limit = static_cast<int>(std::min({size, remaining_size_, max_transfer_size}));
-  const int count = run_until(request_deadline_, [&] { return SSL_read(ssl_.get(), data, limit); });
+  const int count = run_with_timeout(remaining_time_, [&] { return SSL_read(ssl_.get(), data, limit); });
   remaining_size_ -= std::max(count, 0);
   return count;
 }
 
 ssize_t TlsConnection::write(const char* data, std::size_t size) {
   const auto limit = static_cast<int>(std::min(size, max_transfer_size));
-  return run_until(read_monotonic_clock() + write_timeout,
+  Duration timeout = write_timeout;
+  return run_with_timeout(timeout,
                    [&] { return SSL_write(ssl_.get(), data, limit); });
 }
 

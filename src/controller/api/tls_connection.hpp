@@ -44,9 +44,9 @@ class TlsConnection final : public httplib::Stream {
   socket_t socket() const override { return descriptor_.get(); }
 
  private:
-  /// Repeats an OpenSSL call until it succeeds, and returns its result; -1 on an error or at the
-  /// deadline.
-  int run_until(Duration deadline, const auto& call_ssl);
+  /// Repeats an OpenSSL call until it succeeds, and returns its result; -1 on an error, or once
+  /// the waits for the client have used up timeout.
+  int run_with_timeout(Duration& timeout, const auto& call_ssl);
   ssize_t read_decrypted(char* data, std::size_t size);
   /// Fills header_line_ with the next line that is not a Range field.
   bool read_header_line();
@@ -54,7 +54,8 @@ class TlsConnection final : public httplib::Stream {
   FileDescriptor descriptor_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
   std::atomic<Duration> waiting_since_ = read_monotonic_clock();
-  Duration request_deadline_{};
+  /// How much longer the client may take to send the request.
+  Duration remaining_time_{};
   std::size_t remaining_size_ = 0;
   bool is_in_header_ = true;
   std::string header_line_;

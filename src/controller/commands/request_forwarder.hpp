@@ -6,11 +6,6 @@
 
 namespace ras {
 
-struct RequestAnswer {
-  std::string request_id;
-  CommandResult result;
-};
-
 /// Takes operator requests to the leader and, on the leader, into the log.
 ///
 /// The accepting controller repeats a request until it has applied the result itself, so the

@@ -176,7 +176,7 @@ std::vector<Bytes> make_raft_link_seeds() {
       peer.get_stream(raft::Channel::log)
           .push_message(encode(raft::LogSegment{.entries = {{1, Bytes(1200, 1)}}}));
       for (const PeerMessage& message : std::initializer_list<PeerMessage>{
-               OperatorRequest{}, RecordTrips{}, CoverageReport{}, TripRelay{}}) {
+               OperatorRequest{}, RequestAnswer{}, RecordTrips{}, CoverageReport{}, TripRelay{}}) {
         peer.get_stream(raft::Channel::host).push_message(encode_peer_message(message));
       }
     }

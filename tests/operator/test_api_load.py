@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import resource
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -64,6 +65,17 @@ def test_600_polling_clients_are_all_served(cluster, connections):
 
     with ThreadPoolExecutor(600) as pool:
         assert list(pool.map(poll_status, range(600))) == [[200] * 3] * 600
+
+
+def test_a_client_that_polls_every_6_s_keeps_its_connection(cluster, connections):
+    client = http.client.HTTPSConnection(
+        urlsplit(cluster.urls[0]).netloc, context=cluster.tls_context, timeout=60
+    )
+    connections.callback(client.close)
+    for delay_s in (0, 6):
+        time.sleep(delay_s)
+        client.request("GET", "/icon.svg")
+        assert client.getresponse().read()
 
 
 def test_an_oversized_header_closes_the_connection(cluster):

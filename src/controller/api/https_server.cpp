@@ -107,6 +107,7 @@ HttpsServer::HttpsServer(const ApiConfig& config, const httplib::Headers& header
   SSL_CTX_set_options(tls_context_.get(), SSL_OP_NO_RENEGOTIATION);
   new_task_queue = [] { return new ThreadPerConnection; };
   set_tcp_nodelay(true);
+  set_keep_alive_timeout(TlsConnection::idle_timeout.count());
   // The default, SO_REUSEPORT, would let a second controller share the port unnoticed.
   set_socket_options([](socket_t socket) {
     const int enable = 1;

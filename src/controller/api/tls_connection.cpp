@@ -7,7 +7,6 @@
 namespace ras::api {
 namespace {
 
-constexpr Duration idle_timeout = 5s;
 constexpr Duration request_timeout = 10s;
 constexpr Duration write_timeout = 3s;
 /// One TLS record.
@@ -115,7 +114,8 @@ ssize_t TlsConnection::read(char* data, std::size_t size) {
 ssize_t TlsConnection::read_decrypted(char* data, std::size_t size) {
   has_failed_ |= remaining_size_ == 0 || remaining_time_ < 0us;
   const auto limit = static_cast<int>(std::min({size, remaining_size_, max_transfer_size}));
-  const int count = run_with_timeout(remaining_time_, [&] { return SSL_read(ssl_.get(), data, limit); });
+  const int count =
+      run_with_timeout(remaining_time_, [&] { return SSL_read(ssl_.get(), data, limit); });
   remaining_size_ -= std::max(count, 0);
   return count;
 }
@@ -123,8 +123,7 @@ ssize_t TlsConnection::read_decrypted(char* data, std::size_t size) {
 ssize_t TlsConnection::write(const char* data, std::size_t size) {
   const auto limit = static_cast<int>(std::min(size, max_transfer_size));
   Duration timeout = write_timeout;
-  return run_with_timeout(timeout,
-                   [&] { return SSL_write(ssl_.get(), data, limit); });
+  return run_with_timeout(timeout, [&] { return SSL_write(ssl_.get(), data, limit); });
 }
 
 void TlsConnection::get_remote_ip_and_port(std::string& address, int& /*port*/) const {

@@ -14,6 +14,8 @@ namespace ras::api {
 class TlsConnection final : public httplib::Stream {
  public:
   static constexpr std::size_t max_header_size = 32 << 10;
+  /// Well above a client's polling interval: a request that crosses the close fails.
+  static constexpr std::chrono::seconds idle_timeout{60};
 
   TlsConnection(FileDescriptor descriptor, SSL_CTX& context);
 

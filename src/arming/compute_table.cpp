@@ -47,7 +47,11 @@ class TableCalculation {
       const ShedOrder uncapped_order = make_order(outages, balance);
       DraftTable uncapped(outages, uncapped_order, make_common_section(uncapped_order, balance));
       plan_singles(uncapped, balance, limits);
-      apply_zone_caps(model_, snapshot_, settings_, uncapped, uses_);
+      const ComputedTable* const fallback = options_.default_table;
+      apply_zone_caps(
+          model_, snapshot_, settings_, uncapped,
+          fallback != nullptr && fallback->local_default ? &*fallback->local_default : nullptr,
+          uses_);
     }
     const ShedOrder order = make_order(outages, balance);
     DraftTable draft(outages, order, make_common_section(order, balance));

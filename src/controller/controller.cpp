@@ -225,6 +225,7 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
       (controller_count_ > 1 && scheduler_.is_computation_stalled(now))) {
     raft_.resign_leadership();
   }
+  telemetry_.infer_open_branches(now);
   scheduler_.advance(coverage_.is_sufficient() && clock_.is_confirmed(), now);
   field_monitor_.advance(now);
   makeup_planner_.advance(now);

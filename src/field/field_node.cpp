@@ -286,15 +286,14 @@ void FieldNode::adopt_event_sources(const TableHeader& local_default) {
   actions_.has_new_event_sources = true;
 }
 
-void FieldNode::send_telemetry(std::span<const PointSample> samples, bool is_urgent) {
+void FieldNode::send_telemetry(std::span<const PointSample> samples, bool is_urgent,
+                               Duration monotonic) {
   while (!samples.empty()) {
     const auto part = samples.first(std::min(samples.size(), max_samples_per_message));
     samples = samples.subspan(part.size());
-    // A hashed counter spreads every point over both planes, whatever the period of its messages.
-    const Planes plane = (++telemetry_count_ * 2654435761U) >> 31 == 0 ? Planes::a : Planes::b;
     actions_.messages.push_back({Destination::to_controllers(),
                                  Telemetry{{part.begin(), part.end()}},
-                                 is_urgent ? Planes::both : plane});
+                                 plane_selector_.select_planes(part, is_urgent, monotonic)});
   }
 }
 

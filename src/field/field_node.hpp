@@ -3,6 +3,7 @@
 #include "admin/config/node_config.hpp"
 #include "field/confirmation_queue.hpp"
 #include "field/field_actions.hpp"
+#include "field/plane_selector.hpp"
 #include "field/table_receiver.hpp"
 #include "field/table_store.hpp"
 #include "scheme/protocol/envelope.hpp"
@@ -102,7 +103,7 @@ class FieldNode {
   void declare_degraded();
   void set_default_table(const TableId& table);
   void adopt_event_sources(const TableHeader& local_default);
-  void send_telemetry(std::span<const PointSample> samples, bool is_urgent);
+  void send_telemetry(std::span<const PointSample> samples, bool is_urgent, Duration monotonic);
   void send_heartbeat(TimePoint now);
 
   const NodeId self_;
@@ -133,7 +134,7 @@ class FieldNode {
   /// When the node next becomes armed or degraded.
   TimePoint status_change_at_;
   std::uint32_t heartbeat_count_;
-  std::uint32_t telemetry_count_ = 0;
+  PlaneSelector plane_selector_;
   /// The scheme's time minus the wall clock.
   Duration wall_lag_{};
   std::uint32_t alarm_mask_ = 0;

@@ -89,6 +89,33 @@ TEST_F(CrossChecks, RelaysOpenALineWhosePointsHaveNoPosition) {
   EXPECT_FALSE(snapshot.branches[branch].is_closed);
 }
 
+TEST_F(CrossChecks, FlowsOpenALineWithNoPositionAndNoRelayUntilItCarriesPowerAgain) {
+  const Fault hide_position = [&](PointSample& sample) {
+    sample.is_closed |= is_branch_end(sample, branch);
+    return sample.point.kind != PointKind::contingency;
+  };
+  run_for(7s, hide_position);
+  simulation.trip_element(line);
+  run_for(2s, hide_position);
+  EXPECT_FALSE(snapshot.branches[branch].is_closed);
+  run_for(10s, hide_position);
+  EXPECT_FALSE(snapshot.branches[branch].is_closed);
+  EXPECT_EQ(std::ranges::count(snapshot.branches, false, &PointState::is_closed), 1);
+  simulation.restore_element(line);
+  run_for(500ms, hide_position);
+  EXPECT_TRUE(snapshot.branches[branch].is_closed);
+}
+
+TEST_F(CrossChecks, MetersThatAreStuckAtZeroOpenNoBranch) {
+  for (std::uint32_t stuck = 0; stuck < model.branches.size(); ++stuck) {
+    run_for(1500ms, [&](PointSample& sample) {
+      sample.value = is_branch_end(sample, stuck) ? 0 : sample.value;
+      return true;
+    });
+    EXPECT_EQ(std::ranges::count(snapshot.branches, false, &PointState::is_closed), 0) << stuck;
+  }
+}
+
 TEST_F(CrossChecks, EntryThatNeedsABayWithNoValidPositionIsAlarmed) {
   run_for(1s);
   const ZoneId zone = model.get_feeder_zone(list_entry(compute(), {line}).front());

@@ -2,6 +2,7 @@
 #include <functional>
 
 #include "arming/estimation/drift_meter.hpp"
+#include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/table_deviation.hpp"
 #include "arming_fixture.hpp"
 #include "base/time_units.hpp"
@@ -41,6 +42,40 @@ TEST_F(DriftTest, ShortHistoryIsExtrapolatedToTheTableLife) {
               testing::AllOf(testing::SizeIs(model.zones.size()), Each(FloatNear(0.02, 0.001))));
   add_samples(40s, get_ramp);
   EXPECT_THAT(meter.compute_zone_drifts(), Each(FloatNear(0.02, 0.001)));
+}
+
+TEST_F(DriftTest, EarlierDriftsHoldUntilTheHistoryCoversATablesLife) {
+  const std::vector<float> earlier(model.zones.size(), 0.05F);
+  EXPECT_EQ(meter.compute_zone_drifts(earlier), earlier);
+  add_samples(5s, get_constant);
+  EXPECT_EQ(meter.compute_zone_drifts(earlier), earlier);
+  add_samples(6s, get_constant);
+  EXPECT_THAT(meter.compute_zone_drifts(earlier), Each(0));
+}
+
+TEST_F(DriftTest, RampOfManyZonesInStepOverloadsNoVerifiedSingle) {
+  model = sim::generate_grid({320, 32, 2400, 120}, 1);
+  settings = make_default_settings(model);
+  snapshot = make_nominal_snapshot(model);
+  add_samples(20s, [](double time_s, FeederId) { return std::exp(0.003 * time_s); });
+  snapshot.zone_drifts = meter.compute_zone_drifts();
+  const ComputedTable computed = compute({.includes_combinations = false});
+  TableDetails drifted{.contingencies = computed.details.contingencies};
+  OperatingPoint point = make_operating_point(model, make_nominal_snapshot(model, 1.03));
+  point.generator_mw = PowerFlow(model, point.topology)
+                           .solve(point.feeder_mw, point.generator_mw)
+                           .generator_output_mw;
+  store_operating_point(point, drifted);
+  std::size_t verified_count = 0;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (const Contingencies ids = {id}; !is_alarmed(computed.details, ids)) {
+      ++verified_count;
+      EXPECT_LE(assess_entry(model, drifted, ids, list_entry(computed, ids)).max_loading_percent,
+                100)
+          << id;
+    }
+  }
+  EXPECT_GT(verified_count, 0.9 * double(model.contingencies.size()));
 }
 
 TEST_F(DriftTest, FastOscillationCountsWithHeadroomAndIsForgotten) {

@@ -4,6 +4,7 @@
 #include "arming/local_default/compute_default.hpp"
 #include "arming/local_default/load_range.hpp"
 #include "arming/reporting/computed_image.hpp"
+#include "arming/sort_unique.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {
@@ -98,6 +99,27 @@ TEST_F(LocalDefaultTest, KeepsWithinTheCaps) {
     std::vector<FeederId> entry = load.get_entry(local_default, Contingencies{1, 2, 3});
     std::erase_if(entry, [&](FeederId feeder) { return model.get_feeder_zone(feeder) != 0; });
     EXPECT_LE(load.compute_load_mw(entry), 150);
+  }
+}
+
+TEST_F(LocalDefaultTest, LiveTableAndDefaultTogetherKeepAZoneWithinItsCap) {
+  for (ZoneId zone = 0; zone < model.zones.size(); ++zone) {
+    settings.zone_caps_mw[zone] = 60 + 20 * zone;
+  }
+  const ComputedTable fallback = compute_default_table(model, settings);
+  for (const double load_scale : {0.7, 0.9, 1.0, 1.1}) {
+    snapshot = make_nominal_snapshot(model, load_scale);
+    const ComputedTable live =
+        compute({.default_table = &fallback, .includes_combinations = false});
+    for (const auto& [zone, cap_mw] : settings.zone_caps_mw) {
+      std::vector<FeederId> feeders = live.table.zones[zone].feeders;
+      for (const auto& substation : fallback.local_default->zones[zone].substations) {
+        std::ranges::transform(substation.feeders, std::back_inserter(feeders),
+                               &DefaultFeeder::feeder);
+      }
+      sort_unique(feeders);
+      EXPECT_LE(get_total_mw(live.details, feeders), cap_mw + 0.05) << zone << " at " << load_scale;
+    }
   }
 }
 

@@ -1,3 +1,4 @@
+#include "arming/estimation/reclose_estimator.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "arming/parallel_for.hpp"
 #include "arming/reporting/computed_image.hpp"
@@ -65,6 +66,14 @@ TEST_F(SmallGrid, GainBelowOneDoesNotRaiseTheImportLimit) {
   const float limit_mw = compute().details.safe_import_limit_mw;
   settings.gain_scale = 0.8;
   EXPECT_LT(compute().details.safe_import_limit_mw, limit_mw);
+}
+
+TEST_F(SmallGrid, FeederThatWasNeverSeenClosedReturnsWithItsRecordedLoad) {
+  RecloseEstimator estimator(model);
+  snapshot.feeders[4] = {.is_closed = false, .max_mw = 60};
+  estimator.record_loads(snapshot);
+  estimator.apply_reclose(std::vector<FeederId>{4}, snapshot);
+  EXPECT_FLOAT_EQ(snapshot.feeders[4].mw, 60);
 }
 
 TEST_F(SmallGrid, GridWithNoContingencyHasAnEmptyTableAndDefault) {

@@ -27,6 +27,7 @@ class TelemetryFixture : public ArmingTest {
           store.add_sample(sample, now);
         }
       }
+      store.infer_open_branches(now);
     }
     snapshot = store.take_snapshot(now);
   }

@@ -1,5 +1,6 @@
 // An order obeys the settings that are committed when it is decided, before any table has them.
 
+#include "controller/tables/table_in_use.hpp"
 #include "tests/controller/shed_fixture.hpp"
 
 namespace ras {
@@ -13,6 +14,36 @@ TEST_F(OrderSettings, ManualShedFollowsNewPriorities) {
   ASSERT_EQ(result.status, CommandStatus::committed);
   for (const FeederId feeder : result.feeders) {
     EXPECT_EQ(model.get_feeder_zone(feeder), model.zones.size() - 1);
+  }
+}
+
+TEST_F(OrderSettings, RevisionIsNotInUseWhileAnEventIsOpenAgainstAnEarlierTable) {
+  change_settings([](Settings& settings) { settings.inhibited_feeders = {0}; });
+  run_until([&] { return get_history().find_newest_table()->settings_revision == 1; });
+  const TimePoint activation_time = get_history().find_newest_table()->image.header.activation_time;
+  run_for(activation_time - get_now() - 300ms);
+  shed_for(find_large_contingency());
+  run_for(1s);
+  ASSERT_EQ(get_history().find_active_table(get_now())->settings_revision, 1);
+  EXPECT_EQ(find_table_in_use(*get_view(get_leader()))->settings_revision, 0);
+  run_for(2s);
+  EXPECT_EQ(find_table_in_use(*get_view(get_leader()))->settings_revision, 1);
+}
+
+TEST_F(OrderSettings, RestartedControllersKnowTheLoadsOfShedFeeders) {
+  do_detectors_acknowledge = true;
+  grid.step_load(-40);
+  run_for(4s);
+  const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{20}).feeders;
+  execute_orders_for(4s);
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+    run_for(5s);
+  }
+  for (const FeederId feeder : feeders) {
+    EXPECT_NEAR(get_view(get_leader())->grid_snapshot->feeders[feeder].max_mw /
+                    model.feeders[feeder].load_mw,
+                0.6, 0.03);
   }
 }
 

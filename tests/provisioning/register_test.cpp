@@ -88,6 +88,20 @@ TEST_F(Registers, RefusesARowThatNamesNoSingleElement) {
   }
 }
 
+TEST_F(Registers, RefusesAPowerColumnInAnotherUnit) {
+  const auto read_ratings = [](const std::string& header) {
+    return CsvTable("from,to," + header + "\nA,B,630", "a.csv", get_rating_register().columns);
+  };
+  for (const std::string header :
+       {"Rating (A)", "Rating [kVA]", "Rating (summer kA)", "Rating (p.u.)", "Rating (%)"}) {
+    EXPECT_THAT([&] { read_ratings(header); },
+                throws_input_error("'" + header + "' has another unit than MW"));
+  }
+  for (const std::string header : {"Rating (MW)", "Rating (MVA)", "Rating (summer)"}) {
+    EXPECT_TRUE(read_ratings(header).has_column("rating_mw"));
+  }
+}
+
 TEST_F(Registers, ReadsAnAnnotatedHeaderAndRefusesAnAmbiguousOne) {
   EXPECT_THAT(import_settings(get_feeder_register(), "id,Protected (Y/N)\n5,Y").protected_feeders,
               testing::Contains(5));

@@ -4,6 +4,7 @@
 #include <map>
 #include <numeric>
 
+#include "arming/estimation/drift_meter.hpp"
 #include "arming/parallel_for.hpp"
 
 namespace ras {
@@ -11,9 +12,6 @@ namespace {
 
 /// A feeder's own drift, relative to its zone's.
 constexpr float feeder_drift_ratio = 2.0F / 3;
-/// Any six zones at their extremes at once. For independent sinusoids, this is at least 3.5
-/// standard deviations, or else the largest sum that they can reach.
-constexpr float max_change_norm = 2.5F;
 
 /// The change of each row for each MW of total load, apart from the load's own effect: the units
 /// other than interconnectors scale with the load, and the rest is shared by participation.

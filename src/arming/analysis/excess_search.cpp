@@ -15,6 +15,9 @@ constexpr double tolerance_mw = 1e-3;
 constexpr std::size_t max_remaining_count = 1000;
 
 /// One pass over all sets.
+/// After this many reductions of one set, each asks for twice as much.
+constexpr int max_exact_round_count = 100;
+
 class ExcessSearch {
  public:
   ExcessSearch(const DraftTable& table, const ShedLimits& limits, const ReduceEntry& reduce_entry)
@@ -178,13 +181,15 @@ class ExcessSearch {
 
   void check_set(const ContingencySet& set) {
     const double limit_mw = limits_.compute_max_shed_mw(set) + tolerance_mw;
-    while (bound_load_mw(set) > limit_mw) {
+    for (int round = 0; bound_load_mw(set) > limit_mw; ++round) {
       table_.compute_members(set, entry_);
       const double excess_mw = compute_excess_mw(set, limit_mw);
       if (excess_mw <= 0) {
         return;
       }
-      if (!reduce_entry_(set, excess_mw + tolerance_mw)) {
+      // A loss far above the sheddable load changes no entry until most of it has been trimmed.
+      const int doubling_count = std::max(0, round - max_exact_round_count);
+      if (!reduce_entry_(set, std::ldexp(excess_mw + tolerance_mw, doubling_count))) {
         remaining_[set.size()].push_back(set);
         return;
       }

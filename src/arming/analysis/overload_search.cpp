@@ -13,7 +13,8 @@ std::optional<Loading> OverloadSearch::find_excess(const Outage& outage, const R
   outage.compute_flows(shed_effect, flows_);
   outage.compute_max_excesses(flows_, thresholds, max_excesses_);
   for (const Loading& loading : ignored) {
-    if (flows_[loading.row] * loading.direction > 0) {
+    // A margin alone can exceed a threshold, so a flow of 0 has a direction too.
+    if (std::copysign(1.0F, flows_[loading.row]) == loading.direction) {
       max_excesses_[loading.row] = 0;
     }
   }

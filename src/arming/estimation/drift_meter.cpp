@@ -29,6 +29,10 @@ constexpr float usual_age_factor = 1.25F;
 /// A history shorter than a table's life is extrapolated, but not beyond this drift.
 constexpr float max_extrapolated_drift = 0.03F;
 
+Duration get_usual_table_age() {
+  return timing::snapshot_lead + timing::table_period;
+}
+
 bool is_step(std::span<const float> changes, std::size_t index) {
   const float excess = std::abs(changes[index]) - min_step;
   if (excess <= 0) {
@@ -116,18 +120,20 @@ void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time,
   sampled_at_ = time;
 }
 
-float DriftMeter::compute_zone_drift(ZoneId zone) const {
+std::vector<float> DriftMeter::list_zone_changes(ZoneId zone) const {
   std::vector<float> measured(intervals_.size());
-  const Duration usual_table_age = timing::snapshot_lead + timing::table_period;
   std::ranges::transform(intervals_, measured.begin(), [&](const Interval& interval) {
-    const bool is_recent = sampled_at_ - interval.start <= usual_table_age;
+    const bool is_recent = sampled_at_ - interval.start <= get_usual_table_age();
     return interval.changes[zone] - (is_recent ? 0 : interval.pickup_changes[zone]);
   });
   std::vector<float> changes(measured.size());
   for (std::size_t index = 0; index < measured.size(); ++index) {
     changes[index] = is_step(measured, index) ? 0 : measured[index];
   }
+  return changes;
+}
 
+float DriftMeter::compute_drift(std::span<const float> changes) const {
   const Duration mean_interval = (sampled_at_ - intervals_.front().start) / std::ssize(intervals_);
   const auto count_intervals = [&](Duration duration) {
     return static_cast<std::size_t>(std::ceil(to_seconds(duration) / to_seconds(mean_interval)));
@@ -135,22 +141,36 @@ float DriftMeter::compute_zone_drift(ZoneId zone) const {
   const std::size_t window_size = count_intervals(timing::table_life);
   const float drift = find_max_change(changes, window_size);
   const float extrapolated = drift * float(window_size) / float(changes.size());
-  return std::max({drift, std::min(extrapolated, max_extrapolated_drift),
-                   usual_age_factor * find_max_change(changes, count_intervals(usual_table_age))});
+  return std::max(
+      {drift, std::min(extrapolated, max_extrapolated_drift),
+       usual_age_factor * find_max_change(changes, count_intervals(get_usual_table_age()))});
 }
 
-std::vector<float> DriftMeter::compute_zone_drifts() const {
-  if (intervals_.empty()) {
-    return {};
-  }
+std::vector<float> DriftMeter::compute_zone_drifts(std::span<const float> earlier_drifts) const {
   std::vector<float> drifts(model_->zones.size());
-  for (ZoneId zone = 0; zone < model_->zones.size(); ++zone) {
-    drifts[zone] = compute_zone_drift(zone);
+  if (intervals_.empty() || sampled_at_ - intervals_.front().start < timing::table_life) {
+    std::ranges::copy(earlier_drifts.first(std::min(drifts.size(), earlier_drifts.size())),
+                      drifts.begin());
+  }
+  if (intervals_.empty()) {
+    return earlier_drifts.empty() ? std::vector<float>{} : drifts;
+  }
+  const auto zone_count = static_cast<float>(drifts.size());
+  std::vector<float> mean_changes(intervals_.size());
+  for (ZoneId zone = 0; zone < drifts.size(); ++zone) {
+    const std::vector<float> changes = list_zone_changes(zone);
+    drifts[zone] = std::max(drifts[zone], compute_drift(changes));
+    for (std::size_t index = 0; index < changes.size(); ++index) {
+      mean_changes[index] += changes[index] / zone_count;
+    }
   }
   // A zone that has been steady, or is not measured, can start to move as the others do.
-  const float upper_quartile = select_quantile(drifts, 0.75);
+  // A margin covers a change that all zones share only if its norm is within max_change_norm.
+  const float min_drift =
+      std::max(select_quantile(drifts, 0.75),
+               compute_drift(mean_changes) * std::sqrt(zone_count) / max_change_norm);
   std::ranges::replace_if(
-      drifts, [&](float drift) { return drift < upper_quartile; }, upper_quartile);
+      drifts, [&](float drift) { return drift < min_drift; }, min_drift);
   return drifts;
 }
 

@@ -9,6 +9,11 @@
 
 namespace ras {
 
+/// The norm of the changes of load that a branch margin covers, each in units of its drift.
+/// Any six zones at their extremes at once. For independent sinusoids, this is at least 3.5
+/// standard deviations, or else the largest sum that they can reach.
+inline constexpr float max_change_norm = 2.5F;
+
 class DriftMeter {
  public:
   /// Drift faster than about 1 Hz is not resolved.
@@ -27,7 +32,8 @@ class DriftMeter {
 
   /// By zone: the fraction by which its load can change within timing::table_life, judging by the
   /// last minute. Empty until there are two samples.
-  std::vector<float> compute_zone_drifts() const;
+  /// While the history is shorter than a table's life, they are at least earlier_drifts.
+  std::vector<float> compute_zone_drifts(std::span<const float> earlier_drifts = {}) const;
 
  private:
   struct Interval {
@@ -38,7 +44,9 @@ class DriftMeter {
     std::vector<float> pickup_changes;
   };
 
-  float compute_zone_drift(ZoneId zone) const;
+  /// By interval, without steps and past pick-ups.
+  std::vector<float> list_zone_changes(ZoneId zone) const;
+  float compute_drift(std::span<const float> changes) const;
 
   const GridModel* model_;
   std::vector<float> feeder_mw_;

@@ -56,6 +56,7 @@ RecloseEstimator::RecloseEstimator(const GridModel& model) {
 void RecloseEstimator::adopt_model(const GridModel& successor) {
   model_ = &successor;
   reference_mw_.resize(successor.feeders.size());
+  is_reference_measured_.resize(reference_mw_.size());
   for (FeederId feeder = 0; feeder < reference_mw_.size(); ++feeder) {
     if (reference_mw_[feeder] == 0) {
       reference_mw_[feeder] = successor.feeders[feeder].load_mw;
@@ -91,8 +92,11 @@ void RecloseEstimator::record_loads(const GridSnapshot& snapshot) {
     intact_ = {snapshot.time, closed_count, snapshot.generators};
   }
   for (FeederId feeder = 0; feeder < reference_mw_.size(); ++feeder) {
-    if (is_measured(snapshot.feeders[feeder])) {
-      reference_mw_[feeder] = snapshot.feeders[feeder].mw / level;
+    const PointState& state = snapshot.feeders[feeder];
+    if (is_measured(state) ||
+        (!state.is_closed && state.max_mw > 0 && !is_reference_measured_[feeder])) {
+      reference_mw_[feeder] = (state.is_closed ? state.mw : state.max_mw) / level;
+      is_reference_measured_[feeder] = true;
     }
   }
 }

@@ -17,7 +17,8 @@ class RecloseEstimator {
   explicit RecloseEstimator(const GridModel& model);
   void adopt_model(const GridModel& successor);
 
-  /// Remembers the loads of the feeders that are closed and trusted.
+  /// Remembers the loads of the feeders that are closed and trusted. An open feeder that it has
+  /// never seen closed gets its PointState::max_mw.
   void record_loads(const GridSnapshot& snapshot);
   /// Closes the feeders, and gives their load first to the supplies that have been lowered since
   /// they opened.
@@ -37,6 +38,8 @@ class RecloseEstimator {
   const GridModel* model_ = nullptr;
   /// By feeder: its latest measured load, divided by the load level at that time.
   std::vector<double> reference_mw_;
+  /// By feeder: false while reference_mw_ is the register's load.
+  std::vector<bool> is_reference_measured_;
   /// From before the losses and sheds that still stand.
   Dispatch intact_;
 };

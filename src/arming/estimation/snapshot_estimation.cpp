@@ -231,15 +231,6 @@ void report_topology_changes(const GridModel& model, ElementKind kind,
   }
 }
 
-/// Absent for a singular network, which the calculation of the table reports.
-std::optional<PowerFlow> try_factor_network(const GridModel& model, const GridSnapshot& snapshot) {
-  try {
-    return PowerFlow(model, make_operating_point(model, snapshot).topology);
-  } catch (const InputError&) {
-    return std::nullopt;
-  }
-}
-
 }  // namespace
 
 void complete_snapshot(const GridModel& model, std::span<const PointState> from_ends,
@@ -270,6 +261,14 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
                           snapshot.alarms);
 }
 
+std::optional<PowerFlow> try_factor_network(const GridModel& model, const Topology& topology) {
+  try {
+    return PowerFlow(model, topology);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
 void infer_silent_recloses(const GridModel& model, GridSnapshot& snapshot) {
   std::map<ZoneId, std::vector<FeederId>> suspects;
   for (FeederId feeder = 0; feeder < snapshot.feeders.size(); ++feeder) {
@@ -283,7 +282,8 @@ void infer_silent_recloses(const GridModel& model, GridSnapshot& snapshot) {
       std::ranges::none_of(snapshot.branches, &PointState::is_trusted)) {
     return;
   }
-  const std::optional<PowerFlow> power_flow = try_factor_network(model, snapshot);
+  const std::optional<PowerFlow> power_flow =
+      try_factor_network(model, make_operating_point(model, snapshot).topology);
   if (!power_flow) {
     return;
   }

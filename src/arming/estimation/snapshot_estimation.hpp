@@ -3,6 +3,7 @@
 #include <span>
 
 #include "arming/estimation/grid_snapshot.hpp"
+#include "grid/power_flow.hpp"
 
 namespace ras {
 
@@ -22,6 +23,9 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
                        std::span<const PointState> to_ends, std::span<const PointState> frequencies,
                        std::span<const ContingencyId> open_relays,
                        std::span<const SupplyEvidence> evidence, GridSnapshot& snapshot);
+
+/// Absent for a singular network, which the calculation of the table reports.
+std::optional<PowerFlow> try_factor_network(const GridModel& model, const Topology& topology);
 
 /// The supply that an element that is out of service would carry after its return; 0 for a line.
 double estimate_returning_supply_mw(const GridModel& model, const GridSnapshot& snapshot,

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "arming/estimation/cross_checks.hpp"
+#include "arming/estimation/open_branches.hpp"
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "arming/reporting/alarm_text.hpp"
 #include "base/time_units.hpp"
@@ -29,6 +30,8 @@ Duration get_silence_time() {
 constexpr Duration max_clock_lead = 500ms;
 /// A jump is believed once the new value has persisted for this long.
 constexpr Duration step_confirmation_time = 400ms;
+/// Of infer_open_branches, which factors the network.
+constexpr Duration branch_check_interval = 500ms;
 /// The frequency has reached its lowest point by this time after a loss of supply.
 constexpr Duration max_nadir_delay = 5s;
 /// A change between two samples by this share of the value is a step. A step of the load needs this
@@ -358,9 +361,30 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
         frequency_meter_.add_sample(value, sample.measured_at);
       }
     }
+    if (sample.point.kind == PointKind::branch_from || sample.point.kind == PointKind::branch_to) {
+      const bool is_idle = sample.is_closed && !is_carrying_power(record, value);
+      record.is_inferred_open &= is_idle;
+      if (is_idle && (record.value_at < sample.measured_at - get_max_value_age() ||
+                      is_carrying_power(record, record.value / 2))) {
+        branch_idled_at_ = now;
+      }
+    }
     record.value = value;
     record.value_at = sample.measured_at;
     record.fault.reset();
+  }
+}
+
+void TelemetryStore::infer_open_branches(TimePoint now) {
+  if (now - std::max(branch_idled_at_, switched_at_) > get_frozen_time() ||
+      std::chrono::abs(now - branches_checked_at_) < branch_check_interval) {
+    return;
+  }
+  branches_checked_at_ = now;
+  for (const std::uint32_t branch : find_open_branches(*model_, *this, take_snapshot(now))) {
+    points_[get_kind_index(PointKind::branch_from)][branch].is_inferred_open = true;
+    points_[get_kind_index(PointKind::branch_to)][branch].is_inferred_open = true;
+    branch_idled_at_ = now;
   }
 }
 
@@ -400,6 +424,12 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   auto frequencies = screen_points(PointKind::frequency, load_stepped_at, snapshot);
   prefer_live_frequencies(now, frequencies);
   overrule_false_contacts(*model_, *this, from_ends, to_ends, snapshot);
+  for (std::uint32_t branch = 0; branch < from_ends.size(); ++branch) {
+    if (find_point({PointKind::branch_from, branch})->is_inferred_open &&
+        find_point({PointKind::branch_to, branch})->is_inferred_open) {
+      from_ends[branch] = to_ends[branch] = {.is_closed = false, .is_trusted = false};
+    }
+  }
   std::vector<ContingencyId> open_relays;
   for (ContingencyId id = 0; id < model_->contingencies.size(); ++id) {
     const PointRecord& relay = points_[get_kind_index(PointKind::contingency)][id];

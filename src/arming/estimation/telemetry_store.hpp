@@ -44,6 +44,8 @@ struct PointRecord {
   float scale = 0;
   /// False where a constant value is normal.
   bool can_freeze = false;
+  /// A branch end: the other branches' flows have shown it open, and it has carried no power since.
+  bool is_inferred_open = false;
   std::optional<ArmingAlarmKind> fault;
   SubstationId substation = 0;
 };
@@ -80,6 +82,9 @@ class TelemetryStore {
   /// Starts to load the record of a sample that is a few positions into upcoming_samples. The
   /// records of a large grid exceed the cache, and a miss costs more than add_sample itself.
   void prefetch_record(std::span<const PointSample> upcoming_samples) const;
+  /// Opens, in later snapshots, the branches that find_open_branches finds. Call it often: it works
+  /// only for some seconds after a branch has become idle or the topology has changed.
+  void infer_open_branches(TimePoint now);
   /// Call after the time has been set forward, so that a recent switching stays recent.
   void advance_switching_times(Duration step);
   /// From the substation's heartbeat.
@@ -121,6 +126,9 @@ class TelemetryStore {
   std::vector<bool> is_degraded_;
   std::vector<EquipmentState> equipment_states_;
   TimePoint switched_at_{};
+  /// When a branch end that reads closed last lost its power, or was first heard without any.
+  TimePoint branch_idled_at_{};
+  TimePoint branches_checked_at_{};
   FrequencyMeter frequency_meter_;
 };
 

@@ -16,6 +16,10 @@ constexpr double optional_relief_share = 0.25;
 /// number of trims.
 constexpr double min_trim_share = 0.1;
 
+std::uint32_t convert_to_kw(double power_mw) {
+  return static_cast<std::uint32_t>(std::min<double>(1000 * power_mw, UINT32_MAX));
+}
+
 /// In ascending order; nullopt if one of the feeders cannot be shed.
 std::optional<std::vector<Rank>> find_ranks(const ShedOrder& order,
                                             std::span<const FeederId> feeders) {
@@ -69,8 +73,8 @@ void SinglePlanner::plan_single(ContingencyId id) {
   ContingencyRule rule{common.contingencies[id].state,
                        order.round_up_to_units(balance_.get_loss_mw(id))};
   rule.supply = std::min(rule.loss, order.round_up_to_units(balance_.get_supply_mw(id)));
-  rule.power_kw = static_cast<std::uint32_t>(1000 * balance_.get_real_loss_mw(id));
-  rule.min_power_kw = static_cast<std::uint32_t>(1000 * balance_.compute_min_power_mw(id));
+  rule.power_kw = convert_to_kw(balance_.get_real_loss_mw(id));
+  rule.min_power_kw = convert_to_kw(balance_.compute_min_power_mw(id));
   SingleEntry single{.shed = Shed(table_.get_outages(), order)};
   if (rule.state != ContingencyState::out_of_service) {
     const double own_loss = order.round_up_to_units(balance_.get_uncapped_loss_mw(id));

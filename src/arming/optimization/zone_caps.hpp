@@ -1,6 +1,7 @@
 #pragma once
 
 #include "arming/optimization/draft_table.hpp"
+#include "scheme/table/local_default.hpp"
 
 namespace ras {
 
@@ -10,8 +11,10 @@ double compute_committed_mw(const GridModel& model, const GridSnapshot& snapshot
 
 /// Makes feeders unavailable until those of each capped zone, with its open ones, are within its
 /// cap. The cap then holds for any number of events, and for every other shed from this table.
-/// The feeders of the smallest single entries of uncapped_table are kept first.
+/// The feeders of the smallest single entries of uncapped_table are kept first. What local_default
+/// can open in the zone counts towards the cap too; it may be null.
 void apply_zone_caps(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
-                     const DraftTable& uncapped_table, std::vector<FeederUse>& uses);
+                     const DraftTable& uncapped_table, const LocalDefault* local_default,
+                     std::vector<FeederUse>& uses);
 
 }  // namespace ras

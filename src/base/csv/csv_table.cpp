@@ -7,6 +7,8 @@
 #include <charconv>
 #include <cmath>
 #include <map>
+#include <set>
+#include <utility>
 
 #include "base/csv/csv_rows.hpp"
 #include "base/errors.hpp"
@@ -35,6 +37,24 @@ const CsvColumn* match_header(std::string_view header, std::span<const CsvColumn
 /// "Protected (Y/N)" becomes "Protected ".
 std::string_view remove_annotation(std::string_view header) {
   return header.substr(0, header.find_first_of("(["));
+}
+
+/// Whether the annotation of the header names an electrical unit that is not MW or MVA.
+bool has_other_unit(std::string_view header) {
+  static const std::set<std::string, std::less<>> units = {
+      "a",   "ka",   "amp",  "amps", "ampere", "amperes", "w", "kw", "gw", "va", "kva",    "gva",
+      "var", "kvar", "mvar", "kwh",  "mwh",    "gwh",     "v", "kv", "pu", "%",  "percent"};
+  std::string annotation = fold_name(header.substr(remove_annotation(header).size()));
+  std::erase(annotation, '.');
+  std::string word;
+  for (const char character : annotation + ' ') {
+    if (std::isalpha(static_cast<unsigned char>(character)) != 0 || character == '%') {
+      word += character;
+    } else if (units.contains(std::exchange(word, {}))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool is_header(const CsvRow& row, std::span<const CsvColumn> columns) {
@@ -130,6 +150,10 @@ void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> colu
     if (const CsvColumn* const annotated = match_header(remove_annotation(cell), columns);
         column == nullptr && annotated != nullptr && !has_exact_header(annotated)) {
       column = annotated;
+    }
+    if (column != nullptr && column->front().ends_with("_mw") && has_other_unit(cell)) {
+      throw InputError("{}:{}: the header '{}' has another unit than MW; convert the column to {}",
+                       file_name_, header.line, cell, column->front());
     }
     if (column == nullptr) {
       if (!cell.empty()) {

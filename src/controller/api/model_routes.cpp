@@ -4,6 +4,7 @@
 #include "controller/api/pagination.hpp"
 #include "controller/api/routes.hpp"
 #include "controller/api/settings_difference.hpp"
+#include "controller/tables/table_in_use.hpp"
 #include "grid/change/model_difference.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/change/node_equipment.hpp"
@@ -120,7 +121,7 @@ Proposal make_proposal(const GridModel& current, const Request& request) {
 
 Reply get_model(Context& context, const Request& request) {
   Json document = convert_revision(*context.model);
-  const TablePointer active = request.get_history().find_active_table(request.view->status.time);
+  const TablePointer active = find_table_in_use(*request.view);
   document["is_in_force"] = active && active->settings_revision >= context.model->settings_revision;
   document["pending_nodes"] = list_pending_nodes(*request.view, *context.model);
   return document;

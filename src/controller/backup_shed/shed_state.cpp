@@ -3,6 +3,7 @@
 #include "controller/backup_shed/shed_account.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
+#include "controller/tables/shed_loads.hpp"
 #include "controller/tables/unsettled_losses.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -125,6 +126,7 @@ bool has_unresolved_shed(const ControllerContext& context, TimePoint now) {
 GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventRegistry& registry,
                                 TimePoint now) {
   GridSnapshot snapshot = context.telemetry.take_snapshot(now);
+  recall_shed_loads(context.state, snapshot);
   // A make-up is limited by surpluses only, and apply_loss adds none for a loss that is listed.
   snapshot.recent_imbalances.clear();
   for (const UnsettledLoss& loss : list_unsettled_losses(context, registry.get_log(), now)) {

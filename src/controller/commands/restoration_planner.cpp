@@ -6,6 +6,7 @@
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/commands/reclose_check.hpp"
 #include "controller/state/feeder_set.hpp"
+#include "controller/tables/shed_loads.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -126,6 +127,7 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
 
 GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
   GridSnapshot snapshot = context_.telemetry.take_snapshot(now);
+  recall_shed_loads(context_.state, snapshot);
   estimator_.record_loads(snapshot);
   infer_silent_recloses(context_.model, snapshot);
   add_shed_state(context_, registry_, snapshot);

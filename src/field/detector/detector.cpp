@@ -193,7 +193,7 @@ void Detector::send_reports(TimePoint now) {
     unreported_.clear();
   }
   broadcaster_.handle_timer(events_, tables_, now, actions_.messages);
-  send_telemetry(losses_.take_samples(instant), false);
+  send_telemetry(losses_.take_samples(instant), false, clock_.get_monotonic(now));
   set_alarm(FieldAlarm::signal_disagreement, losses_.has_disagreement(instant.monotonic));
 }
 

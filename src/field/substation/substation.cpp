@@ -162,7 +162,7 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
   }
   std::vector<PointSample> telemetry(samples.begin(), samples.end());
   equipment_clock_.translate_times(telemetry, clock_, received_at);
-  send_telemetry(telemetry, has_changed);
+  send_telemetry(telemetry, has_changed, clock_.get_monotonic(now));
 }
 
 void SubstationNode::rearm_failed_stage(const PointSample& sample, TimePoint received_at) {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "arming/estimation/grid_snapshot.hpp"
+#include "controller/state/replicated_state.hpp"
+
+namespace ras {
+
+/// Sets PointState::max_mw from the stored trip for each shed feeder whose opening this controller
+/// has not measured.
+void recall_shed_loads(const ReplicatedState& state, GridSnapshot& snapshot);
+
+}  // namespace ras

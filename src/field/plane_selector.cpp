@@ -1,0 +1,31 @@
+#include "field/plane_selector.hpp"
+
+#include <algorithm>
+
+namespace ras {
+namespace {
+
+/// With one more scan, this is within the age at which the controllers miss a value.
+constexpr Duration max_plane_gap = 1200ms;
+
+}  // namespace
+
+Planes PlaneSelector::select_planes(std::span<const PointSample> samples, bool is_urgent,
+                                    Duration now) {
+  // A hashed counter spreads the points over both planes, whatever the period of their messages.
+  const std::size_t plane = (++message_count_ * 2654435761U) >> 31;
+  const bool needs_both =
+      is_urgent || std::ranges::any_of(samples, [&](const PointSample& sample) {
+        const auto times = sent_at_.find(sample.point);
+        return times != sent_at_.end() && now - times->second[1 - plane] > max_plane_gap;
+      });
+  for (const PointSample& sample : samples) {
+    std::array<Duration, 2>& times =
+        sent_at_.try_emplace(sample.point, std::array{now, now}).first->second;
+    times[plane] = now;
+    times[1 - plane] = needs_both ? now : times[1 - plane];
+  }
+  return needs_both ? Planes::both : plane == 0 ? Planes::a : Planes::b;
+}
+
+}  // namespace ras

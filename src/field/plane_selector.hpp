@@ -1,0 +1,24 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <span>
+
+#include "base/points.hpp"
+#include "scheme/protocol/routing.hpp"
+
+namespace ras {
+
+/// Spreads telemetry over the planes, so that either plane alone keeps every point up to date.
+class PlaneSelector {
+ public:
+  /// One plane, or both if the other has not carried one of the points for too long.
+  Planes select_planes(std::span<const PointSample> samples, bool is_urgent, Duration now);
+
+ private:
+  std::uint32_t message_count_ = 0;
+  /// When each plane last carried the point.
+  std::map<PointId, std::array<Duration, 2>> sent_at_;
+};
+
+}  // namespace ras

@@ -67,6 +67,13 @@ struct ControllerContext {
     const TimePoint heard_at = telemetry.get_last_heard(substation);
     return heard_at < now - report_intervals.get_max_gap(substation, heard_at);
   }
+  /// When the substation's telemetry last resumed after a gap that is not normal for it.
+  TimePoint get_resumption_time(SubstationId substation) const {
+    const TimePoint resumed_at = telemetry.get_resumption_time(substation);
+    return report_intervals.is_slow(substation, telemetry.get_last_heard(substation))
+               ? std::min(resumed_at, report_intervals.get_outage_end(substation))
+               : resumed_at;
+  }
   /// Silent but for repeats of its old samples, which do not show that it runs.
   bool is_unmeasured(SubstationId substation, TimePoint now) const {
     const TimePoint updated_at = telemetry.get_last_updated(substation);

@@ -69,6 +69,21 @@ TEST_F(Makeup, IsInsufficientWithoutAFeederThatRelievesTheBranch) {
   EXPECT_FALSE(replace_feeders({line}, 1).is_sufficient);
 }
 
+TEST_F(Makeup, ShedsNoFeederThatGivesALineNoRelief) {
+  const ZoneId zone = model.get_feeder_zone(list_entry(computed, {line}).front());
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    snapshot.feeders[feeder].is_sheddable = model.get_feeder_zone(feeder) != zone;
+  }
+  const std::vector<FeederId> makeup = replace_feeders({line}, 1).feeders;
+  const auto compute_loading = [&](std::span<const FeederId> feeders) {
+    return compute_max_loading_percent(model,
+                                       EntryPhysics(model, computed.details, Contingencies{line})
+                                           .solve_after_shed(feeders)
+                                           .branch_flow_mw);
+  };
+  EXPECT_TRUE(makeup.empty() || compute_loading(makeup) < compute_loading({}) - 1);
+}
+
 TEST_F(Makeup, ManualShedFollowsThePriorities) {
   std::ranges::reverse(settings.zone_priorities);
   const TableDetails details = compute().details;

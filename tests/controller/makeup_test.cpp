@@ -341,6 +341,150 @@ TEST_F(Makeup, FeedersThatACrewClosesAreNotShedAgain) {
   EXPECT_THAT(ordered_feeders, IsEmpty());
 }
 
+TEST_F(Makeup, TargetThatItsRecloserClosesDoesNotEndIt) {
+  jam_targets(8);
+  shed_for(largest);
+  execute_orders_for(410ms);
+  grid.set_feeder_closed(entry.back(), true);
+  send_telemetry(get_substation(entry.back()).index);
+  execute_orders_for(3s);
+  expect_entry_shed();
+  EXPECT_THAT(ordered_feeders, Not(Contains(entry.back())));
+}
+
+TEST_F(Makeup, RestorationOfAnUnrelatedZoneDoesNotEndIt) {
+  const ZoneId zone = 5;
+  execute(get_leader(), ShedManually{10, zone});
+  execute_orders_for(6s);
+  shed_mw = 0;
+  const std::vector<FeederId> listed = list_targets(largest);
+  ASSERT_THAT(listed,
+              Each(Truly([&](FeederId feeder) { return model.get_feeder_zone(feeder) != zone; })));
+  jammed_feeders = {listed.begin(), listed.begin() + 8};
+  for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+    silent_substations.insert(substation);
+  }
+  shed_for(largest);
+  execute_orders_for(3500ms);
+  ASSERT_EQ(execute(get_leader(), RestoreFeeders{zone}).status, CommandStatus::committed);
+  silent_substations.clear();
+  execute_orders_for(3s);
+  EXPECT_THAT(get_history().events.back()->makeup_feeders, Not(IsEmpty()));
+}
+
+TEST_F(Makeup, ContinuesAfterANewEpisodeHasStarted) {
+  const ContingencyId line = list_armed_lines().back();
+  for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+    unreachable_substations.insert(substation);
+  }
+  std::erase_if(unreachable_substations, [&](SubstationId substation) {
+    return substation != model.get_feeder_substation(entry.front()) &&
+           std::ranges::any_of(entry, [&](FeederId feeder) {
+             return model.get_feeder_substation(feeder) == substation;
+           });
+  });
+  shed_for(largest);
+  const EventId first = event.id;
+  execute_orders_for(3800ms);
+  unreachable_substations.clear();
+  shed_for(line);
+  execute_orders_for(4s);
+  ASSERT_NE(get_history().events.back()->episode, first);
+  EXPECT_GT(shed_mw, 0.97 * entry_mw);
+}
+
+TEST_F(Makeup, LineThatReturnsDoesNotEndThatOfAnotherLine) {
+  const std::vector<ContingencyId> lines = list_armed_lines();
+  const ContingencyId line = lines.front();
+  const auto get_zone = [&](ContingencyId id) {
+    return model.get_feeder_zone(list_targets(id).front());
+  };
+  const ContingencyId other = *std::ranges::find_if(
+      lines, [&](ContingencyId id) { return get_zone(id) != get_zone(line); });
+  jammed_feeders = {list_targets(line).front(), list_targets(line).back()};
+  shed_for(other);
+  shed_for(line);
+  execute_orders_for(410ms);
+  grid.restore_element(other);
+  for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+    send_telemetry(substation);
+  }
+  ASSERT_GT(grid.get_max_loading_percent(), 100);
+  execute_orders_for(3s);
+  EXPECT_LE(grid.get_max_loading_percent(), 100);
+}
+
+TEST_F(Makeup, BreakerThatOpensAtTheEndOfItsCommandIsNotReplaced) {
+  jam_targets(8);
+  shed_for(largest);
+  execute_orders_for(timing::event_life + timing::breaker_time + timing::get_settings().max_delay -
+                     40ms);
+  for (const FeederId feeder : std::exchange(jammed_feeders, {})) {
+    open_feeder(feeder);
+    confirm_trip(event, feeder);
+  }
+  execute_orders_for(2s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(Makeup, TargetsThatCarryLoadBehindAnOpenContactAreReplaced) {
+  const SubstationId substation = model.get_feeder_substation(entry.front());
+  std::ranges::copy_if(
+      entry, std::inserter(jammed_feeders, jammed_feeders.end()),
+      [&](FeederId feeder) { return model.get_feeder_substation(feeder) == substation; });
+  silent_substations = {substation};
+  shed_for(largest);
+  for (int scan_index = 0; scan_index < 12; ++scan_index) {
+    Telemetry telemetry;
+    for (const FeederId feeder : jammed_feeders) {
+      telemetry.samples.push_back(grid.measure_point({PointKind::feeder, feeder}));
+      telemetry.samples.back().is_closed = false;
+    }
+    send_to_controllers({Role::substation, substation}, telemetry);
+    execute_orders_for(250ms);
+  }
+  EXPECT_THAT(get_history().events.back()->excluded_feeders, ElementsAreArray(jammed_feeders));
+  EXPECT_GT(shed_mw, 0.99 * entry_mw);
+  EXPECT_TRUE(has_alarm(0, alarm_names::breaker_failed));
+}
+
+TEST_F(Makeup, LateEvidenceFromASubstationThatReportsOnceASecondCounts) {
+  const SubstationId substation = model.get_feeder_substation(entry.front());
+  const auto scan_slowly_for = [&](int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      silent_substations.clear();
+      send_telemetry(substation);
+      silent_substations = {substation};
+      execute_orders_for(1s);
+    }
+  };
+  scan_slowly_for(6);
+  jammed_feeders = {list_targets(largest).front()};
+  ASSERT_EQ(model.get_feeder_substation(*jammed_feeders.begin()), substation);
+  split_controllers();
+  shed_for(largest);
+  scan_slowly_for(3);
+  cut_links.clear();
+  scan_slowly_for(4);
+  EXPECT_THAT(get_history().events.back()->excluded_feeders, ElementsAreArray(jammed_feeders));
+}
+
+TEST_F(Makeup, DeadSubstationWithAPendingRestorationDoesNotHideAnotherArea) {
+  const FeederId feeder = execute(get_leader(), ShedManually{1, 5}).feeders.at(0);
+  execute_orders_for(3s);
+  const SubstationId dead = model.get_feeder_substation(feeder);
+  silent_substations = unreachable_substations = {dead};
+  execute(get_leader(), RestoreFeeders{});
+  execute_orders_for(6s);
+  shed_mw = 0;
+  cut_off_first_zone();
+  silent_substations.insert(dead);
+  unreachable_substations.insert(dead);
+  shed_for(largest);
+  execute_orders_for(3s);
+  expect_entry_shed();
+}
+
 TEST_F(Makeup, ObeysAModeThatChangesAfterTheEvent) {
   jam_targets(8);
   shed_for(largest);

@@ -298,5 +298,29 @@ TEST_F(RestorationTest, CommandBeforeTheFirstPositionAfterARestartProvesNoOpenin
   EXPECT_THAT(execute_close_order(), IsEmpty());
 }
 
+TEST_F(RestorationTest, TripDuringASlowCloseIsReportedAsFailed) {
+  shed_feeder();
+  deliver_close_order();
+  while (take_commands().empty()) {
+    ASSERT_LT(TimePoint(now), started_at + 4s);
+    report_position_for(false, 250ms);
+  }
+  ASSERT_EQ(count_confirmed_openings(), 1);
+  advance_to(now + 10ms);
+  const TimePoint commanded_at(now);
+  command_manual_trip();
+  report_position_for(false, 500ms);
+  report_position_for(true, 1s);
+  std::set<TripOutcome> outcomes;
+  for (const Confirmation& confirmation : take_messages<Confirmation>()) {
+    for (const TripRecord& trip : confirmation.trips) {
+      if (trip.commanded_at >= commanded_at) {
+        outcomes.insert(trip.outcome);
+      }
+    }
+  }
+  EXPECT_THAT(outcomes, ElementsAre(TripOutcome::breaker_failed));
+}
+
 }  // namespace
 }  // namespace ras

@@ -66,12 +66,10 @@ class MakeupSearch {
     while (selected_mw_ < target_.missing_mw) {
       discard_candidates_above(std::min(target_.max_mw, target_.missing_mw + target_.tolerance_mw));
       const auto branch = target_.has_lost_supply ? std::nullopt : find_most_affected_branch();
-      auto next = branch ? find_best_relief(*branch) : candidates_.end();
-      // With no deficit, load that relieves no branch only keeps the total within its tolerance.
-      if (next == candidates_.end() &&
-          (target_.has_lost_supply || selected_mw_ < target_.missing_mw - target_.tolerance_mw)) {
-        next = find_harmless_feeder();
-      }
+      // With no deficit, load that relieves no branch would be shed for nothing.
+      const auto next = branch                    ? find_best_relief(*branch)
+                        : target_.has_lost_supply ? find_harmless_feeder()
+                                                  : candidates_.end();
       if (next == candidates_.end()) {
         return;
       }

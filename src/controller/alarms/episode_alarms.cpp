@@ -3,6 +3,7 @@
 #include "arming/local_default/default_entry.hpp"
 #include "arming/reporting/explain.hpp"
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/backup_shed/shed_account.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/model_history.hpp"
 #include "controller/state/prefix_entry.hpp"
@@ -76,6 +77,11 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
   if (versions.size() > 1) {
     add_alarm(alarms, alarm_names::mixed_versions, subject,
               fmt::format("versions {}", fmt::join(versions, ", ")));
+  }
+  for (const FeederId feeder : summary.excluded_feeders) {
+    if (has_false_open_contact(context.get_feeder_point(feeder))) {
+      failed.insert(feeder);
+    }
   }
   if (!failed.empty()) {
     const auto feeders =

@@ -1,7 +1,5 @@
 #include "controller/backup_shed/area_balance.hpp"
 
-#include <set>
-
 #include "base/quantile.hpp"
 
 namespace ras {
@@ -106,6 +104,7 @@ AreaBalance AreaBalancer::measure_area(SubstationId start,
     }
   }
   std::ranges::sort(area.feeders);
+  area.substations = std::move(members);
   return area;
 }
 

@@ -12,6 +12,7 @@
 // participation of its generators.
 
 #include <cmath>
+#include <set>
 
 #include "controller/context.hpp"
 
@@ -52,6 +53,7 @@ struct ReadingComparison {
 };
 
 struct AreaBalance {
+  std::set<SubstationId> substations;
   /// The unmeasured ones, in ascending order.
   std::vector<FeederId> feeders;
   bool has_measured_tie = false;

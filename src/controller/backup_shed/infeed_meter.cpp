@@ -24,15 +24,17 @@ Duration get_max_baseline_age() {
   return timing::scale_to_telemetry(1500ms);
 }
 
-/// Whether a restoration may have closed a feeder unseen since the time. Its load would hide a
-/// shed.
-bool may_have_reclosed(const ControllerContext& context, TimePoint since, TimePoint now) {
+/// Whether a restoration may have closed a feeder of the area unseen since the time. Its load would
+/// hide a shed.
+bool may_have_reclosed(const ControllerContext& context, const AreaBalance& area, TimePoint since,
+                       TimePoint now) {
   const auto& restorations = context.state.get_orders().restorations;
   return std::ranges::any_of(context.state.get_ledger().get_entries(), [&](const auto& item) {
     const auto& [feeder, entry] = item;
     const auto restoration = restorations.find(context.model.get_feeder_zone(feeder));
-    return entry.is_shed() && restoration != restorations.end() &&
-           !context.get_feeder_point(feeder).is_closed &&
+    return entry.is_shed() &&
+           area.substations.contains(context.model.get_feeder_substation(feeder)) &&
+           restoration != restorations.end() && !context.get_feeder_point(feeder).is_closed &&
            context.get_feeder_point(feeder).opened_at < restoration->second &&
            since < restoration->second + restoration_life &&
            context.is_unmeasured(context.model.get_feeder_substation(feeder), now);
@@ -127,7 +129,9 @@ void InfeedMeter::measure_areas(const ReadingComparison& comparison,
     // A load that seems to have risen by much means that the balance is not to be trusted.
     const bool is_conclusive = area.has_measured_tie && expected_mw > 3 * error_mw &&
                                area.unexplained_shed_mw >= -expected_mw / 2;
-    if (!is_conclusive) {
+    if (!is_conclusive ||
+        may_have_reclosed(context_, area, comparison.before.taken_at - get_max_baseline_age(),
+                          comparison.after.taken_at)) {
       continue;
     }
     const double max_shed_mw =
@@ -143,8 +147,7 @@ std::map<FeederId, double> InfeedMeter::measure_connected_shares(const ShedDeman
                                                                  std::span<const FeederId> suspects,
                                                                  TimePoint now) {
   const GridReadings* const baseline = find_baseline(demand.started_at);
-  if (suspects.empty() || baseline == nullptr ||
-      may_have_reclosed(context_, baseline->taken_at - get_max_baseline_age(), now)) {
+  if (suspects.empty() || baseline == nullptr) {
     return {};
   }
   // The targets of a later event may be in the same area.

@@ -95,8 +95,10 @@ class MakeupPlan {
     const double missing_mw = is_short(shortfall) && shortfall.missing_mw > tolerance_mw / 10
                                   ? shortfall.missing_mw
                                   : std::min(shortfall.missing_mw, 0.0);
+    // What was shed for an element that has returned, or is disarmed, need not relieve the others.
+    const double released_mw = latest.entry.load_mw - demand.required_mw;
     const double max_excess_mw =
-        std::min(tolerance_mw + latest.entry.withheld_mw,
+        std::min(tolerance_mw + latest.entry.withheld_mw + released_mw,
                  sum_caps_mw(settings, demand.episode) - demand.required_mw);
     const auto is_supply = [&](const EventPointer& event) {
       return model_.contingencies[event->record.id.contingency].kind != ContingencyKind::line;
@@ -111,7 +113,9 @@ class MakeupPlan {
          .min_relief = settings.min_relief_percent / 100,
          .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty()});
     // The entry's own MW were in its table's budget.
-    const double entry_mw = missing_mw > 0 ? missing_mw + tolerance_mw : 0;
+    const double entry_mw = missing_mw + released_mw > 0 && is_short(shortfall)
+                                ? missing_mw + released_mw + tolerance_mw
+                                : 0;
     const double deferred_mw = defer_feeders(
         std::max(std::min(entry_mw, max_shed_mw_), free_surplus_mw_), selection.feeders);
     return {.excluded_feeders = shortfall.failed_feeders,

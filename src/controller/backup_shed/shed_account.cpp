@@ -11,6 +11,10 @@ namespace {
 constexpr double max_load_change = 0.3;
 /// While its element is seen to be out, nobody restores a shed sooner.
 constexpr Duration min_restoration_time = 2s;
+/// A meter that still reads this share of the load long after the opening is no slow filter.
+constexpr double min_remaining_share = 0.8;
+/// In multiples of PointRecord::scale: what the meter of an open feeder may still read.
+constexpr double max_idle_share = 0.1;
 
 /// The feeder's load just before it opened.
 double find_shed_mw(const PointRecord& point, const FeederCommand& command, double table_mw) {
@@ -38,12 +42,40 @@ bool is_shown_failed(const ControllerContext& context, FeederId feeder,
   return context.is_shown_closed(feeder, commanded_at + opening_timeout);
 }
 
+/// Whether an opening at the end of the command's life would have been reported by now.
+bool is_result_due(const ControllerContext& context, FeederId feeder, const FeederCommand& command,
+                   TimePoint now) {
+  const TimePoint opened_by = command.expires_at + timing::breaker_time;
+  return now >= opened_by + timing::get_settings().max_delay ||
+         context.is_shown_closed(feeder, opened_by);
+}
+
+/// Whether a breaker has closed again at a time that a crew or an operator can have chosen.
+bool is_restored(const ControllerContext& context, const ShedDemand& demand, FeederId feeder,
+                 const FeederCommand& command) {
+  const TimePoint reclosed_at = context.get_feeder_point(feeder).reclosed_at;
+  if (reclosed_at > command.expires_at) {
+    return demand.has_telemetry_gap || demand.action ||
+           reclosed_at > command.issued_at + min_restoration_time;
+  }
+  return command.has_outcome(TripOutcome::tripped) &&
+         context.is_shown_closed(feeder, command.expires_at);
+}
+
 }  // namespace
+
+bool has_false_open_contact(const PointRecord& point) {
+  return !point.is_closed && point.value_before_opening &&
+         point.open_value > max_idle_share * point.scale &&
+         point.open_value >= min_remaining_share * *point.value_before_opening &&
+         point.open_value_changed_at >= point.opened_at + get_max_report_gap();
+}
 
 ShedAccount compute_shed_account(const ControllerContext& context, const ShedDemand& demand,
                                  std::span<const ShedDemand> others, const TableDetails& details,
                                  TimePoint now) {
   ShedAccount account;
+  std::size_t restored_count = 0;
   for (const auto& [feeder, command] : demand.commands) {
     const PointRecord& point = context.get_feeder_point(feeder);
     const auto has_tripped_it = [&](const ShedDemand& other) {
@@ -51,19 +83,23 @@ ShedAccount compute_shed_account(const ControllerContext& context, const ShedDem
       return found != nullptr && found->has_outcome(TripOutcome::tripped);
     };
     const bool has_opened = has_opened_since(point, command.issued_at);
-    account.is_being_restored |= point.reclosed_at > command.expires_at ||
-                                 (command.has_outcome(TripOutcome::tripped) &&
-                                  context.is_shown_closed(feeder, command.expires_at));
+    restored_count += is_restored(context, demand, feeder, command) ? 1 : 0;
     // After a gap, a position is evidence only once the rest of the state has been reported too.
-    const TimePoint resumed_at = context.telemetry.get_resumption_time(point.substation);
+    const TimePoint resumed_at = context.get_resumption_time(point.substation);
     const bool is_catching_up =
         resumed_at > command.issued_at + (demand.has_telemetry_gap ? 0s : min_restoration_time) &&
         now < resumed_at + timing::telemetry_period;
+    if (has_opened && has_false_open_contact(point)) {
+      account.failed_feeders.push_back(feeder);
+      continue;
+    }
     if (command.has_outcome(TripOutcome::tripped) ||
         (has_opened && std::ranges::none_of(others, has_tripped_it))) {
       account.opened_feeders.push_back(feeder);
       account.opened_mw += find_shed_mw(point, command, get_total_mw(details, {&feeder, 1}));
-    } else if (now < command.expires_at || is_catching_up) {
+    } else if (is_catching_up || now < command.expires_at ||
+               (command.has_outcome(TripOutcome::breaker_failed) &&
+                !is_result_due(context, feeder, command, now))) {
       account.pending_feeders.push_back(feeder);
     } else if (is_shown_failed(context, feeder, command)) {
       account.failed_feeders.push_back(feeder);
@@ -71,6 +107,9 @@ ShedAccount compute_shed_account(const ControllerContext& context, const ShedDem
       account.unknown_feeders.push_back(feeder);
     }
   }
+  // After a gap, the first reclose that is seen can precede the news that the element has returned.
+  account.is_being_restored =
+      restored_count > (demand.has_telemetry_gap ? 0 : account.opened_feeders.size() / 2);
   return account;
 }
 

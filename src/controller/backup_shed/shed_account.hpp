@@ -13,11 +13,14 @@ struct ShedAccount {
   std::vector<FeederId> pending_feeders;
   /// Their command has expired, and nothing has been heard of them since.
   std::vector<FeederId> unknown_feeders;
-  /// Shown to be closed when their command expired, or to have been open before it.
+  /// Shown to be connected when their command expired, or to have been open before it.
   std::vector<FeederId> failed_feeders;
-  /// Someone has closed one of the commanded feeders again.
+  /// Someone has closed most of the opened feeders again. A few count as shed, and end nothing.
   bool is_being_restored = false;
 };
+
+/// Whether a feeder's contact reads open while its meter goes on measuring the load.
+bool has_false_open_contact(const PointRecord& point);
 
 /// others may include the demand itself. details give the load of a feeder that was not measured.
 ShedAccount compute_shed_account(const ControllerContext& context, const ShedDemand& demand,

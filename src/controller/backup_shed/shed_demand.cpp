@@ -94,7 +94,7 @@ std::array<const PointRecord*, 2> get_element_points(const ControllerContext& co
 bool has_telemetry_gap(const ControllerContext& context, const EventRecord& event, TimePoint now) {
   return std::ranges::all_of(get_element_points(context, event), [&](const PointRecord* point) {
     return context.is_unmeasured(point->substation, now) ||
-           context.telemetry.get_resumption_time(point->substation) > event.detected_at;
+           context.get_resumption_time(point->substation) > event.detected_at;
   });
 }
 
@@ -137,12 +137,31 @@ double compute_carried_surplus_mw(const History& history, std::span<const EventP
   return std::max(0.0, surplus_mw);
 }
 
+/// Whether a restoration of the zone undoes part of the demand. A restoration of all zones does.
+bool is_undone_by_zone(const ControllerContext& context, const ShedDemand& demand, ZoneId zone) {
+  const auto is_in_zone = [&](FeederId feeder) {
+    return context.model.get_feeder_zone(feeder) == zone;
+  };
+  if (demand.action) {
+    return std::ranges::any_of(demand.action->result.feeders, is_in_zone);
+  }
+  const PrefixEntry& entry = demand.episode.back()->entry;
+  return (entry.feeders.empty() && entry.withheld_feeders.empty()) ||
+         std::ranges::any_of(entry.feeders, is_in_zone) ||
+         std::ranges::any_of(entry.withheld_feeders, is_in_zone) ||
+         std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
+           return std::ranges::any_of(event->makeup_feeders, is_in_zone);
+         });
+}
+
 void end_at_restoration(const ControllerContext& context, ShedDemand& demand) {
   for (const auto& [zone, restored_at] : context.state.get_orders().restorations) {
-    if (demand.action
+    const bool is_later =
+        demand.action
             ? restored_at > demand.started_at
-            : is_restoration_after(restored_at, demand.episode.back()->record.detected_at)) {
-      demand.ends_at = std::min(demand.ends_at, restored_at);
+            : is_restoration_after(restored_at, demand.episode.back()->record.detected_at);
+    if (is_later && restored_at < demand.ends_at && is_undone_by_zone(context, demand, zone)) {
+      demand.ends_at = restored_at;
     }
   }
 }

@@ -95,6 +95,10 @@ void add_shed_state(const ControllerContext& context, const EventRegistry& regis
     snapshot.feeders[feeder].is_sheddable &=
         !entry.is_shed() || !point.is_closed ||
         point.position_at > entry.opened_at + timing::event_life;
+    if (entry.is_shed() && has_false_open_contact(point)) {
+      snapshot.feeders[feeder] = {
+          .mw = point.open_value, .is_closed = true, .is_trusted = false, .is_sheddable = false};
+    }
   }
   const std::vector<ShedDemand> demands = list_shed_demands(context, snapshot.time);
   reserve_shortfalls(context, demands, snapshot);

@@ -11,6 +11,10 @@ constexpr Duration relay_start_time = 1s;
 bool is_commanded(std::span<const ShedDemand> demands, FeederId feeder, const PointRecord& point,
                   TimePoint since) {
   return std::ranges::any_of(demands, [&](const ShedDemand& demand) {
+    // A target that has been closed again still counts for its own demand.
+    if (point.is_closed && demand.commands.contains(feeder)) {
+      return true;
+    }
     const FeederCommand* const command = demand.find_command(feeder, point, since);
     return command != nullptr && has_opened_since(point, command->issued_at);
   });
@@ -41,9 +45,8 @@ UncommandedShed::UncommandedShed(const ControllerContext& context,
       openings_mw_.emplace(point.opened_at, point.value_before_opening.value_or(
                                                 get_total_mw(details, {&feeder, 1})));
     } else if (point.is_closed && stage && reached_at[*stage]) {
-      const TimePoint picked_up_at =
-          std::max(*reached_at[*stage],
-                   context.telemetry.get_resumption_time(point.substation) + relay_start_time);
+      const TimePoint picked_up_at = std::max(
+          *reached_at[*stage], context.get_resumption_time(point.substation) + relay_start_time);
       if (!context.is_shown_closed(feeder, picked_up_at + underfrequency_timeout)) {
         const auto connected = connected_mw.find(feeder);
         openings_mw_.emplace(now,

@@ -110,7 +110,7 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
     for (PendingTrip& pending : breaker.pending_trips) {
       pending.was_closed |= sample.is_closed;
     }
-    discard_failed_trips(breaker);
+    discard_failed_trips(breaker, received_at);
   } else {
     breaker.opening.observe_unknown_position();
   }
@@ -119,7 +119,7 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
   }
   for (PendingTrip& pending : breaker.pending_trips) {
     const bool is_held = pending.trip.event && pending.trip.event->hold > Duration{};
-    pending.has_opened |= sample.is_valid && !sample.is_closed;
+    pending.has_opened |= pending.was_closed && sample.is_valid && !sample.is_closed;
     pending.check_at =
         std::min(pending.check_at, now + (is_held ? held_confirmation_delay : confirmation_delay));
   }
@@ -138,10 +138,10 @@ void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
   breaker.jumped_at.reset();
 }
 
-void BreakerBank::discard_failed_trips(Breaker& breaker) {
+void BreakerBank::discard_failed_trips(Breaker& breaker, TimePoint now) {
   std::erase_if(breaker.pending_trips, [&](const PendingTrip& pending) {
     if (!pending.was_closed) {
-      return true;
+      return now >= pending.closes_by;
     }
     // The breaker's last command stays pending for longer, since a slow mechanism can still open.
     const TripRecord& record = pending.trip.record;
@@ -156,7 +156,8 @@ void BreakerBank::discard_failed_trips(Breaker& breaker) {
 void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventRecord>& event,
                        TimePoint now, std::vector<BreakerCommand>& commands) {
   Breaker& breaker = breakers_.at(get_index(command.feeder));
-  const bool may_be_closing = !breaker.last_trip && now < breaker.commanded_at + closing_timeout;
+  const TimePoint closes_by = breaker.commanded_at + closing_timeout;
+  const bool may_be_closing = !breaker.last_trip && now < closes_by;
   if (breaker.is_position_valid && !breaker.is_closed && !may_be_closing) {
     return;
   }
@@ -175,7 +176,8 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   breaker.pending_trips.push_back({.trip = *breaker.last_trip,
                                    .expires_at = command.expires_at,
                                    .check_at = now + get_opening_timeout(),
-                                   .was_closed = was_closed || may_be_closing});
+                                   .was_closed = was_closed,
+                                   .closes_by = may_be_closing ? closes_by : TimePoint{}});
 }
 
 void BreakerBank::close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands) {
@@ -193,6 +195,9 @@ std::optional<TripOutcome> BreakerBank::check_outcome(const Breaker& breaker, Pe
     return std::nullopt;
   }
   pending.check_at = no_deadline;
+  if (!pending.was_closed) {
+    return std::nullopt;
+  }
   if (pending.has_opened || (breaker.is_position_valid && !breaker.is_closed)) {
     return TripOutcome::tripped;
   }
@@ -238,6 +243,7 @@ void BreakerBank::shift_pending_trips(Duration step) {
     for (PendingTrip& pending : breaker.pending_trips) {
       shift_trip_times(pending.trip.record, pending.trip.event, step);
       pending.expires_at += step;
+      pending.closes_by += pending.closes_by == TimePoint{} ? 0us : step;
       pending.check_at += pending.check_at == no_deadline ? 0us : step;
     }
   }

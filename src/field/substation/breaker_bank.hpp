@@ -77,6 +77,8 @@ class BreakerBank {
     bool has_opened = false;
     /// While false, an open position is no result of the command.
     bool was_closed = true;
+    /// An earlier close command can still close the breaker until this time.
+    TimePoint closes_by{};
   };
 
   struct Breaker {
@@ -97,7 +99,7 @@ class BreakerBank {
   };
 
   static void update_load(Breaker& breaker, float load_mw, TimePoint now);
-  static void discard_failed_trips(Breaker& breaker);
+  static void discard_failed_trips(Breaker& breaker, TimePoint now);
   /// Returns the outcome if it is known, and schedules the next check.
   static std::optional<TripOutcome> check_outcome(const Breaker& breaker, PendingTrip& pending,
                                                   TimePoint now);

@@ -1,10 +1,28 @@
 #include <malloc.h>
 
+#include <nlohmann/json.hpp>
+
 #include "admin/config/data_directory.hpp"
 #include "controller/api/api_server.hpp"
 #include "controller/daemon/controller_daemon.hpp"
 #include "controller/iec104/server.hpp"
 #include "field/daemon/daemon_program.hpp"
+
+namespace ras {
+namespace {
+
+/// Returns false if the controller must start again on an empty store.
+bool run_controller(const std::filesystem::path& config_path, const ControllerConfig& config) {
+  ControllerDaemon daemon(config_path, config);
+  const ApiServer api_server(config.api, daemon.get_operator_service());
+  const auto iec104_server = iec104::start_configured_server(
+      config_path.parent_path(), daemon.get_operator_service(), daemon.get_log());
+  daemon.run();
+  return !daemon.has_conflicting_log();
+}
+
+}  // namespace
+}  // namespace ras
 
 int main(int argument_count, char** arguments) {
   using namespace ras;
@@ -14,13 +32,17 @@ int main(int argument_count, char** arguments) {
   return run_daemon_program(
       argument_count, arguments, "Computes and commits arming tables, and follows every trip.",
       [](const std::filesystem::path& config_path) {
-        const ControllerConfig config = load_controller_config(config_path);
+        ControllerConfig config = load_controller_config(config_path);
         timing::configure(config.node.layout.timing);
         claim_data_directory(config.node);
-        ControllerDaemon daemon(config_path, config);
-        const ApiServer api_server(config.api, daemon.get_operator_service());
-        const auto iec104_server = iec104::start_configured_server(
-            config_path.parent_path(), daemon.get_operator_service(), daemon.get_log());
-        daemon.run();
+        while (!run_controller(config_path, config)) {
+          const std::string path =
+              RaftStore(config.node.data_directory).set_conflicting_log_aside();
+          Log(to_string(config.node.node))
+              .write(
+                  "store_discarded",
+                  {{"error", "the log contradicts the commits of a majority; moved to " + path}});
+          reload_keys_and_routes(config_path, config.node);
+        }
       });
 }

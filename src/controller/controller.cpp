@@ -56,6 +56,7 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
                        TimePoint wall)
     : provisioned_model_(std::move(setup.model)),
       controller_count_(setup.consensus.peer_count),
+      proposed_history_id_(std::max(setup.consensus.seed, raft::released_history_id + 1)),
       started_at_(monotonic),
       clock_(Role::controller, controller_count_, {monotonic, wall}),
       raft_(setup.consensus, std::move(stored), TimePoint(monotonic)),

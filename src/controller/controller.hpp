@@ -17,6 +17,7 @@
 #include "controller/backup_shed/makeup_planner.hpp"
 #include "controller/commands/command_tracker.hpp"
 #include "controller/commands/order_dispatcher.hpp"
+#include "controller/commands/override_journal.hpp"
 #include "controller/commands/request_forwarder.hpp"
 #include "controller/computation_failures.hpp"
 #include "controller/model/model_rollout.hpp"
@@ -152,6 +153,8 @@ class Controller {
   std::vector<std::shared_ptr<const GridModel>> replaced_models_;
   std::size_t outstanding_computation_count_ = 0;
   const std::uint32_t controller_count_;
+  /// Random. It names the history if this controller commits the first version.
+  const raft::HistoryId proposed_history_id_;
   const Duration started_at_;
   NodeClock clock_;
   raft::Node raft_;
@@ -185,6 +188,7 @@ class Controller {
   CommandTracker command_tracker_{context_, registry_, field_monitor_, restorations_,
                                   details_cache_};
   RequestForwarder forwarder_{context_, registry_};
+  OverrideJournal override_journal_{context_, forwarder_, raft_};
   EpisodeAlarms episode_alarms_;
   MeterBalance meter_balance_;
   ComputationFailures computation_failures_;

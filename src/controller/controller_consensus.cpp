@@ -18,7 +18,15 @@ void Controller::handle_write_result(bool is_durable, Duration monotonic) {
 }
 
 void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& output) {
-  for (const LogCommand& command : std::exchange(outbox_.proposals, {})) {
+  const raft::HistoryId history_id = state_.get_history().id;
+  if (history_id != raft::unknown_history_id) {
+    raft_.set_history_id(history_id);
+  }
+  raft_.set_campaign_penalty(coverage_.get_campaign_penalty());
+  for (LogCommand& command : std::exchange(outbox_.proposals, {})) {
+    if (auto* const commit = std::get_if<CommitTable>(&command)) {
+      commit->history_id = proposed_history_id_;
+    }
     if (consensus_.is_ready_leader) {
       raft_.propose(encode_log_command(command));
     }
@@ -33,6 +41,7 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
     consensus_.is_caught_up = false;
     consensus_.is_ready_leader = false;
   }
+  override_journal_.advance();
   if (consensus_.term != before.term || consensus_.is_ready_leader != before.is_ready_leader) {
     trip_recorder_.restart_submissions();
   }

@@ -212,8 +212,8 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
     request.command =
         RejectCommand{fmt::format("alarm {} is not active", acknowledgement->alarm_key)};
   } else if (std::holds_alternative<OverrideRecovery>(request.command)) {
-    if (forwarder_.is_recording(request.request_id)) {
-      return forwarder_.add_answer({request.request_id, {}});
+    if (override_journal_.has_request(request.request_id)) {
+      return override_journal_.add_request(request);
     }
     if (consensus_.role == raft::NodeRole::recovering || !consensus_.leader) {
       return override_recovery(std::move(request));
@@ -227,8 +227,7 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
 void Controller::override_recovery(OperatorRequest request) {
   raft_.force_recovery();
   request.command = OverrideRecovery{context_.index};
-  forwarder_.add_answer({request.request_id, {}});
-  forwarder_.record_request(std::move(request));
+  override_journal_.add_request(request);
 }
 
 }  // namespace ras

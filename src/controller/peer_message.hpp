@@ -15,11 +15,14 @@ struct RequestAnswer {
   RAS_FIELDS(request_id, result)
 };
 
-/// Follower to leader: how many substations the follower hears.
+/// To every peer.
 struct CoverageReport {
+  /// How many substations the sender hears; 0 if it cannot lead.
   std::uint32_t heard_substation_count = 0;
+  /// The count of a peer that has for a while heard much more than the sender; otherwise 0.
+  std::uint32_t relayed_count = 0;
 
-  RAS_FIELDS(heard_substation_count)
+  RAS_FIELDS(heard_substation_count, relayed_count)
 };
 
 /// To every peer, shortly before the report deadline: the sender knows these targets to be open.

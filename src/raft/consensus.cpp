@@ -29,6 +29,12 @@ void Consensus::handle_peer_start(PeerId peer) {
 }
 
 void Consensus::handle_status(PeerId peer, const PeerStatus& status, Duration now) {
+  peers_[peer].history_id = status.history_id;
+  if (is_foreign(peers_[peer])) {
+    peers_[peer].status = {};
+    peers_[peer].heard_at.reset();
+    return;
+  }
   if (status.restart_count != peers_[peer].status.restart_count) {
     ++round_;
   }
@@ -42,7 +48,7 @@ void Consensus::observe_term(Term term) {
   if (term <= get_term()) {
     return;
   }
-  log_.set_hard_state({term, std::nullopt});
+  log_.set_vote(term, std::nullopt);
   term_adopted_at_ = now_;
   if (role_ != NodeRole::recovering) {
     role_ = NodeRole::follower;
@@ -62,6 +68,7 @@ std::optional<LogPosition> Consensus::propose(Bytes payload) {
 
 void Consensus::advance(Duration now) {
   now_ = now;
+  update_replaceability();
   if (role_ == NodeRole::recovering) {
     advance_recovery();
   }
@@ -96,7 +103,13 @@ PeerStatus Consensus::make_status(PeerId peer) const {
                     .echoed_round = peers_[peer].status.round,
                     .read = sent_read_,
                     .echoed_read = peers_[peer].status.read,
-                    .has_slow_disk = log_.has_slow_disk()};
+                    .has_slow_disk = log_.has_slow_disk(),
+                    .history_id = log_.get_hard_state().history_id,
+                    .can_lead = can_lead(),
+                    .campaign_penalty = campaign_penalty_};
+  for (PeerId other = 0; other < config_.peer_count; ++other) {
+    status.connected_mask |= is_participating(peers_[other]) ? 1U << other : 0;
+  }
   if (role_ == NodeRole::leader && has_committed_in_term()) {
     status.commit_index = log_.get_commit_index();
   }
@@ -142,7 +155,10 @@ Status Consensus::get_status() const {
       .has_disk_fault = log_.has_disk_fault(now_),
       .last_index = log_.get_last().index,
       .commit_index = log_.get_commit_index(),
-      .confirmed_read = confirmed_read_};
+      .confirmed_read = confirmed_read_,
+      .can_lead = can_lead(),
+      .has_conflicting_log = has_conflicting_log(),
+      .is_host_state_durable = log_.is_hard_state_durable()};
   for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
     if (peer == config_.self || is_heard(peers_[peer], reachability_grace)) {
       status.reachable_mask |= 1U << peer;

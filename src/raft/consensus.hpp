@@ -23,6 +23,12 @@
 //    peer again follows an entry that a majority without it holds, and a recovery whose best log
 //    says established can leave the peer out. A first pending entry may also be withdrawn before it
 //    commits, since no established one can have followed it.
+//
+// A term and an index identify an entry only within one history. Three rules keep two apart:
+//  - A node ignores a peer with another HistoryId, and gives its log up if a majority has that ID.
+//  - An override skips a random number of terms, so that it reuses none that an absent peer has.
+//  - A node never overwrites a commit. It refuses the segment, and gives its log up once a majority
+//    has committed without it.
 
 #include <algorithm>
 #include <random>
@@ -30,6 +36,9 @@
 #include "raft/log.hpp"
 
 namespace ras::raft {
+
+/// An override skips between this many terms and twice as many.
+inline constexpr Term min_skipped_term_count = 1'000'000;
 
 class Consensus {
  public:
@@ -42,6 +51,7 @@ class Consensus {
   ReadId request_read() { return requested_read_ = sent_read_ + 1; }
   void force_recovery() { is_recovery_forced_ = true; }
   void resign_leadership();
+  void set_campaign_penalty(std::uint8_t penalty) { campaign_penalty_ = penalty; }
 
   /// Applies every rule whose condition now holds. Call it after any input.
   void advance(Duration now);
@@ -69,12 +79,16 @@ class Consensus {
     std::optional<Duration> heard_at;
     std::optional<Transfer> transfer;
     Duration started_at{};
+    /// Also from a status that was ignored.
+    HistoryId history_id = unknown_history_id;
   };
 
   /// The log that a recovering node adopts.
   struct RecoveryTarget {
     PeerId source = 0;
     LogPosition position;
+    /// It was chosen without a recovery quorum.
+    bool is_forced = false;
   };
 
   /// The peer whose log this node is receiving.
@@ -82,6 +96,8 @@ class Consensus {
     PeerId source = 0;
     LogRequest request;
     LogIndex match_index = 0;
+    /// The source's log contradicts a commit, so its segments are ignored.
+    bool is_refused = false;
   };
 
   Term get_term() const { return log_.get_hard_state().term; }
@@ -93,10 +109,13 @@ class Consensus {
     return is_heard(peer) && peer.status.hears_recipient;
   }
   bool is_in_round(const Peer& peer) const { return peer.status.echoed_round == round_; }
+  bool has_answered(const Peer& peer) const { return is_heard(peer) && is_in_round(peer); }
+  bool is_participating(const Peer& peer) const {
+    return is_connected(peer) && peer.status.role != NodeRole::recovering;
+  }
   /// Whether the peer can vote or acknowledge in this node's term.
   bool is_voter(const Peer& peer) const {
-    return is_connected(peer) && peer.status.term == get_term() &&
-           peer.status.role != NodeRole::recovering;
+    return is_participating(peer) && peer.status.term == get_term();
   }
   /// The node's own element of peers_ is never heard, so no predicate holds for it.
   template <typename Predicate>
@@ -120,6 +139,15 @@ class Consensus {
   // recovery.cpp
   void advance_recovery();
   bool has_recovery_quorum() const;
+  bool may_force_recovery() const;
+  void finish_recovery();
+
+  // history_conflict.cpp
+  bool is_foreign(const Peer& peer) const;
+  /// Whether the peers that are heard have more than one HistoryId.
+  bool is_history_ambiguous() const;
+  bool may_overwrite_commit(const LogSegment& segment) const;
+  bool has_conflicting_log() const;
 
   // election.cpp
   void advance_follower();
@@ -132,6 +160,13 @@ class Consensus {
   bool has_pre_vote_majority() const;
   /// Whether the peers with working disks are a majority, with or without this node.
   bool has_healthy_majority(bool counts_self) const;
+  /// See Status::can_lead.
+  bool can_lead() const;
+  void update_replaceability();
+  /// The delay lets a fault of all disks reach every status.
+  bool should_yield() const {
+    return replaceable_since_ && now_ >= *replaceable_since_ + config_.contact_timeout;
+  }
   /// Followers campaign in order of fitness, this far apart: more than a round trip, so that each
   /// hears of its predecessor's campaign and no vote is split.
   Duration get_campaign_spacing() const { return config_.contact_timeout / 3; }
@@ -145,6 +180,7 @@ class Consensus {
   void advance_follower_commit();
   bool has_committed_in_term() const;
   void advance_exclusion();
+  bool is_connected_to_voter(PeerId peer) const;
   void advance_reads();
 
   Config config_;
@@ -173,6 +209,9 @@ class Consensus {
   /// A follower's time to campaign, or the end of a candidate's first timeout.
   std::optional<Duration> election_deadline_;
   Duration resigned_until_{};
+  std::uint8_t campaign_penalty_ = 0;
+  /// Since when this node has lacked a majority with working disks, while a peer has had one.
+  std::optional<Duration> replaceable_since_;
   std::optional<Duration> term_adopted_at_;
   std::optional<Subscription> subscription_;
   std::uint64_t request_count_ = 0;

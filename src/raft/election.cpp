@@ -8,6 +8,12 @@ constexpr Duration campaign_jitter = 20ms;
 constexpr Duration vote_durability_timeout = 10s;
 constexpr Duration resignation_time = 4s;
 
+/// The node with the highest value campaigns first.
+auto get_fitness(const PeerStatus& status, PeerId peer) {
+  return std::tuple(!status.has_disk_fault, status.can_lead, -status.campaign_penalty, status.last,
+                    ~peer);
+}
+
 }  // namespace
 
 std::optional<PeerId> Consensus::find_leader() const {
@@ -39,7 +45,7 @@ void Consensus::grant_vote() {
     const PeerStatus& status = peers_[peer].status;
     if (status.role == NodeRole::candidate && status.term == get_term() &&
         status.last >= log_.get_last()) {
-      log_.set_hard_state({get_term(), peer});
+      log_.set_vote(get_term(), peer);
     }
   }
 }
@@ -55,13 +61,10 @@ Duration Consensus::draw_duration(Duration limit) {
 }
 
 Duration Consensus::draw_campaign_delay() {
-  // A working disk first, then the best log, then the lowest ID.
-  const auto own_fitness = std::tuple(!log_.has_disk_fault(now_), log_.get_last(), ~config_.self);
+  const auto own_fitness = get_fitness(make_status(config_.self), config_.self);
   std::uint32_t rank = now_ < resigned_until_ ? config_.peer_count : 0;
   for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
-    const PeerStatus& status = peers_[peer].status;
-    if (is_voter(peers_[peer]) &&
-        std::tuple(!status.has_disk_fault, status.last, ~peer) > own_fitness) {
+    if (is_voter(peers_[peer]) && get_fitness(peers_[peer].status, peer) > own_fitness) {
       ++rank;
     }
   }
@@ -80,7 +83,7 @@ void Consensus::advance_follower() {
     const Duration earliest = term_adopted_at_ ? *term_adopted_at_ + get_campaign_spacing() : now_;
     election_deadline_ = std::max(now_, earliest) + draw_campaign_delay();
   } else if (now_ >= *election_deadline_) {
-    log_.set_hard_state({get_term() + 1, config_.self});
+    log_.set_vote(get_term() + 1, config_.self);
     role_ = NodeRole::candidate;
     const Duration vote_timeout = 2 * get_campaign_spacing();
     election_deadline_ = now_ + vote_timeout + draw_duration(vote_timeout);
@@ -107,7 +110,7 @@ void Consensus::advance_candidate() {
         return has_voted(peer) && (peer.status.is_vote_durable || !peer.status.has_disk_fault);
       });
   const bool awaits_disks =
-      has_majority(has_voted) &&
+      has_majority(has_voted) && !should_yield() &&
       !(has_durable_votes && log_.has_disk_fault(now_) && has_healthy_majority(false)) &&
       !(awaits_faulty_voter && has_healthy_majority(true));
   if (find_leader() ||
@@ -120,6 +123,21 @@ void Consensus::advance_candidate() {
 bool Consensus::has_healthy_majority(bool counts_self) const {
   return has_majority(
       [&](const Peer& peer) { return is_voter(peer) && !peer.status.has_disk_fault; }, counts_self);
+}
+
+bool Consensus::can_lead() const {
+  return role_ != NodeRole::recovering && !log_.has_disk_fault(now_) &&
+         has_majority([&](const Peer& peer) {
+           return is_participating(peer) && !peer.status.has_disk_fault;
+         });
+}
+
+void Consensus::update_replaceability() {
+  const bool is_replaceable =
+      !has_healthy_majority(!log_.has_disk_fault(now_)) &&
+      count_peers([&](const Peer& peer) { return is_voter(peer) && peer.status.can_lead; }) > 0;
+  replaceable_since_ =
+      is_replaceable ? std::optional(replaceable_since_.value_or(now_)) : std::nullopt;
 }
 
 void Consensus::resign_leadership() {
@@ -142,6 +160,9 @@ void Consensus::check_leadership() {
       false);
   if (!has_quorum || (log_.has_disk_fault(now_) && is_behind_followers && has_fast_majority)) {
     role_ = NodeRole::follower;
+  }
+  if (should_yield()) {
+    resign_leadership();
   }
 }
 

@@ -1,5 +1,6 @@
 #include "raft/log.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.hpp"
@@ -23,6 +24,7 @@ Log::Log(StoredState stored)
       snapshot_(std::move(stored.snapshot)),
       entries_(stored.entries.begin(), stored.entries.end()),
       commit_index_(get_base().index),
+      stored_commit_index_(stored.commit_index),
       durable_hard_state_(hard_state_),
       durable_snapshot_index_(get_base().index),
       durable_index_(get_last().index) {
@@ -74,6 +76,21 @@ LogSegment Log::make_segment(std::optional<LogIndex> previous_index) const {
     size += entry.payload->size();
   }
   return segment;
+}
+
+bool Log::contradicts_commit(const LogSegment& segment) const {
+  const LogIndex committed = std::max(commit_index_, stored_commit_index_);
+  LogIndex index = segment.previous.index;
+  const auto is_contradiction = [&](Term term) {
+    // Terms ascend, so a later term before the snapshot contradicts it too.
+    return index < get_base().index ? term > get_base().term
+                                    : index <= committed && find_term(index) != term;
+  };
+  return is_contradiction(segment.previous.term) ||
+         std::ranges::any_of(segment.entries, [&](const SegmentEntry& entry) {
+           ++index;
+           return is_contradiction(entry.term);
+         });
 }
 
 std::optional<LogIndex> Log::merge_segment(LogSegment segment) {
@@ -182,7 +199,8 @@ std::optional<WriteRequest> Log::take_write(Duration now) {
     return std::nullopt;
   }
   WriteRequest request{.hard_state = hard_state_,
-                       .first_index = std::max(durable_index_, get_base().index) + 1};
+                       .first_index = std::max(durable_index_, get_base().index) + 1,
+                       .commit_index = std::max(commit_index_, stored_commit_index_)};
   std::size_t size = 0;
   if (durable_snapshot_index_ != get_base().index) {
     request.snapshot = snapshot_;

@@ -15,7 +15,12 @@ class Log {
   explicit Log(StoredState stored);
 
   const HardState& get_hard_state() const { return hard_state_; }
-  void set_hard_state(const HardState& state) { hard_state_ = state; }
+  void set_vote(Term term, std::optional<PeerId> voted_for) {
+    hard_state_.term = term;
+    hard_state_.voted_for = voted_for;
+  }
+  void set_history_id(HistoryId history_id) { hard_state_.history_id = history_id; }
+  void set_host_state(Bytes host_state) { hard_state_.host_state = std::move(host_state); }
   bool is_hard_state_durable() const { return hard_state_ == durable_hard_state_; }
 
   LogPosition get_last() const { return entries_.empty() ? get_base() : entries_.back().position; }
@@ -30,6 +35,9 @@ class Log {
   LogPosition append_entry(Term term, Bytes payload, std::optional<Exclusion> exclusion = {});
   /// The entries after previous_index, or the snapshot and the entries after it.
   LogSegment make_segment(std::optional<LogIndex> previous_index) const;
+  /// Whether the segment has another term at an index that this log has ever known as committed.
+  bool contradicts_commit(const LogSegment& segment) const;
+  /// Requires that contradicts_commit is false.
   /// Returns the index up to which this log now equals the sender's, or nullopt if it lacks
   /// segment.previous. Only a conflicting entry truncates the log.
   std::optional<LogIndex> merge_segment(LogSegment segment);
@@ -77,6 +85,7 @@ class Log {
   std::optional<Snapshot> snapshot_;
   std::deque<Entry> entries_;
   LogIndex commit_index_ = 0;
+  LogIndex stored_commit_index_ = 0;
   LogIndex applied_index_ = 0;
   std::size_t applied_bytes_ = 0;
 

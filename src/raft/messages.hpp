@@ -44,11 +44,18 @@ struct PeerStatus {
   ReadId echoed_read = 0;
   /// The last write has failed, or took over half of the time after which a write is faulty.
   bool has_slow_disk = false;
+  HistoryId history_id = unknown_history_id;
+  /// Bit n is set if the sender is connected to peer n, and that peer has recovered.
+  std::uint32_t connected_mask = 0;
+  /// See Status::can_lead and Node::set_campaign_penalty.
+  bool can_lead = false;
+  std::uint8_t campaign_penalty = 0;
 
   bool operator==(const PeerStatus&) const = default;
   RAS_FIELDS(term, role, last, commit_index, refuses_pre_vote, has_disk_fault, hears_recipient,
              votes_for_recipient, is_vote_durable, match_index, log_request, restart_count, round,
-             echoed_round, read, echoed_read, has_slow_disk)
+             echoed_round, read, echoed_read, has_slow_disk, history_id, connected_mask, can_lead,
+             campaign_penalty)
 };
 
 struct SegmentEntry {

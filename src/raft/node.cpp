@@ -160,6 +160,23 @@ void Node::resign_leadership() {
   state_->deadline = {};
 }
 
+void Node::set_campaign_penalty(std::uint8_t penalty) {
+  state_->consensus.set_campaign_penalty(penalty);
+}
+
+void Node::set_history_id(HistoryId history_id) {
+  state_->consensus.get_log().set_history_id(history_id);
+}
+
+void Node::set_host_state(Bytes host_state) {
+  state_->consensus.get_log().set_host_state(std::move(host_state));
+  state_->deadline = {};
+}
+
+const Bytes& Node::get_host_state() const {
+  return state_->consensus.get_log().get_hard_state().host_state;
+}
+
 Output Node::take_output(TimePoint now) {
   State& state = *state_;
   state.observe_time(now);

@@ -44,6 +44,13 @@ struct Status {
   std::uint32_t reachable_mask = 0;
   /// This node has output every entry that was committed before request_read returned this ID.
   ReadId confirmed_read = 0;
+  /// This node's disk works, and it is connected to a majority whose disks work.
+  bool can_lead = false;
+  /// A majority has commits that contradict this node's, so it can never catch up. The host must
+  /// move its store aside, and start a node on an empty one.
+  bool has_conflicting_log = false;
+  /// The value of the last set_host_state is on disk.
+  bool is_host_state_durable = true;
 };
 
 struct PeerBytes {
@@ -104,6 +111,13 @@ class Node {
   void force_recovery();
   /// A leader steps down, and for a few seconds campaigns only after every other peer's turn.
   void resign_leadership();
+  /// Among the nodes that can lead, those with the lowest penalty campaign first.
+  void set_campaign_penalty(std::uint8_t penalty);
+  /// From now on, also after a restart, a peer with another history_id is ignored.
+  void set_history_id(HistoryId history_id);
+  /// Stores host_state on this node alone, in any role.
+  void set_host_state(Bytes host_state);
+  const Bytes& get_host_state() const;
 
   /// Runs the timers that are due, and returns what the inputs since the last call have caused.
   Output take_output(TimePoint now);

@@ -9,7 +9,6 @@ constexpr Duration min_forced_recovery_time = 1500ms;
 }  // namespace
 
 bool Consensus::has_recovery_quorum() const {
-  const auto has_answered = [&](const Peer& peer) { return is_heard(peer) && is_in_round(peer); };
   LogPosition best = log_.get_last();
   for (const Peer& peer : peers_) {
     best = has_answered(peer) ? std::max(best, peer.status.last) : best;
@@ -27,11 +26,12 @@ bool Consensus::has_recovery_quorum() const {
       recovering_count += has_answered(peer) && peer.status.role == NodeRole::recovering;
     }
   }
-  if (unanswered_count == 0 || unanswered_count + recovering_count < get_majority()) {
-    return true;
-  }
+  return unanswered_count == 0 || unanswered_count + recovering_count < get_majority();
+}
+
+bool Consensus::may_force_recovery() const {
   return is_recovery_forced_ && now_ >= min_forced_recovery_time &&
-         count_peers(has_answered) ==
+         count_peers([&](const Peer& peer) { return has_answered(peer); }) ==
              count_peers([&](const Peer& peer) { return is_connected(peer); });
 }
 
@@ -46,23 +46,34 @@ void Consensus::advance_recovery() {
   // A faulty disk prolongs the recovery, during which the host still needs the latest entries.
   const bool awaits_faulty_disk =
       recovery_target_ && log_.get_last() >= recovery_target_->position && log_.has_write_failed();
-  if ((!recovery_target_ || awaits_faulty_disk) && has_recovery_quorum()) {
+  if ((!recovery_target_ || awaits_faulty_disk) && !is_history_ambiguous() &&
+      (has_recovery_quorum() || may_force_recovery())) {
     // The target is fixed, or a busy leader's log would stay ahead for ever.
     recovery_target_ = {config_.self, log_.get_last()};
     for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
-      if (is_heard(peers_[peer]) && is_in_round(peers_[peer]) &&
-          peers_[peer].status.last > recovery_target_->position) {
+      if (has_answered(peers_[peer]) && peers_[peer].status.last > recovery_target_->position) {
         recovery_target_ = {peer, peers_[peer].status.last};
       }
     }
+    recovery_target_->is_forced = !has_recovery_quorum();
   }
   const bool is_behind = recovery_target_ && log_.get_last() < recovery_target_->position;
   subscribe_to(is_behind ? std::optional(recovery_target_->source) : std::nullopt);
   if (recovery_target_ && !is_behind && log_.get_durable_index() == log_.get_last().index) {
-    // The node may have voted in this term and forgotten it. A vote for itself is an abstention.
-    log_.set_hard_state({get_term(), log_.get_hard_state().voted_for.value_or(config_.self)});
-    role_ = NodeRole::follower;
+    finish_recovery();
   }
+}
+
+void Consensus::finish_recovery() {
+  if (recovery_target_->is_forced) {
+    observe_term(get_term() + min_skipped_term_count + random_() % min_skipped_term_count);
+  }
+  if (log_.get_hard_state().history_id == released_history_id) {
+    log_.set_history_id(unknown_history_id);
+  }
+  // The node may have voted in this term and forgotten it. A vote for itself is an abstention.
+  log_.set_vote(get_term(), log_.get_hard_state().voted_for.value_or(config_.self));
+  role_ = NodeRole::follower;
 }
 
 }  // namespace ras::raft

@@ -13,14 +13,21 @@ void Consensus::subscribe_to(std::optional<PeerId> source) {
 }
 
 void Consensus::handle_segment(PeerId peer, LogSegment segment) {
+  if (is_foreign(peers_[peer])) {
+    return;
+  }
   observe_term(segment.term);
-  if (!subscription_ || subscription_->source != peer ||
+  if (!subscription_ || subscription_->source != peer || subscription_->is_refused ||
       subscription_->request.id != segment.request_id) {
     return;
   }
   // A recovering node's source need not be a leader, so only a better log may overwrite its own.
   if (role_ == NodeRole::recovering && segment.source_last <= log_.get_last()) {
     subscription_.reset();
+    return;
+  }
+  if (may_overwrite_commit(segment)) {
+    subscription_->is_refused = true;
     return;
   }
   const LogPosition previous = segment.previous;
@@ -98,6 +105,12 @@ void Consensus::advance_follower_commit() {
   is_recovery_forced_ = false;
 }
 
+bool Consensus::is_connected_to_voter(PeerId peer) const {
+  return count_peers([&](const Peer& voter) {
+           return is_voter(voter) && (voter.status.connected_mask >> peer & 1U) != 0;
+         }) > 0;
+}
+
 void Consensus::advance_exclusion() {
   using enum Exclusion::Phase;
   const Exclusion current = log_.get_last().exclusion;
@@ -117,19 +130,20 @@ void Consensus::advance_exclusion() {
   if (current.phase == none) {
     is_recovery_forced_ = false;
     // With two peers absent, an exclusion would leave no majority if another failed on their
-    // return.
+    // return. A peer that only the leader has lost may be needed for the next leader's majority.
     const auto voter_count = count_peers([&](const Peer& peer) {
       return is_voter(peer) && is_heard(peer, -config_.contact_timeout / 2);
     });
     for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
       if (voter_count + 2 == config_.peer_count &&
           has_healthy_majority(!log_.has_disk_fault(now_)) && peer != config_.self &&
-          !is_heard(peers_[peer]) && now_ >= peers_[peer].started_at + config_.contact_timeout) {
+          !is_heard(peers_[peer]) && !is_connected_to_voter(peer) &&
+          now_ >= peers_[peer].started_at + config_.contact_timeout) {
         next = {pending, static_cast<std::uint8_t>(peer)};
       }
     }
   } else if (current.peer == config_.self || current.peer >= config_.peer_count ||
-             is_voter(peers_[current.peer])) {
+             is_voter(peers_[current.peer]) || is_connected_to_voter(current.peer)) {
     next = current.phase == established ? Exclusion{pending, current.peer} : Exclusion{};
   } else {
     next.phase = established;

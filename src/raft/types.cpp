@@ -4,6 +4,7 @@ namespace ras::raft {
 
 void apply_write(StoredState& state, const WriteRequest& request) {
   state.hard_state = request.hard_state;
+  state.commit_index = request.commit_index;
   while (!state.entries.empty() && state.entries.back().position.index >= request.first_index) {
     state.entries.pop_back();
   }

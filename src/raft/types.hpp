@@ -15,9 +15,15 @@ using Term = std::uint64_t;
 using LogIndex = std::uint64_t;
 /// A controller's index, from 0 to peer_count - 1.
 using PeerId = std::uint32_t;
+/// Names one sequence of commits. The host derives it from a committed entry, so two nodes with
+/// different values share no log, whatever their terms and indices.
+using HistoryId = std::uint64_t;
 /// Immutable and never null, so that the log, the writer thread and the host share one copy.
 using SharedBytes = std::shared_ptr<const Bytes>;
 
+inline constexpr HistoryId unknown_history_id = 0;
+/// Of a log that release 0.1 stored, until its node has recovered.
+inline constexpr HistoryId released_history_id = 1;
 inline constexpr std::uint32_t max_peer_count = 7;
 inline constexpr std::size_t max_entry_size = std::size_t{16} << 20;
 inline constexpr std::size_t max_snapshot_size = std::size_t{512} << 20;
@@ -68,6 +74,9 @@ struct Snapshot {
 struct HardState {
   Term term = 0;
   std::optional<PeerId> voted_for;
+  HistoryId history_id = unknown_history_id;
+  /// See Node::set_host_state.
+  Bytes host_state;
 
   bool operator==(const HardState&) const = default;
 };
@@ -80,6 +89,7 @@ struct WriteRequest {
   /// The stored entries from this index on are deleted, and replaced by entries.
   LogIndex first_index = 1;
   std::vector<Entry> entries;
+  LogIndex commit_index = 0;
 };
 
 /// What a controller reads from its disk at start-up. The default value is an empty disk.
@@ -88,6 +98,8 @@ struct StoredState {
   std::optional<Snapshot> snapshot;
   /// Consecutive, from the index after the snapshot's.
   std::vector<Entry> entries;
+  /// As of the last write. No entry up to here is overwritten.
+  LogIndex commit_index = 0;
 };
 
 /// The effect of a successful write: the reference for real disks, and the simulated disk.

@@ -104,6 +104,66 @@ TEST(Cluster, ExclusionThatAFullDiskCannotStoreIsWithdrawn) {
   EXPECT_TRUE(cluster.commit(leader));
 }
 
+void cut_link(TestCluster& cluster, PeerId first, PeerId second) {
+  cluster[first].blocked_mask |= 1U << second;
+  cluster[second].blocked_mask |= 1U << first;
+}
+
+/// Proposes at every leader until one more payload has been committed.
+bool wait_for_commit(TestCluster& cluster, Duration timeout) {
+  const std::size_t count = cluster.get_committed().size();
+  for (Duration elapsed{}; elapsed < timeout; elapsed += 100ms) {
+    if (const auto leader = cluster.find_leader()) {
+      cluster.propose(*leader);
+    }
+    cluster.run_for(100ms);
+    if (cluster.get_committed().size() > count) {
+      return true;
+    }
+  }
+  return false;
+}
+
+TEST(Cluster, CommitsWheneverANodeReachesAMajorityOfWorkingDisks) {
+  std::mt19937 random(1);
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    TestCluster cluster({.peer_count = 5, .seed = seed});
+    const PeerId leader = cluster.wait_for_leader();
+    cluster.run_for(2s);
+    // The three nodes from the offset on stay healthy and connected.
+    const auto offset = static_cast<PeerId>(1 + random() % 2);
+    const PeerId faulty = get_follower(leader, offset == 1 ? 4 : 1);
+    cluster[faulty].is_disk_full = true;
+    for (PeerId count = 0; count < 3; ++count) {
+      for (const PeerId peer : {leader, faulty}) {
+        if (random() % 2 == 0) {
+          cut_link(cluster, peer, get_follower(leader, offset + count));
+        }
+      }
+    }
+    if (seed % 3 == 0) {
+      cluster.kill(leader);
+    }
+    EXPECT_TRUE(wait_for_commit(cluster, 5s)) << seed;
+    cluster.run_for(3s);
+    EXPECT_TRUE(wait_for_commit(cluster, 1s)) << seed;
+  }
+}
+
+TEST(Cluster, NodeWithTheLowestCampaignPenaltyIsElected) {
+  for (PeerId offset = 1; offset < 5; ++offset) {
+    TestCluster cluster(five_nodes);
+    const PeerId leader = cluster.wait_for_leader();
+    for (PeerId peer = 0; peer < 5; ++peer) {
+      cluster[peer].node->set_campaign_penalty(peer == get_follower(leader, offset) ? 0 : 1);
+    }
+    cluster.run_for(1s);
+    cluster[leader].node->resign_leadership();
+    ASSERT_TRUE(wait_for_new_leader(cluster, leader, 2s));
+    EXPECT_EQ(cluster.find_leader(), get_follower(leader, offset));
+  }
+}
+
 TEST(Cluster, ElectsWhenOnlyAMinorityOfDisksIsFast) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     TestCluster cluster({.peer_count = 3, .seed = seed});

@@ -178,6 +178,31 @@ TEST_F(ConsensusTest, DiscardsAnAcknowledgementThatARestartMayHaveErased) {
   EXPECT_EQ(node_->get_status().commit_index, 1);
 }
 
+TEST_F(ConsensusTest, ArbitraryStatusesAndSegmentsNeverAbortOrLowerTheCommitIndex) {
+  std::mt19937 random(1);
+  const auto draw_position = [&] { return LogPosition{random() % 6, random() % 8}; };
+  for (int run = 0; run < 300; ++run) {
+    start_recovered(make_disk(2, {1, 2}));
+    for (int step = 0; step < 60; ++step) {
+      const LogIndex commit_index = node_->get_status().commit_index;
+      const auto peer = static_cast<PeerId>(1 + random() % 4);
+      receive(peer, {.term = node_->get_status().term + random() % 2,
+                     .role = static_cast<NodeRole>(random() % 4),
+                     .last = draw_position(),
+                     .commit_index = random() % 10,
+                     .log_request = LogRequest{random() % 3, draw_position()}});
+      node_->take_segment(peer);
+      if (node_->make_status(peer).log_request) {
+        receive_segment(peer, {.source_last = draw_position(),
+                               .previous = draw_position(),
+                               .snapshot = random() % 4 == 0 ? std::make_shared<Bytes>() : nullptr,
+                               .entries = {random() % 4, {random() % 6, {1}}}});
+      }
+      ASSERT_GE(node_->get_status().commit_index, commit_index);
+    }
+  }
+}
+
 TEST_F(ConsensusTest, RefusesProposalsBeyondTheUncommittedLimit) {
   start_as_leader(make_disk(1, {}));
   for (int count = 0; count < 4; ++count) {

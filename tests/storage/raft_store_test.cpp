@@ -150,6 +150,77 @@ TEST_F(RaftStoreTest, RefusesADirectoryThatIsInUse) {
   EXPECT_THROW(RaftStore(directory_).load_state(), std::runtime_error);
 }
 
+TEST_F(RaftStoreTest, RefusesAnEmptyDirectoryThatIsInUse) {
+  fs::create_directories(directory_);
+  RaftStore store(directory_);
+  store.load_state();
+  EXPECT_THROW(RaftStore(directory_).load_state(), std::runtime_error);
+}
+
+TEST_F(RaftStoreTest, KeepsTheHistoryIdTheHostStateAndTheCommitIndex) {
+  raft::WriteRequest request = make_append(1, 1);
+  request.hard_state = {1, std::nullopt, 77, {4, 5}};
+  request.commit_index = 1;
+  RaftStore(directory_).write_durably(request);
+  const raft::StoredState state = RaftStore(directory_).load_state();
+  EXPECT_EQ(state.hard_state, request.hard_state);
+  EXPECT_EQ(state.commit_index, 1);
+}
+
+TEST_F(RaftStoreTest, WriteToDeletedFilesFailsAndTheNextStoresEverythingAgain) {
+  for (const fs::path& deleted : {directory_, database_path_, directory_ / "raft.sqlite-wal"}) {
+    fs::remove_all(directory_);
+    RaftStore store(directory_);
+    store.write_durably(make_append(1, 100));
+    fs::remove_all(deleted);
+    EXPECT_THROW(store.write_durably(make_append(2, 100)), std::runtime_error) << deleted;
+    store.write_durably(make_append(2, 100));
+    EXPECT_EQ(RaftStore(copy_directory()).load_state().entries.size(), 2) << deleted;
+  }
+}
+
+TEST_F(RaftStoreTest, FlippedBitInTheWriteAheadLogIsReportedAndTheFileIsKept) {
+  RaftStore store(directory_);
+  std::vector<std::size_t> sizes;
+  for (raft::LogIndex index = 1; index <= 4; ++index) {
+    store.write_durably(make_append(index, 5000));
+    sizes.push_back(fs::file_size(directory_ / "raft.sqlite-wal"));
+  }
+  for (std::size_t offset = 0; offset < sizes[1]; offset += offset < 60 ? 4 : 1021) {
+    const fs::path copy = copy_directory();
+    std::string content = read_file(copy / "raft.sqlite-wal");
+    content[offset] ^= 1;
+    std::ofstream(copy / "raft.sqlite-wal", std::ios::binary) << content;
+    RaftStore damaged(copy);
+    EXPECT_EQ(damaged.load_state().entries.size(), offset < sizes[0] ? 0 : 1) << offset;
+    ASSERT_NE(damaged.get_damage_description(), "") << offset;
+    EXPECT_EQ(read_file(copy / "raft.sqlite.damaged-wal"), content) << offset;
+  }
+}
+
+TEST_F(RaftStoreTest, DamageThatOnlyAWriteWouldMeetIsFoundByTheLoad) {
+  // The write version, the count of free pages, and the first page of the free list.
+  for (const std::size_t offset : {18, 37, 34}) {
+    fs::remove_all(directory_);
+    RaftStore(directory_).write_durably(make_append(1, 50'000));
+    RaftStore(directory_).write_durably(make_append(1, 1));
+    std::string content = read_file(database_path_);
+    content[offset] ^= 4;
+    std::ofstream(database_path_, std::ios::binary) << content;
+    RaftStore store(directory_);
+    store.load_state();
+    EXPECT_NE(store.get_damage_description(), "") << offset;
+    EXPECT_NO_THROW(store.write_durably(make_append(1, 50'000))) << offset;
+  }
+}
+
+TEST_F(RaftStoreTest, ConflictingLogIsMovedAsideWhole) {
+  RaftStore(directory_).write_durably(make_append(1, 100));
+  const std::string content = read_file(database_path_);
+  EXPECT_EQ(read_file(RaftStore(directory_).set_conflicting_log_aside()), content);
+  EXPECT_TRUE(RaftStore(directory_).load_state().entries.empty());
+}
+
 TEST_F(RaftStoreTest, WriteSucceedsOnceSpaceReturns) {
   RaftStore store(directory_);
   store.write_durably(make_append(1, 100));

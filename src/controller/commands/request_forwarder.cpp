@@ -44,12 +44,6 @@ void RequestForwarder::record_request(OperatorRequest request) {
   submissions_.push_back({std::move(request)});
 }
 
-bool RequestForwarder::is_recording(const std::string& request_id) const {
-  return std::ranges::any_of(submissions_, [&](const Submission& submission) {
-    return !submission.submitted_at && submission.request.request_id == request_id;
-  });
-}
-
 void RequestForwarder::handle_forwarded_request(OperatorRequest request) {
   const bool is_known =
       request.request_id == proposed_id_ ||

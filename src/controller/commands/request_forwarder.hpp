@@ -26,7 +26,6 @@ class RequestForwarder {
   void submit_request(OperatorRequest request, TimePoint now);
   /// For an action that has already taken effect: repeated until it is committed, and not answered.
   void record_request(OperatorRequest request);
-  bool is_recording(const std::string& request_id) const;
   void handle_forwarded_request(OperatorRequest request);
   /// A result from the log.
   void handle_answer(const RequestAnswer& answer);

@@ -89,7 +89,8 @@ void ControllerDaemon::run() {
   minimize_timer_slack();
   log_.write("started", {{"is_realtime", request_realtime_priority(report_path_priority)}});
   Duration statistics_due_at = read_monotonic_clock() + statistics_interval;
-  for (Duration started_at = read_monotonic_clock(); !loop_.is_stopped();) {
+  for (Duration started_at = read_monotonic_clock();
+       !loop_.is_stopped() && !has_conflicting_log();) {
     mailbox_.run_calls();
     store_telemetry(read_monotonic_clock());
     const Duration monotonic = read_monotonic_clock();

@@ -20,8 +20,12 @@ class ControllerDaemon {
 
   OperatorService& get_operator_service() { return gateway_; }
   Log& get_log() { return log_; }
-  /// Returns on SIGTERM or SIGINT. SIGHUP reloads the keys and the routes.
+  /// Returns on SIGTERM or SIGINT, or once has_conflicting_log. SIGHUP reloads the keys and the
+  /// routes.
   void run();
+  bool has_conflicting_log() const {
+    return controller_.get_consensus_status().has_conflicting_log;
+  }
 
  private:
   ControllerDaemon(std::filesystem::path config_path, const NodeConfig& config,

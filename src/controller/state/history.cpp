@@ -43,9 +43,9 @@ std::optional<Version> find_next_used_version(std::span<const EventPointer> even
 }  // namespace
 
 std::size_t History::insert_event(EventPointer event) {
-  const EventId id = event->record.id;
-  std::uint32_t& count = highest_counts[id.is_test ? 1 : 0][id.contingency];
-  count = std::max(count, id.sequence);
+  const EventId added = event->record.id;
+  std::uint32_t& count = highest_counts[added.is_test ? 1 : 0][added.contingency];
+  count = std::max(count, added.sequence);
   const auto position =
       std::ranges::upper_bound(events, get_detection_order(event), {}, get_detection_order);
   const auto index = static_cast<std::size_t>(position - events.begin());
@@ -111,6 +111,23 @@ TablePointer History::find_version(Version version) const {
 
 TablePointer History::find_newest_table() const {
   return find_active_table(no_deadline);
+}
+
+Version History::get_newest_version() const {
+  return tables.empty() ? default_version : tables.rbegin()->first.version;
+}
+
+TablePointer History::find_default_table(const EventRecord& report) const {
+  if (TablePointer named =
+          report.table.version == default_version ? find_table(report.table) : nullptr) {
+    return named;
+  }
+  const auto is_earlier_default = [&](const StoredTable& table) {
+    return table.image.id.version == default_version &&
+           table.image.id.snapshot_time <= report.detected_at;
+  };
+  const TablePointer replaced = find_last(tables | std::views::values, is_earlier_default);
+  return replaced && !is_earlier_default(*default_table) ? replaced : default_table;
 }
 
 TablePointer History::find_active_table(TimePoint now) const {

@@ -30,6 +30,8 @@ struct History {
   /// Revision 0, then the latest ones; never empty. The last is in force.
   std::deque<ModelPointer> models;
   std::shared_ptr<const EndedSessions> ended_sessions = std::make_shared<const EndedSessions>();
+  /// See raft::HistoryId. It is 0 until a version has been committed.
+  std::uint64_t id = 0;
 
   /// Returns the event's index in events.
   std::size_t insert_event(EventPointer event);
@@ -42,6 +44,9 @@ struct History {
   /// Version 0 is the current local default.
   TablePointer find_version(Version version) const;
   TablePointer find_newest_table() const;
+  /// The local default that the report names, or else the one in force at its detection. Never
+  /// null.
+  TablePointer find_default_table(const EventRecord& report) const;
   /// The newest table whose activation time has passed. It may have outlived timing::table_life.
   TablePointer find_active_table(TimePoint now) const;
   std::shared_ptr<const SettingsRevision> find_settings(std::uint64_t revision) const;
@@ -49,6 +54,8 @@ struct History {
   std::shared_ptr<const OperatorAction> find_action(std::string_view request_id) const;
   std::shared_ptr<const OperatorAction> find_command(std::uint64_t command_id) const;
 
+  /// 0 if there is none.
+  Version get_newest_version() const;
   /// The model that a revision of the settings is for. If that is no longer stored, this is its
   /// earliest stored successor.
   ModelPointer get_settings_model(std::uint64_t settings_revision) const;
@@ -64,7 +71,7 @@ struct History {
   /// The latest episodes of real events, oldest first.
   std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
 
-  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions)
+  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions, id)
 };
 
 }  // namespace ras

@@ -9,12 +9,14 @@ namespace ras {
 /// A version, or a new local default.
 struct CommitTable {
   StoredTable table;
+  /// Becomes History::id if that is still 0.
+  std::uint64_t history_id = 0;
 
-  RAS_FIELDS(table)
+  RAS_FIELDS(table, history_id)
 };
 
 struct RecordTrips {
-  /// Each replaces any stored record of its event.
+  /// Each replaces any stored record of its event, if may_replace_report allows it.
   std::vector<EventRecord> events;
   /// One whose event is neither stored nor in events is ignored.
   std::vector<StoredTrip> trips;

@@ -37,17 +37,38 @@ void TelemetryCoverage::advance(TimePoint now) {
   } else if (gap_ended_at_ && std::chrono::abs(now - *gap_ended_at_) >= timing::telemetry_period) {
     gap_ended_at_.reset();
   }
-  const auto leader = context_.consensus.leader;
-  if (leader && leader != context_.index && reports_.try_acquire(now)) {
-    context_.outbox.peer_messages.emplace_back(*leader, CoverageReport{heard_substation_count_});
+  compare_with_peers(now);
+}
+
+void TelemetryCoverage::compare_with_peers(TimePoint now) {
+  CoverageReport best;
+  for (const auto& [peer, coverage] : peers_) {
+    if (std::chrono::abs(now - coverage.reported_at) < report_life) {
+      best = {std::max(best.heard_substation_count, coverage.report.heard_substation_count),
+              std::max(best.relayed_count, coverage.report.relayed_count)};
+    }
   }
   const double threshold =
-      heard_substation_count_ + outdone_fraction * static_cast<double>(substation_count);
-  const bool is_outdone = std::ranges::any_of(peers_, [&](const auto& peer) {
-    return std::chrono::abs(now - peer.second.reported_at) < report_life &&
-           peer.second.heard_substation_count > threshold;
-  });
-  outdone_since_ = is_outdone ? std::optional(outdone_since_.value_or(now)) : std::nullopt;
+      heard_substation_count_ +
+      outdone_fraction * static_cast<double>(context_.model.substations.size());
+  const bool is_outdone_by_peer = best.heard_substation_count > threshold;
+  // A controller that reaches the better one can at least bring its log up to date.
+  campaign_penalty_ =
+      is_outdone_by_peer ? 1 : 2 * static_cast<std::uint8_t>(best.relayed_count > threshold);
+  outdone_since_ =
+      campaign_penalty_ > 0 ? std::optional(outdone_since_.value_or(now)) : std::nullopt;
+  if (!reports_.try_acquire(now)) {
+    return;
+  }
+  const raft::Status& consensus = context_.consensus;
+  const CoverageReport report{
+      consensus.can_lead ? heard_substation_count_ : 0,
+      is_outdone_by_peer && is_persistently_outdone(now) ? best.heard_substation_count : 0};
+  for (raft::PeerId peer = 0; peer < raft::max_peer_count; ++peer) {
+    if (peer != context_.index && (consensus.reachable_mask >> peer & 1U) != 0) {
+      context_.outbox.peer_messages.emplace_back(peer, report);
+    }
+  }
 }
 
 void TelemetryCoverage::update_warmup(TimePoint now) {
@@ -74,7 +95,7 @@ void TelemetryCoverage::update_warmup(TimePoint now) {
 
 void TelemetryCoverage::handle_report(raft::PeerId peer, const CoverageReport& report,
                                       TimePoint now) {
-  peers_[peer] = {report.heard_substation_count, now};
+  peers_[peer] = {report, now};
 }
 
 bool TelemetryCoverage::is_mostly_silent() const {
@@ -84,8 +105,11 @@ bool TelemetryCoverage::is_mostly_silent() const {
 }
 
 bool TelemetryCoverage::should_resign_leadership(TimePoint now) const {
-  return context_.consensus.is_ready_leader && outdone_since_ &&
-         now >= *outdone_since_ + timing::scale_to_telemetry(resignation_delay);
+  return context_.consensus.is_ready_leader && is_persistently_outdone(now);
+}
+
+bool TelemetryCoverage::is_persistently_outdone(TimePoint now) const {
+  return outdone_since_ && now >= *outdone_since_ + timing::scale_to_telemetry(resignation_delay);
 }
 
 }  // namespace ras

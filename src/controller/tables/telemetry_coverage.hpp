@@ -23,14 +23,18 @@ class TelemetryCoverage {
   std::uint32_t get_heard_substation_count() const { return heard_substation_count_; }
   /// Whether this leader has for a while heard much less than a follower, which should lead.
   bool should_resign_leadership(TimePoint now) const;
+  /// 0 unless a controller that can lead hears much more. See raft::Node::set_campaign_penalty.
+  std::uint8_t get_campaign_penalty() const { return campaign_penalty_; }
 
  private:
   struct PeerCoverage {
-    std::uint32_t heard_substation_count = 0;
+    CoverageReport report;
     TimePoint reported_at{};
   };
 
   void update_warmup(TimePoint now);
+  void compare_with_peers(TimePoint now);
+  bool is_persistently_outdone(TimePoint now) const;
 
   const ControllerContext& context_;
   std::map<raft::PeerId, PeerCoverage> peers_;
@@ -44,6 +48,7 @@ class TelemetryCoverage {
   std::optional<TimePoint> gap_ended_at_;
   TimePoint advanced_at_ = no_deadline;
   std::optional<TimePoint> outdone_since_;
+  std::uint8_t campaign_penalty_ = 0;
 };
 
 }  // namespace ras

@@ -1,178 +1,157 @@
 #include "raft/storage/raft_store.hpp"
 
+#include <fcntl.h>
 #include <sodium.h>
-
-#include <algorithm>
-#include <array>
+#include <sys/file.h>
+#include <sys/stat.h>
 
 #include "base/errors.hpp"
 #include "base/files.hpp"
-#include "raft/storage/database.hpp"
+#include "raft/storage/file_checks.hpp"
+#include "raft/storage/store_records.hpp"
 
 namespace ras {
 namespace {
 
+namespace fs = std::filesystem;
+
 // Exclusive locking keeps the write-ahead log's index in memory instead of a mapped file, where
-// a full disk would raise SIGBUS. It also keeps a second controller out of the directory.
+// a full disk would raise SIGBUS.
 constexpr const char* connection_settings = R"(
   PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA synchronous = FULL;
   PRAGMA secure_delete = OFF;
   PRAGMA journal_size_limit = 16777216;)";
 
-/// Element n converts format version n to the next.
-constexpr std::array migrations = {
-    R"(CREATE TABLE records (kind INTEGER, log_index INTEGER, term INTEGER, data BLOB,
-                             checksum BLOB, PRIMARY KEY (kind, log_index));
-       PRAGMA user_version = 1;)",
-    R"(ALTER TABLE records ADD COLUMN exclusion INTEGER DEFAULT 0;
-       PRAGMA user_version = 2;)"};
-constexpr std::uint64_t format_version = migrations.size();
+/// Absent for a file that does not exist.
+using FileId = std::optional<std::pair<dev_t, ino_t>>;
 
-std::uint64_t encode_exclusion(raft::Exclusion exclusion) {
-  return static_cast<std::uint64_t>(exclusion.phase) << 8U | exclusion.peer;
+FileId read_file_id(const fs::path& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 ? FileId({status.st_dev, status.st_ino}) : std::nullopt;
 }
 
-raft::Exclusion decode_exclusion(std::uint64_t value) {
-  return {static_cast<raft::Exclusion::Phase>(value >> 8U), static_cast<std::uint8_t>(value)};
-}
-
-/// The hard state has log_index 0, and its data is the vote: no byte or one.
-enum class RecordKind : std::uint8_t { hard_state, snapshot, entry };
-
-using Checksum = std::array<std::uint8_t, crypto_generichash_BYTES_MIN>;
-
-/// SQLite checksums its write-ahead log, but not the pages of the database.
-Checksum compute_checksum(std::uint64_t kind, raft::LogPosition position, ByteView data) {
-  std::string header = fmt::format("{} {} {} ", kind, position.term, position.index);
-  if (position.exclusion != raft::Exclusion{}) {
-    header.insert(0, fmt::format("{}:", encode_exclusion(position.exclusion)));
-  }
-  crypto_generichash_state state;
-  Checksum checksum;
-  crypto_generichash_init(&state, nullptr, 0, checksum.size());
-  crypto_generichash_update(&state, reinterpret_cast<const std::uint8_t*>(header.data()),
-                            header.size());
-  crypto_generichash_update(&state, data.data(), data.size());
-  crypto_generichash_final(&state, checksum.data(), checksum.size());
-  return checksum;
-}
-
-void insert_record(Database& database, RecordKind kind, raft::LogPosition position, ByteView data) {
-  const auto kind_value = static_cast<std::uint64_t>(kind);
-  const Checksum checksum = compute_checksum(kind_value, position, data);
-  Statement(database, "INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?, ?)")
-      .bind_integer(kind_value)
-      .bind_integer(position.index)
-      .bind_integer(position.term)
-      .bind_blob(data)
-      .bind_blob(checksum)
-      .bind_integer(encode_exclusion(position.exclusion))
-      .fetch_row();
-}
-
-void delete_records(Database& database, RecordKind kind, raft::LogIndex first,
-                    raft::LogIndex last = INT64_MAX) {
-  Statement(database, "DELETE FROM records WHERE kind = ? AND log_index BETWEEN ? AND ?")
-      .bind_integer(static_cast<std::uint64_t>(kind))
-      .bind_integer(first)
-      .bind_integer(last)
-      .fetch_row();
-}
-
-/// 0 for a database that has never been written.
-std::uint64_t read_header_field(Database& database, const std::string& name) {
-  Statement statement(database, ("PRAGMA " + name).c_str());
-  statement.fetch_row();
-  return statement.get_integer(0);
-}
-
-raft::StoredState read_records(Database& database, std::uint64_t version) {
-  raft::StoredState state;
-  raft::LogIndex last_index = 0;
-  Statement rows(database, "SELECT * FROM records ORDER BY 1, 2");
-  while (rows.fetch_row()) {
-    const std::uint64_t kind = rows.get_integer(0);
-    const raft::LogPosition position{rows.get_integer(2), rows.get_integer(1),
-                                     decode_exclusion(version > 1 ? rows.get_integer(5) : 0)};
-    const ByteView data = rows.get_blob(3);
-    if (!std::ranges::equal(rows.get_blob(4), compute_checksum(kind, position, data))) {
-      throw CorruptDatabaseError(
-          fmt::format("wrong checksum in record {} of kind {}", position.index, kind));
-    }
-    if (static_cast<RecordKind>(kind) == RecordKind::hard_state) {
-      state.hard_state = {position.term,
-                          data.empty() ? std::nullopt : std::optional<raft::PeerId>(data[0])};
-    } else if (static_cast<RecordKind>(kind) == RecordKind::snapshot) {
-      state.snapshot = {position, raft::share_bytes({data.begin(), data.end()})};
-    } else if (position.index == last_index + 1) {
-      state.entries.push_back({position, raft::share_bytes({data.begin(), data.end()})});
-    } else {
-      throw CorruptDatabaseError(
-          fmt::format("entry {} follows index {}", position.index, last_index));
-    }
-    last_index = position.index;
-  }
-  return state;
-}
-
-void write_records(Database& database, const raft::WriteRequest& request) {
-  Bytes vote;
-  if (request.hard_state.voted_for) {
-    vote.push_back(static_cast<std::uint8_t>(*request.hard_state.voted_for));
-  }
-  insert_record(database, RecordKind::hard_state, {request.hard_state.term, 0}, vote);
-  delete_records(database, RecordKind::entry, request.first_index);
-  if (request.snapshot) {
-    delete_records(database, RecordKind::snapshot, 0);
-    delete_records(database, RecordKind::entry, 0, request.snapshot->position.index);
-    insert_record(database, RecordKind::snapshot, request.snapshot->position,
-                  *request.snapshot->data);
-  }
-  for (const raft::Entry& entry : request.entries) {
-    insert_record(database, RecordKind::entry, entry.position, *entry.payload);
-  }
+raft::WriteRequest make_complete_write(raft::StoredState state) {
+  const raft::LogIndex first_index = state.snapshot ? state.snapshot->position.index + 1 : 1;
+  return {std::move(state.hard_state), std::move(state.snapshot), first_index,
+          std::move(state.entries), state.commit_index};
 }
 
 }  // namespace
 
 struct RaftStore::State {
+  void lock_directory() {
+    const fs::path directory = path.parent_path();
+    if (directory_id && directory_id == read_file_id(directory)) {
+      return;
+    }
+    directory_lock = FileDescriptor(
+        check_system_call(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
+                          "open " + directory.string()));
+    if (::flock(directory_lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+      throw std::runtime_error("another controller uses this data directory");
+    }
+    directory_id = read_file_id(directory);
+  }
+
   void open_database() {
-    create_directories_durably(path.parent_path());
     database.emplace(path);
+    database_id = read_file_id(path);
     database->execute(connection_settings);
   }
 
-  /// SQLite recovers a transaction that a killed process wrote but did not sync, and does not
-  /// sync it either.
-  void sync_write_ahead_log() const {
-    if (const std::string log_path = path.string() + "-wal"; std::filesystem::exists(log_path)) {
-      sync_path(log_path);
-      sync_path(path.parent_path());
-    }
-  }
-
-  /// Moves the database and its write-ahead log, unchanged, to a name that is not in use.
-  std::string set_database_aside() {
+  /// Closes the database without changing a file.
+  void abandon_database() {
     if (database) {
       database->disable_checkpoint_on_close();
       database.reset();
     }
-    std::string target = path.string() + ".damaged";
-    for (int number = 2;
-         std::filesystem::exists(target) || std::filesystem::exists(target + "-wal"); ++number) {
-      target = fmt::format("{}.damaged.{}", path.string(), number);
+    needs_rewrite = true;
+  }
+
+  /// Moves the database and its write-ahead log, unchanged, to a name that is not in use.
+  std::string set_database_aside(std::string_view suffix) {
+    abandon_database();
+    std::string target = fmt::format("{}.{}", path.string(), suffix);
+    for (int number = 2; fs::exists(target) || fs::exists(target + "-wal"); ++number) {
+      target = fmt::format("{}.{}.{}", path.string(), suffix, number);
     }
-    if (const std::string log_path = path.string() + "-wal"; std::filesystem::exists(log_path)) {
-      std::filesystem::rename(log_path, target + "-wal");
+    if (fs::exists(log_path)) {
+      fs::rename(log_path, target + "-wal");
     }
-    std::filesystem::rename(path, target);
+    if (fs::exists(path)) {
+      fs::rename(path, target);
+    }
+    database_id.reset();
+    log_id.reset();
     return target;
   }
 
-  std::filesystem::path path;
+  /// SQLite would go on writing through its descriptors to files that no restart finds.
+  void check_file_ids() const {
+    if ((database_id && database_id != read_file_id(path)) ||
+        (log_id && log_id != read_file_id(log_path))) {
+      throw CorruptDatabaseError("the database or its write-ahead log was deleted or replaced");
+    }
+  }
+
+  void read_content() {
+    // SQLite recovers a transaction that a killed process wrote but did not sync, and does not
+    // sync it either.
+    if (fs::exists(log_path)) {
+      sync_path(log_path);
+      sync_path(path.parent_path());
+    }
+    if (has_invalid_write_version(path)) {
+      throw CorruptDatabaseError("the header has an unknown write version");
+    }
+    const bool is_log_damaged = has_damaged_transaction(log_path);
+    open_database();
+    content = read_stored_state(*database, deployment_id);
+    log_id = read_file_id(log_path);
+    if (is_log_damaged) {
+      throw CorruptDatabaseError("wrong checksum in a committed part of the write-ahead log");
+    }
+  }
+
+  void write_content(const raft::WriteRequest& request) {
+    if (!database) {
+      create_directories_durably(path.parent_path());
+      lock_directory();
+      if (is_damaged) {
+        set_database_aside("damaged");
+        is_damaged = false;
+      }
+      check_file_ids();
+      open_database();
+    }
+    if (needs_rewrite) {
+      raft::StoredState updated = content;
+      raft::apply_write(updated, request);
+      commit_write(*database, make_complete_write(std::move(updated)), deployment_id);
+    } else {
+      commit_write(*database, request, deployment_id);
+    }
+    check_file_ids();
+    log_id = read_file_id(log_path);
+    needs_rewrite = false;
+    raft::apply_write(content, request);
+  }
+
+  fs::path path;
   std::uint32_t deployment_id = 0;
+  fs::path log_path = path.string() + "-wal";
+  FileDescriptor directory_lock{-1};
+  FileId directory_id;
+  FileId database_id;
+  FileId log_id;
   std::optional<Database> database;
+  /// What the files must hold. It shares its payloads with the log in memory.
+  raft::StoredState content;
+  /// The next write must move the files aside first.
+  bool is_damaged = false;
+  /// The next write must store all of content.
+  bool needs_rewrite = false;
   std::string damage_description;
 };
 
@@ -186,32 +165,36 @@ RaftStore::~RaftStore() = default;
 
 raft::StoredState RaftStore::load_state() {
   const std::string path = state_->path.string();
-  if (!std::filesystem::exists(path)) {
-    return {};
-  }
   try {
-    state_->sync_write_ahead_log();
-    state_->open_database();
-    const std::uint64_t version = read_header_field(*state_->database, "user_version");
-    if (version > format_version) {
-      throw InputError("{}: format version is {}, but this program reads version {}", path, version,
-                       format_version);
+    if (fs::exists(state_->path.parent_path())) {
+      state_->lock_directory();
     }
-    const std::uint64_t deployment_id = read_header_field(*state_->database, "application_id");
-    if (version > 1 && deployment_id != state_->deployment_id) {
-      throw InputError("{}: the log is from deployment_id {}, but this controller has {}", path,
-                       deployment_id, state_->deployment_id);
+    if (fs::exists(path) && !fs::is_empty(path)) {
+      state_->read_content();
+    } else if (fs::exists(state_->log_path) && !fs::is_empty(state_->log_path)) {
+      // SQLite would delete it.
+      throw CorruptDatabaseError("the write-ahead log has no database");
     }
-    return version == 0 ? raft::StoredState{} : read_records(*state_->database, version);
+    return state_->content;
   } catch (const CorruptDatabaseError& error) {
-    state_->damage_description =
-        fmt::format("{}: {}; moved to {}", path, error.what(), state_->set_database_aside());
-    return {};
-  } catch (const InputError&) {
-    throw;
+    state_->damage_description = fmt::format("{}: {}; moved to {}", path, error.what(),
+                                             state_->set_database_aside("damaged"));
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", path, error.what());
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}: {}", path, error.what()));
   }
+  // The transactions before a damaged one are an earlier state, which is better than none.
+  if (state_->content.hard_state.term != 0) {
+    try {
+      write_durably(make_complete_write(state_->content));
+    } catch (const std::runtime_error& error) {
+      state_->damage_description += fmt::format("; {}", error.what());
+      state_->content = {};
+      state_->is_damaged = true;
+    }
+  }
+  return state_->content;
 }
 
 const std::string& RaftStore::get_damage_description() const {
@@ -220,23 +203,24 @@ const std::string& RaftStore::get_damage_description() const {
 
 void RaftStore::write_durably(const raft::WriteRequest& request) {
   try {
-    if (!state_->database) {
-      state_->open_database();
-    }
-    Database& database = *state_->database;
-    database.execute("PRAGMA journal_mode = WAL; BEGIN IMMEDIATE");
-    for (auto version = read_header_field(database, "user_version"); version < format_version;
-         ++version) {
-      database.execute(migrations.at(version));
-      database.execute(fmt::format("PRAGMA application_id = {}", state_->deployment_id).c_str());
-    }
-    write_records(database, request);
-    database.execute("COMMIT");
+    state_->write_content(request);
+  } catch (const CorruptDatabaseError& error) {
+    state_->abandon_database();
+    state_->is_damaged = true;
+    throw std::runtime_error(
+        fmt::format("{}: {}; the next write replaces it", state_->path.string(), error.what()));
   } catch (const std::runtime_error& error) {
     // Closing rolls the transaction back, and the retry starts from what the disk really holds.
     state_->database.reset();
+    state_->log_id.reset();
     throw std::runtime_error(fmt::format("{}: {}", state_->path.string(), error.what()));
   }
+}
+
+std::string RaftStore::set_conflicting_log_aside() {
+  state_->lock_directory();
+  state_->content = {};
+  return state_->set_database_aside("conflicting");
 }
 
 }  // namespace ras

@@ -16,16 +16,21 @@ class RaftStore {
   RaftStore& operator=(RaftStore&&) noexcept;
   ~RaftStore();
 
-  /// Call once, before any write. The result is durable. A damaged database is renamed and reads as
-  /// an empty disk, which recovery refills from the peers. Throws InputError for an unknown format
-  /// version or another deployment's log, and std::runtime_error for any other error.
+  /// Call once, before any write. It locks the directory. The result is durable. A damaged database
+  /// is renamed and reads as an empty or old disk, which recovery refills from the peers. Throws
+  /// InputError for an unknown format version or another deployment's log, and std::runtime_error
+  /// for any other error.
   raft::StoredState load_state();
   /// Why load_state discarded the database; empty if it did not.
   const std::string& get_damage_description() const;
 
   /// Atomic, and durable on return. Throws std::runtime_error, for example on a full disk; a later
-  /// call may succeed.
+  /// call may succeed. If a call finds the files deleted, replaced or corrupt, the next one moves
+  /// what is there aside, and stores the whole state again.
   void write_durably(const raft::WriteRequest& request);
+
+  /// Renames the files, which leaves the store empty. Returns the database's new path.
+  std::string set_conflicting_log_aside();
 
  private:
   struct State;

@@ -1,0 +1,45 @@
+#include "controller/commands/override_journal.hpp"
+
+#include "base/codec.hpp"
+
+namespace ras {
+
+OverrideJournal::OverrideJournal(const ControllerContext& context, RequestForwarder& forwarder,
+                                 raft::Node& raft)
+    : context_(context), forwarder_(forwarder), raft_(raft) {
+  if (auto stored = decode<std::vector<OperatorRequest>>(raft_.get_host_state())) {
+    requests_ = std::move(*stored);
+  }
+  for (const OperatorRequest& request : requests_) {
+    forwarder_.record_request(request);
+  }
+}
+
+bool OverrideJournal::has_request(std::string_view request_id) const {
+  return std::ranges::count(requests_, request_id, &OperatorRequest::request_id) > 0;
+}
+
+void OverrideJournal::add_request(const OperatorRequest& request) {
+  unanswered_ids_.push_back(request.request_id);
+  if (!has_request(request.request_id)) {
+    requests_.push_back(request);
+    forwarder_.record_request(request);
+    raft_.set_host_state(encode(requests_));
+  }
+}
+
+void OverrideJournal::advance() {
+  if (context_.consensus.is_host_state_durable || context_.consensus.has_disk_fault) {
+    for (std::string& request_id : std::exchange(unanswered_ids_, {})) {
+      forwarder_.add_answer({std::move(request_id), {}});
+    }
+  }
+  const auto is_recorded = [&](const OperatorRequest& request) {
+    return context_.state.find_result(request.request_id).has_value();
+  };
+  if (std::erase_if(requests_, is_recorded) > 0) {
+    raft_.set_host_state(encode(requests_));
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "controller/commands/request_forwarder.hpp"
+
+namespace ras {
+
+/// Keeps each recovery override on this controller's disk until the log has it. An override acts
+/// while there is no leader, so nothing else would record it after a restart.
+class OverrideJournal {
+ public:
+  OverrideJournal(const ControllerContext& context, RequestForwarder& forwarder, raft::Node& raft);
+
+  bool has_request(std::string_view request_id) const;
+  /// The request is answered once it is on disk, or once the disk has failed.
+  void add_request(const OperatorRequest& request);
+  /// Call after the context's consensus status has been updated.
+  void advance();
+
+ private:
+  const ControllerContext& context_;
+  RequestForwarder& forwarder_;
+  raft::Node& raft_;
+  std::vector<OperatorRequest> requests_;
+  std::vector<std::string> unanswered_ids_;
+};
+
+}  // namespace ras

@@ -1,0 +1,75 @@
+#include <gtest/gtest.h>
+
+#include "tests/raft/test_cluster.hpp"
+
+namespace ras::raft {
+namespace {
+
+constexpr PeerId peer_count = 5;
+
+void commit_payloads(TestCluster& cluster, int count) {
+  const PeerId leader = cluster.wait_for_leader();
+  for (int index = 0; index < count; ++index) {
+    ASSERT_TRUE(cluster.commit(leader));
+  }
+  cluster.run_for(1s);
+}
+
+/// Does what the host does for Status::has_conflicting_log.
+void expect_conflict_and_recovery(TestCluster& cluster, PeerId peer) {
+  const StoredState disk = cluster[peer].disk;
+  cluster.restart(peer);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(peer).has_conflicting_log; }, 3s));
+  EXPECT_EQ(cluster[peer].disk.entries.back().position, disk.entries.back().position);
+  cluster.kill(peer);
+  cluster[peer].disk = {};
+  cluster.restart(peer);
+  commit_payloads(cluster, 1);
+  EXPECT_EQ(cluster[peer].applied, cluster.get_committed());
+}
+
+TEST(HistoryConflict, LogOfAnotherHistoryDeposesNoLeaderAndIsGivenUp) {
+  for (const HistoryId foreign_id : {released_history_id, HistoryId{8}}) {
+    TestCluster cluster({.peer_count = peer_count});
+    for (PeerId peer = 0; peer < peer_count; ++peer) {
+      cluster[peer].node->set_history_id(7);
+    }
+    commit_payloads(cluster, 3);
+    const PeerId leader = cluster.wait_for_leader();
+    const Term term = cluster.get_status(leader).term;
+    const PeerId follower = (leader + 1) % peer_count;
+    cluster.kill(follower);
+    cluster[follower].disk = {{50, std::nullopt, foreign_id}, {}, {{{50, 1}, share_bytes({1})}}};
+    expect_conflict_and_recovery(cluster, follower);
+    EXPECT_EQ(cluster.get_status(leader).term, term);
+    EXPECT_EQ(cluster.get_committed().size(), 4);
+  }
+}
+
+TEST(HistoryConflict, CommitsThatAnOverrideHasLostAreNotOverwritten) {
+  for (const std::size_t snapshot_threshold : {1000, 8}) {
+    TestCluster cluster(
+        {.peer_count = peer_count, .snapshot_threshold_entries = snapshot_threshold});
+    commit_payloads(cluster, 2);
+    const StoredState old_disk = cluster[0].disk;
+    // Node 4 holds commits that the restored disks lack.
+    StoredState newer_disk = old_disk;
+    const LogPosition last = old_disk.entries.back().position;
+    newer_disk.entries.push_back({{last.term + 1, last.index + 1}, share_bytes({})});
+    newer_disk.hard_state.term = last.term + 1;
+    newer_disk.commit_index = last.index + 1;
+    for (PeerId peer = 0; peer < peer_count; ++peer) {
+      cluster.kill(peer);
+      cluster[peer].disk = peer < 4 ? old_disk : newer_disk;
+    }
+    for (PeerId peer = 0; peer < 4; ++peer) {
+      cluster.restart(peer);
+      cluster[peer].node->force_recovery();
+    }
+    commit_payloads(cluster, 20);
+    expect_conflict_and_recovery(cluster, 4);
+  }
+}
+
+}  // namespace
+}  // namespace ras::raft

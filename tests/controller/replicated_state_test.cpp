@@ -1,4 +1,5 @@
 #include "arming/compute_table.hpp"
+#include "arming/local_default/compute_default.hpp"
 #include "base/errors.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
@@ -57,6 +58,82 @@ TEST(ReplicatedState, EpisodesDoNotDependOnTheOrderOfCommits) {
     EXPECT_EQ(entries, expected.value_or(entries));
     expected = entries;
   } while (std::ranges::next_permutation(events, {}, &EventRecord::id).found);
+}
+
+void commit_tables(ReplicatedState& state, Version first, Version last) {
+  for (Version version = first; version <= last; ++version) {
+    state.apply_command(make_table(version, version * 2s));
+  }
+}
+
+/// A local default that opens nothing.
+CommitTable make_default(Duration snapshot_offset) {
+  const GridModel& model = *get_test_model();
+  static const ComputedTable computed = [&] {
+    Settings settings = make_default_settings(model);
+    std::ranges::fill(settings.modes, ContingencyMode::disarmed);
+    return compute_default_table(model, settings);
+  }();
+  return {make_stored_table(computed, {start_time + snapshot_offset}, {}, 1)};
+}
+
+TEST(ReplicatedState, LateEventOnAnEarlierVersionLeavesAnAcknowledgedEntry) {
+  for (const Version last_version : {3, 40}) {
+    ReplicatedState state = make_state();
+    commit_tables(state, 1, 3);
+    const EventRecord event = make_event(0, make_table(3, 6s), 1500ms);
+    state.apply_command(RecordTrips{{event}, {{{.feeder = 3, .event = event.id, .version = 3}}}});
+    const PrefixEntry entry = state.get_history().find_event(event.id)->entry;
+    ASSERT_THAT(entry.feeders, Not(IsEmpty()));
+    commit_tables(state, 4, last_version);
+    state.apply_command(RecordTrips{{make_event(1, make_table(1, 2s), 5s)}});
+    EXPECT_THAT(state.get_history().events, SizeIs(2));
+    EXPECT_EQ(state.get_history().find_event(event.id)->entry, entry) << last_version;
+  }
+}
+
+TEST(ReplicatedState, ReportOfARestartedDetectorLeavesTheVersion) {
+  ReplicatedState state = make_state();
+  commit_tables(state, 1, 1);
+  const EventRecord event = make_event(0, make_table(1, 2s), 1500ms);
+  state.apply_command(RecordTrips{{event}});
+  state.apply_command(RecordTrips{{{event.id, event.detected_at}}});
+  EXPECT_EQ(state.get_history().events.at(0)->record, event);
+}
+
+TEST(ReplicatedState, EventOnTheLocalDefaultKeepsTheOneThatTheFieldHeld) {
+  const TableId held = get_test_default_table()->image.id;
+  for (const auto& [named, detection_offset] : {std::pair{TableId{}, 1s}, {held, 9s}}) {
+    ReplicatedState state = make_state();
+    state.apply_command(make_default(5s));
+    state.apply_command(RecordTrips{{{{0, 1}, start_time + detection_offset, named}}});
+    EXPECT_EQ(state.get_history().events.at(0)->entry.table, held);
+    EXPECT_THAT(state.get_history().events.at(0)->entry.feeders, Not(IsEmpty()));
+  }
+}
+
+TEST(ReplicatedState, ReplacedDefaultsEvictNoVersion) {
+  ReplicatedState state = make_state({.recent_table_count = 4, .recent_table_bytes = 0});
+  commit_tables(state, 1, 4);
+  for (int count = 1; count <= 10; ++count) {
+    state.apply_command(make_default(count * 1s));
+  }
+  EXPECT_NE(state.get_history().find_version(1), nullptr);
+  EXPECT_THAT(state.get_history().tables, SizeIs(8));
+}
+
+TEST(ReplicatedState, TablesOfFunctionalTestsEvictNoTableOfAnEpisode) {
+  RetentionLimits limits{.recent_table_count = 2, .recent_table_bytes = 0};
+  limits.episode_table_bytes = 1;
+  ReplicatedState state = make_state(limits);
+  for (Version version = 1; version <= 10; ++version) {
+    const CommitTable table = make_table(version, version * 2s);
+    EventRecord event = make_event(0, table, 1500ms);
+    event.id.is_test = version > 1;
+    state.apply_command(table);
+    state.apply_command(RecordTrips{{event}});
+  }
+  EXPECT_NE(state.get_history().find_version(1), nullptr);
 }
 
 TEST(ReplicatedState, SecondMakeupForTheSameDeficitIsVoid) {

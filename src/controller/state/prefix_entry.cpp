@@ -41,14 +41,17 @@ void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const Hi
 PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix,
                                   const History& history, DecodedTableCache& decoded_tables) {
   const TablePointer stored = prefix.table.version == default_version
-                                  ? history.default_table
+                                  ? history.find_default_table(prefix.events.back())
                                   : history.find_table(prefix.table);
   if (!stored) {
     return {prefix.table, false};
   }
   const auto table = decoded_tables.get_table(*stored);
   if (const std::optional<LocalDefault>& local_default = table->local_default) {
-    return predict_default_targets(*local_default, prefix.events, history, decoded_tables);
+    PrefixEntry entry =
+        predict_default_targets(*local_default, prefix.events, history, decoded_tables);
+    entry.table = stored->image.id;
+    return entry;
   }
   // The cache can evict a table during the computation.
   std::vector used_tables{table};

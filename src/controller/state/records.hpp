@@ -95,13 +95,16 @@ struct StoredEvent {
   std::optional<Version> used_version;
   /// Reported as tripped on the evidence of telemetry alone; in ascending order.
   std::vector<FeederId> open_targets;
+  /// The newest version at the event's first commit.
+  Version stored_at_version = default_version;
 
   TimePoint get_comparable_time() const {
     return precedes_time_step ? TimePoint{} : record.detected_at;
   }
   RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders, is_makeup_sufficient,
              removed_field, removed_field, carried_events, deferred_mw, precedes_time_step,
-             carried_feeders, carried_mw, is_unverified, used_version, open_targets)
+             carried_feeders, carried_mw, is_unverified, used_version, open_targets,
+             stored_at_version)
 };
 
 using EventPointer = std::shared_ptr<const StoredEvent>;

@@ -4,6 +4,7 @@
 
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
+#include "controller/state/record_revision.hpp"
 #include "controller/state/released_episode.hpp"
 #include "controller/state/replicated_state.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -104,12 +105,14 @@ EventId ReplicatedState::store_event(EventRecord record, bool is_unverified,
   while (!known && history_.find_event(record.id)) {
     ++record.id.sequence;
   }
-  if (known && known->record == record) {
+  if (known && (known->record == record || !may_replace_report(*known, record, history_))) {
     return record.id;
   }
-  StoredEvent event =
-      known ? *known
-            : StoredEvent{.record = record, .episode = record.id, .is_unverified = is_unverified};
+  StoredEvent event = known ? *known
+                            : StoredEvent{.record = record,
+                                          .episode = record.id,
+                                          .is_unverified = is_unverified,
+                                          .stored_at_version = history_.get_newest_version()};
   const TimePoint changed_at = std::min(record.detected_at, event.record.detected_at);
   event.record = record;
   if (record.id.is_test) {
@@ -152,8 +155,7 @@ void ReplicatedState::assign_episodes(TimePoint changed_at, bool is_unverified) 
       if (is_unverified || event.is_unverified) {
         event.deferred_mw = stored->deferred_mw;
       }
-      // A late report must not erase an entry whose table has been dropped since.
-      if (event.entry.is_known || stored->entry.feeders.empty()) {
+      if (may_replace_entry(*stored, event, history_)) {
         const bool is_first = event.episode == event.record.id;
         record_targets(event,
                        is_first ? event.entry.feeders

@@ -51,32 +51,51 @@ void prune_models(History& history, const RetentionLimits& limits) {
   }
 }
 
-void prune_tables(History& history, const RetentionLimits& limits) {
-  std::set<TableId> used;
-  std::size_t used_bytes = 0;
+/// Adds the tables of the real events, or of the tests, newest first, up to max_bytes.
+void add_event_tables(const History& history, bool is_test, std::size_t max_bytes,
+                      std::set<TableId>& kept) {
+  std::size_t bytes = 0;
   for (const EventPointer& event : history.events | std::views::reverse) {
-    const auto table = history.tables.find(event->entry.table);
-    if (table != history.tables.end() && used.insert(table->first).second) {
-      used_bytes += get_size_bytes(*table->second);
+    const auto table = event->record.id.is_test == is_test ? history.tables.find(event->entry.table)
+                                                           : history.tables.end();
+    if (table != history.tables.end() && kept.insert(table->first).second) {
+      bytes += get_size_bytes(*table->second);
     }
-    if (used_bytes >= limits.episode_table_bytes) {
+    if (bytes >= max_bytes) {
       break;
     }
   }
-  std::size_t recent_count = 0;
-  for (std::size_t bytes = 0; const auto& [id, table] : history.tables | std::views::reverse) {
+}
+
+/// Adds the newest versions, or the local defaults that were replaced last.
+void add_recent_tables(const History& history, bool is_default, const RetentionLimits& limits,
+                       std::set<TableId>& kept) {
+  const std::size_t max_count =
+      limits.recent_table_count * (is_default ? 1 : max_recent_table_factor);
+  std::size_t count = 0;
+  std::size_t bytes = 0;
+  for (const auto& [id, table] : history.tables | std::views::reverse) {
+    if ((id.version == default_version) != is_default) {
+      continue;
+    }
     bytes += get_size_bytes(*table);
-    if (recent_count >= limits.recent_table_count &&
-        (bytes > limits.recent_table_bytes ||
-         recent_count >= max_recent_table_factor * limits.recent_table_count)) {
+    if (++count > max_count ||
+        (count > limits.recent_table_count && bytes > limits.recent_table_bytes)) {
       break;
     }
-    ++recent_count;
+    kept.insert(id);
+    // A node that was cut off after this version still holds its local default.
+    kept.insert(table->image.header.default_table);
   }
-  std::size_t remaining_count = history.tables.size();
-  std::erase_if(history.tables, [&](const auto& table) {
-    return remaining_count-- > recent_count && !used.contains(table.first);
-  });
+}
+
+void prune_tables(History& history, const RetentionLimits& limits) {
+  std::set<TableId> kept;
+  add_event_tables(history, /*is_test=*/false, limits.episode_table_bytes, kept);
+  add_event_tables(history, /*is_test=*/true, limits.test_table_bytes, kept);
+  add_recent_tables(history, /*is_default=*/false, limits, kept);
+  add_recent_tables(history, /*is_default=*/true, limits, kept);
+  std::erase_if(history.tables, [&](const auto& table) { return !kept.contains(table.first); });
 }
 
 }  // namespace

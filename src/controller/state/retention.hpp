@@ -21,6 +21,8 @@ struct RetentionLimits {
   std::size_t action_count = 4096;
   /// Besides revision 0.
   std::size_t model_revision_count = 32;
+  /// For the tables that functional tests used, newest first.
+  std::size_t test_table_bytes = std::size_t{1} << 20;
 };
 
 /// Removes the oldest records, and whole episodes only, until the history is within the limits.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "controller/state/record_revision.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -24,6 +25,11 @@ constexpr Duration claim_life = 5s;
 /// A corrected time is only an estimate, and an uncorrected copy of a corrected report is misdated.
 bool can_replace(const EventRecord& report, const EventRecord& known) {
   return !report.id.is_test && is_same_loss(report, known) && !is_time_corrected(report);
+}
+
+bool is_ordered_test(const History& history, const EventId& test) {
+  return std::ranges::any_of(history.actions,
+                             [&](const auto& action) { return action->result.test_event == test; });
 }
 
 }  // namespace
@@ -90,8 +96,10 @@ void EventRegistry::add_committed(const EventRecord& record, TimePoint now) {
   if (known != nullptr || events_.contains(record.id) ||
       (now < record.detected_at + horizon && record.detected_at < now + timing::table_period)) {
     // The leader may have missed the report that the substations prefer.
+    const EventPointer stored = context_.get_history().find_event(record.id);
     const bool keeps_own_report =
-        known != nullptr && can_replace(known->record, record) && !log_.is_preferred(record);
+        known != nullptr && can_replace(known->record, record) && !log_.is_preferred(record) &&
+        stored && may_replace_report(*stored, known->record, context_.get_history());
     EventRecord preferred = keeps_own_report ? known->record : record;
     preferred.id = record.id;
     set_record(preferred, now);
@@ -225,12 +233,14 @@ void EventRegistry::advance(TimePoint now) {
     const EventRecord& report = claim.record;
     const PointRecord* const element =
         context_.telemetry.find_point({PointKind::contingency, report.id.contingency});
-    if (report.id.is_test || now < claim.heard_at + lone_witness_delay || find_known_id(report)) {
+    if (now < claim.heard_at + lone_witness_delay || find_known_id(report)) {
       continue;
     }
-    if (!element->is_closed) {
+    if (report.id.is_test ? is_ordered_test(context_.get_history(), report.id)
+                          : !element->is_closed) {
       accept_report(report, false, now);
-    } else if (now > report.detected_at + timing::scale_to_telemetry(unverified_delay)) {
+    } else if (!report.id.is_test &&
+               now > report.detected_at + timing::scale_to_telemetry(unverified_delay)) {
       add_unverified(report, now);
     }
   }

@@ -1,5 +1,6 @@
 #include "controller/tracking/trip_recorder.hpp"
 
+#include "controller/state/record_revision.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -154,7 +155,8 @@ void TripRecorder::collect_events(RecordTrips& batch, TimePoint now) {
     const EventPointer stored = context_.get_history().find_event(id);
     // Only the leader corrects a committed record, so that controllers cannot take turns.
     const bool is_committed =
-        stored && (stored->record == known.record || !context_.consensus.is_ready_leader);
+        stored && (stored->record == known.record || !context_.consensus.is_ready_leader ||
+                   !may_replace_report(*stored, known.record, context_.get_history()));
     if (is_committed || now < stable_at || !may_submit(known.heard_at, now)) {
       continue;
     }

@@ -1,0 +1,51 @@
+#include "controller/state/record_revision.hpp"
+
+#include <algorithm>
+
+namespace ras {
+namespace {
+
+/// Spans a node's longest interval between repeats of a confirmation.
+constexpr Version provisional_version_count = 4;
+
+bool is_contradicted(const StoredEvent& event) {
+  return event.used_version && event.used_version != event.entry.table.version;
+}
+
+bool is_final(const StoredEvent& event, const History& history) {
+  return history.get_newest_version() >= event.stored_at_version + provisional_version_count;
+}
+
+}  // namespace
+
+bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
+                        const History& history) {
+  // A log of release 0.1 is replayed as that release applied it.
+  if (report.stored_episode_start != TimePoint{} ||
+      (is_contradicted(stored) && report.table.version == stored.used_version)) {
+    return true;
+  }
+  // A detector that has restarted reports the loss again, without the table or the power.
+  const bool loses_table = report.table.version != stored.record.table.version &&
+                           (report.table.version == default_version ||
+                            (stored.used_version == stored.record.table.version &&
+                             stored.used_version != default_version));
+  return !is_final(stored, history) && !loses_table && (report.power_kw || !stored.record.power_kw);
+}
+
+bool may_replace_entry(const StoredEvent& stored, const StoredEvent& revised,
+                       const History& history) {
+  const PrefixEntry& entry = stored.entry;
+  if (!revised.entry.is_known && !entry.feeders.empty()) {
+    return false;
+  }
+  if (revised.entry.table != entry.table && stored.used_version) {
+    return is_contradicted(stored) &&
+           (!is_final(stored, history) || revised.entry.table.version == stored.used_version);
+  }
+  return !is_final(stored, history) ||
+         (revised.entry.table == entry.table && revised.episode == stored.episode &&
+          std::ranges::includes(revised.entry.feeders, entry.feeders));
+}
+
+}  // namespace ras

@@ -1,0 +1,84 @@
+// What the controllers have acknowledged stays as it is.
+
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class StoredHistory : public ControllerCluster {
+ protected:
+  StoredHistory() { run_until_armed(); }
+
+  EventPointer store_large_event() {
+    const EventRecord event = trip_contingency(find_large_contingency());
+    open_targets(event);
+    run_for(1s);
+    return get_history().find_event(event.id);
+  }
+};
+
+TEST_F(StoredHistory, OverrideIsRecordedAfterARestartAndAnsweredAgain) {
+  nodes[1].controller.reset();
+  nodes[2].controller.reset();
+  start_controller(0);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(execute(0, OverrideRecovery{}, "override").status, CommandStatus::committed);
+    run_for(3s);
+  }
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_until([&] { return get_history().find_action("override") != nullptr; });
+  run_for(1s);
+  EXPECT_THAT(get_history().actions, SizeIs(1));
+}
+
+TEST_F(StoredHistory, DiskOfAnotherHistoryChangesNothing) {
+  const raft::StoredState foreign_disk = [&] {
+    run_for(20s);
+    return nodes[0].disk;
+  }();
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    nodes[index].disk = {};
+    start_controller(index);
+  }
+  run_until_armed();
+  const EventPointer event = store_large_event();
+  nodes[0].disk = foreign_disk;
+  nodes[0].disk.hard_state.term += 10;
+  start_controller(0);
+  run_for(5s);
+  EXPECT_TRUE(nodes[0].controller->get_consensus_status().has_conflicting_log);
+  EXPECT_TRUE(get_view(get_leader())->status.is_armed);
+  EXPECT_NE(get_history().find_event(event->record.id), nullptr);
+}
+
+TEST_F(StoredHistory, OrderedTestThatOnlyOneSubstationReportsIsStored) {
+  const EventId test =
+      execute(0, StartFunctionalTest{find_large_contingency()}).test_event.value_or(EventId{});
+  const EventRecord event{test, get_now(), get_history().find_active_table(get_now())->image.id};
+  send_to_controllers(get_substation(0), Confirmation{{event}, {}, get_now()});
+  run_for(3s);
+  EXPECT_NE(get_history().find_event(test), nullptr);
+}
+
+using Leadership = ControllerCluster;
+
+TEST_F(Leadership, PassesDirectlyToTheControllerThatHearsTheField) {
+  run_until_armed();
+  for (int count = 0; count < 3; ++count) {
+    const std::uint32_t last = get_leader() == 2 ? 1 : 2;
+    for (std::uint32_t index = 0; index < controller_count; ++index) {
+      nodes[index].is_cut_from_field = index != last;
+    }
+    const raft::Term term = nodes[last].controller->get_consensus_status().term;
+    run_for(8s);
+    EXPECT_EQ(get_leader(), last);
+    EXPECT_EQ(nodes[last].controller->get_consensus_status().term, term + 1);
+  }
+}
+
+}  // namespace
+}  // namespace ras

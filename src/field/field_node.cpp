@@ -146,10 +146,17 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
     for (const auto& [contingency, count] : table->header.covered_counts) {
       covered_counts_[contingency] = std::max(covered_counts_[contingency], count);
     }
-    table_receiver_.request_table(table->header.default_table, now);
     table->received_at = now;
     tables_.add(std::move(*table));
-    erase_distant_events(tables_.find_newest()->id.snapshot_time);
+    const CachedTable& newest = *tables_.find_newest();
+    // A detector that is cut off can still serve an expired version, and its local default.
+    if (now <= newest.id.snapshot_time + timing::table_life &&
+        newest.header.default_table != TableId{}) {
+      table_receiver_.require_default_table(newest.header.default_table, now);
+    } else {
+      table_receiver_.request_table(newest.header.default_table, now);
+    }
+    erase_distant_events(newest.id.snapshot_time);
   }
   process_table(*decoding.image, std::move(decoding.fragments), now);
   update_status(now);
@@ -265,6 +272,14 @@ void FieldNode::set_alarm(FieldAlarm alarm, bool is_active) {
     actions_.alarms.push_back({alarm, is_active});
     heartbeat_at_ = TimePoint{};
   }
+}
+
+void FieldNode::set_key_epochs(Bytes epochs) {
+  // A detector relays the local default, so it fetches it again with a current signature.
+  if (self_.role == Role::detector && epochs != key_epochs_) {
+    table_receiver_.set_default_table({});
+  }
+  key_epochs_ = std::move(epochs);
 }
 
 void FieldNode::set_default_table(const TableId& table) {

@@ -56,7 +56,7 @@ class FieldNode {
   void count_drop(DropCause cause) { ++drop_counts_[static_cast<std::size_t>(cause)]; }
   void set_alarm(FieldAlarm alarm, bool is_active);
   /// Sets Heartbeat::key_epochs, from which operators follow a rotation.
-  void set_key_epochs(Bytes epochs) { key_epochs_ = std::move(epochs); }
+  void set_key_epochs(Bytes epochs);
   void set_failed_paths(std::vector<std::uint32_t> paths) { failed_paths_ = std::move(paths); }
   void set_provisioned_model(const ProvisionedModel& model) { provisioned_model_ = model; }
 

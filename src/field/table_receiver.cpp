@@ -37,7 +37,8 @@ TableReceiver::TableReceiver(NodeId self, std::uint32_t controller_count,
 
 bool TableReceiver::is_needed(const TableId& table) const {
   if (table.version == default_version) {
-    return table > default_table_;
+    return required_default_table_ ? table == required_default_table_ && table != default_table_
+                                   : table > default_table_;
   }
   return complete_tables_.empty() ||
          (!complete_tables_.contains(table) && is_retained(table, *complete_tables_.rbegin()));
@@ -115,6 +116,12 @@ void TableReceiver::request_table(const TableId& table, TimePoint now) {
   if (assembly != nullptr && assembly->request_count == 0) {
     assembly->request_at = now;
   }
+}
+
+void TableReceiver::require_default_table(const TableId& table, TimePoint now) {
+  required_default_table_ = table;
+  std::erase_if(assemblies_, [&](const auto& assembly) { return !is_needed(assembly.first); });
+  request_table(table, now);
 }
 
 std::vector<SectionRequest> TableReceiver::find_missing(const Assembly& assembly,

@@ -24,8 +24,11 @@ class TableReceiver {
   void observe_sender(NodeId sender, const TableId& table);
   /// Fetches the table at once, unless it is held or too old.
   void request_table(const TableId& table, TimePoint now);
-  /// Only a local default newer than this one is accepted.
+  /// The local default that the node holds.
   void set_default_table(const TableId& table) { default_table_ = table; }
+  /// Fetches the local default that the newest version names, unless it is held. From then on no
+  /// other is accepted: a restore from backup can make an earlier one current again.
+  void require_default_table(const TableId& table, TimePoint now);
 
   void handle_timer(TimePoint now, std::vector<OutgoingMessage>& messages);
   TimePoint get_deadline() const;
@@ -57,6 +60,7 @@ class TableReceiver {
   std::map<TableId, Assembly> assemblies_;
   std::set<TableId> complete_tables_;
   TableId default_table_;
+  std::optional<TableId> required_default_table_;
   TimePoint discover_at_;
   std::uint32_t discovery_count_ = 0;
   std::uint32_t source_index_;

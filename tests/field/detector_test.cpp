@@ -53,6 +53,24 @@ class DetectorTest : public FieldFixture {
   }
 };
 
+TEST_F(DetectorTest, FetchesTheDefaultAgainAfterAKeyRotationAndNamesItInAnEvent) {
+  TableImage local_default = make_image(0, make_table(0));
+  local_default.id.snapshot_time = TimePoint(1s);
+  for (const Version version : {6, 7}) {
+    node->set_key_epochs({static_cast<std::uint8_t>(version)});
+    TableImage table = make_image(version, make_table(version));
+    table.header.default_table = local_default.id;
+    deliver_image(table);
+    advance_to(now);
+    EXPECT_THAT(take_messages<TableRequest>(),
+                testing::Contains(testing::Field(&TableRequest::table, local_default.id)));
+    deliver_image(local_default);
+  }
+  advance_to(30s);
+  confirm_time();
+  EXPECT_EQ(trip().table, local_default.id);
+}
+
 TEST_F(DetectorTest, TheFirstRoundIsSentTwiceUnlessTheEventIsHeld) {
   open_breaker(0);
   const auto notices = take_messages<EventNotice>();

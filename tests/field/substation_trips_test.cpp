@@ -130,6 +130,24 @@ TEST_F(SubstationTest, RefreshedDefaultIsFetchedAndSurvivesRestart) {
   EXPECT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
 }
 
+TEST_F(SubstationTest, EarlierDefaultIsAdoptedWhenTheNewestVersionNamesIt) {
+  // A restore from backup makes the default of version 7 current again.
+  for (const Version version : {6, 7}) {
+    TableImage local_default = make_image(0, make_table(version));
+    local_default.id.snapshot_time = TimePoint(version == 6 ? 2s : 1s);
+    TableImage table = make_image(version, make_table(version));
+    table.header.default_table = local_default.id;
+    deliver_image(table);
+    deliver_image(local_default);
+    advance_to(now + 1s);
+    finish_writes();
+    EXPECT_EQ(take_messages<Heartbeat>().back().default_table, local_default.id);
+  }
+  restart(disk);
+  deliver(detector_a, EventNotice{make_event(0, 0)});
+  EXPECT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
+}
+
 TEST_F(SubstationTest, DetectorCannotReportAnotherSitesContingency) {
   deliver({Role::detector, 2}, EventNotice{make_event(0, 5)});
   EXPECT_THAT(take_commands(), IsEmpty());

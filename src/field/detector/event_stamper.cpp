@@ -42,6 +42,10 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   // send their events with no hold, so an older table must not become their version.
   if (table == nullptr ||
       (is_successor_due(table->header, detection.detected_at) && started_at > scheduled_snapshot)) {
+    // The history needs the local default that the field holds, which may since have been replaced.
+    if (const CachedTable* const newest = tables.find_newest()) {
+      event.table = newest->header.default_table;
+    }
     return event;
   }
   event.table = table->id;

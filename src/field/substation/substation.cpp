@@ -26,8 +26,7 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
     throw InputError("the local default has no valid section for zone {}", zone);
   }
   // Both files can be recovered from the controllers, so a damaged one does not stop protection.
-  const auto refreshed_default = decode_table_image(stored.default_table);
-  if (refreshed_default && refreshed_default->id > provisioned_default.id) {
+  if (const auto refreshed_default = decode_table_image(stored.default_table)) {
     adopt_default_table(*refreshed_default);
   }
   set_alarm(FieldAlarm::disk_failure, !journal_.load_file(stored.journal, clocks.wall));

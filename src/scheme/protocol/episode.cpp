@@ -16,10 +16,11 @@ auto get_detection_order(const EventRecord& event) {
 /// it. A report that is held in full gains less than the margin of timing::arrival_bound for a
 /// fresher table, so it still arrives before any report that it beats is released.
 auto get_report_rank(const EventRecord& report) {
-  const Duration table_age = report.hold < timing::arrival_bound
-                                 ? timing::table_life
-                                 : std::clamp(report.detected_at - report.table.snapshot_time,
-                                              Duration{}, timing::table_life);
+  const Duration table_age =
+      report.hold < timing::arrival_bound || report.table.version == default_version
+          ? timing::table_life
+          : std::clamp(report.detected_at - report.table.snapshot_time, Duration{},
+                       timing::table_life);
   const Duration margin = timing::arrival_bound - timing::get_settings().max_delay;
   const Duration penalty = margin * table_age.count() / timing::table_retention.count();
   return std::tuple(report.detected_at + report.hold + penalty, report.detected_at,

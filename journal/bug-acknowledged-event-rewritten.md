@@ -9,6 +9,9 @@ version 5 and 206 MW into version 3 and 0 MW. After a restart of all nodes, a de
 **Fix.** `record_revision.cpp` says when a record may change. It is provisional for four versions. A version that its trips
 confirm never changes, and a report without the table or the power never replaces one with them.
 
+The first attempt failed two simulator seeds. A late event within a stored episode split it in two, and an episode that kept its own
+version raised no `mixed_versions`. Episodes are now listed by ID, not by adjacency, and are kept as a whole.
+
 **Cost.** A very late event forms an episode of its own, even if it overlapped with a stored one.
 
 **Tests.** `ReplicatedState.LateEventOnAnEarlierVersionLeavesAnAcknowledgedEntry`,

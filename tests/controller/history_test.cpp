@@ -59,7 +59,7 @@ TEST_F(StoredHistory, OrderedTestThatOnlyOneSubstationReportsIsStored) {
   const EventId test =
       execute(0, StartFunctionalTest{find_large_contingency()}).test_event.value_or(EventId{});
   const EventRecord event{test, get_now(), get_history().find_active_table(get_now())->image.id};
-  send_to_controllers(get_substation(0), Confirmation{{event}, {}, get_now()});
+  send_to_controllers(get_substation(0), Confirmation{{event}, {{.event = test}}, get_now()});
   run_for(3s);
   EXPECT_NE(get_history().find_event(test), nullptr);
 }

@@ -92,6 +92,19 @@ TEST(ReplicatedState, LateEventOnAnEarlierVersionLeavesAnAcknowledgedEntry) {
   }
 }
 
+TEST(ReplicatedState, LateEventOnAnotherVersionDoesNotSplitAnEpisode) {
+  ReplicatedState state = make_state();
+  commit_tables(state, 1, 2);
+  const CommitTable table = make_table(1, 2s);
+  const std::vector events = {make_event(0, table, 1500ms), make_event(1, table, 3500ms)};
+  state.apply_command(RecordTrips{events});
+  const auto episode = state.get_history().get_episodes().at(0);
+  commit_tables(state, 3, 10);
+  state.apply_command(RecordTrips{{make_event(2, make_table(2, 4s), 1400ms)}});
+  EXPECT_THAT(state.get_history().get_episodes(), ElementsAre(SizeIs(1), episode));
+  EXPECT_THAT(state.get_history().get_episodes(1), ElementsAre(episode));
+}
+
 TEST(ReplicatedState, ReportOfARestartedDetectorLeavesTheVersion) {
   ReplicatedState state = make_state();
   commit_tables(state, 1, 1);

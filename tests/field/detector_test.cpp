@@ -57,6 +57,7 @@ TEST_F(DetectorTest, FetchesTheDefaultAgainAfterAKeyRotationAndNamesItInAnEvent)
   TableImage local_default = make_image(0, make_table(0));
   local_default.id.snapshot_time = TimePoint(1s);
   for (const Version version : {6, 7}) {
+    advance_to(2s * version - 1s);
     node->set_key_epochs({static_cast<std::uint8_t>(version)});
     TableImage table = make_image(version, make_table(version));
     table.header.default_table = local_default.id;

@@ -45,6 +45,16 @@ bool is_forced_version_change(std::span<const EventPointer> previous, const Stor
          first.carried_events.size() >= previous.front()->carried_events.size() + previous.size();
 }
 
+/// Whether the episode's version neither covers nor carries the previous one's last event, which
+/// was then reported too late for it.
+bool has_missed_event(std::span<const EventPointer> previous, const StoredEvent& first) {
+  return !previous.empty() && previous.back()->entry.table.version != default_version &&
+         first.entry.is_known && first.entry.table.version != default_version &&
+         !is_covered(first.entry.table, {.detected_at = previous.back()->get_comparable_time()}) &&
+         std::ranges::count(first.carried_events, previous.back()->record.id, &CarriedEvent::id) ==
+             0;
+}
+
 std::vector<Alarm> review_episode(const ControllerContext& context,
                                   std::span<const EventPointer> previous_episode,
                                   std::span<const EventPointer> episode, TimePoint now) {
@@ -71,7 +81,8 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
       }
     }
   }
-  if (!versions.empty() && is_forced_version_change(previous_episode, *episode.front())) {
+  if (!versions.empty() && (is_forced_version_change(previous_episode, *episode.front()) ||
+                            has_missed_event(previous_episode, *episode.front()))) {
     versions.insert(previous_episode.back()->entry.table.version);
   }
   if (versions.size() > 1) {

@@ -184,17 +184,24 @@ std::vector<EventPointer> History::find_episode(const EventId& event) const {
 
 std::vector<std::vector<EventPointer>> History::get_episodes(std::size_t max_count) const {
   std::vector<std::vector<EventPointer>> episodes;
+  // The indices of those whose first event is still to come. A late event can lie within another
+  // event's episode.
+  std::map<EventId, std::size_t> incomplete;
   for (const EventPointer& stored : events | std::views::reverse) {
-    if (stored->record.id.is_test) {
+    if (episodes.size() == max_count && incomplete.empty()) {
+      break;
+    }
+    if (stored->record.id.is_test ||
+        (episodes.size() == max_count && !incomplete.contains(stored->episode))) {
       continue;
     }
-    if (episodes.empty() || episodes.back().back()->episode != stored->episode) {
-      if (episodes.size() == max_count) {
-        break;
-      }
-      episodes.emplace_back();
+    const auto [position, is_new] = incomplete.try_emplace(stored->episode, episodes.size());
+    std::vector<EventPointer>& episode =
+        is_new ? episodes.emplace_back() : episodes[position->second];
+    episode.insert(episode.begin(), stored);
+    if (stored->record.id == stored->episode) {
+      incomplete.erase(position);
     }
-    episodes.back().insert(episodes.back().begin(), stored);
   }
   std::ranges::reverse(episodes);
   return episodes;

@@ -33,7 +33,7 @@ bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
   return !is_final(stored, history) && !loses_table && (report.power_kw || !stored.record.power_kw);
 }
 
-bool may_replace_entry(const StoredEvent& stored, const StoredEvent& revised,
+bool may_replace_entry(const StoredEvent& stored, const StoredEvent& revised, bool is_episode_kept,
                        const History& history) {
   const PrefixEntry& entry = stored.entry;
   if (!revised.entry.is_known && !entry.feeders.empty()) {
@@ -43,9 +43,9 @@ bool may_replace_entry(const StoredEvent& stored, const StoredEvent& revised,
     return is_contradicted(stored) &&
            (!is_final(stored, history) || revised.entry.table.version == stored.used_version);
   }
-  return !is_final(stored, history) ||
-         (revised.entry.table == entry.table && revised.episode == stored.episode &&
-          std::ranges::includes(revised.entry.feeders, entry.feeders));
+  return !is_episode_kept && (!is_final(stored, history) ||
+                              (revised.entry.table == entry.table &&
+                               std::ranges::includes(revised.entry.feeders, entry.feeders)));
 }
 
 }  // namespace ras

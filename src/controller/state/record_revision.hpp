@@ -15,7 +15,8 @@ bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
                         const History& history);
 
 /// Whether the event may take the episode and the entry that a change of the events gives it.
-bool may_replace_entry(const StoredEvent& stored, const StoredEvent& revised,
+/// is_episode_kept says that an earlier event of its stored episode may not.
+bool may_replace_entry(const StoredEvent& stored, const StoredEvent& revised, bool is_episode_kept,
                        const History& history);
 
 }  // namespace ras

@@ -1,6 +1,7 @@
 // ReplicatedState: events, their grouping into episodes, and trips.
 
 #include <ranges>
+#include <set>
 
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
@@ -137,6 +138,7 @@ void ReplicatedState::assign_episodes(TimePoint changed_at, bool is_unverified) 
       [](const EventPointer& event) { return event->get_comparable_time(); });
   EventLog log = history_.make_event_log();
   const StoredEvent* previous = nullptr;
+  std::set<EventId> kept_episodes;
   for (EventPointer& stored : std::ranges::subrange(first, events.end())) {
     if (stored->record.id.is_test) {
       continue;
@@ -155,7 +157,7 @@ void ReplicatedState::assign_episodes(TimePoint changed_at, bool is_unverified) 
       if (is_unverified || event.is_unverified) {
         event.deferred_mw = stored->deferred_mw;
       }
-      if (may_replace_entry(*stored, event, history_)) {
+      if (may_replace_entry(*stored, event, kept_episodes.contains(stored->episode), history_)) {
         const bool is_first = event.episode == event.record.id;
         record_targets(event,
                        is_first ? event.entry.feeders
@@ -164,6 +166,8 @@ void ReplicatedState::assign_episodes(TimePoint changed_at, bool is_unverified) 
                                                                     : TripCause::table,
                        detected_at);
         stored = std::make_shared<const StoredEvent>(std::move(event));
+      } else {
+        kept_episodes.insert(stored->episode);
       }
     }
     previous = stored.get();

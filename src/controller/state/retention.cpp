@@ -79,7 +79,8 @@ void add_recent_tables(const History& history, bool is_default, const RetentionL
       continue;
     }
     bytes += get_size_bytes(*table);
-    if (++count > max_count ||
+    ++count;
+    if (count > max_count ||
         (count > limits.recent_table_count && bytes > limits.recent_table_bytes)) {
       break;
     }

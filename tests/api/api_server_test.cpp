@@ -100,6 +100,27 @@ TEST_F(Api, SequenceOfEventsKeepsNamesAsText) {
               HasSubstr(":01.040000Z,40,event 0-1,tripped,0,'=SUM(A1),"));
 }
 
+TEST_F(Api, NotFoundFromAControllerWithoutAQuorumIsMarkedStale) {
+  fixture.is_caught_up = false;
+  fixture.activate_next_version();
+  const ApiResponse response = client.get("/api/v1/commands/1?allow_stale=true");
+  EXPECT_EQ(response.status, http_status::not_found);
+  EXPECT_TRUE(response.is_stale);
+}
+
+TEST_F(Api, MetricsCoverTheWholeEpisode) {
+  const EventId first{0, 1};
+  StoredEvent missed{{first, ApiFixture::start_time}, first};
+  missed.entry.feeders = {0, 1};
+  fixture.history.insert_event(std::make_shared<StoredEvent>(missed));
+  StoredEvent later{{{1, 1}, ApiFixture::start_time + 100ms}, first};
+  later.entry.feeders = missed.entry.feeders;
+  fixture.history.insert_event(std::make_shared<StoredEvent>(later));
+  fixture.activate_next_version();
+  EXPECT_THAT(client.get("/api/v1/metrics").body,
+              HasSubstr("\nras_last_event_untripped_targets 2\n"));
+}
+
 TEST(EventStreamParser, GivesTheSameEventsWhereverTheTextIsDivided) {
   const std::string_view text = ": comment\n\nid: 7-1\nevent: report\ndata: []\n\ndata: 2\n\n";
   for (std::size_t division = 0; division <= text.size(); ++division) {

@@ -50,3 +50,30 @@ def test_a_feeder_is_found_and_inhibited_by_name(cluster, console):
     console.confirm_dialog()
     console.wait_for_text(f"inhibited feeders, {name}")
     wait_until(lambda: cluster.read_api("/settings")["settings"]["inhibited_feeders"] == [7])
+
+
+def test_a_shed_whose_answer_is_lost_is_one_command_also_after_a_second_login(cluster, console):
+    console.open_page("operations")
+    console.driver.execute_async_script(
+        """const [credentials, resolve] = arguments;
+        const send = window.fetch;
+        let lostCount = 0;
+        window.fetch = async (path, options) => {
+          const response = await send(path, options);
+          if (path.endsWith("/manual-sheds") && response.ok && lostCount++ === 0) {
+            throw new TypeError("answer lost");
+          }
+          return response;
+        };
+        const headers = { "Content-Type": "application/json" };
+        send("/api/v1/session", { method: "POST", headers, body: JSON.stringify(credentials) })
+          .then(() => resolve());""",
+        {name: cluster.description[name] for name in ("user", "password")},
+    )
+    console.fill("load_mw", 10)
+    console.click("Shed load")
+    console.click("Confirm")
+    console.wait_for_text("answer lost", "dialog")
+    console.click("Confirm")
+    console.retry_until(lambda: not console.driver.find_elements(By.CSS_SELECTOR, "dialog"))
+    assert len(cluster.read_api("/actions")["items"]) == 1

@@ -1,6 +1,7 @@
 // One request has one result, whichever copy or leader decides it.
 
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -49,6 +50,16 @@ TEST_F(RequestDecision, LogoutWithoutAQuorumIsCommittedAfterThePartition) {
   run_for(10s);
   EXPECT_TRUE(get_history().ended_sessions->contains("session"));
   EXPECT_THAT(get_history().actions, IsEmpty());
+}
+
+TEST_F(RequestDecision, LogoutWithoutAQuorumSurvivesARestart) {
+  const std::uint32_t follower = get_follower();
+  nodes[follower].is_cut_from_peers = true;
+  ASSERT_EQ(execute(follower, EndSession{"session"}).status, CommandStatus::unavailable);
+  start_controller(follower);
+  nodes[follower].is_cut_from_peers = false;
+  run_for(20s);
+  EXPECT_KNOWN_BUG(get_history().ended_sessions->contains("session"));
 }
 
 TEST(EndedSessions, ForgottenSessionStaysEnded) {

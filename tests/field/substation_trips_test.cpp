@@ -1,5 +1,6 @@
 #include "scheme/protocol/target_bitmap.hpp"
 #include "tests/field/substation_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -152,6 +153,11 @@ TEST_F(SubstationTest, DetectorCannotReportAnotherSitesContingency) {
   deliver({Role::detector, 2}, EventNotice{make_event(0, 5)});
   EXPECT_THAT(take_commands(), IsEmpty());
   EXPECT_EQ(get_drop_count(DropCause::unauthorized), 1);
+}
+
+TEST_F(SubstationTest, DetectorCannotListAnotherSitesContingencyAsAnEarlierEvent) {
+  deliver({Role::detector, 2}, EventNotice{make_event(2, 5), {make_event(0, 5, 1ms)}});
+  EXPECT_KNOWN_BUG(std::ranges::count(take_commands(), "0 table 5 0-1") == 0);
 }
 
 TEST_F(SubstationTest, FunctionalTestLeavesRealEventsUnaffected) {

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "tests/goose/goose_fixtures.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::goose {
 namespace {
@@ -132,6 +133,13 @@ TEST_F(SubscriberTest, FollowsARestartWithAResetClockAfterTheTimeToLive) {
   EXPECT_EQ(deliver_message(1, 5, -1h).drop, StationDrop::out_of_order);
   now += 1us;
   EXPECT_FALSE(deliver_message(1, 6, -1h).drop);
+}
+
+TEST_F(SubscriberTest, RefusesAReplayAfterTheTimeToLive) {
+  deliver_message(5, 0);
+  deliver_message(6, 0, 1s);
+  now += 1h;
+  EXPECT_KNOWN_BUG(deliver_message(5, 0).samples.empty());
 }
 
 TEST_F(SubscriberTest, SeesAChangeWhoseFirstMessageWasLost) {

@@ -11,18 +11,22 @@ MAX_SHED_COUNT = 12
 
 
 def request_sheds(cluster, generator, is_finished):
-    """Repeats each request with its key until it is accepted, and returns the replies."""
+    """Repeats each request with its key until it is decided, and returns the accepted commands."""
+    refusal_count = 0
 
-    def send_request(key):
+    def send_request():
+        nonlocal refusal_count
+        key = f"shed-{len(commands)}-{refusal_count}"
         options = {"headers": {"Idempotency-Key": key}, "controller": generator.randrange(5)}
         with contextlib.suppress(OSError, http.client.HTTPException):
             reply = cluster.send_request("POST", "/manual-sheds", {"load_mw": SHED_MW}, **options)
+            refusal_count += reply.status == 409
             return reply.json.get("command")
         return None
 
     commands = []
     while len(commands) < MAX_SHED_COUNT and not is_finished.wait(generator.uniform(0.2, 2)):
-        commands.append(wait_until(lambda: send_request(f"shed-{len(commands)}")))
+        commands.append(wait_until(send_request))
     return commands
 
 

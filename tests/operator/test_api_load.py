@@ -82,3 +82,13 @@ def test_an_oversized_header_closes_the_connection(cluster):
     headers = {f"X-Padding-{index}": "x" * 1000 for index in range(40)}
     with pytest.raises(OSError):
         cluster.send_request("GET", "/status", headers=headers)
+
+
+@pytest.mark.parametrize(
+    "query, headers",
+    [("", {f"X-{index}": "1" for index in range(200)}), ("&".join(map(str, range(200))), {})],
+    ids=["header", "query"],
+)
+def test_too_many_fields_close_the_connection(cluster, query, headers):
+    with pytest.raises(OSError):
+        cluster.send_request("GET", f"/status?{query}", headers=headers, token="")

@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -37,7 +38,14 @@ class ManualShed:
         return self.cluster.send_request("POST", "/manual-sheds", body, headers=self.headers)
 
     def repeat_until_accepted(self):
-        return wait_until(lambda: self.send().json.get("command"))
+        def send_again():
+            response = self.send()
+            # A refusal is final for its key, and has opened nothing.
+            if response.status == 409:
+                self.headers["Idempotency-Key"] = str(uuid.uuid4())
+            return response.json.get("command")
+
+        return wait_until(send_again)
 
     def list_operations(self, command):
         operations = self.cluster.list_operations()[self.first_index :]

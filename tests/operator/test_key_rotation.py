@@ -2,7 +2,13 @@
 
 import json
 import os
+import re
+import shutil
 import signal
+import subprocess
+from pathlib import Path
+
+from cluster_support import REPOSITORY
 
 
 def reload_keys(cluster, nodes):
@@ -34,3 +40,26 @@ def test_every_target_trips_while_half_the_nodes_are_a_step_behind(cluster):
     for controller in range(len(cluster.urls)):
         drop_counts = cluster.read_api("/status", controller)["drop_counts"]
         assert drop_counts["unknown_key"] == drop_counts["bad_authenticator"] == 0
+
+
+def test_an_interrupted_step_can_be_repeated_and_its_copy_keeps_a_sites_edits(cluster, tmp_path):
+    deployment = Path(cluster.description["deployment_directory"])
+    directory = deployment / "nodes/substation-3"
+    host = shutil.copytree(directory, tmp_path / "host")
+    (host / "station_lan.toml").write_text("edited")
+    section = (REPOSITORY / "docs/operations.md").read_text().split("## Rotate the keys")[1]
+    sources = re.search(r"^rsync .* (\$DEPLOYMENT\S+)", section, re.MULTILINE)[1]
+    variables = {"DEPLOYMENT": str(deployment), "ROLE": "substation", "N": "3"}
+    for step in ("accept", "send", "retire"):
+        previous_secrets = (directory / "secrets.toml").read_text()
+        cluster.manage_deployment("keys", step)
+        (directory / "secrets.toml").write_text(previous_secrets)
+        cluster.manage_deployment("keys", step)
+        subprocess.run(
+            ["bash", "-c", f"cp -rf {sources} {host}"], env=os.environ | variables, check=True
+        )
+        assert (host / "secrets.toml").read_text() != previous_secrets
+        assert all((host / path.name).exists() for path in directory.glob("public_keys_*"))
+        reload_keys(cluster, cluster.description["pids"])
+        cluster.manage_deployment("keys", "status", "--wait", 30)
+    assert (host / "station_lan.toml").read_text() == "edited"

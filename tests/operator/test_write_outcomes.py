@@ -1,8 +1,12 @@
 """The answer to a write is its outcome, and a revoked credential stops working."""
 
+import contextlib
+import http.server
 import json
 import os
 import socket
+import ssl
+import threading
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -105,3 +109,79 @@ def test_full_disk_fails_the_health_gate_and_no_alarm_list_is_half_acknowledged(
         assert not any("acknowledge" in action["description"] for action in actions)
     finally:
         cluster.run_step("heal")
+
+
+@contextlib.contextmanager
+def serve_responses(cluster, responses):
+    """Yields the URL of a mock controller that sends each (status, document) once."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, document = responses.pop(0)
+            body = json.dumps(document).encode()
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(body)
+
+        def do_POST(self):
+            self.do_GET()
+
+    directory = Path(cluster.description["deployment_directory"], "nodes/controller-0")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(directory / "certificate.pem", directory / "private_key.pem")
+    host = urlsplit(cluster.urls[0]).hostname
+    with http.server.HTTPServer((host, 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"https://{host}:{server.server_port}"
+        server.shutdown()
+
+
+COMMAND_IN_PROGRESS = {
+    "command_id": 7,
+    "kind": "manual_shed",
+    "state": "in_progress",
+    "message": "",
+    "actual_mw": 0,
+    "operated_feeders": [],
+    "failed_feeders": [],
+    "unconfirmed_feeders": [],
+}
+ERROR = {"error": "mock"}
+
+
+@pytest.mark.parametrize(
+    "responses, status, text",
+    [
+        ([(503, ERROR), (409, ERROR)], 1, "mock"),
+        ([(503, ERROR), (401, ERROR)], 3, "outcome is unknown"),
+        ([(500, ERROR), (400, ERROR)], 3, "outcome is unknown"),
+        ([(202, {"command": COMMAND_IN_PROGRESS}), (404, ERROR)], 3, "rasctl command 7"),
+    ],
+)
+def test_rasctl_reports_a_refusal_only_if_it_is_final(cluster, responses, status, text):
+    with serve_responses(cluster, list(responses)) as url:
+        arguments = ["shed", 20, "--yes", "--url", url, "--url", url]
+        assert text in cluster.check_rasctl(*arguments, status=status)
+
+
+def test_conflict_of_a_model_change_is_final_for_its_key(cluster):
+    revision = cluster.read_api("/settings")["revision"]
+    grid = cluster.read_api("/model/history/0")["grid"]
+    grid["feeders"][0]["name"] = "Renamed"
+    body = {"expected_revision": 0, "expected_settings_revision": revision + 1, "grid": grid}
+    for _ in range(2):
+        response = cluster.send_request("PUT", "/model", body, headers={"Idempotency-Key": "model"})
+        assert response.status == 409, response.text
+        cluster.check_rasctl("settings", "set", "gain_scale=1")
+
+
+def test_what_if_accepts_a_name_with_a_comma(cluster):
+    old_name = cluster.read_api("/grid")["contingencies"][1]["name"]
+    cluster.check_rasctl("model", "commit", "--rename", f"contingency:{old_name}=Évora, North")
+    cluster.wait_for_settings_in_table()
+    entry = cluster.read_rasctl("table", "entry", "évora, north", "2,3")
+    assert entry["contingencies"] == [1, 2, 3]

@@ -7,10 +7,12 @@
 #include "admin/provisioning/key_rotation.hpp"
 #include "base/files.hpp"
 #include "base/hex.hpp"
+#include "net/goose/station_lan_file.hpp"
 #include "scheme/protocol/envelope.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/input_errors.hpp"
+#include "tests/support/known_bugs.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace ras {
@@ -108,6 +110,12 @@ TEST_F(Provisioning, SubstationHoldsOnlyItsOwnSecret) {
   EXPECT_EQ(fs::hard_link_count(get_file(substation, "default_table.bin")), plan.nodes.size());
 }
 
+TEST_F(Provisioning, OneControllersKeyCannotSignForAnother) {
+  provision();
+  EXPECT_KNOWN_BUG(!is_accepted({Role::controller, 2}, load_keys(controller), substation,
+                                load_keys(substation), BreakerOrder{}));
+}
+
 TEST_F(Provisioning, RefusesToOverwriteADeployment) {
   provision();
   EXPECT_THAT([&] { provision(); }, throws_input_error("must be absent or empty"));
@@ -134,6 +142,49 @@ TEST_F(Provisioning, NamesTheFaultInANodeDirectory) {
   std::string keys = read_file(get_file(substation, "public_keys_1.bin"));
   keys[50] ^= 1;
   expect_error(get_file(substation, "public_keys_1.bin"), keys, "not an intact public key file");
+}
+
+TEST_F(Provisioning, RefusesAMappingOfAnElementThatDoesNotExist) {
+  provision();
+  const fs::path path = get_file(substation, "station_lan.toml");
+  const StationLanConfig standard = load_station_lan_config(path);
+  const auto expect_error = [&](const StationLanConfig& mapping) {
+    write_file_durably(path, as_byte_view(format_station_lan_config(mapping)));
+    EXPECT_THAT([&] { load_keys(substation); }, throws_input_error("999 does not exist"));
+  };
+  for (const PointKind kind : {PointKind::feeder, PointKind::generator, PointKind::branch_from,
+                               PointKind::branch_to, PointKind::frequency}) {
+    StationLanConfig mapping = standard;
+    mapping.subscriptions.back().points.push_back({{kind, 999}});
+    expect_error(mapping);
+  }
+  StationLanConfig mapping = standard;
+  mapping.publications.back().feeders.push_back(999);
+  expect_error(mapping);
+}
+
+TEST_F(Provisioning, SubstationRefusesADamagedSecret) {
+  provision();
+  const std::string secret = to_hex(load_keys(substation).epochs.at(0).secret);
+  const fs::path path = get_file(substation, "secrets.toml");
+  const std::string damaged = (secret[0] == '0' ? "1" : "0") + secret.substr(1);
+  write_file_durably(path, as_byte_view(replace_first(read_file(path), secret, damaged)));
+  EXPECT_THAT([&] { load_keys(substation); }, throws_input_error("does not match the public key"));
+}
+
+TEST_F(Provisioning, RefusesAKeyOfUnboundedDepth) {
+  provision();
+  std::string key;
+  for (int part = 0; part < 100'000; ++part) {
+    key += "a.";
+  }
+  // The quotes of a multi-line string must not hide the key.
+  for (const std::string& text :
+       {key + "a = 1", "[" + key + "a]", "b = {c = '''it's''', " + key + "a = 1}",
+        "b = {c = \"\"\"\n\"\"\", " + key + "a = 1}", "b = {c = '''\n#''', " + key + "a = 1}"}) {
+    write_file_durably(get_file(substation, "secrets.toml"), as_byte_view(text));
+    EXPECT_THAT([&] { load_keys(substation); }, throws_input_error("a key has more than"));
+  }
 }
 
 TEST_F(Provisioning, NamesTheFaultInAnInventory) {

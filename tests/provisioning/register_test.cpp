@@ -112,6 +112,12 @@ TEST_F(Registers, ReadsAnAnnotatedHeaderAndRefusesAnAmbiguousOne) {
               throws_input_error("a.csv:1: the header 'Protected load' is ambiguous"));
 }
 
+TEST(FoldName, IgnoresTheCaseOfLettersInAnyScript) {
+  EXPECT_EQ(fold_name("ÉVORA Київ"), "évora київ");
+  EXPECT_EQ(fold_name("ΒΌΛΟΣ"), fold_name("Βόλος"));
+  EXPECT_EQ(fold_name("A\xC9"), "a\xC9");
+}
+
 TEST_F(Registers, AcceptsOneBayNameAtTwoSubstations) {
   grid.substations[0].name = "North End";
   grid.substations[1].name = "South";

@@ -54,7 +54,7 @@ class ApiFixture : public OperatorService {
     const auto table = std::make_shared<StoredTable>(make_stored_table(computed, id, {}, 0));
     history.tables[table->image.id] = table;
     auto view = std::make_shared<ControllerView>(
-        ControllerView{{.time = start_time, .consensus = {.is_caught_up = true}},
+        ControllerView{{.time = start_time, .consensus = {.is_caught_up = is_caught_up}},
                        std::make_shared<History>(history),
                        field_,
                        std::make_shared<std::vector<Alarm>>(),
@@ -85,6 +85,7 @@ class ApiFixture : public OperatorService {
   ComputedTable computed;
   History history;
   Feed feed;
+  bool is_caught_up = true;
 
  private:
   ApiConfig write_config() {

@@ -66,6 +66,22 @@ TEST(Log, AStalledReaderBlocksNoCallerAndDropsAreCounted) {
   EXPECT_EQ(lines.size() + dropped_count, written_count);
 }
 
+TEST(LogDeathTest, ProcessExitsAlthoughNothingReadsTheLog) {
+  const auto fill_log_and_exit = [] {
+    alarm(30);
+    std::array<int, 2> ends{};
+    check_system_call(pipe(ends.data()), "pipe");
+    {
+      Log log("substation:17", ends[1]);
+      for (int count = 0; count < 200; ++count) {
+        log.write("counters", {{"text", std::string(1000, 'x')}});
+      }
+    }
+    _exit(0);
+  };
+  EXPECT_EXIT(fill_log_and_exit(), testing::ExitedWithCode(0), "");
+}
+
 TEST(BackgroundWorker, RefusesJobsPastItsBoundAndFinishesTheRest) {
   std::promise<void> has_started;
   std::promise<void> may_finish;

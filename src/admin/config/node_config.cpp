@@ -27,6 +27,44 @@ void check_consistency(const NodeConfig& config, const std::filesystem::path& pa
   }
 }
 
+std::size_t count_points(const SchemeLayout& layout, PointKind kind) {
+  switch (kind) {
+    case PointKind::feeder:
+      return layout.feeder_count;
+    case PointKind::generator:
+      return layout.generator_count;
+    case PointKind::frequency:
+      return layout.substation_count;
+    case PointKind::contingency:
+      return layout.contingency_sites.size();
+    default:
+      return layout.branch_count;
+  }
+}
+
+void check_mapping_indices(const NodeConfig& config, const std::filesystem::path& path) {
+  const auto check_point = [&](PointId point) {
+    if (const std::size_t count = count_points(config.layout, point.kind); point.index >= count) {
+      throw InputError("{}: {} {} does not exist; {} has indices below {}", path.string(),
+                       point_kind_names.at(static_cast<std::size_t>(point.kind)), point.index,
+                       file_names::scheme, count);
+    }
+  };
+  for (const Subscription& subscription : config.station_lan.subscriptions) {
+    for (const PointMapping& mapping : subscription.points) {
+      check_point(mapping.point);
+    }
+    for (const RelayMapping& mapping : subscription.relays) {
+      check_point({PointKind::contingency, mapping.contingency});
+    }
+  }
+  for (const Publication& publication : config.station_lan.publications) {
+    for (const FeederId feeder : publication.feeders) {
+      check_point({PointKind::feeder, feeder});
+    }
+  }
+}
+
 /// A gap in the mapping would otherwise show only when an event fails to trip.
 void check_station_mapping(const NodeConfig& config, const std::filesystem::path& path) {
   const auto require_point = [&](PointId point) {
@@ -91,6 +129,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   check_consistency(config, path);
   check_station_mapping(config, directory / file_names::station_lan);
   check_relay_mapping(config, directory / file_names::station_lan);
+  check_mapping_indices(config, directory / file_names::station_lan);
   return config;
 }
 

@@ -40,6 +40,10 @@ struct SchemeLayout {
   /// Both in ascending order.
   std::vector<std::uint32_t> retired_sites;
   std::vector<ContingencyId> retired_contingencies;
+  /// They bound the indices of a mapping's points. Unlimited if scheme.toml omits them.
+  std::uint32_t substation_count = UINT32_MAX;
+  std::uint32_t generator_count = UINT32_MAX;
+  std::uint32_t branch_count = UINT32_MAX;
 
   /// The contingency must exist.
   bool is_watched_by(ContingencyId contingency, std::uint32_t site) const {

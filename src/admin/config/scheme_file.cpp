@@ -18,7 +18,7 @@ constexpr std::array<std::string_view, 5> group_names = {"", "everyone", "contro
 
 SchemeLayout parse_layout(const TomlValue& table) {
   table.check_keys({"controller_count", "detector_count", "feeder_count", "contingency_sites",
-                    "remote_sites", "model_revision", "retired_sites", "retired_contingencies"});
+                    "remote_sites", "model_revision", "retired_sites", "retired_contingencies", "substation_count", "generator_count", "branch_count"});
   SchemeLayout layout{table.get("controller_count").as_integer(1U, max_controller_count),
                       table.get("detector_count").as_integer(0U, max_node_count),
                       table.get("feeder_count").as_integer(0U, 1'000'000U),
@@ -47,6 +47,13 @@ SchemeLayout parse_layout(const TomlValue& table) {
   for (const TomlValue& value : table.find_array("retired_contingencies")) {
     layout.retired_contingencies.push_back(value.as_integer<ContingencyId>());
   }
+  const auto parse_count = [&](std::string_view key) {
+    const auto value = table.find(key);
+    return value ? value->as_integer<std::uint32_t>() : UINT32_MAX;
+  };
+  layout.substation_count = parse_count("substation_count");
+  layout.generator_count = parse_count("generator_count");
+  layout.branch_count = parse_count("branch_count");
   std::ranges::sort(layout.retired_sites);
   std::ranges::sort(layout.retired_contingencies);
   return layout;
@@ -164,13 +171,14 @@ std::string format_scheme_file(const SchemeLayout& layout, const WanConfig& wan)
   std::string text = fmt::format(
       "format = {}\ndeployment_id = {}\n\n{}\n"
       "[layout]\ncontroller_count = {}\ndetector_count = {}\nfeeder_count = {}\n"
+      "substation_count = {}\ngenerator_count = {}\nbranch_count = {}\n"
       "contingency_sites = [{}]\nremote_sites = [\n{}]\n"
       "model_revision = {}\nretired_sites = [{}]\nretired_contingencies = [{}]\n"
       "\n[wan]\nmulticast = {}\nsubstation_zones = [{}]\n"
       "feeder_substations = [{}]\nunicast_rate_mbit_s = {}\npeers = [\n",
       file_format, layout.deployment_id, format_timing_table(layout.timing),
       layout.controller_count, layout.detector_count, layout.feeder_count,
-      fmt::join(layout.contingency_sites, ", "), remote_sites, layout.model_revision,
+ layout.substation_count, layout.generator_count, layout.branch_count,     fmt::join(layout.contingency_sites, ", "), remote_sites, layout.model_revision,
       fmt::join(layout.retired_sites, ", "), fmt::join(layout.retired_contingencies, ", "),
       wan.multicast, fmt::join(wan.substation_zones, ", "), fmt::join(wan.feeder_substations, ", "),
       wan.unicast_rate_mbit_s);

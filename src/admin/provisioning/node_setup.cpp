@@ -26,6 +26,9 @@ Duration compute_underfrequency_delay(std::uint32_t index_in_stage) {
 SchemeLayout make_scheme_layout(const GridModel& grid, std::uint32_t controller_count) {
   SchemeLayout layout{controller_count, static_cast<std::uint32_t>(2 * grid.detector_sites.size()),
                       static_cast<std::uint32_t>(grid.feeders.size()), list_first_sites(grid)};
+  layout.substation_count = static_cast<std::uint32_t>(grid.substations.size());
+  layout.generator_count = static_cast<std::uint32_t>(grid.generators.size());
+  layout.branch_count = static_cast<std::uint32_t>(grid.branches.size());
   layout.remote_sites = list_remote_sites(grid);
   layout.retired_sites = grid.retired_detector_sites;
   for (ContingencyId id = 0; id < grid.contingencies.size(); ++id) {

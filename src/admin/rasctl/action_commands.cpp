@@ -43,10 +43,21 @@ void wait_for_outcome(Session& session, Json& reply) {
   const auto has_ended = [](const Json& polled) { return polled.at("state") != "in_progress"; };
   if (!has_ended(command)) {
     const std::string path = "/commands/" + command.at("command_id").dump();
-    command = poll_until(
-        outcome_timeout_s, [&] { return session.get_connection().fetch_json(path); }, has_ended);
+    session.get_connection().require_current_reads();
+    try {
+      command = poll_until(
+          outcome_timeout_s, [&] { return session.get_connection().fetch_json(path); }, has_ended);
+    } catch (const CommandError& error) {
+      fmt::print(stderr, "rasctl: {}\n", error.what());
+    }
   }
-  if (command.at("state") != "completed") {
+  if (!has_ended(command)) {
+    fmt::print(stderr,
+               "rasctl: the outcome is unknown. The command is committed, and may still take "
+               "effect: check `rasctl command {}` before repeating it.\n",
+               command.at("command_id").dump());
+    session.exit_status = ExitStatus::unavailable;
+  } else if (command.at("state") != "completed" && session.exit_status == ExitStatus::success) {
     session.exit_status = ExitStatus::failure;
   }
 }

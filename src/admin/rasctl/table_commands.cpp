@@ -1,3 +1,5 @@
+#include <sstream>
+
 #include <fmt/format.h>
 
 #include "admin/rasctl/command.hpp"
@@ -200,11 +202,29 @@ void print_entry(const GridModel& grid, const Json& entry, bool is_summary) {
   }
 }
 
+/// Splits each argument at its commas, unless it is the name of a contingency or a group.
+std::vector<std::string> split_lists(const GridModel& grid, std::span<const std::string> arguments) {
+  std::vector<std::string> items;
+  for (const std::string& text : arguments) {
+    if (!NameIndex("contingency", grid.contingencies).find_ids(text).empty() ||
+        !NameIndex("group", grid.groups).find_ids(text).empty()) {
+      items.push_back(text);
+      continue;
+    }
+    std::istringstream stream(text);
+    for (std::string item; std::getline(stream, item, ',');) {
+      if (!item.empty()) {
+        items.push_back(item);
+      }
+    }
+  }
+  return items;
+}
+
 void show_entry(Session& session, const TableArguments& arguments) {
   std::vector<ContingencyId> contingencies;
-  contingencies.reserve(arguments.contingencies.size());
-  for (const std::string& text : arguments.contingencies) {
-    const GridModel& grid = session.get_grid();
+  const GridModel& grid = session.get_grid();
+  for (const std::string& text : split_lists(grid, arguments.contingencies)) {
     if (const auto groups = NameIndex("group", grid.groups).find_ids(text); groups.empty()) {
       contingencies.push_back(session.resolve_contingency(text));
     } else {
@@ -236,7 +256,6 @@ void add_table_commands(CLI::App& app, Session& session) {
   auto [entry, arguments] = add_table_command(
       "entry", "What-if: show what a set of contingencies would shed, and why", show_entry);
   entry.add_option("contingencies", arguments.contingencies, "IDs or names, or names of groups")
-      ->delimiter(',')
       ->required();
   entry.add_flag("--summary", arguments.is_summary, "Omit the feeders");
 }

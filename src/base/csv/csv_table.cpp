@@ -5,6 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <climits>
+#include <clocale>
+#include <cwchar>
+#include <cwctype>
 #include <cmath>
 #include <map>
 #include <set>
@@ -72,6 +76,30 @@ bool may_be_thousands(std::string_view text, char separator) {
   return position >= 1 && position <= 3 && text.size() == position + 4 && text[0] != '0';
 }
 
+/// text is UTF-8. Invalid bytes are kept.
+std::string convert_to_lower_case(std::string_view text) {
+  static const locale_t utf8_locale = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  const locale_t previous_locale = ::uselocale(utf8_locale);
+  std::string converted;
+  while (!text.empty()) {
+    std::mbstate_t state{};
+    wchar_t character = 0;
+    std::size_t size = std::mbrtowc(&character, text.data(), text.size(), &state);
+    if (size == 0 || size > text.size()) {
+      size = 1;
+      converted += text.front();
+    } else {
+      // A letter can have two lower-case forms, as the Greek sigma has.
+      const auto lower = static_cast<wchar_t>(std::towlower(std::towupper(character)));
+      std::array<char, MB_LEN_MAX> bytes{};
+      converted.append(bytes.data(), std::wcrtomb(bytes.data(), lower, &state));
+    }
+    text.remove_prefix(size);
+  }
+  ::uselocale(previous_locale);
+  return converted;
+}
+
 }  // namespace
 
 std::string fold_name(std::string_view name) {
@@ -83,13 +111,13 @@ std::string fold_name(std::string_view name) {
     const auto* const space =
         std::ranges::find_if(spaces, [&](auto text) { return name.starts_with(text); });
     if (space == spaces.end()) {
-      folded += static_cast<char>(std::tolower(static_cast<unsigned char>(name.front())));
+      folded += name.front();
     } else if (!folded.ends_with(' ')) {
       folded += ' ';
     }
     name.remove_prefix(space == spaces.end() ? 1 : space->size());
   }
-  return folded;
+  return convert_to_lower_case(folded);
 }
 
 std::optional<bool> parse_flag(std::string_view text) {

@@ -14,30 +14,36 @@ std::string describe_location(const toml::source_region& source) {
   return fmt::format("{}:{}", source.path ? *source.path : "", std::max(source.begin.line, 1U));
 }
 
+/// The size of the string or comment at the start of text, or 1 for any other character.
+std::size_t measure_token(std::string_view text) {
+  const char first = text.front();
+  if (first == '#') {
+    return std::min(text.find('\n'), text.size());
+  }
+  if (first != '"' && first != '\'') {
+    return 1;
+  }
+  const bool is_multiline = text.starts_with(std::string(3, first));
+  const std::string delimiter(is_multiline ? 3 : 1, first);
+  std::size_t size = delimiter.size();
+  while (size < text.size() && !text.substr(size).starts_with(delimiter)) {
+    size += first == '"' && text[size] == '\\' ? 2 : 1;
+  }
+  // The content of a multi-line string can end in quotes.
+  return std::min(is_multiline ? text.find_first_not_of(first, size) : size + 1, text.size());
+}
+
 /// toml++ recurses once for each part of a dotted key, with no limit.
 void check_key_depth(const std::filesystem::path& path, std::string_view text) {
-  constexpr std::size_t max_key_depth = 64;
-  std::size_t line_number = 1;
+  constexpr std::size_t max_key_depth = 16;
   std::size_t dot_count = 0;
-  // The character that ends the current string or comment; 0 outside them.
-  char terminator = 0;
-  bool is_escaped = false;
-  for (const char character : text) {
-    if (character == '\n') {
-      ++line_number;
+  for (std::size_t offset = 0; offset < text.size(); offset += measure_token(text.substr(offset))) {
+    if (text[offset] == '\n' || text[offset] == ',' || text[offset] == '=') {
       dot_count = 0;
-      terminator = 0;
-    } else if (terminator != 0) {
-      terminator = character == terminator && !is_escaped ? '\0' : terminator;
-    } else if (character == '"' || character == '\'' || character == '#') {
-      terminator = character == '#' ? '\n' : character;
-    } else if (character == ',' || character == '=') {
-      dot_count = 0;
-    } else if (character == '.' && ++dot_count >= max_key_depth) {
-      throw InputError("{}:{}: a key has more than {} parts", path.string(), line_number,
-                       max_key_depth);
+    } else if (text[offset] == '.' && ++dot_count >= max_key_depth) {
+      throw InputError("{}:{}: a key has more than {} parts", path.string(),
+                       std::ranges::count(text.substr(0, offset), '\n') + 1, max_key_depth);
     }
-    is_escaped = terminator == '"' && character == '\\' && !is_escaped;
   }
 }
 

@@ -103,12 +103,12 @@ class ApiServer::Dispatcher {
     } else if (path == "/stream" && is_read(http)) {
       start_stream(http, credentials, response);
     } else {
-      set_reply(response, call_route(http, path, principal));
+      call_route(http, path, principal, response);
     }
   }
 
-  Reply call_route(const httplib::Request& http, const std::string& path,
-                   const Principal& principal) {
+  void call_route(const httplib::Request& http, const std::string& path,
+                   const Principal& principal, httplib::Response& response) {
     const RouteMatch match = match_route(is_read(http) ? "GET" : http.method, path);
     if (principal.role < match.route.role) {
       throw HttpError(http_status::forbidden, "this needs the role {}, but {} has the role {}",
@@ -122,11 +122,12 @@ class ApiServer::Dispatcher {
     request.view = read_view(first_context_, match.route, request.query);
     request.session_id = principal.session_id;
     check_session(principal, *request.view);
-    Reply reply = match.route.handle(*get_context(request.view->history->models.back()), request);
+    // Before the handler runs, because its 404 is stale too.
     if (is_read(http) && !request.view->status.is_current()) {
-      reply.headers[stale_header] = "true";
+      response.set_header(stale_header, "true");
     }
-    return reply;
+    set_reply(response,
+              match.route.handle(*get_context(request.view->history->models.back()), request));
   }
 
   std::shared_ptr<Context> get_context(const ModelPointer& model) {

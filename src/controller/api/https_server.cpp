@@ -20,6 +20,11 @@ class ThreadPerConnection : public httplib::TaskQueue {
  public:
   void enqueue(std::function<void()> serve_connection) override {
     remove_finished();
+    // Further connections wait in the listen backlog.
+    while (connections_.size() >= HttpsServer::max_thread_count) {
+      std::this_thread::sleep_for(1ms);
+      remove_finished();
+    }
     try {
       connections_.push_back(std::async(std::launch::async, serve_connection));
     } catch (const std::system_error&) {

@@ -18,6 +18,8 @@ class HttpsServer : private httplib::Server {
  public:
   /// One more closes the connection that has waited longest for a complete request.
   static constexpr std::size_t max_connection_count = 2048;
+  /// The thread of a closed connection ends only after it has had a core of the quota.
+  static constexpr std::size_t max_thread_count = max_connection_count + 256;
   static constexpr std::size_t max_body_size = 32 << 20;
   /// A larger body is stored only if check_large_request accepts the request's header.
   static constexpr std::size_t max_unchecked_body_size = 8 << 10;

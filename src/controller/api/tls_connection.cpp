@@ -56,6 +56,7 @@ bool TlsConnection::wait_for_request() {
   remaining_time_ = request_timeout;
   remaining_size_ = max_header_size;
   is_in_header_ = true;
+  field_count_ = 0;
   return !has_failed_;
 }
 
@@ -96,7 +97,13 @@ bool TlsConnection::read_header_line() {
       }
     }
   } while (::strncasecmp(header_line_.c_str(), range_prefix.data(), range_prefix.size()) == 0);
-  return true;
+  const bool is_request_line = field_count_ == 0;
+  field_count_ += 1 + (is_request_line ? std::ranges::count(header_line_, '&') : 0);
+  if (field_count_ > max_field_count) {
+    has_failed_ = true;
+    header_line_.clear();
+  }
+  return !has_failed_;
 }
 
 ssize_t TlsConnection::read(char* data, std::size_t size) {

@@ -14,6 +14,8 @@ namespace ras::api {
 class TlsConnection final : public httplib::Stream {
  public:
   static constexpr std::size_t max_header_size = 32 << 10;
+  /// Header lines and query parameters together. Each takes about 100 bytes once it is parsed.
+  static constexpr std::size_t max_field_count = 128;
   /// Well above a client's polling interval: a request that crosses the close fails.
   static constexpr std::chrono::seconds idle_timeout{60};
 
@@ -62,6 +64,7 @@ class TlsConnection final : public httplib::Stream {
   bool is_in_header_ = true;
   std::string header_line_;
   std::size_t header_line_offset_ = 0;
+  std::size_t field_count_ = 0;
   bool has_failed_ = false;
 };
 

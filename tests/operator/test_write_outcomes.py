@@ -160,12 +160,22 @@ ERROR = {"error": "mock"}
         ([(503, ERROR), (401, ERROR)], 3, "outcome is unknown"),
         ([(500, ERROR), (400, ERROR)], 3, "outcome is unknown"),
         ([(202, {"command": COMMAND_IN_PROGRESS}), (404, ERROR)], 3, "rasctl command 7"),
+        ([(502, {"command": COMMAND_IN_PROGRESS | {"state": "unconfirmed"}})], 3, "is committed"),
     ],
 )
 def test_rasctl_reports_a_refusal_only_if_it_is_final(cluster, responses, status, text):
     with serve_responses(cluster, list(responses)) as url:
         arguments = ["shed", 20, "--yes", "--url", url, "--url", url]
         assert text in cluster.check_rasctl(*arguments, status=status)
+
+
+def test_failed_restoration_is_not_reported_as_a_refusal(cluster):
+    command = COMMAND_IN_PROGRESS | {"kind": "restoration", "state": "failed"}
+    zones = {"shed_revision": 1, "zones": [{"zone": 0, "priority": 0, "shed_feeders": [1]}]}
+    responses = [(200, zones), (200, {"feeders": [1], "command": command})]
+    with serve_responses(cluster, responses) as url:
+        output = cluster.check_rasctl("restore", "--all", "--json", "--url", url, status=3)
+    assert "may still take effect" in output
 
 
 def test_conflict_of_a_model_change_is_final_for_its_key(cluster):

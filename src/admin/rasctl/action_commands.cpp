@@ -37,6 +37,14 @@ void confirm_action(const ActionArguments& arguments, const std::string& questio
   }
 }
 
+/// Whether more breakers than the command lists may operate. A restoration keeps trying after it
+/// has been reported as failed.
+bool is_outcome_open(const Json& command) {
+  const Json& state = command.at("state");
+  return state == "in_progress" || (command.at("kind") == "restoration" && state != "completed") ||
+         (command.at("kind") == "manual_shed" && state == "unconfirmed");
+}
+
 /// Replaces the reply's command with its outcome, and fails the session unless it has completed.
 void wait_for_outcome(Session& session, Json& reply) {
   Json& command = reply.at("command");
@@ -51,14 +59,14 @@ void wait_for_outcome(Session& session, Json& reply) {
       fmt::print(stderr, "rasctl: {}\n", error.what());
     }
   }
-  if (!has_ended(command)) {
+  if (is_outcome_open(command)) {
     fmt::print(stderr,
                "rasctl: the outcome is unknown. The command is committed, and may still take "
                "effect: check `rasctl command {}` before repeating it.\n",
                command.at("command_id").dump());
-    session.exit_status = ExitStatus::unavailable;
-  } else if (command.at("state") != "completed" && session.exit_status == ExitStatus::success) {
-    session.exit_status = ExitStatus::failure;
+  }
+  if (command.at("state") != "completed" && session.exit_status == ExitStatus::success) {
+    session.exit_status = is_outcome_open(command) ? ExitStatus::unavailable : ExitStatus::failure;
   }
 }
 

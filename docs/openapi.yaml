@@ -762,6 +762,7 @@ components:
         heard_at_us: {type: array, items: {type: integer}, description: On planes A and B; 0 for never.}
         alarms: {type: array, items: {type: string}}
         key_epochs: *key_epochs
+        undetectable_contingencies: {type: array, items: {type: integer}, description: Those for which a detector has too few ready relays.}
 
     Health:
       type: object

@@ -7,9 +7,12 @@ targets was silent if a second event followed within the episode.
 
 **Cause.** The gate asked one controller whether the nodes were heard. The metrics covered only the newest event.
 
-**Fix.** The gate asks every controller for its state and its disk, and reads the field nodes' disk and station LAN alarms. The
-`ras_last_event_*` metrics cover the episode.
+**Fix.** The gate asks every controller for its state and its disk, and checks each field node's disk, each substation's station LAN, and that each
+detector has enough ready relays. The `ras_last_event_*` metrics cover the episode.
+
+**Failed attempt.** Failing on a detector's `station_lan_failure` also stopped an upgrade for one silent, redundant input.
 
 **Cost.** The gate needs the API of every controller in the profile.
 
-**Tests.** `test_full_disk_fails_the_health_gate_and_no_alarm_list_is_half_acknowledged` and `Api.MetricsCoverTheWholeEpisode`.
+**Tests.** `test_full_disk_fails_the_health_gate_and_no_alarm_list_is_half_acknowledged`,
+`test_health_gate_needs_enough_relays_but_not_every_one` and `Api.MetricsCoverTheWholeEpisode`.

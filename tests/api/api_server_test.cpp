@@ -101,7 +101,7 @@ TEST_F(Api, SequenceOfEventsKeepsNamesAsText) {
 }
 
 TEST_F(Api, NotFoundFromAControllerWithoutAQuorumIsMarkedStale) {
-  fixture.is_caught_up = false;
+  fixture.is_stale = true;
   fixture.activate_next_version();
   const ApiResponse response = client.get("/api/v1/commands/1?allow_stale=true");
   EXPECT_EQ(response.status, http_status::not_found);

@@ -190,8 +190,28 @@ def test_conflict_of_a_model_change_is_final_for_its_key(cluster):
 
 
 def test_what_if_accepts_a_name_with_a_comma(cluster):
-    old_name = cluster.read_api("/grid")["contingencies"][1]["name"]
-    cluster.check_rasctl("model", "commit", "--rename", f"contingency:{old_name}=Évora, North")
+    grid = cluster.read_api("/model/history/0")["grid"]
+    grid["contingencies"][1]["name"] = "Évora, North"
+    response = cluster.send_request("PUT", "/model", {"expected_revision": 0, "grid": grid})
+    assert response.status == 200, response.text
     cluster.wait_for_settings_in_table()
     entry = cluster.read_rasctl("table", "entry", "évora, north", "2,3")
     assert entry["contingencies"] == [1, 2, 3]
+
+
+def test_health_gate_needs_enough_relays_but_not_every_one(cluster):
+    def list_faults():
+        return cluster.read_api("/health")["detection"][0]["input_faults"]
+
+    try:
+        cluster.run_step("fail_relay", "contingencies=[0]", "kind=silent")
+        wait_until(list_faults)
+        cluster.check_rasctl("status", "--wait-healthy", 60)
+        for relay in (1, 2):
+            cluster.run_step("fail_relay", "contingencies=[0]", "kind=silent", f"relay={relay}")
+        wait_until(lambda: cluster.read_api("/health")["detection"][0]["state"] != "degraded")
+        assert "too few ready relays" in cluster.check_rasctl(
+            "status", "--wait-healthy", 1, status=1
+        )
+    finally:
+        cluster.run_step("heal")

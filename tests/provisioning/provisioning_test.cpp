@@ -155,7 +155,7 @@ TEST_F(Provisioning, RefusesAMappingOfAnElementThatDoesNotExist) {
   for (const PointKind kind : {PointKind::feeder, PointKind::generator, PointKind::branch_from,
                                PointKind::branch_to, PointKind::frequency}) {
     StationLanConfig mapping = standard;
-    mapping.subscriptions.back().points.push_back({{kind, 999}});
+    mapping.subscriptions.back().points.push_back({.point = {kind, 999}, .position = 1});
     expect_error(mapping);
   }
   StationLanConfig mapping = standard;

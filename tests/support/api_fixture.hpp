@@ -54,11 +54,12 @@ class ApiFixture : public OperatorService {
     const auto table = std::make_shared<StoredTable>(make_stored_table(computed, id, {}, 0));
     history.tables[table->image.id] = table;
     auto view = std::make_shared<ControllerView>(
-        ControllerView{{.time = start_time, .consensus = {.is_caught_up = is_caught_up}},
+        ControllerView{{.time = start_time, .consensus = {.is_caught_up = true}},
                        std::make_shared<History>(history),
                        field_,
                        std::make_shared<std::vector<Alarm>>(),
                        std::make_shared<std::vector<FeederId>>()});
+    view->status.is_stale = is_stale;
     const std::scoped_lock lock(mutex_);
     view_ = std::move(view);
   }
@@ -85,7 +86,7 @@ class ApiFixture : public OperatorService {
   ComputedTable computed;
   History history;
   Feed feed;
-  bool is_caught_up = true;
+  bool is_stale = false;
 
  private:
   ApiConfig write_config() {

@@ -18,7 +18,8 @@ constexpr std::array<std::string_view, 5> group_names = {"", "everyone", "contro
 
 SchemeLayout parse_layout(const TomlValue& table) {
   table.check_keys({"controller_count", "detector_count", "feeder_count", "contingency_sites",
-                    "remote_sites", "model_revision", "retired_sites", "retired_contingencies", "substation_count", "generator_count", "branch_count"});
+                    "remote_sites", "model_revision", "retired_sites", "retired_contingencies",
+                    "substation_count", "generator_count", "branch_count"});
   SchemeLayout layout{table.get("controller_count").as_integer(1U, max_controller_count),
                       table.get("detector_count").as_integer(0U, max_node_count),
                       table.get("feeder_count").as_integer(0U, 1'000'000U),
@@ -177,10 +178,11 @@ std::string format_scheme_file(const SchemeLayout& layout, const WanConfig& wan)
       "\n[wan]\nmulticast = {}\nsubstation_zones = [{}]\n"
       "feeder_substations = [{}]\nunicast_rate_mbit_s = {}\npeers = [\n",
       file_format, layout.deployment_id, format_timing_table(layout.timing),
-      layout.controller_count, layout.detector_count, layout.feeder_count,
- layout.substation_count, layout.generator_count, layout.branch_count,     fmt::join(layout.contingency_sites, ", "), remote_sites, layout.model_revision,
-      fmt::join(layout.retired_sites, ", "), fmt::join(layout.retired_contingencies, ", "),
-      wan.multicast, fmt::join(wan.substation_zones, ", "), fmt::join(wan.feeder_substations, ", "),
+      layout.controller_count, layout.detector_count, layout.feeder_count, layout.substation_count,
+      layout.generator_count, layout.branch_count, fmt::join(layout.contingency_sites, ", "),
+      remote_sites, layout.model_revision, fmt::join(layout.retired_sites, ", "),
+      fmt::join(layout.retired_contingencies, ", "), wan.multicast,
+      fmt::join(wan.substation_zones, ", "), fmt::join(wan.feeder_substations, ", "),
       wan.unicast_rate_mbit_s);
   for (const PeerRange& peer : wan.peers) {
     text += fmt::format("  {{ first = \"{}\", count = {}, endpoints = {} }},\n",

@@ -100,11 +100,18 @@ std::vector<std::string> list_node_faults(Session& session) {
   for (const std::string role : {"detector", "substation"}) {
     for (std::size_t index = 0; index < health.at(role + "s").size(); ++index) {
       const Json& node = health.at(role + "s")[index];
+      if (node.at("state") == "retired") {
+        continue;
+      }
       for (const Json& alarm : node.at("alarms")) {
-        if (node.at("state") != "retired" &&
-            (alarm == "disk_failure" || alarm == "station_lan_failure")) {
+        // A detector's inputs are redundant.
+        if (alarm == "disk_failure" || (alarm == "station_lan_failure" && role == "substation")) {
           faults.push_back(fmt::format("{}:{} has {}", role, index, format_value(alarm)));
         }
+      }
+      for (const Json& id : node.value("undetectable_contingencies", Json::array())) {
+        faults.push_back(fmt::format("{}:{} has too few ready relays for contingency {}", role,
+                                     index, id.dump()));
       }
     }
   }

@@ -1,6 +1,6 @@
-#include <sstream>
-
 #include <fmt/format.h>
+
+#include <sstream>
 
 #include "admin/rasctl/command.hpp"
 #include "admin/registers/name_index.hpp"
@@ -203,7 +203,8 @@ void print_entry(const GridModel& grid, const Json& entry, bool is_summary) {
 }
 
 /// Splits each argument at its commas, unless it is the name of a contingency or a group.
-std::vector<std::string> split_lists(const GridModel& grid, std::span<const std::string> arguments) {
+std::vector<std::string> split_lists(const GridModel& grid,
+                                     std::span<const std::string> arguments) {
   std::vector<std::string> items;
   for (const std::string& text : arguments) {
     if (!NameIndex("contingency", grid.contingencies).find_ids(text).empty() ||

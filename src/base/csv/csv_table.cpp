@@ -7,9 +7,9 @@
 #include <charconv>
 #include <climits>
 #include <clocale>
+#include <cmath>
 #include <cwchar>
 #include <cwctype>
-#include <cmath>
 #include <map>
 #include <set>
 #include <utility>

@@ -107,8 +107,8 @@ class ApiServer::Dispatcher {
     }
   }
 
-  void call_route(const httplib::Request& http, const std::string& path,
-                   const Principal& principal, httplib::Response& response) {
+  void call_route(const httplib::Request& http, const std::string& path, const Principal& principal,
+                  httplib::Response& response) {
     const RouteMatch match = match_route(is_read(http) ? "GET" : http.method, path);
     if (principal.role < match.route.role) {
       throw HttpError(http_status::forbidden, "this needs the role {}, but {} has the role {}",

@@ -2,6 +2,7 @@
 #include "controller/api/detection_document.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/routes.hpp"
+#include "grid/detector_sites.hpp"
 #include "grid/grid_file.hpp"
 
 namespace ras::api {
@@ -52,7 +53,18 @@ Json convert_grid(const GridModel& grid) {
   return document;
 }
 
-Json convert_node(const NodeHealth& node, Version active_version) {
+Json list_undetectable_contingencies(const GridModel& grid, const NodeHealth& node) {
+  Json contingencies = Json::array();
+  for (const auto& [id, element] : node.elements) {
+    if (!element.status.can_detect() && is_watched_by(grid, id, node.node) &&
+        !grid.contingencies[id].is_retired) {
+      contingencies.push_back(id);
+    }
+  }
+  return contingencies;
+}
+
+Json convert_node(const GridModel& grid, const NodeHealth& node, Version active_version) {
   Json alarms = Json::array();
   for (std::size_t alarm = 0; alarm < field_alarm_names.size(); ++alarm) {
     if (node.has_alarm(static_cast<FieldAlarm>(alarm))) {
@@ -66,6 +78,7 @@ Json convert_node(const NodeHealth& node, Version active_version) {
   document["heard_at_us"] = {to_microseconds(node.heard_at[0]), to_microseconds(node.heard_at[1])};
   document["alarms"] = std::move(alarms);
   document["key_epochs"] = node.heartbeat.key_epochs;
+  document["undetectable_contingencies"] = list_undetectable_contingencies(grid, node);
   return document;
 }
 
@@ -145,7 +158,7 @@ Reply get_health(Context& context, const Request& request) {
   const auto convert_nodes = [&](const std::vector<NodeHealth>& nodes) {
     Json list = Json::array();
     for (const NodeHealth& node : nodes) {
-      list.push_back(convert_node(node, active_version));
+      list.push_back(convert_node(context.grid, node, active_version));
     }
     return list;
   };

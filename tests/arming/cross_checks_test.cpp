@@ -56,6 +56,17 @@ TEST_F(CrossChecks, WrongRelayValueDoesNotOverruleAMeter) {
   expect_true_output(link);
 }
 
+TEST_F(CrossChecks, WhatLowRelaysReadBeforeALossIsNoSmallerLoss) {
+  for (const float scale : {0.92F, 0.6F}) {
+    run_for(4s, [&](PointSample& sample) {
+      sample.value *= sample.point == PointId{PointKind::contingency, 0} ? scale : 1;
+      return true;
+    });
+    EXPECT_LT(compute().table.common.contingencies[0].min_power_kw,
+              1000 * store.find_point({PointKind::contingency, 0})->value);
+  }
+}
+
 TEST_F(CrossChecks, PowerAtBothEndsOverrulesOneOpenContact) {
   run_for(3s, [&](PointSample& sample) {
     sample.is_closed &= sample.point != PointId{PointKind::branch_to, branch};

@@ -123,6 +123,19 @@ TEST_F(LocalDefaultTest, LiveTableAndDefaultTogetherKeepAZoneWithinItsCap) {
   }
 }
 
+TEST_F(LocalDefaultTest, LiveTableLeavesRoomInACapForThePreviousOnesFeeders) {
+  const double cap_mw = settings.zone_caps_mw[0] = 100;
+  settings.inhibited_feeders = compute().table.zones[0].feeders;
+  snapshot.capped_feeders = compute().table.zones[0].feeders;
+  settings.inhibited_feeders.clear();
+  const ComputedTable computed = compute();
+  std::vector<FeederId> feeders = computed.table.zones[0].feeders;
+  EXPECT_GT(get_total_mw(computed.details, feeders), 0.9 * cap_mw);
+  append(feeders, snapshot.capped_feeders);
+  sort_unique(feeders);
+  EXPECT_LE(get_total_mw(computed.details, feeders), cap_mw + 0.05);
+}
+
 TEST_F(LocalDefaultTest, StatePassesOverTheSharesOfAnUnrestoredShed) {
   const LocalDefault local_default = compute_default();
   const ComputedTable live = compute({.includes_combinations = false});

@@ -3,6 +3,7 @@
 #include "arming/parallel_for.hpp"
 #include "arming/reporting/computed_image.hpp"
 #include "base/errors.hpp"
+#include "scheme/protocol/episode_entry.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {
@@ -74,6 +75,43 @@ TEST_F(SmallGrid, FeederThatWasNeverSeenClosedReturnsWithItsRecordedLoad) {
   estimator.record_loads(snapshot);
   estimator.apply_reclose(std::vector<FeederId>{4}, snapshot);
   EXPECT_FLOAT_EQ(snapshot.feeders[4].mw, 60);
+}
+
+TEST_F(SmallGrid, CapAboveTheEntryDoesNotShrinkTheShedOfASmallerLoss) {
+  std::ranges::fill(model.feeders, Feeder{"small", 1, 10});
+  model.feeders.resize(100, model.feeders.front());
+  reset_state();
+  const ComputedTable uncapped = compute();
+  settings.contingency_caps_mw[0] = get_entry_mw(uncapped, {0}) + 1;
+  const ComputedTable capped = compute();
+  for (const std::int32_t power_kw : {100'000, 150'000, 186'000}) {
+    const EventRecord event{.id = {0, 1}, .power_kw = power_kw};
+    const double shed_mw =
+        get_total_mw(capped.details, list_entry_feeders(capped.table, {&event, 1}));
+    EXPECT_GE(shed_mw, power_kw / 1000.0 - capped.details.balance_headroom_mw - 1);
+    EXPECT_LE(shed_mw, std::min(power_kw / 1000.0, settings.contingency_caps_mw[0]));
+  }
+}
+
+TEST_F(SmallGrid, GroupWithAnOpenMemberShedsForTheOthers) {
+  model.generators[1].capacity_mw = model.generators[1].inertia_mw_s = 50'000;
+  model.branches.pop_back();
+  model.feeders.resize(4);
+  model.feeders.insert(model.feeders.end(), 36, {"small", 2, 25});
+  model.branches.insert(model.branches.end(), 7, {0, 2, 0.02, 0, 330});
+  model.groups = {{"busbar", {1, 2, 3, 4, 5}}};
+  for (std::uint32_t branch = 1; branch <= 5; ++branch) {
+    model.contingencies.push_back({"circuit", ContingencyKind::line, branch, 0});
+  }
+  reset_state();
+  snapshot.branches[1].is_closed = false;
+  snapshot.returning_contingencies = {1};
+  const ComputedTable computed = compute();
+  const Contingencies ids = {2, 3, 4, 5};
+  EXPECT_TRUE(computed.details.groups[0].entry.is_secure());
+  EXPECT_LE(
+      assess_entry(model, computed.details, ids, list_entry(computed, ids)).max_loading_percent,
+      100);
 }
 
 TEST_F(SmallGrid, GridWithNoContingencyHasAnEmptyTableAndDefault) {

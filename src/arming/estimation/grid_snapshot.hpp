@@ -29,6 +29,8 @@ struct PointState {
   bool is_sheddable = true;
   /// For a feeder: its substation has no valid position of it, so a command may not reach it.
   bool is_bay_silent = false;
+  /// For a supply: what its relays read, and would report at its loss, if that is less than mw.
+  std::optional<float> low_relay_mw;
 };
 
 /// The measured course of the frequency. A drop is nominal frequency minus frequency.
@@ -75,6 +77,8 @@ struct GridSnapshot {
   std::vector<Imbalance> recent_imbalances;
   /// Kept from new events, for relief that a storm has withheld.
   double reserved_surplus_mw = 0;
+  /// What the previous table can still open within a zone's cap; in ascending order.
+  std::vector<FeederId> capped_feeders;
 };
 
 /// The model's own state, with every feeder and every generating unit scaled by load_scale.

@@ -193,6 +193,22 @@ void replace_refuted_supplies(const GridModel& model, const LoadRatio& load_rati
   }
 }
 
+/// A reading that the other meters of the bus refute is a fault of the relays. Any other may be a
+/// real fall that the meter has not shown yet, and counts only down to min_relay_share.
+void record_low_relays(std::span<const SupplyEvidence> evidence, std::span<PointState> generators) {
+  constexpr float min_relay_share = 0.8F;
+  for (std::size_t index = 0; index < generators.size(); ++index) {
+    PointState& state = generators[index];
+    const auto& [relay_mw, bus_mw, is_constant] = evidence[index];
+    const float output_mw = std::max(state.mw, state.max_mw);
+    if (state.is_closed && relay_mw && *relay_mw > 0 && *relay_mw < output_mw) {
+      const bool is_refuted =
+          bus_mw && std::abs(*bus_mw - output_mw) < std::abs(*bus_mw - *relay_mw);
+      state.low_relay_mw = std::max(*relay_mw, is_refuted ? 0 : min_relay_share * output_mw);
+    }
+  }
+}
+
 PointState merge_branch_ends(const PointState& from_end, const PointState& to_end) {
   if (from_end.is_trusted != to_end.is_trusted) {
     return from_end.is_trusted ? from_end : to_end;
@@ -254,6 +270,7 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
   accept_redispatch(load_mw, snapshot.generators);
   replace_refuted_supplies(model, load_ratio, load_mw, evidence, snapshot);
   substitute_generators(model, load_ratio, load_mw, snapshot.generators);
+  record_low_relays(evidence, snapshot.generators);
   snapshot.frequency_hz = compute_median_hz(model, frequencies);
   report_topology_changes(model, ElementKind::branch, model.branches, snapshot.branches,
                           snapshot.alarms);

@@ -110,6 +110,13 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
     // Above the headroom, a loss that is not armed is alarmed by itself.
     const bool is_unshed =
         settings.modes[id] != ContingencyMode::armed && losses_mw_[id] <= headroom_mw_;
+    const Contingency& contingency = model.contingencies[id];
+    lowest_readings_mw_.push_back(real_losses_mw_[id]);
+    if (real_losses_mw_[id] > 0) {
+      const PointState& unit = snapshot.generators[contingency.element];
+      lowest_readings_mw_[id] =
+          std::min<double>(real_losses_mw_[id], unit.low_relay_mw.value_or(HUGE_VALF));
+    }
     undersheds_mw_.push_back(std::max(0.0, real_losses_mw_[id] - (is_unshed ? 0 : losses_mw_[id])));
   }
   compute_response_shares();
@@ -140,14 +147,20 @@ void BalanceConstraint::compute_response_shares() {
   }
 }
 
+double BalanceConstraint::compute_power_mw(ContingencyId id) const {
+  const double counted_mw = std::min(supplies_mw_[id], uncapped_losses_mw_[id]);
+  return real_losses_mw_[id] * (caps_mw_[id] < counted_mw ? caps_mw_[id] / counted_mw : 1);
+}
+
 double BalanceConstraint::compute_min_power_mw(ContingencyId id) const {
   if (real_losses_mw_[id] == 0) {
     return 0;
   }
   // The governor can be answering the relief of earlier events on this table.
   const Generator& unit = model_.generators[model_.contingencies[id].element];
-  return std::max(0.0, (1 - max_power_error) * real_losses_mw_[id] -
-                           compute_downward_reserve_mw(model_.frequency, unit));
+  return std::clamp((1 - max_power_error) * lowest_readings_mw_[id] -
+                        compute_downward_reserve_mw(model_.frequency, unit),
+                    0.0, compute_power_mw(id));
 }
 
 void BalanceConstraint::limit_loss(ContingencyId id, double max_mw, bool includes_single) {

@@ -28,6 +28,8 @@ class BalanceConstraint {
   /// What the rule would count with a gain of 1.
   double get_supply_mw(ContingencyId id) const { return supplies_mw_[id]; }
   double get_real_loss_mw(ContingencyId id) const { return real_losses_mw_[id]; }
+  /// The reported power at which the rule counts the whole supply: the real loss, or a lower cap.
+  double compute_power_mw(ContingencyId id) const;
   /// The least that the supply can report at its loss while the table still describes the grid.
   double compute_min_power_mw(ContingencyId id) const;
   /// The larger of its shares of the inertia, and of the governors' response to a surplus.
@@ -84,6 +86,8 @@ class BalanceConstraint {
   std::vector<double> inertia_shares_;
   std::vector<double> governor_shares_;
   std::vector<double> lowering_shares_;
+  /// By contingency: the lowest measurement of its supply.
+  std::vector<double> lowest_readings_mw_;
   /// By contingency: the part of its loss that the rule does not count.
   std::vector<double> undersheds_mw_;
   /// The singles that limit_loss has taken below their supply, and those on other islands.

@@ -258,13 +258,12 @@ void secure_named_groups(const GridModel& model, const Settings& settings,
   std::vector<GroupAmendment> amendments(groups.size());
   const std::vector<double> limits_mw =
       list_branch_limits_mw(model, details.base_overloads, options.get_ac_limits_mw());
+  // An open element stays armed in case it returns, but a group must not wait for its event.
+  const Topology topology = make_operating_point(model, details).topology;
   run_parallel_for(groups.size(), options.thread_count, [&](std::size_t index) {
     std::vector<ContingencyId>& members = groups[index].contingencies;
     std::ranges::copy_if(model.groups[index].contingencies, std::back_inserter(members),
-                         [&](auto id) {
-                           return get_contingency_state(computed.table.common, id) !=
-                                  ContingencyState::out_of_service;
-                         });
+                         [&](auto id) { return topology.is_in_service(model.contingencies[id]); });
     std::ranges::sort(members);
     if (members.size() > ContingencySet::max_size) {
       const GroupStudy study(model, settings, details, limits_mw, members);

@@ -43,6 +43,33 @@ std::set<FeederId> list_default_feeders(const GridModel& model, const LocalDefau
   return load_mw <= cap_mw ? feeders : std::set<FeederId>{};
 }
 
+struct Reservation {
+  std::set<FeederId> feeders;
+  /// What the cap leaves for any other feeders.
+  double free_mw = 0;
+};
+
+/// Returns false, and changes nothing, unless the group fits beside each reservation.
+bool try_take_load(const ShedOrder& order, std::span<const Rank> group,
+                   std::span<Reservation> reservations) {
+  std::vector<double> loads_mw;
+  for (const Reservation& reservation : reservations) {
+    double& load_mw = loads_mw.emplace_back();
+    for (const Rank rank : group) {
+      load_mw += reservation.feeders.contains(order.feeders[rank].feeder)
+                     ? 0
+                     : order.feeders[rank].load_mw;
+    }
+    if (load_mw > std::max(0.0, reservation.free_mw)) {
+      return false;
+    }
+  }
+  for (std::size_t index = 0; index < reservations.size(); ++index) {
+    reservations[index].free_mw -= loads_mw[index];
+  }
+  return true;
+}
+
 }  // namespace
 
 double compute_committed_mw(const GridModel& model, const GridSnapshot& snapshot,
@@ -65,26 +92,29 @@ void apply_zone_caps(const GridModel& model, const GridSnapshot& snapshot, const
   const ShedOrder& order = uncapped_table.get_order();
   RankSet kept(order.feeders.size());
   for (const auto& [zone, cap_mw] : settings.zone_caps_mw) {
-    double free_mw = cap_mw - compute_committed_mw(model, snapshot, uses, zone);
-    // The controllers can fail after this table's trips, so the default's feeders keep their share.
-    const std::set<FeederId> default_feeders =
-        list_default_feeders(model, local_default, zone, cap_mw);
-    double unreserved_mw = free_mw;
-    for (const FeederId feeder : default_feeders) {
-      unreserved_mw -=
-          uses[feeder] == FeederUse::credited ? 0 : std::max(0.0F, snapshot.feeders[feeder].mw);
+    const double free_mw = cap_mw - compute_committed_mw(model, snapshot, uses, zone);
+    // The default and the previous table can shed before or after this one, so their feeders keep
+    // their part of the cap.
+    std::set<FeederId> feeders = list_default_feeders(model, local_default, zone, cap_mw);
+    std::vector<Reservation> reservations = {{{}, free_mw}};
+    const auto reserve_feeders = [&] {
+      Reservation& reservation = reservations.emplace_back(Reservation{feeders, free_mw});
+      for (const FeederId feeder : feeders) {
+        reservation.free_mw -=
+            uses[feeder] == FeederUse::credited ? 0 : std::max(0.0F, snapshot.feeders[feeder].mw);
+      }
+    };
+    reserve_feeders();
+    for (const FeederId feeder : snapshot.capped_feeders) {
+      if (model.get_feeder_zone(feeder) == zone) {
+        feeders.insert(feeder);
+      }
     }
+    reserve_feeders();
     for (std::vector<Rank>& group : list_groups(uncapped_table, zone)) {
       std::erase_if(
           group, [&](Rank rank) { return kept.contains(rank) || order.feeders[rank].is_credited; });
-      std::vector<Rank> others = group;
-      std::erase_if(
-          others, [&](Rank rank) { return default_feeders.contains(order.feeders[rank].feeder); });
-      const double load_mw = order.compute_load_mw(group);
-      const double other_mw = order.compute_load_mw(others);
-      if (load_mw <= free_mw && (others.empty() || other_mw <= unreserved_mw)) {
-        unreserved_mw -= other_mw;
-        free_mw -= load_mw;
+      if (try_take_load(order, group, reservations)) {
         std::ranges::for_each(group, [&](Rank rank) { kept.insert(rank); });
       }
     }

@@ -40,10 +40,14 @@ void add_event_imbalances(const ControllerContext& context, const EventLog& log,
     const ContingencyId id = event.id.contingency;
     const auto decoded = context.state.get_decoded_tables().get_table(*table);
     const auto& rules = decoded->table.common.contingencies;
-    const double lost_mw =
-        id < rules.size()
-            ? find_smaller_loss_kw(rules[id], event).value_or(rules[id].power_kw) / 1000.0
-            : 0;
+    double lost_mw = 0;
+    if (id < rules.size() && rules[id].power_kw > 0) {
+      // A cap lowers power_kw below the supply.
+      const double supply_kw =
+          std::max<double>(rules[id].power_kw, 1000 * decoded->details.contingencies[id].flow_mw);
+      const auto smaller_kw = find_smaller_loss_kw(rules[id], event);
+      lost_mw = (smaller_kw ? *smaller_kw : supply_kw) / 1000;
+    }
     snapshot.recent_imbalances.push_back({event.detected_at, targets.load_mw - lost_mw, id});
   }
 }

@@ -68,14 +68,23 @@ void assign_episode(StoredEvent& event, const StoredEvent* previous, const Event
                     DecodedTableCache& decoded_tables) {
   event.episode = event.record.id;
   event.entry = compute_event_targets(log, prefix, history, decoded_tables);
+  event.deferred_mw = 0;
   if (event.entry.is_known && prefix.table.version != default_version) {
     const auto table = decoded_tables.get_table(*history.find_table(prefix.table));
     std::vector<ContingencyId> contingencies;
     list_rule_inputs(table->table.common, prefix.events, contingencies);
     event.entry.withheld_feeders = list_withheld_feeders(table->table, contingencies);
+    event.deferred_mw = get_total_mw(table->details, event.entry.withheld_feeders);
+    // A smaller loss gets no relief from the rule. The make-up sheds what the measured flows need.
+    if (contingencies.size() < prefix.events.size()) {
+      list_contingencies(prefix.events, contingencies);
+      event.entry.withheld_feeders =
+          unite_feeders(event.entry.withheld_feeders,
+                        subtract_feeders(get_entry(table->table, contingencies),
+                                         list_entry_feeders(table->table, prefix.events)));
+    }
     event.entry.withheld_mw = get_total_mw(table->details, event.entry.withheld_feeders);
   }
-  event.deferred_mw = event.entry.withheld_mw;
   if (previous != nullptr && prefix.events.size() > 1 &&
       previous->entry.table == event.entry.table) {
     event.episode = previous->episode;

@@ -65,6 +65,26 @@ std::vector<ContingencyId> list_open_elements(const GridModel& model,
   return open;
 }
 
+/// The feeders that the newest table has made available in its capped zones.
+std::vector<FeederId> list_capped_feeders(const ControllerContext& context,
+                                          DetailsCache& details_cache) {
+  const TablePointer table = context.get_history().find_newest_table();
+  const auto revision =
+      table ? context.get_history().find_settings(table->settings_revision) : nullptr;
+  if (!revision || revision->settings.zone_caps_mw.empty()) {
+    return {};
+  }
+  const auto details = details_cache.get_details(*table);
+  std::vector<FeederId> feeders;
+  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
+    if (revision->settings.zone_caps_mw.contains(context.model.get_feeder_zone(feeder)) &&
+        !std::ranges::binary_search(details->unavailable_feeders, feeder)) {
+      feeders.push_back(feeder);
+    }
+  }
+  return feeders;
+}
+
 /// The settings with the zone priorities of order_table, unless that is null.
 Settings keep_zone_priorities(Settings settings, const TablePointer& order_table) {
   if (order_table) {
@@ -160,6 +180,7 @@ void TableScheduler::start_table(TimePoint now) {
 void TableScheduler::take_snapshot(const Slot& slot) {
   slot_ = slot;
   planned_snapshot_ = restorations_.take_planned_snapshot(slot.snapshot_time);
+  planned_snapshot_.capped_feeders = list_capped_feeders(context_, details_cache_);
   planned_snapshot_.zone_drifts = drift_meter_.compute_zone_drifts(
       newest_ ? std::span(newest_->details->zone_drifts) : std::span<const float>{});
 }

@@ -111,7 +111,7 @@ void Link::handle_control(const Control& control, Duration now) {
   const std::array<const ChannelState*, channel_count> states = {&control.log, &control.host};
   for (std::size_t channel = 0; channel < channel_count; ++channel) {
     const ChannelState& state = *states[channel];
-    session_.send_streams[channel].handle_acknowledgement(state.received, control.echoed_time);
+    session_.send_streams[channel].handle_acknowledgement(state.received, control.echoed_time, now);
     ReceiveStream& stream = session_.receive_streams[channel];
     stream.skip_to(state.sent.begin);
     if (stream.get_next_sequence() < state.sent.end) {
@@ -176,14 +176,15 @@ void Link::take_fragments(Duration now, std::vector<PeerBytes>& packets) {
   }
   for (const Channel channel : {Channel::host, Channel::log}) {
     SendStream& stream = get_stream(channel);
-    for (; stream.has_fragment() && burst_fragment_count_ < max_burst_fragment_count;
+    for (; stream.has_fragment() && !stream.is_throttled(now) &&
+           burst_fragment_count_ < max_burst_fragment_count;
          ++burst_fragment_count_) {
       Packet packet = make_packet(now);
       packet.body = ChannelFragment{static_cast<std::uint8_t>(channel), stream.take_fragment(now)};
       packets.push_back({peer_, encode(packet)});
+      schedule_status(now + repeat_delay);
     }
   }
-  schedule_status(now + repeat_delay);
 }
 
 Duration Link::get_deadline() const {

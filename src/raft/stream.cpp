@@ -5,6 +5,8 @@ namespace {
 
 /// Packets sent within this time of each other may be reordered without a retransmission.
 constexpr Duration reordering_window = 3ms;
+/// About 1 MB.
+constexpr std::size_t max_unlimited_fragment_count = 1024;
 
 bool is_bit_set(const Bytes& bits, std::size_t index) {
   return index / 8 < bits.size() && (bits[index / 8] >> (index % 8) & 1) != 0;
@@ -19,37 +21,57 @@ void SendStream::push_message(Bytes message) {
     slots_.push_back({shared, offset});
     offset += fragment_size;
   } while (offset < shared->size());
+  if (slots_.size() > max_unlimited_fragment_count && !congestion_window_) {
+    congestion_window_.emplace();
+  }
 }
 
 void SendStream::clear() {
   begin_ += sent_count_;
   sent_count_ = 0;
+  in_flight_count_ = 0;
+  congestion_window_.reset();
   slots_.clear();
   lost_sequences_.clear();
 }
 
 void SendStream::handle_acknowledgement(const StreamAcknowledgement& acknowledgement,
-                                        Duration echoed_time) {
+                                        Duration echoed_time, Duration now) {
   while (sent_count_ > 0 && begin_ < acknowledgement.next_sequence) {
     slots_.pop_front();
     ++begin_;
     --sent_count_;
   }
   lost_sequences_.clear();
+  in_flight_count_ = 0;
   for (std::size_t index = 0; index < sent_count_; ++index) {
     const std::uint64_t sequence = begin_ + index;
-    if (slots_[index].sent_at + reordering_window <= echoed_time &&
-        !is_bit_set(acknowledgement.received_bits, sequence - acknowledgement.next_sequence)) {
-      lost_sequences_.insert(lost_sequences_.end(), sequence);
+    if (is_bit_set(acknowledgement.received_bits, sequence - acknowledgement.next_sequence)) {
+      continue;
     }
+    if (slots_[index].sent_at + reordering_window <= echoed_time) {
+      lost_sequences_.insert(lost_sequences_.end(), sequence);
+    } else {
+      ++in_flight_count_;
+    }
+  }
+  if (congestion_window_ && slots_.size() <= congestion_window_->get_limit()) {
+    congestion_window_.reset();
+  } else if (congestion_window_) {
+    congestion_window_->record_acknowledgement(echoed_time, now);
   }
 }
 
 bool SendStream::has_fragment() const {
-  return !lost_sequences_.empty() || sent_count_ < std::min(slots_.size(), stream_window);
+  return (!congestion_window_ || in_flight_count_ < congestion_window_->get_limit()) &&
+         (!lost_sequences_.empty() || sent_count_ < std::min(slots_.size(), stream_window));
 }
 
 Fragment SendStream::take_fragment(Duration now) {
+  ++in_flight_count_;
+  if (congestion_window_) {
+    congestion_window_->record_send(!lost_sequences_.empty(), now);
+  }
   const std::uint64_t sequence = lost_sequences_.empty()
                                      ? begin_ + sent_count_++
                                      : lost_sequences_.extract(lost_sequences_.begin()).value();

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/time.hpp"
+#include "raft/congestion_window.hpp"
 #include "raft/types.hpp"
 
 namespace ras::raft {
@@ -51,9 +52,14 @@ class SendStream {
   void push_message(Bytes message);
   /// Abandons every message that is not acknowledged yet.
   void clear();
-  void handle_acknowledgement(const StreamAcknowledgement& acknowledgement, Duration echoed_time);
+  void handle_acknowledgement(const StreamAcknowledgement& acknowledgement, Duration echoed_time,
+                              Duration now);
 
   bool has_fragment() const;
+  /// Whether take_fragment would exceed the rate of a long transfer.
+  bool is_throttled(Duration now) const {
+    return congestion_window_ && now < congestion_window_->get_next_send_time();
+  }
   /// Returns a lost fragment, or else the next new one. Requires has_fragment.
   Fragment take_fragment(Duration now);
 
@@ -72,6 +78,10 @@ class SendStream {
   std::uint64_t begin_ = 0;
   std::size_t sent_count_ = 0;
   std::set<std::uint64_t> lost_sequences_;
+  /// Sent, and neither received nor lost.
+  std::size_t in_flight_count_ = 0;
+  /// Present from a long backlog until it is nearly delivered. A table is sent without delay.
+  std::optional<CongestionWindow> congestion_window_;
 };
 
 class ReceiveStream {

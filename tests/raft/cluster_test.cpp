@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/raft/test_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::raft {
 namespace {
@@ -293,6 +294,18 @@ TEST(Cluster, TwoNodesRestartWhileAThirdIsDown) {
       EXPECT_EQ(cluster.get_committed().size(), 2);
     }
   }
+}
+
+// The two cannot know that their disks are current. With old ones, as in the next test, a vote
+// could lose a commit; models/exclusion.pml shows that as OMIT_ALWAYS.
+TEST(Cluster, TwoNodesRestartBeforeAnAbsentThirdIsExcluded) {
+  TestCluster cluster(five_nodes);
+  const PeerId leader = cluster.wait_for_leader();
+  cluster.kill(get_follower(leader, 1));
+  cluster.restart(get_follower(leader, 2));
+  cluster.restart(get_follower(leader, 3));
+  cluster.run_for(10s);
+  EXPECT_KNOWN_BUG(cluster.find_leader().has_value());
 }
 
 TEST(Cluster, RecoveryWaitsForAnAbsentNodeThatWasInAMajority) {

@@ -1,0 +1,115 @@
+"""The backup, restore, replacement and override of docs/operations.md, with feeders open meanwhile."""
+
+import shutil
+
+import pytest
+from cluster_support import wait_until
+from scheme_in_service import SchemeInService
+from upgrade_deployment import CONTROLLERS
+
+
+@pytest.fixture
+def scheme(namespace, tmp_path):
+    with SchemeInService(namespace, tmp_path).run_with_plant() as running:
+        running.wait_for_current_table()
+        yield running
+
+
+def get_data_directory(scheme, controller):
+    return scheme.root / "nodes" / controller / "data"
+
+
+def back_up_first_controller(scheme):
+    scheme.stop_nodes(CONTROLLERS[:1])
+    shutil.copytree(get_data_directory(scheme, CONTROLLERS[0]), scheme.directory / "backup")
+    scheme.start_nodes(CONTROLLERS[:1])
+    scheme.wait_until_healthy()
+
+
+def restore_first_controller(scheme, lost_controllers):
+    for controller in lost_controllers:
+        shutil.rmtree(get_data_directory(scheme, controller))
+    shutil.copytree(scheme.directory / "backup", get_data_directory(scheme, CONTROLLERS[0]))
+
+
+def shed_for_loss(scheme, contingency):
+    """Returns the event once the history has a trip of each feeder of its entry."""
+    event = scheme.record_loss(contingency)
+    feeders = set(event["episode"]["entry_feeders"])
+    assert feeders
+    path = f"/events/{event['event_id']}"
+    wait_until(lambda: feeders <= set(scheme.read_document(path)["episode"]["tripped_feeders"]))
+    return event
+
+
+def wait_for_settings(scheme, revision):
+    """Returns once every substation holds the revision's table and local default."""
+
+    def is_in_force():
+        latest = scheme.read_document("/settings")
+        return latest["revision"] == revision and latest["pending_substation_count"] == 0
+
+    wait_until(is_in_force)
+
+
+def check_event_is_kept(scheme, event):
+    stored = scheme.read_document(f"/events/{event['event_id']}")
+    assert stored["version"] == event["version"]
+    assert stored["episode"]["entry_feeders"] == event["episode"]["entry_feeders"]
+
+
+def test_restore_from_backup_and_replacement_keep_the_history_and_close_shed_feeders(scheme):
+    first_event = shed_for_loss(scheme, 0)
+    back_up_first_controller(scheme)
+    scheme.restore_grid()
+    scheme.run_rasctl("settings", "set", "gain_scale=1.1")
+    wait_for_settings(scheme, 1)
+    lost_event = shed_for_loss(scheme, 1)
+
+    scheme.stop_nodes(CONTROLLERS)
+    restore_first_controller(scheme, CONTROLLERS)
+    scheme.start_nodes(CONTROLLERS)
+    scheme.wait_until_armed()
+    wait_for_settings(scheme, 0)
+    check_event_is_kept(scheme, first_event)
+    assert scheme.plant.trips
+    scheme.restore_grid()
+
+    scheme.stop_nodes(CONTROLLERS[:1])
+    shutil.rmtree(get_data_directory(scheme, CONTROLLERS[0]))
+    last_event = shed_for_loss(scheme, 0)
+    assert last_event["version"] > lost_event["version"]
+    scheme.start_nodes(CONTROLLERS[:1])
+    scheme.wait_until_armed()
+    for event in (first_event, last_event):
+        check_event_is_kept(scheme, event)
+    scheme.restore_grid()
+
+
+def test_controller_that_returns_after_an_override_keeps_its_log_and_rejoins(scheme):
+    back_up_first_controller(scheme)
+    scheme.run_rasctl("settings", "set", "gain_scale=1.1")
+    shed_for_loss(scheme, 0)
+    # The last controller must know that commits after the backup are committed.
+    scheme.wait_for_current_table()
+
+    scheme.stop_nodes(CONTROLLERS)
+    restore_first_controller(scheme, CONTROLLERS[:2])
+    scheme.start_nodes(CONTROLLERS[:2])
+    for index in (0, 1):
+        override = ["recovery-override", "--controller", str(index), "-m", "test"]
+        wait_until(
+            lambda override=override, index=index: (
+                scheme.call_rasctl(*override)[0] == 0 or scheme.is_caught_up(index)
+            )
+        )
+    scheme.wait_until_armed()
+    wait_for_settings(scheme, 0)
+
+    scheme.start_nodes(CONTROLLERS[2:])
+    scheme.wait_until_armed()
+    assert scheme.read_log(CONTROLLERS[2], "store_discarded")
+    assert (get_data_directory(scheme, CONTROLLERS[2]) / "raft.sqlite.conflicting").exists()
+    assert scheme.read_documents(["/settings"], 2)["/settings"]["revision"] == 0
+    scheme.restore_grid()
+    shed_for_loss(scheme, 1)

@@ -9,6 +9,8 @@ signature.
 **Fix.** A node fetches the default that its newest live version names, whatever its ID, and keeps it across a restart. A detector
 fetches it again when its keys change.
 
+A substation that still differs after 10 s raises `default_outdated` (`LocalDefaults.SubstationThatKeepsAnotherOneIsAlarmed`).
+
 **Cost.** One more fetch by each detector for each step of a rotation.
 
 **Tests.** `SubstationTest.EarlierDefaultIsAdoptedWhenTheNewestVersionNamesIt`,

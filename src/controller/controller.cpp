@@ -251,6 +251,7 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
 
 void Controller::request_time(Duration monotonic) {
   const TimePoint now = get_time(monotonic);
+  const Heartbeat request{now, monotonic, {.version = scheduler_.get_highest_version()}};
   const std::size_t detector_count = 2 * model_->detector_sites.size();
   const std::size_t node_count = detector_count + model_->substations.size();
   for (std::size_t count = 0; count < std::min(node_count, field_time_request_count); ++count) {
@@ -259,11 +260,11 @@ void Controller::request_time(Duration monotonic) {
     const NodeId node{is_detector ? Role::detector : Role::substation,
                       static_cast<std::uint32_t>(is_detector ? index : index - detector_count)};
     if (!is_retired(*model_, node)) {
-      outbox_.messages.push_back({Destination::to_node(node), Heartbeat{now, monotonic}});
+      outbox_.messages.push_back({Destination::to_node(node), request});
     }
   }
   if (controller_count_ > 1) {
-    outbox_.messages.push_back({Destination::to_controllers(), Heartbeat{now, monotonic}});
+    outbox_.messages.push_back({Destination::to_controllers(), request});
   }
 }
 
@@ -327,6 +328,7 @@ void Controller::update_alarms(Duration monotonic) {
     episode_alarms_.add_alarms(context_, registry_, now, alarms);
     add_underfrequency_alarm(context_, alarms);
     add_command_alarms(context_, alarms);
+    default_monitor_.add_alarms(context_, field_monitor_.get_health(), monotonic, alarms);
     rollout_.add_alarms(field_monitor_.get_health(), view_.status.pending_step, alarms);
   }
   alarm_manager_.update(std::move(alarms), now, monotonic);

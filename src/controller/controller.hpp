@@ -11,6 +11,7 @@
 
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/alarms/alarm_manager.hpp"
+#include "controller/alarms/default_monitor.hpp"
 #include "controller/alarms/episode_alarms.hpp"
 #include "controller/alarms/field_monitor.hpp"
 #include "controller/alarms/meter_balance.hpp"
@@ -191,6 +192,7 @@ class Controller {
   OverrideJournal override_journal_{context_, forwarder_, raft_};
   EpisodeAlarms episode_alarms_;
   MeterBalance meter_balance_;
+  DefaultMonitor default_monitor_;
   ComputationFailures computation_failures_;
   AlarmManager alarm_manager_{context_};
   ModelRollout rollout_;

@@ -52,6 +52,12 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
              heartbeat != nullptr && heartbeat->time_request) {
     actions_.messages.push_back({Destination::to_node(received.sender),
                                  clock_.make_reply(*heartbeat->time_request, monotonic)});
+    // A controller on an empty or old disk must know the version before it numbers its first one.
+    if (const CachedTable* const newest = tables_.find_newest();
+        newest != nullptr && newest->id.version > heartbeat->newest_table.version &&
+        heartbeat_at_ <= now + heartbeat_interval - first_heartbeat_interval) {
+      heartbeat_at_ = now;
+    }
   } else if (const auto* const acknowledgement = std::get_if<Acknowledgement>(&message)) {
     confirmations_.handle_acknowledgement(*acknowledgement);
   } else if (!process_message(received, now)) {

@@ -22,6 +22,24 @@ TEST_F(LocalDefaults, OneThatWasStoredAsAnArmingTableIsReplacedOnce) {
   EXPECT_EQ(get_history().find_newest_table()->image.header.default_table, replacement->image.id);
 }
 
+TEST_F(LocalDefaults, SubstationThatKeepsAnotherOneIsAlarmed) {
+  run_until_armed();
+  const auto report_default = [&](const TableId& held, int second_count) {
+    for (int count = 0; count < second_count; ++count) {
+      send_to_controllers({Role::substation, 3},
+                          Heartbeat{.sent_at = get_now(), .default_table = held});
+      run_for(1s);
+    }
+  };
+  const TableId lost{get_now()};
+  report_default(lost, 8);
+  EXPECT_FALSE(has_alarm(0, alarm_names::default_outdated));
+  report_default(lost, 4);
+  EXPECT_TRUE(has_alarm(0, alarm_names::default_outdated));
+  report_default(get_history().default_table->image.id, 3);
+  EXPECT_FALSE(has_alarm(0, alarm_names::default_outdated));
+}
+
 TEST_F(LocalDefaults, ReportedTargetsAreOpenedAtEveryLoad) {
   run_until([&] { return nodes[0].controller->get_consensus_status().is_caught_up; });
   const EventRecord event{{0, 1}, get_now()};

@@ -72,6 +72,20 @@ TEST_F(DetectorTest, FetchesTheDefaultAgainAfterAKeyRotationAndNamesItInAnEvent)
   EXPECT_EQ(trip().table, local_default.id);
 }
 
+TEST_F(DetectorTest, TellsItsVersionAtOnceToAControllerThatKnowsOnlyLowerOnes) {
+  for (const Version known_version : {0, 5}) {
+    take_messages<Heartbeat>();
+    while (take_messages<Heartbeat>().empty()) {
+      advance_to(now + 10ms);
+    }
+    advance_to(now + 300ms);
+    take_messages<Heartbeat>();
+    deliver(controller, Heartbeat{TimePoint(now), now, {.version = known_version}});
+    advance_to(now);
+    EXPECT_EQ(take_messages<Heartbeat>().size(), known_version == 0 ? 1 : 0);
+  }
+}
+
 TEST_F(DetectorTest, TheFirstRoundIsSentTwiceUnlessTheEventIsHeld) {
   open_breaker(0);
   const auto notices = take_messages<EventNotice>();

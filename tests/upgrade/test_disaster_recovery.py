@@ -1,4 +1,4 @@
-"""The backup, restore, replacement and override of docs/operations.md, with feeders open meanwhile."""
+"""The documented backup, restore, replacement and override, with feeders open meanwhile."""
 
 import shutil
 
@@ -30,6 +30,12 @@ def restore_first_controller(scheme, lost_controllers):
     for controller in lost_controllers:
         shutil.rmtree(get_data_directory(scheme, controller))
     shutil.copytree(scheme.directory / "backup", get_data_directory(scheme, CONTROLLERS[0]))
+
+
+def override_recovery(scheme, index):
+    """Repeats the command until the controller listens."""
+    command = ["recovery-override", "--controller", str(index), "--yes", "-m", "test"]
+    wait_until(lambda: scheme.call_rasctl(*command)[0] == 0 or scheme.is_caught_up(index))
 
 
 def shed_for_loss(scheme, contingency):
@@ -97,12 +103,7 @@ def test_controller_that_returns_after_an_override_keeps_its_log_and_rejoins(sch
     restore_first_controller(scheme, CONTROLLERS[:2])
     scheme.start_nodes(CONTROLLERS[:2])
     for index in (0, 1):
-        override = ["recovery-override", "--controller", str(index), "-m", "test"]
-        wait_until(
-            lambda override=override, index=index: (
-                scheme.call_rasctl(*override)[0] == 0 or scheme.is_caught_up(index)
-            )
-        )
+        override_recovery(scheme, index)
     scheme.wait_until_armed()
     wait_for_settings(scheme, 0)
 

@@ -38,6 +38,7 @@ class TableScheduler {
   }
   /// Keeps new versions above one that a log or a field node holds.
   void reserve_version(Version version);
+  Version get_highest_version() const { return highest_version_; }
 
   /// The details of the newest committed version; null if there is none.
   const TableDetails* get_newest_details() const {

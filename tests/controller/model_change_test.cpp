@@ -1,10 +1,12 @@
 #include "arming/model_conversion.hpp"
+#include "controller/api/historical_names.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/change/node_equipment.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/scheme_design.hpp"
 #include "scheme/table/entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -152,6 +154,21 @@ TEST_F(ModelChange, ARollbackOfTheSettingsKeepsAnAddedFeederProtected) {
   const Settings& settings = get_history().settings.back()->settings;
   validate_settings(get_model(), settings);
   EXPECT_THAT(settings.protected_feeders, Contains(get_model().feeders.size() - 1));
+}
+
+TEST_F(ModelChange, RecordsKeepTheirNamesAndSettingsAfterManyRevisions) {
+  run_until_armed();
+  GridModel proposed = model;
+  proposed.feeders[0].name = "Quay";
+  commit_model(proposed);
+  const TimePoint recorded_at = get_now();
+  run_for(1s);
+  for (std::size_t count = 0; count <= RetentionLimits{}.model_revision_count; ++count) {
+    proposed.branches[0].emergency_rating_mw += 1;
+    commit_model(proposed);
+  }
+  EXPECT_KNOWN_BUG(api::get_feeder_names(get_history(), 0, recorded_at).feeder == "Quay");
+  EXPECT_KNOWN_BUG(get_history().settings.front()->revision == 0);
 }
 
 TEST_F(ModelChange, AControllerWithAnEmptyDiskGetsTheModelFromASnapshot) {

@@ -104,6 +104,15 @@ TEST_F(ModelRequestTest, AReinstatedFeederIsInhibitedAsItsRowSays) {
   EXPECT_THAT(make_request().body.at("settings").at("inhibited_feeders"), Contains(3));
 }
 
+TEST_F(ModelRequestTest, ARowProtectsAFeederWhoseProtectionWasLifted) {
+  model.feeders[3].is_protected = true;
+  Settings settings = make_default_settings(model);
+  files.feeders_file = write_file("feeders.csv", get_feeder_register().export_csv(model, settings));
+  std::erase(settings.protected_feeders, 3);
+  const Json body = make_model_request(model, settings, files, false).body;
+  EXPECT_THAT(body.at("settings").at("protected_feeders"), Contains(3));
+}
+
 TEST_F(ModelRequestTest, AReinstatedContingencyHasTheGainOfItsRow) {
   Settings listed = make_default_settings(model);
   listed.gains[2] = 1.5;

@@ -135,5 +135,20 @@ TEST_F(Registers, AcceptsOneBayNameAtTwoSubstations) {
   EXPECT_EQ(NameIndex::index_feeders(grid).resolve_argument("north end/F1"), 0);
 }
 
+TEST_F(Registers, ARowNeverChangesAFeederOfAnotherSubstation) {
+  grid.substations[0].name = "Town";
+  grid.substations[1].name = "Village";
+  const Register& kind = get_feeder_register();
+  kind.replace_elements({"feeder,substation,bus,load_mw\nBay 7,Town,1,5\nBay 7,Village,1,6\n"
+                         "Mill,Village,1,6",
+                         "a.csv", kind.columns},
+                        grid);
+  for (const char* const text :
+       {"feeder,substation,protected\nMill,Town,no",
+        "id,feeder,substation,protected\n1,Bay 7,Town,no", "id,substation,protected\n1,Town,no"}) {
+    EXPECT_THAT([&] { import_settings(kind, text); }, throws_input_error("a.csv:2")) << text;
+  }
+}
+
 }  // namespace
 }  // namespace ras

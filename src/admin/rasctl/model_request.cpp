@@ -35,9 +35,8 @@ Rename parse_rename(const GridModel& grid, const std::string& text) {
 
 /// A register may be older than the settings in force, so only its added elements take theirs from
 /// it. A reinstated element keeps its own where the register has the default.
-void copy_added_settings(const GridModel& current, const GridModel& proposed,
+void copy_added_settings(const GridModel& current, const GridModel& proposed, const IdMaps& ids,
                          const Settings& listed, Settings& settings) {
-  const IdMaps ids = match_models(current, proposed);
   const Settings defaults = make_default_settings(proposed);
   const auto is_added = [](const auto& elements, std::uint32_t id) {
     return id >= elements.size() || elements[id].is_retired;
@@ -57,6 +56,21 @@ void copy_added_settings(const GridModel& current, const GridModel& proposed,
       if (is_added(current.feeders, id) && !proposed.feeders[row].is_retired) {
         set_membership(settings.*list, id, true);
       }
+    }
+  }
+}
+
+/// The register's protection always applies. A note names the inhibits that do not.
+void apply_listed_exemptions(const GridModel& successor, const IdMap& ids, const Settings& listed,
+                             Settings& settings) {
+  for (const FeederId row : listed.protected_feeders) {
+    set_membership(settings.protected_feeders, ids[row], true);
+  }
+  for (const FeederId row : listed.inhibited_feeders) {
+    if (!std::ranges::binary_search(settings.inhibited_feeders, ids[row])) {
+      fmt::print(stderr,
+                 "note: feeder {} stays uninhibited; `rasctl import feeders` changes that\n",
+                 get_element_name(successor, {ElementKind::feeder, ids[row]}));
     }
   }
 }
@@ -94,7 +108,11 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
     successor.groups = groups;
   }
   Settings changed = convert_settings(current, successor, settings);
-  copy_added_settings(current, proposed, listed_settings, changed);
+  const IdMaps ids = match_models(current, proposed);
+  copy_added_settings(current, proposed, ids, listed_settings, changed);
+  if (!files.feeders_file.empty()) {
+    apply_listed_exemptions(successor, ids.feeders, listed_settings, changed);
+  }
   if (!files.inventory_file.empty()) {
     load_inventory(files.inventory_file, successor);
     // It has removed the ends of lines that have no detectors, and renumbered the sites.

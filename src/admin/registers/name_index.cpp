@@ -11,9 +11,9 @@ NameIndex NameIndex::index_feeders(const GridModel& grid) {
   NameIndex index("feeder", grid.feeders);
   index.scope_column_ = "substation";
   for (FeederId id = 0; id < index.size_; ++id) {
-    index.ids_.emplace(fold_name(grid.substations[grid.get_feeder_substation(id)].name + "/" +
-                                 grid.feeders[id].name),
-                       id);
+    const std::string& substation = grid.substations[grid.get_feeder_substation(id)].name;
+    index.scopes_.push_back(substation);
+    index.ids_.emplace(fold_name(substation + "/" + grid.feeders[id].name), id);
   }
   return index;
 }
@@ -49,14 +49,18 @@ std::uint32_t NameIndex::resolve_argument(std::string_view text) const {
   return ids.front();
 }
 
+std::vector<std::uint32_t> NameIndex::find_cell_ids(const CsvTable& table, const CsvRow& row,
+                                                    std::string_view column) const {
+  const std::string_view name = table.get_text(row, column);
+  const std::string_view scope = table.get_text(row, scope_column_);
+  std::vector<std::uint32_t> ids = find_ids(fmt::format("{}/{}", scope, name));
+  return scope.empty() || ids.empty() ? find_ids(name) : ids;
+}
+
 std::uint32_t NameIndex::resolve_cell(const CsvTable& table, const CsvRow& row,
                                       std::string_view column) const {
   table.require_column({column});
-  std::vector<std::uint32_t> ids = find_ids(table.get_text(row, column));
-  if (const std::string_view scope = table.get_text(row, scope_column_);
-      ids.size() > 1 && !scope.empty()) {
-    ids = find_ids(fmt::format("{}/{}", scope, table.get_text(row, column)));
-  }
+  const std::vector<std::uint32_t> ids = find_cell_ids(table, row, column);
   if (ids.size() != 1) {
     table.throw_error(
         row, column,
@@ -75,8 +79,14 @@ std::vector<std::uint32_t> NameIndex::resolve_rows(const CsvTable& table,
     const bool uses_id = !table.get_text(row, "id").empty() || !table.has_column(column);
     const std::uint32_t id =
         uses_id ? table.get_integer(row, "id", 0, size_ - 1) : resolve_cell(table, row, column);
-    if (uses_id && !name.empty() && std::ranges::count(find_ids(name), id) == 0) {
+    if (uses_id && !name.empty() &&
+        std::ranges::count(find_cell_ids(table, row, column), id) == 0) {
       table.throw_error(row, column, fmt::format("which is not the name of {} {}", kind_, id));
+    }
+    if (const std::string_view scope = table.get_text(row, scope_column_);
+        !scope.empty() && fold_name(scope) != fold_name(scopes_[id])) {
+      table.throw_error(row, scope_column_,
+                        fmt::format("but {} {} is at '{}'", kind_, id, scopes_[id]));
     }
     if (const auto [earlier, is_new] = lines.emplace(id, row.line); !is_new) {
       table.throw_error(row, name.empty() ? "id" : column,

@@ -38,14 +38,20 @@ class NameIndex {
   std::uint32_t resolve_cell(const CsvTable& table, const CsvRow& row,
                              std::string_view column) const;
   /// The element of each row, from the name in the column, the column id, or both if they agree.
-  /// Throws InputError, also for an element that has two rows.
+  /// Throws InputError, also for an element that has two rows, or is in another scope than its row.
   std::vector<std::uint32_t> resolve_rows(const CsvTable& table, std::string_view column) const;
 
  private:
+  /// The elements with the cell's name; only those in the row's scope, if there are any.
+  std::vector<std::uint32_t> find_cell_ids(const CsvTable& table, const CsvRow& row,
+                                           std::string_view column) const;
+
   std::string_view kind_;
   std::uint32_t size_;
   /// The column whose text qualifies a repeated name; empty if there is none.
   std::string_view scope_column_;
+  /// By ID, if there is such a column.
+  std::vector<std::string> scopes_;
   std::multimap<std::string, std::uint32_t> ids_;
   std::set<std::uint32_t> retired_ids_;
 };

@@ -340,6 +340,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   status.time = now;
   status.consensus = consensus_;
   status.is_stale = !consensus_.leader;
+  status.is_starting = monotonic < started_at_ + alarm_grace;
   status.is_armed = is_armed(now);
   status.is_episode_open = registry_.is_episode_open(now);
   status.table_computation_time = scheduler_.get_computation_time();

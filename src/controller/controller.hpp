@@ -165,6 +165,8 @@ class Controller {
   /// The last entry that update_unapplied_tables has read.
   raft::LogPosition scanned_position_;
   bool is_encoding_snapshot_ = false;
+  /// A FeedGap is due once the controller has caught up.
+  bool has_unpublished_changes_ = false;
   /// Committed. Empty between calls, except behind a snapshot, or while the log is replayed.
   std::deque<raft::Entry> unapplied_entries_;
   ReplicatedState state_;

@@ -42,6 +42,9 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
     consensus_.is_ready_leader = false;
   }
   override_journal_.advance();
+  if (consensus_.is_caught_up && std::exchange(has_unpublished_changes_, false)) {
+    outbox_.feed.emplace_back(FeedGap{});
+  }
   if (consensus_.term != before.term || consensus_.is_ready_leader != before.is_ready_leader) {
     trip_recorder_.restart_submissions();
   }
@@ -117,6 +120,7 @@ void Controller::handle_decoded_snapshot(ComputationResult result, TimePoint now
     throw InputError("the snapshot at index {} has an unknown format", result.snapshot_index);
   }
   uninstalled_snapshot_.reset();
+  has_unpublished_changes_ = true;
   state_.install_snapshot(std::move(*result.decoded_snapshot));
   adopt_model();
   registry_.adopt_stored_ids(now);
@@ -168,6 +172,8 @@ void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
   // A replay of the log after a start is no news.
   if (consensus_.is_caught_up) {
     publish_changes(changes);
+  } else {
+    has_unpublished_changes_ |= !changes.events.empty() || !changes.trips.empty() || changes.table;
   }
 }
 

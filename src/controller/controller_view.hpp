@@ -21,6 +21,8 @@ struct ControllerStatus {
   raft::Status consensus;
   /// The peers may have committed more: there is no leader, or a read was not confirmed.
   bool is_stale = false;
+  /// The alarms that rest on not hearing a node are still withheld.
+  bool is_starting = false;
   /// Caught up, with an active table within its life.
   bool is_armed = false;
   /// Some known event is not covered by the active table, so a restoration is refused.
@@ -84,6 +86,8 @@ struct TrackedEvent {
   std::map<FeederId, TargetProgress> targets;
   /// The load of the trips that substations have confirmed, committed or not.
   double confirmed_mw = 0;
+  /// When each of those was commanded.
+  std::map<FeederId, TimePoint> command_times;
 };
 
 struct ControllerView {

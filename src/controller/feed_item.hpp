@@ -53,7 +53,10 @@ struct VersionCommitted {
   std::uint64_t settings_revision = 0;
 };
 
-using FeedContent =
-    std::variant<ReportBatch, AcknowledgementBatch, AlarmBatch, EventHeard, VersionCommitted>;
+/// The controller has caught up on changes that no item has described.
+struct FeedGap {};
+
+using FeedContent = std::variant<ReportBatch, AcknowledgementBatch, AlarmBatch, EventHeard,
+                                 VersionCommitted, FeedGap>;
 
 }  // namespace ras

@@ -92,6 +92,20 @@ TEST_F(Api, PagesRepeatAndOmitNothingWhileEventsArrive) {
   EXPECT_THAT(event_ids, ElementsAre("0-5", "0-4", "0-3", "0-2", "0-1"));
 }
 
+TEST_F(Api, PagesHaveBothRecordsOfASlowBreaker) {
+  const TripRecord tripped{.feeder = 3, .commanded_at = ApiFixture::start_time};
+  TripRecord failed = tripped;
+  failed.outcome = TripOutcome::breaker_failed;
+  fixture.history.other_trips =
+      std::make_shared<std::vector<TripRecord>>(std::vector{failed, tripped});
+  fixture.activate_next_version();
+  const auto first = client.get("/api/v1/trips?limit=1").parse_json();
+  const std::string cursor = first.at("next_cursor");
+  const auto second = client.get("/api/v1/trips?limit=1&cursor=" + cursor).parse_json();
+  ASSERT_EQ(second.at("items").size(), 1);
+  EXPECT_NE(first.at("items"), second.at("items"));
+}
+
 TEST_F(Api, SequenceOfEventsKeepsNamesAsText) {
   fixture.grid.feeders[0].name = "=SUM(A1)";
   fixture.add_event(1);

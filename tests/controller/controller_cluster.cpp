@@ -128,6 +128,8 @@ void ControllerCluster::run_controller(std::uint32_t index) {
       }
     } else if (const auto* const batch = std::get_if<AcknowledgementBatch>(&content)) {
       std::ranges::copy(batch->items, std::back_inserter(node.record.acknowledged));
+    } else if (std::holds_alternative<FeedGap>(content)) {
+      ++node.record.feed_gap_count;
     }
   }
   for (OutgoingMessage& outgoing : output.messages) {

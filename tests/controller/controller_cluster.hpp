@@ -21,6 +21,7 @@ TablePointer get_test_default_table();
 struct ControllerRecord {
   std::vector<std::pair<TimePoint, TargetReport>> reports;
   std::vector<AcknowledgedItem> acknowledged;
+  std::size_t feed_gap_count = 0;
   /// Everything but the traffic between controllers.
   std::vector<OutgoingMessage> messages;
   std::vector<Milestone> milestones;

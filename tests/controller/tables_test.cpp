@@ -246,5 +246,20 @@ TEST_F(Tables, EmptyDiskGetsTheHistoryAndItsTablesFromASnapshot) {
   EXPECT_EQ(history->tables.size(), get_history().tables.size());
 }
 
+TEST_F(Tables, TheFeedReportsWhatASnapshotHasSkipped) {
+  snapshot_threshold_entries = 8;
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_until_armed();
+  Node& follower = nodes.at(get_follower());
+  const std::size_t earlier_count = follower.record.feed_gap_count;
+  follower.is_cut_from_peers = true;
+  run_for(80s);
+  EXPECT_EQ(follower.record.feed_gap_count, earlier_count);
+  follower.is_cut_from_peers = false;
+  run_until([&] { return follower.record.feed_gap_count > earlier_count; });
+}
+
 }  // namespace
 }  // namespace ras

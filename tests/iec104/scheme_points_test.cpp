@@ -1,6 +1,6 @@
 #include "controller/iec104/scheme_points.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "arming/local_default/compute_default.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -9,6 +9,10 @@
 namespace ras::iec104 {
 namespace {
 
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr ObjectAddress feeder_address = 1'000'004;
 constexpr TimePoint start_time{1'800'000'000s};
 
 class SchemePointsTest : public testing::Test {
@@ -39,6 +43,24 @@ class SchemePointsTest : public testing::Test {
   Point find_point(ObjectAddress address) {
     const std::vector<Point> points = scheme_points_.list_points(view);
     return points.at(std::ranges::find(points, address, &Point::address) - points.begin());
+  }
+
+  /// Advances the time, and returns the changes of feeder 4.
+  std::vector<Point> take_feeder_changes() {
+    view.status.time += 1s;
+    view.history = std::make_shared<History>(*history);
+    scheme_points_.list_points(view);
+    std::vector<Point> changes = scheme_points_.take_changes();
+    std::erase_if(changes, [](const Point& point) { return point.address != feeder_address; });
+    return changes;
+  }
+
+  /// Of feeder 4. Returns the change that a master expects.
+  Point store_trip(TimePoint commanded_at) {
+    auto trips = *history->other_trips;
+    trips.push_back({.feeder = 4, .commanded_at = commanded_at});
+    history->other_trips = std::make_shared<std::vector<TripRecord>>(trips);
+    return {feeder_address, true, Quality::good, commanded_at};
   }
 
   const GridModel grid = sim::generate_grid({20, 2, 100, 6}, 1);
@@ -108,6 +130,76 @@ TEST_F(SchemePointsTest, AShedFeederHasTheTimeOfItsLatestRealTrip) {
   EXPECT_EQ(find_point(1'000'004), (Point{1'000'004, true, Quality::good, start_time - 3s}));
   EXPECT_EQ(find_point(1'000'005).time, start_time - 2s);
   EXPECT_FALSE(std::get<bool>(find_point(1'000'006).value));
+}
+
+TEST_F(SchemePointsTest, ARepeatedTripWaitsForItsOwnTime) {
+  store_trip(start_time - 60s);
+  take_feeder_changes();
+  *shed_feeders = {4};
+  EXPECT_THAT(take_feeder_changes(), IsEmpty());
+  const Point trip = store_trip(start_time + 1500ms);
+  EXPECT_THAT(take_feeder_changes(), ElementsAre(trip));
+  EXPECT_THAT(take_feeder_changes(), IsEmpty());
+}
+
+TEST_F(SchemePointsTest, TripsThatWereRestoredDuringAPartitionAreSent) {
+  take_feeder_changes();
+  const Point first = store_trip(start_time + 1s);
+  const Point second = store_trip(start_time + 20s);
+  view.status.time = start_time + 39s;
+  EXPECT_THAT(take_feeder_changes(),
+              ElementsAre(first, Point{feeder_address, false}, second,
+                          Point{feeder_address, false, Quality::good, start_time + 40s}));
+}
+
+TEST_F(SchemePointsTest, AConfirmedTripIsSentOnceAndBeforeItsCommit) {
+  take_feeder_changes();
+  const EventId id{2, 1};
+  view.tracked_events[id] = std::make_shared<TrackedEvent>(
+      TrackedEvent{.record = {id, start_time}, .command_times = {{4, start_time + 50ms}}});
+  EXPECT_THAT(take_feeder_changes(),
+              ElementsAre(Point{feeder_address, true, Quality::good, start_time + 50ms}));
+  store_trip(start_time + 50ms);
+  *shed_feeders = {4};
+  EXPECT_THAT(take_feeder_changes(), IsEmpty());
+}
+
+TEST_F(SchemePointsTest, ARestartSendsTheStateAndNoTrip) {
+  view.status.consensus.is_caught_up = false;
+  take_feeder_changes();
+  store_trip(start_time - 60s);
+  *shed_feeders = {4};
+  view.status.consensus.is_caught_up = true;
+  EXPECT_THAT(take_feeder_changes(), ElementsAre(Point{feeder_address, true}));
+}
+
+TEST_F(SchemePointsTest, ATargetOfASilentSubstationIsNeitherOnNorGood) {
+  take_feeder_changes();
+  field->substations[grid.get_feeder_substation(4)].is_silent = true;
+  EXPECT_THAT(take_feeder_changes(),
+              ElementsAre(Point{feeder_address, false, Quality::not_topical}));
+  *shed_feeders = {4};
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_THAT(take_feeder_changes(), IsEmpty());
+  }
+}
+
+TEST_F(SchemePointsTest, AnOpeningWithNoRecordIsSentLate) {
+  take_feeder_changes();
+  *shed_feeders = {4};
+  take_feeder_changes();
+  view.status.time += 5s;
+  EXPECT_THAT(take_feeder_changes(),
+              ElementsAre(Point{feeder_address, true, Quality::good, start_time + 2s}));
+}
+
+TEST_F(SchemePointsTest, AStartingControllerVouchesForNothingThatItHasNotHeard) {
+  add_table(1);
+  view.status.is_starting = true;
+  field->detectors.front() = {};
+  for (const ObjectAddress address : {3, 102, 1009, 300'000}) {
+    EXPECT_EQ(find_point(address).quality, Quality::invalid) << address;
+  }
 }
 
 TEST_F(SchemePointsTest, LostDetectorsZeroTheArmedLoadAndLowerTheImportLimit) {

@@ -189,6 +189,26 @@ def test_watch_continues_on_another_controller(cluster):
     cluster.check_rasctl("status", "--controller", 0, "--wait-healthy", 60)
 
 
+def test_watch_prints_an_event_just_after_its_controller_hangs(cluster):
+    command = [BIN_DIRECTORY / "rasctl", "--profile", cluster.description["profile_file"]]
+    with subprocess.Popen([*command, "watch", "--json"], stdout=subprocess.PIPE) as watch:
+        try:
+            events = map(json.loads, watch.stdout)
+            assert next(events)["data"]["controller"] == 0
+            cluster.run_step("pause", "nodes=controller:0")
+            event_id = json.loads(cluster.run_step("trip", "select=largest"))["event_ids"][0]
+            next(event for event in events if event["type"] == "reset")
+            replayed = [next(events)]
+            while sum(event["type"] == "status" for event in replayed) < 3:
+                replayed.append(next(events))
+        finally:
+            watch.terminate()
+            cluster.run_step("resume", "nodes=controller:0")
+    cluster.check_rasctl("status", "--controller", 0, "--wait-healthy", 60)
+    cluster.restore_grid()
+    assert event_id in [event["data"]["event_id"] for event in replayed if event["type"] == "event"]
+
+
 def test_rasctl_fails_over_and_an_alarm_is_acknowledged(cluster):
     cluster.run_step("kill", "nodes=controller:0")
     try:

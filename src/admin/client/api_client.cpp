@@ -10,7 +10,8 @@
 namespace ras {
 
 struct ApiClient::State {
-  explicit State(const std::string& server_url) : url(server_url), client(server_url) {}
+  explicit State(const ApiClientOptions& client_options)
+      : options(client_options), client(client_options.url) {}
 
   [[noreturn]] void throw_connection_error(httplib::Error error) const {
     using httplib::Error;
@@ -18,7 +19,7 @@ struct ApiClient::State {
                                  error != Error::SSLConnection && error != Error::SSLLoadingCerts &&
                                  error != Error::SSLServerVerification;
     throw ApiConnectionError(
-        fmt::format("request to {} failed: {} error", url, httplib::to_string(error)),
+        fmt::format("request to {} failed: {} error", options.url, httplib::to_string(error)),
         is_request_sent);
   }
 
@@ -30,7 +31,7 @@ struct ApiClient::State {
     }
   }
 
-  std::string url;
+  ApiClientOptions options;
   httplib::Client client;
   Duration last_response_time{};
 };
@@ -49,7 +50,7 @@ ApiClient::ApiClient(const ApiClientOptions& options) {
   }
   // OpenSSL writes without MSG_NOSIGNAL, so a closed connection would end the process.
   std::signal(SIGPIPE, SIG_IGN);
-  state_ = std::make_unique<State>(options.url);
+  state_ = std::make_unique<State>(options);
   httplib::Client& client = state_->client;
   client.set_ca_cert_path(options.ca_file.string());
   client.enable_server_certificate_verification(true);
@@ -108,8 +109,10 @@ ApiResponse ApiClient::read_stream(const std::string& last_event_id,
     return !is_finished;
   };
   state_->close_if_idle();
+  state_->client.set_read_timeout(state_->options.stream_timeout);
   const httplib::Result result =
       state_->client.Get("/api/v1/stream", headers, handle_header, handle_content);
+  state_->client.set_read_timeout(state_->options.read_timeout);
   if (!result && !is_finished) {
     state_->throw_connection_error(result.error());
   }

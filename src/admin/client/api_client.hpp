@@ -23,8 +23,10 @@ struct ApiClientOptions {
   /// Sent as a bearer token unless empty.
   std::string token;
   Duration connect_timeout = 2s;
-  /// The longest silence within a response. An idle stream sends a status event each second.
+  /// The longest silence within a response.
   Duration read_timeout = 15s;
+  /// The same for a stream, which sends a status event each second.
+  Duration stream_timeout = read_timeout;
 };
 
 /// No HTTP response arrived. A write may or may not have been committed.

@@ -64,7 +64,9 @@ bool is_outcome_known(const ApiResponse& response, bool has_earlier_copy) {
 Connection::Connection(const GlobalOptions& options) : allows_stale_(!options.is_json) {
   const ClientProfile profile = resolve_profile(options);
   for (const std::string& url : profile.urls) {
-    clients_.emplace_back(ApiClientOptions{url, profile.ca_file, profile.token});
+    // The next controller replays only the last 10 s of a stream, so a hung one is left early.
+    clients_.emplace_back(ApiClientOptions{
+        .url = url, .ca_file = profile.ca_file, .token = profile.token, .stream_timeout = 3s});
   }
 }
 

@@ -61,6 +61,10 @@ FormattedEvent format_content(const GridModel& /*grid*/, const VersionCommitted&
   return {"version", serialize_json(convert_version(version))};
 }
 
+FormattedEvent format_content(const GridModel& /*grid*/, const FeedGap& /*gap*/) {
+  return {"reset", R"({"reason":"gap"})"};
+}
+
 std::optional<std::uint64_t> find_resume_sequence(const Feed& feed, std::string_view event_id) {
   const std::string prefix = fmt::format("{}-", feed.get_stream_id());
   if (!event_id.starts_with(prefix)) {

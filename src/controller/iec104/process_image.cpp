@@ -1,6 +1,7 @@
 #include "controller/iec104/process_image.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/errors.hpp"
@@ -21,12 +22,16 @@ void ProcessImage::add_new_points(std::span<const Point> points) {
   point_revisions_.resize(points_.size());
 }
 
-void ProcessImage::update_points(std::span<const Point> points) {
+void ProcessImage::update_points(std::span<const Point> points, std::span<const Point> listed_changes) {
   if (points.size() > points_.size()) {
     add_new_points(points);
   }
   RAS_CHECK(points.size() == points_.size(), "{} points after {}", points.size(), points_.size());
   const std::uint64_t next_revision = revision_ + 1;
+  std::set<ObjectAddress> listed_addresses;
+  for (const Point& change : listed_changes) {
+    listed_addresses.insert(change.address);
+  }
   std::vector<Point> changes;
   for (std::size_t position = 0; position < points.size(); ++position) {
     const Point& point = points[position];
@@ -35,14 +40,15 @@ void ProcessImage::update_points(std::span<const Point> points) {
       continue;
     }
     points_[index] = point;
-    if (std::holds_alternative<bool>(point.value)) {
-      changes.push_back(point);
-    } else {
+    if (!std::holds_alternative<bool>(point.value)) {
       point_revisions_[index] = revision_ = next_revision;
+    } else if (!listed_addresses.contains(point.address)) {
+      changes.push_back(point);
     }
   }
   std::ranges::stable_sort(changes, {}, &Point::time);
   events_.insert(events_.end(), changes.begin(), changes.end());
+  events_.insert(events_.end(), listed_changes.begin(), listed_changes.end());
   for (; events_.size() > event_capacity_; ++first_event_) {
     events_.pop_front();
   }

@@ -13,8 +13,9 @@ class ProcessImage {
   explicit ProcessImage(std::size_t event_capacity = 65'536) : event_capacity_(event_capacity) {}
 
   /// Every call must list the earlier addresses in the same order, and may insert new ones, which
-  /// log no event. A point whose value and quality are unchanged keeps its time.
-  void update_points(std::span<const Point> points);
+  /// log no event. A point whose value and quality are unchanged keeps its time. listed_changes
+  /// are logged in place of the differences of their points.
+  void update_points(std::span<const Point> points, std::span<const Point> listed_changes = {});
 
   std::span<const Point> get_points() const { return points_; }
   /// Counts the calls of update_points that changed a measurement.

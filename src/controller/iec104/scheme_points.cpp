@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <ranges>
 
 #include "controller/alarms/protection_state.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -11,6 +10,11 @@
 namespace ras::iec104 {
 namespace {
 
+/// A controller that has just started does not know yet that an alarm is off.
+Quality get_alarm_quality(const ControllerView& view, bool is_active) {
+  return !is_active && view.status.is_starting ? Quality::invalid : Quality::good;
+}
+
 /// One point for each name, on while an alarm of that name is active for any subject.
 void append_alarms(const ControllerView& view, ObjectAddress address, const std::string& prefix,
                    std::span<const std::string_view> names, std::vector<Point>& points) {
@@ -18,7 +22,7 @@ void append_alarms(const ControllerView& view, ObjectAddress address, const std:
     const auto alarm = std::ranges::find(*view.alarms, prefix + std::string(name), &Alarm::name);
     const bool is_active = alarm != view.alarms->end();
     points.push_back(
-        {address++, is_active, Quality::good, is_active ? alarm->raised_at : view.status.time});
+        {address++, is_active, get_alarm_quality(view, is_active), is_active ? alarm->raised_at : view.status.time});
   }
 }
 
@@ -31,23 +35,12 @@ Quality get_history_quality(const ControllerView& view) {
   return view.status.is_stale ? Quality::not_topical : Quality::good;
 }
 
-/// The time of the feeder's latest trip command, or the view's if the history has none.
-TimePoint find_trip_time(const ControllerView& view, FeederId feeder) {
-  std::optional<TimePoint> latest;
-  for (const EventPointer& event : view.history->events | std::views::reverse) {
-    const auto trip = std::ranges::lower_bound(
-        event->trips, feeder, {}, [](const StoredTrip& stored) { return stored.trip.feeder; });
-    if (!event->record.id.is_test && trip != event->trips.end() && trip->trip.feeder == feeder) {
-      latest = trip->trip.commanded_at;
-      break;
-    }
-  }
-  const auto other_trips = *view.history->other_trips | std::views::reverse;
-  if (const auto trip = std::ranges::find(other_trips, feeder, &TripRecord::feeder);
-      trip != other_trips.end()) {
-    latest = std::max(latest.value_or(trip->commanded_at), trip->commanded_at);
-  }
-  return latest.value_or(view.status.time);
+/// Whether the controller has had no time yet to hear some detector.
+bool awaits_detectors(const ControllerView& view) {
+  return view.status.is_starting &&
+         std::ranges::any_of(view.field->detectors, [](const NodeHealth& detector) {
+           return detector.is_silent && !detector.is_retired;
+         });
 }
 
 /// With no table, every value is 0.
@@ -88,14 +81,14 @@ std::vector<Point> SchemePoints::list_points(const ControllerView& view) {
   std::vector<Point> points = list_measurements(view, table);
   points.push_back({addresses::is_armed, view.status.is_armed, Quality::good, now});
   points.push_back({addresses::is_episode_open, view.status.is_episode_open, Quality::good, now});
-  points.push_back({addresses::has_alarm, !std::ranges::all_of(*view.alarms, &Alarm::is_notice),
-                    Quality::good, now});
+  const bool has_alarm = !std::ranges::all_of(*view.alarms, &Alarm::is_notice);
+  points.push_back({addresses::has_alarm, has_alarm, get_alarm_quality(view, has_alarm), now});
   append_alarms(view, addresses::first_controller_alarm, "", alarm_names::all, points);
   append_alarms(view, addresses::first_arming_alarm, "", arming_alarm_names, points);
   append_alarms(view, addresses::first_field_alarm, "node_", field_alarm_names, points);
   append_events(view, table, points);
   append_protection(view, points);
-  append_feeders(view, points);
+  feeder_points_.append_points(view, get_history_quality(view), points);
   return points;
 }
 
@@ -107,7 +100,7 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
     measurements_ = compute_measurements(*grid_, computed_, matrix_);
     decoded_table_ = table;
   }
-  Quality quality = table ? get_history_quality(view) : Quality::invalid;
+  Quality quality = table && !awaits_detectors(view) ? get_history_quality(view) : Quality::invalid;
   if (quality == Quality::good &&
       view.status.time > table->image.id.snapshot_time + timing::table_life) {
     quality = Quality::not_topical;
@@ -146,33 +139,13 @@ void SchemePoints::append_events(const ControllerView& view, const TablePointer&
 
 void SchemePoints::append_protection(const ControllerView& view, std::vector<Point>& points) const {
   const std::vector<Protection> protections = assess_protection(*grid_, view, computed_, matrix_);
+  const bool is_detection_known = !awaits_detectors(view);
   for (ContingencyId index = 0; index < grid_->contingencies.size(); ++index) {
-    const bool is_known = index < protections.size();
+    const bool is_known = is_detection_known && index < protections.size();
     points.push_back({addresses::first_contingency_unprotected + index,
                       is_known && protections[index].state == ProtectionState::unprotected,
                       is_known ? get_history_quality(view) : Quality::invalid, view.status.time});
   }
-}
-
-void SchemePoints::append_feeders(const ControllerView& view, std::vector<Point>& points) {
-  const std::size_t first_index = points.size();
-  const Quality quality = get_history_quality(view);
-  for (FeederId feeder = 0; feeder < grid_->feeders.size(); ++feeder) {
-    points.push_back({addresses::first_feeder_shed + feeder, false, quality, view.status.time});
-  }
-  std::map<FeederId, TimePoint> trip_times;
-  for (const FeederId feeder : *view.shed_feeders) {
-    const auto known = trip_times_.find(feeder);
-    Point& point = points.at(first_index + feeder);
-    point.value = true;
-    if (quality == Quality::good &&
-        view.field->substations.at(grid_->get_feeder_substation(feeder)).is_silent) {
-      point.quality = Quality::not_topical;
-    }
-    point.time = known != trip_times_.end() ? known->second : find_trip_time(view, feeder);
-    trip_times.emplace(feeder, point.time);
-  }
-  trip_times_ = std::move(trip_times);
 }
 
 }  // namespace ras::iec104

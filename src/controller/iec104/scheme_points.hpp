@@ -2,7 +2,7 @@
 
 #include "arming/reporting/arming_matrix.hpp"
 #include "controller/controller_view.hpp"
-#include "controller/iec104/asdu.hpp"
+#include "controller/iec104/feeder_points.hpp"
 
 namespace ras::iec104 {
 
@@ -30,13 +30,14 @@ class SchemePoints {
   /// Returns every point of the model in force, in one order. A point's time is that of its trip,
   /// event, alarm or table, and otherwise the view's.
   std::vector<Point> list_points(const ControllerView& view);
+  /// The feeders' changes up to the last call of list_points.
+  std::vector<Point> take_changes() { return feeder_points_.take_changes(); }
 
  private:
   std::vector<Point> list_measurements(const ControllerView& view, const TablePointer& table);
   void append_events(const ControllerView& view, const TablePointer& table,
                      std::vector<Point>& points) const;
   void append_protection(const ControllerView& view, std::vector<Point>& points) const;
-  void append_feeders(const ControllerView& view, std::vector<Point>& points);
 
   std::shared_ptr<const GridModel> grid_;
   /// Decoding a table takes milliseconds, so it is done once for each.
@@ -44,8 +45,7 @@ class SchemePoints {
   ComputedTable computed_;
   ArmingMatrix matrix_;
   std::vector<Point> measurements_;
-  /// Of the feeders that are shed.
-  std::map<FeederId, TimePoint> trip_times_;
+  FeederPoints feeder_points_{addresses::first_feeder_shed};
 };
 
 }  // namespace ras::iec104

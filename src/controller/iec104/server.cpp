@@ -101,7 +101,8 @@ void Server::run_loop() {
 void Server::refresh_image() {
   if (auto view = service_.get_view(); view != view_) {
     view_ = std::move(view);
-    image_.update_points(scheme_points_.list_points(*view_));
+    const std::vector<Point> points = scheme_points_.list_points(*view_);
+    image_.update_points(points, scheme_points_.take_changes());
   }
 }
 

@@ -62,6 +62,7 @@ void TargetTracker::add_confirmed_trip(const TripRecord& trip, TimePoint now) {
   outcome->second = trip.outcome;
   if (trip.outcome == TripOutcome::tripped) {
     event->second.progress.confirmed_mw += trip.load_mw;
+    event->second.progress.command_times[trip.feeder] = trip.commanded_at;
     event->second.view.reset();
   }
   for (auto& [id, other] : events_) {

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <unordered_set>
+#include <utility>
+
+#include "controller/controller_view.hpp"
+#include "controller/iec104/asdu.hpp"
+
+namespace ras::iec104 {
+
+/// The feeders' points. They follow the records of trips, so each trip is one change with the time
+/// of its command, also if the feeder was restored before this controller learned of it.
+class FeederPoints {
+ public:
+  explicit FeederPoints(ObjectAddress first_address) : first_address_(first_address) {}
+
+  /// quality is that of the view's history.
+  void append_points(const ControllerView& view, Quality quality, std::vector<Point>& points);
+  /// Every change since the last call, in order. One that is no operation has no time.
+  std::vector<Point> take_changes() { return std::exchange(changes_, {}); }
+
+ private:
+  struct Feeder {
+    Point point;
+    /// Of the latest trip that is known.
+    TimePoint commanded_at{};
+    /// ControllerView::shed_feeders cannot list that trip yet.
+    bool awaits_commit = false;
+    /// Since when it has been listed as shed with no record.
+    std::optional<TimePoint> unrecorded_since;
+  };
+  struct Trip {
+    TimePoint commanded_at;
+    FeederId feeder;
+    bool is_stored;
+
+    auto operator<=>(const Trip&) const = default;
+  };
+
+  /// The stored trips that the previous view may have lacked, and the confirmed ones; oldest first.
+  std::vector<Trip> list_new_trips(const ControllerView& view);
+  void apply_trip(const Trip& trip, Quality quality);
+  void apply_state(Feeder& feeder, bool is_shed, bool is_silent, Quality quality, TimePoint now);
+
+  ObjectAddress first_address_;
+  std::vector<Feeder> feeders_;
+  std::vector<Point> changes_;
+  /// Null until a view has been caught up.
+  std::shared_ptr<const History> history_;
+  /// The events of history_.
+  std::unordered_set<const StoredEvent*> events_;
+};
+
+}  // namespace ras::iec104

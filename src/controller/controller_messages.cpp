@@ -171,7 +171,9 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
   } else if (const auto* const report = std::get_if<CoverageReport>(&*message)) {
     coverage_.handle_report(received.peer, *report, now);
   } else if (auto* const removal = std::get_if<RemoveAcknowledgement>(&*message)) {
-    outbox_.proposals.emplace_back(std::move(*removal));
+    if (!alarm_manager_.is_acknowledgement_current(*removal)) {
+      outbox_.proposals.emplace_back(std::move(*removal));
+    }
   } else if (const auto* const relay = std::get_if<TripRelay>(&*message)) {
     tracker_.add_relayed_trips(*relay);
   } else if (consensus_.is_ready_leader && std::holds_alternative<RecordTrips>(*message)) {

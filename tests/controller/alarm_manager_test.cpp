@@ -27,7 +27,7 @@ class Alarms : public ControllerCluster {
     }
   }
 
-  const std::string key = "substation_silent";
+  std::string key = "substation_silent";
 };
 
 TEST_F(Alarms, AcknowledgementSurvivesARollingRestart) {
@@ -46,6 +46,44 @@ TEST_F(Alarms, NewElementIsUnacknowledgedAndStaysSoThroughRestarts) {
   restart_each_controller();
   EXPECT_THAT(get_alarm(1).detail, testing::HasSubstr(model.substations[2].name));
   EXPECT_FALSE(get_alarm(1).acknowledgement);
+}
+
+TEST_F(Alarms, AFollowerThatHearsNoSubstationRemovesNoAcknowledgement) {
+  const auto run_with_heartbeats = [&](int second_count) {
+    for (int second = 0; second < second_count; ++second, run_for(1s)) {
+      for (SubstationId index = 1; index < model.substations.size(); ++index) {
+        send_to_controllers({Role::substation, index}, Heartbeat{get_now()});
+      }
+    }
+  };
+  run_with_heartbeats(15);
+  key = alarm_names::node_silent;
+  ASSERT_EQ(execute(0, AcknowledgeAlarm{get_alarm(0).get_key()}).status, CommandStatus::committed);
+  const std::uint32_t follower = get_follower();
+  run_with_heartbeats(3);
+  nodes[follower].is_cut_from_field = true;
+  run_with_heartbeats(8);
+  ASSERT_FALSE(get_alarm(follower).acknowledgement);
+  EXPECT_TRUE(get_alarm(get_leader()).acknowledgement);
+}
+
+TEST_F(Alarms, ARestartedControllersDiskFailureIsNew) {
+  const std::uint32_t follower = get_follower();
+  key = alarm_names::disk_failure;
+  const auto fill_disk = [&] {
+    nodes[follower].is_disk_full = true;
+    run_until([&] { return has_alarm(follower, key); });
+  };
+  fill_disk();
+  execute(follower, AcknowledgeAlarm{key});
+  nodes[follower].is_disk_full = false;
+  start_controller(follower);
+  run_for(8s);
+  ASSERT_EQ(std::ranges::count(get_history().actions, "acknowledge alarm " + key,
+                               [](const auto& action) { return action->description; }),
+            1);
+  fill_disk();
+  EXPECT_FALSE(get_alarm(follower).acknowledgement);
 }
 
 TEST_F(Alarms, ReturningConditionStaysRaisedAsIntermittent) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "arming/compute_table.hpp"
+#include "controller/alarms/what_if.hpp"
 #include "grid/detector_sites.hpp"
 #include "sim/physics/grid_generator.hpp"
 
@@ -70,6 +72,17 @@ TEST_F(DetectionHealthTest, FollowsTheRelaysAndDetectorsOfBothEnds) {
   health.detectors[2UL * sites[0]].is_silent = health.detectors[2UL * sites[0] + 1].is_silent =
       true;
   EXPECT_EQ(get_state(), DetectionState::lost);
+}
+
+TEST_F(DetectionHealthTest, WhatIfShowsTheShedOfALineThatOneEndWatches) {
+  const ComputedTable computed =
+      compute_table(model, make_nominal_snapshot(model), make_default_settings(model));
+  health.substations.assign(model.substations.size(), {.is_silent = false});
+  report_status(sites[1], {line, 3, 0, 1});
+  ASSERT_EQ(get_state(), DetectionState::partial);
+  const WhatIf result = evaluate_what_if(model, computed, &health, {&line, 1});
+  EXPECT_THAT(result.undetectable_contingencies, ElementsAre());
+  EXPECT_EQ(result.explanation.assurance, Assurance::alarmed);
 }
 
 TEST_F(DetectionHealthTest, TheSubstationsMeterExposesAWrongPickupAndAWrongSign) {

@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "arming/compute_table.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "scheme/protocol/timing.hpp"
+#include "scheme/table/entry.hpp"
 #include "sim/physics/grid_generator.hpp"
 
 namespace ras::iec104 {
@@ -14,6 +16,10 @@ using testing::IsEmpty;
 
 constexpr ObjectAddress feeder_address = 1'000'004;
 constexpr TimePoint start_time{1'800'000'000s};
+
+Point make_untimed_change(bool is_on, Quality quality = Quality::good) {
+  return {feeder_address, is_on, quality, {}, false};
+}
 
 class SchemePointsTest : public testing::Test {
  protected:
@@ -64,7 +70,7 @@ class SchemePointsTest : public testing::Test {
   }
 
   const GridModel grid = sim::generate_grid({20, 2, 100, 6}, 1);
-  const ComputedTable computed = compute_default_table(grid, make_default_settings(grid));
+  ComputedTable computed = compute_default_table(grid, make_default_settings(grid));
   std::shared_ptr<History> history = std::make_shared<History>();
   std::shared_ptr<std::vector<Alarm>> alarms = std::make_shared<std::vector<Alarm>>();
   std::shared_ptr<std::vector<FeederId>> shed_feeders = std::make_shared<std::vector<FeederId>>();
@@ -148,7 +154,7 @@ TEST_F(SchemePointsTest, TripsThatWereRestoredDuringAPartitionAreSent) {
   const Point second = store_trip(start_time + 20s);
   view.status.time = start_time + 39s;
   EXPECT_THAT(take_feeder_changes(),
-              ElementsAre(first, Point{feeder_address, false}, second,
+              ElementsAre(first, make_untimed_change(false), second,
                           Point{feeder_address, false, Quality::good, start_time + 40s}));
 }
 
@@ -170,14 +176,14 @@ TEST_F(SchemePointsTest, ARestartSendsTheStateAndNoTrip) {
   store_trip(start_time - 60s);
   *shed_feeders = {4};
   view.status.consensus.is_caught_up = true;
-  EXPECT_THAT(take_feeder_changes(), ElementsAre(Point{feeder_address, true}));
+  EXPECT_THAT(take_feeder_changes(), ElementsAre(make_untimed_change(true)));
 }
 
 TEST_F(SchemePointsTest, ATargetOfASilentSubstationIsNeitherOnNorGood) {
   take_feeder_changes();
   field->substations[grid.get_feeder_substation(4)].is_silent = true;
   EXPECT_THAT(take_feeder_changes(),
-              ElementsAre(Point{feeder_address, false, Quality::not_topical}));
+              ElementsAre(make_untimed_change(false, Quality::not_topical)));
   *shed_feeders = {4};
   for (int count = 0; count < 10; ++count) {
     EXPECT_THAT(take_feeder_changes(), IsEmpty());
@@ -200,6 +206,39 @@ TEST_F(SchemePointsTest, AStartingControllerVouchesForNothingThatItHasNotHeard) 
   for (const ObjectAddress address : {3, 102, 1009, 300'000}) {
     EXPECT_EQ(find_point(address).quality, Quality::invalid) << address;
   }
+}
+
+TEST_F(SchemePointsTest, AnIsolatedControllerDeniesNoEventAndNoAlarm) {
+  view.status.is_stale = true;
+  *alarms = {{.name = "no_quorum"}};
+  EXPECT_EQ(find_point(1000).quality, Quality::good);
+  for (const ObjectAddress address : {101, 1014, 200'000}) {
+    EXPECT_EQ(find_point(address).quality, Quality::not_topical) << address;
+  }
+}
+
+TEST_F(SchemePointsTest, AnExpiredTableDoesNotHideSilentTargets) {
+  add_table(1);
+  field->substations.assign(field->substations.size(), {});
+  ASSERT_FALSE(view.status.is_armed);
+  EXPECT_TRUE(std::get<bool>(find_point(300'000).value));
+}
+
+TEST_F(SchemePointsTest, ALineWhoseReliefIsWithheldIsUnprotected) {
+  view.status.is_armed = true;
+  computed = compute_table(grid, make_nominal_snapshot(grid), make_default_settings(grid));
+  ContingencyId line = grid.contingencies.size() - 1;
+  while (get_entry(computed.table, {&line, 1}).empty()) {
+    --line;
+  }
+  ASSERT_EQ(grid.contingencies.at(line).kind, ContingencyKind::line);
+  add_table(1);
+  EXPECT_FALSE(std::get<bool>(find_point(300'000 + line).value));
+  computed.details.max_verified_size = computed.table.common.storm.assured_count = 0;
+  computed.table.common.storm.budget = 0;
+  view.status.time += 1s;
+  add_table(2);
+  EXPECT_TRUE(std::get<bool>(find_point(300'000 + line).value));
 }
 
 TEST_F(SchemePointsTest, LostDetectorsZeroTheArmedLoadAndLowerTheImportLimit) {

@@ -16,6 +16,7 @@ KEY = bytes(range(32))
 EQUIPMENT_ADDRESSES = {"routable": ("127.0.3.1", 102), "multicast": ("239.192.0.2", 103)}
 DAEMON_GROUP = "239.192.0.1"
 IEC104_ADDRESS = ("127.0.0.1", 2404)
+STANDBY_HOST = "127.0.0.2"
 COMMON_ADDRESS = 7
 FIELD_NODES = ["detector-0", "detector-1", "substation-0", "substation-1"]
 
@@ -98,7 +99,7 @@ class FieldSite:
         self.configs = [self.edit_station_lan(node) for node in FIELD_NODES]
         host, port = IEC104_ADDRESS
         (self.nodes / "controller-0" / "iec104.toml").write_text(
-            f'format = 1\nlisten = "{host}:{port}"\nmasters = ["{host}"]\n'
+            f'format = 1\nlisten = "{host}:{port}"\nmasters = [["{host}", "{STANDBY_HOST}"]]\n'
             f"common_address = {COMMON_ADDRESS}\n"
         )
 

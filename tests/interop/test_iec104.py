@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 import pytest
 from cluster_support import wait_until
 from field_equipment import FEEDER_COUNT, FEEDER_MW, IMPORT_MW
-from field_site import IEC104_ADDRESS, FieldSite
+from field_site import IEC104_ADDRESS, STANDBY_HOST, FieldSite
 from iec104_master import SEQUENCE_MODULUS, Master
 from packet_capture import PacketCapture
 from scapy.contrib.scada import iec104
@@ -85,6 +85,14 @@ def test_two_masters_read_the_arming_and_the_time_tagged_trips(namespace, site, 
     expected = [points[address].scaled_value for address in (ARMED_MW, IMPORT, IMPORT_LIMIT)]
     assert list(map(float, floats[:3])) == pytest.approx(expected, rel=1e-4)
     assert capture.list_faulty_packets() == []
+
+
+def test_a_switchover_closes_the_previous_link_of_the_group(namespace, site, equipment):
+    previous = Master(namespace).start_transfer()
+    assert IS_ARMED in Master(namespace, STANDBY_HOST).start_transfer().interrogate_station()
+    wait_until(lambda: site.read_log("controller-0", "iec104_closed"), 10)
+    assert "taken over" in site.read_log("controller-0", "iec104_closed")[0]["reason"]
+    previous.socket.close()
 
 
 def test_commands_are_refused_past_the_wrap_of_both_sequence_numbers(namespace, equipment):

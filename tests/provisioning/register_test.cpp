@@ -135,6 +135,11 @@ TEST_F(Registers, AcceptsOneBayNameAtTwoSubstations) {
   EXPECT_EQ(NameIndex::index_feeders(grid).resolve_argument("north end/F1"), 0);
 }
 
+TEST_F(Registers, FindsANameThatTheCasePadsWithSpaces) {
+  grid.substations[1].name = " South   ";
+  EXPECT_THAT(NameIndex("substation", grid.substations).find_ids("south"), testing::ElementsAre(1));
+}
+
 TEST_F(Registers, ARowNeverChangesAFeederOfAnotherSubstation) {
   grid.substations[0].name = "Town";
   grid.substations[1].name = "Village";

@@ -112,10 +112,13 @@ std::string fold_name(std::string_view name) {
         std::ranges::find_if(spaces, [&](auto text) { return name.starts_with(text); });
     if (space == spaces.end()) {
       folded += name.front();
-    } else if (!folded.ends_with(' ')) {
+    } else if (!folded.empty() && !folded.ends_with(' ')) {
       folded += ' ';
     }
     name.remove_prefix(space == spaces.end() ? 1 : space->size());
+  }
+  if (folded.ends_with(' ')) {
+    folded.pop_back();
   }
   return convert_to_lower_case(folded);
 }

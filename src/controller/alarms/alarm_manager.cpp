@@ -6,7 +6,19 @@ namespace {
 /// Another controller may raise an alarm this much earlier, and have it acknowledged.
 constexpr Duration max_raise_skew = 2s;
 
+/// Each controller raises these about itself, under the same key.
+bool is_local(const Alarm& alarm) {
+  return alarm.name == alarm_names::disk_failure || alarm.name == alarm_names::recovering ||
+         alarm.name == alarm_names::clock_suspect;
+}
+
 }  // namespace
+
+bool AlarmManager::is_acknowledgement_current(const RemoveAcknowledgement& removal) const {
+  const auto state = states_.find(removal.alarm_key);
+  return state != states_.end() && state->second.alarm.is_active &&
+         state->second.alarm.raised_at <= removal.acknowledged_at + max_raise_skew;
+}
 
 bool AlarmManager::is_active(const std::string& key) const {
   const auto state = states_.find(key);
@@ -53,8 +65,9 @@ void AlarmManager::observe_condition(Alarm condition, TimePoint now, Duration mo
   std::erase_if(state.element_times,
                 [&](const auto& entry) { return monotonic - entry.second > chatter_window; });
   if (is_first) {
+    const bool may_be_older = monotonic < warm_up_end_ && !is_local(condition);
     state.occurrence_start =
-        monotonic < warm_up_end_ || condition.is_latched ? TimePoint{} : now - max_raise_skew;
+        may_be_older || condition.is_latched ? TimePoint{} : now - max_raise_skew;
   } else if (state.has_cleared && !condition.is_latched) {
     state.is_intermittent = monotonic - state.held_at <= chatter_window;
   } else if (has_worsened) {

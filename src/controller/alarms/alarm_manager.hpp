@@ -25,6 +25,9 @@ class AlarmManager {
   void update(std::vector<Alarm> conditions, TimePoint now, Duration monotonic);
 
   bool is_active(const std::string& key) const;
+  /// Whether the acknowledged occurrence still stands here. A peer that has lost its view of the
+  /// field must not end it.
+  bool is_acknowledgement_current(const RemoveAcknowledgement& removal) const;
   /// In order of key.
   std::shared_ptr<const std::vector<Alarm>> get_alarms() const { return alarms_; }
 

@@ -52,13 +52,20 @@ Protection assess_contingency(const GridModel& model, const ControllerView& view
     return {ProtectionState::unprotected,
             "no working detector and relays are heard at one of its sites"};
   }
+  Protection delivery = assess_targets(model, *view.field, contingency, targets);
   if (!view.status.is_armed) {
-    return {ProtectionState::on_default, "no table is within its life"};
+    return delivery.state == ProtectionState::unprotected
+               ? delivery
+               : Protection{ProtectionState::on_default, "no table is within its life"};
   }
   if (is_alarmed(computed.details, {&contingency, 1})) {
     return {ProtectionState::unprotected, insecure_entry_reason};
   }
-  return assess_targets(model, *view.field, contingency, targets);
+  if (computed.details.max_verified_size == 0 &&
+      get_entry(computed.table, {&contingency, 1}).size() < targets.size()) {
+    return {ProtectionState::unprotected, "its relief is withheld while the frequency is high"};
+  }
+  return delivery;
 }
 
 }  // namespace
@@ -76,6 +83,10 @@ bool is_out_of_service(const GridModel& model, const ComputedTable& computed,
 
 bool is_undetectable(const GridModel& model, const FieldHealth& field, ContingencyId contingency) {
   return assess_detection(model, field, contingency).state >= DetectionState::partial;
+}
+
+bool is_detection_lost(const GridModel& model, const FieldHealth& field, ContingencyId contingency) {
+  return assess_detection(model, field, contingency).state == DetectionState::lost;
 }
 
 std::vector<FeederId> list_unreachable_targets(const GridModel& model, const FieldHealth& field,

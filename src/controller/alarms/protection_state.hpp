@@ -25,6 +25,8 @@ bool is_out_of_service(const GridModel& model, const ComputedTable& computed,
 
 /// Whether an opening at some end of the element may cause no event.
 bool is_undetectable(const GridModel& model, const FieldHealth& field, ContingencyId contingency);
+/// Unlike is_undetectable, false for a line that is still watched at one end.
+bool is_detection_lost(const GridModel& model, const FieldHealth& field, ContingencyId contingency);
 
 /// The targets whose substation is silent, or does not get the events of one of the contingencies.
 std::vector<FeederId> list_unreachable_targets(const GridModel& model, const FieldHealth& field,

@@ -11,13 +11,15 @@ WhatIf evaluate_what_if(const GridModel& model, const ComputedTable& computed,
   WhatIf result;
   std::vector<ContingencyId> losses;
   std::vector<ContingencyId> detected_losses;
+  bool may_miss_loss = false;
   for (const ContingencyId id : contingencies) {
     if (field != nullptr && is_out_of_service(model, computed, id)) {
       result.out_of_service_contingencies.push_back(id);
       continue;
     }
     losses.push_back(id);
-    const bool is_detected = field == nullptr || !is_undetectable(model, *field, id);
+    const bool is_detected = field == nullptr || !is_detection_lost(model, *field, id);
+    may_miss_loss |= field != nullptr && is_undetectable(model, *field, id);
     (is_detected ? detected_losses : result.undetectable_contingencies).push_back(id);
   }
   std::optional<ComputedTable> disarmed;
@@ -42,7 +44,7 @@ WhatIf evaluate_what_if(const GridModel& model, const ComputedTable& computed,
     explanation.min_frequency_hz = security.min_frequency_hz;
     explanation.max_frequency_hz = security.max_frequency_hz;
   }
-  if (disarmed || !result.unreachable_feeders.empty()) {
+  if (may_miss_loss || !result.unreachable_feeders.empty()) {
     explanation.assurance = Assurance::alarmed;
     explanation.verified_by = get_vouching_model(computed.details, losses, Assurance::alarmed);
   }

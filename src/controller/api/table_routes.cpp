@@ -68,7 +68,7 @@ std::vector<ContingencyId> list_undetectable(const GridModel& grid, const Reques
   }
   std::vector<ContingencyId> undetectable;
   for (ContingencyId id = 0; id < grid.contingencies.size(); ++id) {
-    if (is_undetectable(grid, *request.view->field, id)) {
+    if (is_detection_lost(grid, *request.view->field, id)) {
       undetectable.push_back(id);
     }
   }

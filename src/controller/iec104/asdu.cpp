@@ -66,7 +66,7 @@ Bytes encode_asdu(const Asdu& asdu) {
 }
 
 bool append_point(Asdu& asdu, const Point& point) {
-  const bool has_time_tag = asdu.header.cause == Cause::spontaneous && point.time != TimePoint{};
+  const bool has_time_tag = asdu.header.cause == Cause::spontaneous && point.has_time_tag;
   const auto quality = static_cast<std::uint8_t>(point.quality);
   Bytes object;
   std::uint8_t type = 0;

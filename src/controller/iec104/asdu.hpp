@@ -40,6 +40,7 @@ struct Point {
   Quality quality = Quality::good;
   /// When the value or the quality last changed.
   TimePoint time{};
+  bool has_time_tag = true;
 
   bool operator==(const Point&) const = default;
 };
@@ -63,8 +64,8 @@ struct Asdu {
 std::optional<Asdu> decode_asdu(ByteView bytes);
 Bytes encode_asdu(const Asdu& asdu);
 
-/// Adds a point to an ASDU in the monitor direction, and sets its type. A spontaneous point with a time
-/// has a time tag in UTC. Returns false if the ASDU is full or holds points of the other type.
+/// Adds a point to an ASDU in the monitor direction, and sets its type. Only a spontaneous point
+/// can have a time tag, in UTC. Returns false if the ASDU is full or holds points of the other type.
 bool append_point(Asdu& asdu, const Point& point);
 
 }  // namespace ras::iec104

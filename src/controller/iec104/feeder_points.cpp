@@ -86,7 +86,7 @@ void FeederPoints::apply_trip(const Trip& trip, Quality quality) {
     return;
   }
   if (std::get<bool>(feeder.point.value)) {
-    changes_.push_back({feeder.point.address, false, quality});
+    changes_.push_back({feeder.point.address, false, quality, {}, false});
   }
   feeder = {{feeder.point.address, true, quality, trip.commanded_at},
             trip.commanded_at,
@@ -112,7 +112,7 @@ void FeederPoints::apply_state(Feeder& feeder, bool is_shed, bool is_silent, Qua
     feeder.commanded_at = *feeder.unrecorded_since;
     changes_.push_back(point = {point.address, true, quality, feeder.commanded_at});
   } else if (std::exchange(point.quality, quality) != quality) {
-    changes_.push_back({point.address, is_on, quality});
+    changes_.push_back({point.address, is_on, quality, {}, false});
   }
 }
 

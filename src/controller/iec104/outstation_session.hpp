@@ -23,6 +23,7 @@ class OutstationSession {
   Bytes poll_output(Duration now);
   Duration get_deadline() const { return link_.get_deadline(); }
 
+  bool is_started() const { return link_.is_started(); }
   /// Once set, the caller must close the connection.
   std::optional<std::string_view> get_close_reason() const { return link_.get_close_reason(); }
   /// Where the master's next connection must resume.

@@ -10,9 +10,23 @@
 namespace ras::iec104 {
 namespace {
 
+/// Until the controller has caught up, and while it has no leader, its history may lack events and
+/// trips.
+Quality get_history_quality(const ControllerView& view) {
+  if (!view.status.consensus.is_caught_up) {
+    return Quality::invalid;
+  }
+  return view.status.is_stale ? Quality::not_topical : Quality::good;
+}
+
+/// A controller can fail to hear of an event or a fault, but invents none.
+Quality get_flag_quality(const ControllerView& view, bool is_on) {
+  return is_on ? Quality::good : get_history_quality(view);
+}
+
 /// A controller that has just started does not know yet that an alarm is off.
 Quality get_alarm_quality(const ControllerView& view, bool is_active) {
-  return !is_active && view.status.is_starting ? Quality::invalid : Quality::good;
+  return !is_active && view.status.is_starting ? Quality::invalid : get_flag_quality(view, is_active);
 }
 
 /// One point for each name, on while an alarm of that name is active for any subject.
@@ -24,15 +38,6 @@ void append_alarms(const ControllerView& view, ObjectAddress address, const std:
     points.push_back(
         {address++, is_active, get_alarm_quality(view, is_active), is_active ? alarm->raised_at : view.status.time});
   }
-}
-
-/// Until the controller has caught up, and while it has no leader, its history may lack events and
-/// trips.
-Quality get_history_quality(const ControllerView& view) {
-  if (!view.status.consensus.is_caught_up) {
-    return Quality::invalid;
-  }
-  return view.status.is_stale ? Quality::not_topical : Quality::good;
 }
 
 /// Whether the controller has had no time yet to hear some detector.
@@ -80,7 +85,7 @@ std::vector<Point> SchemePoints::list_points(const ControllerView& view) {
   const TablePointer table = view.history->find_active_table(now);
   std::vector<Point> points = list_measurements(view, table);
   points.push_back({addresses::is_armed, view.status.is_armed, Quality::good, now});
-  points.push_back({addresses::is_episode_open, view.status.is_episode_open, Quality::good, now});
+  points.push_back({addresses::is_episode_open, view.status.is_episode_open, get_flag_quality(view, view.status.is_episode_open), now});
   const bool has_alarm = !std::ranges::all_of(*view.alarms, &Alarm::is_notice);
   points.push_back({addresses::has_alarm, has_alarm, get_alarm_quality(view, has_alarm), now});
   append_alarms(view, addresses::first_controller_alarm, "", alarm_names::all, points);
@@ -111,7 +116,7 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
       point.value = static_cast<float>(
           compute_import_limit_mw(*grid_, *view.field, computed_.details, matrix_.rows));
     } else if (point.address >= addresses::first_contingency_armed_mw &&
-               is_undetectable(*grid_, *view.field,
+               is_detection_lost(*grid_, *view.field,
                                point.address - addresses::first_contingency_armed_mw)) {
       point.value = 0.0F;
     }
@@ -126,12 +131,13 @@ void SchemePoints::append_events(const ControllerView& view, const TablePointer&
   const std::size_t first_index = points.size();
   for (ContingencyId index = 0; index < grid_->contingencies.size(); ++index) {
     points.push_back(
-        {addresses::first_contingency_event + index, false, Quality::good, view.status.time});
+        {addresses::first_contingency_event + index, false, get_flag_quality(view, false), view.status.time});
   }
   for (const auto& [id, event] : view.tracked_events) {
     const bool is_closed = table && is_covered(table->image.id, event->record);
     if (!id.is_test && !is_closed && id.contingency < grid_->contingencies.size()) {
       points[first_index + id.contingency].value = true;
+      points[first_index + id.contingency].quality = Quality::good;
       points[first_index + id.contingency].time = event->record.detected_at;
     }
   }

@@ -128,15 +128,30 @@ void Server::accept_connection() {
       std::move(socket), master,
       OutstationSession(image_, config_.link, config_.common_address,
                         resume_events_[config_.master_groups.at(master)], read_monotonic_clock())});
-  loop_.watch(connection.socket.get(), 0, [&connection] {
+  loop_.watch(connection.socket.get(), 0, [this, &connection] {
     std::array<std::uint8_t, read_size> buffer{};
     const ssize_t count = recv(connection.socket.get(), buffer.data(), buffer.size(), 0);
     if (count > 0) {
+      const bool was_started = connection.session.is_started();
       connection.session.receive_bytes(ByteView(buffer).first(count), read_monotonic_clock());
+      if (!was_started && connection.session.is_started()) {
+        end_previous_transfer(connection.master);
+      }
     } else if (count == 0 || errno != EAGAIN) {
       connection.close_reason = "closed by the master";
     }
   });
+}
+
+// A master cannot stop the transfer on a path that has failed, and that path would deliver every
+// change again when it returns.
+void Server::end_previous_transfer(std::uint32_t master) {
+  for (Connection& other : connections_) {
+    if (other.master != master && other.session.is_started() &&
+        config_.master_groups.at(other.master) == config_.master_groups.at(master)) {
+      other.close_reason = "another address of the group has taken over";
+    }
+  }
 }
 
 void Server::close_connection(const Connection& connection, std::string_view reason) {

@@ -32,6 +32,7 @@ class Server {
   void run_loop();
   void refresh_image();
   void accept_connection();
+  void end_previous_transfer(std::uint32_t master);
   void close_connection(const Connection& connection, std::string_view reason);
 
   ServerConfig config_;

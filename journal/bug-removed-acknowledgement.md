@@ -1,0 +1,10 @@
+# One follower deleted an acknowledgement everywhere
+
+**Found by** an independent tester of the clients' record (a model). A follower heard no substation for 6 s, and the leader's unchanged node_silent
+lost its acknowledgement.
+
+**Cause.** To the follower the alarm had new elements, so it asked for the removal, and the leader always agreed.
+
+**Fix.** The leader refuses while its own occurrence from before the acknowledgement stands.
+
+**Test.** `Alarms.AFollowerThatHearsNoSubstationRemovesNoAcknowledgement`.

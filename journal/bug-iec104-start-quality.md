@@ -5,6 +5,7 @@ protected contingencies were unprotected, and the import limit was 275 MW instea
 
 **Cause.** A starting controller withholds the alarms about silent nodes, and takes a detector that it has not heard yet for lost. The points ignored both.
 
-**Fix.** In that time, inactive alarms are invalid. So are the measurements and the protection states, until every detector has been heard.
+**Fix.** In that time, inactive alarms are invalid. So are the measurements and the protection states, until every field node has been heard. The view of the
+field is also renewed when the controller becomes armed: an old one made an IEC 104 test fail now and then.
 
 **Test.** `SchemePointsTest.AStartingControllerVouchesForNothingThatItHasNotHeard`.

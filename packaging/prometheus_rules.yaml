@@ -18,7 +18,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down or recovering."}
       - alert: RasImportAboveSafeLimit
-        expr: max(ras_import_megawatts - ras_safe_import_limit_megawatts) > 0
+        expr: max((ras_import_megawatts - ras_safe_import_limit_megawatts) and on (instance) ras_caught_up == 1) > 0
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "The import is {{ $value }} MW above the safe limit."}

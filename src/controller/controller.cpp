@@ -341,7 +341,11 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   status.consensus = consensus_;
   status.is_stale = !consensus_.leader;
   status.is_starting = monotonic < started_at_ + alarm_grace;
-  status.is_armed = is_armed(now);
+  // The first table can be active before the view of the field has any heartbeat.
+  if (const bool was_armed = std::exchange(status.is_armed, is_armed(now));
+      status.is_armed != was_armed) {
+    field_views_.reset();
+  }
   status.is_episode_open = registry_.is_episode_open(now);
   status.table_computation_time = scheduler_.get_computation_time();
   const bool has_state_changed =

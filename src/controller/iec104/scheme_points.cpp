@@ -40,12 +40,11 @@ void append_alarms(const ControllerView& view, ObjectAddress address, const std:
   }
 }
 
-/// Whether the controller has had no time yet to hear some detector.
-bool awaits_detectors(const ControllerView& view) {
-  return view.status.is_starting &&
-         std::ranges::any_of(view.field->detectors, [](const NodeHealth& detector) {
-           return detector.is_silent && !detector.is_retired;
-         });
+/// Whether the controller has had no time yet to hear some field node.
+bool awaits_heartbeats(const ControllerView& view) {
+  const auto is_unheard = [](const NodeHealth& node) { return node.is_silent && !node.is_retired; };
+  return view.status.is_starting && (std::ranges::any_of(view.field->detectors, is_unheard) ||
+                                     std::ranges::any_of(view.field->substations, is_unheard));
 }
 
 /// With no table, every value is 0.
@@ -105,7 +104,7 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
     measurements_ = compute_measurements(*grid_, computed_, matrix_);
     decoded_table_ = table;
   }
-  Quality quality = table && !awaits_detectors(view) ? get_history_quality(view) : Quality::invalid;
+  Quality quality = table && !awaits_heartbeats(view) ? get_history_quality(view) : Quality::invalid;
   if (quality == Quality::good &&
       view.status.time > table->image.id.snapshot_time + timing::table_life) {
     quality = Quality::not_topical;
@@ -145,9 +144,9 @@ void SchemePoints::append_events(const ControllerView& view, const TablePointer&
 
 void SchemePoints::append_protection(const ControllerView& view, std::vector<Point>& points) const {
   const std::vector<Protection> protections = assess_protection(*grid_, view, computed_, matrix_);
-  const bool is_detection_known = !awaits_detectors(view);
+  const bool is_field_known = !awaits_heartbeats(view);
   for (ContingencyId index = 0; index < grid_->contingencies.size(); ++index) {
-    const bool is_known = is_detection_known && index < protections.size();
+    const bool is_known = is_field_known && index < protections.size();
     points.push_back({addresses::first_contingency_unprotected + index,
                       is_known && protections[index].state == ProtectionState::unprotected,
                       is_known ? get_history_quality(view) : Quality::invalid, view.status.time});

@@ -182,8 +182,7 @@ TEST_F(SchemePointsTest, ARestartSendsTheStateAndNoTrip) {
 TEST_F(SchemePointsTest, ATargetOfASilentSubstationIsNeitherOnNorGood) {
   take_feeder_changes();
   field->substations[grid.get_feeder_substation(4)].is_silent = true;
-  EXPECT_THAT(take_feeder_changes(),
-              ElementsAre(make_untimed_change(false, Quality::not_topical)));
+  EXPECT_THAT(take_feeder_changes(), ElementsAre(make_untimed_change(false, Quality::not_topical)));
   *shed_feeders = {4};
   for (int count = 0; count < 10; ++count) {
     EXPECT_THAT(take_feeder_changes(), IsEmpty());

@@ -11,7 +11,7 @@ from packet_capture import PacketCapture
 from scapy.contrib.scada import iec104
 
 ARMED_MW, IMPORT, IMPORT_LIMIT, IS_ARMED, NODE_SILENT = 1, 2, 3, 100, 1007
-FIRST_EVENT, FIRST_FEEDER = 200_000, 1_000_000
+FIRST_EVENT, FIRST_UNPROTECTED, FIRST_FEEDER = 200_000, 300_000, 1_000_000
 
 
 @pytest.fixture
@@ -28,6 +28,10 @@ def equipment(site):
 def read_time_tag(point):
     fields = (point.month, point.day_of_month, point.hours, point.minutes)
     return datetime(2000 + point.year, *fields, tzinfo=UTC).timestamp() + point.sec_milli / 1000
+
+
+def is_protected(point):
+    return not point.spi_value and not point.iv
 
 
 def wait_for_events(master, addresses):
@@ -50,6 +54,8 @@ def test_two_masters_read_the_arming_and_the_time_tagged_trips(namespace, site, 
     )
     masters = [Master(namespace).start_transfer() for _ in range(2)]
     wait_until(lambda: masters[0].interrogate_station()[IS_ARMED].spi_value)
+    # The first table can precede the heartbeat that reports the relays as ready.
+    wait_until(lambda: is_protected(masters[0].interrogate_station()[FIRST_UNPROTECTED]), 3)
     points = masters[1].interrogate_station()
     assert points[IMPORT].scaled_value == pytest.approx(IMPORT_MW, rel=0.01)
     assert points[IMPORT_LIMIT].scaled_value >= IMPORT_MW and not points[IMPORT_LIMIT].iv

@@ -85,7 +85,8 @@ bool is_undetectable(const GridModel& model, const FieldHealth& field, Contingen
   return assess_detection(model, field, contingency).state >= DetectionState::partial;
 }
 
-bool is_detection_lost(const GridModel& model, const FieldHealth& field, ContingencyId contingency) {
+bool is_detection_lost(const GridModel& model, const FieldHealth& field,
+                       ContingencyId contingency) {
   return assess_detection(model, field, contingency).state == DetectionState::lost;
 }
 

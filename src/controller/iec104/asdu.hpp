@@ -65,7 +65,8 @@ std::optional<Asdu> decode_asdu(ByteView bytes);
 Bytes encode_asdu(const Asdu& asdu);
 
 /// Adds a point to an ASDU in the monitor direction, and sets its type. Only a spontaneous point
-/// can have a time tag, in UTC. Returns false if the ASDU is full or holds points of the other type.
+/// can have a time tag, in UTC. Returns false if the ASDU is full or holds points of the other
+/// type.
 bool append_point(Asdu& asdu, const Point& point);
 
 }  // namespace ras::iec104

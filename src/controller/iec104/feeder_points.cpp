@@ -88,9 +88,8 @@ void FeederPoints::apply_trip(const Trip& trip, Quality quality) {
   if (std::get<bool>(feeder.point.value)) {
     changes_.push_back({feeder.point.address, false, quality, {}, false});
   }
-  feeder = {{feeder.point.address, true, quality, trip.commanded_at},
-            trip.commanded_at,
-            !trip.is_stored};
+  feeder = {
+      {feeder.point.address, true, quality, trip.commanded_at}, trip.commanded_at, !trip.is_stored};
   changes_.push_back(feeder.point);
 }
 

@@ -22,7 +22,8 @@ void ProcessImage::add_new_points(std::span<const Point> points) {
   point_revisions_.resize(points_.size());
 }
 
-void ProcessImage::update_points(std::span<const Point> points, std::span<const Point> listed_changes) {
+void ProcessImage::update_points(std::span<const Point> points,
+                                 std::span<const Point> listed_changes) {
   if (points.size() > points_.size()) {
     add_new_points(points);
   }

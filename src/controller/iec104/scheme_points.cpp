@@ -26,7 +26,8 @@ Quality get_flag_quality(const ControllerView& view, bool is_on) {
 
 /// A controller that has just started does not know yet that an alarm is off.
 Quality get_alarm_quality(const ControllerView& view, bool is_active) {
-  return !is_active && view.status.is_starting ? Quality::invalid : get_flag_quality(view, is_active);
+  return !is_active && view.status.is_starting ? Quality::invalid
+                                               : get_flag_quality(view, is_active);
 }
 
 /// One point for each name, on while an alarm of that name is active for any subject.
@@ -35,8 +36,8 @@ void append_alarms(const ControllerView& view, ObjectAddress address, const std:
   for (const std::string_view name : names) {
     const auto alarm = std::ranges::find(*view.alarms, prefix + std::string(name), &Alarm::name);
     const bool is_active = alarm != view.alarms->end();
-    points.push_back(
-        {address++, is_active, get_alarm_quality(view, is_active), is_active ? alarm->raised_at : view.status.time});
+    points.push_back({address++, is_active, get_alarm_quality(view, is_active),
+                      is_active ? alarm->raised_at : view.status.time});
   }
 }
 
@@ -84,7 +85,8 @@ std::vector<Point> SchemePoints::list_points(const ControllerView& view) {
   const TablePointer table = view.history->find_active_table(now);
   std::vector<Point> points = list_measurements(view, table);
   points.push_back({addresses::is_armed, view.status.is_armed, Quality::good, now});
-  points.push_back({addresses::is_episode_open, view.status.is_episode_open, get_flag_quality(view, view.status.is_episode_open), now});
+  points.push_back({addresses::is_episode_open, view.status.is_episode_open,
+                    get_flag_quality(view, view.status.is_episode_open), now});
   const bool has_alarm = !std::ranges::all_of(*view.alarms, &Alarm::is_notice);
   points.push_back({addresses::has_alarm, has_alarm, get_alarm_quality(view, has_alarm), now});
   append_alarms(view, addresses::first_controller_alarm, "", alarm_names::all, points);
@@ -104,7 +106,8 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
     measurements_ = compute_measurements(*grid_, computed_, matrix_);
     decoded_table_ = table;
   }
-  Quality quality = table && !awaits_heartbeats(view) ? get_history_quality(view) : Quality::invalid;
+  Quality quality =
+      table && !awaits_heartbeats(view) ? get_history_quality(view) : Quality::invalid;
   if (quality == Quality::good &&
       view.status.time > table->image.id.snapshot_time + timing::table_life) {
     quality = Quality::not_topical;
@@ -116,7 +119,7 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
           compute_import_limit_mw(*grid_, *view.field, computed_.details, matrix_.rows));
     } else if (point.address >= addresses::first_contingency_armed_mw &&
                is_detection_lost(*grid_, *view.field,
-                               point.address - addresses::first_contingency_armed_mw)) {
+                                 point.address - addresses::first_contingency_armed_mw)) {
       point.value = 0.0F;
     }
     point.quality = quality;
@@ -129,8 +132,8 @@ void SchemePoints::append_events(const ControllerView& view, const TablePointer&
                                  std::vector<Point>& points) const {
   const std::size_t first_index = points.size();
   for (ContingencyId index = 0; index < grid_->contingencies.size(); ++index) {
-    points.push_back(
-        {addresses::first_contingency_event + index, false, get_flag_quality(view, false), view.status.time});
+    points.push_back({addresses::first_contingency_event + index, false,
+                      get_flag_quality(view, false), view.status.time});
   }
   for (const auto& [id, event] : view.tracked_events) {
     const bool is_closed = table && is_covered(table->image.id, event->record);

@@ -23,7 +23,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The import is {{ $value }} MW above the safe limit."}
       - alert: RasShortfall
-        expr: max(ras_shortfall_contingencies) > 0
+        expr: max(ras_shortfall_contingencies and on (instance) ras_caught_up == 1) > 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} contingencies have too little armed load."}

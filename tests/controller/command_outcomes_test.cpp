@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "tests/controller/shed_fixture.hpp"
 
 namespace ras {
@@ -184,6 +186,18 @@ TEST_F(CommandOutcomes, JammedFeedersAreNeverShownAsShed) {
   }
   EXPECT_THAT(*get_view(0)->shed_feeders,
               AllOf(Not(IsEmpty()), Eq(get_outcome().operated_feeders)));
+}
+
+TEST_F(CommandOutcomes, FunctionalTestFailsIfANeededShedHasNoTarget) {
+  const ContingencyId contingency = find_large_contingency();
+  change_settings([&](Settings& settings) {
+    settings.inhibited_feeders.resize(model.feeders.size());
+    std::iota(settings.inhibited_feeders.begin(), settings.inhibited_feeders.end(), 0);
+  });
+  run_until([&] { return list_targets(contingency).empty(); });
+  run_functional_test(contingency);
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+  EXPECT_THAT(get_outcome().message, HasSubstr("no target"));
 }
 
 TEST_F(CommandOutcomes, FunctionalTestCanFollowOneThatHasPassed) {

@@ -183,10 +183,10 @@ def test_conflict_of_a_model_change_is_final_for_its_key(cluster):
     grid = cluster.read_api("/model/history/0")["grid"]
     grid["feeders"][0]["name"] = "Renamed"
     body = {"expected_revision": 0, "expected_settings_revision": revision + 1, "grid": grid}
-    for _ in range(2):
+    for gain_scale in (1.01, 1):
         response = cluster.send_request("PUT", "/model", body, headers={"Idempotency-Key": "model"})
         assert response.status == 409, response.text
-        cluster.check_rasctl("settings", "set", "gain_scale=1")
+        cluster.check_rasctl("settings", "set", f"gain_scale={gain_scale}")
 
 
 def test_what_if_accepts_a_name_with_a_comma(cluster):

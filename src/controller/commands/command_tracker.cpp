@@ -179,6 +179,14 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
                                          outcome.failed_feeders.size())
                            : "no detector sent the test event");
   }
+  if (const TablePointer table = event ? history.find_table(event->entry.table) : nullptr;
+      table && event->entry.feeders.empty()) {
+    const TableDetails details = decode_stored_details(*table);
+    const ContingencyId id = event->record.id.contingency;
+    if (id < details.contingencies.size() && details.contingencies[id].shortfall_mw > 0) {
+      faults.emplace_back("the loss needs a shed, but the table has no target for it");
+    }
+  }
   const DetectionHealth detection = assess_detection(context_.model, field_monitor_.get_health(),
                                                      action.result.test_event->contingency);
   if (detection.state == DetectionState::partial) {

@@ -1,5 +1,6 @@
 """ras-controller's IEC 60870-5-104 server against scapy, with tshark as the judge."""
 
+import socket
 from datetime import UTC, datetime
 
 import pytest
@@ -123,3 +124,19 @@ def test_a_faulty_or_unlisted_master_is_disconnected_and_another_is_not(namespac
     wait_until(lambda: site.read_log("controller-0", "iec104_refused"))
     reasons = [record["reason"] for record in site.read_log("controller-0", "iec104_closed")]
     assert reasons == ["acknowledgement outside the window"]
+
+
+def test_controller_runs_while_its_address_is_in_use(namespace, site):
+    with namespace.create_socket(socket.AF_INET, socket.SOCK_STREAM) as occupant:
+        occupant.bind(IEC104_ADDRESS)
+        occupant.listen()
+        with site.run_with_equipment():
+            assert len(site.read_log("controller-0", "iec104_listen_failed")) == 1
+            occupant.close()
+
+            def is_listening():
+                with namespace.create_socket(socket.AF_INET, socket.SOCK_STREAM) as probe:
+                    return probe.connect_ex(IEC104_ADDRESS) == 0
+
+            wait_until(is_listening)
+            assert IS_ARMED in Master(namespace).start_transfer().interrogate_station()

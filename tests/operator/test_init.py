@@ -105,3 +105,36 @@ def test_bad_input_is_named_and_writes_nothing(examples, name, old, new, message
     result = run_init(examples)
     assert result.returncode == 2 and message in result.stderr, result.stderr
     assert not (examples / "deployment").exists()
+
+
+@pytest.mark.parametrize(
+    ("register", "message"),
+    [
+        ("feeder,substation,load_mw\nA,Bus 2,150\nB,Bus 3,200\n", "have 350.0 MW of load"),
+        ("feeder,substation,load_mw\nA,Bus 3,700\n", "'Bus 2' has no feeder"),
+        (
+            "feeder,substation,load_mw,zone\nA,Bus 2,300,Zone 2\nB,Bus 3,400,Zone 2\n",
+            "feeders.csv:2: zone is 'Zone 2'",
+        ),
+    ],
+)
+def test_register_that_describes_another_grid_is_refused(examples, register, message):
+    (examples / "feeders.csv").write_text(register)
+    result = run_init(examples)
+    assert result.returncode == 2 and message in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("grid_file", ["case.m", "grid.json"])
+def test_dc_line_within_one_island_is_refused_as_a_contingency(examples, grid_file):
+    with (examples / "case.m").open("a") as case:
+        case.write("mpc.dcline = [1 2 1 50 50 0 0 1 1 -60 60 0 0 0 0 0 0];\n")
+    (examples / "contingencies.csv").write_text(
+        "contingency,kind,from\nLink,interconnector,Bus 2\n"
+    )
+    converted = subprocess.check_output([BIN_DIRECTORY / "ras-grid", "--case", examples / "case.m"])
+    (examples / "grid.json").write_bytes(converted)
+    command = ["inventory", "--grid", grid_file, "--contingencies", "contingencies.csv"]
+    result = subprocess.run(
+        [BIN_DIRECTORY / "rasctl", *command], cwd=examples, capture_output=True, text=True
+    )
+    assert result.returncode == 2 and "'Link' is a DC line within one AC island" in result.stderr

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration warmup_quiet_time = 1500ms;
 constexpr Duration first_table_quiet_time = 5s;
 /// Below this share the local defaults protect the grid better than a table could.
-constexpr double min_heard_fraction = 0.25;
+constexpr double min_heard_fraction = 0.1;
 /// A leader yields to a follower that hears this much more of the grid.
 constexpr double outdone_fraction = 0.1;
 constexpr Duration report_life = 1500ms;

@@ -46,6 +46,10 @@ struct ImportedGrid {
   std::vector<std::uint32_t> embedded_dc_terminals;
 };
 
+/// The JSON grid file, which keeps embedded_dc_terminals.
+std::string format_imported_grid(const ImportedGrid& grid);
+ImportedGrid load_imported_grid(const std::filesystem::path& path);
+
 /// Throws InputError naming the file and line.
 ImportedGrid import_matpower_case(const std::filesystem::path& path, const ImportOptions& options);
 

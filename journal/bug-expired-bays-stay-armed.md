@@ -1,0 +1,12 @@
+# Feeders whose bays were off the LAN stayed armed as verified
+
+**Found by** an independent tester of the field interfaces (a model).
+
+**How it showed.** Nine of twelve bays had expired. The entry contained one, was `verified`, and left 102%.
+
+**Cause.** An expiry arrives as an invalid sample, which only made the load an estimate.
+
+**Fix.** A feeder with no valid position for 1.5 s is the last resort, and a single that needs it is alarmed. In the rerun the
+entry had no expired bay, and the outcome equalled the control.
+
+**Tests.** `CrossChecks.EntryThatNeedsABayWithNoValidPositionIsAlarmed`.

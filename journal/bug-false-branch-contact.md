@@ -1,0 +1,16 @@
+# One false contact removed a loaded branch from the table
+
+**Found by** an independent tester of the shed amount (a model).
+
+**How it showed.** One end read open while both ends measured 120 MW. A parallel circuit tripped, nothing was shed, and the branch
+was at 133%.
+
+**Cause.** A contact was believed whatever the meters read.
+
+**Fix.** A contact that reads open is overruled while its own meter and a second device measure changing power. The rerun equals
+its control: 25 MW and 128%, alarmed beforehand, because the frequency of that 600 MW grid bounds the shed.
+
+**Failed attempts.** A supply whose meter reads a constant value cannot be told from a frozen meter after a real opening, so its
+false contact is still believed.
+
+**Tests.** `CrossChecks.PowerAtBothEndsOverrulesOneOpenContact` and `FrozenMetersDoNotOverruleARealOpening`.

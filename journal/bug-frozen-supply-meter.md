@@ -1,0 +1,14 @@
+# A frozen supply meter was believed
+
+**Found by** an independent tester of the shed amount (a model).
+
+**How it showed.** An import's meter froze at 200 MW while it rose to 600 MW. Its loss shed nothing from a `verified` table, and
+the frequency fell to 47.91 Hz. A unit's meter that was stuck at 0 stayed trusted too.
+
+**Cause.** A constant value is normal for an interconnector, and the relays' value was never used.
+
+**Fix.** A supply's relays, and the balance of its bus, replace a meter that two sources refute. The rerun shed 400 MW and held
+49.28 Hz.
+
+**Tests.** `CrossChecks.RelaysOverruleAFrozenImportMeter`, `MeterThatIsStuckAtZeroIsReplacedForEveryUnit` and
+`WrongRelayValueDoesNotOverruleAMeter`.

@@ -1,0 +1,44 @@
+// The frequency after a shed, in states that one table alone does not cover.
+
+#include "tests/controller/shed_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
+
+namespace ras {
+namespace {
+
+using ShedBounds = ShedFixture;
+
+TEST_F(ShedBounds, LastFifthOfTheSubstationsCoversALoss) {
+  for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+    if (substation % 5 != 0) {
+      silent_substations.insert(substation);
+    }
+  }
+  unreachable_substations = silent_substations;
+  run_for(7500ms);
+  shed_for(1);
+  execute_orders_for(10s);
+  EXPECT_GT(grid.get_min_frequency_hz(), model.frequency.get_first_stage_hz());
+}
+
+TEST_F(ShedBounds, ManualShedAndLinesOnOneTableShareTheSafeSurplus) {
+  run_for(4s);
+  const TableDetails details = decode_stored_details(*get_history().find_active_table(get_now()));
+  std::vector<ContingencyId> lines;
+  for (std::size_t rank = 0; lines.size() < 3; ++rank) {
+    if (const ContingencyId id = find_large_contingency(rank);
+        model.contingencies[id].kind == ContingencyKind::line) {
+      lines.push_back(id);
+    }
+  }
+  execute(get_leader(), ShedManually{0.9 * details.safe_surplus_mw});
+  execute_orders_for(300ms);
+  for (const ContingencyId line : lines) {
+    shed_for(line);
+  }
+  execute_orders_for(10s);
+  EXPECT_KNOWN_BUG(grid.get_max_frequency_hz() <= 51.5);
+}
+
+}  // namespace
+}  // namespace ras

@@ -54,6 +54,17 @@ class RestorationTest : public SubstationTest {
     return take_commands();
   }
 
+  void trip_on_underfrequency() {
+  report_feeder(9, true);
+  for (int sample_index = 0; sample_index < 4; ++sample_index) {
+    deliver_sample({.point = {PointKind::frequency, 0},
+                    .value = 48.9F - 0.01F * static_cast<float>(sample_index),
+                    .measured_at = TimePoint(now)});
+    advance_to(now + 40ms);
+  }
+  ASSERT_THAT(take_commands(), Contains("9 underfrequency 0 none"));
+  }
+
   void restart_cleanly() {
     node->handle_stop(now);
     finish_writes();
@@ -222,14 +233,7 @@ TEST_F(RestorationTest, EventThatTheControllersDoNotKnowMakesTheOrderVoid) {
 }
 
 TEST_F(RestorationTest, UnderfrequencyTripIsConfirmedAfterACrashBeforeTheJournalWrite) {
-  report_feeder(9, true);
-  for (int sample_index = 0; sample_index < 4; ++sample_index) {
-    deliver_sample({.point = {PointKind::frequency, 0},
-                    .value = 48.9F - 0.01F * static_cast<float>(sample_index),
-                    .measured_at = TimePoint(now)});
-    advance_to(now + 40ms);
-  }
-  ASSERT_THAT(take_commands(), Contains("9 underfrequency 0 none"));
+  trip_on_underfrequency();
   restart(disk);
   report_feeder(9, false);
   advance_to(now + 3s);
@@ -320,6 +324,35 @@ TEST_F(RestorationTest, TripDuringASlowCloseIsReportedAsFailed) {
     }
   }
   EXPECT_THAT(outcomes, ElementsAre(TripOutcome::breaker_failed));
+}
+
+TEST_F(RestorationTest, UnderfrequencyTripIsConfirmedAfterACrashBeforeItsPositionArrives) {
+  trip_on_underfrequency();
+  finish_writes();
+  restart(disk);
+  report_feeder(9, false);
+  advance_to(now + 3s);
+  EXPECT_EQ(count_confirmed_openings(), 1);
+}
+
+TEST_F(RestorationTest, ManualTripIsConfirmedAndRestoredAfterACrashBeforeItsPositionArrives) {
+  command_manual_trip();
+  finish_writes();
+  restart(disk);
+  report_position_for(false, 3s);
+  EXPECT_EQ(count_confirmed_openings(), 1);
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
+TEST_F(RestorationTest, JournalledCommandThatLeftTheBreakerClosedIsNoTrip) {
+  command_manual_trip();
+  finish_writes();
+  advance_to(now + 2s);
+  restart(disk);
+  report_position_for(true, 1s);
+  report_position_for(false, 3s);
+  EXPECT_EQ(count_confirmed_openings(), 0);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
 }
 
 }  // namespace

@@ -13,6 +13,8 @@ struct Shortfall {
   std::vector<FeederId> failed_feeders;
   /// The part of an UncommandedShed that missing_mw counts. It need not relieve any branch.
   double uncommanded_mw = 0;
+  /// The load of the feeders that demand.table takes as open, and that have closed since.
+  double reclosed_mw = 0;
 };
 
 struct MakeupInputs {

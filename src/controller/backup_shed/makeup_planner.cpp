@@ -38,13 +38,25 @@ void count_uncommanded_shed(const ControllerContext& context, std::span<const Sh
   }
 }
 
+double sum_reclosed_mw(const ControllerContext& context, const ShedDemand& demand, const TableDetails& details) {
+  double reclosed_mw = 0;
+  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
+    const PointRecord& point = context.get_feeder_point(feeder);
+    if (point.is_closed && point.reclosed_at > demand.table->image.id.snapshot_time &&
+        get_total_mw(details, {&feeder, 1}) == 0) {
+      reclosed_mw += std::max(point.value, 0.0F);
+    }
+  }
+  return reclosed_mw;
+}
+
 /// Whether the shortfall needs no plan.
 bool is_settled(const Shortfall& shortfall, bool are_flows_steady) {
   if (shortfall.demand.action) {
     return shortfall.missing_mw <= max_shed_error * shortfall.demand.required_mw;
   }
   const StoredEvent& latest = *shortfall.demand.episode.back();
-  return !is_short(shortfall) && (is_verified(shortfall) || !are_flows_steady) &&
+  return !is_short(shortfall) && shortfall.reclosed_mw == 0 && (is_verified(shortfall) || !are_flows_steady) &&
          latest.entry.withheld_mw + latest.deferred_mw == 0 && latest.is_makeup_sufficient;
 }
 
@@ -92,6 +104,9 @@ void MakeupPlanner::measure_shortfall(const ShedDemand& demand, std::span<const 
     missing_mw = std::min(missing_mw, 0.0);
   }
   inputs.shortfalls.push_back({demand, details, missing_mw, std::move(account.failed_feeders)});
+  if (!demand.action && !demand.is_relief_only) {
+    inputs.shortfalls.back().reclosed_mw = sum_reclosed_mw(context_, demand, *details);
+  }
 }
 
 void MakeupPlanner::advance(TimePoint now) {

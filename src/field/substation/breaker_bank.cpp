@@ -73,14 +73,27 @@ bool BreakerBank::is_restorable(FeederId feeder, TimePoint opened_at) const {
 std::vector<OpeningTracker::State> BreakerBank::list_openings() const {
   std::vector<OpeningTracker::State> states(breakers_.size());
   std::ranges::transform(breakers_, states.begin(),
-                         [](const Breaker& breaker) { return breaker.opening.get_state(); });
+                         [](const Breaker& breaker) {
+    OpeningTracker::State state = breaker.opening.get_state();
+    for (const PendingTrip& pending : breaker.pending_trips) {
+      if (!pending.trip.event && pending.was_closed && (breaker.was_closed_at_trip || pending.is_restored) &&
+          pending.trip.record.outcome == TripOutcome::tripped) {
+        state.pending_trip = pending.trip.record;
+      }
+    }
+    return state;
+  });
   return states;
 }
 
 void BreakerBank::restore_openings(std::span<const OpeningTracker::State> states) {
   for (const OpeningTracker::State& state : states) {
     if (has_feeder(state.opening.feeder)) {
-      get_opening(state.opening.feeder) = OpeningTracker(state);
+      Breaker& breaker = breakers_[get_index(state.opening.feeder)];
+      breaker.opening = OpeningTracker(state);
+      if (state.pending_trip) {
+        breaker.pending_trips.push_back({.trip = {*state.pending_trip}, .check_at = no_deadline, .is_restored = true});
+      }
     }
   }
 }
@@ -140,6 +153,9 @@ void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
 
 void BreakerBank::discard_failed_trips(Breaker& breaker, TimePoint now) {
   std::erase_if(breaker.pending_trips, [&](const PendingTrip& pending) {
+    if (pending.is_restored) {
+      return breaker.is_closed && !pending.has_opened && now > pending.trip.record.commanded_at + get_opening_timeout();
+    }
     if (!pending.was_closed) {
       return now >= pending.closes_by;
     }
@@ -165,6 +181,7 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   breaker.was_closed_at_trip = breaker.is_position_valid && breaker.is_closed;
   const bool was_closed =
       breaker.opening.record_trip_command(breaker.is_position_valid, command.expires_at, now);
+  has_eventless_trip_ |= !event;
   breaker.commanded_at = now;
   breaker.last_trip = {{command.feeder, command.event, command.version, command.cause,
                         TripOutcome::tripped, now, breaker.load_mw},

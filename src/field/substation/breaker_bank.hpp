@@ -50,6 +50,8 @@ class BreakerBank {
   void restore_openings(std::span<const OpeningTracker::State> states);
   /// Whether any OpeningCause has changed since the last call.
   bool take_opening_change() { return std::exchange(has_opening_changed_, false); }
+  /// Whether a trip without an event has been commanded since the last call.
+  bool take_eventless_trip() { return std::exchange(has_eventless_trip_, false); }
   /// When the breaker was last seen to move from open to closed.
   TimePoint get_reclose_time(FeederId feeder) const { return get_breaker(feeder).reclosed_at; }
 
@@ -79,6 +81,8 @@ class BreakerBank {
     bool was_closed = true;
     /// An earlier close command can still close the breaker until this time.
     TimePoint closes_by{};
+    /// An earlier run gave the command. A closed breaker may have failed, or been closed by hand.
+    bool is_restored = false;
   };
 
   struct Breaker {
@@ -109,6 +113,7 @@ class BreakerBank {
   std::vector<FeederId> feeders_;
   std::vector<Breaker> breakers_;
   bool has_opening_changed_ = false;
+  bool has_eventless_trip_ = false;
 };
 
 }  // namespace ras

@@ -17,7 +17,12 @@ constexpr std::uint32_t max_close_count = 4;
 
 OpeningTracker::OpeningTracker(const State& stored)
     : state_{stored.opening, stored.restoration_at},
-      origin_(stored.is_final ? Origin::clean_stop : Origin::crash) {}
+      origin_(stored.is_final ? Origin::clean_stop : Origin::crash) {
+  if (stored.pending_trip) {
+    measured_at_ = position_gap_start_ = stored.pending_trip->commanded_at;
+    trip_deadline_ = measured_at_ + timing::event_life + max_opening_lag;
+  }
+}
 
 void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
   BreakerOpening& opening = state_.opening;

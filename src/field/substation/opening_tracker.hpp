@@ -1,6 +1,6 @@
 #pragma once
 
-#include "scheme/protocol/breaker_opening.hpp"
+#include "scheme/protocol/messages.hpp"
 
 namespace ras {
 
@@ -17,8 +17,10 @@ class OpeningTracker {
     TimePoint restoration_at{};
     /// Set at a clean stop if opening shows the effect of every command.
     bool is_final = false;
+    /// A trip without an event that has no outcome yet. The controllers could not infer its record.
+    std::optional<TripRecord> pending_trip;
 
-    RAS_FIELDS(opening, restoration_at, is_final)
+    RAS_FIELDS(opening, restoration_at, is_final, pending_trip)
   };
 
   explicit OpeningTracker(FeederId feeder = 0) : state_{.opening = {feeder}} {}

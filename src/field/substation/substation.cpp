@@ -131,6 +131,7 @@ bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint 
   if (may_execute && !orders_.execute_order(*order, now)) {
     count_drop(DropCause::expired);
   }
+  journal_eventless_trips(now);
   return true;
 }
 
@@ -189,6 +190,13 @@ void SubstationNode::trip_underfrequency_stages(TimePoint now) {
                       .expires_at = now + timing::event_life},
                      std::nullopt, now, actions_.commands);
     }
+  }
+  journal_eventless_trips(now);
+}
+
+void SubstationNode::journal_eventless_trips(TimePoint now) {
+  if (breakers_.take_eventless_trip()) {
+    journal_.get_file_state().mark_changed(now);
   }
 }
 

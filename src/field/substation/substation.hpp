@@ -53,6 +53,8 @@ class SubstationNode final : public FieldNode {
   void evaluate_events(TimePoint now);
   void rearm_failed_stage(const PointSample& sample, TimePoint received_at);
   void trip_underfrequency_stages(TimePoint now);
+  /// Starts the write at once: nothing else can supply the record of such a trip after a crash.
+  void journal_eventless_trips(TimePoint now);
   void write_files(TimePoint now);
 
   BreakerBank breakers_;

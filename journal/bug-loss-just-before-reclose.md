@@ -1,0 +1,13 @@
+# A loss just before a reclose left an overload
+
+**Found by** the project's own review of its limits.
+
+**How it showed.** A line tripped 5 ms before a restoration's feeders closed. Its table took them as open, and a branch stayed at 110.6%.
+
+**Cause.** The event needs up to 85 ms to reach the substations, so it cannot stop the close. The make-up saw a complete entry, and did nothing.
+
+**Fix.** Against an overload, a make-up may also shed as much as has closed since the table's snapshot.
+
+**Cost.** The overload lasts until the make-up, which needs a quorum. The trips can then exceed the entry by the reclosed load.
+
+**Test.** `Restoration.LossJustBeforeARecloseLeavesNoOverload`.

@@ -8,6 +8,8 @@
 
 **Fix.** Against an overload, a make-up may also shed as much as has closed since the table's snapshot.
 
-**Cost.** The overload lasts until the make-up, which needs a quorum. The trips can then exceed the entry by the reclosed load.
+**Cost.** The overload lasts until the make-up, which needs a quorum. The trips can then exceed the entry by the reclosed load, and the audit has an excuse for that.
+
+**Failed attempt.** With the reclosed feeders still barred as replacements, nothing relieved the branch. With them, it fell to 98.4% after 0.6 s.
 
 **Test.** `Restoration.LossJustBeforeARecloseLeavesNoOverload`.

@@ -90,6 +90,20 @@ double sum_alternative_mw(const RunRecords& run, Episode episode) {
   return total_mw;
 }
 
+/// The nominal load of the feeders that the episode's table had open, and that were closed later.
+double sum_reclosed_mw(const RunRecords& run, Episode episode) {
+  const ExpectedShed& shed = episode.back();
+  double total_mw = 0;
+  for (FeederId feeder = 0; shed.table != nullptr && feeder < run.grid.feeders.size(); ++feeder) {
+    if (run.is_open(feeder, shed.table->snapshot.from) &&
+        shed.table->rule.get_feeder_mw(feeder) == 0 &&
+        !run.is_open(feeder, shed.loss->time + run.trip_deadline + 50ms)) {
+      total_mw += run.grid.feeders[feeder].load_mw;
+    }
+  }
+  return total_mw;
+}
+
 Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& totals,
                           double excess_mw) {
   const RunRecords& run = audit.run;
@@ -100,6 +114,9 @@ Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& total
   }
   if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_owed_mw(audit, episode))) {
     return owed_excuse;
+  }
+  if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_reclosed_mw(run, episode))) {
+    return "a make-up offset load that had closed since the table's snapshot";
   }
   if (excess_mw <= sum_alternative_mw(run, episode)) {
     return "another event was simultaneous or still in flight";

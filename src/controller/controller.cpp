@@ -219,7 +219,7 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   if (time_requests_.try_acquire(now) || !clock_.is_confirmed()) {
     request_time(monotonic);
   }
-  update_unapplied_tables();
+  tracker_.scan_log(raft_);
   registry_.advance(now);
   coverage_.advance(now);
   if (coverage_.should_resign_leadership(now) ||
@@ -302,6 +302,7 @@ void Controller::update_alarms(Duration monotonic) {
               "the wall clock differs from the scheme's time");
   }
   computation_failures_.add_alarms(monotonic, alarms);
+  tracker_.add_alarms(alarms);
   if (auto difference = scheduler_.get_disagreement()) {
     add_alarm(alarms, alarm_names::table_disagreement, "", std::move(*difference));
   }

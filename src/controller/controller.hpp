@@ -130,8 +130,6 @@ class Controller {
   void start_snapshot_encoding(raft::LogIndex index);
   void start_snapshot_decoding();
   void handle_decoded_snapshot(ComputationResult result, TimePoint now);
-  /// Gives the tracker the tables of a log that cannot be applied yet.
-  void update_unapplied_tables();
   void apply_entries(TimePoint now);
   void apply_entry(const raft::Entry& entry, TimePoint now);
   void publish_changes(const StateChanges& changes);
@@ -162,8 +160,6 @@ class Controller {
   raft::Status consensus_;
   /// The newest snapshot to install, until it has been decoded.
   std::optional<raft::Snapshot> uninstalled_snapshot_;
-  /// The last entry that update_unapplied_tables has read.
-  raft::LogPosition scanned_position_;
   bool is_encoding_snapshot_ = false;
   /// A FeedGap is due once the controller has caught up.
   bool has_unpublished_changes_ = false;

@@ -8,8 +8,6 @@ namespace {
 
 /// The replay of a whole log after a start takes up to a second, during which reports are due.
 constexpr std::size_t max_replayed_entries_per_call = 4;
-/// Spans the tables that are within their life, and the trips of a few events between them.
-constexpr std::size_t max_scanned_entry_count = 64;
 
 }  // namespace
 
@@ -125,18 +123,6 @@ void Controller::handle_decoded_snapshot(ComputationResult result, TimePoint now
   adopt_model();
   registry_.adopt_stored_ids(now);
   apply_entries(now);
-}
-
-void Controller::update_unapplied_tables() {
-  for (const raft::Entry& entry : raft_.list_unapplied_entries(max_scanned_entry_count)) {
-    if (entry.position > scanned_position_) {
-      scanned_position_ = entry.position;
-      LogCommand command = decode_log_command(*entry.payload);
-      if (auto* const commit = std::get_if<CommitTable>(&command)) {
-        tracker_.add_unapplied_table(std::move(commit->table));
-      }
-    }
-  }
 }
 
 void Controller::apply_entries(TimePoint now) {

@@ -1,3 +1,5 @@
+#include "arming/estimation/grid_snapshot.hpp"
+#include "controller/backup_shed/makeup_plan.hpp"
 #include "tests/controller/shed_fixture.hpp"
 
 namespace ras {
@@ -530,6 +532,31 @@ TEST_F(Makeup, WithheldReliefIsReportedAtOnceAndShedAsTheFrequencyAllows) {
   execute_orders_for(10s);
   EXPECT_LE(grid.get_max_frequency_hz(), 51.5);
   EXPECT_LE(shed_mw, 1.05 * (entry_mw + get_history().events.back()->entry.withheld_mw));
+}
+
+TEST_F(Makeup, WithheldReliefIsCompleteAlthoughItsLoadHasDrifted) {
+  const ContingencyId line = list_armed_lines().front();
+  const auto details = std::make_shared<const TableDetails>(
+      decode_stored_details(*get_history().find_active_table(get_now())));
+  GridSnapshot state = make_nominal_snapshot(model);
+  state.branches[model.contingencies[line].element].is_closed = false;
+  const auto plan_relief = [&](double withheld_mw) {
+    const auto stored = std::make_shared<const StoredEvent>(
+        StoredEvent{.record = {{line, 1}},
+                    .entry = {.withheld_feeders = list_targets(line), .withheld_mw = withheld_mw}});
+    return plan_makeup(model,
+                       {.shortfalls = {{.demand = {.episode = {stored}}, .details = details}},
+                        .state = state,
+                        .settings = get_history().settings.back(),
+                        .newest_details = details})
+        .value();
+  };
+  const CommitMakeup unlimited = plan_relief(1000);
+  double needed_mw = unlimited.deferred_mw;
+  for (const FeederId feeder : unlimited.order.feeders) {
+    needed_mw += state.feeders[feeder].mw;
+  }
+  EXPECT_EQ(plan_relief(0.999 * needed_mw).order.feeders, unlimited.order.feeders);
 }
 
 TEST_F(Makeup, WithheldReliefIsReportedWithoutAQuorum) {

@@ -70,6 +70,54 @@ TEST_F(Reports, ControllerThatCannotFinishItsRecoveryReportsFromTheTablesInItsLo
               AllOf(Not(IsEmpty()), nodes[get_leader()].record.get_statuses(event.id)));
 }
 
+class ReportsOnTheDefault : public Reports {
+ protected:
+  void SetUp() override {
+    Reports::SetUp();
+    SettingsRevision current = *get_history().settings.back();
+    std::ranges::reverse(current.settings.zone_priorities);
+    execute(get_leader(), ChangeSettings{current.revision, current.settings});
+    run_until(
+        [&] { return get_history().default_table->image.id != provisioned_default->image.id; },
+        60s);
+    run_for(150s);
+    default_table = get_history().default_table->image.id;
+    leader = get_leader();
+    follower = get_follower();
+    for (Node& node : nodes) {
+      node.is_cut_from_peers = true;
+    }
+  }
+
+  /// Restarts the follower, and sends an event once every version has expired.
+  EventId send_event_after_restart() {
+    start_controller(follower);
+    run_for(12s);
+    const EventRecord event{{0, 1}, get_now(), default_table};
+    send_to_controllers(get_detector(event.id), EventNotice{event});
+    run_for(150ms);
+    return event.id;
+  }
+
+  TableId default_table;
+  std::uint32_t leader = 0;
+  std::uint32_t follower = 0;
+};
+
+TEST_F(ReportsOnTheDefault, RestartedControllerWithoutAQuorumUsesTheDefaultInItsLog) {
+  const EventId event = send_event_after_restart();
+  EXPECT_THAT(nodes[follower].record.get_statuses(event),
+              AllOf(Not(IsEmpty()), nodes[leader].record.get_statuses(event)));
+}
+
+TEST_F(ReportsOnTheDefault, ControllerThatLacksTheDefaultSaysSoAndGuessesNoTarget) {
+  nodes[follower].disk = {};
+  const EventId event = send_event_after_restart();
+  run_for(1s);
+  EXPECT_THAT(nodes[follower].record.get_statuses(event), IsEmpty());
+  EXPECT_TRUE(has_alarm(follower, alarm_names::unknown_event));
+}
+
 TEST_F(Reports, ControllerReportsWhileItReplaysALongLog) {
   run_for(120s);
   const std::uint32_t index = get_follower();

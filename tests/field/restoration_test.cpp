@@ -55,14 +55,14 @@ class RestorationTest : public SubstationTest {
   }
 
   void trip_on_underfrequency() {
-  report_feeder(9, true);
-  for (int sample_index = 0; sample_index < 4; ++sample_index) {
-    deliver_sample({.point = {PointKind::frequency, 0},
-                    .value = 48.9F - 0.01F * static_cast<float>(sample_index),
-                    .measured_at = TimePoint(now)});
-    advance_to(now + 40ms);
-  }
-  ASSERT_THAT(take_commands(), Contains("9 underfrequency 0 none"));
+    report_feeder(9, true);
+    for (int sample_index = 0; sample_index < 4; ++sample_index) {
+      deliver_sample({.point = {PointKind::frequency, 0},
+                      .value = 48.9F - 0.01F * static_cast<float>(sample_index),
+                      .measured_at = TimePoint(now)});
+      advance_to(now + 40ms);
+    }
+    ASSERT_THAT(take_commands(), Contains("9 underfrequency 0 none"));
   }
 
   void restart_cleanly() {

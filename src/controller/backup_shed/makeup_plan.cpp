@@ -99,7 +99,7 @@ class MakeupPlan {
     // Load that has closed since the table's snapshot can undo the entry's relief.
     const double relief_mw = latest.entry.load_mw - demand.required_mw + shortfall.reclosed_mw;
     const double max_excess_mw =
-        std::min(tolerance_mw + latest.entry.withheld_mw + relief_mw,
+        std::min(tolerance_mw + (1 + max_shed_error) * latest.entry.withheld_mw + relief_mw,
                  sum_caps_mw(settings, demand.episode) - demand.required_mw);
     const auto is_supply = [&](const EventPointer& event) {
       return model_.contingencies[event->record.id.contingency].kind != ContingencyKind::line;
@@ -114,9 +114,10 @@ class MakeupPlan {
          .min_relief = settings.min_relief_percent / 100,
          .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty()});
     // The entry's own MW were in its table's budget.
-    const double entry_mw = missing_mw + relief_mw > 0 && (is_short(shortfall) || shortfall.reclosed_mw > 0)
-                                ? missing_mw + relief_mw + tolerance_mw
-                                : 0;
+    const double entry_mw =
+        missing_mw + relief_mw > 0 && (is_short(shortfall) || shortfall.reclosed_mw > 0)
+            ? missing_mw + relief_mw + tolerance_mw
+            : 0;
     const double deferred_mw = defer_feeders(
         std::max(std::min(entry_mw, max_shed_mw_), free_surplus_mw_), selection.feeders);
     return {.excluded_feeders = shortfall.failed_feeders,
@@ -137,7 +138,8 @@ class MakeupPlan {
     // open has used none of the cap.
     std::erase_if(candidates, [&](FeederId feeder) {
       return point_.feeder_mw[feeder] == 0 || shortfall.demand.commands.contains(feeder) ||
-             (std::ranges::binary_search(shortfall.details->unavailable_feeders, feeder) && (shortfall.reclosed_mw == 0 || shortfall.details->feeder_kw[feeder] != 0));
+             (std::ranges::binary_search(shortfall.details->unavailable_feeders, feeder) &&
+              (shortfall.reclosed_mw == 0 || shortfall.details->feeder_kw[feeder] != 0));
     });
     return candidates;
   }

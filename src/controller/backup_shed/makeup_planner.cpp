@@ -38,7 +38,8 @@ void count_uncommanded_shed(const ControllerContext& context, std::span<const Sh
   }
 }
 
-double sum_reclosed_mw(const ControllerContext& context, const ShedDemand& demand, const TableDetails& details) {
+double sum_reclosed_mw(const ControllerContext& context, const ShedDemand& demand,
+                       const TableDetails& details) {
   double reclosed_mw = 0;
   for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
     const PointRecord& point = context.get_feeder_point(feeder);
@@ -56,7 +57,8 @@ bool is_settled(const Shortfall& shortfall, bool are_flows_steady) {
     return shortfall.missing_mw <= max_shed_error * shortfall.demand.required_mw;
   }
   const StoredEvent& latest = *shortfall.demand.episode.back();
-  return !is_short(shortfall) && shortfall.reclosed_mw == 0 && (is_verified(shortfall) || !are_flows_steady) &&
+  return !is_short(shortfall) && shortfall.reclosed_mw == 0 &&
+         (is_verified(shortfall) || !are_flows_steady) &&
          latest.entry.withheld_mw + latest.deferred_mw == 0 && latest.is_makeup_sufficient;
 }
 

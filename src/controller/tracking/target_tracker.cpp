@@ -2,8 +2,8 @@
 
 #include "controller/tracking/target_tracker.hpp"
 
+#include "controller/alarms/alarm_conditions.hpp"
 #include "controller/state/feeder_set.hpp"
-#include "controller/state/model_history.hpp"
 #include "controller/state/prefix_entry.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -143,30 +143,25 @@ TargetTracker::Event& TargetTracker::find_or_track(const EventRegistry::KnownEve
   return events_.at(known.record.id);
 }
 
-void TargetTracker::add_unapplied_table(StoredTable table) {
-  if (const TableId id = table.image.id; id.version != default_version) {
-    unapplied_tables_[id] = std::make_shared<const StoredTable>(std::move(table));
-    std::erase_if(unapplied_tables_, [&](const auto& other) {
-      return other.first.snapshot_time < id.snapshot_time - timing::table_retention;
-    });
-  }
-}
-
 PrefixEntry TargetTracker::compute_targets(const EventPrefix& prefix) const {
   const auto compute_from = [&](const History& history) {
     return compute_event_targets(registry_.get_log(), prefix, history,
                                  context_.state.get_decoded_tables());
   };
   const History& history = context_.get_history();
-  if (history.find_table(prefix.table) || !unapplied_tables_.contains(prefix.table)) {
+  const bool is_default = prefix.table.version == default_version;
+  const bool is_history_current = context_.consensus.is_caught_up && context_.consensus.leader;
+  if (is_default ? is_history_current
+                 : history.find_table(prefix.table) || !unapplied_tables_.contains(prefix.table)) {
     return compute_from(history);
   }
-  // Their decoded form is cached, and must have every ID of the model in force.
-  History unapplied{.default_table = history.default_table};
-  for (const auto& [id, table] : unapplied_tables_) {
-    unapplied.tables[id] = bind_to_current_model(history, table);
+  // An event that names a table shows that it was committed.
+  if (const TableId& named = prefix.events.back().table;
+      is_default && named.version == default_version && !unapplied_tables_.contains(named) &&
+      named.snapshot_time > history.default_table->image.id.snapshot_time) {
+    return {prefix.table, false};
   }
-  PrefixEntry entry = compute_from(unapplied);
+  PrefixEntry entry = compute_from(unapplied_tables_.extend_history(history));
   // The table can be for a later grid model.
   std::erase_if(entry.feeders,
                 [&](FeederId feeder) { return feeder >= context_.model.feeders.size(); });
@@ -232,6 +227,15 @@ void TargetTracker::add_target(Event& event, FeederId feeder, const Deadlines& d
     event.pending.try_emplace(feeder, PendingTarget{deadlines, status});
     event.lowest_status = std::min(event.lowest_status, status);
     is_busy_ = true;
+  }
+}
+
+void TargetTracker::add_alarms(std::vector<Alarm>& alarms) const {
+  for (const auto& [id, event] : events_) {
+    if (!event.entry.is_known && event.entry.table.version == default_version) {
+      add_alarm(alarms, alarm_names::unknown_event, to_string(id),
+                "this controller lacks its local default, and reports only confirmed targets");
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "controller/controller_view.hpp"
 #include "controller/tracking/event_registry.hpp"
+#include "controller/tracking/unapplied_tables.hpp"
 
 namespace ras {
 
@@ -27,9 +28,7 @@ class TargetTracker {
   void add_confirmed_trip(const TripRecord& trip, TimePoint now);
   /// As add_confirmed_trip, but also reports a trip whose event is too old to be tracked.
   void add_committed_trip(const TripRecord& trip, TimePoint now);
-  /// A table in the log that is not yet known to be committed. It is used only for an event that
-  /// names it, which shows that it was committed.
-  void add_unapplied_table(StoredTable table);
+  void scan_log(const raft::Node& raft) { unapplied_tables_.scan_log(raft); }
   void add_relayed_trips(const TripRelay& relay);
   void add_makeup(const TripOrder& order, TimePoint now);
 
@@ -41,6 +40,8 @@ class TargetTracker {
   /// Whether an event with unconfirmed targets is close to its report deadline.
   bool is_urgent() const { return is_urgent_; }
 
+  /// unknown_event, for each event whose targets this controller cannot name.
+  void add_alarms(std::vector<Alarm>& alarms) const;
   std::map<EventId, std::shared_ptr<const TrackedEvent>> get_views();
 
  private:
@@ -102,7 +103,7 @@ class TargetTracker {
   const ControllerContext& context_;
   const EventRegistry& registry_;
   std::map<EventId, Event> events_;
-  std::map<TableId, TablePointer> unapplied_tables_;
+  UnappliedTables unapplied_tables_;
   std::vector<TargetReport> reports_;
   /// The rest of the latest repeats, which are spread over ticks because each is signed.
   std::deque<OutgoingMessage> repeats_;

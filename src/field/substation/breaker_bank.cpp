@@ -72,11 +72,11 @@ bool BreakerBank::is_restorable(FeederId feeder, TimePoint opened_at) const {
 
 std::vector<OpeningTracker::State> BreakerBank::list_openings() const {
   std::vector<OpeningTracker::State> states(breakers_.size());
-  std::ranges::transform(breakers_, states.begin(),
-                         [](const Breaker& breaker) {
+  std::ranges::transform(breakers_, states.begin(), [](const Breaker& breaker) {
     OpeningTracker::State state = breaker.opening.get_state();
     for (const PendingTrip& pending : breaker.pending_trips) {
-      if (!pending.trip.event && pending.was_closed && (breaker.was_closed_at_trip || pending.is_restored) &&
+      if (!pending.trip.event && pending.was_closed &&
+          (breaker.was_closed_at_trip || pending.is_restored) &&
           pending.trip.record.outcome == TripOutcome::tripped) {
         state.pending_trip = pending.trip.record;
       }
@@ -92,7 +92,8 @@ void BreakerBank::restore_openings(std::span<const OpeningTracker::State> states
       Breaker& breaker = breakers_[get_index(state.opening.feeder)];
       breaker.opening = OpeningTracker(state);
       if (state.pending_trip) {
-        breaker.pending_trips.push_back({.trip = {*state.pending_trip}, .check_at = no_deadline, .is_restored = true});
+        breaker.pending_trips.push_back(
+            {.trip = {*state.pending_trip}, .check_at = no_deadline, .is_restored = true});
       }
     }
   }
@@ -154,7 +155,8 @@ void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
 void BreakerBank::discard_failed_trips(Breaker& breaker, TimePoint now) {
   std::erase_if(breaker.pending_trips, [&](const PendingTrip& pending) {
     if (pending.is_restored) {
-      return breaker.is_closed && !pending.has_opened && now > pending.trip.record.commanded_at + get_opening_timeout();
+      return breaker.is_closed && !pending.has_opened &&
+             now > pending.trip.record.commanded_at + get_opening_timeout();
     }
     if (!pending.was_closed) {
       return now >= pending.closes_by;

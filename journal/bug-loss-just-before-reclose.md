@@ -6,10 +6,11 @@
 
 **Cause.** The event needs up to 85 ms to reach the substations, so it cannot stop the close. The make-up saw a complete entry, and did nothing.
 
-**Fix.** Against an overload, a make-up may also shed as much as has closed since the table's snapshot.
+**Fix.** Against an overload, a make-up may also shed as much as closed between the table's snapshot and the event.
 
 **Cost.** The overload lasts until the make-up, which needs a quorum. The trips can then exceed the entry by the reclosed load, and the audit has an excuse for that.
 
-**Failed attempt.** With the reclosed feeders still barred as replacements, nothing relieved the branch. With them, it fell to 98.4% after 0.6 s.
+**Failed attempt.** With the reclosed feeders still barred as replacements, nothing relieved the branch. Counting every later closing at once
+caused needless make-ups in 7 of 100 simulator seeds, during closings by hand. So only closings up to the event count, once the flows are steady.
 
 **Test.** `Restoration.LossJustBeforeARecloseLeavesNoOverload`.

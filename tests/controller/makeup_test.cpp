@@ -1,6 +1,7 @@
 #include "arming/estimation/grid_snapshot.hpp"
 #include "controller/backup_shed/makeup_plan.hpp"
 #include "tests/controller/shed_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -80,6 +81,37 @@ TEST_F(Makeup, BranchReliefIsRestored) {
   execute_orders_for(2s);
   EXPECT_LE(grid.get_max_loading_percent(), 100);
   EXPECT_NEAR(shed_mw, entry_mw, entry_mw / static_cast<double>(2 * targets.size()));
+}
+
+TEST_F(Makeup, OverloadThatNeedsMoreThanTheEntryIsRelieved) {
+  const ContingencyId line = list_armed_lines().front();
+  jammed_feeders = {list_targets(line).front()};
+  grid.step_load(10);
+  shed_for(line);
+  execute_orders_for(6s);
+  EXPECT_TRUE(has_alarm(0, alarm_names::shed_incomplete));
+  EXPECT_KNOWN_BUG(grid.get_max_loading_percent() <= 100);
+}
+
+TEST_F(Makeup, BreakerThatOpensAfterOneSecondAddsNothingToTheShed) {
+  jam_targets(8);
+  shed_for(largest);
+  execute_orders_for(1s);
+  for (const FeederId feeder : jammed_feeders) {
+    open_feeder(feeder);
+  }
+  execute_orders_for(3s);
+  EXPECT_KNOWN_BUG(shed_mw <= 1.05 * entry_mw);
+}
+
+TEST_F(Makeup, CutOffZoneIsReplacedWhileNoGeneratorIsMeasured) {
+  cut_off_first_zone();
+  for (const Generator& generator : model.generators) {
+    silent_substations.insert(model.buses[generator.bus].substation);
+  }
+  shed_for(largest);
+  execute_orders_for(8s);
+  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
 }
 
 TEST_F(Makeup, FallOfTheLoadAfterTheSnapshotIsMadeUp) {
@@ -552,9 +584,12 @@ TEST_F(Makeup, WithheldReliefIsCompleteAlthoughItsLoadHasDrifted) {
         .value();
   };
   const CommitMakeup unlimited = plan_relief(1000);
-  double needed_mw = unlimited.deferred_mw;
-  for (const FeederId feeder : unlimited.order.feeders) {
-    needed_mw += state.feeders[feeder].mw;
+  ASSERT_EQ(unlimited.deferred_mw, 0);
+  double needed_mw = 0;
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    state.feeders[feeder].is_sheddable =
+        std::ranges::binary_search(unlimited.order.feeders, feeder);
+    needed_mw += state.feeders[feeder].is_sheddable ? state.feeders[feeder].mw : 0;
   }
   EXPECT_EQ(plan_relief(0.999 * needed_mw).order.feeders, unlimited.order.feeders);
 }

@@ -280,6 +280,22 @@ TEST_F(Restorations, TargetThatIsOpenedWhileItsSubstationIsDownIsNeitherStoredNo
   EXPECT_THAT(summarize_episode(get_history().events).tripped_feeders, Not(Contains(feeder)));
 }
 
+TEST_F(Restorations, TargetThatACrewOpensJustAfterItsSubstationCrashesStaysOpen) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  silent_substations = unreachable_substations = {get_substation(feeder).index};
+  run_for(100ms);
+  open_feeder(feeder);
+  shed_for(contingency);
+  ASSERT_THAT(targets, Contains(feeder));
+  run_for(2s);
+  silent_substations = unreachable_substations = {};
+  grid.restore_element(contingency);
+  run_for(6s);
+  restore_feeders();
+  EXPECT_KNOWN_BUG(!grid.is_feeder_closed(feeder));
+}
+
 TEST(RecloseCheckTest, HeadroomOfAUnitWithoutParticipationIsNoReserve) {
   GridModel model;
   model.generators = {{.output_mw = 100, .capacity_mw = 110, .participation = 1},

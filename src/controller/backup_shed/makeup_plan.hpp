@@ -13,7 +13,7 @@ struct Shortfall {
   std::vector<FeederId> failed_feeders;
   /// The part of an UncommandedShed that missing_mw counts. It need not relieve any branch.
   double uncommanded_mw = 0;
-  /// The load of the feeders that demand.table takes as open, and that have closed since.
+  /// The load of the feeders that demand.table takes as open, and that closed by the event.
   double reclosed_mw = 0;
 };
 

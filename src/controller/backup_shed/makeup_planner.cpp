@@ -44,6 +44,7 @@ double sum_reclosed_mw(const ControllerContext& context, const ShedDemand& deman
   for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
     const PointRecord& point = context.get_feeder_point(feeder);
     if (point.is_closed && point.reclosed_at > demand.table->image.id.snapshot_time &&
+        point.reclosed_at < demand.episode.back()->record.detected_at + timing::event_life &&
         get_total_mw(details, {&feeder, 1}) == 0) {
       reclosed_mw += std::max(point.value, 0.0F);
     }
@@ -106,9 +107,6 @@ void MakeupPlanner::measure_shortfall(const ShedDemand& demand, std::span<const 
     missing_mw = std::min(missing_mw, 0.0);
   }
   inputs.shortfalls.push_back({demand, details, missing_mw, std::move(account.failed_feeders)});
-  if (!demand.action && !demand.is_relief_only) {
-    inputs.shortfalls.back().reclosed_mw = sum_reclosed_mw(context_, demand, *details);
-  }
 }
 
 void MakeupPlanner::advance(TimePoint now) {
@@ -135,6 +133,12 @@ void MakeupPlanner::advance(TimePoint now) {
   count_uncommanded_shed(context_, demands, inputs, now);
   const bool are_flows_steady = now > context_.telemetry.get_last_switching_time() +
                                           timing::telemetry_period + timing::settling_time;
+  for (Shortfall& shortfall : inputs.shortfalls) {
+    // While breakers move, a mix of old and new positions can show an overload that is none.
+    if (are_flows_steady && !shortfall.demand.action && !shortfall.demand.is_relief_only) {
+      shortfall.reclosed_mw = sum_reclosed_mw(context_, shortfall.demand, *shortfall.details);
+    }
+  }
   std::erase_if(inputs.shortfalls, [&](const Shortfall& shortfall) {
     return is_settled(shortfall, are_flows_steady);
   });

@@ -1,6 +1,7 @@
 #include "arming/compute_table.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "base/errors.hpp"
+#include "scheme/protocol/episode_entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -103,6 +104,33 @@ TEST(ReplicatedState, LateEventOnAnotherVersionDoesNotSplitAnEpisode) {
   state.apply_command(RecordTrips{{make_event(2, make_table(2, 4s), 1400ms)}});
   EXPECT_THAT(state.get_history().get_episodes(), ElementsAre(SizeIs(1), episode));
   EXPECT_THAT(state.get_history().get_episodes(1), ElementsAre(episode));
+}
+
+// With the late event the storm budget withholds relief, so the last event's entry would shrink.
+TEST(ReplicatedState, LateEventRevisesAFinalEpisodeWholeOrNotAtAll) {
+  const GridModel& model = *get_test_model();
+  ComputedTable computed =
+      compute_table(model, make_nominal_snapshot(model), make_default_settings(model));
+  computed.table.common.storm.assured_count = 2;
+  computed.table.common.storm.budget = 0;
+  const CommitTable table{make_stored_table(computed, {start_time + 2s, 1}, {}, 0)};
+  for (ContingencyId last = 2; last < model.contingencies.size(); ++last) {
+    for (const Duration late_offset : {1490ms, 1510ms}) {
+      ReplicatedState state = make_state();
+      state.apply_command(table);
+      const std::vector events = {make_event(1, table, 1500ms), make_event(last, table, 1520ms)};
+      state.apply_command(RecordTrips{events});
+      commit_tables(state, 2, 6);
+      state.apply_command(RecordTrips{{make_event(0, table, late_offset)}});
+      const auto episode = state.get_history().find_episode(events[0].id);
+      std::vector<EventRecord> records;
+      for (const EventPointer& event : episode) {
+        records.push_back(event->record);
+        EXPECT_EQ(event->entry.feeders, list_entry_feeders(computed.table, records)) << last;
+      }
+      EXPECT_THAT(records, IsSupersetOf(events)) << last;
+    }
+  }
 }
 
 TEST(ReplicatedState, ReportOfARestartedDetectorLeavesTheVersion) {

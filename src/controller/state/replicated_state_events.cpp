@@ -44,6 +44,49 @@ bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip)
   return std::ranges::binary_search(trips, get_trip_key(trip), {}, get_trip_key);
 }
 
+/// Recomputes the entries of events, a suffix of history.events, from changed_at on. Those of
+/// final_episodes stay as they are. Stops at any further episode whose entry may no longer change
+/// on its version, and returns its ID.
+std::optional<EventId> revise_events(std::span<EventPointer> events,
+                                                      TimePoint changed_at, bool is_unverified,
+                                                      const std::set<EventId>& final_episodes, const History& history, DecodedTableCache& decoded_tables) {
+  EventLog log = history.make_event_log();
+  const StoredEvent* previous = nullptr;
+  std::set<EventId> kept_episodes = final_episodes;
+  for (EventPointer& stored : events) {
+    if (stored->record.id.is_test) {
+      continue;
+    }
+    const TimePoint detected_at = stored->record.detected_at;
+    if (detected_at > changed_at + timing::table_life && stored->episode == stored->record.id) {
+      break;
+    }
+    log.replace_report(stored->record);
+    if (detected_at >= changed_at) {
+      if (previous != nullptr && previous->episode != stored->episode &&
+          final_episodes.contains(previous->episode)) {
+        previous = nullptr;
+      }
+      StoredEvent event = *stored;
+      if (!assign_released_episode(event, previous, history, decoded_tables)) {
+        assign_episode(event, previous, log, log.find_prefix(log.get_events().back()), history,
+                       decoded_tables);
+      }
+      if (is_unverified || event.is_unverified) {
+        event.deferred_mw = stored->deferred_mw;
+      }
+      if (may_replace_entry(*stored, event, kept_episodes.contains(stored->episode), history)) {
+        stored = std::make_shared<const StoredEvent>(std::move(event));
+      } else if (kept_episodes.insert(stored->episode).second &&
+                 event.entry.table == stored->entry.table && event.entry.is_known) {
+        return stored->episode;
+      }
+    }
+    previous = stored.get();
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool ReplicatedState::has_trip(const TripRecord& trip) const {
@@ -136,41 +179,27 @@ void ReplicatedState::assign_episodes(TimePoint changed_at, bool is_unverified) 
   const auto first = std::ranges::lower_bound(
       events, changed_at - timing::table_life, {},
       [](const EventPointer& event) { return event->get_comparable_time(); });
-  EventLog log = history_.make_event_log();
+  const std::span<EventPointer> revised(first, events.end());
+  const std::vector<EventPointer> original(first, events.end());
+  // An episode is revised whole or not at all, so a refusal restarts the pass without that episode.
+  std::set<EventId> final_episodes;
+  while (const auto refused = revise_events(revised, changed_at, is_unverified, final_episodes, history_, decoded_tables_)) {
+    final_episodes.insert(*refused);
+    std::ranges::copy(original, first);
+  }
   const StoredEvent* previous = nullptr;
-  std::set<EventId> kept_episodes;
-  for (EventPointer& stored : std::ranges::subrange(first, events.end())) {
-    if (stored->record.id.is_test) {
-      continue;
+  for (std::size_t index = 0; index < revised.size(); ++index) {
+    const StoredEvent& event = *revised[index];
+    if (revised[index] != original[index]) {
+      record_targets(event,
+                     event.episode == event.record.id
+                         ? event.entry.feeders
+                         : subtract_feeders(event.entry.feeders, previous->entry.feeders),
+                     event.entry.table.version == default_version ? TripCause::local_default
+                                                                  : TripCause::table,
+                     event.record.detected_at);
     }
-    const TimePoint detected_at = stored->record.detected_at;
-    if (detected_at > changed_at + timing::table_life && stored->episode == stored->record.id) {
-      return;
-    }
-    log.replace_report(stored->record);
-    if (detected_at >= changed_at) {
-      StoredEvent event = *stored;
-      if (!assign_released_episode(event, previous, history_, decoded_tables_)) {
-        assign_episode(event, previous, log, log.find_prefix(log.get_events().back()), history_,
-                       decoded_tables_);
-      }
-      if (is_unverified || event.is_unverified) {
-        event.deferred_mw = stored->deferred_mw;
-      }
-      if (may_replace_entry(*stored, event, kept_episodes.contains(stored->episode), history_)) {
-        const bool is_first = event.episode == event.record.id;
-        record_targets(event,
-                       is_first ? event.entry.feeders
-                                : subtract_feeders(event.entry.feeders, previous->entry.feeders),
-                       event.entry.table.version == default_version ? TripCause::local_default
-                                                                    : TripCause::table,
-                       detected_at);
-        stored = std::make_shared<const StoredEvent>(std::move(event));
-      } else {
-        kept_episodes.insert(stored->episode);
-      }
-    }
-    previous = stored.get();
+    previous = event.record.id.is_test ? previous : &event;
   }
 }
 

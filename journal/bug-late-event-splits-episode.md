@@ -1,0 +1,15 @@
+# A late event revised only part of a final episode
+
+**Found** by a developer (a model), in the first new `broad` seed that it ran after records had become final. The previous release passes that seed.
+
+**Symptom.** A paused detector reported a loss 13 s late. Of two stored events that were 0.3 ms apart, the first moved into the late
+event's episode, and the second stayed behind alone, with an entry that the table does not give it.
+
+**Cause.** Each event decided by itself whether its final entry could change. It may only grow, and with one more event the storm
+budget withheld the last event's relief.
+
+**Fix.** `assign_episodes` revises an episode whole or not at all. If it cannot, the late event forms an episode of its own.
+
+**Cost.** One more pass over the recent events for each such episode.
+
+**Test.** `ReplicatedState.LateEventRevisesAFinalEpisodeWholeOrNotAtAll`.

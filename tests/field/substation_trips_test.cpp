@@ -49,6 +49,21 @@ TEST_F(SubstationTest, ReportWithNoTableWaitsForTheOtherDetector) {
   EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
 }
 
+TEST_F(SubstationTest, StartingSubstationWaitsForTheOtherDetectorBeforeItUsesTheDefault) {
+  for (const bool has_partner : {true, false}) {
+    restart();
+    advance_to(now + 100ms);
+    deliver(detector_a, EventNotice{make_event(0, default_version, 20ms, 85ms)});
+    if (has_partner) {
+      deliver(detector_b, EventNotice{make_event(0, 5, 20ms, 85ms),
+                                      {},
+                                      encode_target_bitmaps(5, std::vector<FeederId>{3}, 99)[0]});
+    }
+    advance_to(now + 65ms);
+    EXPECT_THAT(take_commands(), ElementsAre(has_partner ? "3 table 5 0-1" : "6 default 0 0-1"));
+  }
+}
+
 TEST_F(SubstationTest, ExpiredEventCountsInTheEpisodeButTripsNothingAlone) {
   deliver(detector_a, EventNotice{make_event(0, 5, 450ms)});
   EXPECT_THAT(take_commands(), IsEmpty());

@@ -95,9 +95,11 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     return false;
   }
   const CachedTable* const table = context_.tables.find(prefix.table);
-  // The local default has no choice of version to wait for.
   if (prefix.table.version == default_version || (is_degraded && table == nullptr)) {
-    if (yields_to_version(live, event, prefix.table.version, now)) {
+    // A degraded substation has no choice of version to wait for. One that has just started would
+    // use the bitmap of any version that another detector names within the hold.
+    if (is_degraded ? yields_to_version(live, event, prefix.table.version, now)
+                    : is_held(prefix, now)) {
       return false;
     }
     record_earlier_losses(event, now);

@@ -12,8 +12,11 @@ namespace {
 constexpr Duration flag_delay = 1s;
 /// What a round trip leaves unknown of a table's age, at a node whose clock is wrong.
 constexpr Duration max_age_error = 200ms;
-/// For an election, the telemetry, and the computation and commit of a table.
-constexpr Duration recovery_time = 8s;
+
+/// For an election, the telemetry, and the computation and commit of a table: 8 s by default.
+Duration compute_recovery_time(const RunRecords& run) {
+  return 5s + std::max<Duration>(run.telemetry_period, 1s) + run.table_period;
+}
 
 /// Whether nothing that can hold a table reaches the substation, at any time in the interval.
 bool is_isolated(const RunRecords& run, NodeId substation, Interval interval) {
@@ -60,6 +63,7 @@ void check_flags(const Audit& audit, TimePoint time) {
   const RunRecords& run = audit.run;
   const double time_s = to_seconds(time - run.span.from);
   const Interval life{time - run.table_life - flag_delay, time};
+  const Duration recovery_time = compute_recovery_time(run);
   const Interval recent{time - recovery_time, time};
   const bool is_healthy = recent.from >= run.span.from && run.faults.has_quorum(recent) &&
                           !run.faults.has_heavy_loss(recent);

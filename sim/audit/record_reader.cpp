@@ -68,6 +68,7 @@ class RecordReader {
     const json limits = record.value("timing", json::object());
     for (const auto& [key, limit] : {std::pair{"max_delay_us", &run_.max_delay},
                                      {"trip_deadline_us", &run_.trip_deadline},
+                                     {"table_period_us", &run_.table_period},
                                      {"table_life_us", &run_.table_life},
                                      {"telemetry_period_us", &run_.telemetry_period}}) {
       *limit = Duration(limits.value(key, static_cast<std::uint32_t>(limit->count())));

@@ -157,6 +157,7 @@ struct RunRecords {
   Duration max_delay = 80ms;
   Duration trip_deadline = 100ms;
   Duration report_deadline = 150ms;
+  Duration table_period = 2s;
   Duration table_life = 10s;
   Duration telemetry_period = 1s;
   GridModel grid;

@@ -8,11 +8,15 @@ namespace {
 
 /// What a substation gets between the arrival of an event and its deadline.
 constexpr Duration min_processing_time = 5ms;
-/// A loss that is older than this must not move a breaker, except through make-up.
-constexpr Duration max_event_age = 1s;
 /// An under-frequency stage acts on a filtered measurement, after its delay.
 constexpr Duration underfrequency_lag = 1s;
 constexpr Duration sample_period = 100ms;
+
+/// A loss that is older than this must not move a breaker, except through make-up. It is 1 s by
+/// default, and leaves time for four round trips after the deadline.
+Duration compute_max_event_age(const RunRecords& run) {
+  return std::max<Duration>(1s, run.trip_deadline + 8 * run.max_delay);
+}
 
 /// The first trip command from the time on that no reclose has undone by the loss.
 std::optional<TimePoint> find_command_time(const RunRecords& run, FeederId feeder, TimePoint from,
@@ -75,7 +79,7 @@ void check_target(const Audit& audit, const ExpectedShed& shed, FeederId feeder)
     audit.count_miss(loss, node, run.trip_deadline, time);
   }
   if (time && *time >= loss.time &&
-      (verdict.excuse == nullptr || *time <= loss.time + max_event_age)) {
+      (verdict.excuse == nullptr || *time <= loss.time + compute_max_event_age(run))) {
     record_latency(audit, loss, node, *time);
   }
 }
@@ -171,9 +175,9 @@ void check_cause(const Audit& audit, const Command& trip, SelectionCache& select
              trip.cause != "makeup") {
     const Loss& latest =
         *std::prev(std::ranges::upper_bound(run.losses, trip.time, {}, &Loss::time));
-    audit.findings.check(rule, trip.time <= latest.time + max_event_age || trip.is_expired,
-                         "feeder {} was commanded at {:.3f} s for event {}", trip.feeder, time_s,
-                         trip.loss->name);
+    audit.findings.check(
+        rule, trip.time <= latest.time + compute_max_event_age(run) || trip.is_expired,
+        "feeder {} was commanded at {:.3f} s for event {}", trip.feeder, time_s, trip.loss->name);
     const bool is_selected = trip.cause == "table" ? selections.is_selected(trip, latest)
                                                    : !run.grid.feeders[trip.feeder].is_protected;
     audit.findings.check("P8 selected feeder",

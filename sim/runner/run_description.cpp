@@ -22,6 +22,7 @@ json describe_timing(const timing::Settings& settings) {
   json limits = json::object();
   for (const auto& [key, member] : {std::pair{"max_delay_us", &Settings::max_delay},
                                     {"trip_deadline_us", &Settings::trip_deadline},
+                                    {"table_period_us", &Settings::table_period},
                                     {"table_life_us", &Settings::table_life},
                                     {"telemetry_period_us", &Settings::telemetry_period}}) {
     if (settings.*member != Settings().*member) {

@@ -265,5 +265,12 @@ TEST_F(PlantedViolationTest, BadRecordIsNamedByFileAndLine) {
               throws_input_error("breakers.jsonl:2: feeder is 6"));
 }
 
+TEST_F(PlantedViolationTest, AgeLimitOfARepeatedCommandFollowsTheTiming) {
+  add_trip(6350, 1, "1-1", {{"operated", false}});
+  EXPECT_THAT(list_violated_promises(), testing::ElementsAre("P8"));
+  description_["timing"] = {{"max_delay_us", 250'000}, {"trip_deadline_us", 400'000}};
+  EXPECT_THAT(list_violated_promises(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace ras::sim

@@ -47,9 +47,9 @@ bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip)
 /// Recomputes the entries of events, a suffix of history.events, from changed_at on. Those of
 /// final_episodes stay as they are. Stops at any further episode whose entry may no longer change
 /// on its version, and returns its ID.
-std::optional<EventId> revise_events(std::span<EventPointer> events,
-                                                      TimePoint changed_at, bool is_unverified,
-                                                      const std::set<EventId>& final_episodes, const History& history, DecodedTableCache& decoded_tables) {
+std::optional<EventId> revise_events(std::span<EventPointer> events, TimePoint changed_at,
+                                     bool is_unverified, const std::set<EventId>& final_episodes,
+                                     const History& history, DecodedTableCache& decoded_tables) {
   EventLog log = history.make_event_log();
   const StoredEvent* previous = nullptr;
   std::set<EventId> kept_episodes = final_episodes;
@@ -183,7 +183,8 @@ void ReplicatedState::assign_episodes(TimePoint changed_at, bool is_unverified) 
   const std::vector<EventPointer> original(first, events.end());
   // An episode is revised whole or not at all, so a refusal restarts the pass without that episode.
   std::set<EventId> final_episodes;
-  while (const auto refused = revise_events(revised, changed_at, is_unverified, final_episodes, history_, decoded_tables_)) {
+  while (const auto refused = revise_events(revised, changed_at, is_unverified, final_episodes,
+                                            history_, decoded_tables_)) {
     final_episodes.insert(*refused);
     std::ranges::copy(original, first);
   }

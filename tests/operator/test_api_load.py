@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import resource
 import socket
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
@@ -48,6 +49,9 @@ def test_idle_connections_beyond_the_limit_lock_nobody_out(cluster, connections)
 
 
 def test_600_polling_clients_are_all_served(cluster, connections):
+    # Each thread that waits for the GIL wakes once per interval, which would starve the clients.
+    connections.callback(sys.setswitchinterval, sys.getswitchinterval())
+    sys.setswitchinterval(1)
     headers = {"Authorization": f"Bearer {cluster.description['token']}"}
 
     def poll_status(_):

@@ -1,5 +1,6 @@
 // One request has one result, whichever copy or leader decides it.
 
+#include "base/codec.hpp"
 #include "tests/controller/controller_cluster.hpp"
 #include "tests/support/known_bugs.hpp"
 
@@ -60,6 +61,38 @@ TEST_F(RequestDecision, LogoutWithoutAQuorumSurvivesARestart) {
   nodes[follower].is_cut_from_peers = false;
   run_for(20s);
   EXPECT_KNOWN_BUG(get_history().ended_sessions->contains("session"));
+}
+
+TEST_F(RequestDecision, RefusalThatIsNotYetCommittedHoldsForALaterCopy) {
+  const std::uint32_t leader = get_leader();
+  const StartFunctionalTest test{find_large_contingency()};
+  ASSERT_EQ(execute(leader, test).status, CommandStatus::committed);
+  for (Node& node : nodes) {
+    node.is_disk_full = &node != &nodes[leader];
+  }
+  // The forwarder repeats it after the first test has ended.
+  const CommandStatus status = execute(leader, test, "second").status;
+  EXPECT_NE(status, CommandStatus::committed);
+  for (Node& node : nodes) {
+    node.is_disk_full = false;
+  }
+  run_for(15s);
+  EXPECT_THAT(get_history().actions, SizeIs(1));
+}
+
+TEST(LogFormat, BuildThatLacksRefusalsAndLogoutsIgnoresThem) {
+  using EarlierCommand =
+      std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders,
+                   CommitOperatorRequest, RecordCommandOutcome, RemoveAcknowledgement>;
+  for (const LogCommand& command :
+       {LogCommand(RefuseOperatorRequest{"id", {CommandStatus::refused, "no"}}),
+        LogCommand(CommitOperatorRequest{{"id", {"kim"}, EndSession{"session"}}})}) {
+    const Bytes payload = encode_log_command(command);
+    const auto earlier = decode<EarlierCommand>(ByteView(payload).subspan(1));
+    ASSERT_TRUE(earlier && std::holds_alternative<RemoveAcknowledgement>(*earlier));
+    EXPECT_EQ(std::get<RemoveAcknowledgement>(*earlier).alarm_key, "");
+    EXPECT_EQ(encode(decode_log_command(payload)), encode(command));
+  }
 }
 
 TEST(EndedSessions, ForgottenSessionStaysEnded) {

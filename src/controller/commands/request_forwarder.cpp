@@ -54,6 +54,7 @@ void RequestForwarder::handle_forwarded_request(OperatorRequest request) {
 }
 
 void RequestForwarder::handle_answer(const RequestAnswer& answer) {
+  proposed_refusals_.erase(answer.request_id);
   if (proposed_id_ == answer.request_id) {
     proposed_id_.reset();
   }
@@ -109,6 +110,7 @@ void RequestForwarder::advance(TimePoint now) {
   }
   if (!context_.consensus.is_ready_leader) {
     queue_.clear();
+    proposed_refusals_.clear();
     proposed_id_.reset();
   }
   while (!queue_.empty() && (!proposed_id_ || proposal_timeout_.is_due(now))) {
@@ -126,7 +128,8 @@ void RequestForwarder::decide_next_request(TimePoint now) {
   if (is_stale || find_result(request)) {
     return;
   }
-  CommandResult result = decide_request(context_, registry_, request, now);
+  const auto refusal = proposed_refusals_.find(request.request_id);
+  CommandResult result = refusal != proposed_refusals_.end() ? refusal->second : decide_request(context_, registry_, request, now);
   if (result.status == CommandStatus::committed) {
     proposed_id_ = request.request_id;
     proposal_timeout_.restart(now);
@@ -134,6 +137,7 @@ void RequestForwarder::decide_next_request(TimePoint now) {
         CommitOperatorRequest{std::move(request), std::move(result), now,
                               /*has_element_names=*/true, /*is_conflict_final=*/true});
   } else {
+    proposed_refusals_.emplace(request.request_id, result);
     context_.outbox.proposals.emplace_back(
         RefuseOperatorRequest{request.request_id, std::move(result)});
   }

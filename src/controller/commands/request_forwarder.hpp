@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "controller/tracking/event_registry.hpp"
 
@@ -53,6 +54,8 @@ class RequestForwarder {
   std::deque<OperatorRequest> queue_;
   /// The ID of the request that this leader has proposed and not yet applied.
   std::optional<std::string> proposed_id_;
+  /// By request ID, until they are applied. A later copy of such a request is refused too.
+  std::map<std::string, CommandResult> proposed_refusals_;
   RateLimit proposal_timeout_{timeout};
   TimePoint advanced_at_ = no_deadline;
   TimePoint paused_at_{};

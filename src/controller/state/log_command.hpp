@@ -106,7 +106,7 @@ struct RemoveAcknowledgement {
   RAS_FIELDS(alarm_key, acknowledged_at)
 };
 
-/// Makes a refusal final: a later entry for the same request has no effect.
+/// Makes a refusal final: no leader accepts a later copy of the request.
 struct RefuseOperatorRequest {
   std::string request_id;
   CommandResult result;

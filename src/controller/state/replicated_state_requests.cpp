@@ -60,8 +60,9 @@ void ReplicatedState::apply(const RefuseOperatorRequest& command, StateChanges& 
 
 void ReplicatedState::apply(const CommitOperatorRequest& command, StateChanges& changes) {
   const OperatorRequest& request = command.request;
-  if (const auto earlier = find_result(request.request_id)) {
-    changes.answer = {request.request_id, *earlier};
+  // Only the leader consults the refusals: a replica that was upgraded in service may lack some.
+  if (const auto repeated = history_.find_action(request.request_id)) {
+    changes.answer = {request.request_id, repeated->result};
     return;
   }
   if (const auto* const logout = std::get_if<EndSession>(&request.command)) {

@@ -57,6 +57,11 @@ def test_priority_trip_report_failover_and_restoration(cluster, console):
     assert len({record["zone"] for record in list_operations(cluster, "close")}) == 1
     console.click("Restore all")
     console.confirm_dialog()
+    # The rest of the load exceeds the reserve until the lost import returns.
+    console.wait_for_text("exceed the reserve")
+    remaining_count = trip_count - len(list_operations(cluster, "close"))
+    console.wait_for_text(f"0 of {remaining_count} feeders are known to have closed")
+    cluster.run_step("restore")
     console.wait_for_text("No feeder is shed")
     wait_until(lambda: len(list_operations(cluster, "close")) == trip_count)
 

@@ -28,6 +28,8 @@ def test_eight_tabs_stay_current_and_a_double_click_acknowledges_one_alarm(clust
 
 
 def test_failover_to_another_host_name_keeps_the_session_and_the_page(cluster, console):
+    # A console that loses its cookie reloads, which would cancel the navigation below.
+    console.driver.get(f"{cluster.urls[0]}/icon.svg")
     console.driver.delete_all_cookies()
     console.driver.get(f"https://localhost:{cluster.urls[0].rsplit(':', 1)[1]}/#/health")
     console.log_in(cluster.description["user"], cluster.description["password"])

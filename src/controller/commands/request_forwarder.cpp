@@ -129,7 +129,9 @@ void RequestForwarder::decide_next_request(TimePoint now) {
     return;
   }
   const auto refusal = proposed_refusals_.find(request.request_id);
-  CommandResult result = refusal != proposed_refusals_.end() ? refusal->second : decide_request(context_, registry_, request, now);
+  CommandResult result = refusal != proposed_refusals_.end()
+                             ? refusal->second
+                             : decide_request(context_, registry_, request, now);
   if (result.status == CommandStatus::committed) {
     proposed_id_ = request.request_id;
     proposal_timeout_.restart(now);

@@ -10,4 +10,8 @@ reported: 0 of 125 MW, 48.30 Hz.
 **Fix.** The rule no longer applies to supplies, for whose power no other entry sheds. It still applies to a line: one site cannot
 tell a flow that another loss has removed from an open far end.
 
-**Test.** `VotingTest.AnUnrelatedEventHidesVanishedPowerOnlyOfALine`, whose line case is an expected failure.
+**Failed attempt.** At first only the newest table said what is a supply, and the original case failed in one of two runs. By
+reading, a snapshot from just after the loss made the import a line.
+
+**Test.** `VotingTest.AnUnrelatedEventHidesVanishedPowerOnlyOfALine`, whose line case is an expected failure, and
+`DetectorTest.ASupplyStaysOneInATableThatHasNoPowerForIt`.

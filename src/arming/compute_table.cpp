@@ -33,7 +33,8 @@ class TableCalculation {
 
   ComputedTable compute() {
     BalanceConstraint balance(model_, point_, snapshot_, solution_, settings_);
-    credit_ = {options_.default_table, snapshot_, point_.feeder_mw, balance.get_headroom_mw()};
+    credit_ = {options_.default_table,   model_, snapshot_, settings_, point_.feeder_mw,
+               balance.get_headroom_mw()};
     const ShedLimits limits = make_shed_limits(model_, snapshot_, settings_, balance,
                                                list_load_cuts(model_, power_flow_, solution_));
     OutageOptions outage_options{.thread_count = options_.thread_count,

@@ -142,16 +142,16 @@ TEST_F(LocalDefaultTest, StatePassesOverTheSharesOfAnUnrestoredShed) {
   EXPECT_EQ(
       estimate_default_state(local_default.common, snapshot, live.details.balance_headroom_mw),
       DefaultState{});
-  EXPECT_THAT(list_stack_gaps(local_default, snapshot), IsEmpty());
+  EXPECT_THAT(list_stack_gaps(local_default, model, snapshot, settings), IsEmpty());
   StudiedLoad load = solve_load(1);
   for (const FeederId feeder : list_entry(live, {0})) {
     snapshot.feeders[feeder] = {.is_closed = false};
     load.feeder_kw[feeder] = 0;
   }
-  const std::vector<FeederId> entry =
-      get_default_entry(remove_stack_gaps(local_default, list_stack_gaps(local_default, snapshot)),
-                        {&load.losses[1], 1}, load.feeder_kw,
-                        estimate_default_state(local_default.common, snapshot, 0));
+  const std::vector<FeederId> entry = get_default_entry(
+      remove_stack_gaps(local_default, list_stack_gaps(local_default, model, snapshot, settings)),
+      {&load.losses[1], 1}, load.feeder_kw,
+      estimate_default_state(local_default.common, snapshot, 0));
   EXPECT_NEAR(load.compute_load_mw(entry), get_import_mw({1}), 0.07 * get_import_mw({1}));
 }
 
@@ -208,6 +208,30 @@ TEST_F(LocalDefaultTest, SilentZoneIsArmedOnlyAsALastResortAndAlarmed) {
   EXPECT_EQ(explanation.assurance, Assurance::alarmed);
   EXPECT_THAT(explain_entry(model, computed, Contingencies{3}).zones,
               Not(Contains(testing::Field(&ExplainedZone::zone, zone))));
+}
+
+TEST_F(LocalDefaultTest, AZonesOpenFeedersCountTowardsItsCap) {
+  settings.zone_caps_mw[0] = 150;
+  const LocalDefault local_default = compute_default();
+  EXPECT_THAT(list_stack_gaps(local_default, model, snapshot, settings), IsEmpty());
+  StudiedLoad load = solve_load(1);
+  const auto is_listed = [&](FeederId feeder) {
+    return std::ranges::any_of(local_default.zones[0].substations, [&](const auto& substation) {
+      return std::ranges::count(substation.feeders, feeder, &DefaultFeeder::feeder) > 0;
+    });
+  };
+  double open_mw = 0;
+  for (FeederId feeder = 0; feeder < model.feeders.size() && open_mw < 100; ++feeder) {
+    if (model.get_feeder_zone(feeder) == 0 && !is_listed(feeder)) {
+      snapshot.feeders[feeder] = {.is_closed = false};
+      open_mw += std::exchange(load.feeder_kw[feeder], 0) / 1000.0;
+    }
+  }
+  std::vector<FeederId> entry = load.get_entry(
+      remove_stack_gaps(local_default, list_stack_gaps(local_default, model, snapshot, settings)),
+      Contingencies{1, 2, 3});
+  std::erase_if(entry, [&](FeederId feeder) { return model.get_feeder_zone(feeder) != 0; });
+  EXPECT_LE(open_mw + load.compute_load_mw(entry), 150);
 }
 
 }  // namespace

@@ -148,5 +148,30 @@ TEST_F(DefaultEngineTest, AFunctionalTestDoesNotCountAsALoss) {
   EXPECT_THAT(lose_power(0, 20'000), IsEmpty());
 }
 
+TEST_F(DefaultEngineTest, AStoredArmingTableAddsFeedersForALaterLoss) {
+  ArmingTable table{{.feeder_count = 10,
+                     .zone_count = 1,
+                     .segment_sizes = {60},
+                     .contingencies = {{.loss = 20, .supply = 20}, {.loss = 20, .supply = 20}}}};
+  table.zones.push_back({.feeders = {0, 1, 2, 3, 4, 5},
+                         .balance_feeders = {{0, 0}, {1, 10}, {2, 20}, {3, 30}, {4, 40}, {5, 50}}});
+  TableImage image = make_image(default_version, table);
+  image.id.snapshot_time = TimePoint(1s);
+  restart({{}, encode_table_image(image)});
+  EXPECT_THAT(lose_power(0, std::nullopt), ElementsAre(0, 1));
+  advance_to(now + 10s);
+  report_feeder(0, true);
+  EXPECT_THAT(lose_power(1, std::nullopt), ElementsAre(2, 3));
+}
+
+TEST_F(DefaultEngineTest, AFeederStaysProtectedIfAnotherZonesSectionListsIt) {
+  restart_on_default({.protected_feeders = {9}});
+  for (int step = 0; step < 10; ++step) {
+    deliver_sample({{PointKind::frequency, 0}, 48.7F});
+    advance_to(now + 100ms);
+  }
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace ras

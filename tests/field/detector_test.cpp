@@ -101,6 +101,20 @@ TEST_F(DetectorTest, TheFirstRoundIsSentTwiceUnlessTheEventIsHeld) {
   EXPECT_EQ(take_messages<EventNotice>().size(), 1);
 }
 
+TEST_F(DetectorTest, ASupplyStaysOneInATableThatHasNoPowerForIt) {
+  ArmingTable table = make_table(6);
+  table.common.contingencies[0].power_kw = 300'000;
+  table.common.storm.assured_count = 3;
+  advance_to(11s);
+  deliver_image(make_image(6, table));
+  push_table(7);
+  report_relay(0, 1, 100);
+  report_relay(1, 1, 100);
+  advance_to(now + 300ms);
+  EXPECT_EQ(trip(0).power_kw, 300'000);
+  EXPECT_EQ(trip(1).power_kw, 100'000);
+}
+
 TEST_F(DetectorTest, SettledTableIsSentAtOnceAndRepeatedWithBitmap) {
   const EventRecord event = trip();
   EXPECT_EQ(event.table, get_table_id(5));

@@ -134,5 +134,23 @@ TEST_F(OverfrequencyRelayTest, ALateRetransmissionDoesNotInterruptARise) {
   EXPECT_GT(close_count, 0);
 }
 
+TEST_F(OverfrequencyRelayTest, ClosesAnUnlistedFeederUnlessTheSettingsAreNewerThanItsTable) {
+  substation_.feeders.clear();
+  report_feeder(0, true);
+  breakers_.trip({.feeder = 0}, EventRecord{.table = {now_ - 1s, 5}}, now_, commands_);
+  report_feeder(0, false);
+  for (const Duration default_age : {0s, 2s}) {
+    OverfrequencyRelay relay(breakers_, settings_, substation_);
+    relay.set_default_time(now_ - default_age);
+    std::size_t close_count = 0;
+    for (Duration time{}; time < 2s; time += 250ms) {
+      const PointSample sample{{PointKind::frequency, 0},
+                               static_cast<float>(get_steep_rise_hz(to_seconds(time)))};
+      close_count += relay.select_feeders(sample, time, now_ + time).size();
+    }
+    EXPECT_EQ(close_count > 0, default_age > 1s);
+  }
+}
+
 }  // namespace
 }  // namespace ras

@@ -37,7 +37,7 @@ class SubstationTest : public FieldFixture {
 
   /// With no table, and a stored default. Its share is the summed loss from 30 to 38 MW.
   /// Contingency 0 is a unit of 34 MW at nominal load, and 1 is a line with a quota of 1 to 3 MW.
-  void restart_on_default() {
+  void restart_on_default(const TableHeader& header = {}) {
     DefaultCommon common{
         layout.feeder_count, 1, 10'000, 500'000, 700, 1100, 50'000, 30'000, 60'000};
     common.contingencies = {{.loss_permille = 1000,
@@ -55,7 +55,7 @@ class SubstationTest : public FieldFixture {
     for (FeederId feeder = 0; feeder < 9; ++feeder) {
       substation.feeders.push_back({feeder, 2'000});
     }
-    TableImage image;
+    TableImage image{.header = header};
     image.id.snapshot_time = TimePoint(1s);
     image.common = encode_default_common(common);
     image.zones = {encode_default_zone({0, {substation}})};

@@ -109,5 +109,21 @@ TEST_F(StationLanTest, AnUnmappedCommandOrAFailedSendIsNoDelivery) {
   EXPECT_TRUE(failing.has_send_failure());
 }
 
+TEST_F(StationLanTest, TheStateNumberRisesAcrossARestart) {
+  const StationLanConfig config{.link = make_link(3, 2),
+                                .publications = {{make_relay_block(), false, {10}}}};
+  std::uint32_t last_state_number = 0;
+  for (int run = 0; run < 3; ++run) {
+    const TimePoint now = start_time + run * 1s;
+    StationLan restarted(config, now, run > 0);
+    restarted.handle_timers(now);
+    wait_until_readable(device.get_descriptor());
+    const std::uint32_t state_number = device.receive_messages().front().pdu.state_number;
+    EXPECT_GT(state_number, last_state_number);
+    // A trip and its withdrawal.
+    last_state_number = state_number + 2;
+  }
+}
+
 }  // namespace
 }  // namespace ras::goose

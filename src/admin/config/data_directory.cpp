@@ -7,7 +7,7 @@
 
 namespace ras {
 
-void claim_data_directory(const NodeConfig& config) {
+bool claim_data_directory(const NodeConfig& config) {
   const std::filesystem::path path = config.data_directory / "deployment_id";
   std::uint32_t stored_id = 0;
   // The mark is not synced, so that no start waits for the disk. A torn one lacks its line end.
@@ -18,12 +18,13 @@ void claim_data_directory(const NodeConfig& config) {
           config.data_directory.string(), stored_id, file_names::scheme,
           config.layout.deployment_id);
     }
-    return;
+    return true;
   }
   // A node with a faulty disk must still start. It raises disk_failure at its first real write.
   std::error_code ignored_error;
   std::filesystem::create_directories(config.data_directory, ignored_error);
   std::ofstream(path) << config.layout.deployment_id << '\n';
+  return false;
 }
 
 }  // namespace ras

@@ -2,15 +2,17 @@
 
 namespace ras {
 
-DefaultCredit::DefaultCredit(const ComputedTable* default_table, const GridSnapshot& snapshot,
+DefaultCredit::DefaultCredit(const ComputedTable* default_table, const GridModel& model,
+                             const GridSnapshot& snapshot, const Settings& settings,
                              std::span<const double> feeder_mw, double headroom_mw)
     : headroom_mw_(headroom_mw) {
   if (default_table == nullptr || !default_table->local_default ||
       std::ranges::count(snapshot.substations, SubstationHealth::degraded) == 0) {
     return;
   }
-  const LocalDefault local_default = remove_stack_gaps(
-      *default_table->local_default, list_stack_gaps(*default_table->local_default, snapshot));
+  const LocalDefault local_default =
+      remove_stack_gaps(*default_table->local_default,
+                        list_stack_gaps(*default_table->local_default, model, snapshot, settings));
   degraded_.common = local_default.common;
   for (const DefaultZone& zone : local_default.zones) {
     std::ranges::copy_if(zone.substations, std::back_inserter(degraded_.zones.front().substations),

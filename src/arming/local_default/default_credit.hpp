@@ -12,7 +12,8 @@ namespace ras {
 class DefaultCredit {
  public:
   /// Nothing is credited if default_table is null or has no LocalDefault.
-  DefaultCredit(const ComputedTable* default_table, const GridSnapshot& snapshot,
+  DefaultCredit(const ComputedTable* default_table, const GridModel& model,
+                const GridSnapshot& snapshot, const Settings& settings,
                 std::span<const double> feeder_mw, double headroom_mw);
   DefaultCredit() = default;
 

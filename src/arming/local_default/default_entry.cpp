@@ -1,5 +1,7 @@
 #include "arming/local_default/default_entry.hpp"
 
+#include "arming/optimization/zone_caps.hpp"
+
 namespace ras {
 namespace {
 
@@ -20,6 +22,28 @@ double compute_sheddable_mw(const DefaultSubstation& substation, const GridSnaps
     }
   }
   return load_mw;
+}
+
+/// The most that the substation can still open, at any load that the default is designed for.
+double compute_max_shed_mw(const DefaultCommon& common, const DefaultSubstation& substation,
+                           const GridSnapshot& snapshot) {
+  double load_mw = 0;
+  for (const auto [feeder, nominal_kw] : substation.feeders) {
+    if (const PointState& point = snapshot.feeders.at(feeder); point.is_closed) {
+      load_mw += std::max<double>(point.mw, 1e-6 * nominal_kw * common.peak_load_permille);
+    }
+  }
+  return load_mw;
+}
+
+double compute_cap_room_mw(const GridModel& model, const GridSnapshot& snapshot,
+                           const Settings& settings, ZoneId zone) {
+  // The default's own feeders fit in the cap, but their nominal loads are rounded.
+  constexpr double rounding_mw = 0.1;
+  const auto cap = settings.zone_caps_mw.find(zone);
+  return cap == settings.zone_caps_mw.end()
+             ? std::numeric_limits<double>::infinity()
+             : cap->second + rounding_mw - compute_committed_mw(model, snapshot, {}, zone);
 }
 
 /// Whether the losses can call for any load in the substation. Most substations have no quota.
@@ -123,15 +147,20 @@ std::vector<DueFeeder> list_due_feeders(const DefaultCommon& common, const Defau
   return due_feeders;
 }
 
-std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default,
-                                      const GridSnapshot& snapshot) {
+std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default, const GridModel& model,
+                                      const GridSnapshot& snapshot, const Settings& settings) {
   std::vector<StackGap> gaps;
   for (const DefaultZone& zone : local_default.zones) {
+    double room_mw = compute_cap_room_mw(model, snapshot, settings, zone.zone);
     for (const DefaultSubstation& substation : zone.substations) {
+      const double max_shed_mw = compute_max_shed_mw(local_default.common, substation, snapshot);
+      const bool is_capped = max_shed_mw > room_mw;
+      room_mw -= is_capped ? 0 : max_shed_mw;
       const std::int32_t load_kw =
-          convert_to_default_kw(compute_sheddable_mw(substation, snapshot));
+          is_capped ? 0 : convert_to_default_kw(compute_sheddable_mw(substation, snapshot));
       if (load_kw < substation.share_kw) {
-        gaps.push_back({substation.start_kw + substation.share_kw, substation.share_kw - load_kw});
+        gaps.push_back(
+            {substation.start_kw + substation.share_kw, substation.share_kw - load_kw, is_capped});
       }
     }
   }
@@ -141,7 +170,9 @@ std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default,
     gap.total_kw = total_kw += gap.total_kw;
   }
   // An empty stack would shed nothing once load has returned.
-  return total_kw < local_default.common.stack_kw ? gaps : std::vector<StackGap>{};
+  const bool is_empty = total_kw >= local_default.common.stack_kw;
+  return is_empty && std::ranges::none_of(gaps, &StackGap::is_capped) ? std::vector<StackGap>{}
+                                                                      : gaps;
 }
 
 DefaultState estimate_default_state(const DefaultCommon& common, const GridSnapshot& snapshot,

@@ -4,6 +4,7 @@
 // FeederId, and is 0 for an open feeder.
 
 #include "arming/estimation/grid_snapshot.hpp"
+#include "arming/settings.hpp"
 #include "scheme/table/default_rule.hpp"
 
 namespace ras {
@@ -32,10 +33,10 @@ std::vector<DueFeeder> list_due_feeders(const DefaultCommon& common, const Defau
                                         std::span<const std::int32_t> feeder_kw,
                                         const DefaultState& state = {});
 
-/// The shares that exceed the load of their substation's closed feeders, or whose substation is
-/// silent.
-std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default,
-                                      const GridSnapshot& snapshot);
+/// The shares that exceed the load of their substation's closed feeders, whose substation is
+/// silent, or whose feeders do not fit in the cap of their zone together with its open ones.
+std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default, const GridModel& model,
+                                      const GridSnapshot& snapshot, const Settings& settings);
 
 /// Of a live table's headroom. The rest absorbs the rounding of the shares.
 inline constexpr double default_headroom_fraction = 0.9;

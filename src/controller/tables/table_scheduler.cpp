@@ -96,6 +96,15 @@ Settings keep_zone_priorities(Settings settings, const TablePointer& order_table
   return settings;
 }
 
+TableHeader make_default_header(const std::optional<EventSources>& event_sources,
+                                const Settings& settings) {
+  TableHeader header{.event_sources = event_sources};
+  if (event_sources) {
+    header.protected_feeders = settings.protected_feeders;
+  }
+  return header;
+}
+
 }  // namespace
 
 ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
@@ -254,7 +263,8 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
             if (credited.local_default) {
               full_header.default_state = estimate_default_state(
                   credited.local_default->common, *snapshot, computed.details.balance_headroom_mw);
-              full_header.default_gaps = list_stack_gaps(*credited.local_default, *snapshot);
+              full_header.default_gaps =
+                  list_stack_gaps(*credited.local_default, model, *snapshot, settings->settings);
             }
             StoredTable stored = make_stored_table(computed, id, full_header, settings->revision);
             return ComputationResult{.command = CommitTable{std::move(stored)},
@@ -288,7 +298,8 @@ void TableScheduler::start_default_table(TimePoint now) {
   is_computing_default_ = true;
   context_.outbox.computations.push_back(
       {ComputationKind::local_default,
-       [&model = context_.model, settings, header = TableHeader{.event_sources = event_sources_},
+       [&model = context_.model, settings,
+        header = make_default_header(event_sources_, settings->settings),
         id = TableId{std::max(now, earliest_time)}](std::size_t thread_count) {
          const ComputedTable computed =
              compute_default_table(model, settings->settings, thread_count);

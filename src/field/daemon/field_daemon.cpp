@@ -19,7 +19,8 @@ constexpr std::size_t max_queued_decodings = 8;
 
 }  // namespace
 
-FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node)
+FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node,
+                         bool is_restart)
     : config_path_(std::move(config_path)),
       config_(std::move(config)),
       node_(node),
@@ -27,7 +28,7 @@ FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, F
       authenticator_(config_.node, config_.keys),
       wan_(config_.node, config_.wan, {TrafficClass::protection, TrafficClass::control}),
       unicast_(config_),
-      station_lan_(config_.station_lan, node.get_time(read_monotonic_clock())) {
+      station_lan_(config_.station_lan, node.get_time(read_monotonic_clock()), is_restart) {
   datagram_.reserve(max_datagram_size);
   for (const TrafficClass traffic_class : {TrafficClass::protection, TrafficClass::control}) {
     wan_.watch(loop_, traffic_class,

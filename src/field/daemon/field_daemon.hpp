@@ -21,7 +21,8 @@ namespace ras {
 /// and a detector's table decoding, run on their own threads, so that they never delay a trip.
 class FieldDaemon {
  public:
-  FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node);
+  FieldDaemon(std::filesystem::path config_path, NodeConfig config, FieldNode& node,
+              bool is_restart = false);
 
   /// Returns on SIGTERM or SIGINT. SIGHUP reloads the keys and the routes.
   void run();

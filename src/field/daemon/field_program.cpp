@@ -17,9 +17,9 @@ int run_field_program(int argument_count, char** arguments, Role role,
                            to_string(config.node));
         }
         timing::configure(config.layout.timing);
-        claim_data_directory(config);
+        const bool is_restart = claim_data_directory(config);
         const auto node = create_node(config, load_table_image(config.default_table_path));
-        FieldDaemon daemon(config_path, std::move(config), *node);
+        FieldDaemon daemon(config_path, std::move(config), *node, is_restart);
         malloc_trim(0);
         daemon.run();
       });

@@ -169,8 +169,11 @@ void Detector::process_table(const TableImage& /*image*/, std::vector<TableFragm
     }
     const auto& rules = newest->content.common.contingencies;
     for (ContingencyId id = 0; id < rules.size(); ++id) {
-      if (rules[id].state == ContingencyState::armed) {
-        losses_.set_supply(id, rules[id].power_kw > 0);
+      if (rules[id].power_kw > 0) {
+        known_supplies_.insert(id);
+      }
+      if (rules[id].state == ContingencyState::armed || known_supplies_.contains(id)) {
+        losses_.set_supply(id, known_supplies_.contains(id));
       }
     }
   }

@@ -47,6 +47,8 @@ class Detector final : public FieldNode {
   void start_test(const TestOrder& order, TimePoint now);
 
   LossDetector losses_;
+  /// Any table has had power for these. A snapshot from just after a supply's loss has none.
+  std::set<ContingencyId> known_supplies_;
   /// Each with its monotonic time. They wait until the time is checked: a report with a wrong date
   /// counts as a second loss beside the partner's, and a replay at that date would trip.
   std::vector<std::pair<Detection, Duration>> unreported_;

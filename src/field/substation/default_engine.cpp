@@ -31,6 +31,7 @@ bool DefaultEngine::adopt(const TableImage& image) {
     auto table = decode_cached_table(image, zone_, {});
     if (table) {
       selection_.reserve(table->content.zones.front().feeders.size());
+      earlier_selection_.reserve(selection_.capacity());
       stored_table_ = std::move(table->content);
     }
     return table.has_value();
@@ -48,7 +49,11 @@ bool DefaultEngine::adopt(const TableImage& image) {
   common_ = std::move(*common);
   protected_feeders_ = std::move(zone->protected_feeders);
   stored_table_.reset();
+  std::ranges::copy_if(image.header.protected_feeders, std::back_inserter(protected_feeders_),
+                       [&](FeederId feeder) { return breakers_.has_feeder(feeder); });
+  std::ranges::sort(protected_feeders_);
   default_id_ = image.id;
+  original_quotas_ = substation_.quotas;
   original_interval_ = compute_stack_interval(common_, substation_, {});
   update_interval();
   load_kw_.resize(substation_.feeders.size());
@@ -59,6 +64,7 @@ bool DefaultEngine::adopt(const TableImage& image) {
 // Gaps fit only the default that their table names. With another default the substation keeps its
 // last interval, as the others do, so that the shares still avoid the open feeders.
 void DefaultEngine::update_interval() {
+  substation_.quotas = original_quotas_;
   set_stack_interval(original_interval_, common_, substation_);
   if (gaps_default_id_ && gaps_.empty()) {
     history_.interval.reset();
@@ -207,13 +213,28 @@ void DefaultEngine::select_table_feeders(const ArmingTable& table, const EventRe
   if (event.id.is_test) {
     select_test_feeders(table.common, table.zones.front(), event.id.contingency, selection_);
   } else {
-    contingencies_.clear();
-    for (const CountedLoss& loss : history_.losses) {
-      if (loss.detected_at + frequency_rise_time > event.detected_at) {
-        contingencies_.push_back(loss.contingency);
+    // An earlier loss has used its feeders, whether or not they are still open. So a supply takes
+    // only those that it adds, and a line's relief is taken as on the intact grid.
+    const auto is_supply = [&](ContingencyId id) {
+      return id < table.common.contingencies.size() && table.common.contingencies[id].loss > 0;
+    };
+    const auto select_losses = [&](bool is_recent, std::vector<FeederId>& feeders) {
+      for (const CountedLoss& loss : history_.losses) {
+        if (is_recent == (loss.detected_at + frequency_rise_time > event.detected_at) &&
+            (is_recent ||
+             (is_supply(event.id.contingency) && loss.contingency != event.id.contingency)) &&
+            std::ranges::count(contingencies_, loss.contingency) == 0) {
+          contingencies_.push_back(loss.contingency);
+        }
       }
-    }
-    ras::select_feeders(table.common, table.zones.front(), contingencies_, selection_);
+      ras::select_feeders(table.common, table.zones.front(), contingencies_, feeders);
+    };
+    contingencies_.clear();
+    select_losses(false, earlier_selection_);
+    select_losses(true, selection_);
+    std::erase_if(selection_, [&](FeederId feeder) {
+      return std::ranges::binary_search(earlier_selection_, feeder);
+    });
   }
   // The table was computed earlier, and a feeder may have started to export since.
   std::erase_if(selection_, [&](FeederId feeder) {

@@ -54,6 +54,7 @@ class DefaultEngine {
   TableId default_id_;
   /// As in the default. common_ and substation_ have history_.interval instead, if that is present.
   StackInterval original_interval_;
+  std::vector<DefaultQuota> original_quotas_;
   DefaultCommon common_;
   DefaultSubstation substation_;
   std::vector<FeederId> protected_feeders_;
@@ -73,6 +74,7 @@ class DefaultEngine {
   // Buffers that the trip path reuses.
   std::vector<std::int32_t> load_kw_;
   std::vector<ContingencyId> contingencies_;
+  std::vector<FeederId> earlier_selection_;
   std::vector<FeederId> selection_;
 };
 

@@ -18,7 +18,8 @@ bool is_near(const std::optional<StackInterval>& first,
     return first == second;
   }
   const std::int64_t tolerance_kw = first->share_kw / 10;
-  return std::abs(std::int64_t{first->share_kw} - second->share_kw) <= tolerance_kw &&
+  return first->is_capped == second->is_capped &&
+         std::abs(std::int64_t{first->share_kw} - second->share_kw) <= tolerance_kw &&
          std::abs(std::int64_t{first->start_kw} - second->start_kw) <=
              tolerance_kw + first->start_kw / 50;
 }

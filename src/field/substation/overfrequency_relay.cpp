@@ -95,7 +95,8 @@ bool OverfrequencyRelay::is_reclosable(FeederId feeder, TimePoint now) const {
   return trip && breakers_.is_open_by_trip(feeder) && trip->record.cause != TripCause::manual &&
          trip->record.load_mw > 0 && age >= timing::event_life &&
          age < std::chrono::milliseconds(settings_.reclose_window_ms) &&
-         std::ranges::count(substation_.feeders, feeder, &DefaultFeeder::feeder) > 0;
+         (std::ranges::count(substation_.feeders, feeder, &DefaultFeeder::feeder) > 0 ||
+          (trip->event && trip->event->table.snapshot_time > default_time_));
 }
 
 }  // namespace ras

@@ -14,10 +14,13 @@ namespace ras {
 /// returns gradually, and only until the rise has slowed enough.
 class OverfrequencyRelay {
  public:
-  /// The arguments must outlive this. Only the feeders of substation close, so no inhibited one
-  /// does.
+  /// The arguments must outlive this. No inhibited feeder closes: only those of substation do, and
+  /// those that a table has opened which is newer than the default.
   OverfrequencyRelay(const BreakerBank& breakers, const DefaultCommon& settings,
                      const DefaultSubstation& substation);
+
+  /// The snapshot time of the local default, which changes with the settings.
+  void set_default_time(TimePoint time) { default_time_ = time; }
 
   /// Returns the feeders to close. measured_at is monotonic.
   std::vector<FeederId> select_feeders(const PointSample& frequency, Duration measured_at,
@@ -36,6 +39,7 @@ class OverfrequencyRelay {
   const BreakerBank& breakers_;
   const DefaultCommon& settings_;
   const DefaultSubstation& substation_;
+  TimePoint default_time_ = TimePoint::max();
   std::optional<Measurement> previous_;
   /// Indexed as BreakerBank::get_feeders. At 1, any feeder closes.
   std::vector<double> integrals_;

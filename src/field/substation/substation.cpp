@@ -47,6 +47,7 @@ bool SubstationNode::adopt_default_table(const TableImage& image) {
   const bool is_valid = local_default_.adopt(image);
   if (is_valid) {
     set_default_table(image.id);
+    overfrequency_relay_.set_default_time(image.id.snapshot_time);
     adopt_event_sources(image.header);
   }
   return is_valid;

@@ -13,13 +13,15 @@ constexpr Duration withdrawal_time = 100ms;
 }  // namespace
 
 CommandPublisher::CommandPublisher(const Publication& publication, Duration min_interval,
-                                   Duration max_interval, TimePoint now)
+                                   Duration max_interval, TimePoint now,
+                                   std::uint32_t last_state_number)
     : feeders_(publication.feeders),
       is_test_(publication.is_test),
       commands_(feeders_.size()),
       is_unanswered_(feeders_.size()),
       publisher_(publication.block, feeders_.size() * members_per_command,
                  {min_interval, max_interval, publication.is_test}) {
+  publisher_.reset_counters(last_state_number);
   start_state(now);
 }
 

@@ -9,7 +9,7 @@ class CommandPublisher {
  public:
   /// The first message, with no command, is due at now.
   CommandPublisher(const Publication& publication, Duration min_interval, Duration max_interval,
-                   TimePoint now);
+                   TimePoint now, std::uint32_t last_state_number = 0);
 
   bool accepts_command(const BreakerCommand& command) const;
   /// Replaces the feeder's command; call poll_message next. Returns false if the command belongs

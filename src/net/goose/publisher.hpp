@@ -29,8 +29,8 @@ class Publisher {
   /// The next message is followed by another after min_interval.
   void restart_backoff() { interval_ = options_.min_interval; }
 
-  /// As a restart of the device does: the next state has stNum 1.
-  void reset_counters() { state_number_ = 0; }
+  /// As a restart of the device does: the next state follows last_state_number.
+  void reset_counters(std::uint32_t last_state_number = 0) { state_number_ = last_state_number; }
 
   /// When the next message is due; no_deadline before the first state.
   TimePoint get_deadline() const { return deadline_; }

@@ -13,10 +13,17 @@ namespace {
 constexpr Duration min_clock_step = 50ms;
 constexpr Duration send_failure_delay = 100ms;
 
+/// A subscriber may discard a lower stNum until the last time-to-live has ended. This number rises
+/// faster than states follow each other, and takes 13 years to roll over.
+std::uint32_t derive_state_number(TimePoint now) {
+  constexpr std::chrono::sys_days origin = std::chrono::year(2026) / 1 / 1;
+  return static_cast<std::uint32_t>((now - origin) / 100ms);
+}
+
 }  // namespace
 
 struct StationLan::State {
-  State(const StationLanConfig& config, TimePoint now)
+  State(const StationLanConfig& config, TimePoint now, bool is_restart)
       : port(config.link, drop_counts), last_time(now) {
     std::size_t max_point_count = 0;
     std::size_t max_mapping_count = 0;
@@ -28,7 +35,8 @@ struct StationLan::State {
       max_mapping_count = std::max(max_mapping_count, subscription.relays.size());
     }
     for (const Publication& publication : config.publications) {
-      publishers.emplace_back(publication, config.min_interval, config.max_interval, now);
+      publishers.emplace_back(publication, config.min_interval, config.max_interval, now,
+                              is_restart ? derive_state_number(now) : 0);
     }
     members.reserve(goose::max_member_count);
     samples.reserve(goose::Port::max_received_pdus * max_point_count);
@@ -109,8 +117,8 @@ struct StationLan::State {
   std::vector<StationMessage> messages;
 };
 
-StationLan::StationLan(const StationLanConfig& config, TimePoint now)
-    : state_(std::make_unique<State>(config, now)) {}
+StationLan::StationLan(const StationLanConfig& config, TimePoint now, bool is_restart)
+    : state_(std::make_unique<State>(config, now, is_restart)) {}
 
 StationLan::~StationLan() = default;
 

@@ -25,7 +25,8 @@ struct StationMessage {
 class StationLan {
  public:
   /// Opens the socket; throws std::system_error. The first handle_timers publishes "no command".
-  StationLan(const StationLanConfig& config, TimePoint now);
+  /// With is_restart, stNum starts above that of any earlier run, instead of at 1.
+  StationLan(const StationLanConfig& config, TimePoint now, bool is_restart = false);
   ~StationLan();
 
   /// Poll for input, level-triggered.

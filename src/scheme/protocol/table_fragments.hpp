@@ -21,9 +21,13 @@ struct TableHeader {
   std::optional<EventSources> event_sources;
   /// The shares of default_table that the snapshot's closed feeders cannot meet.
   std::vector<StackGap> default_gaps;
+  /// Of all zones, and set with event_sources: a substation that has changed its zone still
+  /// receives the section of the old one until it restarts.
+  std::vector<FeederId> protected_feeders;
 
   RAS_FIELDS(activation_time, removed_field, covered_counts, default_table, recloses_feeders,
-             removed_field, removed_field, default_state, event_sources, default_gaps)
+             removed_field, removed_field, default_state, event_sources, default_gaps,
+             protected_feeders)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local

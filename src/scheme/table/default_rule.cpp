@@ -76,9 +76,10 @@ StackInterval compute_stack_interval(const DefaultCommon& common,
         std::clamp<std::int64_t>(offset_kw - gap_kw, 0, max_default_kw));
   };
   const std::int32_t start_kw = subtract_gaps(substation.start_kw);
-  return {start_kw,
-          subtract_gaps(std::int64_t{substation.start_kw} + substation.share_kw) - start_kw,
-          subtract_gaps(common.stack_kw)};
+  const std::int64_t end_kw = std::int64_t{substation.start_kw} + substation.share_kw;
+  return {start_kw, subtract_gaps(end_kw) - start_kw, subtract_gaps(common.stack_kw),
+          std::ranges::any_of(std::ranges::equal_range(gaps, end_kw, {}, &StackGap::end_kw),
+                              &StackGap::is_capped)};
 }
 
 void set_stack_interval(const StackInterval& interval, DefaultCommon& common,
@@ -86,6 +87,9 @@ void set_stack_interval(const StackInterval& interval, DefaultCommon& common,
   common.stack_kw = std::clamp(interval.stack_kw, 1, max_default_kw);
   substation.start_kw = std::clamp(interval.start_kw, 0, common.stack_kw);
   substation.share_kw = std::clamp(interval.share_kw, 0, common.stack_kw - substation.start_kw);
+  if (interval.is_capped) {
+    substation.quotas.clear();
+  }
 }
 
 LocalDefault remove_stack_gaps(LocalDefault local_default, std::span<const StackGap> gaps) {

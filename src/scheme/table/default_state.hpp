@@ -23,9 +23,11 @@ struct StackGap {
   std::int32_t end_kw = 0;
   /// What this share and all earlier ones lack together.
   std::int32_t total_kw = 0;
+  /// The zone's cap has no room for the substation's feeders, so its quotas lapse too.
+  bool is_capped = false;
 
   bool operator==(const StackGap&) const = default;
-  RAS_FIELDS(end_kw, total_kw)
+  RAS_FIELDS(end_kw, total_kw, is_capped)
 };
 
 /// A substation's share, in a stack from which the gaps have been removed.
@@ -33,9 +35,11 @@ struct StackInterval {
   std::int32_t start_kw = 0;
   std::int32_t share_kw = 0;
   std::int32_t stack_kw = 1;
+  /// See StackGap.
+  bool is_capped = false;
 
   bool operator==(const StackInterval&) const = default;
-  RAS_FIELDS(start_kw, share_kw, stack_kw)
+  RAS_FIELDS(start_kw, share_kw, stack_kw, is_capped)
 };
 
 }  // namespace ras

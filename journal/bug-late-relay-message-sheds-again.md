@@ -11,4 +11,7 @@ on the LAN's return the table shed 175 MW more.
 the publisher's clock may have any offset. A loss over 1 s old is dated back. It trips nothing, and the make-up adds what is
 missing.
 
-**Test.** `MessageOrder.EstimatesTheAgeOfAMissedChangeOnAWrongClock` and `VotingTest.ALossThatALanOutageHasDelayedIsDatedBack`.
+**Cost.** If the relays publish every scan, the date within the outage is unknown. A loss in the last second of an outage of over
+2 s is then left to the make-up and the stages.
+
+**Test.** `MessageOrder.EstimatesTheAgeOfAMissedChangeOnAWrongClock` and `LanOutageTest.AnOldLossIsDatedBack`.

@@ -298,13 +298,59 @@ TEST_F(VotingTest, AnUnrelatedEventHidesVanishedPowerOnlyOfALine) {
   }
 }
 
-TEST_F(VotingTest, ALossThatALanOutageHasDelayedIsDatedBack) {
-  start_site(1, {{position, 1}});
-  const RelayReading reading{0, 0, position, 0};
-  const auto detections =
-      site.handle_message({{&reading, 1}, time_to_live, 2s, 1500ms}, get_instant());
+/// One relay, which is heard again after a gap of 2 s.
+class LanOutageTest : public VotingTest {
+ protected:
+  LanOutageTest() {
+    start_site(1, {{value, 150}, {position, 1}});
+    silence_relay(0);
+    run_for(2s);
+  }
+
+  std::span<const Detection> report_opening(double value_mw) {
+    const std::array readings = {RelayReading{0, 0, position, 0},
+                                 RelayReading{0, 0, value, value_mw}};
+    return site.handle_message({readings, time_to_live, 2s, 1500ms}, get_instant());
+  }
+};
+
+TEST_F(LanOutageTest, AnOldLossIsDatedBack) {
+  const TimePoint returned_at(now);
+  EXPECT_THAT(report_opening(0), SizeIs(0));
+  run_for(1s);
+  ASSERT_THAT(events, SizeIs(1));
+  EXPECT_EQ(events[0].detected_at, returned_at - 1500ms);
+}
+
+TEST_F(LanOutageTest, ALossIsNewIfTheValueStillShowsPower) {
+  const auto detections = report_opening(150);
   ASSERT_THAT(detections, SizeIs(1));
-  EXPECT_EQ(detections[0].detected_at, TimePoint(now - 1500ms));
+  EXPECT_EQ(detections[0].detected_at, TimePoint(now));
+}
+
+TEST_F(LanOutageTest, AnotherDetectorsReportReplacesTheEstimate) {
+  EXPECT_THAT(report_opening(0), SizeIs(0));
+  site.get_numbering().add_event({0, 1}, TimePoint(now), TimePoint(now));
+  run_for(1s);
+  EXPECT_THAT(events, SizeIs(0));
+}
+
+TEST_F(VotingTest, APulsedLossSignalAndItsRunDownAreOneLoss) {
+  start_site(1, all_inputs);
+  site.set_supply(0, true);
+  publish(0, {{loss_signal, 1}});
+  for (int step = 1; step <= 8; ++step) {
+    run_for(250ms);
+    publish(0, {{value, 150 - 18 * step}, {loss_signal, step < 4 ? 1 : 0}});
+  }
+  publish(0, opening);
+  publish(0, {{value, 0}});
+  run_for(2s);
+  EXPECT_THAT(events, SizeIs(1));
+  publish(0, all_inputs);
+  run_for(2s);
+  publish(0, opening);
+  EXPECT_THAT(events, SizeIs(2));
 }
 
 }  // namespace

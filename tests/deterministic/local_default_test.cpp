@@ -132,5 +132,13 @@ step = [
   EXPECT_KNOWN_BUG(nadir_hz > 48.8);
 }
 
+TEST(LocalDefault, KeepsALossOnTheLastTableAcrossARestartOfTheWholeField) {
+  expect_frequency_within(48.9, 51.5, 24, R"(
+  {at_s = 1, action = "kill", nodes = "controllers"},
+  {at_s = 3, action = "trip", contingencies = [0]},
+  {at_s = 5, action = "restart", nodes = ["detectors", "substations"]},
+  {at_s = 18, action = "trip", contingencies = [1]})");
+}
+
 }  // namespace
 }  // namespace ras::sim::deterministic

@@ -57,6 +57,10 @@ std::optional<std::uint32_t> EventNumbering::choose_sequence(ContingencyId conti
   return std::max(history.highest_sequence + 1, is_counted ? 0 : derive_sequence(detected_at));
 }
 
+bool EventNumbering::has_event_since(ContingencyId contingency, TimePoint time) const {
+  return histories_.at(contingency).last_detected_at >= time;
+}
+
 bool EventNumbering::has_other_event_near(ContingencyId contingency, TimePoint time) const {
   return std::ranges::any_of(histories_, [&](const History& history) {
     return &history != &histories_.at(contingency) &&

@@ -30,6 +30,7 @@ class EventNumbering {
                                                TimePoint detected_at) const;
   /// Whether an event of another contingency was detected within the loss window of the time.
   bool has_other_event_near(ContingencyId contingency, TimePoint time) const;
+  bool has_event_since(ContingencyId contingency, TimePoint time) const;
 
  private:
   struct History {

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration supervision_interval = 500ms;
 constexpr Duration sample_interval = 900ms;
+/// A detector that had no gap knows an old loss's true date, and its report arrives in this time.
+/// Reports whose dates differ by over timing::loss_window would be two events.
+constexpr Duration old_loss_delay = 200ms;
 constexpr Duration disagreement_alarm_duration = 5s;
 
 std::optional<std::int32_t> to_kilowatts(std::optional<double> power_mw) {
@@ -61,6 +64,7 @@ std::span<const Detection> LossDetector::handle_timer(Instant now) {
     vote_deadline_ = Duration::max();
     for (auto& [contingency, element] : elements_) {
       evaluate_vote(element, now, {});
+      report_old_loss(element, now);
     }
   }
   if (now.monotonic >= supervision_deadline_) {
@@ -92,14 +96,40 @@ void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessa
   element.lost_at = now.monotonic;
   element.voter.suspend_voting(now.monotonic);
   set_in_service(element, false, now.monotonic);
-  if (const auto sequence =
-          numbering_.choose_sequence(contingency, now.time - message.max_change_age, now.time)) {
-    // Under-frequency stages may have shed for an old loss. With its true date it trips nothing,
-    // and the make-up adds what is missing.
-    const Duration age = message.change_age > timing::loss_window ? message.change_age : loss->age;
-    detections_.push_back({{contingency, *sequence}, now.time - age, to_kilowatts(loss->power_mw)});
-    numbering_.add_event(detections_.back().id, now.time, now.time);
+  // Under-frequency stages may have shed for an old loss. With its true date it trips nothing,
+  // and the make-up adds what is missing.
+  if (const Duration age = std::min(message.change_age, loss->max_age); age > timing::loss_window) {
+    element.old_loss = {now.monotonic + old_loss_delay, now.monotonic - message.max_change_age,
+                        now.monotonic - age, to_kilowatts(loss->power_mw)};
+    vote_deadline_ = std::min(vote_deadline_, element.old_loss->report_at);
+  } else if (const auto sequence = numbering_.choose_sequence(
+                 contingency, now.time - message.max_change_age, now.time)) {
+    add_detection({{contingency, *sequence}, now.time - loss->age, to_kilowatts(loss->power_mw)},
+                  now.time);
   }
+}
+
+void LossDetector::report_old_loss(Element& element, Instant now) {
+  if (!element.old_loss) {
+    return;
+  }
+  const OldLoss loss = *element.old_loss;
+  if (now.monotonic < loss.report_at) {
+    vote_deadline_ = std::min(vote_deadline_, loss.report_at);
+    return;
+  }
+  element.old_loss.reset();
+  const ContingencyId contingency = element.status.contingency;
+  const auto sequence = numbering_.choose_sequence(contingency, now.time, now.time);
+  if (sequence && !numbering_.has_event_since(contingency, now.to_time(loss.earliest_at))) {
+    add_detection({{contingency, *sequence}, now.to_time(loss.estimated_at), loss.power_kw},
+                  now.time);
+  }
+}
+
+void LossDetector::add_detection(const Detection& detection, TimePoint now) {
+  detections_.push_back(detection);
+  numbering_.add_event(detection.id, now, now);
 }
 
 void LossDetector::set_supply(ContingencyId contingency, bool is_supply) {

@@ -42,6 +42,15 @@ class LossDetector {
   std::vector<PointSample> take_samples(Instant now);
 
  private:
+  /// A loss that happened during a gap in the relays' messages.
+  struct OldLoss {
+    /// All on the monotonic clock.
+    Duration report_at{};
+    Duration earliest_at{};
+    Duration estimated_at{};
+    std::optional<std::int32_t> power_kw;
+  };
+
   struct Element {
     RelayVoter voter;
     ElementStatus status;
@@ -54,9 +63,12 @@ class LossDetector {
     std::optional<Duration> changed_at;
     Duration sample_due_at{};
     bool is_supply = false;
+    std::optional<OldLoss> old_loss;
   };
 
   void evaluate_vote(Element& element, Instant now, const RelayMessage& message);
+  void report_old_loss(Element& element, Instant now);
+  void add_detection(const Detection& detection, TimePoint now);
   void supervise_element(Element& element, Duration now);
   static void update_service_state(Element& element, Duration now);
   static void set_in_service(Element& element, bool is_in_service, Duration now);

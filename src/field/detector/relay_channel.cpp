@@ -68,7 +68,9 @@ RelayChannel::RelayChannel(const ElementSettings& settings, const RelayInputSet&
 
 void RelayChannel::add_reading(const RelayReading& reading, Duration received_at,
                                Duration time_to_live) {
+  // A loss signal can be a pulse, which ends before the power does.
   if (suspended_at_ && !is_switched_off(received_at) &&
+      (!run_down_mw_ || received_at - *suspended_at_ > restart_window) &&
       received_at - min_power_time >=
           std::max({*suspended_at_, histories_[position].get_change_time(),
                     histories_[loss_signal].get_change_time()})) {
@@ -86,6 +88,7 @@ void RelayChannel::add_reading(const RelayReading& reading, Duration received_at
       add_position(level, received_at, time_to_live);
       return;
     case power_element:
+      power_reported_at_ = level == Level::high ? received_at : power_reported_at_;
       break;
     case loss_signal:
       add_loss_signal(reading.value ? to_level(1 - *reading.value) : level, received_at,
@@ -118,6 +121,12 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
   Level level = magnitude_mw >= settings_.pickup_mw ? Level::high : Level::intermediate;
   if (magnitude_mw <= settings_.dropout_mw || is_residual) {
     level = power_mw ? Level::low : Level::invalid;
+  }
+  power_reported_at_ = level == Level::high ? received_at : power_reported_at_;
+  if (run_down_mw_) {
+    run_down_mw_ = power_mw && magnitude_mw < *run_down_mw_ + settings_.pickup_mw
+                       ? std::optional(std::min(magnitude_mw, *run_down_mw_))
+                       : std::nullopt;
   }
   InputHistory& history = histories_[value];
   const bool is_first = !history.has_reading();
@@ -169,8 +178,7 @@ Vote RelayChannel::get_vote(Duration now) const {
     return Vote::confirmed;
   }
   // A turbine's power element stays picked up for a second or more after its trip.
-  if (is_running_down(now) && analogue.is_valid(now) &&
-      std::abs(power_.get_latest_mw()) < max_run_down_share * std::abs(signalled_mw_)) {
+  if (has_run_down(now)) {
     return Vote::confirmed;
   }
   // The analogue value lags, so only the power element can deny a loss.
@@ -198,6 +206,18 @@ bool RelayChannel::is_running_down(Duration now) const {
   const InputHistory& signal = histories_[loss_signal];
   return is_supply_ && signalled_mw_ != 0 && signal.is_low(now) &&
          now - signal.get_change_time() <= max_run_down_time;
+}
+
+bool RelayChannel::has_run_down(Duration now) const {
+  return is_running_down(now) && histories_[value].is_valid(now) &&
+         std::abs(power_.get_latest_mw()) < max_run_down_share * std::abs(signalled_mw_);
+}
+
+void RelayChannel::suspend_voting(Duration now) {
+  suspended_at_ = lost_at_ = now;
+  if (has_run_down(now)) {
+    run_down_mw_ = std::abs(power_.get_latest_mw());
+  }
 }
 
 bool RelayChannel::had_power(Duration now) const {

@@ -39,7 +39,9 @@ class RelayChannel {
   Vote get_vote(Duration now) const;
   /// After a loss the relay has no vote until its switching inputs have shown the element in
   /// service again, however late its analogue value follows.
-  void suspend_voting(Duration now) { suspended_at_ = lost_at_ = now; }
+  void suspend_voting(Duration now);
+  /// When a power input last said that the element carries power.
+  Duration get_power_report_time() const { return power_reported_at_; }
   /// Whether the breaker is open or the loss signal is set.
   bool is_switched_off(Duration now) const;
   /// If it was switched off at its first reading, the vote has waited for the analogue value.
@@ -75,6 +77,7 @@ class RelayChannel {
   Duration get_settled_time(Duration now) const;
   /// Whether a supply's loss signal was set so recently that the power can still be decaying.
   bool is_running_down(Duration now) const;
+  bool has_run_down(Duration now) const;
   bool had_power(Duration now) const;
   bool has_power_input() const;
   bool is_usable(RelayInput input, Duration now) const;
@@ -93,6 +96,9 @@ class RelayChannel {
   std::array<PowerReading, 2> carried_{};
   /// The power before the loss signal was last set.
   double signalled_mw_ = 0;
+  /// After a loss that a falling value has confirmed: its lowest magnitude, until it rises again.
+  std::optional<double> run_down_mw_;
+  Duration power_reported_at_{};
   /// When the first valid value arrived, after the start or a gap.
   Duration first_value_at_{};
   std::optional<double> operation_count_;

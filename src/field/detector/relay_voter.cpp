@@ -79,10 +79,12 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
   bool is_confirmed = false;
   bool is_inferred = true;
   Duration age = coincidence_window;
+  Duration max_age = Duration::max();
   RelayValues powers_mw;
   RelayValues present_powers_mw;
   for (const Relay& relay : relays_) {
     const Vote vote = relay.channel.get_vote(now);
+    max_age = std::min(max_age, now - relay.channel.get_power_report_time());
     // An outvoted relay can still second a vote, but never decides alone.
     available_count +=
         !relay.is_outvoted && (vote != Vote::none || relay.channel.is_available(now)) ? 1 : 0;
@@ -101,10 +103,11 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
   if (vote_count >= 2 || (is_confirmed && available_count == 1)) {
     // The value sizes the shed, so one relay must not decide it against another.
     if (powers_mw.is_ambiguous()) {
-      return VotedLoss{std::nullopt, is_inferred, age};
+      return VotedLoss{std::nullopt, is_inferred, age, max_age};
     }
     const auto before_mw = powers_mw.find_median();
-    return VotedLoss{before_mw ? before_mw : present_powers_mw.find_median(), is_inferred, age};
+    return VotedLoss{before_mw ? before_mw : present_powers_mw.find_median(), is_inferred, age,
+                     max_age};
   }
   return std::nullopt;
 }

@@ -20,6 +20,8 @@ struct VotedLoss {
   bool is_inferred = false;
   /// The least RelayChannel::get_unseen_opening_age of the votes.
   Duration age{};
+  /// The time since any relay last reported power.
+  Duration max_age = Duration::max();
 };
 
 /// Votes the relays of one element at one site, and supervises them. Times are those of

@@ -59,8 +59,9 @@ class Journal {
 
   std::int64_t get_default_loss_kw() const { return default_loss_kw_; }
   const DefaultHistory& get_default_history() const { return default_history_; }
-  /// Schedules a write if loss_kw or the interval has changed. While the substation has a table,
-  /// the measurements move both all the time, so only an interval that has moved far is stored.
+  /// Schedules a write if loss_kw or the interval has changed. While a live table includes all
+  /// losses, the measurements move both all the time, so only an interval that has moved far is
+  /// stored.
   void set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, bool has_table,
                         TimePoint now);
 

@@ -217,7 +217,9 @@ void SubstationNode::process_timer(TimePoint now) {
 }
 
 void SubstationNode::write_files(TimePoint now) {
-  const bool has_table = tables_.find_newest() != nullptr && !is_degraded(now);
+  // A loss after the table's snapshot has opened feeders that the table's gaps do not show.
+  const bool has_table = tables_.find_newest() != nullptr && !is_degraded(now) &&
+                         local_default_.get_loss_count().count == 0;
   journal_.set_default_loss(local_default_.get_loss_kw(), local_default_.get_history(), has_table,
                             now);
   if (auto content = journal_.start_write(breakers_, now)) {

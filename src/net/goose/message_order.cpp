@@ -42,10 +42,12 @@ Duration MessageOrder::estimate_change_age(const Pdu& pdu, TimePoint received_at
   // Only a difference of the publisher's times is used, so its clock may have any offset.
   const Duration state_age = (received_at - state_received_at_) - (pdu.changed_at - changed_at_);
   const std::uint32_t missed_state_count = std::max(pdu.state_number - state_number_, 1U) - 1;
-  return std::min(
-      get_max_change_age(pdu, received_at),
-      (pdu.sequence_number > max_fast_repeat_count ? std::max(state_age, Duration{}) : Duration{}) +
-          missed_state_count * scan_interval);
+  const Duration max_age = get_max_change_age(pdu, received_at);
+  const Duration min_age = pdu.sequence_number > max_fast_repeat_count
+                               ? std::clamp(state_age, Duration{}, max_age)
+                               : Duration{};
+  // An input can have changed in any of the missed states, so the middle one is assumed.
+  return min_age + std::min<Duration>(max_age - min_age, missed_state_count * scan_interval) / 2;
 }
 
 void MessageOrder::accept(const Pdu& pdu, TimePoint received_at) {

@@ -8,6 +8,6 @@ and 85 MW.
 **Cause.** The default capped only its own list of feeders, and live tables open others.
 
 **Fix.** Each table marks the substations whose feeders no longer fit in the cap with the zone's open ones. They lose their shares
-and quotas, and the other shares move up. A shed after the last table is still unknown to the other substations.
+and quotas, and the other shares move up. The original case then opened 50 MW.
 
 **Test.** `LocalDefaultTest.AZonesOpenFeedersCountTowardsItsCap`.

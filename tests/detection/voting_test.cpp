@@ -302,13 +302,14 @@ TEST_F(VotingTest, AnUnrelatedEventHidesVanishedPowerOnlyOfALine) {
 class LanOutageTest : public VotingTest {
  protected:
   LanOutageTest() {
-    start_site(1, {{value, 150}, {position, 1}});
+    start_site(1, {{value, 150}, {position, 1}, {power_element, 1}});
     silence_relay(0);
     run_for(2s);
   }
 
   std::span<const Detection> report_opening(double value_mw) {
     const std::array readings = {RelayReading{0, 0, position, 0},
+                                 RelayReading{0, 0, power_element, 0},
                                  RelayReading{0, 0, value, value_mw}};
     return site.handle_message({readings, time_to_live, 2s, 1500ms}, get_instant());
   }
@@ -351,6 +352,16 @@ TEST_F(VotingTest, APulsedLossSignalAndItsRunDownAreOneLoss) {
   run_for(2s);
   publish(0, opening);
   EXPECT_THAT(events, SizeIs(2));
+}
+
+TEST_F(VotingTest, AFaultBeforeTheOpeningDoesNotReduceALinesFlow) {
+  for (std::uint8_t relay = 0; relay < 3; ++relay) {
+    publish(relay, {{value, 37}});
+  }
+  run_for(200ms);
+  open_breaker();
+  ASSERT_THAT(events, SizeIs(1));
+  EXPECT_KNOWN_BUG(events[0].power_kw == 150'000);
 }
 
 }  // namespace

@@ -140,5 +140,33 @@ TEST(LocalDefault, KeepsALossOnTheLastTableAcrossARestartOfTheWholeField) {
   {at_s = 18, action = "trip", contingencies = [1]})");
 }
 
+TEST(LocalDefault, ASubstationThatMissedTheLastTablesAddsNoShare) {
+  const auto simulate_shed_mw = [](std::string_view restarted_nodes) -> double {
+    auto result = simulate_scenario(parse_scenario(fmt::format(R"(
+duration_s = 26
+grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10}}
+system = {{controllers = 3, telemetry_per_s = 1000}}
+step = [
+  {{at_s = 1, action = "kill", nodes = "substations:50%"}},
+  {{at_s = 8, action = "kill", nodes = "controllers"}},
+  {{at_s = 9, action = "restart", nodes = "detectors"}},
+  {{at_s = 12, action = "restart", nodes = "{}"}},
+  {{at_s = 24, action = "trip", contingencies = [0]}},
+])",
+                                                               restarted_nodes)));
+    double shed_mw = 0;
+    for (const auto& record : result.records["breakers"]) {
+      if (record.at("command") == "trip" && record.at("operated") == true) {
+        shed_mw += record.at("load_mw").get<double>();
+      }
+    }
+    return shed_mw;
+  };
+  const double expected_mw = simulate_shed_mw("detectors");
+  ASSERT_GT(expected_mw, 0);
+  const double shed_mw = simulate_shed_mw("substations:50%");
+  EXPECT_KNOWN_BUG(shed_mw < 1.1 * expected_mw);
+}
+
 }  // namespace
 }  // namespace ras::sim::deterministic

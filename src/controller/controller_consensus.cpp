@@ -24,6 +24,11 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
   for (LogCommand& command : std::exchange(outbox_.proposals, {})) {
     if (auto* const commit = std::get_if<CommitTable>(&command)) {
       commit->history_id = proposed_history_id_;
+      for (const NodeHealth& detector : field_monitor_.get_health().detectors) {
+        if (detector.is_silent && !detector.is_retired) {
+          commit->silent_detectors.push_back(detector.node.index);
+        }
+      }
     }
     if (consensus_.is_ready_leader) {
       raft_.propose(encode_log_command(command));

@@ -104,6 +104,7 @@ class ControllerCluster : public testing::Test {
   /// Whether every detector reports the newest table every 250 ms.
   bool do_detectors_acknowledge = false;
   std::size_t snapshot_threshold_entries = 10'000;
+  RetentionLimits retention;
   TablePointer provisioned_default = get_test_default_table();
 
  private:

@@ -1,6 +1,7 @@
 // What the controllers have acknowledged stays as it is.
 
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -10,6 +11,13 @@ using namespace testing;
 class StoredHistory : public ControllerCluster {
  protected:
   StoredHistory() { run_until_armed(); }
+
+  void restart_controllers() {
+    for (std::uint32_t index = 0; index < controller_count; ++index) {
+      start_controller(index);
+    }
+    run_until_armed();
+  }
 
   EventPointer store_large_event() {
     const EventRecord event = trip_contingency(find_large_contingency());
@@ -62,6 +70,37 @@ TEST_F(StoredHistory, OrderedTestThatOnlyOneSubstationReportsIsStored) {
   send_to_controllers(get_substation(0), Confirmation{{event}, {{.event = test}}, get_now()});
   run_for(3s);
   EXPECT_NE(get_history().find_event(test), nullptr);
+}
+
+TEST_F(StoredHistory, EventFromALongPartitionKeepsItsEntry) {
+  retention = {.recent_table_count = 6, .recent_table_bytes = 0};
+  restart_controllers();
+  do_detectors_acknowledge = true;
+  run_for(30s);
+  do_detectors_acknowledge = false;
+  const EventRecord event{{find_large_contingency(), 1}, get_now(), get_history().find_active_table(get_now())->image.id};
+  run_for(20s);
+  restart_controllers();
+  run_for(40s);
+  do_detectors_acknowledge = true;
+  run_for(4s);
+  send_to_controllers(get_detector(event.id), Confirmation{{event}, {}, get_now()});
+  run_for(40s);
+  const EventPointer stored = get_history().find_event(event.id);
+  ASSERT_NE(stored, nullptr);
+  EXPECT_THAT(stored->entry.feeders, Not(IsEmpty()));
+  EXPECT_THAT(get_history().tables, SizeIs(7));
+}
+
+TEST_F(StoredHistory, RecordsBeyondTheLimitAreDroppedAfterAnAlarm) {
+  retention = {.action_count = 10};
+  restart_controllers();
+  for (std::uint64_t revision = 0; revision <= 10; ++revision) {
+    EXPECT_EQ(has_alarm(0, alarm_names::history_full), revision >= 9) << revision;
+    execute(0, RollBackSettings{revision, 0}, std::to_string(revision));
+    run_for(1500ms);
+  }
+  EXPECT_KNOWN_BUG(get_history().find_action("0") != nullptr);
 }
 
 using Leadership = ControllerCluster;

@@ -32,6 +32,8 @@ struct History {
   std::shared_ptr<const EndedSessions> ended_sessions = std::make_shared<const EndedSessions>();
   /// See raft::HistoryId. It is 0 until a version has been committed.
   std::uint64_t id = 0;
+  /// The current and recent ones, in the order of their start.
+  std::vector<DetectorSilence> silences;
 
   /// Returns the event's index in events.
   std::size_t insert_event(EventPointer event);
@@ -71,8 +73,7 @@ struct History {
   /// The latest episodes of real events, oldest first.
   std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
 
-  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions,
-             id)
+  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions, id, silences)
 };
 
 }  // namespace ras

@@ -11,8 +11,10 @@ struct CommitTable {
   StoredTable table;
   /// Becomes History::id if that is still 0.
   std::uint64_t history_id = 0;
+  /// The detectors that the leader does not hear.
+  std::vector<std::uint32_t> silent_detectors;
 
-  RAS_FIELDS(table, history_id)
+  RAS_FIELDS(table, history_id, silent_detectors)
 };
 
 struct RecordTrips {

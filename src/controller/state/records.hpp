@@ -107,6 +107,16 @@ struct StoredEvent {
              stored_at_version)
 };
 
+/// A run of versions at whose commit a detector was not heard. On its return it can report events on
+/// the versions from before.
+struct DetectorSilence {
+  std::uint32_t detector = 0;
+  Version first_version = default_version;
+  Version last_version = default_version;
+
+  RAS_FIELDS(detector, first_version, last_version)
+};
+
 using EventPointer = std::shared_ptr<const StoredEvent>;
 
 }  // namespace ras

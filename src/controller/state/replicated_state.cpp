@@ -49,6 +49,7 @@ void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
   } else {
     history_.tables[id] = changes.table;
     history_.id = history_.id != 0 ? history_.id : command.history_id;
+    record_silences(history_, command.silent_detectors);
     if (previous && id.snapshot_time < previous->image.id.snapshot_time - timing::table_period) {
       apply_time_step(id.snapshot_time);
     }

@@ -72,6 +72,7 @@ class ReplicatedState {
   void install_snapshot(SnapshotContent content);
 
   const History& get_history() const { return history_; }
+  const RetentionLimits& get_limits() const { return limits_; }
   const ShedLedger& get_ledger() const { return ledger_; }
   const StandingOrders& get_orders() const { return orders_; }
   /// Increases with every change.

@@ -8,6 +8,10 @@ namespace {
 
 /// Bounds the count that RetentionLimits::recent_table_bytes allows on a small grid.
 constexpr std::size_t max_recent_table_factor = 8;
+/// Spans the time until a silence is noticed, and the life of a version.
+constexpr Version held_version_count = 9;
+/// A detector that has returned repeats its reports within this many versions.
+constexpr Version silence_grace_version_count = 16;
 
 template <typename Sequence>
 void keep_last(Sequence& sequence, std::size_t count) {
@@ -24,12 +28,16 @@ std::size_t get_size_bytes(const StoredTable& table) {
   return size;
 }
 
+std::size_t count_feeder_records(const StoredEvent& event) {
+  return event.trips.size() + event.entry.feeders.size();
+}
+
 void prune_events(History& history, const RetentionLimits& limits) {
   std::size_t event_count = 0;
   std::size_t record_count = 0;
   for (const EventPointer& event : history.events | std::views::reverse) {
     ++event_count;
-    record_count += event->trips.size() + event->entry.feeders.size();
+    record_count += count_feeder_records(*event);
     const bool starts_episode = event->episode == event->record.id && !event->record.id.is_test;
     // Test events alone never start an episode, so twice the limit holds in any case.
     if ((starts_episode &&
@@ -90,16 +98,69 @@ void add_recent_tables(const History& history, bool is_default, const RetentionL
   }
 }
 
+void add_silence_tables(const History& history, std::size_t max_bytes, std::set<TableId>& kept) {
+  std::size_t bytes = 0;
+  for (const DetectorSilence& silence : history.silences | std::views::reverse) {
+    const Version first = std::max(silence.first_version, held_version_count + 1) - held_version_count;
+    for (auto table = history.tables.lower_bound({.version = first});
+         table != history.tables.end() && table->first.version < silence.first_version; ++table) {
+      bytes += kept.insert(table->first).second ? get_size_bytes(*table->second) : 0;
+      kept.insert(table->second->image.header.default_table);
+    }
+    if (bytes >= max_bytes) {
+      break;
+    }
+  }
+}
+
 void prune_tables(History& history, const RetentionLimits& limits) {
   std::set<TableId> kept;
   add_event_tables(history, /*is_test=*/false, limits.episode_table_bytes, kept);
   add_event_tables(history, /*is_test=*/true, limits.test_table_bytes, kept);
   add_recent_tables(history, /*is_default=*/false, limits, kept);
   add_recent_tables(history, /*is_default=*/true, limits, kept);
+  add_silence_tables(history, limits.silence_table_bytes, kept);
   std::erase_if(history.tables, [&](const auto& table) { return !kept.contains(table.first); });
 }
 
 }  // namespace
+
+void record_silences(History& history, std::span<const std::uint32_t> silent_detectors) {
+  const Version version = history.get_newest_version();
+  const Version previous = history.tables.size() > 1 ? std::next(history.tables.rbegin())->first.version : default_version;
+  std::set<std::uint32_t> starting(silent_detectors.begin(), silent_detectors.end());
+  for (DetectorSilence& silence : history.silences) {
+    if (silence.last_version == previous && starting.erase(silence.detector) > 0) {
+      silence.last_version = version;
+    }
+  }
+  std::erase_if(history.silences, [&](const DetectorSilence& silence) {
+    return silence.last_version + silence_grace_version_count < version;
+  });
+  for (const std::uint32_t detector : starting) {
+    history.silences.push_back({detector, version, version});
+  }
+}
+
+std::vector<std::string_view> list_full_record_kinds(const History& history, const RetentionLimits& limits) {
+  const auto is_full = [](std::size_t count, std::size_t limit) { return 10 * count >= 9 * limit; };
+  std::size_t record_count = 0;
+  for (const EventPointer& event : history.events) {
+    record_count += count_feeder_records(*event);
+  }
+  std::vector<std::string_view> kinds;
+  for (const auto& [kind, is_kind_full] :
+       {std::pair{"events", is_full(history.events.size(), limits.event_count) || is_full(record_count, limits.feeder_record_count)},
+        {"trips", is_full(history.other_trips->size(), limits.other_trip_count)},
+        {"settings", is_full(history.settings.size(), limits.settings_revision_count)},
+        {"models", is_full(history.models.size() - 1, limits.model_revision_count)},
+        {"actions", is_full(history.actions.size(), limits.action_count)}}) {
+    if (is_kind_full) {
+      kinds.emplace_back(kind);
+    }
+  }
+  return kinds;
+}
 
 void apply_retention(History& history, const RetentionLimits& limits) {
   prune_events(history, limits);

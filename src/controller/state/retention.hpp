@@ -23,7 +23,15 @@ struct RetentionLimits {
   std::size_t model_revision_count = 32;
   /// For the tables that functional tests used, newest first.
   std::size_t test_table_bytes = std::size_t{1} << 20;
+  /// For the versions that silent detectors hold, from the latest silence backwards.
+  std::size_t silence_table_bytes = std::size_t{4} << 20;
 };
+
+/// Call at the commit of each version.
+void record_silences(History& history, std::span<const std::uint32_t> silent_detectors);
+
+/// Names each kind of record that has reached 90% of its limit.
+std::vector<std::string_view> list_full_record_kinds(const History& history, const RetentionLimits& limits);
 
 /// Removes the oldest records, and whole episodes only, until the history is within the limits.
 void apply_retention(History& history, const RetentionLimits& limits);

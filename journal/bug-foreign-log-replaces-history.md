@@ -11,11 +11,9 @@ release 0.1. A segment that contradicted a commit failed an assertion, so any pe
 ignored. An override skips a random number of terms. The commit index is stored, and a segment that contradicts it is refused. A
 log that a majority contradicts is moved aside whole, and its controller starts again on an empty store.
 
-A first draft missed a returning controller that is sent a snapshot beyond its own last entry, which shows no contradiction. A
-snapshot from after an override now counts as one.
+A first draft missed a returning controller that is sent a snapshot beyond its own last entry, which shows no contradiction. Such a controller keeps a copy of its store.
 
-**Cost.** Terms rise by one to two million with each override. A controller that merely lagged behind an override can set a good
-log aside. A foreign store that has never run this release, and has the same `deployment_id`, has no history ID, and is only
+**Cost.** Terms rise by one to two million with each override. A controller that merely lagged behind an override can keep a needless copy. A foreign store that has never run this release, and has the same `deployment_id`, has no history ID, and is only
 stopped by the commit check.
 
 **Tests.** `tests/raft/history_conflict_test.cpp`, `ConsensusTest.ArbitraryStatusesAndSegmentsNeverAbortOrLowerTheCommitIndex`,

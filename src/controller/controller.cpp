@@ -330,8 +330,10 @@ void Controller::update_alarms(Duration monotonic) {
     add_underfrequency_alarm(context_, alarms);
     add_command_alarms(context_, alarms);
     default_monitor_.add_alarms(context_, field_monitor_.get_health(), monotonic, alarms);
-    for (const std::string_view kind : list_full_record_kinds(state_.get_history(), state_.get_limits())) {
-      add_alarm(alarms, alarm_names::history_full, std::string(kind), "at 90% of the limit, beyond which the oldest are dropped");
+    for (const std::string_view kind :
+         list_full_record_kinds(state_.get_history(), state_.get_limits())) {
+      add_alarm(alarms, alarm_names::history_full, std::string(kind),
+                "at 90% of the limit, beyond which the oldest are dropped");
       alarms.back().is_latched = true;
     }
     rollout_.add_alarms(field_monitor_.get_health(), view_.status.pending_step, alarms);

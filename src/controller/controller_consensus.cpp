@@ -23,7 +23,8 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
   raft_.set_campaign_penalty(coverage_.get_campaign_penalty());
   for (LogCommand& command : std::exchange(outbox_.proposals, {})) {
     if (auto* const commit = std::get_if<CommitTable>(&command)) {
-      commit->history_id = proposed_history_id_;
+      commit->history_id =
+          consensus_.may_name_history ? proposed_history_id_ : consensus_.history_id;
       for (const NodeHealth& detector : field_monitor_.get_health().detectors) {
         if (detector.is_silent && !detector.is_retired) {
           commit->silent_detectors.push_back(detector.node.index);

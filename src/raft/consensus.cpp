@@ -106,7 +106,8 @@ PeerStatus Consensus::make_status(PeerId peer) const {
                     .has_slow_disk = log_.has_slow_disk(),
                     .history_id = log_.get_hard_state().history_id,
                     .can_lead = can_lead(),
-                    .campaign_penalty = campaign_penalty_};
+                    .campaign_penalty = campaign_penalty_,
+                    .stores_history_id = true};
   for (PeerId other = 0; other < config_.peer_count; ++other) {
     status.connected_mask |= is_participating(peers_[other]) ? 1U << other : 0;
   }
@@ -158,7 +159,9 @@ Status Consensus::get_status() const {
       .confirmed_read = confirmed_read_,
       .can_lead = can_lead(),
       .has_conflicting_log = has_conflicting_log(),
-      .is_host_state_durable = log_.is_hard_state_durable()};
+      .is_host_state_durable = log_.is_hard_state_durable(),
+      .history_id = log_.get_hard_state().history_id,
+      .may_name_history = may_name_history()};
   for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
     if (peer == config_.self || is_heard(peers_[peer], reachability_grace)) {
       status.reachable_mask |= 1U << peer;

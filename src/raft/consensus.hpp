@@ -28,7 +28,7 @@
 //  - A node ignores a peer with another HistoryId, and gives its log up if a majority has that ID.
 //  - An override skips a random number of terms, so that it reuses none that an absent peer has.
 //  - A node never overwrites a commit. It refuses the segment, and gives its log up once a majority
-//    has committed without it.
+//    has committed without it, or its operator overrides.
 
 #include <algorithm>
 #include <random>
@@ -146,7 +146,8 @@ class Consensus {
   bool is_foreign(const Peer& peer) const;
   /// Whether the peers that are heard have more than one HistoryId.
   bool is_history_ambiguous() const;
-  bool may_overwrite_commit(const LogSegment& segment) const;
+  bool may_name_history() const;
+  bool may_hide_conflict(const LogSegment& segment) const;
   bool has_conflicting_log() const;
 
   // election.cpp

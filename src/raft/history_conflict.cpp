@@ -22,16 +22,27 @@ bool Consensus::is_history_ambiguous() const {
   return history_ids.size() > 1;
 }
 
-bool Consensus::may_overwrite_commit(const LogSegment& segment) const {
+bool Consensus::may_name_history() const {
+  return log_.get_hard_state().history_id == unknown_history_id &&
+         count_peers([&](const Peer& peer) {
+           return is_heard(peer) && peer.status.stores_history_id &&
+                  peer.history_id == unknown_history_id;
+         }) + 1 ==
+             config_.peer_count;
+}
+
+bool Consensus::may_hide_conflict(const LogSegment& segment) const {
   // A snapshot does not show whether an override since this log's last entry has kept its commits.
   const LogPosition last = log_.get_last();
-  return log_.contradicts_commit(segment) ||
-         (segment.snapshot && last.index != 0 &&
-          segment.previous.term >= last.term + min_skipped_term_count);
+  return segment.snapshot && last.index != 0 &&
+         segment.previous.term >= last.term + min_skipped_term_count;
 }
 
 bool Consensus::has_conflicting_log() const {
   const bool has_refused_source = subscription_ && subscription_->is_refused;
+  if (has_refused_source && is_recovery_forced_) {
+    return true;
+  }
   return std::ranges::any_of(peers_, [&](const Peer& peer) {
     if (!is_foreign(peer)) {
       return has_refused_source && is_voter(peer) && peer.status.commit_index != 0;

@@ -204,6 +204,7 @@ std::optional<WriteRequest> Log::take_write(Duration now) {
   std::size_t size = 0;
   if (durable_snapshot_index_ != get_base().index) {
     request.snapshot = snapshot_;
+    request.keeps_copy = uncopied_snapshot_index_ >= durable_snapshot_index_;
     size += snapshot_->data->size();
   }
   for (LogIndex index = request.first_index; index <= get_last().index; ++index) {

@@ -21,6 +21,8 @@ class Log {
   }
   void set_history_id(HistoryId history_id) { hard_state_.history_id = history_id; }
   void set_host_state(Bytes host_state) { hard_state_.host_state = std::move(host_state); }
+  /// Sets WriteRequest::keeps_copy until a snapshot from now on has been stored.
+  void request_store_copy() { uncopied_snapshot_index_ = get_base().index; }
   bool is_hard_state_durable() const { return hard_state_ == durable_hard_state_; }
 
   LogPosition get_last() const { return entries_.empty() ? get_base() : entries_.back().position; }
@@ -86,6 +88,8 @@ class Log {
   std::deque<Entry> entries_;
   LogIndex commit_index_ = 0;
   LogIndex stored_commit_index_ = 0;
+  /// The index of the snapshot at request_store_copy.
+  std::optional<LogIndex> uncopied_snapshot_index_;
   LogIndex applied_index_ = 0;
   std::size_t applied_bytes_ = 0;
 

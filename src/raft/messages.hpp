@@ -50,12 +50,14 @@ struct PeerStatus {
   /// See Status::can_lead and Node::set_campaign_penalty.
   bool can_lead = false;
   std::uint8_t campaign_penalty = 0;
+  /// False from an earlier release, whose snapshots drop the ID.
+  bool stores_history_id = false;
 
   bool operator==(const PeerStatus&) const = default;
   RAS_FIELDS(term, role, last, commit_index, refuses_pre_vote, has_disk_fault, hears_recipient,
              votes_for_recipient, is_vote_durable, match_index, log_request, restart_count, round,
              echoed_round, read, echoed_read, has_slow_disk, history_id, connected_mask, can_lead,
-             campaign_penalty)
+             campaign_penalty, stores_history_id)
 };
 
 struct SegmentEntry {

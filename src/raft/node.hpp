@@ -46,11 +46,14 @@ struct Status {
   ReadId confirmed_read = 0;
   /// This node's disk works, and it is connected to a majority whose disks work.
   bool can_lead = false;
-  /// A majority has commits that contradict this node's, so it can never catch up. The host must
-  /// move its store aside, and start a node on an empty one.
+  /// A majority's commits, or the log that an override has chosen, contradict this node's commits.
+  /// The host must move its store aside, and start a node on an empty one.
   bool has_conflicting_log = false;
   /// The value of the last set_host_state is on disk.
   bool is_host_state_durable = true;
+  HistoryId history_id = unknown_history_id;
+  /// Every node is heard, has no HistoryId, and would keep one. Only then may the host make one up.
+  bool may_name_history = false;
 };
 
 struct PeerBytes {

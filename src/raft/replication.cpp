@@ -26,9 +26,12 @@ void Consensus::handle_segment(PeerId peer, LogSegment segment) {
     subscription_.reset();
     return;
   }
-  if (may_overwrite_commit(segment)) {
+  if (log_.contradicts_commit(segment)) {
     subscription_->is_refused = true;
     return;
+  }
+  if (may_hide_conflict(segment)) {
+    log_.request_store_copy();
   }
   const LogPosition previous = segment.previous;
   if (const std::optional<LogIndex> match_index = log_.merge_segment(std::move(segment))) {

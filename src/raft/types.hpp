@@ -90,6 +90,8 @@ struct WriteRequest {
   LogIndex first_index = 1;
   std::vector<Entry> entries;
   LogIndex commit_index = 0;
+  /// The snapshot may replace commits that it lacks, so a copy of the earlier state must be kept.
+  bool keeps_copy = false;
 };
 
 /// What a controller reads from its disk at start-up. The default value is an empty disk.

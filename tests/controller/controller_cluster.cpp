@@ -46,7 +46,8 @@ void ControllerCluster::start_controller(std::uint32_t index, Duration clock_err
                         .model = get_test_model(),
                         .initial_settings = make_default_settings(model),
                         .provisioned_default = provisioned_default,
-                        .sign_fragments = [](std::span<TableFragment> /*fragments*/) {}, .retention = retention};
+                        .sign_fragments = [](std::span<TableFragment> /*fragments*/) {},
+                        .retention = retention};
   Node& node = nodes.at(index);
   node.record = {};
   node.controller = std::make_unique<Controller>(std::move(setup), node.disk, monotonic_,

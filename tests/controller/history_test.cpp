@@ -63,6 +63,20 @@ TEST_F(StoredHistory, DiskOfAnotherHistoryChangesNothing) {
   EXPECT_NE(get_history().find_event(event->record.id), nullptr);
 }
 
+TEST_F(StoredHistory, EveryLeaderRepeatsTheIdForAControllerWhoseSnapshotLacksIt) {
+  const std::uint64_t history_id = get_history().id;
+  ASSERT_NE(history_id, raft::unknown_history_id);
+  restart_controllers();
+  run_for(6s);
+  for (const raft::Entry& entry : nodes[0].disk.entries) {
+    const LogCommand command =
+        entry.payload->empty() ? RecordTrips{} : decode_log_command(*entry.payload);
+    if (const auto* const commit = std::get_if<CommitTable>(&command)) {
+      EXPECT_EQ(commit->history_id, history_id) << entry.position.index;
+    }
+  }
+}
+
 TEST_F(StoredHistory, OrderedTestThatOnlyOneSubstationReportsIsStored) {
   const EventId test =
       execute(0, StartFunctionalTest{find_large_contingency()}).test_event.value_or(EventId{});
@@ -78,7 +92,9 @@ TEST_F(StoredHistory, EventFromALongPartitionKeepsItsEntry) {
   do_detectors_acknowledge = true;
   run_for(30s);
   do_detectors_acknowledge = false;
-  const EventRecord event{{find_large_contingency(), 1}, get_now(), get_history().find_active_table(get_now())->image.id};
+  const EventRecord event{{find_large_contingency(), 1},
+                          get_now(),
+                          get_history().find_active_table(get_now())->image.id};
   run_for(20s);
   restart_controllers();
   run_for(40s);

@@ -203,6 +203,17 @@ TEST_F(ConsensusTest, ArbitraryStatusesAndSegmentsNeverAbortOrLowerTheCommitInde
   }
 }
 
+TEST_F(ConsensusTest, NamesTheHistoryOnlyIfEveryPeerWouldKeepTheIdAndHasNone) {
+  start_recovered(make_disk(1, {}));
+  for (const PeerId peer : {1, 2, 3, 4}) {
+    EXPECT_FALSE(node_->get_status().may_name_history);
+    receive(peer, {.term = 1, .role = NodeRole::follower, .stores_history_id = true});
+  }
+  EXPECT_TRUE(node_->get_status().may_name_history);
+  receive(4, {.term = 1, .role = NodeRole::follower, .history_id = 7, .stores_history_id = true});
+  EXPECT_FALSE(node_->get_status().may_name_history);
+}
+
 TEST_F(ConsensusTest, RefusesProposalsBeyondTheUncommittedLimit) {
   start_as_leader(make_disk(1, {}));
   for (int count = 0; count < 4; ++count) {

@@ -46,29 +46,56 @@ TEST(HistoryConflict, LogOfAnotherHistoryDeposesNoLeaderAndIsGivenUp) {
   }
 }
 
-TEST(HistoryConflict, CommitsThatAnOverrideHasLostAreNotOverwritten) {
-  for (const std::size_t snapshot_threshold : {1000, 8}) {
-    TestCluster cluster(
-        {.peer_count = peer_count, .snapshot_threshold_entries = snapshot_threshold});
-    commit_payloads(cluster, 2);
-    const StoredState old_disk = cluster[0].disk;
-    // Node 4 holds commits that the restored disks lack.
-    StoredState newer_disk = old_disk;
-    const LogPosition last = old_disk.entries.back().position;
-    newer_disk.entries.push_back({{last.term + 1, last.index + 1}, share_bytes({})});
-    newer_disk.hard_state.term = last.term + 1;
-    newer_disk.commit_index = last.index + 1;
-    for (PeerId peer = 0; peer < peer_count; ++peer) {
-      cluster.kill(peer);
-      cluster[peer].disk = peer < 4 ? old_disk : newer_disk;
-    }
-    for (PeerId peer = 0; peer < 4; ++peer) {
-      cluster.restart(peer);
-      cluster[peer].node->force_recovery();
-    }
-    commit_payloads(cluster, 20);
-    expect_conflict_and_recovery(cluster, 4);
+/// Nodes 0 to 2 override their recovery and commit. The stopped nodes 3 and 4 hold a commit that
+/// the others lack.
+void lose_commit_by_override(TestCluster& cluster) {
+  commit_payloads(cluster, 2);
+  const StoredState old_disk = cluster[0].disk;
+  StoredState newer_disk = old_disk;
+  const LogPosition last = old_disk.entries.back().position;
+  newer_disk.entries.push_back({{last.term + 1, last.index + 1}, share_bytes({})});
+  newer_disk.hard_state.term = last.term + 1;
+  newer_disk.commit_index = last.index + 1;
+  for (PeerId peer = 0; peer < peer_count; ++peer) {
+    cluster.kill(peer);
+    cluster[peer].disk = peer < 3 ? old_disk : newer_disk;
   }
+  for (PeerId peer = 0; peer < 3; ++peer) {
+    cluster.restart(peer);
+    cluster[peer].node->force_recovery();
+  }
+  commit_payloads(cluster, 20);
+}
+
+TEST(HistoryConflict, CommitsThatAnOverrideHasLostAreNotOverwritten) {
+  TestCluster cluster({.peer_count = peer_count});
+  lose_commit_by_override(cluster);
+  expect_conflict_and_recovery(cluster, 4);
+}
+
+TEST(HistoryConflict, OverrideGivesUpAConflictingLogWhileThereIsNoLeader) {
+  TestCluster cluster({.peer_count = peer_count});
+  lose_commit_by_override(cluster);
+  cluster.kill(2);
+  cluster.run_for(2s);
+  cluster.restart(4);
+  cluster[4].node->force_recovery();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_status(4).has_conflicting_log; }, 3s));
+}
+
+TEST(HistoryConflict, SnapshotFromAfterAnOverrideIsAcceptedAndACopyIsKept) {
+  TestCluster cluster({.peer_count = peer_count, .snapshot_threshold_entries = 8});
+  lose_commit_by_override(cluster);
+  const LogPosition lost = cluster[4].disk.entries.back().position;
+  cluster.kill(2);
+  cluster.run_for(2s);
+  for (const PeerId peer : {3, 4}) {
+    cluster.restart(peer);
+    cluster[peer].node->force_recovery();
+  }
+  commit_payloads(cluster, 20);
+  ASSERT_EQ(cluster[4].copies.size(), 1);
+  EXPECT_EQ(cluster[4].copies[0].entries.back().position, lost);
 }
 
 }  // namespace

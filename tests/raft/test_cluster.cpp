@@ -96,6 +96,9 @@ void TestCluster::send_packet(PeerId sender, const PeerBytes& packet) {
 void TestCluster::start_write(PeerId peer, WriteRequest request) {
   Member& member = members_[peer];
   EXPECT_FALSE(outstanding_writes_[peer]);
+  if (request.keeps_copy) {
+    member.copies.push_back(member.disk);
+  }
   outstanding_writes_[peer] = std::move(request);
   schedule(peer, now_ + member.write_time, [this, peer, &member, start = member.start_count] {
     if (start != member.start_count) {

@@ -34,6 +34,8 @@ class TestCluster {
     std::map<ReadId, std::size_t> reads;
     std::vector<PeerBytes> messages;
     std::size_t installed_snapshot_count = 0;
+    /// The disk before each write with keeps_copy.
+    std::vector<StoredState> copies;
     /// Bit n is set if packets to peer n are dropped.
     std::uint32_t blocked_mask = 0;
   };

@@ -221,6 +221,28 @@ TEST_F(RaftStoreTest, ConflictingLogIsMovedAsideWhole) {
   EXPECT_TRUE(RaftStore(directory_).load_state().entries.empty());
 }
 
+TEST_F(RaftStoreTest, HostStateOutlastsAConflictingLog) {
+  raft::WriteRequest request = make_append(1, 1);
+  request.hard_state.host_state = {4, 5};
+  RaftStore(directory_).write_durably(request);
+  RaftStore(directory_).set_conflicting_log_aside();
+  EXPECT_EQ(RaftStore(directory_).load_state().hard_state, (raft::HardState{.host_state = {4, 5}}));
+}
+
+TEST_F(RaftStoreTest, KeepsACopyOfWhatASnapshotReplaces) {
+  RaftStore store(directory_);
+  store.write_durably(make_append(1, 100));
+  raft::WriteRequest request = make_append(6, 1);
+  request.snapshot = {{1, 5}, raft::share_bytes({1})};
+  request.keeps_copy = true;
+  store.write_durably(request);
+  const fs::path copy = copy_directory();
+  EXPECT_EQ(RaftStore(copy).load_state().entries.at(0).position.index, 6);
+  fs::rename(copy / "raft.sqlite.conflicting", copy / "raft.sqlite");
+  fs::rename(copy / "raft.sqlite.conflicting-wal", copy / "raft.sqlite-wal");
+  EXPECT_EQ(RaftStore(copy).load_state().entries.at(0).position.index, 1);
+}
+
 TEST_F(RaftStoreTest, WriteSucceedsOnceSpaceReturns) {
   RaftStore store(directory_);
   store.write_durably(make_append(1, 100));

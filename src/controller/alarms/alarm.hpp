@@ -50,7 +50,7 @@ inline constexpr std::array all = {
     table_outdated,      timing_mismatch,    detection_degraded, detection_lost,
     relief_withheld,     command_failed,     event_path_lost,    event_path_degraded,
     underfrequency_shed, model_outdated,     meter_imbalance,    computation_failed,
-    default_outdated, history_full};
+    default_outdated,    history_full};
 }  // namespace alarm_names
 
 struct Alarm {

@@ -14,7 +14,8 @@ AlarmSeverity get_alarm_severity(const Alarm& alarm) {
        "relief_withheld", "shed_incomplete", "shortfall", "underfrequency_shed",
        "node_overfrequency_reclose"});
   constexpr auto minor_names = std::to_array<std::string_view>(
-      {"history_full", "insecure_combination", "node_signal_disagreement", "recovering", "topology_change"});
+      {"history_full", "insecure_combination", "node_signal_disagreement", "recovering",
+       "topology_change"});
   if (std::ranges::count(critical_names, alarm.name) > 0) {
     return AlarmSeverity::critical;
   }

@@ -171,6 +171,12 @@ void ControllerDaemon::store_telemetry(Duration monotonic) {
 void ControllerDaemon::execute_output(ControllerOutput output, Duration monotonic) {
   log_controller_output(log_, output);
   gateway_.publish_feed(std::move(output.feed), monotonic);
+  if (output.write && output.write->keeps_copy && !last_write_error_) {
+    log_.write(
+        "store_discarded",
+        {{"error",
+          "an override may have lost commits of this log; it is kept as raft.sqlite.conflicting"}});
+  }
   if (output.write) {
     store_writer_.submit_write(std::move(*output.write));
   }

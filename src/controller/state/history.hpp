@@ -73,7 +73,8 @@ struct History {
   /// The latest episodes of real events, oldest first.
   std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
 
-  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions, id, silences)
+  RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions,
+             id, silences)
 };
 
 }  // namespace ras

@@ -107,8 +107,8 @@ struct StoredEvent {
              stored_at_version)
 };
 
-/// A run of versions at whose commit a detector was not heard. On its return it can report events on
-/// the versions from before.
+/// A run of versions at whose commit a detector was not heard. On its return it can report events
+/// on the versions from before.
 struct DetectorSilence {
   std::uint32_t detector = 0;
   Version first_version = default_version;

@@ -101,7 +101,8 @@ void add_recent_tables(const History& history, bool is_default, const RetentionL
 void add_silence_tables(const History& history, std::size_t max_bytes, std::set<TableId>& kept) {
   std::size_t bytes = 0;
   for (const DetectorSilence& silence : history.silences | std::views::reverse) {
-    const Version first = std::max(silence.first_version, held_version_count + 1) - held_version_count;
+    const Version first =
+        std::max(silence.first_version, held_version_count + 1) - held_version_count;
     for (auto table = history.tables.lower_bound({.version = first});
          table != history.tables.end() && table->first.version < silence.first_version; ++table) {
       bytes += kept.insert(table->first).second ? get_size_bytes(*table->second) : 0;
@@ -127,7 +128,9 @@ void prune_tables(History& history, const RetentionLimits& limits) {
 
 void record_silences(History& history, std::span<const std::uint32_t> silent_detectors) {
   const Version version = history.get_newest_version();
-  const Version previous = history.tables.size() > 1 ? std::next(history.tables.rbegin())->first.version : default_version;
+  const Version previous = history.tables.size() > 1
+                               ? std::next(history.tables.rbegin())->first.version
+                               : default_version;
   std::set<std::uint32_t> starting(silent_detectors.begin(), silent_detectors.end());
   for (DetectorSilence& silence : history.silences) {
     if (silence.last_version == previous && starting.erase(silence.detector) > 0) {
@@ -142,7 +145,8 @@ void record_silences(History& history, std::span<const std::uint32_t> silent_det
   }
 }
 
-std::vector<std::string_view> list_full_record_kinds(const History& history, const RetentionLimits& limits) {
+std::vector<std::string_view> list_full_record_kinds(const History& history,
+                                                     const RetentionLimits& limits) {
   const auto is_full = [](std::size_t count, std::size_t limit) { return 10 * count >= 9 * limit; };
   std::size_t record_count = 0;
   for (const EventPointer& event : history.events) {
@@ -150,7 +154,8 @@ std::vector<std::string_view> list_full_record_kinds(const History& history, con
   }
   std::vector<std::string_view> kinds;
   for (const auto& [kind, is_kind_full] :
-       {std::pair{"events", is_full(history.events.size(), limits.event_count) || is_full(record_count, limits.feeder_record_count)},
+       {std::pair{"events", is_full(history.events.size(), limits.event_count) ||
+                                is_full(record_count, limits.feeder_record_count)},
         {"trips", is_full(history.other_trips->size(), limits.other_trip_count)},
         {"settings", is_full(history.settings.size(), limits.settings_revision_count)},
         {"models", is_full(history.models.size() - 1, limits.model_revision_count)},

@@ -31,7 +31,8 @@ struct RetentionLimits {
 void record_silences(History& history, std::span<const std::uint32_t> silent_detectors);
 
 /// Names each kind of record that has reached 90% of its limit.
-std::vector<std::string_view> list_full_record_kinds(const History& history, const RetentionLimits& limits);
+std::vector<std::string_view> list_full_record_kinds(const History& history,
+                                                     const RetentionLimits& limits);
 
 /// Removes the oldest records, and whole episodes only, until the history is within the limits.
 void apply_retention(History& history, const RetentionLimits& limits);

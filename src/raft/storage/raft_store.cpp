@@ -115,6 +115,10 @@ struct RaftStore::State {
   }
 
   void write_content(const raft::WriteRequest& request) {
+    // A retry finds needs_rewrite set.
+    if (request.keeps_copy && !needs_rewrite) {
+      set_database_aside("conflicting");
+    }
     if (!database) {
       create_directories_durably(path.parent_path());
       lock_directory();
@@ -218,9 +222,13 @@ void RaftStore::write_durably(const raft::WriteRequest& request) {
 }
 
 std::string RaftStore::set_conflicting_log_aside() {
-  state_->lock_directory();
+  const Bytes host_state = load_state().hard_state.host_state;
   state_->content = {};
-  return state_->set_database_aside("conflicting");
+  std::string path = state_->set_database_aside("conflicting");
+  if (!host_state.empty()) {
+    write_durably({{.host_state = host_state}});
+  }
+  return path;
 }
 
 }  // namespace ras

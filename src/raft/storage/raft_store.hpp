@@ -29,7 +29,8 @@ class RaftStore {
   /// what is there aside, and stores the whole state again.
   void write_durably(const raft::WriteRequest& request);
 
-  /// Renames the files, which leaves the store empty. Returns the database's new path.
+  /// In place of load_state: renames the files, which leaves only the host state in the store.
+  /// Returns the database's new path.
   std::string set_conflicting_log_aside();
 
  private:

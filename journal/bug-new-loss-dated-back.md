@@ -7,7 +7,11 @@ two events and tripped up to 275 MW for 150.
 
 **Cause.** The fix for late relay messages took the largest possible age for the age.
 
-**Fix.** The estimate is the middle of the missed states, and is never older than the last report of power. An old loss waits 200
-ms, and is dropped if another detector has reported it.
+**Fix.** A loss is old only if the middle of the missed states is over 1 s ago, and no relay has reported power since. It waits
+200 ms, and is dropped if another detector has reported it.
 
-**Test.** `LanOutageTest.ALossIsNewIfTheValueStillShowsPower` and `AnotherDetectorsReportReplacesTheEstimate`.
+**Failed attempt.** With the middle as its date too, an old loss came after the under-frequency trips that it had caused, and 75
+MW more was shed. It now gets the earliest date.
+
+**Test.** `LanOutageTest.ALossIsNewIfTheValueStillShowsPower`, `AnotherDetectorsReportReplacesTheEstimate` and
+`MessageOrder.AChangeAmongMissedScansIsRecentOrHasTheEarliestDate`.

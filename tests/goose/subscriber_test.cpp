@@ -242,5 +242,15 @@ TEST_F(SubscriberTest, AnOpenPositionNeedsOnlyItsOwnQuality) {
   }
 }
 
+TEST(MessageOrder, AChangeAmongMissedScansIsRecentOrHasTheEarliestDate) {
+  MessageOrder order;
+  Pdu pdu{.time_to_live = 10s, .changed_at = start_time, .state_number = 1};
+  order.accept(pdu, start_time);
+  pdu.state_number = 8;
+  EXPECT_EQ(order.estimate_change_age(pdu, start_time + 1750ms), 750ms);
+  pdu.state_number = 18;
+  EXPECT_EQ(order.estimate_change_age(pdu, start_time + 4250ms), 4s);
+}
+
 }  // namespace
 }  // namespace ras::goose

@@ -46,8 +46,13 @@ Duration MessageOrder::estimate_change_age(const Pdu& pdu, TimePoint received_at
   const Duration min_age = pdu.sequence_number > max_fast_repeat_count
                                ? std::clamp(state_age, Duration{}, max_age)
                                : Duration{};
-  // An input can have changed in any of the missed states, so the middle one is assumed.
-  return min_age + std::min<Duration>(max_age - min_age, missed_state_count * scan_interval) / 2;
+  const Duration missed_time =
+      std::min<Duration>(max_age - min_age, missed_state_count * scan_interval);
+  // An input can have changed in any of the missed states. The middle one decides whether the
+  // change is recent. An old one gets the earliest date, so that all its effects come after it.
+  constexpr Duration max_recent_age = 1s;
+  const Duration likely_age = min_age + missed_time / 2;
+  return likely_age > max_recent_age ? min_age + missed_time : likely_age;
 }
 
 void MessageOrder::accept(const Pdu& pdu, TimePoint received_at) {

@@ -9,4 +9,9 @@
 **Fix.** A feeder with no valid position for 1.5 s is the last resort, and a single that needs it is alarmed. In the rerun the
 entry had no expired bay, and the outcome equalled the control.
 
+**Regression.** An independent tester of the fixes (a model) showed that a bad Quality of the power alone made a line
+`unprotected`. A position that has a good Quality of its own now stays valid
+(`SubscriberTest.AClosedFeederWithABadPowerQualityKeepsItsPosition`).
+With one Quality for both, as in that tester's script, the false alarm remains. The feeders still trip.
+
 **Tests.** `CrossChecks.EntryThatNeedsABayWithNoValidPositionIsAlarmed`.

@@ -13,4 +13,8 @@ its control: 25 MW and 128%, alarmed beforehand, because the frequency of that 6
 **Failed attempts.** A supply whose meter reads a constant value cannot be told from a frozen meter after a real opening, so its
 false contact is still believed.
 
+**Regression.** An independent tester of the fixes (a model) showed that meters with a 2 s filter overruled a real opening for 7
+s, so that a parallel line shed nothing. A reading that falls by over 0.5% between samples no longer counts
+(`FilteredMetersDoNotOverruleARealOpening`).
+
 **Tests.** `CrossChecks.PowerAtBothEndsOverrulesOneOpenContact` and `FrozenMetersDoNotOverruleARealOpening`.

@@ -10,5 +10,9 @@ the frequency fell to 47.91 Hz. A unit's meter that was stuck at 0 stayed truste
 **Fix.** A supply's relays, and the balance of its bus, replace a meter that two sources refute. The rerun shed 400 MW and held
 49.28 Hz.
 
+**Regression.** An independent tester of the fixes (a model) showed that a healthy, flat import was overruled when another meter
+of its bus read 15% high: 50 of 125 MW, 48.69 Hz. The bus and the grid shared that error. A meter that its relays confirm now
+counts as live (`FlatImportThatItsRelaysConfirmIsNotBlamedForAnotherMeter`).
+
 **Tests.** `CrossChecks.RelaysOverruleAFrozenImportMeter`, `MeterThatIsStuckAtZeroIsReplacedForEveryUnit` and
 `WrongRelayValueDoesNotOverruleAMeter`.

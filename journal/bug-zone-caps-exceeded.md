@@ -10,7 +10,11 @@ of 60, and two consecutive tables 88 MW.
 **Fix.** An open feeder counts at the load that it carried. The feeders of the default and of the previous table keep their part
 of the cap. The reruns opened 248, 54 and at most 60 MW.
 
-**Cost.** A capped zone's feeders no longer follow a change of topology, so more sets can be alarmed.
+**Cost.** With caps, the singles are planned once more.
+
+**Regression.** An independent tester of the fixes (a model) showed that the default's feeders filled the cap for good, so that a
+line got no relief and left 111%. A single that needs other feeders now displaces them, one table later
+(`SmallGrid.CappedZoneMovesItsFeedersToTheSingleThatNeedsThem`).
 
 **Tests.** `OrderSettings.ZoneCapCountsOpenFeedersAtTheLoadThatTheyCarried`,
 `LocalDefaultTest.LiveTableAndDefaultTogetherKeepAZoneWithinItsCap` and `LiveTableLeavesRoomInACapForThePreviousOnesFeeders`.

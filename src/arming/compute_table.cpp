@@ -45,14 +45,7 @@ class TableCalculation {
     }
     const OutageModel outages(model_, power_flow_, point_, solution_, settings_, outage_options);
     if (!settings_.zone_caps_mw.empty()) {
-      const ShedOrder uncapped_order = make_order(outages, balance);
-      DraftTable uncapped(outages, uncapped_order, make_common_section(uncapped_order, balance));
-      plan_singles(uncapped, balance, limits);
-      const ComputedTable* const fallback = options_.default_table;
-      apply_zone_caps(
-          model_, snapshot_, settings_, uncapped,
-          fallback != nullptr && fallback->local_default ? &*fallback->local_default : nullptr,
-          uses_);
+      limit_capped_zones(outages, balance, limits);
     }
     const ShedOrder order = make_order(outages, balance);
     DraftTable draft(outages, order, make_common_section(order, balance));
@@ -79,6 +72,37 @@ class TableCalculation {
   }
 
  private:
+  /// A capped zone keeps its feeders from table to table, unless a single needs others.
+  void limit_capped_zones(const OutageModel& outages, BalanceConstraint& balance,
+                          const ShedLimits& limits) {
+    const ShedOrder uncapped_order = make_order(outages, balance);
+    DraftTable uncapped(outages, uncapped_order, make_common_section(uncapped_order, balance));
+    plan_singles(uncapped, balance, limits);
+    const ComputedTable* const fallback = options_.default_table;
+    const LocalDefault* const local_default =
+        fallback != nullptr && fallback->local_default ? &*fallback->local_default : nullptr;
+    const std::vector<FeederUse> uncapped_uses = uses_;
+    apply_zone_caps(model_, snapshot_, settings_, uncapped, local_default, {}, uses_);
+    if (local_default == nullptr && snapshot_.capped_feeders.empty()) {
+      return;
+    }
+    const ShedOrder capped_order = make_order(outages, balance);
+    DraftTable capped(outages, capped_order, make_common_section(capped_order, balance));
+    plan_singles(capped, balance, limits);
+    std::vector<ContingencyId> urgent_singles;
+    for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
+      if (get_state(id) == ContingencyState::armed && uncapped.get_singles()[id].is_secure &&
+          !capped.get_singles()[id].is_secure) {
+        urgent_singles.push_back(id);
+      }
+    }
+    std::ranges::stable_sort(urgent_singles, {}, [&](ContingencyId id) {
+      return uncapped_order.compute_load_mw(uncapped.get_singles()[id].shed.members);
+    });
+    uses_ = uncapped_uses;
+    apply_zone_caps(model_, snapshot_, settings_, uncapped, local_default, urgent_singles, uses_);
+  }
+
   std::vector<FeederUse> classify_feeders() const {
     std::vector<FeederUse> uses(model_.feeders.size(), FeederUse::unavailable);
     for (FeederId feeder = 0; feeder < uses.size(); ++feeder) {

@@ -76,6 +76,43 @@ TEST_F(CrossChecks, PowerAtBothEndsOverrulesOneOpenContact) {
   EXPECT_THAT(snapshot.alarms, has_alarm(ArmingAlarmKind::telemetry_invalid));
 }
 
+TEST_F(CrossChecks, FilteredMetersDoNotOverruleARealOpening) {
+  run_for(1s);
+  float flow_mw = snapshot.branches[branch].mw;
+  simulation.trip_element(line);
+  for (int count = 0; count < 30; ++count) {
+    flow_mw *= 0.9F;
+    run_for(250ms, [&](PointSample& sample) {
+      if (is_branch_end(sample, branch)) {
+        sample.value = flow_mw;
+        sample.is_closed = sample.point.kind == PointKind::branch_from;
+      }
+      return sample.point.kind != PointKind::contingency;
+    });
+    ASSERT_FALSE(snapshot.branches[branch].is_closed) << count;
+  }
+}
+
+TEST_F(CrossChecks, FlatImportThatItsRelaysConfirmIsNotBlamedForAnotherMeter) {
+  run_for(1s);
+  const float import_mw = snapshot.generators[link].mw;
+  const BusIndex bus = model.generators[link].bus;
+  run_for(8s, [&](PointSample& sample) {
+    const auto [kind, index] = sample.point;
+    if (sample.point == PointId{PointKind::generator, link} ||
+        sample.point == PointId{PointKind::contingency, 0}) {
+      sample.value = import_mw;
+    } else if (kind == PointKind::feeder) {
+      sample.value *= 0.9F;
+    } else if ((kind == PointKind::branch_from || kind == PointKind::branch_to) &&
+               (model.branches[index].from_bus == bus || model.branches[index].to_bus == bus)) {
+      sample.value *= 0.7F;
+    }
+    return true;
+  });
+  EXPECT_EQ(snapshot.generators[link].mw, import_mw);
+}
+
 TEST_F(CrossChecks, FrozenMetersDoNotOverruleARealOpening) {
   run_for(1s);
   const float flow_mw = snapshot.branches[branch].mw;
@@ -125,6 +162,18 @@ TEST_F(CrossChecks, MetersThatAreStuckAtZeroOpenNoBranch) {
     });
     EXPECT_EQ(std::ranges::count(snapshot.branches, false, &PointState::is_closed), 0) << stuck;
   }
+}
+
+TEST_F(CrossChecks, UnknownFrequencyGivesNoHeadroomAfterALoss) {
+  const Fault delay_frequency = [](PointSample& sample) {
+    sample.measured_at -= sample.point.kind == PointKind::frequency ? 10s : 0s;
+    return true;
+  };
+  run_for(1s, delay_frequency);
+  EXPECT_GT(compute().details.balance_headroom_mw, 0);
+  simulation.trip_element(1);
+  run_for(7s, delay_frequency);
+  EXPECT_EQ(compute().details.balance_headroom_mw, 0);
 }
 
 TEST_F(CrossChecks, EntryThatNeedsABayWithNoValidPositionIsAlarmed) {

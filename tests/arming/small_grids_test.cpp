@@ -2,6 +2,7 @@
 #include "arming/local_default/compute_default.hpp"
 #include "arming/parallel_for.hpp"
 #include "arming/reporting/computed_image.hpp"
+#include "arming/sort_unique.hpp"
 #include "base/errors.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "tests/arming/arming_fixture.hpp"
@@ -112,6 +113,31 @@ TEST_F(SmallGrid, GroupWithAnOpenMemberShedsForTheOthers) {
   EXPECT_LE(
       assess_entry(model, computed.details, ids, list_entry(computed, ids)).max_loading_percent,
       100);
+}
+
+TEST_F(SmallGrid, CappedZoneMovesItsFeedersToTheSingleThatNeedsThem) {
+  model.generators[1].capacity_mw = model.generators[1].inertia_mw_s = 50'000;
+  model.substations[2].zone = 0;
+  model.feeders.resize(4);
+  model.feeders.insert(model.feeders.end(), 12, {"small", 2, 25});
+  model.branches[1].emergency_rating_mw = 350;
+  model.branches.push_back(model.branches[1]);
+  model.contingencies.push_back({"circuit", ContingencyKind::line, 1, 0});
+  reset_state();
+  settings.zone_caps_mw[0] = 112;
+  const ComputedTable fallback = compute_default_table(model, settings, 1);
+  ComputedTable computed = compute({.default_table = &fallback});
+  for (PointState& feeder : snapshot.feeders | std::views::drop(4)) {
+    feeder.mw *= 1.29F;
+  }
+  for (int count = 0; count < 4; ++count) {
+    std::vector<FeederId> feeders = snapshot.capped_feeders = computed.table.zones[0].feeders;
+    computed = compute({.default_table = &fallback});
+    append(feeders, computed.table.zones[0].feeders);
+    sort_unique(feeders);
+    EXPECT_LE(get_total_mw(computed.details, feeders), 112);
+    EXPECT_EQ(is_alarmed(computed.details, Contingencies{1}), count == 0);
+  }
 }
 
 TEST_F(SmallGrid, GridWithNoContingencyHasAnEmptyTableAndDefault) {

@@ -226,6 +226,18 @@ TEST(MessageOrder, EstimatesTheAgeOfAMissedChangeOnAWrongClock) {
   EXPECT_EQ(order.estimate_change_age(pdu, start_time + 5s), 4s);
 }
 
+TEST_F(SubscriberTest, AClosedFeederWithABadPowerQualityKeepsItsPosition) {
+  Subscription mapped = subscription;
+  mapped.points[0].point.kind = PointKind::feeder;
+  mapped.points[0].qualities = {2, 5};
+  mapped.member_count = 6;
+  subscriber = Subscriber(mapped, start_time);
+  members = make_relay_members(250, position_closed, quality_good);
+  members.emplace_back(quality_invalid);
+  const PointSample sample = deliver_message(1, 0).samples[0];
+  EXPECT_TRUE(sample.is_valid && sample.is_closed && std::isnan(sample.value));
+}
+
 TEST_F(SubscriberTest, AnOpenPositionNeedsOnlyItsOwnQuality) {
   Subscription mapped = subscription;
   mapped.points[0].qualities = {2, 5};

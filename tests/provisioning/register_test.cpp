@@ -97,7 +97,8 @@ TEST_F(Registers, RefusesAPowerColumnInAnotherUnit) {
     EXPECT_THAT([&] { read_ratings(header); },
                 throws_input_error("'" + header + "' has another unit than MW"));
   }
-  for (const std::string header : {"Rating (MW)", "Rating (MVA)", "Rating (summer)"}) {
+  for (const std::string header :
+       {"Rating (MW)", "Rating (MVA)", "Rating (summer)", "Rating (MVA at 220 kV)"}) {
     EXPECT_TRUE(read_ratings(header).has_column("rating_mw"));
   }
 }

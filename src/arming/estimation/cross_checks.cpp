@@ -13,6 +13,8 @@ constexpr float min_power_mw = 0.5F;
 constexpr float min_power_share = 0.02F;
 /// Limits that share, since the scale of an unrated branch or a relay is the whole grid's load.
 constexpr float max_zero_error_mw = 10;
+/// Relays and a meter that differ by at most this share agree.
+constexpr float max_relay_error = 0.05F;
 
 /// Whether the point shows its element closed and carrying power, later than `time`.
 bool has_carried_power_since(const PointRecord* record, TimePoint time, TimePoint now) {
@@ -119,7 +121,13 @@ std::vector<SupplyEvidence> list_supply_evidence(const GridModel& model,
     const Generator& unit = model.generators[index];
     const PointRecord& meter = *store.find_point({PointKind::generator, index});
     SupplyEvidence& item = evidence[index];
-    item.is_meter_constant = now - meter.changed_at > get_frozen_time();
+    // A flat schedule is no fault, which relays show that read the same, however steadily.
+    const PointRecord* const relay = relays[index];
+    const bool is_confirmed =
+        relay != nullptr && relay->is_closed && !relay->fault &&
+        now - relay->received_at <= get_max_value_age() &&
+        std::abs(relay->value - meter.value) <= max_relay_error * std::abs(meter.value);
+    item.is_meter_constant = now - meter.changed_at > get_frozen_time() && !is_confirmed;
     // Switching moves a governed unit, and its meter and its relays show that at different times.
     const TimePoint since = item.is_meter_constant   ? meter.changed_at + get_max_report_gap()
                             : unit.participation > 0 ? settled_at

@@ -140,7 +140,7 @@ std::optional<float> find_refuting_mw(const Generator& unit, const SupplyEvidenc
   const auto& [relay_mw, bus_mw, is_constant] = evidence;
   if (relay_mw) {
     const bool is_confirmed = bus_mw ? std::abs(*relay_mw - *bus_mw) < std::abs(meter_mw - *bus_mw)
-                                     : is_constant || improves_balance(*relay_mw);
+                                     : improves_balance(*relay_mw);
     return is_confirmed ? relay_mw : std::nullopt;
   }
   return is_constant && bus_mw && improves_balance(*bus_mw) &&
@@ -193,17 +193,20 @@ void replace_refuted_supplies(const GridModel& model, const LoadRatio& load_rati
   }
 }
 
-/// A reading that the other meters of the bus refute is a fault of the relays. Any other may be a
-/// real fall that the meter has not shown yet, and counts only down to min_relay_share.
-void record_low_relays(std::span<const SupplyEvidence> evidence, std::span<PointState> generators) {
+/// A reading that the balance of the bus, or else of the grid, refutes is a fault of the relays.
+/// Any other may be a real fall that the meter has not shown yet, and counts only to
+/// min_relay_share.
+void record_low_relays(std::span<const SupplyEvidence> evidence, double surplus_mw,
+                       std::span<PointState> generators) {
   constexpr float min_relay_share = 0.8F;
   for (std::size_t index = 0; index < generators.size(); ++index) {
     PointState& state = generators[index];
     const auto& [relay_mw, bus_mw, is_constant] = evidence[index];
     const float output_mw = std::max(state.mw, state.max_mw);
     if (state.is_closed && relay_mw && *relay_mw > 0 && *relay_mw < output_mw) {
-      const bool is_refuted =
-          bus_mw && std::abs(*bus_mw - output_mw) < std::abs(*bus_mw - *relay_mw);
+      const double balanced_mw = bus_mw.value_or(state.mw - surplus_mw);
+      const bool is_refuted = (bus_mw || state.is_trusted) &&
+                              std::abs(balanced_mw - output_mw) < std::abs(balanced_mw - *relay_mw);
       state.low_relay_mw = std::max(*relay_mw, is_refuted ? 0 : min_relay_share * output_mw);
     }
   }
@@ -270,7 +273,7 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
   accept_redispatch(load_mw, snapshot.generators);
   replace_refuted_supplies(model, load_ratio, load_mw, evidence, snapshot);
   substitute_generators(model, load_ratio, load_mw, snapshot.generators);
-  record_low_relays(evidence, snapshot.generators);
+  record_low_relays(evidence, sum_mw(snapshot.generators) - load_mw, snapshot.generators);
   snapshot.frequency_hz = compute_median_hz(model, frequencies);
   report_topology_changes(model, ElementKind::branch, model.branches, snapshot.branches,
                           snapshot.alarms);

@@ -143,6 +143,23 @@ void record_switching(PointRecord& record, bool is_closed, TimePoint now) {
       find_fault(record, {}, now) ? std::nullopt : std::optional(record.value);
 }
 
+/// After a real opening a filtered meter decays, which shows no power, whatever it still reads.
+void record_open_value(PointRecord& record, const PointSample& sample) {
+  constexpr float min_decay_share = 0.005F;
+  const float earlier_mw = std::exchange(record.open_value, sample.value);
+  if (std::abs(sample.value) < (1 - min_decay_share) * std::abs(earlier_mw)) {
+    record.open_value_changed_at = {};
+  } else if (sample.value != earlier_mw) {
+    record.open_value_changed_at = sample.measured_at;
+  }
+}
+
+/// Whether the record shows a loss of supply from which the frequency may not have recovered.
+bool is_unrecovered_loss(const GridModel& model, const PointRecord& record, TimePoint now) {
+  return !record.is_closed &&
+         to_seconds(now - record.opened_at) < model.frequency.agc_time_constant_s;
+}
+
 /// Any supply can have taken up the load of a feeder that has closed since its last sample, and a
 /// governed unit has taken up a share of each supply that has opened since.
 void distrust_outdated_supplies(const GridModel& model, std::span<const PointRecord> feeders,
@@ -338,8 +355,8 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   }
   record.is_closed = sample.is_closed;
   record.position_at = sample.measured_at;
-  if (!sample.is_closed && std::exchange(record.open_value, sample.value) != sample.value) {
-    record.open_value_changed_at = sample.measured_at;
+  if (!sample.is_closed) {
+    record_open_value(record, sample);
   }
   const float value = sample.is_closed ? sample.value : 0;
   if (!std::isfinite(value)) {
@@ -423,6 +440,8 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   auto to_ends = screen_points(PointKind::branch_to, load_stepped_at, snapshot);
   auto frequencies = screen_points(PointKind::frequency, load_stepped_at, snapshot);
   prefer_live_frequencies(now, frequencies);
+  // With no measurement the frequency counts as nominal, which must not give the headroom back.
+  const bool is_frequency_unknown = std::ranges::none_of(frequencies, &PointState::is_trusted);
   overrule_false_contacts(*model_, *this, from_ends, to_ends, snapshot);
   for (std::uint32_t branch = 0; branch < from_ends.size(); ++branch) {
     if (find_point({PointKind::branch_from, branch})->is_inferred_open &&
@@ -450,6 +469,8 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
         distrust_if_older(PointKind::generator, snapshot.generators);
         // The unit's own substation may be silent.
         add_recent_loss(*model_, contingency.element, relay, snapshot);
+        snapshot.has_recent_loss |=
+            is_frequency_unknown && is_unrecovered_loss(*model_, relay, now);
       }
     }
   }
@@ -463,8 +484,9 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
       frequency_meter_.compute_trend(model_->frequency, now, get_max_report_gap());
   for (std::size_t index = 0; index < snapshot.generators.size(); ++index) {
     if (!snapshot.generators[index].is_closed) {
-      add_recent_loss(*model_, index, points_[get_kind_index(PointKind::generator)][index],
-                      snapshot);
+      const PointRecord& record = points_[get_kind_index(PointKind::generator)][index];
+      add_recent_loss(*model_, index, record, snapshot);
+      snapshot.has_recent_loss |= is_frequency_unknown && is_unrecovered_loss(*model_, record, now);
     }
   }
   return snapshot;

@@ -49,25 +49,57 @@ struct Reservation {
   double free_mw = 0;
 };
 
-/// Returns false, and changes nothing, unless the group fits beside each reservation.
-bool try_take_load(const ShedOrder& order, std::span<const Rank> group,
+double compute_unreserved_mw(const ShedOrder& order, std::span<const Rank> group,
+                             const Reservation& reservation) {
+  double load_mw = 0;
+  for (const Rank rank : group) {
+    load_mw +=
+        reservation.feeders.contains(order.feeders[rank].feeder) ? 0 : order.feeders[rank].load_mw;
+  }
+  return load_mw;
+}
+
+/// The first is the cap itself, and the second the previous table's. That table and the default
+/// can shed before or after this one, so their feeders keep their part of the cap.
+std::vector<Reservation> list_reservations(const GridModel& model, const GridSnapshot& snapshot,
+                                           const std::vector<FeederUse>& uses,
+                                           const LocalDefault* local_default, ZoneId zone,
+                                           double cap_mw) {
+  std::vector<Reservation> reservations(4);
+  for (const FeederId feeder : snapshot.capped_feeders) {
+    if (model.get_feeder_zone(feeder) == zone) {
+      reservations[1].feeders.insert(feeder);
+    }
+  }
+  reservations[2].feeders = reservations[3].feeders =
+      list_default_feeders(model, local_default, zone, cap_mw);
+  reservations[3].feeders.insert(reservations[1].feeders.begin(), reservations[1].feeders.end());
+  const double free_mw = cap_mw - compute_committed_mw(model, snapshot, uses, zone);
+  for (Reservation& reservation : reservations) {
+    reservation.free_mw = free_mw;
+    for (const FeederId feeder : reservation.feeders) {
+      reservation.free_mw -=
+          uses[feeder] == FeederUse::credited ? 0 : std::max(0.0F, snapshot.feeders[feeder].mw);
+    }
+  }
+  return reservations;
+}
+
+/// Returns whether the group may be armed. An urgent one displaces the default's feeders. If only
+/// the previous table's are in its way, it takes its load unarmed, so that the next table has room.
+bool try_take_load(const ShedOrder& order, std::span<const Rank> group, bool is_urgent,
                    std::span<Reservation> reservations) {
-  std::vector<double> loads_mw;
-  for (const Reservation& reservation : reservations) {
-    double& load_mw = loads_mw.emplace_back();
-    for (const Rank rank : group) {
-      load_mw += reservation.feeders.contains(order.feeders[rank].feeder)
-                     ? 0
-                     : order.feeders[rank].load_mw;
-    }
-    if (load_mw > std::max(0.0, reservation.free_mw)) {
-      return false;
+  const auto has_room = [&](const Reservation& reservation) {
+    return compute_unreserved_mw(order, group, reservation) <= std::max(0.0, reservation.free_mw);
+  };
+  const bool is_armed =
+      std::ranges::all_of(is_urgent ? reservations.first(2) : reservations, has_room);
+  if (is_armed || (is_urgent && has_room(reservations.front()))) {
+    for (Reservation& reservation : reservations) {
+      reservation.free_mw -= compute_unreserved_mw(order, group, reservation);
     }
   }
-  for (std::size_t index = 0; index < reservations.size(); ++index) {
-    reservations[index].free_mw -= loads_mw[index];
-  }
-  return true;
+  return is_armed;
 }
 
 }  // namespace
@@ -88,35 +120,26 @@ double compute_committed_mw(const GridModel& model, const GridSnapshot& snapshot
 
 void apply_zone_caps(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
                      const DraftTable& uncapped_table, const LocalDefault* local_default,
-                     std::vector<FeederUse>& uses) {
+                     std::span<const ContingencyId> urgent_singles, std::vector<FeederUse>& uses) {
   const ShedOrder& order = uncapped_table.get_order();
   RankSet kept(order.feeders.size());
   for (const auto& [zone, cap_mw] : settings.zone_caps_mw) {
-    const double free_mw = cap_mw - compute_committed_mw(model, snapshot, uses, zone);
-    // The default and the previous table can shed before or after this one, so their feeders keep
-    // their part of the cap.
-    std::set<FeederId> feeders = list_default_feeders(model, local_default, zone, cap_mw);
-    std::vector<Reservation> reservations = {{{}, free_mw}};
-    const auto reserve_feeders = [&] {
-      Reservation& reservation = reservations.emplace_back(Reservation{feeders, free_mw});
-      for (const FeederId feeder : feeders) {
-        reservation.free_mw -=
-            uses[feeder] == FeederUse::credited ? 0 : std::max(0.0F, snapshot.feeders[feeder].mw);
-      }
-    };
-    reserve_feeders();
-    for (const FeederId feeder : snapshot.capped_feeders) {
-      if (model.get_feeder_zone(feeder) == zone) {
-        feeders.insert(feeder);
-      }
-    }
-    reserve_feeders();
-    for (std::vector<Rank>& group : list_groups(uncapped_table, zone)) {
-      std::erase_if(
-          group, [&](Rank rank) { return kept.contains(rank) || order.feeders[rank].is_credited; });
-      if (try_take_load(order, group, reservations)) {
+    std::vector<Reservation> reservations =
+        list_reservations(model, snapshot, uses, local_default, zone, cap_mw);
+    const auto keep_group = [&, capped_zone = zone](std::vector<Rank> group, bool is_urgent) {
+      std::erase_if(group, [&](Rank rank) {
+        return kept.contains(rank) || order.feeders[rank].is_credited ||
+               order.feeders[rank].zone != capped_zone;
+      });
+      if (try_take_load(order, group, is_urgent, reservations)) {
         std::ranges::for_each(group, [&](Rank rank) { kept.insert(rank); });
       }
+    };
+    for (const ContingencyId id : urgent_singles) {
+      keep_group(uncapped_table.get_singles()[id].shed.members.list_ranks(), true);
+    }
+    for (std::vector<Rank>& group : list_groups(uncapped_table, zone)) {
+      keep_group(std::move(group), false);
     }
   }
   for (Rank rank = 0; rank < order.feeders.size(); ++rank) {

@@ -43,22 +43,24 @@ std::string_view remove_annotation(std::string_view header) {
   return header.substr(0, header.find_first_of("(["));
 }
 
-/// Whether the annotation of the header names an electrical unit that is not MW or MVA.
+/// Whether the annotation of the header names an electrical unit, but neither MW nor MVA.
 bool has_other_unit(std::string_view header) {
   static const std::set<std::string, std::less<>> units = {
       "a",   "ka",   "amp",  "amps", "ampere", "amperes", "w", "kw", "gw", "va", "kva",    "gva",
       "var", "kvar", "mvar", "kwh",  "mwh",    "gwh",     "v", "kv", "pu", "%",  "percent"};
   std::string annotation = fold_name(header.substr(remove_annotation(header).size()));
   std::erase(annotation, '.');
+  std::set<std::string> words;
   std::string word;
   for (const char character : annotation + ' ') {
     if (std::isalpha(static_cast<unsigned char>(character)) != 0 || character == '%') {
       word += character;
-    } else if (units.contains(std::exchange(word, {}))) {
-      return true;
+    } else {
+      words.insert(std::exchange(word, {}));
     }
   }
-  return false;
+  return !words.contains("mw") && !words.contains("mva") &&
+         std::ranges::any_of(words, [&](const std::string& item) { return units.contains(item); });
 }
 
 bool is_header(const CsvRow& row, std::span<const CsvColumn> columns) {

@@ -26,11 +26,14 @@ PointSample read_sample(const PointMapping& mapping, std::span<const Member> mem
     sample.is_closed = position != position_open;
     sample.is_valid &= position == position_open || position == position_closed;
     // Many meters mark the power of a dead feeder as invalid, which does not concern the position.
+    // Nor does a failed meter stop a closed feeder from tripping.
+    const bool is_closed_feeder =
+        position == position_closed && mapping.point.kind == PointKind::feeder;
     if (const std::uint32_t own_quality = *mapping.position + 1;
-        !sample.is_valid && position == position_open &&
+        !sample.is_valid && (position == position_open || is_closed_feeder) &&
         std::ranges::count(mapping.qualities, own_quality) > 0) {
       sample.is_valid = *are_qualities_usable({&own_quality, 1}, members);
-      sample.value = 0;
+      sample.value = is_closed_feeder ? std::numeric_limits<float>::quiet_NaN() : 0;
     }
   }
   return sample;

@@ -1,5 +1,6 @@
 #include "arming/estimation/grid_snapshot.hpp"
 #include "controller/backup_shed/makeup_plan.hpp"
+#include "grid/measurement_points.hpp"
 #include "tests/controller/shed_fixture.hpp"
 #include "tests/support/known_bugs.hpp"
 
@@ -461,25 +462,50 @@ TEST_F(Makeup, BreakerThatOpensAtTheEndOfItsCommandIsNotReplaced) {
   EXPECT_THAT(ordered_feeders, IsEmpty());
 }
 
-TEST_F(Makeup, TargetsThatCarryLoadBehindAnOpenContactAreReplaced) {
-  const SubstationId substation = model.get_feeder_substation(entry.front());
-  std::ranges::copy_if(
-      entry, std::inserter(jammed_feeders, jammed_feeders.end()),
-      [&](FeederId feeder) { return model.get_feeder_substation(feeder) == substation; });
-  silent_substations = {substation};
-  shed_for(largest);
-  for (int scan_index = 0; scan_index < 12; ++scan_index) {
-    Telemetry telemetry;
-    for (const FeederId feeder : jammed_feeders) {
-      telemetry.samples.push_back(grid.measure_point({PointKind::feeder, feeder}));
-      telemetry.samples.back().is_closed = false;
+class MakeupWithOpenContacts : public Makeup {
+ protected:
+  /// Sheds the largest supply. One substation's targets then read open, and still read their load.
+  void shed_with_load_readings(bool are_jammed) {
+    const SubstationId substation = model.get_feeder_substation(entry.front());
+    const std::vector<PointId> points = list_substation_points(model)[substation];
+    for (const FeederId feeder : entry) {
+      if (model.get_feeder_substation(feeder) == substation) {
+        loads_mw[feeder] = grid.get_feeder_load_mw(feeder);
+        if (are_jammed) {
+          jammed_feeders.insert(feeder);
+        }
+      }
     }
-    send_to_controllers({Role::substation, substation}, telemetry);
-    execute_orders_for(250ms);
+    silent_substations = {substation};
+    shed_for(largest);
+    for (int scan_index = 0; scan_index < 20; ++scan_index) {
+      Telemetry telemetry;
+      for (const PointId point : points) {
+        PointSample& sample = telemetry.samples.emplace_back(grid.measure_point(point));
+        if (point.kind == PointKind::feeder && loads_mw.contains(point.index)) {
+          sample.is_closed = false;
+          sample.value = static_cast<float>(loads_mw[point.index] + 0.001 * scan_index);
+        }
+      }
+      send_to_controllers({Role::substation, substation}, telemetry);
+      execute_orders_for(250ms);
+    }
   }
+
+  std::map<FeederId, double> loads_mw;
+};
+
+TEST_F(MakeupWithOpenContacts, TargetsThatCarryLoadAreReplaced) {
+  shed_with_load_readings(true);
   EXPECT_THAT(get_history().events.back()->excluded_feeders, ElementsAreArray(jammed_feeders));
   EXPECT_GT(shed_mw, 0.99 * entry_mw);
   EXPECT_TRUE(has_alarm(0, alarm_names::breaker_failed));
+}
+
+TEST_F(MakeupWithOpenContacts, MetersThatLagCauseNone) {
+  shed_with_load_readings(false);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+  EXPECT_FALSE(has_alarm(0, alarm_names::breaker_failed));
 }
 
 TEST_F(Makeup, LateEvidenceFromASubstationThatReportsOnceASecondCounts) {

@@ -243,8 +243,26 @@ TEST_F(RestorationTest, UnderfrequencyTripIsConfirmedAfterACrashBeforeTheJournal
 TEST_F(RestorationTest, CloseIsNotRepeatedAfterALostState) {
   shed_feeder();
   ASSERT_THAT(execute_close_order(), ElementsAre("0 close"));
-  node->handle_missed_state(std::array{PointSample{{PointKind::feeder, 0}}});
+  node->handle_missed_state(std::array{PointSample{{PointKind::feeder, 0}}}, false);
   report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, LostScansLeaveATripRestorable) {
+  shed_feeder();
+  report_position_for(false, 1s);
+  node->handle_missed_state(std::array{PointSample{{PointKind::feeder, 0}}}, false);
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
+TEST_F(RestorationTest, LostStatesThatNoScanExplainsLeaveTheFeederOpen) {
+  shed_feeder();
+  report_position_for(false, 1s);
+  node->handle_missed_state(std::array{PointSample{{PointKind::feeder, 0}}}, true);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+  restart(disk);
+  report_position_for(false, 3s);
+  issued_at.reset();
   EXPECT_THAT(execute_close_order(), IsEmpty());
 }
 

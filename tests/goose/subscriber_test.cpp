@@ -105,6 +105,16 @@ TEST_F(SubscriberTest, ReportsAStateOfWhichNoMessageArrived) {
   EXPECT_FALSE(deliver_message(10, 1).has_missed_state);
 }
 
+TEST_F(SubscriberTest, TellsLostScansFromOtherLostStates) {
+  for (std::uint32_t state = 1; state <= 6; ++state) {
+    EXPECT_FALSE(deliver_message(state, 0, state * 250ms).has_unexplained_states);
+  }
+  EXPECT_FALSE(deliver_message(16, 0, 16 * 250ms).has_unexplained_states);
+  EXPECT_TRUE(deliver_message(20, 0, 18 * 250ms).has_unexplained_states);
+  // The publisher restarts.
+  EXPECT_FALSE(deliver_message(1, 0, 19 * 250ms).has_unexplained_states);
+}
+
 TEST_F(SubscriberTest, RefusesALowerStateNumberAndADuplicate) {
   deliver_message(10, 3, 1s);
   EXPECT_EQ(deliver_message(9, 7).drop, StationDrop::out_of_order);

@@ -3,7 +3,7 @@
 #include "arming/local_default/default_entry.hpp"
 #include "arming/reporting/explain.hpp"
 #include "controller/alarms/alarm_conditions.hpp"
-#include "controller/backup_shed/shed_account.hpp"
+#include "controller/backup_shed/false_contacts.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/model_history.hpp"
 #include "controller/state/prefix_entry.hpp"
@@ -89,11 +89,8 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
     add_alarm(alarms, alarm_names::mixed_versions, subject,
               fmt::format("versions {}", fmt::join(versions, ", ")));
   }
-  for (const FeederId feeder : summary.excluded_feeders) {
-    if (has_false_open_contact(context.get_feeder_point(feeder))) {
-      failed.insert(feeder);
-    }
-  }
+  std::ranges::copy(find_false_open_contacts(context, summary.excluded_feeders),
+                    std::inserter(failed, failed.end()));
   if (!failed.empty()) {
     const auto feeders =
         make_elements(ElementKind::feeder, std::vector(failed.begin(), failed.end()));

@@ -52,11 +52,8 @@ void visit_inflows(const GridModel& model, const TelemetryStore& telemetry, Visi
   }
 }
 
-}  // namespace
-
-void MeterBalance::check_substations(const GridModel& model, const TelemetryStore& telemetry,
-                                     TimePoint now) {
-  const TimePoint min_value_time = now - timing::scale_to_telemetry(2s);
+std::vector<SubstationSum> sum_inflows(const GridModel& model, const TelemetryStore& telemetry,
+                                       TimePoint min_value_time) {
   std::vector<SubstationSum> sums(model.substations.size());
   visit_inflows(model, telemetry, [&](const Inflow& inflow) {
     SubstationSum& sum = sums[inflow.record.substation];
@@ -64,6 +61,24 @@ void MeterBalance::check_substations(const GridModel& model, const TelemetryStor
     sum.tolerance_mw += max_relative_error * std::abs(inflow.inflow_mw);
     sum.is_complete &= !inflow.record.fault && inflow.record.value_at >= min_value_time;
   });
+  return sums;
+}
+
+}  // namespace
+
+std::vector<double> compute_net_inflows_mw(const GridModel& model, const TelemetryStore& telemetry,
+                                           TimePoint min_value_time) {
+  std::vector<double> inflows_mw;
+  std::ranges::transform(
+      sum_inflows(model, telemetry, min_value_time), std::back_inserter(inflows_mw),
+      [](const SubstationSum& sum) { return sum.is_complete ? sum.net_inflow_mw : NAN; });
+  return inflows_mw;
+}
+
+void MeterBalance::check_substations(const GridModel& model, const TelemetryStore& telemetry,
+                                     TimePoint now) {
+  const std::vector<SubstationSum> sums =
+      sum_inflows(model, telemetry, now - timing::scale_to_telemetry(2s));
   for (SubstationId id = 0; id < sums.size(); ++id) {
     const SubstationSum& sum = sums[id];
     if (sum.is_complete && std::abs(sum.net_inflow_mw) > sum.tolerance_mw) {

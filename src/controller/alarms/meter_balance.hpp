@@ -4,6 +4,11 @@
 
 namespace ras {
 
+/// By substation: the metered power into it, less the power out of it through closed breakers. NaN
+/// if one of those meters is faulty, or has no value from min_value_time on.
+std::vector<double> compute_net_inflows_mw(const GridModel& model, const TelemetryStore& telemetry,
+                                           TimePoint min_value_time);
+
 /// Checks that the power into each substation equals the power out of it. All load is on feeders
 /// and each branch is metered at both ends, so the sum needs no impedances and has no losses. It
 /// finds a wrong sign or scale, which the screening of a single point cannot.

@@ -90,7 +90,9 @@ void MakeupPlanner::measure_shortfall(const ShedDemand& demand, std::span<const 
   auto shares = infeed_meter_.measure_connected_shares(demand, account.unknown_feeders, now);
   for (const FeederId feeder : account.failed_feeders) {
     const PointRecord& point = context_.get_feeder_point(feeder);
-    inputs.connected_mw[feeder] = has_false_open_contact(point) ? point.open_value : point.value;
+    inputs.connected_mw[feeder] = std::ranges::binary_search(account.false_contact_feeders, feeder)
+                                      ? point.open_value
+                                      : point.value;
   }
   double missing_mw = demand.required_mw - demand.carried_surplus_mw - account.opened_mw;
   for (const FeederId feeder : unite_feeders(account.pending_feeders, account.unknown_feeders)) {

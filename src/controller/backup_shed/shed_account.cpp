@@ -1,7 +1,9 @@
 #include "controller/backup_shed/shed_account.hpp"
 
 #include <cmath>
+#include <ranges>
 
+#include "controller/backup_shed/false_contacts.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -11,10 +13,6 @@ namespace {
 constexpr double max_load_change = 0.3;
 /// While its element is seen to be out, nobody restores a shed sooner.
 constexpr Duration min_restoration_time = 2s;
-/// A meter that still reads this share of the load long after the opening is no slow filter.
-constexpr double min_remaining_share = 0.8;
-/// In multiples of PointRecord::scale: what the meter of an open feeder may still read.
-constexpr double max_idle_share = 0.1;
 
 /// The feeder's load just before it opened.
 double find_shed_mw(const PointRecord& point, const FeederCommand& command, double table_mw) {
@@ -64,17 +62,13 @@ bool is_restored(const ControllerContext& context, const ShedDemand& demand, Fee
 
 }  // namespace
 
-bool has_false_open_contact(const PointRecord& point) {
-  return !point.is_closed && point.value_before_opening &&
-         point.open_value > max_idle_share * point.scale &&
-         point.open_value >= min_remaining_share * *point.value_before_opening &&
-         point.open_value_changed_at >= point.opened_at + get_max_report_gap();
-}
-
 ShedAccount compute_shed_account(const ControllerContext& context, const ShedDemand& demand,
                                  std::span<const ShedDemand> others, const TableDetails& details,
                                  TimePoint now) {
   ShedAccount account;
+  const auto commanded = std::views::keys(demand.commands);
+  const std::vector<FeederId> false_contacts =
+      find_false_open_contacts(context, {commanded.begin(), commanded.end()});
   std::size_t restored_count = 0;
   for (const auto& [feeder, command] : demand.commands) {
     const PointRecord& point = context.get_feeder_point(feeder);
@@ -89,7 +83,8 @@ ShedAccount compute_shed_account(const ControllerContext& context, const ShedDem
     const bool is_catching_up =
         resumed_at > command.issued_at + (demand.has_telemetry_gap ? 0s : min_restoration_time) &&
         now < resumed_at + timing::telemetry_period;
-    if (has_opened && has_false_open_contact(point)) {
+    if (has_opened && std::ranges::binary_search(false_contacts, feeder)) {
+      account.false_contact_feeders.push_back(feeder);
       account.failed_feeders.push_back(feeder);
       continue;
     }

@@ -15,12 +15,11 @@ struct ShedAccount {
   std::vector<FeederId> unknown_feeders;
   /// Shown to be connected when their command expired, or to have been open before it.
   std::vector<FeederId> failed_feeders;
+  /// Those of failed_feeders whose contact reads open.
+  std::vector<FeederId> false_contact_feeders;
   /// Someone has closed most of the opened feeders again. A few count as shed, and end nothing.
   bool is_being_restored = false;
 };
-
-/// Whether a feeder's contact reads open while its meter goes on measuring the load.
-bool has_false_open_contact(const PointRecord& point);
 
 /// others may include the demand itself. details give the load of a feeder that was not measured.
 ShedAccount compute_shed_account(const ControllerContext& context, const ShedDemand& demand,

@@ -1,5 +1,6 @@
 #include "controller/backup_shed/shed_state.hpp"
 
+#include "controller/backup_shed/false_contacts.hpp"
 #include "controller/backup_shed/shed_account.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
@@ -99,10 +100,12 @@ void add_shed_state(const ControllerContext& context, const EventRegistry& regis
     snapshot.feeders[feeder].is_sheddable &=
         !entry.is_shed() || !point.is_closed ||
         point.position_at > entry.opened_at + timing::event_life;
-    if (entry.is_shed() && has_false_open_contact(point)) {
-      snapshot.feeders[feeder] = {
-          .mw = point.open_value, .is_closed = true, .is_trusted = false, .is_sheddable = false};
-    }
+  }
+  for (const FeederId feeder :
+       find_false_open_contacts(context, context.state.get_ledger().get_shed_feeders())) {
+    const PointRecord& point = context.get_feeder_point(feeder);
+    snapshot.feeders[feeder] = {
+        .mw = point.open_value, .is_closed = true, .is_trusted = false, .is_sheddable = false};
   }
   const std::vector<ShedDemand> demands = list_shed_demands(context, snapshot.time);
   reserve_shortfalls(context, demands, snapshot);

@@ -58,6 +58,17 @@ void OpeningTracker::observe_unknown_position() {
   }
 }
 
+bool OpeningTracker::observe_possible_reclose() {
+  // Just after an opening, the falling measurements give extra states.
+  if (get_cause() != OpeningCause::trip ||
+      measured_at_ < state_.opening.opened_at + max_opening_lag) {
+    return false;
+  }
+  state_.opening.cause = OpeningCause::unproven;
+  is_observed_ = true;
+  return true;
+}
+
 bool OpeningTracker::record_trip_command(bool is_position_valid, TimePoint expires_at,
                                          TimePoint now) {
   trip_deadline_ = std::max(now, expires_at) + max_opening_lag;

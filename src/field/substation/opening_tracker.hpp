@@ -35,6 +35,9 @@ class OpeningTracker {
   /// The position is invalid or intermediate, or one was lost. A close command that can have moved
   /// the breaker is not repeated: it may have met a fault.
   void observe_unknown_position();
+  /// The breaker can have closed and reopened since its last position. Returns whether that puts a
+  /// trip in doubt.
+  bool observe_possible_reclose();
   /// Returns whether the breaker's last position, if any, is recent and closed.
   bool record_trip_command(bool is_position_valid, TimePoint expires_at, TimePoint now);
   /// Whether the breaker has been measured closed too late for the last trip command to open it.

@@ -230,10 +230,15 @@ void SubstationNode::write_files(TimePoint now) {
   }
 }
 
-void SubstationNode::handle_missed_state(std::span<const PointSample> samples) {
+void SubstationNode::handle_missed_state(std::span<const PointSample> samples,
+                                         bool has_unexplained_states) {
   for (const PointSample& sample : samples) {
     if (sample.point.kind == PointKind::feeder && breakers_.has_feeder(sample.point.index)) {
-      breakers_.get_opening(sample.point.index).observe_unknown_position();
+      OpeningTracker& opening = breakers_.get_opening(sample.point.index);
+      opening.observe_unknown_position();
+      if (has_unexplained_states && opening.observe_possible_reclose()) {
+        journal_.get_file_state().mark_changed(TimePoint{});
+      }
     }
   }
 }

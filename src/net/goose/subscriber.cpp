@@ -81,7 +81,8 @@ Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received
   return {
       .samples = samples_,
       .relay_message = {readings_, *order_.get_expiry() - received_at, max_change_age, change_age},
-      .has_missed_state = has_missed_state};
+      .has_missed_state = has_missed_state,
+      .has_unexplained_states = state_rate_.add_message(pdu)};
 }
 
 bool Subscriber::has_point(PointId point) const {

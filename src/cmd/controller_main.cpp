@@ -37,7 +37,8 @@ int main(int argument_count, char** arguments) {
         claim_data_directory(config.node);
         while (!run_controller(config_path, config)) {
           const std::string path =
-              RaftStore(config.node.data_directory).set_conflicting_log_aside();
+              RaftStore(config.node.data_directory, config.node.layout.deployment_id)
+                  .set_conflicting_log_aside();
           Log(to_string(config.node.node))
               .write(
                   "store_discarded",

@@ -71,6 +71,7 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       leader_known_at_(monotonic),
       rate_measured_at_(monotonic) {
   view_.status.controller = context_.index;
+  view_.status.is_starting = true;
 }
 
 void Controller::count_drops(DropCause cause, std::uint32_t count) {
@@ -276,11 +277,12 @@ bool Controller::is_armed(TimePoint now) const {
 
 void Controller::update_alarms(Duration monotonic) {
   const TimePoint now = get_time(monotonic);
+  view_.status.is_starting = monotonic < started_at_ + alarm_grace;
   std::vector<Alarm> alarms;
   if (consensus_.leader) {
     leader_known_at_ = monotonic;
   }
-  if (monotonic >= started_at_ + alarm_grace) {
+  if (!view_.status.is_starting) {
     add_consensus_alarms(consensus_, controller_count_,
                          monotonic >= leader_known_at_ + election_grace, alarms);
     add_field_alarms(*model_, field_monitor_.get_health(), now, alarms);
@@ -310,14 +312,14 @@ void Controller::update_alarms(Duration monotonic) {
     add_alarm(alarms, alarm_names::table_outdated, "", *deviation);
     alarms.back().is_notice = !table_monitor_.is_deviation_persistent(now);
   }
-  if (coverage_.is_mostly_silent() && monotonic >= started_at_ + alarm_grace) {
+  if (coverage_.is_mostly_silent() && !view_.status.is_starting) {
     add_alarm(
         alarms, arming_alarm_names[static_cast<std::size_t>(ArmingAlarmKind::shortfall)], "",
         fmt::format("only {} of {} substations are heard, so no table is computed",
                     coverage_.get_heard_substation_count(), count_active_substations(*model_)));
   }
   if (const TableDetails* const details = scheduler_.get_newest_details()) {
-    if (monotonic >= started_at_ + alarm_grace) {
+    if (!view_.status.is_starting) {
       add_import_alarm(*model_, field_monitor_.get_health(), *details, alarms);
     }
     for (const ArmingAlarm& alarm : details->alarms) {
@@ -347,7 +349,6 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   status.time = now;
   status.consensus = consensus_;
   status.is_stale = !consensus_.leader;
-  status.is_starting = monotonic < started_at_ + alarm_grace;
   // The first table can be active before the view of the field has any heartbeat.
   if (const bool was_armed = std::exchange(status.is_armed, is_armed(now));
       status.is_armed != was_armed) {

@@ -25,7 +25,9 @@ def test_sample():
     ],
 )
 def test_only_a_timeout_on_a_starved_core_is_skipped(tmp_path, error, steal_s, expected):
-    (tmp_path / "test_sample.py").write_text(SAMPLE_TEST.format(error=error, steal_s=steal_s))
+    path = tmp_path / "cluster/test_sample.py"
+    path.parent.mkdir()
+    path.write_text(SAMPLE_TEST.format(error=error, steal_s=steal_s))
     result = subprocess.run(
         [sys.executable, "-m", "pytest", "-p", "host_starvation", tmp_path],
         cwd=REPOSITORY / "tests/support",

@@ -13,6 +13,9 @@ from steal_time import STEAL_HISTORY
 
 WINDOW_S = 1
 MIN_STARVED_S = 0.25
+REAL_TIME_DIRECTORIES = {
+    *("cluster", "console", "interop", "multihost", "operator", "promises", "upgrade"),
+}
 START_TIME = pytest.StashKey[float]()
 INTERRUPTED_TEST = pytest.StashKey[str]()
 
@@ -41,6 +44,8 @@ def pytest_runtest_makereport(item, call):
     report = (yield).get_result()
     timeouts = (DeadlineError, TimeoutError, subprocess.TimeoutExpired)
     if not (report.failed and call.excinfo and call.excinfo.errisinstance(timeouts)):
+        return
+    if item.path.parent.name not in REAL_TIME_DIRECTORIES:
         return
     STEAL_HISTORY.add_sample()
     steal_s = STEAL_HISTORY.find_peak_steal_time(item.stash[START_TIME], WINDOW_S)

@@ -7,4 +7,7 @@ lost its acknowledgement.
 
 **Fix.** The leader refuses while its own occurrence from before the acknowledgement stands.
 
-**Test.** `Alarms.AFollowerThatHearsNoSubstationRemovesNoAcknowledgement`.
+**Still open.** A second tester (a model) showed that a leader that has restarted since the acknowledgement still agrees. It cannot tell this case from
+an occurrence that really ended while it was down, and an alarm that is wrongly unacknowledged is the safer error.
+
+**Test.** `SilentNodeAlarm.AFollowerThatHearsNoSubstationRemovesNoAcknowledgement`.

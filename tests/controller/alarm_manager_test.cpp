@@ -1,4 +1,5 @@
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -48,23 +49,47 @@ TEST_F(Alarms, NewElementIsUnacknowledgedAndStaysSoThroughRestarts) {
   EXPECT_FALSE(get_alarm(1).acknowledgement);
 }
 
-TEST_F(Alarms, AFollowerThatHearsNoSubstationRemovesNoAcknowledgement) {
-  const auto run_with_heartbeats = [&](int second_count) {
+/// node_silent is acknowledged for one substation that sends no heartbeat.
+class SilentNodeAlarm : public Alarms {
+ protected:
+  void SetUp() override {
+    Alarms::SetUp();
+    run_with_heartbeats(15);
+    key = alarm_names::node_silent;
+    ASSERT_EQ(execute(0, AcknowledgeAlarm{get_alarm(0).get_key()}).status,
+              CommandStatus::committed);
+    run_with_heartbeats(3);
+  }
+
+  void run_with_heartbeats(int second_count) {
     for (int second = 0; second < second_count; ++second, run_for(1s)) {
       for (SubstationId index = 1; index < model.substations.size(); ++index) {
         send_to_controllers({Role::substation, index}, Heartbeat{get_now()});
       }
     }
-  };
-  run_with_heartbeats(15);
-  key = alarm_names::node_silent;
-  ASSERT_EQ(execute(0, AcknowledgeAlarm{get_alarm(0).get_key()}).status, CommandStatus::committed);
-  const std::uint32_t follower = get_follower();
-  run_with_heartbeats(3);
-  nodes[follower].is_cut_from_field = true;
-  run_with_heartbeats(8);
-  ASSERT_FALSE(get_alarm(follower).acknowledgement);
+  }
+
+  void cut_follower_from_field() {
+    const std::uint32_t follower = get_follower();
+    ASSERT_TRUE(get_alarm(follower).acknowledgement);
+    nodes[follower].is_cut_from_field = true;
+    run_with_heartbeats(8);
+    ASSERT_FALSE(get_alarm(follower).acknowledgement);
+  }
+};
+
+TEST_F(SilentNodeAlarm, AFollowerThatHearsNoSubstationRemovesNoAcknowledgement) {
+  cut_follower_from_field();
   EXPECT_TRUE(get_alarm(get_leader()).acknowledgement);
+}
+
+TEST_F(SilentNodeAlarm, ARestartedLeaderKeepsTheAcknowledgementToo) {
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+    run_with_heartbeats(25);
+  }
+  cut_follower_from_field();
+  EXPECT_KNOWN_BUG(get_alarm(get_leader()).acknowledgement);
 }
 
 TEST_F(Alarms, ARestartedControllersDiskFailureIsNew) {

@@ -80,6 +80,12 @@ TEST_F(ModelRequestTest, ACaseAloneDiscardsNoFeederRegister) {
   EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--feeders")));
 }
 
+TEST_F(ModelRequestTest, ACaseAloneDiscardsNoFeederThatARegisterAdded) {
+  commission_from_case();
+  model.feeders.push_back({"Hospital", model.feeders.front().bus, 1, true});
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--feeders")));
+}
+
 TEST_F(ModelRequestTest, ACaseAloneDiscardsNoContingencyList) {
   commission_from_case();
   for (Contingency& contingency : model.contingencies) {

@@ -1,5 +1,7 @@
 #include "admin/rasctl/grid_replacement.hpp"
 
+#include <set>
+
 #include "admin/config/file_names.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
 #include "grid/change/model_merge.hpp"
@@ -28,6 +30,22 @@ bool discards_all(const std::vector<Element>& current, const std::vector<Element
     }
   }
   return !std::ranges::all_of(current, &Element::is_retired);
+}
+
+/// Whether a case's load of a whole bus would take the place of a feeder in service.
+bool replaces_feeder(const GridModel& current, const GridModel& proposed, const IdMaps& ids) {
+  const std::set<FeederId> kept(ids.feeders.begin(), ids.feeders.end());
+  std::set<BusIndex> load_buses;
+  for (const Feeder& feeder : proposed.feeders) {
+    load_buses.insert(ids.buses[feeder.bus]);
+  }
+  for (FeederId id = 0; id < current.feeders.size(); ++id) {
+    const Feeder& feeder = current.feeders[id];
+    if (!feeder.is_retired && !kept.contains(id) && load_buses.contains(feeder.bus)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// A copy of a deployed model can have a renamed feeder. As a new one it would take the next ID,
@@ -78,12 +96,13 @@ void check_grid_replacement(const GridModel& current, const GridModel& proposed,
   const IdMaps ids = match_models(current, proposed);
   const auto refuse = [&](std::string_view kind) {
     throw InputError(
-        "{0}: has none of the {1} in service, and would replace them all; add --{1} with their "
+        "{0}: would replace the {1} in service with its own; add --{1} with their "
         "register, which `rasctl export {1}` writes",
         files.grid_file, kind);
   };
   if (files.feeders_file.empty()) {
-    if (discards_all(current.feeders, proposed.feeders, ids.feeders)) {
+    if (discards_all(current.feeders, proposed.feeders, ids.feeders) ||
+        (!is_json_grid(files.grid_file) && replaces_feeder(current, proposed, ids))) {
       refuse("feeders");
     }
     refuse_shifted_feeders(current, proposed, ids.feeders);

@@ -109,7 +109,7 @@ Reply list_trips(Context& context, const Request& request) {
       const std::uint64_t contingency = trip.event ? trip.event->contingency + 1 : 0;
       // A slow breaker has a record of each outcome, with one time.
       const std::uint64_t identity =
-          (contingency << 32 | trip.feeder) << 1 | (trip.outcome == TripOutcome::tripped ? 1 : 0);
+          (contingency << 32 | trip.feeder) << 1 | (trip.outcome == TripOutcome::tripped ? 0 : 1);
       paginator.add_item(make_sort_key(trip.commanded_at, identity), stored);
     }
   };

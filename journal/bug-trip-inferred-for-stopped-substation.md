@@ -12,6 +12,9 @@ the substation could have commanded it.
 complete, so it later reports such an opening as local, and refuses to close it. A command before the first position after a restart
 proves no opening.
 
+**Failed attempt.** That also lost real trips in 2 of 150 simulator seeds: a substation that had just started on an old disk commanded
+them before its first telemetry. A trip in the last 600 ms of an outage is therefore stored, but not restored.
+
 **Cost.** A substation that is cut off from the controllers, trips, and crashes before its journal write leaves a feeder to be closed locally.
 
 **Limit.** A crash in the 600 ms before the event looks the same as a crash just after the command.

@@ -296,6 +296,22 @@ TEST_F(Restorations, TargetThatACrewOpensJustAfterItsSubstationCrashesStaysOpen)
   EXPECT_KNOWN_BUG(!grid.is_feeder_closed(feeder));
 }
 
+TEST_F(Restorations, TripJustBeforeItsSubstationsFirstTelemetryIsStoredAndStaysOpen) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  silent_substations = {get_substation(feeder).index};
+  run_for(800ms);
+  shed_for(contingency);
+  ASSERT_THAT(targets, Contains(feeder));
+  run_for(200ms);
+  silent_substations.clear();
+  grid.restore_element(contingency);
+  run_for(6s);
+  restore_feeders();
+  EXPECT_THAT(feeder, is_open());
+  EXPECT_THAT(summarize_episode(get_history().events).tripped_feeders, Contains(feeder));
+}
+
 TEST(RecloseCheckTest, HeadroomOfAUnitWithoutParticipationIsNoReserve) {
   GridModel model;
   model.generators = {{.output_mw = 100, .capacity_mw = 110, .participation = 1},

@@ -124,9 +124,18 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
   }
 }
 
+std::optional<Duration> LedgerReconciler::find_outage_remainder(const TripRecord& trip) const {
+  const auto missed = missed_commands_.find(trip.feeder);
+  if (missed == missed_commands_.end() || missed->second.started_at != trip.commanded_at) {
+    return std::nullopt;
+  }
+  return missed->second.ended_at - trip.commanded_at;
+}
+
 bool LedgerReconciler::has_opened_in_time(const TripRecord& trip) const {
-  return context_.get_feeder_point(trip.feeder).opened_at <=
-         trip.commanded_at + timing::scale_to_telemetry(max_position_gap);
+  return !find_outage_remainder(trip) &&
+         context_.get_feeder_point(trip.feeder).opened_at <=
+             trip.commanded_at + timing::scale_to_telemetry(max_position_gap);
 }
 
 void LedgerReconciler::update_outages(TimePoint now) {
@@ -144,7 +153,7 @@ void LedgerReconciler::update_missed_commands() {
     const auto outage = outages_.find(context_.model.get_feeder_substation(feeder));
     if (entry.expected_trip && outage != outages_.end() &&
         outage->second.started_at < entry.opened_at && entry.opened_at < outage->second.ended_at) {
-      missed_commands_[feeder] = entry.opened_at;
+      missed_commands_[feeder] = {entry.opened_at, outage->second.ended_at};
     }
   }
 }
@@ -184,8 +193,8 @@ std::vector<StoredTrip> LedgerReconciler::infer_trips(TimePoint now) const {
         context_.clock.get_start_time() + timing::telemetry_period > trip.commanded_at) {
       return true;
     }
-    if (const auto missed = missed_commands_.find(trip.feeder);
-        missed != missed_commands_.end() && missed->second == trip.commanded_at) {
+    // A substation that has just started can command a breaker before its first telemetry.
+    if (find_outage_remainder(trip) > get_max_telemetry_gap()) {
       return true;
     }
     // A controller that learned of the event late may have missed other events.

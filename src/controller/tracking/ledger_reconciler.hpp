@@ -26,6 +26,8 @@ class LedgerReconciler {
 
   void update_outages(TimePoint now);
   void update_missed_commands();
+  /// For how long after the trip its substation was unheard, if it was overdue at the time.
+  std::optional<Duration> find_outage_remainder(const TripRecord& trip) const;
   void update_closed_feeders(TimePoint now);
   void add_reported_opening(const BreakerOpening& opening, TimePoint now,
                             RecordClosedFeeders& corrections) const;
@@ -44,9 +46,8 @@ class LedgerReconciler {
   RecordClosedFeeders closed_;
   /// The latest of each substation that has had one.
   std::map<SubstationId, Outage> outages_;
-  /// The times of the expected trips that fell in an outage. Nothing shows that they were
-  /// commanded.
-  std::map<FeederId, TimePoint> missed_commands_;
+  /// For each expected trip that fell in an outage: its time, and the end of that outage.
+  std::map<FeederId, Outage> missed_commands_;
   RateLimit outage_checks_{90ms};
   RateLimit scans_{500ms};
 };

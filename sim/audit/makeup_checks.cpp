@@ -5,9 +5,6 @@
 namespace ras::sim::audit {
 namespace {
 
-/// An order can rest on a measurement of this age.
-constexpr Duration measurement_age = 400ms;
-
 /// The make-up that names one loss.
 struct Makeup {
   const Loss* loss = nullptr;

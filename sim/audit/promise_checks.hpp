@@ -4,6 +4,9 @@
 
 namespace ras::sim::audit {
 
+/// An order can rest on a measurement of this age.
+inline constexpr Duration measurement_age = 400ms;
+
 inline constexpr double shed_tolerance = 0.05;
 /// Above this, a deferred shed may wait and a feeder may reclose.
 inline constexpr double high_frequency_pu = 1.01;

@@ -104,6 +104,18 @@ double sum_reclosed_mw(const RunRecords& run, Episode episode) {
   return total_mw;
 }
 
+/// Whether a branch was overloaded just before the episode's first make-up command.
+bool was_overloaded_at_makeup(const RunRecords& run, Episode episode) {
+  TimePoint first_at = no_deadline;
+  for (const ExpectedShed& shed : episode) {
+    for (const Command* const trip : run.trips[shed.loss->index]) {
+      first_at = trip->cause == "makeup" ? std::min(first_at, trip->time) : first_at;
+    }
+  }
+  return first_at != no_deadline &&
+         run.find_extremes({first_at - measurement_age, first_at}).max_loading_percent > 100;
+}
+
 Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& totals,
                           double excess_mw) {
   const RunRecords& run = audit.run;
@@ -115,7 +127,8 @@ Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& total
   if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_owed_mw(audit, episode))) {
     return owed_excuse;
   }
-  if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_reclosed_mw(run, episode))) {
+  if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_reclosed_mw(run, episode)) &&
+      was_overloaded_at_makeup(run, episode)) {
     return "a make-up offset load that had closed since the table's snapshot";
   }
   if (excess_mw <= sum_alternative_mw(run, episode)) {

@@ -112,6 +112,7 @@ TEST_F(Makeup, CutOffZoneIsReplacedWhileNoGeneratorIsMeasured) {
   }
   shed_for(largest);
   execute_orders_for(8s);
+  ASSERT_GT(shed_mw, 0);
   EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
 }
 

@@ -80,7 +80,13 @@ void SubstationNode::evaluate_events(TimePoint now) {
 }
 
 void SubstationNode::complete_request(TableRequest& request) const {
-  request.loss_count = local_default_.get_loss_count();
+  LossCount count = local_default_.get_loss_count();
+  // The journal restores the default's sum, but a table's entry needs the events themselves.
+  if (tables_.find_usable(request.sent_at) != nullptr) {
+    count.count =
+        std::min<std::uint32_t>(count.count, events_.find_events_since(count.since).size());
+  }
+  request.loss_count = count;
 }
 
 void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {

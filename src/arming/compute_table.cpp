@@ -17,6 +17,19 @@ namespace {
 /// Below this load a feeder is not worth a trip, and may be about to export.
 constexpr double min_feeder_mw = 0.001;
 
+std::map<ContingencyId, std::vector<FeederId>> list_secure_entries(const DraftTable& draft) {
+  std::map<ContingencyId, std::vector<FeederId>> entries;
+  for (ContingencyId id = 0; id < draft.get_singles().size(); ++id) {
+    if (const SingleEntry& single = draft.get_singles()[id]; single.is_secure) {
+      std::vector<FeederId>& entry = entries[id];
+      for (const Rank rank : single.shed.members.list_ranks()) {
+        entry.push_back(draft.get_order().feeders[rank].feeder);
+      }
+    }
+  }
+  return entries;
+}
+
 /// One run of the calculation.
 class TableCalculation {
  public:
@@ -86,21 +99,39 @@ class TableCalculation {
     if (local_default == nullptr && snapshot_.capped_feeders.empty()) {
       return;
     }
-    const ShedOrder capped_order = make_order(outages, balance);
-    DraftTable capped(outages, capped_order, make_common_section(capped_order, balance));
-    plan_singles(capped, balance, limits);
-    std::vector<ContingencyId> urgent_singles;
-    for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
-      if (get_state(id) == ContingencyState::armed && uncapped.get_singles()[id].is_secure &&
-          !capped.get_singles()[id].is_secure) {
-        urgent_singles.push_back(id);
+    const auto plan_secure_entries = [&] {
+      const ShedOrder order = make_order(outages, balance);
+      DraftTable draft(outages, order, make_common_section(order, balance));
+      plan_singles(draft, balance, limits);
+      return list_secure_entries(draft);
+    };
+    auto needed_entries = list_secure_entries(uncapped);
+    std::erase_if(needed_entries, [&, secured = plan_secure_entries()](const auto& item) {
+      return get_state(item.first) != ContingencyState::armed || secured.contains(item.first);
+    });
+    if (needed_entries.empty()) {
+      return;
+    }
+    // Equivalent feeders differ from table to table, so those of the previous one come first.
+    uses_ = uncapped_uses;
+    for (FeederId feeder = 0; feeder < uses_.size(); ++feeder) {
+      if (settings_.zone_caps_mw.contains(model_.get_feeder_zone(feeder)) &&
+          uses_[feeder] != FeederUse::credited &&
+          !std::ranges::binary_search(snapshot_.capped_feeders, feeder)) {
+        uses_[feeder] = FeederUse::unavailable;
       }
     }
-    std::ranges::stable_sort(urgent_singles, {}, [&](ContingencyId id) {
-      return uncapped_order.compute_load_mw(uncapped.get_singles()[id].shed.members);
-    });
+    const auto previous_entries = plan_secure_entries();
+    std::vector<std::vector<FeederId>> urgent_entries;
+    for (const bool is_previous : {true, false}) {
+      for (const auto& [id, entry] : needed_entries) {
+        if (previous_entries.contains(id) == is_previous) {
+          urgent_entries.push_back(is_previous ? previous_entries.at(id) : entry);
+        }
+      }
+    }
     uses_ = uncapped_uses;
-    apply_zone_caps(model_, snapshot_, settings_, uncapped, local_default, urgent_singles, uses_);
+    apply_zone_caps(model_, snapshot_, settings_, uncapped, local_default, urgent_entries, uses_);
   }
 
   std::vector<FeederUse> classify_feeders() const {

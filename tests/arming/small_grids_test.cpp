@@ -131,6 +131,9 @@ TEST_F(SmallGrid, CappedZoneMovesItsFeedersToTheSingleThatNeedsThem) {
     feeder.mw *= 1.29F;
   }
   for (int count = 0; count < 4; ++count) {
+    // Noise changes which of the equivalent feeders the optimizer prefers.
+    snapshot.feeders[15 - 2 * count].mw *= 0.99F;
+    snapshot.feeders[14 - 2 * count].mw *= 0.99F;
     std::vector<FeederId> feeders = snapshot.capped_feeders = computed.table.zones[0].feeders;
     computed = compute({.default_table = &fallback});
     append(feeders, computed.table.zones[0].feeders);

@@ -120,7 +120,8 @@ double compute_committed_mw(const GridModel& model, const GridSnapshot& snapshot
 
 void apply_zone_caps(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
                      const DraftTable& uncapped_table, const LocalDefault* local_default,
-                     std::span<const ContingencyId> urgent_singles, std::vector<FeederUse>& uses) {
+                     std::span<const std::vector<FeederId>> urgent_entries,
+                     std::vector<FeederUse>& uses) {
   const ShedOrder& order = uncapped_table.get_order();
   RankSet kept(order.feeders.size());
   for (const auto& [zone, cap_mw] : settings.zone_caps_mw) {
@@ -135,8 +136,14 @@ void apply_zone_caps(const GridModel& model, const GridSnapshot& snapshot, const
         std::ranges::for_each(group, [&](Rank rank) { kept.insert(rank); });
       }
     };
-    for (const ContingencyId id : urgent_singles) {
-      keep_group(uncapped_table.get_singles()[id].shed.members.list_ranks(), true);
+    for (const std::vector<FeederId>& entry : urgent_entries) {
+      std::vector<Rank> group;
+      for (const FeederId feeder : entry) {
+        if (const std::optional<Rank> rank = order.ranks[feeder]) {
+          group.push_back(*rank);
+        }
+      }
+      keep_group(std::move(group), true);
     }
     for (std::vector<Rank>& group : list_groups(uncapped_table, zone)) {
       keep_group(std::move(group), false);

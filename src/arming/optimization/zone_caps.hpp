@@ -16,6 +16,7 @@ double compute_committed_mw(const GridModel& model, const GridSnapshot& snapshot
 /// come before all.
 void apply_zone_caps(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
                      const DraftTable& uncapped_table, const LocalDefault* local_default,
-                     std::span<const ContingencyId> urgent_singles, std::vector<FeederUse>& uses);
+                     std::span<const std::vector<FeederId>> urgent_entries,
+                     std::vector<FeederUse>& uses);
 
 }  // namespace ras

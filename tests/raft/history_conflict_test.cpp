@@ -84,18 +84,27 @@ TEST(HistoryConflict, OverrideGivesUpAConflictingLogWhileThereIsNoLeader) {
 }
 
 TEST(HistoryConflict, SnapshotFromAfterAnOverrideIsAcceptedAndACopyIsKept) {
-  TestCluster cluster({.peer_count = peer_count, .snapshot_threshold_entries = 8});
-  lose_commit_by_override(cluster);
-  const LogPosition lost = cluster[4].disk.entries.back().position;
-  cluster.kill(2);
-  cluster.run_for(2s);
-  for (const PeerId peer : {3, 4}) {
-    cluster.restart(peer);
-    cluster[peer].node->force_recovery();
+  for (const bool has_leader : {true, false}) {
+    TestCluster cluster({.peer_count = peer_count, .snapshot_threshold_entries = 8});
+    lose_commit_by_override(cluster);
+    const LogPosition lost = cluster[4].disk.entries.back().position;
+    if (!has_leader) {
+      cluster.kill(2);
+      cluster.run_for(2s);
+    }
+    for (const PeerId peer : {3, 4}) {
+      cluster.restart(peer);
+      if (!has_leader) {
+        cluster[peer].node->force_recovery();
+      }
+    }
+    commit_payloads(cluster, 20);
+    for (const PeerId peer : {3, 4}) {
+      ASSERT_EQ(cluster[peer].copies.size(), 1) << has_leader;
+      EXPECT_EQ(cluster[peer].copies[0].entries.back().position, lost);
+      EXPECT_EQ(cluster[peer].applied, cluster.get_committed());
+    }
   }
-  commit_payloads(cluster, 20);
-  ASSERT_EQ(cluster[4].copies.size(), 1);
-  EXPECT_EQ(cluster[4].copies[0].entries.back().position, lost);
 }
 
 }  // namespace

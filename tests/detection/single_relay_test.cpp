@@ -122,6 +122,18 @@ TEST_F(SingleRelayTest, PowerThatAnEarlierLossHasJustTransferredCounts) {
   EXPECT_THAT(events, SizeIs(1));
 }
 
+TEST_F(SingleRelayTest, TransferredPowerCountsAgainOnceTheElementHasCarriedLoadSinceItsLoss) {
+  start_site(1, {{position, 1}, {power_element, 1}});
+  publish(0, opening);
+  run_for(2s);
+  for (const auto& [has_power, duration] : {std::pair{1, 2000ms}, {0, 2000ms}, {1, 50ms}}) {
+    publish(0, {{position, 1}, {power_element, has_power}});
+    run_for(duration);
+  }
+  publish(0, opening);
+  EXPECT_THAT(events, SizeIs(2));
+}
+
 TEST_F(SingleRelayTest, WithoutAPowerInputSecondsInServiceStandForPower) {
   start_site(1, {{position, 0}});
   for (const Duration closed_time : {1s, 6s}) {

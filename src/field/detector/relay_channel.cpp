@@ -79,6 +79,14 @@ void RelayChannel::add_reading(const RelayReading& reading, Duration received_at
   if (is_starting(received_at) && !histories_[reading.input].has_reading()) {
     startup_ends_at_ = received_at + get_qualification_time(has_power_input());
   }
+  // Power that has returned and lasted ends the restart window.
+  for (const RelayInput input : {value, power_element}) {
+    if (const InputHistory& power = histories_[input];
+        lost_at_ && !suspended_at_ && power.is_high(received_at) &&
+        power.get_change_time() > *lost_at_ && power.was_high(received_at)) {
+      lost_at_.reset();
+    }
+  }
   Level level = to_level(reading.value);
   switch (reading.input) {
     case value:

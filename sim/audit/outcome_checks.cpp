@@ -97,6 +97,27 @@ bool has_only_base_overloads(const Outcome& outcome, const Sheds& sheds) {
          });
 }
 
+/// Whether feeders closed while the last event was in flight, and healthy controllers then left the
+/// overload alone. No table could prevent it, but a make-up could relieve it.
+bool has_ignored_reclose(const RunRecords& run, const Outcome& outcome) {
+  const Loss& loss = *outcome.losses.back();
+  const Interval flight{loss.time, loss.time + run.trip_deadline};
+  const Interval after{loss.time, loss.time + 3s};
+  bool has_close = false;
+  for (const Command& command : run.commands | std::views::join) {
+    if (command.cause == "makeup" && after.contains(command.time)) {
+      return false;
+    }
+    has_close |= !command.is_trip && command.has_operated && flight.contains(command.moved_at);
+  }
+  return has_close && after.to <= run.span.to && run.telemetry_period <= 1s &&
+         outcome.max_frequency_hz < high_frequency_pu * run.grid.frequency.nominal_hz &&
+         run.can_commit({after.from - catch_up_time, after.to}) &&
+         run.faults.are_connected(run.list_substations(), after) &&
+         !run.faults.has_heavy_loss(after) &&
+         !run.faults.has_step({"step_load", "restore", "close_by_hand"}, after);
+}
+
 Excuse find_insecurity_excuse(const Audit& audit, const Outcome& outcome, bool is_loading_secure,
                               bool is_frequency_secure) {
   const RunRecords& run = audit.run;
@@ -126,7 +147,9 @@ Excuse find_insecurity_excuse(const Audit& audit, const Outcome& outcome, bool i
   return choose_excuse(excuse_if(is_frequency_secure && has_only_base_overloads(outcome, sheds),
                                  "the table had alarmed the branch as overloaded with no event"),
                        find_in_sheds(find_table_statement, is_frequency_secure),
-                       find_in_sheds(find_missed_target), find_in_sheds(find_unmeasured_change),
+                       find_in_sheds(find_missed_target),
+                       excuse_if(!is_frequency_secure || !has_ignored_reclose(run, outcome),
+                                 find_in_sheds(find_unmeasured_change)),
                        find_default_limit(run, sheds, is_loading_secure, is_frequency_secure),
                        find_default_disagreement(run, *outcome.losses.front()));
 }

@@ -26,7 +26,10 @@ FieldProcess& get_field_process(World& world, NodeId node) {
 
 Plant::Plant(World& world)
     : world_(world),
-      grid_(world.model, {world.scenario.seed, world.scenario.load_drift_percent_per_s},
+      grid_(world.model,
+            {.seed = world.scenario.seed,
+             .load_drift_percent_per_s = world.scenario.load_drift_percent_per_s,
+             .is_early_reclose_a_deficit = true},
             simulation_start),
       relays_(world, grid_),
       outcomes_(world.model, grid_,

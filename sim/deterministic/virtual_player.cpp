@@ -19,6 +19,20 @@ ControllerProcess& select_controller(World& world) {
   return get_controller_process(world, world.random.draw_index(world.plan.controller_count));
 }
 
+bool has_restoration_since(World& world, TimePoint time) {
+  for (std::uint32_t index = 0; index < world.plan.controller_count; ++index) {
+    if (ControllerProcess& process = get_controller_process(world, index); process.is_active()) {
+      for (const auto& [zone, ordered_at] :
+           process.get_controller()->get_state().get_orders().restorations) {
+        if (ordered_at >= time) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
 bool ends_episode(const sim::Action& action) {
   return std::holds_alternative<action::Restore>(action) ||
          std::holds_alternative<action::CloseByHand>(action) ||
@@ -140,17 +154,20 @@ void VirtualPlayer::apply(const action::Trip& trip, json& record) {
   }
 }
 
-void VirtualPlayer::request_restoration(std::uint64_t trip_count) {
-  if (trip_count == trip_count_ && world_.plant.has_open_feeder()) {
+void VirtualPlayer::request_restoration(std::uint64_t trip_count,
+                                        std::optional<TimePoint> once_since) {
+  if (trip_count == trip_count_ && world_.plant.has_open_feeder() &&
+      !(once_since && has_restoration_since(world_, *once_since))) {
     select_controller(world_).submit_command(RestoreFeeders{});
     world_.scheduler.schedule_after(request_interval,
-                                    [=, this] { request_restoration(trip_count); });
+                                    [=, this] { request_restoration(trip_count, once_since); });
   }
 }
 
-void VirtualPlayer::apply(const action::Restore& /*restore*/, json& /*record*/) {
+void VirtualPlayer::apply(const action::Restore& restore, json& /*record*/) {
   world_.plant.restore_elements();
-  request_restoration(trip_count_);
+  request_restoration(trip_count_,
+                      restore.repeats ? std::nullopt : std::optional(world_.get_time()));
 }
 
 void VirtualPlayer::apply(const action::CloseByHand& /*close*/, json& /*record*/) {

@@ -20,7 +20,8 @@ class VirtualPlayer {
   const FetchedTable& get_table(const StoredTable& stored);
   const FetchedTable& get_active_table();
   /// Each repeats itself until it has taken effect.
-  void request_restoration(std::uint64_t trip_count);
+  /// With once_since, the requests end as soon as one from that time on is committed.
+  void request_restoration(std::uint64_t trip_count, std::optional<TimePoint> once_since);
   void request_settings();
 
   // Each may add what the step resolved to its record.

@@ -60,6 +60,7 @@ GridSimulation::GridSimulation(const GridModel& model, const SimulationOptions& 
       start_(start),
       now_(start),
       drift_rad_per_s_(options.load_drift_percent_per_s / 100 / max_drift),
+      is_early_reclose_a_deficit_(options.is_early_reclose_a_deficit),
       demand_mw_(model.feeders.size()),
       full_load_setpoint_mw_(model.generators.size()),
       is_feeder_closed_(model.feeders.size(), true),
@@ -190,9 +191,12 @@ bool GridSimulation::set_feeder_closed(FeederId feeder, bool is_closed) {
   if (is_feeder_closed_[feeder] == is_closed) {
     return false;
   }
+  const bool is_early_reclose = is_closed && is_early_reclose_a_deficit_ &&
+                                power_flow_.get_topology() != intact_power_flow_.get_topology();
   // A restoration stands for minutes, so a trip that was on its way then is part of it.
   const bool is_disturbance =
-      is_closed ? get_frequency_hz() > max_restoration_pu * model_->frequency.nominal_hz &&
+      is_closed ? (is_early_reclose ||
+                   get_frequency_hz() > max_restoration_pu * model_->frequency.nominal_hz) &&
                       is_feeder_dispatched_[feeder]
                 : now_ >= restored_at_ + restoration_overlap;
   if (is_disturbance) {

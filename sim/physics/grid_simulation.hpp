@@ -19,6 +19,9 @@ struct SimulationOptions {
   std::uint64_t seed = 1;
   /// The largest rate of change of a feeder's load.
   double load_drift_percent_per_s = 0.2;
+  /// Whether closing a feeder adds a deficit if it was shed for an element that is still out.
+  /// Otherwise that stands for a restoration which generation control has had minutes to prepare.
+  bool is_early_reclose_a_deficit = false;
 };
 
 /// Every change acts at the time of the last advance_to. The model must outlive the simulation.
@@ -92,6 +95,7 @@ class GridSimulation {
   TimePoint demand_updated_at_;
   TimePoint restored_at_ = TimePoint::min();
   double drift_rad_per_s_;
+  bool is_early_reclose_a_deficit_;
   double load_scale_ = 1;
   std::vector<Drift> drifts_;
   std::vector<double> demand_mw_;

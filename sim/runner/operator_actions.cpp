@@ -79,7 +79,8 @@ void OperatorActions::commit_settings(const action::SetSettings& change) {
   print_line("warning: a set_settings step was never committed");
 }
 
-void OperatorActions::start_restoration() {
+void OperatorActions::start_restoration(bool repeats) {
+  repeats_restoration_ = repeats;
   restoration_deadline_ = read_wall_clock() + retry_timeout;
   last_refusal_.clear();
 }
@@ -109,6 +110,9 @@ void OperatorActions::request_restoration() {
     cluster_.get_tasks().post([this, response] {
       const bool is_accepted = response && response->is_success();
       next_request_time_ = read_wall_clock() + (is_accepted ? reclose_time : retry_interval);
+      if (is_accepted && !repeats_restoration_) {
+        restoration_deadline_.reset();
+      }
       last_refusal_ = is_accepted ? ""
                       : response  ? ": " + response->get_error_message()
                                   : ": no controller answers";

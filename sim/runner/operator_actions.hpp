@@ -14,7 +14,7 @@ class OperatorActions {
   /// Changes are committed in the order of the calls.
   void change_settings(const action::SetSettings& change);
   /// Recloses feeders until none is open.
-  void start_restoration();
+  void start_restoration(bool repeats);
   /// An operator does not reclose feeders after a new loss.
   void cancel_restoration();
   bool is_restoring() const { return restoration_deadline_.has_value(); }
@@ -37,6 +37,7 @@ class OperatorActions {
   /// Only settings_worker_ uses it.
   std::mt19937_64 random_;
   std::optional<TimePoint> restoration_deadline_;
+  bool repeats_restoration_ = true;
   /// no_deadline while a request is in progress.
   TimePoint next_request_time_{};
   std::string last_refusal_;

@@ -131,9 +131,9 @@ void StepPlayer::apply(const action::Trip& trip, Execution& execution) {
   cluster_.get_tables().add_event_time(last_trip_time_);
 }
 
-void StepPlayer::apply(const action::Restore& /*restore*/, Execution& /*execution*/) {
+void StepPlayer::apply(const action::Restore& restore, Execution& /*execution*/) {
   cluster_.get_equipment().restore_elements();
-  operator_actions_.start_restoration();
+  operator_actions_.start_restoration(restore.repeats);
 }
 
 void StepPlayer::apply(const action::CloseByHand& /*close*/, Execution& /*execution*/) {

@@ -25,7 +25,10 @@ struct Trip {
   TripMode mode = TripMode::both_ends;
 };
 
-struct Restore {};
+struct Restore {
+  /// Whether to ask again, while feeders are open, after the controllers have accepted a request.
+  bool repeats = true;
+};
 struct CloseByHand {};
 
 struct SetSettings {

@@ -117,6 +117,11 @@ Action parse_set_settings(const TomlValue& table) {
   return settings;
 }
 
+Action parse_restore(const TomlValue& table) {
+  const auto repeat = table.find("repeat");
+  return action::Restore{!repeat || repeat->as_bool()};
+}
+
 Action parse_power_loss(const TomlValue& table) {
   const auto torn_writes = table.find("torn_writes");
   return action::PowerLoss{torn_writes && torn_writes->as_bool()};
@@ -232,7 +237,7 @@ struct ActionSyntax {
 ActionSyntax find_syntax(const TomlValue& name) {
   return parse_choice<ActionSyntax>(
       name, {{"trip", {{"contingencies", "select", "count", "offsets_ms", "mode"}, parse_trip}},
-             {"restore", {{}, make_action<action::Restore>}},
+             {"restore", {{"repeat"}, parse_restore}},
              {"set_settings",
               {{"gain_scale", "zone_priorities", "protected_feeders"}, parse_set_settings}},
              {"step_load", {{"percent"}, parse_step_load}},

@@ -53,6 +53,14 @@ TEST_F(InsecureGridTest, RestorationExcusesOnlyADispatchThatItsTableCouldNotPred
   EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
 }
 
+TEST_F(InsecureGridTest, RecloseInFlightExcusesAnOverloadOnlyIfNoMakeupCouldBeOrdered) {
+  records_["physics"][0]["max_loading_percent"] = 110;
+  add_trip(5055, 4, "", {{"command", "close"}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
+  add_step(7000, "step_load");
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
 TEST_F(InsecureGridTest, DefaultsAlarmCountsOnlyWhereTheDefaultIsInUse) {
   // Event 0-1 has returned, so event 1-1 is a single.
   add_step(5040, "close_by_hand");

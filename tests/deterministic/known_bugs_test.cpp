@@ -76,7 +76,8 @@ step = [
   {at_s = 0.1, action = "set_settings", zone_priorities = "reverse"},
   {at_s = 3.848, action = "partition", nodes = ["zone:4"], from = ["all"], one_way = true},
   {at_s = 3.928, action = "trip", contingencies = [5, 0, 2], offsets_ms = [0, 3, 4]},
-])", R"(
+])",
+                                    R"(
 grid = {substations = 60, zones = 6, feeders = 300, contingencies = 24}
 system = {controllers = 5, telemetry_per_s = 3000})") == 0);
 }

@@ -20,5 +20,23 @@ step = [
   EXPECT_THAT(result.findings.violations, testing::IsEmpty());
 }
 
+TEST(Restoration, OneAcceptedRequestClosesEveryFeederDespitePacketLoss) {
+  auto result = simulate_scenario(parse_scenario(R"(
+duration_s = 25
+grid = {substations = 60, zones = 6, feeders = 300, contingencies = 20}
+system = {telemetry_per_s = 1500}
+step = [
+  {at_s = 1, action = "trip", contingencies = [0]},
+  {at_s = 5, action = "restore", repeat = false},
+  {at_s = 5, action = "set_network", loss_percent = 20},
+])"));
+  std::map<std::string, int> counts;
+  for (const auto& command : result.records["breakers"]) {
+    counts[command.at("command")] += command.at("operated") == true ? 1 : 0;
+  }
+  EXPECT_GT(counts["trip"], 0);
+  EXPECT_EQ(counts["close"], counts["trip"]);
+}
+
 }  // namespace
 }  // namespace ras::sim::deterministic

@@ -145,6 +145,18 @@ TEST_F(GridSimulationTest, SupplyThatReturnsBeforeTheLoadLeavesEachGovernorItsRe
   }
 }
 
+TEST_F(GridSimulationTest, RecloseBeforeTheSupplyReturnsUndoesTheShed) {
+  GridSimulation simulation(model_, {.is_early_reclose_a_deficit = true}, start_);
+  simulation.trip_element(largest);
+  const double unshed_hz = simulation.predict_min_frequency_hz();
+  for (const bool is_closed : {false, true}) {
+    for (FeederId feeder = 0; feeder < model_.feeders.size() / 10; ++feeder) {
+      simulation.set_feeder_closed(feeder, is_closed);
+    }
+  }
+  EXPECT_NEAR(simulation.predict_min_frequency_hz(), unshed_hz, 0.01);
+}
+
 TEST_F(GridSimulationTest, SheddingRelievesTheTwinOfALostCircuit) {
   ContingencyId line = 0;
   while (model_.contingencies[line].kind != ContingencyKind::line) {

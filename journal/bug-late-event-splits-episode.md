@@ -10,6 +10,9 @@ budget withheld the last event's relief.
 
 **Fix.** `assign_episodes` revises an episode whole or not at all. If it cannot, the late event forms an episode of its own.
 
+The first attempt left two of 300 further seeds failing. A first event could still move to another version alone, and a later event
+could join an episode that lacked the late one. Now any refusal keeps the episode, and such a later event starts one that carries them all.
+
 **Cost.** One more pass over the recent events for each such episode.
 
-**Test.** `ReplicatedState.LateEventRevisesAFinalEpisodeWholeOrNotAtAll`.
+**Tests.** `ReplicatedState.LateEventRevisesAFinalEpisodeWholeOrNotAtAll` and the two tests after it.

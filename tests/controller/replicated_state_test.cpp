@@ -133,6 +133,31 @@ TEST(ReplicatedState, LateEventRevisesAFinalEpisodeWholeOrNotAtAll) {
   }
 }
 
+TEST(ReplicatedState, EventAfterAKeptEpisodeCarriesTheLateEventThatItLacks) {
+  ReplicatedState state = make_state();
+  commit_tables(state, 1, 2);
+  const EventRecord kept = make_event(1, make_table(2, 4s), 1500ms);
+  state.apply_command(RecordTrips{{kept}, {{{.feeder = 3, .event = kept.id, .version = 2}}}});
+  commit_tables(state, 3, 10);
+  // Version 2 covers the first event but not the second, which stays on version 1.
+  state.apply_command(RecordTrips{
+      {make_event(3, make_table(1, 2s), 1500ms), make_event(0, make_table(1, 2s), 3490ms)}});
+  const EventRecord last = make_event(2, make_table(2, 4s), 1510ms);
+  state.apply_command(RecordTrips{{last}});
+  const auto episode = state.get_history().find_episode(last.id);
+  EXPECT_EQ(episode.front()->carried_events.size() + episode.size(), 3);
+}
+
+TEST(ReplicatedState, EventWithNoTripsStaysInTheEpisodeWhoseTripsConfirmItsVersion) {
+  ReplicatedState state = make_state();
+  commit_tables(state, 1, 2);
+  const CommitTable table = make_table(2, 4s);
+  const std::vector events = {make_event(1, table, 1500ms), make_event(2, table, 1510ms)};
+  state.apply_command(RecordTrips{events, {{{.feeder = 3, .event = events[1].id, .version = 2}}}});
+  state.apply_command(RecordTrips{{make_event(0, make_table(1, 2s), 3490ms)}});
+  EXPECT_THAT(state.get_history().find_episode(events[1].id), SizeIs(2));
+}
+
 TEST(ReplicatedState, ReportOfARestartedDetectorLeavesTheVersion) {
   ReplicatedState state = make_state();
   commit_tables(state, 1, 1);

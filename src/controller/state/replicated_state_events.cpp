@@ -44,15 +44,28 @@ bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip)
   return std::ranges::binary_search(trips, get_trip_key(trip), {}, get_trip_key);
 }
 
+/// Whether the episode of previous, with the events that it carries, is all of the prefix before
+/// its last event. An episode that was kept can lack a late event.
+bool is_prefix_continued(const StoredEvent& previous, const EventPrefix& prefix,
+                         const History& history) {
+  const std::vector<EventPointer> episode = history.find_episode(previous.record.id);
+  const auto member_count =
+      std::ranges::find(episode, &previous,
+                        [](const EventPointer& member) { return member.get(); }) -
+      episode.begin() + 1;
+  return prefix.table.version == default_version ||
+         std::ssize(episode.front()->carried_events) + member_count + 1 >=
+             std::ssize(prefix.events);
+}
+
 /// Recomputes the entries of events, a suffix of history.events, from changed_at on. Those of
-/// final_episodes stay as they are. Stops at any further episode whose entry may no longer change
-/// on its version, and returns its ID.
+/// kept_episodes stay as they are, unless their trips contradict them. Stops at any further episode
+/// with an entry that may not change, and returns its ID.
 std::optional<EventId> revise_events(std::span<EventPointer> events, TimePoint changed_at,
-                                     bool is_unverified, const std::set<EventId>& final_episodes,
+                                     bool is_unverified, const std::set<EventId>& kept_episodes,
                                      const History& history, DecodedTableCache& decoded_tables) {
   EventLog log = history.make_event_log();
   const StoredEvent* previous = nullptr;
-  std::set<EventId> kept_episodes = final_episodes;
   for (EventPointer& stored : events) {
     if (stored->record.id.is_test) {
       continue;
@@ -63,22 +76,21 @@ std::optional<EventId> revise_events(std::span<EventPointer> events, TimePoint c
     }
     log.replace_report(stored->record);
     if (detected_at >= changed_at) {
-      if (previous != nullptr && previous->episode != stored->episode &&
-          final_episodes.contains(previous->episode)) {
-        previous = nullptr;
-      }
       StoredEvent event = *stored;
       if (!assign_released_episode(event, previous, history, decoded_tables)) {
-        assign_episode(event, previous, log, log.find_prefix(log.get_events().back()), history,
-                       decoded_tables);
+        const EventPrefix prefix = log.find_prefix(log.get_events().back());
+        const bool may_join =
+            previous != nullptr && is_prefix_continued(*previous, prefix, history) &&
+            (previous->episode == stored->episode || !kept_episodes.contains(previous->episode));
+        assign_episode(event, may_join ? previous : nullptr, log, prefix, history, decoded_tables);
       }
       if (is_unverified || event.is_unverified) {
         event.deferred_mw = stored->deferred_mw;
       }
-      if (may_replace_entry(*stored, event, kept_episodes.contains(stored->episode), history)) {
+      const bool is_kept = kept_episodes.contains(stored->episode);
+      if (may_replace_entry(*stored, event, is_kept, history)) {
         stored = std::make_shared<const StoredEvent>(std::move(event));
-      } else if (kept_episodes.insert(stored->episode).second &&
-                 event.entry.table == stored->entry.table && event.entry.is_known) {
+      } else if (!is_kept) {
         return stored->episode;
       }
     }
@@ -182,10 +194,10 @@ void ReplicatedState::assign_episodes(TimePoint changed_at, bool is_unverified) 
   const std::span<EventPointer> revised(first, events.end());
   const std::vector<EventPointer> original(first, events.end());
   // An episode is revised whole or not at all, so a refusal restarts the pass without that episode.
-  std::set<EventId> final_episodes;
-  while (const auto refused = revise_events(revised, changed_at, is_unverified, final_episodes,
+  std::set<EventId> kept_episodes;
+  while (const auto refused = revise_events(revised, changed_at, is_unverified, kept_episodes,
                                             history_, decoded_tables_)) {
-    final_episodes.insert(*refused);
+    kept_episodes.insert(*refused);
     std::ranges::copy(original, first);
   }
   const StoredEvent* previous = nullptr;

@@ -55,6 +55,15 @@ def test_priority_trip_report_failover_and_restoration(cluster, console):
     console.confirm_dialog()
     wait_until(lambda: list_operations(cluster, "close"))
     assert len({record["zone"] for record in list_operations(cluster, "close")}) == 1
+
+    def is_zone_restored():
+        closed_count = len(list_operations(cluster, "close"))
+        zones = cluster.read_api("/zones", 1)["zones"]
+        closed_zone = zones[list_operations(cluster, "close")[0]["zone"]]
+        shed_count = sum(len(item["shed_feeders"]) for item in zones)
+        return not closed_zone["shed_feeders"] and shed_count == trip_count - closed_count
+
+    wait_until(is_zone_restored)
     console.click("Restore all")
     console.confirm_dialog()
     # The rest of the load exceeds the reserve until the lost import returns.
@@ -111,6 +120,14 @@ def test_functional_test_what_if_and_manual_shed(cluster, console):
     console.confirm_dialog("drill")
     console.wait_for_text("feeders shed", "#status")
     wait_until(lambda: sum(trip["load_mw"] for trip in list_operations(cluster, "trip")) > 27)
+
+    shed_at_us = cluster.read_api("/status")["time_us"]
+    wait_until(lambda: cluster.read_api("/status")["active_table"]["snapshot_time_us"] > shed_at_us)
+    trip_count = len(list_operations(cluster, "trip"))
+    console.wait_for_text(f"{trip_count} feeders shed", "#status")
+    console.click("Restore all")
+    console.confirm_dialog()
+    wait_until(lambda: len(list_operations(cluster, "close")) == trip_count)
 
 
 def test_commands_show_what_the_breakers_did(cluster, console):

@@ -516,7 +516,7 @@ TEST_F(Makeup, LateEvidenceFromASubstationThatReportsOnceASecondCounts) {
       silent_substations.clear();
       send_telemetry(substation);
       silent_substations = {substation};
-      execute_orders_for(1s);
+      execute_orders_for(990ms);
     }
   };
   scan_slowly_for(6);

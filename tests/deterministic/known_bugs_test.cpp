@@ -51,20 +51,6 @@ step = [
 ])") == 0);
 }
 
-// The old journal has the feeders open, and they trip before their first position arrives.
-TEST(KnownBug, TripJustAfterARestartOnAnOldJournalIsStored) {
-  EXPECT_KNOWN_BUG(count_violations("P7 complete history", R"(
-duration_s = 16
-step = [
-  {at_s = 1, action = "trip", contingencies = [0]},
-  {at_s = 3, action = "snapshot_disk", nodes = ["substation:0"]},
-  {at_s = 5, action = "close_by_hand"},
-  {at_s = 10, action = "kill", nodes = ["substation:0"]},
-  {at_s = 11.1, action = "trip", contingencies = [0]},
-  {at_s = 11.15, action = "restart", nodes = ["substation:0"], disk = "old"},
-])") == 0);
-}
-
 // The controllers hear neither the loss of 173 MW in the zone nor the trips there. They take the
 // difference for targets that stayed closed, and make up 221 MW.
 TEST(KnownBug, MakeupForAnUnreportedLossInASilentZoneStaysWithinTheEntry) {

@@ -38,5 +38,22 @@ step = [
   EXPECT_EQ(counts["close"], counts["trip"]);
 }
 
+TEST(Restoration, TripJustAfterARestartOnAnOldJournalIsStored) {
+  auto result = simulate_scenario(parse_scenario(R"(
+grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
+system = {controllers = 3, telemetry_per_s = 1000}
+duration_s = 16
+step = [
+  {at_s = 1, action = "trip", contingencies = [0]},
+  {at_s = 3, action = "snapshot_disk", nodes = ["substation:0"]},
+  {at_s = 5, action = "close_by_hand"},
+  {at_s = 10, action = "kill", nodes = ["substation:0"]},
+  {at_s = 11.1, action = "trip", contingencies = [0]},
+  {at_s = 11.15, action = "restart", nodes = ["substation:0"], disk = "old"},
+])"));
+  EXPECT_GT(result.findings.rules["P7 complete history"].checked, 0);
+  EXPECT_THAT(result.findings.violations, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace ras::sim::deterministic

@@ -109,6 +109,22 @@ TEST_F(ModelChange, AFeederIsArmedOnlyOnceItsSubstationHasIt) {
   EXPECT_THAT(wait_for_table().details.unavailable_feeders, testing::Not(Contains(added)));
 }
 
+TEST_F(ModelChange, ASubstationThatChangesItsZoneStaysArmed) {
+  run_until_armed();
+  const NodeId substation = get_substation(0);
+  const ZoneId zone = model.substations[substation.index].zone;
+  const auto is_feeder_available = [&] {
+    send_to_controllers(substation,
+                        Heartbeat{.sent_at = get_now(), .provisioned_model = {.zone = zone}});
+    return std::ranges::count(wait_for_table().details.unavailable_feeders, 0) == 0;
+  };
+  ASSERT_TRUE(is_feeder_available());
+  GridModel proposed = model;
+  proposed.substations[substation.index].zone = (zone + 1) % model.zones.size();
+  commit_model(merge_model(model, proposed));
+  EXPECT_KNOWN_BUG(is_feeder_available());
+}
+
 TEST_F(ModelChange, FilesOfARevisionThatARestoreHasLostNeedAReload) {
   run_until_armed();
   const NodeId detector{Role::detector, 0};

@@ -10,10 +10,13 @@ The next restoration closed it.
 **Fix.** The subscriber compares the gap with the device's fastest recent rate of states. Two states more put the trip in doubt: the
 feeder stays open, and is reported.
 
+**Failed attempt.** The first fix assumed one state for each scan. With a device that has one counter for all its control blocks, every
+trip was in doubt, and no restoration closed anything. Eight tests of the procedures showed that. The device's usual step is now expected.
+
 **Rejected.** Doubt after every gap would strand the feeders of any bay whose link has flapped during a shed.
 
 **Cost.** A burst of measurements during a loss of frames can leave a feeder to be closed locally.
 
 **Limit.** A device with an irregular rate explains almost any gap, and so can a long outage.
 
-**Tests.** `SubscriberTest.TellsLostScansFromOtherLostStates` and `RestorationTest.LostStatesThatNoScanExplainsLeaveTheFeederOpen`.
+**Tests.** `SubscriberTest.TellsLostScansFromOtherLostStates`, `ThePublishersUsualStateStepIsExplained` and `RestorationTest.LostStatesThatNoScanExplainsLeaveTheFeederOpen`.

@@ -115,6 +115,18 @@ TEST_F(SubscriberTest, TellsLostScansFromOtherLostStates) {
   EXPECT_FALSE(deliver_message(1, 0, 19 * 250ms).has_unexplained_states);
 }
 
+TEST_F(SubscriberTest, ThePublishersUsualStateStepIsExplained) {
+  // One counter for five control blocks.
+  for (std::uint32_t scan = 1; scan <= 8; ++scan) {
+    EXPECT_FALSE(deliver_message(5 * scan, 0, scan * 250ms).has_unexplained_states);
+  }
+  EXPECT_FALSE(deliver_message(45, 0, 8 * 250ms + 2ms).has_unexplained_states);
+  for (std::uint32_t scan = 9; scan <= 16; ++scan) {
+    EXPECT_FALSE(deliver_message(5 * scan + 5, 0, scan * 250ms).has_unexplained_states);
+  }
+  EXPECT_TRUE(deliver_message(92, 0, 17 * 250ms).has_unexplained_states);
+}
+
 TEST_F(SubscriberTest, RefusesALowerStateNumberAndADuplicate) {
   deliver_message(10, 3, 1s);
   EXPECT_EQ(deliver_message(9, 7).drop, StationDrop::out_of_order);

@@ -17,6 +17,8 @@ class StateRate {
  private:
   /// The publisher's times of the latest states, newest first. The epoch if there was none.
   std::array<TimePoint, 5> changed_at_{};
+  /// The steps of stNum between those states.
+  std::array<std::uint32_t, 4> steps_{};
   std::optional<std::uint32_t> state_number_;
 };
 

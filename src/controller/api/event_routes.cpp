@@ -1,3 +1,5 @@
+#include <set>
+
 #include "controller/alarms/underfrequency_sheds.hpp"
 #include "controller/api/event_report.hpp"
 #include "controller/api/historical_names.hpp"
@@ -103,19 +105,21 @@ Reply list_trips(Context& context, const Request& request) {
   const History& history = request.get_history();
   const auto feeder = request.find_query_integer("feeder", 0, context.grid.feeders.size() - 1);
   Paginator<StoredTrip> paginator(request);
+  std::set<SortKey> list_keys;
   const auto add_trip = [&](const StoredTrip& stored) {
     const TripRecord& trip = stored.trip;
     if (!feeder || trip.feeder == *feeder) {
       const std::uint64_t contingency = trip.event ? trip.event->contingency + 1 : 0;
-      // A slow breaker has a record of each outcome, with one time.
-      const std::uint64_t identity =
-          (contingency << 32 | trip.feeder) << 1 | (trip.outcome == TripOutcome::tripped ? 0 : 1);
-      paginator.add_item(make_sort_key(trip.commanded_at, identity), stored);
+      SortKey key = make_sort_key(trip.commanded_at, (contingency << 32 | trip.feeder) << 1);
+      // A slow breaker has a record of each outcome, with one time. The later one is listed first.
+      key.identity += list_keys.insert(key).second ? 0 : 1;
+      paginator.add_item(key, stored);
     }
   };
   for (const EventPointer& event : history.events) {
     if (!event->record.id.is_test) {
       std::ranges::for_each(event->trips, add_trip);
+      list_keys.clear();
     }
   }
   std::vector<StoredTrip> other_trips;

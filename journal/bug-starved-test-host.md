@@ -31,3 +31,6 @@ not select, which is in the README's known issues.
 **Cost.** Ten workers instead of twelve on 32 cores. On a starved host, a timeout can hide a hang.
 
 **Tests.** `tests/audit/host_stall_test.cpp` and `tests/cluster/test_host_starvation.py`.
+
+**A hang that it hid.** Eight tests waited 150 s for a restoration that a bug prevented, and were skipped for 0.4 s of steal. The steal must now
+also total a tenth of a wait that timed out.

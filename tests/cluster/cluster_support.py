@@ -68,7 +68,7 @@ def wait_until(condition, timeout_s=150):
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
         if time.monotonic() >= deadline:
-            raise DeadlineError(f"the condition was still false after {timeout_s} s")
+            raise DeadlineError(f"the condition was still false after {timeout_s} s", timeout_s)
         time.sleep(0.05)
     return result
 

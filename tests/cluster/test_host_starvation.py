@@ -12,6 +12,7 @@ from steal_time import STEAL_HISTORY
 
 def test_sample():
     STEAL_HISTORY.find_peak_steal_time = lambda *_: {steal_s}
+    STEAL_HISTORY.get_steal_times = lambda *_: [{steal_s}]
     raise {error}
 """
 
@@ -21,6 +22,8 @@ def test_sample():
     [
         ("DeadlineError", 0.3, "1 skipped"),
         ("DeadlineError", 0.2, "1 failed"),
+        ("DeadlineError(waited_s=150)", 1, "1 failed"),
+        ("DeadlineError(waited_s=5)", 1, "1 skipped"),
         ("AssertionError", 1, "1 failed"),
     ],
 )

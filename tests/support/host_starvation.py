@@ -13,6 +13,8 @@ from steal_time import STEAL_HISTORY
 
 WINDOW_S = 1
 MIN_STARVED_S = 0.25
+# A short stall does not explain why a long wait timed out.
+MIN_STARVED_FRACTION = 0.1
 REAL_TIME_DIRECTORIES = {
     *("cluster", "console", "interop", "multihost", "operator", "promises", "upgrade"),
 }
@@ -21,7 +23,11 @@ INTERRUPTED_TEST = pytest.StashKey[str]()
 
 
 class DeadlineError(AssertionError):
-    """A result did not come in time."""
+    """A result did not come in time. waited_s is the length of a wait that timed out."""
+
+    def __init__(self, message="", waited_s=0):
+        super().__init__(message)
+        self.waited_s = waited_s
 
 
 def pytest_configure(config):
@@ -49,7 +55,10 @@ def pytest_runtest_makereport(item, call):
         return
     STEAL_HISTORY.add_sample()
     steal_s = STEAL_HISTORY.find_peak_steal_time(item.stash[START_TIME], WINDOW_S)
-    if steal_s >= MIN_STARVED_S:
+    total_steal_s = max(STEAL_HISTORY.get_steal_times(item.stash[START_TIME], time.time()))
+    error = call.excinfo.value
+    waited_s = getattr(error, "waited_s", getattr(error, "timeout", 0))
+    if steal_s >= MIN_STARVED_S and total_steal_s >= MIN_STARVED_FRACTION * waited_s:
         if "cluster" in item.fixturenames:
             item.parent.stash[INTERRUPTED_TEST] = item.name
         reason = f"the hypervisor took {steal_s:.2f} s of a core in {WINDOW_S} s"

@@ -111,6 +111,9 @@ TEST_F(LocalDefaultTest, LiveTableAndDefaultTogetherKeepAZoneWithinItsCap) {
     snapshot = make_nominal_snapshot(model, load_scale);
     const ComputedTable live =
         compute({.default_table = &fallback, .includes_combinations = false});
+    EXPECT_THAT(list_stack_gaps(*fallback.local_default, model, snapshot, settings, live.table),
+                testing::Each(testing::Field(&StackGap::is_capped, false)))
+        << load_scale;
     for (const auto& [zone, cap_mw] : settings.zone_caps_mw) {
       std::vector<FeederId> feeders = live.table.zones[zone].feeders;
       for (const auto& substation : fallback.local_default->zones[zone].substations) {
@@ -232,6 +235,31 @@ TEST_F(LocalDefaultTest, AZonesOpenFeedersCountTowardsItsCap) {
       Contingencies{1, 2, 3});
   std::erase_if(entry, [&](FeederId feeder) { return model.get_feeder_zone(feeder) != 0; });
   EXPECT_LE(open_mw + load.compute_load_mw(entry), 150);
+}
+
+TEST_F(LocalDefaultTest, FeedersThatTheLastTablesCanOpenCountTowardsAZonesCap) {
+  settings.zone_caps_mw[0] = 150;
+  const LocalDefault local_default = compute_default();
+  // The table arms other feeders than the default, as it does when a single needs them.
+  Settings displaced = settings;
+  for (const DefaultSubstation& substation : local_default.zones[0].substations) {
+    std::ranges::transform(substation.feeders, std::back_inserter(displaced.inhibited_feeders),
+                           &DefaultFeeder::feeder);
+  }
+  sort_unique(displaced.inhibited_feeders);
+  const ComputedTable live = compute_table(model, snapshot, displaced, {});
+  const auto compute_zone_shed_mw = [&](const std::vector<StackGap>& gaps) {
+    std::vector<FeederId> feeders =
+        solve_load(1).get_entry(remove_stack_gaps(local_default, gaps), Contingencies{1, 2, 3});
+    std::erase_if(feeders, [&](FeederId feeder) { return model.get_feeder_zone(feeder) != 0; });
+    append(feeders, live.table.zones[0].feeders);
+    return get_total_mw(live.details, feeders);
+  };
+  EXPECT_LE(
+      compute_zone_shed_mw(list_stack_gaps(local_default, model, snapshot, settings, live.table)),
+      150);
+  snapshot.capped_feeders = live.table.zones[0].feeders;
+  EXPECT_LE(compute_zone_shed_mw(list_stack_gaps(local_default, model, snapshot, settings)), 150);
 }
 
 }  // namespace

@@ -1,5 +1,8 @@
 #include "arming/local_default/default_entry.hpp"
 
+#include <map>
+#include <set>
+
 #include "arming/optimization/zone_caps.hpp"
 
 namespace ras {
@@ -32,6 +35,15 @@ double compute_max_shed_mw(const DefaultCommon& common, const DefaultSubstation&
     if (const PointState& point = snapshot.feeders.at(feeder); point.is_closed) {
       load_mw += std::max<double>(point.mw, 1e-6 * nominal_kw * common.peak_load_permille);
     }
+  }
+  return load_mw;
+}
+
+double compute_unarmed_mw(const DefaultSubstation& substation, const GridSnapshot& snapshot,
+                          const std::set<FeederId>& armed_feeders) {
+  double load_mw = 0;
+  for (const auto [feeder, nominal_kw] : substation.feeders) {
+    load_mw += armed_feeders.contains(feeder) ? 0 : std::max(0.0F, snapshot.feeders.at(feeder).mw);
   }
   return load_mw;
 }
@@ -148,13 +160,27 @@ std::vector<DueFeeder> list_due_feeders(const DefaultCommon& common, const Defau
 }
 
 std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default, const GridModel& model,
-                                      const GridSnapshot& snapshot, const Settings& settings) {
+                                      const GridSnapshot& snapshot, const Settings& settings,
+                                      const ArmingTable& table) {
+  std::set<FeederId> armed_feeders(snapshot.capped_feeders.begin(), snapshot.capped_feeders.end());
+  for (const ZoneSection& section : table.zones) {
+    if (settings.zone_caps_mw.contains(section.zone)) {
+      armed_feeders.insert(section.feeders.begin(), section.feeders.end());
+    }
+  }
+  std::map<ZoneId, double> armed_mw;
+  for (const FeederId feeder : armed_feeders) {
+    armed_mw[model.get_feeder_zone(feeder)] += std::max(0.0F, snapshot.feeders[feeder].mw);
+  }
   std::vector<StackGap> gaps;
   for (const DefaultZone& zone : local_default.zones) {
     double room_mw = compute_cap_room_mw(model, snapshot, settings, zone.zone);
+    double unarmed_room_mw = room_mw - armed_mw[zone.zone];
     for (const DefaultSubstation& substation : zone.substations) {
       const double max_shed_mw = compute_max_shed_mw(local_default.common, substation, snapshot);
-      const bool is_capped = max_shed_mw > room_mw;
+      const double unarmed_mw = compute_unarmed_mw(substation, snapshot, armed_feeders);
+      const bool is_capped = max_shed_mw > room_mw || unarmed_mw > std::max(0.0, unarmed_room_mw);
+      unarmed_room_mw -= is_capped ? 0 : unarmed_mw;
       room_mw -= is_capped ? 0 : max_shed_mw;
       const std::int32_t load_kw =
           is_capped ? 0 : convert_to_default_kw(compute_sheddable_mw(substation, snapshot));

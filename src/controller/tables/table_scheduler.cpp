@@ -263,8 +263,8 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
             if (credited.local_default) {
               full_header.default_state = estimate_default_state(
                   credited.local_default->common, *snapshot, computed.details.balance_headroom_mw);
-              full_header.default_gaps =
-                  list_stack_gaps(*credited.local_default, model, *snapshot, settings->settings);
+              full_header.default_gaps = list_stack_gaps(*credited.local_default, model, *snapshot,
+                                                         settings->settings, computed.table);
             }
             StoredTable stored = make_stored_table(computed, id, full_header, settings->revision);
             return ComputationResult{.command = CommitTable{std::move(stored)},

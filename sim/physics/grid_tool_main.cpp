@@ -36,7 +36,7 @@ int main(int argc, char** argv) {
     for (const std::string& note : grid.notes) {
       fmt::print(stderr, "{}\n", note);
     }
-    fmt::print("{}", ras::format_imported_grid(grid));
+    fmt::print("{}", ras::format_grid(grid.model));
   } catch (const ras::InputError& error) {
     fmt::print(stderr, "ras-grid: {}\n", error.what());
     return 2;

@@ -72,6 +72,7 @@ void visit_fields(GridModel& value, auto visit) {
   RAS_VISIT(buses), RAS_VISIT(branches), RAS_VISIT(generators), RAS_VISIT(feeders);
   RAS_VISIT(contingencies), RAS_VISIT(detector_sites);
   RAS_VISIT_OPTIONAL(groups), RAS_VISIT_OPTIONAL(ac), RAS_VISIT_OPTIONAL(retired_detector_sites);
+  RAS_VISIT_OPTIONAL(embedded_dc_terminals);
 }
 
 #undef RAS_VISIT

@@ -152,6 +152,9 @@ struct GridModel {
   std::shared_ptr<const AcData> ac;
   /// Indices into detector_sites, in ascending order.
   std::vector<std::uint32_t> retired_detector_sites;
+  /// The generators that are the ends of a DC line within one AC island. Its trip loses no supply
+  /// and moves its power to the AC branches, which no kind of contingency describes.
+  std::vector<std::uint32_t> embedded_dc_terminals;
 
   SubstationId get_feeder_substation(FeederId feeder) const {
     return buses[feeders[feeder].bus].substation;
@@ -161,7 +164,7 @@ struct GridModel {
   }
   /// Without ac.
   RAS_FIELDS(base_mva, frequency, zones, substations, buses, branches, generators, feeders,
-             contingencies, detector_sites, groups, retired_detector_sites)
+             contingencies, detector_sites, groups, retired_detector_sites, embedded_dc_terminals)
 };
 
 }  // namespace ras

@@ -112,6 +112,10 @@ void validate_contingencies(const GridModel& model) {
                  [&](const auto& checker, auto site) {
                    checker.check_index("site", site, model.detector_sites.size());
                  });
+  check_elements("embedded_dc_terminals", model.embedded_dc_terminals,
+                 [&](const auto& checker, auto generator) {
+                   checker.check_index("generator", generator, model.generators.size());
+                 });
   std::set<std::pair<bool, std::uint32_t>> monitored;
   check_elements("contingencies", model.contingencies, [&](const auto& checker, const auto& item) {
     const bool is_line = item.kind == ContingencyKind::line;
@@ -128,6 +132,13 @@ void validate_contingencies(const GridModel& model) {
     checker.require(is_line || model.generators[item.element].is_interconnector ==
                                    (item.kind == ContingencyKind::interconnector),
                     "element", item.element, "of the contingency's kind");
+    if (!is_line && !item.is_retired &&
+        std::ranges::count(model.embedded_dc_terminals, item.element) > 0) {
+      throw InputError(
+          "contingency '{}' is a DC line within one AC island. Its trip loses no supply and moves "
+          "its power to the AC branches, which the scheme cannot model; remove it from the list",
+          item.name);
+    }
   });
 }
 

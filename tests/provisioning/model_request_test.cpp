@@ -130,5 +130,17 @@ TEST_F(ModelRequestTest, AReinstatedContingencyHasTheGainOfItsRow) {
   EXPECT_EQ(make_request().body.at("settings").at("gains").at(2), 1.5);
 }
 
+TEST_F(ModelRequestTest, CommittedModelStillRefusesADcLineWithinOneIsland) {
+  commission_from_case();
+  files.grid_file = write_file(
+      "case.m", std::string(triangle_case) + "mpc.dcline = [1 3 1 5 5 0 0 1 1 -9 9 0 0 0 0 0 0];");
+  model = convert_json_to_grid(make_request().body.at("grid"), "request");
+  files.grid_file.clear();
+  files.contingencies_file =
+      write_file("contingencies.csv", "contingency,kind,from\nLink,interconnector,Bus 3\n");
+  EXPECT_THAT([&] { make_request(); },
+              ThrowsMessage<InputError>(HasSubstr("'Link' is a DC line within one AC island")));
+}
+
 }  // namespace
 }  // namespace ras::rasctl

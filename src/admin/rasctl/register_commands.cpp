@@ -72,7 +72,7 @@ ImportedGrid load_case(const std::filesystem::path& path, const CaseOverrides& o
       throw InputError("{}: the options of the MATPOWER import do not apply to a grid file",
                        path.string());
     }
-    return load_imported_grid(path);
+    return {load_grid(path)};
   }
   // One feeder for each load bus: any finer division must come from the feeder register.
   ImportedGrid imported = import_matpower_case(

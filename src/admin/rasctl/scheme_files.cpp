@@ -13,19 +13,6 @@ double get_total_load_mw(const GridModel& grid) {
                                std::mem_fn(&Feeder::load_mw));
 }
 
-void check_dc_contingencies(const std::string& path, const ImportedGrid& imported,
-                            const GridModel& grid) {
-  for (const Contingency& contingency : grid.contingencies) {
-    if (contingency.kind != ContingencyKind::line &&
-        std::ranges::count(imported.embedded_dc_terminals, contingency.element) > 0) {
-      throw InputError(
-          "{}: contingency '{}' is a DC line within one AC island. Its trip loses no supply and "
-          "moves its power to the AC branches, which the scheme cannot model; remove the row",
-          path, contingency.name);
-    }
-  }
-}
-
 /// The controllers know only the load that is on feeders, so any other falsifies every flow.
 void check_registered_load(const std::string& path, const GridModel& source,
                            const GridModel& grid) {
@@ -93,7 +80,6 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
     }
   }
   validate_grid(grid);
-  check_dc_contingencies(files.contingencies_file, imported, grid);
   if (!files.feeders_file.empty()) {
     if (!files.grid_file.empty()) {
       check_registered_load(files.feeders_file, imported.model, grid);

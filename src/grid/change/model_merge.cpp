@@ -67,6 +67,7 @@ void renumber_references(const IdMaps& ids, GridModel& model) {
   renumber(model.branches, &Branch::from_bus, ids.buses);
   renumber(model.branches, &Branch::to_bus, ids.buses);
   renumber(model.generators, &Generator::bus, ids.buses);
+  renumber(model.embedded_dc_terminals, std::identity(), ids.generators);
   renumber(model.feeders, &Feeder::bus, ids.buses);
   renumber(model.detector_sites, std::identity(), ids.substations);
   renumber(model.contingencies, &Contingency::detector_site, ids.detector_sites);

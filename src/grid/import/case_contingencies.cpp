@@ -82,7 +82,7 @@ class ContingencySelector {
     for (std::uint32_t index = 0; index < model_.generators.size(); ++index) {
       const Generator& unit = model_.generators[index];
       if (unit.is_in_service && unit.output_mw > 0 && base_.get_island(unit.bus) == 0 &&
-          std::ranges::count(grid_.embedded_dc_terminals, index) == 0) {
+          std::ranges::count(grid_.model.embedded_dc_terminals, index) == 0) {
         const auto kind =
             unit.is_interconnector ? ContingencyKind::interconnector : ContingencyKind::generator;
         candidates.push_back({kind, index, unit.output_mw});

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <nlohmann/json.hpp>
 
 #include "base/errors.hpp"
 #include "base/files.hpp"
@@ -72,7 +71,8 @@ void find_embedded_dc_lines(ImportedGrid& grid, const MatpowerCase& source) {
     const BusIndex from_bus = source.generators[index].bus;
     const BusIndex to_bus = source.generators[index + 1].bus;
     if (islands.bus_islands[from_bus] == islands.bus_islands[to_bus]) {
-      grid.embedded_dc_terminals.insert(grid.embedded_dc_terminals.end(), {index, index + 1});
+      grid.model.embedded_dc_terminals.insert(grid.model.embedded_dc_terminals.end(),
+                                              {index, index + 1});
       items.push_back(
           fmt::format("{} - {}", source.buses[from_bus].name, source.buses[to_bus].name));
     }
@@ -104,30 +104,7 @@ ImportedGrid derive_grid(const MatpowerCase& source, const ImportOptions& option
   return grid;
 }
 
-constexpr const char* terminals_member = "embedded_dc_terminals";
-
 }  // namespace
-
-std::string format_imported_grid(const ImportedGrid& grid) {
-  if (grid.embedded_dc_terminals.empty()) {
-    return format_grid(grid.model);
-  }
-  nlohmann::json document = nlohmann::json::parse(format_grid(grid.model));
-  document[terminals_member] = grid.embedded_dc_terminals;
-  return document.dump() + "\n";
-}
-
-ImportedGrid load_imported_grid(const std::filesystem::path& path) {
-  const std::string text = read_file(path);
-  ImportedGrid grid{parse_grid(text, path.string())};
-  try {
-    grid.embedded_dc_terminals =
-        nlohmann::json::parse(text).value(terminals_member, grid.embedded_dc_terminals);
-  } catch (const nlohmann::json::exception&) {
-    throw InputError("{}: {} must be an array of generator IDs", path.string(), terminals_member);
-  }
-  return grid;
-}
 
 ImportedGrid import_matpower_case(const std::filesystem::path& path, const ImportOptions& options) {
   const MatpowerCase source = parse_matpower_case(read_file(path), path.string());

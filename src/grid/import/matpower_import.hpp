@@ -41,14 +41,7 @@ struct ImportedGrid {
   GridModel model;
   /// Each kind of item that was changed, derived or ignored. Further lines list the items.
   std::vector<std::string> notes;
-  /// The generators that are the ends of a DC line within one AC island. Its trip loses no supply
-  /// and moves its power to the AC branches, which no kind of contingency describes.
-  std::vector<std::uint32_t> embedded_dc_terminals;
 };
-
-/// The JSON grid file, which keeps embedded_dc_terminals.
-std::string format_imported_grid(const ImportedGrid& grid);
-ImportedGrid load_imported_grid(const std::filesystem::path& path);
 
 /// Throws InputError naming the file and line.
 ImportedGrid import_matpower_case(const std::filesystem::path& path, const ImportOptions& options);

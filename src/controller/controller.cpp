@@ -320,7 +320,7 @@ void Controller::update_alarms(Duration monotonic) {
   }
   if (const TableDetails* const details = scheduler_.get_newest_details()) {
     if (!view_.status.is_starting) {
-      add_import_alarm(*model_, field_monitor_.get_health(), *details, alarms);
+      add_import_alarm(*model_, field_monitor_.get_health(), state_, *details, alarms);
     }
     for (const ArmingAlarm& alarm : details->alarms) {
       add_alarm(alarms, arming_alarm_names.at(static_cast<std::size_t>(alarm.kind)), "",

@@ -25,6 +25,7 @@ def test_unreachable_targets_lower_the_what_if_and_the_import_limit(cluster):
     assert "WOULD NOT OPEN" in cluster.check_rasctl("table", "entry", 0)
     zones = cluster.read_api("/zones")
     assert zones["safe_import_limit_mw"] < zones["import_mw"] / 2
+    assert wait_until(lambda: find_alarm(cluster, "import_limit_exceeded"), 10)
     assert cluster.read_api("/status")["drop_counts"]["malformed"] == 0
     cluster.run_step("heal")
     wait_until(lambda: cluster.read_api("/zones")["protection_counts"]["unprotected"] == 0)

@@ -4,6 +4,7 @@
 #include "controller/alarms/detection_health.hpp"
 #include "controller/alarms/path_alarms.hpp"
 #include "controller/state/feeder_set.hpp"
+#include "controller/state/replicated_state.hpp"
 #include "grid/detector_sites.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -164,15 +165,30 @@ double compute_import_limit_mw(const GridModel& model, const FieldHealth& field,
   return limit_mw;
 }
 
-void add_import_alarm(const GridModel& model, const FieldHealth& field, const TableDetails& details,
+void add_import_alarm(const GridModel& model, const FieldHealth& field,
+                      const ReplicatedState& state, const TableDetails& details,
                       std::vector<Alarm>& alarms) {
-  const double limit_mw = compute_import_limit_mw(model, field, details, {});
+  const auto may_be_unreachable = [](const NodeHealth& node) {
+    return !node.is_retired && (node.is_silent || !node.heartbeat.failed_paths.empty());
+  };
+  // The whole matrix would take too long for the thread that reports.
+  std::vector<ArmingMatrix::Row> rows(details.contingencies.size());
+  const TablePointer table = state.get_history().find_newest_table();
+  if (table && std::ranges::any_of(field.substations, may_be_unreachable)) {
+    const auto computed = state.get_decoded_tables().get_table(*table);
+    for (ContingencyId id = 0; id < rows.size(); ++id) {
+      if (model.contingencies[id].kind == ContingencyKind::interconnector) {
+        rows[id].feeders = get_test_entry(computed->table, id);
+      }
+    }
+  }
+  const double limit_mw = compute_import_limit_mw(model, field, details, rows);
   if (limit_mw < std::min(details.safe_import_limit_mw, details.import_mw)) {
     add_alarm(alarms,
               arming_alarm_names[static_cast<std::size_t>(ArmingAlarmKind::import_limit_exceeded)],
               "",
               fmt::format("import {:.0f} MW, limit {:.0f} MW while an interconnector's loss would "
-                          "not be detected",
+                          "not be detected, or not reach its targets",
                           details.import_mw, limit_mw));
   }
 }

@@ -7,6 +7,8 @@
 
 namespace ras {
 
+class ReplicatedState;
+
 enum class ProtectionState : std::uint8_t { on_table, on_default, unprotected, out_of_service };
 inline constexpr std::array<std::string_view, 4> protection_state_names = {
     "protected", "on_default", "unprotected", "out_of_service"};
@@ -52,8 +54,10 @@ double compute_import_limit_mw(const GridModel& model, const FieldHealth& field,
                                const TableDetails& details,
                                std::span<const ArmingMatrix::Row> rows);
 
-/// import_limit_exceeded, if lost detection has lowered the limit to below the import.
-void add_import_alarm(const GridModel& model, const FieldHealth& field, const TableDetails& details,
+/// import_limit_exceeded, if lost detection or unreachable targets have lowered the limit to below
+/// the import. details are those of the state's newest table.
+void add_import_alarm(const GridModel& model, const FieldHealth& field,
+                      const ReplicatedState& state, const TableDetails& details,
                       std::vector<Alarm>& alarms);
 
 }  // namespace ras

@@ -170,9 +170,9 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
     is_tick_requested_ = true;
   } else if (const auto* const report = std::get_if<CoverageReport>(&*message)) {
     coverage_.handle_report(received.peer, *report, now);
-  } else if (auto* const removal = std::get_if<RemoveAcknowledgement>(&*message)) {
-    if (!alarm_manager_.is_acknowledgement_current(*removal)) {
-      outbox_.proposals.emplace_back(std::move(*removal));
+  } else if (const auto* const end = std::get_if<OccurrenceEnd>(&*message)) {
+    if (!alarm_manager_.is_acknowledgement_current(*end)) {
+      outbox_.proposals.emplace_back(RemoveAcknowledgement{end->alarm_key, end->acknowledged_at});
     }
   } else if (const auto* const relay = std::get_if<TripRelay>(&*message)) {
     tracker_.add_relayed_trips(*relay);

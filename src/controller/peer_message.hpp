@@ -33,10 +33,20 @@ struct TripRelay {
   RAS_FIELDS(event, feeders)
 };
 
+/// To the leader: the sender has seen an acknowledged occurrence of an alarm end.
+struct OccurrenceEnd {
+  std::string alarm_key;
+  TimePoint acknowledged_at{};
+  /// Absent from an earlier build.
+  std::optional<TimePoint> ended_at;
+
+  RAS_FIELDS(alarm_key, acknowledged_at, ended_at)
+};
+
 /// A follower forwards OperatorRequests, and the RecordTrips that the leader seems not to have
 /// received itself. The index of an alternative is its wire type: append only.
 using PeerMessage = std::variant<OperatorRequest, RequestAnswer, RecordTrips, CoverageReport,
-                                 TripRelay, RemoveAcknowledgement>;
+                                 TripRelay, OccurrenceEnd>;
 
 Bytes encode_peer_message(const PeerMessage& message);
 std::optional<PeerMessage> decode_peer_message(ByteView bytes);

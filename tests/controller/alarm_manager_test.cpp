@@ -1,5 +1,4 @@
 #include "tests/controller/controller_cluster.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -89,7 +88,20 @@ TEST_F(SilentNodeAlarm, ARestartedLeaderKeepsTheAcknowledgementToo) {
     run_with_heartbeats(25);
   }
   cut_follower_from_field();
-  EXPECT_KNOWN_BUG(get_alarm(get_leader()).acknowledgement);
+  EXPECT_TRUE(get_alarm(get_leader()).acknowledgement);
+}
+
+TEST_F(SilentNodeAlarm, AFollowerThatHearsTheFieldAgainRegainsTheAcknowledgement) {
+  const std::uint32_t follower = get_follower();
+  cut_follower_from_field();
+  nodes[follower].is_cut_from_field = false;
+  run_with_heartbeats(8);
+  EXPECT_TRUE(get_alarm(follower).acknowledgement);
+  start_controller(get_leader());
+  run_with_heartbeats(25);
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    EXPECT_TRUE(get_alarm(index).acknowledgement) << index;
+  }
 }
 
 TEST_F(Alarms, ARestartedControllersDiskFailureIsNew) {

@@ -5,6 +5,8 @@ namespace {
 
 /// Another controller may raise an alarm this much earlier, and have it acknowledged.
 constexpr Duration max_raise_skew = 2s;
+/// A leader that commits this many versions and no requested removal has refused it.
+constexpr Version refusal_version_count = 3;
 
 /// Each controller raises these about itself, under the same key.
 bool is_local(const Alarm& alarm) {
@@ -14,10 +16,15 @@ bool is_local(const Alarm& alarm) {
 
 }  // namespace
 
-bool AlarmManager::is_acknowledgement_current(const RemoveAcknowledgement& removal) const {
-  const auto state = states_.find(removal.alarm_key);
-  return state != states_.end() && state->second.alarm.is_active &&
-         state->second.alarm.raised_at <= removal.acknowledged_at + max_raise_skew;
+bool AlarmManager::is_acknowledgement_current(const OccurrenceEnd& end) const {
+  const auto state = states_.find(end.alarm_key);
+  if (state == states_.end() || !state->second.alarm.is_active) {
+    return false;
+  }
+  const Alarm& alarm = state->second.alarm;
+  return alarm.raised_at <= end.acknowledged_at + max_raise_skew ||
+         (alarm.acknowledgement && end.ended_at &&
+          alarm.raised_at < *end.ended_at - max_raise_skew);
 }
 
 bool AlarmManager::is_active(const std::string& key) const {
@@ -92,12 +99,16 @@ bool AlarmManager::update_state(AlarmState& state, TimePoint now, Duration monot
   const bool was_acknowledged = std::exchange(alarm.acknowledgement, std::nullopt).has_value();
   const auto& acknowledgements = context_.state.get_orders().alarm_acknowledgements;
   if (const auto stored = acknowledgements.find(alarm.get_key());
-      stored != acknowledgements.end()) {
-    if (stored->second.time >= state.occurrence_start) {
-      alarm.acknowledgement = stored->second;
-    } else if (monotonic >= warm_up_end_) {
-      remove_acknowledgement(stored->first, stored->second.time);
+      stored == acknowledgements.end()) {
+    state.removal_requested_at_version.reset();
+  } else if (stored->second.time >= state.occurrence_start) {
+    alarm.acknowledgement = stored->second;
+    state.removal_requested_at_version.reset();
+    if (std::exchange(state.acknowledged_at, stored->second.time) != stored->second.time) {
+      state.acknowledged_elements = {alarm.elements.begin(), alarm.elements.end()};
     }
+  } else if (monotonic >= warm_up_end_) {
+    remove_acknowledgement(state, stored->second.time);
   }
   alarm.is_intermittent = state.is_intermittent;
   const bool was_active = std::exchange(
@@ -107,12 +118,30 @@ bool AlarmManager::update_state(AlarmState& state, TimePoint now, Duration monot
          (alarm.is_active && (is_new || was_acknowledged != alarm.acknowledgement.has_value()));
 }
 
-void AlarmManager::remove_acknowledgement(const std::string& key, TimePoint time) {
-  const RemoveAcknowledgement removal{key, time};
+void AlarmManager::remove_acknowledgement(AlarmState& state, TimePoint acknowledged_at) {
+  const Alarm& alarm = state.alarm;
+  const auto leader = context_.consensus.leader;
   if (context_.consensus.is_ready_leader) {
-    context_.outbox.proposals.emplace_back(removal);
-  } else if (const auto leader = context_.consensus.leader; leader && leader != context_.index) {
-    context_.outbox.peer_messages.emplace_back(*leader, removal);
+    context_.outbox.proposals.emplace_back(RemoveAcknowledgement{alarm.get_key(), acknowledged_at});
+  }
+  if (!leader || leader == context_.index) {
+    state.removal_requested_at_version.reset();
+    return;
+  }
+  const Version version = context_.get_history().get_newest_version();
+  state.removal_requested_at_version = state.removal_requested_at_version.value_or(version);
+  const auto was_acknowledged = [&](ElementId element) {
+    return state.acknowledged_elements.contains(element);
+  };
+  if (version < *state.removal_requested_at_version + refusal_version_count) {
+    context_.outbox.peer_messages.emplace_back(
+        *leader, OccurrenceEnd{alarm.get_key(), acknowledged_at, state.occurrence_start});
+  } else if (!state.has_cleared && !is_local(alarm) && state.acknowledged_at == acknowledged_at &&
+             std::ranges::all_of(alarm.elements, was_acknowledged)) {
+    // Only this controller's view had changed, and it has recovered.
+    state.occurrence_start = acknowledged_at;
+    std::erase_if(state.element_times,
+                  [&](const auto& entry) { return !was_acknowledged(entry.first); });
   }
 }
 

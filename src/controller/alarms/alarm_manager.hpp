@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "controller/context.hpp"
 
 namespace ras {
@@ -25,9 +27,9 @@ class AlarmManager {
   void update(std::vector<Alarm> conditions, TimePoint now, Duration monotonic);
 
   bool is_active(const std::string& key) const;
-  /// Whether the acknowledged occurrence still stands here. A peer that has lost its view of the
-  /// field must not end it.
-  bool is_acknowledgement_current(const RemoveAcknowledgement& removal) const;
+  /// Whether the acknowledged occurrence has stood here since before a peer saw it end. A peer
+  /// that has lost its view of the field must not end it.
+  bool is_acknowledgement_current(const OccurrenceEnd& end) const;
   /// In order of key.
   std::shared_ptr<const std::vector<Alarm>> get_alarms() const { return alarms_; }
 
@@ -41,6 +43,11 @@ class AlarmManager {
     Duration held_at{};
     /// An acknowledgement from before this time is for an earlier occurrence.
     TimePoint occurrence_start{};
+    /// The time of the acknowledgement that last applied here, and the elements that it covered.
+    std::optional<TimePoint> acknowledged_at;
+    std::set<ElementId> acknowledged_elements;
+    /// The newest version when this controller began to ask the leader for a removal.
+    std::optional<Version> removal_requested_at_version;
     bool is_intermittent = false;
     bool is_new_occurrence = false;
     bool has_cleared = false;
@@ -49,7 +56,8 @@ class AlarmManager {
   void observe_condition(Alarm condition, TimePoint now, Duration monotonic);
   /// Returns whether the change must be published.
   bool update_state(AlarmState& state, TimePoint now, Duration monotonic);
-  void remove_acknowledgement(const std::string& key, TimePoint time);
+  /// For a stored acknowledgement from before state.occurrence_start.
+  void remove_acknowledgement(AlarmState& state, TimePoint acknowledged_at);
 
   const ControllerContext& context_;
   std::map<std::string, AlarmState> states_;

@@ -10,7 +10,9 @@
 
 **Cost.** One file read for each request. The latest 2,048 logouts are kept; beyond that, every session that expires before them counts as ended.
 
-**Still open.** Without a quorum a logout is answered 202, and is lost if that controller restarts before it can commit.
+**Second fix.** Without a quorum a logout was answered 202, and was lost if that controller restarted before it could commit. It now
+stays on that controller's disk until the log has it, as an override does, and the restarted controller refuses the session at once. This
+costs two small writes for each logout. `RequestDecision.LogoutWithoutAQuorumSurvivesARestart` failed without it.
 
 **Tests.** `test_reset_applies_although_the_file_keeps_its_time_and_size`, `test_logout_ends_the_session_on_every_controller` and
 `RequestDecision.LogoutWithoutAQuorumIsCommittedAfterThePartition`.

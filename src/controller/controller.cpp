@@ -359,7 +359,9 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   const bool has_state_changed =
       std::exchange(view_revision_, state_.get_revision()) != state_.get_revision();
   if (has_state_changed) {
-    view_.history = std::make_shared<const History>(state_.get_history());
+    auto history = std::make_shared<History>(state_.get_history());
+    history->ended_sessions = override_journal_.get_ended_sessions();
+    view_.history = std::move(history);
     view_.shed_revision = state_.get_orders().shed_revision;
   }
   const auto previous_events = std::exchange(view_.tracked_events, tracker_.get_views());

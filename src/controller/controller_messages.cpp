@@ -221,6 +221,8 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
       return override_recovery(std::move(request));
     }
     request.command = RejectCommand{fmt::format("controller {} is not recovering", context_.index)};
+  } else if (std::holds_alternative<EndSession>(request.command)) {
+    override_journal_.store_request(request);
   }
   forwarder_.submit_request(std::move(request), now);
   is_tick_requested_ = true;

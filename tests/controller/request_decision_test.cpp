@@ -2,7 +2,6 @@
 
 #include "base/codec.hpp"
 #include "tests/controller/controller_cluster.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -58,9 +57,10 @@ TEST_F(RequestDecision, LogoutWithoutAQuorumSurvivesARestart) {
   nodes[follower].is_cut_from_peers = true;
   ASSERT_EQ(execute(follower, EndSession{"session"}).status, CommandStatus::unavailable);
   start_controller(follower);
+  EXPECT_TRUE(get_view(follower)->history->ended_sessions->contains("session"));
   nodes[follower].is_cut_from_peers = false;
   run_for(20s);
-  EXPECT_KNOWN_BUG(get_history().ended_sessions->contains("session"));
+  EXPECT_TRUE(get_history().ended_sessions->contains("session"));
 }
 
 TEST_F(RequestDecision, RefusalThatIsNotYetCommittedHoldsForALaterCopy) {

@@ -21,11 +21,29 @@ bool OverrideJournal::has_request(std::string_view request_id) const {
 
 void OverrideJournal::add_request(const OperatorRequest& request) {
   unanswered_ids_.push_back(request.request_id);
+  store_request(request);
+}
+
+void OverrideJournal::store_request(const OperatorRequest& request) {
   if (!has_request(request.request_id)) {
     requests_.push_back(request);
     forwarder_.record_request(request);
     raft_.set_host_state(encode(requests_));
   }
+}
+
+std::shared_ptr<const EndedSessions> OverrideJournal::get_ended_sessions() const {
+  const auto& committed = context_.get_history().ended_sessions;
+  if (requests_.empty()) {
+    return committed;
+  }
+  auto sessions = std::make_shared<EndedSessions>(*committed);
+  for (const OperatorRequest& request : requests_) {
+    if (const auto* const logout = std::get_if<EndSession>(&request.command)) {
+      sessions->insert(logout->session_id);
+    }
+  }
+  return sessions;
 }
 
 void OverrideJournal::advance() {
@@ -35,7 +53,9 @@ void OverrideJournal::advance() {
     }
   }
   const auto is_recorded = [&](const OperatorRequest& request) {
-    return context_.state.find_result(request.request_id).has_value();
+    const auto* const logout = std::get_if<EndSession>(&request.command);
+    return logout != nullptr ? context_.get_history().ended_sessions->contains(logout->session_id)
+                             : context_.state.find_result(request.request_id).has_value();
   };
   if (std::erase_if(requests_, is_recorded) > 0) {
     raft_.set_host_state(encode(requests_));

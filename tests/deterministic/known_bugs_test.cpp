@@ -38,8 +38,8 @@ step = [
 
 // The first event opens nothing, so only its detectors would report it. It gives the second event
 // its version, which the history cannot derive without it.
-TEST(KnownBug, HistoryHasTheVersionThatALostEventChose) {
-  EXPECT_KNOWN_BUG(count_violations("P1 recorded version", R"(
+TEST(LostEvent, HistoryHasTheVersionThatALostEventChose) {
+  EXPECT_TRUE(count_violations("P1 recorded version", R"(
 duration_s = 16
 seed = 52000342
 step = [

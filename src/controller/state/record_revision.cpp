@@ -8,15 +8,15 @@ namespace {
 /// Spans a node's longest interval between repeats of a confirmation.
 constexpr Version provisional_version_count = 4;
 
-bool is_contradicted(const StoredEvent& event) {
-  return event.used_version && event.used_version != event.entry.table.version;
-}
-
 bool is_final(const StoredEvent& event, const History& history) {
   return history.get_newest_version() >= event.stored_at_version + provisional_version_count;
 }
 
 }  // namespace
+
+bool is_contradicted(const StoredEvent& event) {
+  return event.used_version && event.used_version != event.entry.table.version;
+}
 
 bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
                         const History& history) {

@@ -10,6 +10,9 @@
 
 namespace ras {
 
+/// Whether the newest version that the event's trips name is not that of its entry.
+bool is_contradicted(const StoredEvent& event);
+
 /// Whether another report of the event's loss may replace the stored one.
 bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
                         const History& history);

@@ -55,6 +55,9 @@ void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
     }
     // A journal can deliver an event from before a step, after that step.
     mark_events_before_step(id.snapshot_time + 2 * timing::table_life);
+    if (previous) {
+      revise_contradicted_versions(previous->image.id.snapshot_time);
+    }
   }
 }
 

@@ -99,8 +99,10 @@ class ReplicatedState {
   EventId store_event(EventRecord record, bool is_unverified, StateChanges& changes);
   /// Recomputes the episodes and entries that a change of the events at the time can affect.
   void assign_episodes(TimePoint changed_at, bool is_unverified);
-  /// Recomputes the entries that depend on a report with no table, at or before the event.
+  /// Recomputes the entries that depend on the version of the event's trips.
   void revise_substitute_versions(const StoredEvent& event);
+  /// Recomputes the entries from the first event since detected_from that its trips contradict.
+  void revise_contradicted_versions(TimePoint detected_from);
   void record_targets(const StoredEvent& event, std::span<const FeederId> feeders, TripCause cause,
                       TimePoint time);
   void store_event_trips(const EventId& event, std::span<StoredTrip> trips, StateChanges& changes);

@@ -40,6 +40,10 @@ bool is_redundant(const std::vector<StoredTrip>& trips, const StoredTrip& added)
          });
 }
 
+bool is_version_evidence(const StoredTrip& stored) {
+  return !stored.is_inferred && stored.trip.cause != TripCause::makeup;
+}
+
 bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip) {
   return std::ranges::binary_search(trips, get_trip_key(trip), {}, get_trip_key);
 }
@@ -58,6 +62,30 @@ bool is_prefix_continued(const StoredEvent& previous, const EventPrefix& prefix,
              std::ssize(prefix.events);
 }
 
+/// Adds the event's report to log. An earlier event that was never stored can have chosen its
+/// version. So if no trip names the derived version, the report names the one that the trips used.
+/// That waits until a table covers the event, since the first trips to arrive may be the exception.
+void add_stored_report(const StoredEvent& event, const History& history, EventLog& log) {
+  log.replace_report(event.record);
+  const TablePointer newest = history.find_newest_table();
+  const TablePointer used =
+      event.used_version ? history.find_version(*event.used_version) : nullptr;
+  if (!used || !is_within_life(used->image.id, event.record.detected_at) ||
+      !is_covered(newest->image.id, event.record)) {
+    return;
+  }
+  const Version derived = log.choose_table(event.record).version;
+  const auto names_derived_version = [&](const StoredTrip& stored) {
+    return is_version_evidence(stored) && stored.trip.version == derived;
+  };
+  EventRecord report = event.record;
+  report.table = used->image.id;
+  if (std::ranges::none_of(event.trips, names_derived_version) &&
+      log.choose_table(report) == report.table) {
+    log.replace_report(report);
+  }
+}
+
 /// Recomputes the entries of events, a suffix of history.events, from changed_at on. Those of
 /// kept_episodes stay as they are, unless their trips contradict them. Stops at any further episode
 /// with an entry that may not change, and returns its ID.
@@ -74,7 +102,7 @@ std::optional<EventId> revise_events(std::span<EventPointer> events, TimePoint c
     if (detected_at > changed_at + timing::table_life && stored->episode == stored->record.id) {
       break;
     }
-    log.replace_report(stored->record);
+    add_stored_report(*stored, history, log);
     if (detected_at >= changed_at) {
       StoredEvent event = *stored;
       if (!assign_released_episode(event, previous, history, decoded_tables)) {
@@ -263,7 +291,7 @@ void ReplicatedState::store_event_trips(const EventId& event, std::span<StoredTr
     } else {
       updated.trips.push_back(added);
     }
-    if (!added.is_inferred && !event.is_test && added.trip.cause != TripCause::makeup) {
+    if (!event.is_test && is_version_evidence(added)) {
       updated.used_version = std::max(updated.used_version, std::optional(added.trip.version));
     }
     changes.trips.push_back(added.trip);
@@ -286,6 +314,19 @@ void ReplicatedState::revise_substitute_versions(const StoredEvent& event) {
       [](const EventPointer& other) { return other->record.table.version == default_version; });
   if (first != history_.events.end() && (*first)->record.detected_at <= detected_at) {
     assign_episodes((*first)->record.detected_at, event.is_unverified);
+  } else if (const TablePointer newest = history_.find_newest_table();
+             newest && !event.precedes_time_step && is_covered(newest->image.id, event.record)) {
+    assign_episodes(detected_at, event.is_unverified);
+  }
+}
+
+void ReplicatedState::revise_contradicted_versions(TimePoint detected_from) {
+  const auto first = std::find_if(
+      std::ranges::lower_bound(history_.events, detected_from, {},
+                               &StoredEvent::get_comparable_time),
+      history_.events.end(), [](const EventPointer& event) { return is_contradicted(*event); });
+  if (first != history_.events.end()) {
+    assign_episodes((*first)->record.detected_at, (*first)->is_unverified);
   }
 }
 

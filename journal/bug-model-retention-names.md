@@ -1,4 +1,4 @@
-# Old records show the wrong names after 32 model revisions (open)
+# Old records showed the wrong names after 32 model revisions
 
 **Found by** an independent tester of the operator's tools (a model). After 33 commits, a retained event showed the names of revision 0. The settings
 revisions of the dropped models were gone too, although fewer than 256 existed.
@@ -8,4 +8,10 @@ revisions of the dropped models were gone too, although fewer than 256 existed.
 **Failed attempt.** Keeping each old model that changes a name leaves gaps in the list. `get_settings_model` would then bind an old table to a model
 with other branches. Names need a record of their own, which is a new stored format.
 
-**Test.** `ModelChange.RecordsKeepTheirNamesAndSettingsAfterManyRevisions`, expected to fail.
+**Fix.** An expired model leaves a small record: its time, its element counts, and the names that its successor changed. A name is
+the first such entry from the record's model on, or else that of the oldest stored model. A rollback needs only the feeder count, so
+settings now have their own limit alone. A model change in an older log still drops them, since a replay must refuse the same rollbacks.
+
+**Cost.** An appended member of the snapshot, which grows with each revision and each changed name. Names that an earlier build has dropped stay lost.
+
+**Tests.** `ModelChange.RecordsKeepTheirNamesAndSettingsAfterManyRevisions` and `ModelChange.NamesAndSettingsOfExpiredModelsSurviveASnapshot`.

@@ -108,18 +108,19 @@ GridSnapshot convert_snapshot(const GridModel& model, const GridModel& successor
   return snapshot;
 }
 
-Settings extend_settings(const GridModel& model, Settings settings, const Settings& later) {
+Settings extend_settings(std::size_t feeder_count, Settings settings, const Settings& later) {
+  const std::size_t zone_count = settings.zone_priorities.size();
+  const std::size_t contingency_count = settings.gains.size();
   append_tail(settings.zone_priorities, later.zone_priorities);
   append_tail(settings.gains, later.gains);
   append_tail(settings.modes, later.modes);
   for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
     std::ranges::copy_if(later.*list, std::back_inserter(settings.*list),
-                         [&](FeederId feeder) { return feeder >= model.feeders.size(); });
+                         [&](FeederId feeder) { return feeder >= feeder_count; });
   }
-  settings.contingency_caps_mw.insert(
-      later.contingency_caps_mw.lower_bound(model.contingencies.size()),
-      later.contingency_caps_mw.end());
-  settings.zone_caps_mw.insert(later.zone_caps_mw.lower_bound(model.zones.size()),
+  settings.contingency_caps_mw.insert(later.contingency_caps_mw.lower_bound(contingency_count),
+                                      later.contingency_caps_mw.end());
+  settings.zone_caps_mw.insert(later.zone_caps_mw.lower_bound(zone_count),
                                later.zone_caps_mw.end());
   return settings;
 }
@@ -129,7 +130,7 @@ Settings convert_settings(const GridModel& model, const GridModel& successor,
   Settings defaults = make_default_settings(successor);
   std::ranges::fill(defaults.zone_priorities,
                     std::min(std::ranges::max(settings.zone_priorities), UINT32_MAX - 1) + 1);
-  Settings converted = extend_settings(model, settings, defaults);
+  Settings converted = extend_settings(model.feeders.size(), settings, defaults);
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
     if (successor.feeders[feeder].is_protected && !model.feeders[feeder].is_protected) {
       converted.protected_feeders.push_back(feeder);

@@ -17,8 +17,9 @@ void extend_table(const GridModel& successor, ComputedTable& computed);
 GridSnapshot convert_snapshot(const GridModel& model, const GridModel& successor,
                               GridSnapshot snapshot, bool are_added_feeders_sheddable);
 
-/// settings are for model. The elements that have been added since get their values in later.
-Settings extend_settings(const GridModel& model, Settings settings, const Settings& later);
+/// settings are for a model of feeder_count feeders. The elements that have been added since get
+/// their values in later.
+Settings extend_settings(std::size_t feeder_count, Settings settings, const Settings& later);
 
 /// Added elements get the default settings, and added zones are shed last. A feeder that the
 /// successor marks as protected becomes so, but none loses its protection.

@@ -223,6 +223,8 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
     request.command = RejectCommand{fmt::format("controller {} is not recovering", context_.index)};
   } else if (std::holds_alternative<EndSession>(request.command)) {
     override_journal_.store_request(request);
+  } else if (auto* const change = std::get_if<ChangeModel>(&request.command)) {
+    change->keeps_older_settings = true;
   }
   forwarder_.submit_request(std::move(request), now);
   is_tick_requested_ = true;

@@ -183,8 +183,40 @@ TEST_F(ModelChange, RecordsKeepTheirNamesAndSettingsAfterManyRevisions) {
     proposed.branches[0].emergency_rating_mw += 1;
     commit_model(proposed);
   }
-  EXPECT_KNOWN_BUG(api::get_feeder_names(get_history(), 0, recorded_at).feeder == "Quay");
-  EXPECT_KNOWN_BUG(get_history().settings.front()->revision == 0);
+  EXPECT_EQ(api::get_feeder_names(get_history(), 0, recorded_at).feeder, "Quay");
+  EXPECT_EQ(get_history().settings.front()->revision, 0);
+}
+
+TEST_F(ModelChange, NamesAndSettingsOfExpiredModelsSurviveASnapshot) {
+  retention.model_revision_count = 2;
+  snapshot_threshold_entries = 2;
+  const auto restart_controllers = [&] {
+    for (std::uint32_t index = 0; index < controller_count; ++index) {
+      start_controller(index);
+    }
+    run_until_armed();
+  };
+  restart_controllers();
+  std::map<TimePoint, std::string> expected_names;
+  for (const std::string name : {"Quay", "Quay", "Dock", "Pier", "Pier", "Mole"}) {
+    GridModel proposed = add_substation(get_model());
+    proposed.substations[proposed.get_feeder_substation(0)].name = name;
+    proposed.contingencies[0].name = name;
+    commit_model(proposed);
+    expected_names[get_now()] = name;
+    run_for(1s);
+  }
+  restart_controllers();
+  for (const auto& [time, name] : expected_names) {
+    EXPECT_EQ(api::get_feeder_names(get_history(), 0, time).substation, name);
+    EXPECT_EQ(api::get_contingency_name(get_history(), 0, time), name);
+  }
+  const auto expected_feeders = get_history().settings.back()->settings.protected_feeders;
+  for (std::uint64_t target = 0; target < 6; ++target) {
+    EXPECT_EQ(execute(get_leader(), RollBackSettings{6 + target, target}).status,
+              CommandStatus::committed);
+    EXPECT_EQ(get_history().settings.back()->settings.protected_feeders, expected_feeders);
+  }
 }
 
 TEST_F(ModelChange, AControllerWithAnEmptyDiskGetsTheModelFromASnapshot) {

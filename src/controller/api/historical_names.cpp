@@ -1,33 +1,63 @@
 #include "controller/api/historical_names.hpp"
 
+#include <ranges>
+
 #include "grid/element_names.hpp"
 
 namespace ras::api {
 namespace {
 
-/// The latest stored model from before the time, or else the first that has the element.
-const GridModel& find_naming_model(const History& history, ElementId element, TimePoint time) {
-  const GridModel* found = history.models.front()->grid.get();
-  for (const ModelPointer& model : history.models) {
-    if (model->attribution.time <= time || element.index >= count_elements(*found, element.kind)) {
-      found = model->grid.get();
+/// The first of expired_models that has the element's name gives it, and otherwise grid does.
+struct NameSources {
+  const GridModel* grid = nullptr;
+  std::span<const std::shared_ptr<const ExpiredModel>> expired_models;
+};
+
+/// For the latest model from before the time, or else the first that has the element.
+NameSources find_name_sources(const History& history, ElementId element, TimePoint time) {
+  NameSources found{history.models.front()->grid.get()};
+  std::size_t element_count = count_elements(*found.grid, element.kind);
+  for (std::span rest = history.expired_models; !rest.empty(); rest = rest.subspan(1)) {
+    const ExpiredModel& model = *rest.front();
+    if (model.committed_at <= time || element.index >= element_count) {
+      found = {history.models.at(1)->grid.get(), rest};
+      element_count =
+          element.kind == ElementKind::feeder ? model.feeder_count : model.contingency_count;
     }
   }
-  return *found;
+  for (const ModelPointer& model : history.models | std::views::drop(1)) {
+    if (model->attribution.time <= time || element.index >= element_count) {
+      found = {model->grid.get()};
+      element_count = count_elements(*found.grid, element.kind);
+    }
+  }
+  return found;
 }
 
 }  // namespace
 
 FeederNames get_feeder_names(const History& history, FeederId feeder, TimePoint time) {
-  const GridModel& grid = find_naming_model(history, {ElementKind::feeder, feeder}, time);
-  return {grid.feeders.at(feeder).name, grid.substations[grid.get_feeder_substation(feeder)].name,
-          grid.zones[grid.get_feeder_zone(feeder)].name};
+  const NameSources sources = find_name_sources(history, {ElementKind::feeder, feeder}, time);
+  for (const auto& model : sources.expired_models) {
+    if (const auto names = model->feeder_names.find(feeder); names != model->feeder_names.end()) {
+      return {names->second[0], names->second[1], names->second[2]};
+    }
+  }
+  return ras::get_feeder_names(*sources.grid, feeder);
 }
 
 std::string get_contingency_name(const History& history, ContingencyId contingency,
                                  TimePoint time) {
-  const GridModel& grid = find_naming_model(history, {ElementKind::contingency, contingency}, time);
-  return contingency < grid.contingencies.size() ? grid.contingencies[contingency].name : "";
+  const NameSources sources =
+      find_name_sources(history, {ElementKind::contingency, contingency}, time);
+  for (const auto& model : sources.expired_models) {
+    if (const auto name = model->contingency_names.find(contingency);
+        name != model->contingency_names.end()) {
+      return name->second;
+    }
+  }
+  const auto& contingencies = sources.grid->contingencies;
+  return contingency < contingencies.size() ? contingencies[contingency].name : "";
 }
 
 }  // namespace ras::api

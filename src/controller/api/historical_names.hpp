@@ -7,12 +7,6 @@ namespace ras::api {
 
 // A record shows the names that its elements had at its time, whatever has been renamed since.
 
-struct FeederNames {
-  const std::string& feeder;
-  const std::string& substation;
-  const std::string& zone;
-};
-
 FeederNames get_feeder_names(const History& history, FeederId feeder, TimePoint time);
 /// Empty for an unknown contingency.
 std::string get_contingency_name(const History& history, ContingencyId contingency, TimePoint time);

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "controller/state/ended_sessions.hpp"
+#include "controller/state/expired_model.hpp"
 #include "controller/state/model_revision.hpp"
 #include "controller/state/records.hpp"
 #include "scheme/protocol/episode.hpp"
@@ -34,6 +35,8 @@ struct History {
   std::uint64_t id = 0;
   /// The current and recent ones, in the order of their start.
   std::vector<DetectorSilence> silences;
+  /// The revisions between 0 and the next in models, oldest first.
+  std::vector<std::shared_ptr<const ExpiredModel>> expired_models;
 
   /// Returns the event's index in events.
   std::size_t insert_event(EventPointer event);
@@ -74,7 +77,7 @@ struct History {
   std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
 
   RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions,
-             id, silences)
+             id, silences, expired_models)
 };
 
 }  // namespace ras

@@ -77,8 +77,15 @@ bool decode_models(History& history) {
 }
 
 Settings restore_settings(const History& history, const SettingsRevision& target) {
-  return extend_settings(*history.get_settings_model(target.revision)->grid, target.settings,
-                         history.settings.back()->settings);
+  const ModelPointer model = *std::prev(std::ranges::upper_bound(
+      history.models, target.revision, {}, &ModelRevision::settings_revision));
+  std::size_t feeder_count = model->grid->feeders.size();
+  for (const auto& expired : history.expired_models) {
+    if (model->revision == 0 && expired->settings_revision <= target.revision) {
+      feeder_count = expired->feeder_count;
+    }
+  }
+  return extend_settings(feeder_count, target.settings, history.settings.back()->settings);
 }
 
 }  // namespace ras

@@ -49,13 +49,12 @@ void prune_events(History& history, const RetentionLimits& limits) {
   keep_last(history.events, event_count);
 }
 
-/// Settings cannot be restored without their model, so they go with it.
 void prune_models(History& history, const RetentionLimits& limits) {
-  while (history.models.size() > limits.model_revision_count + 1) {
-    const ModelPointer oldest = *history.models.erase(history.models.begin() + 1);
-    std::erase_if(history.settings, [&](const auto& settings) {
-      return settings->revision < oldest->settings_revision;
-    });
+  auto& models = history.models;
+  while (models.size() > limits.model_revision_count + 1) {
+    history.expired_models.push_back(
+        std::make_shared<const ExpiredModel>(make_expired_model(*models[1], *models[2]->grid)));
+    models.erase(models.begin() + 1);
   }
 }
 

@@ -175,6 +175,7 @@ ControllerOutput Controller::take_output(Duration monotonic) {
   if (outstanding_computation_count_ == 0) {
     replaced_models_.clear();
   }
+  output.archive = archive_queue_.take_request(state_.get_history(), monotonic);
   output.answers = forwarder_.take_answers();
   return output;
 }
@@ -293,6 +294,8 @@ void Controller::update_alarms(Duration monotonic) {
   }
   if (consensus_.has_disk_fault) {
     add_alarm(alarms, alarm_names::disk_failure, "", "a write of the log failed or is overdue");
+  } else if (archive_queue_.has_failed()) {
+    add_alarm(alarms, alarm_names::disk_failure, "", "a write of the archive failed");
   }
   if (!mistimed_nodes_.empty()) {
     std::vector<ElementId> nodes;
@@ -335,7 +338,7 @@ void Controller::update_alarms(Duration monotonic) {
     for (const std::string_view kind :
          list_full_record_kinds(state_.get_history(), state_.get_limits())) {
       add_alarm(alarms, alarm_names::history_full, std::string(kind),
-                "at 90% of the limit, beyond which the oldest are dropped");
+                "at 90% of the limit, beyond which the oldest move to the archive");
       alarms.back().is_latched = true;
     }
     rollout_.add_alarms(field_monitor_.get_health(), view_.status.pending_step, alarms);

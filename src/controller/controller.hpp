@@ -15,6 +15,7 @@
 #include "controller/alarms/episode_alarms.hpp"
 #include "controller/alarms/field_monitor.hpp"
 #include "controller/alarms/meter_balance.hpp"
+#include "controller/archive_queue.hpp"
 #include "controller/backup_shed/makeup_planner.hpp"
 #include "controller/commands/command_tracker.hpp"
 #include "controller/commands/order_dispatcher.hpp"
@@ -68,6 +69,8 @@ struct ControllerOutput {
   std::vector<OutgoingMessage> messages;
   /// Perform it, then call handle_write_result.
   std::optional<raft::WriteRequest> write;
+  /// Perform it, then call handle_archive_result.
+  std::optional<ArchiveRequest> archive;
   /// Run each, then call handle_computation_result.
   std::vector<Computation> computations;
   /// One for each submit_request.
@@ -89,6 +92,9 @@ class Controller {
   void count_drops(DropCause cause, std::uint32_t count = 1);
   void set_send_failure_count(std::uint64_t count) { view_.status.send_failure_count = count; }
   void handle_write_result(bool is_durable, Duration monotonic);
+  void handle_archive_result(bool is_durable, Duration monotonic) {
+    archive_queue_.handle_result(is_durable, monotonic);
+  }
   void handle_computation_result(ComputationResult result, Duration monotonic);
   void submit_request(OperatorRequest request, Duration monotonic);
   /// Call about once a second.
@@ -166,6 +172,7 @@ class Controller {
   /// Committed. Empty between calls, except behind a snapshot, or while the log is replayed.
   std::deque<raft::Entry> unapplied_entries_;
   ReplicatedState state_;
+  ArchiveQueue archive_queue_;
   TelemetryStore telemetry_;
   ReportIntervals report_intervals_;
   Outbox outbox_;

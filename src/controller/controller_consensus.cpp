@@ -97,9 +97,11 @@ void Controller::handle_consensus_output(raft::Output consensus_output, TimePoin
 
 void Controller::start_snapshot_encoding(raft::LogIndex index) {
   is_encoding_snapshot_ = true;
+  SnapshotContent content = state_.take_snapshot();
+  content.unarchived_records = archive_queue_.get_batches();
   outbox_.computations.push_back(
       {ComputationKind::snapshot_encoding,
-       [index, content = state_.take_snapshot()](std::size_t /*thread_count*/) {
+       [index, content = std::move(content)](std::size_t /*thread_count*/) {
          return ComputationResult{.kind = ComputationKind::snapshot_encoding,
                                   .snapshot_index = index,
                                   .encoded_snapshot = encode_snapshot(content)};
@@ -125,6 +127,7 @@ void Controller::handle_decoded_snapshot(ComputationResult result, TimePoint now
   }
   uninstalled_snapshot_.reset();
   has_unpublished_changes_ = true;
+  archive_queue_.add_batches(std::move(result.decoded_snapshot->unarchived_records));
   state_.install_snapshot(std::move(*result.decoded_snapshot));
   adopt_model();
   registry_.adopt_stored_ids(now);
@@ -143,6 +146,10 @@ void Controller::apply_entries(TimePoint now) {
 
 void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
   const StateChanges changes = state_.apply_command(decode_log_command(*entry.payload));
+  if (!changes.expired_records.is_empty()) {
+    archive_queue_.add_batches(
+        {{entry.position.index, std::make_shared<const ExpiredRecords>(changes.expired_records)}});
+  }
   adopt_model();
   for (const EventRecord& event : changes.events) {
     registry_.add_committed(event, now);

@@ -147,6 +147,12 @@ void ControllerCluster::run_controller(std::uint32_t index) {
   for (const Computation& computation : output.computations) {
     node.controller->handle_computation_result(computation.run(1), monotonic_);
   }
+  if (output.archive) {
+    if (node.is_archive_writable) {
+      node.archive.merge(output.archive->batches);
+    }
+    node.controller->handle_archive_result(node.is_archive_writable, monotonic_);
+  }
   if (output.write) {
     if (!node.is_disk_full) {
       raft::apply_write(node.disk, *output.write);

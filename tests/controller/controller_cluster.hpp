@@ -54,6 +54,8 @@ class ControllerCluster : public testing::Test {
     bool is_cut_from_peers = false;
     bool is_cut_from_field = false;
     bool is_disk_full = false;
+    ExpiredBatches archive;
+    bool is_archive_writable = true;
     /// Its computations never finish.
     bool is_starved = false;
     /// Those that it has not run because it was starved.

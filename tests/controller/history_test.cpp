@@ -1,7 +1,6 @@
 // What the controllers have acknowledged stays as it is.
 
 #include "tests/controller/controller_cluster.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -106,17 +105,6 @@ TEST_F(StoredHistory, EventFromALongPartitionKeepsItsEntry) {
   ASSERT_NE(stored, nullptr);
   EXPECT_THAT(stored->entry.feeders, Not(IsEmpty()));
   EXPECT_THAT(get_history().tables, SizeIs(7));
-}
-
-TEST_F(StoredHistory, RecordsBeyondTheLimitAreDroppedAfterAnAlarm) {
-  retention = {.action_count = 10};
-  restart_controllers();
-  for (std::uint64_t revision = 0; revision <= 10; ++revision) {
-    EXPECT_EQ(has_alarm(0, alarm_names::history_full), revision >= 9) << revision;
-    execute(0, RollBackSettings{revision, 0}, std::to_string(revision));
-    run_for(1500ms);
-  }
-  EXPECT_KNOWN_BUG(get_history().find_action("0") != nullptr);
 }
 
 using Leadership = ControllerCluster;

@@ -45,26 +45,6 @@ std::string make_request_id(const Request& request, const OperatorCommand& comma
                      fmt::format("{} {} {}", request.user, command.index(), request.body.dump()));
 }
 
-/// Null for an action that does not act on the field.
-Json convert_field_command(const OperatorAction& action) {
-  if (!action.field_command) {
-    return {};
-  }
-  const FieldCommand& command = *action.field_command;
-  const CommandOutcome& outcome = command.outcome;
-  const auto& test_event = action.result.test_event;
-  return {{"command_id", command.id},
-          {"kind", field_command_kind_names.at(static_cast<std::size_t>(command.kind))},
-          {"state", command_state_names.at(static_cast<std::size_t>(outcome.state))},
-          {"message", outcome.message.empty() ? action.result.message : outcome.message},
-          {"event_id", test_event ? Json(to_string(*test_event)) : Json()},
-          {"requested_mw", command.requested_mw > 0 ? Json(command.requested_mw) : Json()},
-          {"actual_mw", round_mw(outcome.actual_mw)},
-          {"operated_feeders", outcome.operated_feeders},
-          {"failed_feeders", outcome.failed_feeders},
-          {"unconfirmed_feeders", outcome.unconfirmed_feeders}};
-}
-
 Json read_command(const Context& context, const CommandResult& result) {
   const auto action = context.service.get_view()->history->find_command(result.command_id);
   return action ? convert_field_command(*action) : Json();
@@ -96,15 +76,7 @@ Reply list_actions(Context& /*context*/, const Request& request) {
         make_sort_key(action->attribution.time, std::hash<std::string>{}(action->request_id)),
         *action);
   }
-  return paginator.make_page([](const OperatorAction& action) {
-    Json document = convert_attribution(action.attribution);
-    document["description"] = action.description;
-    document["feeder_count"] = action.field_command
-                                   ? action.field_command->outcome.operated_feeders.size()
-                                   : action.result.feeders.size();
-    document["command"] = convert_field_command(action);
-    return document;
-  });
+  return paginator.make_page(convert_action);
 }
 
 Reply get_command(Context& /*context*/, const Request& request) {

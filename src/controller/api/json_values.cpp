@@ -57,4 +57,41 @@ Json convert_trip(const StoredTrip& stored) {
           {"is_inferred", stored.is_inferred}};
 }
 
+Json convert_field_command(const OperatorAction& action) {
+  if (!action.field_command) {
+    return {};
+  }
+  const FieldCommand& command = *action.field_command;
+  const CommandOutcome& outcome = command.outcome;
+  const auto& test_event = action.result.test_event;
+  return {{"command_id", command.id},
+          {"kind", field_command_kind_names.at(static_cast<std::size_t>(command.kind))},
+          {"state", command_state_names.at(static_cast<std::size_t>(outcome.state))},
+          {"message", outcome.message.empty() ? action.result.message : outcome.message},
+          {"event_id", test_event ? Json(to_string(*test_event)) : Json()},
+          {"requested_mw", command.requested_mw > 0 ? Json(command.requested_mw) : Json()},
+          {"actual_mw", round_mw(outcome.actual_mw)},
+          {"operated_feeders", outcome.operated_feeders},
+          {"failed_feeders", outcome.failed_feeders},
+          {"unconfirmed_feeders", outcome.unconfirmed_feeders}};
+}
+
+Json convert_action(const OperatorAction& action) {
+  Json document = convert_attribution(action.attribution);
+  document["description"] = action.description;
+  document["feeder_count"] = action.field_command
+                                 ? action.field_command->outcome.operated_feeders.size()
+                                 : action.result.feeders.size();
+  document["command"] = convert_field_command(action);
+  return document;
+}
+
+Json convert_model_revision(const ModelRevision& model) {
+  Json document = convert_attribution(model.attribution);
+  document["revision"] = model.revision;
+  document["settings_revision"] = model.settings_revision;
+  document["summary"] = model.summary;
+  return document;
+}
+
 }  // namespace ras::api

@@ -29,6 +29,10 @@ Json convert_version(const StoredTable& table);
 Json convert_single_entry(const ComputedTable& computed, ContingencyId contingency);
 Json convert_entry_amounts(const ContingencyDetails& details);
 Json convert_trip(const StoredTrip& stored);
+/// Null for an action that does not act on the field.
+Json convert_field_command(const OperatorAction& action);
+Json convert_action(const OperatorAction& action);
+Json convert_model_revision(const ModelRevision& model);
 
 /// An object with one member for each name.
 template <std::size_t size>

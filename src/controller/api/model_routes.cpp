@@ -22,17 +22,9 @@ const ModelRevision& get_stored_model(const History& history, std::uint64_t revi
   return *stored;
 }
 
-Json convert_revision(const ModelRevision& model) {
-  Json document = convert_attribution(model.attribution);
-  document["revision"] = model.revision;
-  document["settings_revision"] = model.settings_revision;
-  document["summary"] = model.summary;
-  return document;
-}
-
 /// changes is null if the previous revision is not stored.
 Json convert_revision_with_changes(const History& history, const ModelRevision& model) {
-  Json document = convert_revision(model);
+  Json document = convert_model_revision(model);
   const ModelPointer previous = history.find_model(model.revision - 1);
   document["changes"] = previous ? list_model_changes(*previous->grid, *model.grid) : Json();
   return document;
@@ -120,7 +112,7 @@ Proposal make_proposal(const GridModel& current, const Request& request) {
 }  // namespace
 
 Reply get_model(Context& context, const Request& request) {
-  Json document = convert_revision(*context.model);
+  Json document = convert_model_revision(*context.model);
   const TablePointer active = find_table_in_use(*request.view);
   document["is_in_force"] = active && active->settings_revision >= context.model->settings_revision;
   document["pending_nodes"] = list_pending_nodes(*request.view, *context.model);
@@ -132,7 +124,7 @@ Reply list_model_revisions(Context& /*context*/, const Request& request) {
   for (const ModelPointer& model : request.get_history().models) {
     paginator.add_item({model->revision, 0}, *model);
   }
-  return paginator.make_page(convert_revision);
+  return paginator.make_page(convert_model_revision);
 }
 
 Reply get_model_revision(Context& /*context*/, const Request& request) {

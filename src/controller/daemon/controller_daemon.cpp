@@ -5,6 +5,7 @@
 
 #include "base/errors.hpp"
 #include "base/scheduling.hpp"
+#include "controller/daemon/archive_files.hpp"
 #include "controller/daemon/controller_files.hpp"
 #include "controller/daemon/controller_log.hpp"
 #include "field/daemon/daemon_program.hpp"
@@ -189,6 +190,9 @@ void ControllerDaemon::execute_output(ControllerOutput output, Duration monotoni
   for (Computation& computation : output.computations) {
     start_computation(std::move(computation));
   }
+  if (output.archive) {
+    start_archive_write(std::move(*output.archive));
+  }
   gateway_.publish_answers(output.answers, monotonic);
 }
 
@@ -203,6 +207,28 @@ void ControllerDaemon::start_computation(Computation computation) {
         });
       });
   RAS_CHECK(is_queued, "more than one computation of kind {} is outstanding", kind);
+}
+
+void ControllerDaemon::start_archive_write(ArchiveRequest request) {
+  const std::uint64_t first_index = request.batches.begin()->first;
+  const bool is_queued =
+      archive_writer_.try_submit([this, directory = config_.data_directory / "archive",
+                                  request = std::move(request)]() mutable {
+        std::optional<std::string> error;
+        try {
+          write_archive(directory, request);
+        } catch (const std::exception& exception) {
+          error = exception.what();
+        }
+        // The request returns too, so that the thread that allocated it frees it.
+        mailbox_.post([this, error = std::move(error), inputs = std::move(request)] {
+          if (std::exchange(last_archive_error_, error) != error && error) {
+            log_.write("write_failed", {{"error", *error}});
+          }
+          controller_.handle_archive_result(!error, read_monotonic_clock());
+        });
+      });
+  RAS_CHECK(is_queued, "the archive write before that of index {} has not started", first_index);
 }
 
 void ControllerDaemon::log_statistics() {

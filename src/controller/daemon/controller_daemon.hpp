@@ -39,6 +39,7 @@ class ControllerDaemon {
   void store_telemetry(Duration monotonic);
   void execute_output(ControllerOutput output, Duration monotonic);
   void start_computation(Computation computation);
+  void start_archive_write(ArchiveRequest request);
   void log_statistics();
 
   const std::filesystem::path config_path_;
@@ -55,12 +56,14 @@ class ControllerDaemon {
   Bytes datagram_;
   TelemetryBatch telemetry_;
   std::optional<std::string> last_write_error_;
+  std::optional<std::string> last_archive_error_;
   Duration longest_cycle_{};
   std::uint64_t logged_drop_total_ = 0;
 
   // Last, so that their threads end before the members that they use are destroyed.
   TelemetryIngest ingest_;
   StoreWriter store_writer_;
+  BackgroundWorker archive_writer_{1};
   std::array<std::optional<BackgroundWorker>, computation_kind_count> workers_;
 };
 

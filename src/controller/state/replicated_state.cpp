@@ -23,7 +23,7 @@ StateChanges ReplicatedState::apply_command(const LogCommand& command) {
   // Pruning walks the whole history, so it runs with each table and not with each batch of trips.
   if (!std::holds_alternative<RecordTrips>(command) ||
       history_.other_trips->size() > 2 * limits_.other_trip_count) {
-    apply_retention(history_, limits_);
+    changes.expired_records = apply_retention(history_, limits_);
   }
   if (history_.models.size() > 1) {
     ledger_.erase_retired_feeders(*model_);

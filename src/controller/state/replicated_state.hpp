@@ -39,8 +39,10 @@ struct SnapshotContent {
   History history;
   ShedLedger ledger;
   StandingOrders orders;
+  /// No part of the state: what the snapshot's author has yet to write to its archive.
+  ExpiredBatches unarchived_records;
 
-  RAS_FIELDS(history, ledger, orders)
+  RAS_FIELDS(history, ledger, orders, unarchived_records)
 };
 
 Bytes encode_snapshot(const SnapshotContent& content);
@@ -56,6 +58,7 @@ struct StateChanges {
   std::optional<TripOrder> makeup;
   /// For an operator request: its ID and its result.
   std::optional<std::pair<std::string, CommandResult>> answer;
+  ExpiredRecords expired_records;
 };
 
 /// The state machine of the replicated log. It depends on the commands alone, so every controller

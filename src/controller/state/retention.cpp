@@ -13,11 +13,13 @@ constexpr Version held_version_count = 9;
 /// A detector that has returned repeats its reports within this many versions.
 constexpr Version silence_grace_version_count = 16;
 
+/// Returns the removed elements.
 template <typename Sequence>
-void keep_last(Sequence& sequence, std::size_t count) {
-  if (sequence.size() > count) {
-    sequence.erase(sequence.begin(), sequence.end() - static_cast<std::ptrdiff_t>(count));
-  }
+auto keep_last(Sequence& sequence, std::size_t count) {
+  const auto end = sequence.end() - static_cast<std::ptrdiff_t>(std::min(count, sequence.size()));
+  std::vector<typename Sequence::value_type> removed(sequence.begin(), end);
+  sequence.erase(sequence.begin(), end);
+  return removed;
 }
 
 std::size_t get_size_bytes(const StoredTable& table) {
@@ -32,7 +34,7 @@ std::size_t count_feeder_records(const StoredEvent& event) {
   return event.trips.size() + event.entry.feeders.size();
 }
 
-void prune_events(History& history, const RetentionLimits& limits) {
+std::vector<EventPointer> prune_events(History& history, const RetentionLimits& limits) {
   std::size_t event_count = 0;
   std::size_t record_count = 0;
   for (const EventPointer& event : history.events | std::views::reverse) {
@@ -46,16 +48,19 @@ void prune_events(History& history, const RetentionLimits& limits) {
       break;
     }
   }
-  keep_last(history.events, event_count);
+  return keep_last(history.events, event_count);
 }
 
-void prune_models(History& history, const RetentionLimits& limits) {
+std::vector<ModelPointer> prune_models(History& history, const RetentionLimits& limits) {
+  std::vector<ModelPointer> removed;
   auto& models = history.models;
   while (models.size() > limits.model_revision_count + 1) {
     history.expired_models.push_back(
         std::make_shared<const ExpiredModel>(make_expired_model(*models[1], *models[2]->grid)));
+    removed.push_back(models[1]);
     models.erase(models.begin() + 1);
   }
+  return removed;
 }
 
 /// Adds the tables of the real events, or of the tests, newest first, up to max_bytes.
@@ -166,17 +171,19 @@ std::vector<std::string_view> list_full_record_kinds(const History& history,
   return kinds;
 }
 
-void apply_retention(History& history, const RetentionLimits& limits) {
-  prune_events(history, limits);
+ExpiredRecords apply_retention(History& history, const RetentionLimits& limits) {
+  ExpiredRecords expired;
+  expired.events = prune_events(history, limits);
   prune_tables(history, limits);
-  prune_models(history, limits);
-  keep_last(history.settings, limits.settings_revision_count);
-  keep_last(history.actions, limits.action_count);
+  expired.models = prune_models(history, limits);
+  expired.settings = keep_last(history.settings, limits.settings_revision_count);
+  expired.actions = keep_last(history.actions, limits.action_count);
   if (history.other_trips->size() > limits.other_trip_count) {
     auto trips = *history.other_trips;
-    keep_last(trips, limits.other_trip_count);
+    expired.other_trips = keep_last(trips, limits.other_trip_count);
     history.other_trips = std::make_shared<const std::vector<TripRecord>>(std::move(trips));
   }
+  return expired;
 }
 
 }  // namespace ras

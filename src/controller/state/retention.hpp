@@ -27,6 +27,25 @@ struct RetentionLimits {
   std::size_t silence_table_bytes = std::size_t{4} << 20;
 };
 
+/// What one command has moved out of the history, oldest first.
+struct ExpiredRecords {
+  std::vector<EventPointer> events;
+  std::vector<TripRecord> other_trips;
+  std::vector<std::shared_ptr<const SettingsRevision>> settings;
+  std::vector<std::shared_ptr<const OperatorAction>> actions;
+  /// ModelRevision::grid is null after a snapshot.
+  std::vector<ModelPointer> models;
+
+  bool is_empty() const {
+    return events.empty() && other_trips.empty() && settings.empty() && actions.empty() &&
+           models.empty();
+  }
+  RAS_FIELDS(events, other_trips, settings, actions, models)
+};
+
+/// By the log index of the command.
+using ExpiredBatches = std::map<std::uint64_t, std::shared_ptr<const ExpiredRecords>>;
+
 /// Call at the commit of each version.
 void record_silences(History& history, std::span<const std::uint32_t> silent_detectors);
 
@@ -35,6 +54,6 @@ std::vector<std::string_view> list_full_record_kinds(const History& history,
                                                      const RetentionLimits& limits);
 
 /// Removes the oldest records, and whole episodes only, until the history is within the limits.
-void apply_retention(History& history, const RetentionLimits& limits);
+ExpiredRecords apply_retention(History& history, const RetentionLimits& limits);
 
 }  // namespace ras

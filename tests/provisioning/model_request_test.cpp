@@ -100,6 +100,39 @@ TEST_F(ModelRequestTest, ACaseAloneKeepsTheGroups) {
   EXPECT_EQ(make_request().successor.groups.size(), 1);
 }
 
+TEST_F(ModelRequestTest, ACaseKeepsTheValuesThatItDoesNotState) {
+  commission_from_case();
+  model.frequency = {.security_limit_hz = 49.6,
+                     .underfrequency_stages_hz = {49.4, 49.2, 49.0, 48.8, 48.6},
+                     .droop_pu = 0.3};
+  model.generators[0].inertia_mw_s = 500;
+  model.generators[1].participation = 0;
+  model.feeders[0].underfrequency_stage = 4;
+  model.feeders[1].underfrequency_stage.reset();
+  model.feeders[1].is_protected = true;
+  EXPECT_EQ(convert_grid_to_json(make_request().successor), convert_grid_to_json(model));
+  files.feeders_file = write_file(
+      "feeders.csv", get_feeder_register().export_csv(model, make_default_settings(model)));
+  EXPECT_EQ(convert_grid_to_json(make_request().successor), convert_grid_to_json(model));
+}
+
+TEST_F(ModelRequestTest, ACaseChangesTheCapacityOnlyOfAUnitWithImportedDynamics) {
+  commission_from_case();
+  std::string changed_case(triangle_case);
+  files.grid_file =
+      write_file("case.m", changed_case.replace(changed_case.find(" 300 "), 5, " 250 "));
+  EXPECT_EQ(make_request().successor.generators[0].capacity_mw, 250);
+  model.generators[0].capacity_mw = 200;
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("capacity_mw")));
+}
+
+TEST_F(ModelRequestTest, ACaseDoesNotConvertAnInterconnectorToAGenerator) {
+  files.overrides.interconnector_rows = {2};
+  commission_from_case();
+  files.overrides = {};
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--interconnector 2")));
+}
+
 TEST_F(ModelRequestTest, AReinstatedFeederIsInhibitedAsItsRowSays) {
   Settings listed = make_default_settings(model);
   listed.inhibited_feeders = {3};

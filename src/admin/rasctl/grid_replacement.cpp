@@ -3,9 +3,11 @@
 #include <set>
 
 #include "admin/config/file_names.hpp"
+#include "admin/config/scheme_file.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/grid_file.hpp"
+#include "grid/import/case_derivation.hpp"
 
 namespace ras::rasctl {
 namespace {
@@ -66,7 +68,74 @@ void refuse_shifted_feeders(const GridModel& current, const GridModel& proposed,
   }
 }
 
+/// row is the unit's row of mpc.gen, from 1.
+void keep_unit_dynamics(const Generator& current, const std::string& case_file, std::size_t row,
+                        Generator& unit) {
+  const auto is_equal = [](double first, double second) { return std::abs(first - second) < 1e-3; };
+  if (current.is_interconnector && !unit.is_interconnector && !current.is_retired) {
+    throw InputError(
+        "{0}: mpc.gen row {1} is an interconnector in service; add --interconnector {1}", case_file,
+        row);
+  }
+  if (current.is_interconnector || unit.is_interconnector) {
+    return;
+  }
+  if (current.participation == 0 && current.output_mw > 0) {
+    unit.participation = 0;
+  }
+  if (is_equal(current.inertia_mw_s, inertia_constant_s * current.capacity_mw)) {
+    return;
+  }
+  if (!is_equal(current.capacity_mw, unit.capacity_mw)) {
+    throw InputError(
+        "{}: mpc.gen row {} has a capacity of {:.3f} MW, but the unit in service has edited "
+        "dynamics with capacity_mw {:.3f}; correct PMAX, or first commit the new capacity_mw in "
+        "the file of `rasctl model export`",
+        case_file, row, unit.capacity_mw, current.capacity_mw);
+  }
+  unit.inertia_mw_s = current.inertia_mw_s;
+}
+
 }  // namespace
+
+std::optional<std::uint64_t> find_deployed_revision(const std::string& grid_file) {
+  if (!is_deployed_model(grid_file)) {
+    return std::nullopt;
+  }
+  const fs::path deployment = fs::canonical(grid_file).parent_path().parent_path();
+  return load_scheme_file(get_node_directory(deployment, {Role::controller, 0}) /
+                          file_names::scheme)
+      .layout.model_revision;
+}
+
+void keep_commissioned_values(const GridModel& current, const std::string& case_file,
+                              GridModel& imported) {
+  // merge_model refuses another nominal frequency.
+  if (imported.frequency.nominal_hz != current.frequency.nominal_hz) {
+    return;
+  }
+  imported.frequency = current.frequency;
+  const IdMaps ids = match_models(current, imported);
+  for (std::size_t index = 0; index < ids.generators.size(); ++index) {
+    if (ids.generators[index] < current.generators.size()) {
+      keep_unit_dynamics(current.generators[ids.generators[index]], case_file, index + 1,
+                         imported.generators[index]);
+    }
+  }
+  for (std::size_t index = 0; index < ids.feeders.size(); ++index) {
+    Feeder& feeder = imported.feeders[index];
+    if (const FeederId id = ids.feeders[index];
+        id < current.feeders.size() && !current.feeders[id].is_retired) {
+      feeder.is_protected = current.feeders[id].is_protected;
+      feeder.underfrequency_stage = current.feeders[id].underfrequency_stage;
+    } else if (feeder.underfrequency_stage >= current.frequency.underfrequency_stages_hz.size()) {
+      feeder.underfrequency_stage.reset();
+    }
+  }
+  fmt::print(stderr,
+             "note: {}: the dynamics in service are kept; derived ones apply to new units\n",
+             case_file);
+}
 
 std::vector<Rename> list_deployed_renames(const GridModel& current, const std::string& grid_file) {
   if (!is_deployed_model(grid_file)) {

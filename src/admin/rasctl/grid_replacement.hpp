@@ -17,6 +17,15 @@ struct Rename {
 /// Throws InputError if the two use an ID for different equipment.
 std::vector<Rename> list_deployed_renames(const GridModel& current, const std::string& grid_file);
 
+/// The revision that a deployment's authority/grid.json was written for; nullopt for any other
+/// file.
+std::optional<std::uint64_t> find_deployed_revision(const std::string& grid_file);
+
+/// Replaces the values that the import of case_file has assumed with those of current, for the
+/// elements that both have. Throws InputError if the case contradicts one.
+void keep_commissioned_values(const GridModel& current, const std::string& case_file,
+                              GridModel& imported);
+
 /// Throws InputError if proposed, which files.grid_file describes, would discard a register, or
 /// would give an ID that a node can have to other equipment.
 void check_grid_replacement(const GridModel& current, const GridModel& proposed,

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "admin/rasctl/grid_replacement.hpp"
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
 
@@ -58,6 +59,9 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
                                                   : load_case(files.grid_file, files.overrides,
                                                               !files.contingencies_file.empty());
   GridModel grid = imported.model;
+  if (!base.buses.empty() && !files.grid_file.empty() && !is_json_grid(files.grid_file)) {
+    keep_commissioned_values(base, files.grid_file, grid);
+  }
   const double case_load_mw = get_total_load_mw(grid);
   if (!files.contingencies_file.empty() && files.groups_file.empty() && !grid.groups.empty()) {
     fmt::print(

@@ -7,6 +7,9 @@
 
 namespace ras {
 
+/// Assumed for every unit, on its capacity.
+inline constexpr double inertia_constant_s = 4;
+
 /// Groups the buses into substations, and those into zones. The model has its branches already.
 void derive_substations(ImportedGrid& grid, const MatpowerCase& source, std::uint32_t zone_count);
 

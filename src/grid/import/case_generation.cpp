@@ -12,7 +12,6 @@
 namespace ras {
 namespace {
 
-constexpr double inertia_constant_s = 4;
 constexpr double interconnector_capacity_margin = 1.03;
 
 // A stressed case is a weak system, such as one with much inverter-based generation.

@@ -1,5 +1,9 @@
 #include "admin/provisioning/deployment_update.hpp"
 
+#include <fmt/format.h>
+
+#include <set>
+
 #include "admin/config/file_names.hpp"
 #include "admin/config/scheme_file.hpp"
 #include "admin/provisioning/file_writer.hpp"
@@ -26,20 +30,42 @@ fs::path get_first_controller_directory(const fs::path& deployment) {
   return get_node_directory(deployment, {Role::controller, 0});
 }
 
+/// A model, with what it puts in each node's files.
+struct ModelEquipment {
+  GridModel grid;
+  std::map<NodeId, std::uint32_t> digests = compute_equipment_digests(grid);
+  // By substation.
+  std::vector<std::vector<PointId>> points = list_substation_points(grid);
+  std::vector<std::vector<FeederConfig>> feeders = group_feeders_by_substation(grid);
+
+  /// 0 if the node is not in service.
+  std::uint32_t get_digest(NodeId node) const {
+    return digests.contains(node) ? digests.at(node) : 0;
+  }
+};
+
+std::set<PointId> list_mapped_points(const StationLanConfig& mapping) {
+  std::set<PointId> points;
+  for (const Subscription& block : mapping.subscriptions) {
+    std::ranges::transform(block.points, std::inserter(points, points.end()), &PointMapping::point);
+  }
+  return points;
+}
+
 /// Carries a site's edits over from the files for the earlier model to the standard files for the
 /// new one.
 class EditKeeper {
  public:
-  EditKeeper(const GridModel& earlier, const GridModel& grid)
-      : earlier_(earlier),
-        earlier_points_(list_substation_points(earlier)),
-        points_(list_substation_points(grid)),
-        earlier_feeders_(group_feeders_by_substation(earlier)) {}
+  EditKeeper(const GridModel& first, const GridModel& earlier, const GridModel& grid,
+             const ModelFetcher& fetch_models)
+      : first_{first}, earlier_{earlier}, current_{grid}, fetch_models_(fetch_models) {}
 
-  void keep_edits(const fs::path& directory, NodeFiles& files) const {
+  const std::vector<std::string>& get_notes() const { return notes_; }
+
+  void keep_edits(const fs::path& directory, NodeFiles& files) {
     const NodeId node = files.node.node;
     const NodeFile existing = load_node_file(directory / file_names::node);
-    if (existing.listen != files.node.listen && !is_retired(earlier_, node)) {
+    if (existing.listen != files.node.listen && !is_retired(earlier_.grid, node)) {
       throw InputError("the inventory has listen = {} for {}, but a node in service keeps {}",
                        format_plane_endpoints(files.node.listen), to_string(node),
                        format_plane_endpoints(existing.listen));
@@ -47,10 +73,14 @@ class EditKeeper {
     files.node.data_directory =
         TomlFile(directory / file_names::node).get_root().get("data_directory").as_string();
     files.node.api_endpoints = existing.api_endpoints;
-    keep_feeder_settings(existing, files.node);
+    const ModelEquipment& base = find_base_model(node, existing.equipment_digest);
+    keep_feeder_settings(base, existing, files.node);
     if (files.station_lan) {
       const StationLanConfig mapping = load_station_lan_config(directory / file_names::station_lan);
-      files.station_lan = update_mapping(node, mapping, *files.station_lan);
+      files.station_lan = update_mapping(base, files.node, mapping, *files.station_lan);
+      if (node.role == Role::substation) {
+        note_unmapped_points(directory / file_names::station_lan, node.index, *files.station_lan);
+      }
       if (files.station_lan == mapping) {
         files.station_lan.reset();
       }
@@ -58,13 +88,31 @@ class EditKeeper {
   }
 
  private:
+  /// The model that a node.toml with the digest was written for. One that was copied back from
+  /// its node can be older than the last update.
+  const ModelEquipment& find_base_model(NodeId node, std::uint32_t digest) {
+    digest = digest == 0 ? first_.get_digest(node) : digest;
+    if (digest == 0 || digest == earlier_.get_digest(node) || digest == current_.get_digest(node)) {
+      return earlier_;
+    }
+    if (stored_.empty()) {
+      for (GridModel& grid : fetch_models_()) {
+        stored_.push_back({std::move(grid)});
+      }
+    }
+    const auto match = std::ranges::find(
+        stored_, digest, [&](const ModelEquipment& model) { return model.get_digest(node); });
+    return match == stored_.end() ? earlier_ : *match;
+  }
+
   /// A feeder keeps its under-frequency settings unless the model has changed its stage.
-  void keep_feeder_settings(const NodeFile& existing, NodeFile& file) const {
+  static void keep_feeder_settings(const ModelEquipment& base, const NodeFile& existing,
+                                   NodeFile& file) {
     const auto get_stage_hz = [](const FeederConfig& feeder) {
       return feeder.underfrequency.value_or(UnderfrequencyStage{}).frequency_hz;
     };
     for (FeederConfig& feeder : file.feeders) {
-      const std::vector<FeederConfig>& standard = earlier_feeders_[file.node.index];
+      const std::vector<FeederConfig>& standard = base.feeders[file.node.index];
       const auto earlier = std::ranges::find(standard, feeder.feeder, &FeederConfig::feeder);
       const auto edited = std::ranges::find(existing.feeders, feeder.feeder, &FeederConfig::feeder);
       if (earlier != standard.end() && edited != existing.feeders.end() &&
@@ -74,25 +122,71 @@ class EditKeeper {
     }
   }
 
-  StationLanConfig update_mapping(NodeId node, const StationLanConfig& mapping,
+  /// A mapping that was copied back alone can be older than base. So the points without which the
+  /// node does not start count as added, and every retired point as removed.
+  std::vector<PointId> list_base_points(const ModelEquipment& base, const NodeFile& file,
+                                        const StationLanConfig& mapping) const {
+    const std::vector<PointId>& standard = base.points[file.node.index];
+    std::set<PointId> points(standard.begin(), standard.end());
+    const bool has_stage = std::ranges::any_of(
+        file.feeders, [](const FeederConfig& feeder) { return feeder.underfrequency.has_value(); });
+    std::erase_if(points, [&](PointId point) {
+      return point.kind == PointKind::feeder || (point.kind == PointKind::frequency && has_stage);
+    });
+    for (const PointId point : list_mapped_points(mapping)) {
+      if (find_point_substation(current_.grid, point) == file.node.index &&
+          is_retired(current_.grid, point)) {
+        points.insert(point);
+      }
+    }
+    return {points.begin(), points.end()};
+  }
+
+  StationLanConfig update_mapping(const ModelEquipment& base, const NodeFile& file,
+                                  const StationLanConfig& mapping,
                                   const StationLanConfig& standard) const {
+    const NodeId node = file.node;
     if (node.role == Role::substation) {
-      return update_substation_mapping(mapping, node.index, earlier_points_[node.index],
-                                       points_[node.index]);
+      return update_substation_mapping(mapping, node.index, list_base_points(base, file, mapping),
+                                       current_.points[node.index]);
     }
     const std::vector<MonitoredElement> elements = list_monitored_elements(standard);
     const std::size_t relay_count =
         elements.empty() ? max_relay_count : elements.front().count_relays();
-    return update_detector_mapping(
-        mapping, make_detector_lan_config(earlier_, node.index / 2, mapping.link, relay_count),
-        standard);
+    StationLanConfig base_standard =
+        make_detector_lan_config(base.grid, node.index / 2, mapping.link, relay_count);
+    for (ContingencyId id = 0; id < current_.grid.contingencies.size(); ++id) {
+      if (current_.grid.contingencies[id].is_retired) {
+        base_standard.elements.push_back({id});
+      }
+    }
+    return update_detector_mapping(mapping, base_standard, standard);
   }
 
-  const GridModel& earlier_;
-  // By substation.
-  std::vector<std::vector<PointId>> earlier_points_;
-  std::vector<std::vector<PointId>> points_;
-  std::vector<std::vector<FeederConfig>> earlier_feeders_;
+  /// The site may have removed such a point, or have replaced the file with an older one.
+  void note_unmapped_points(const fs::path& path, SubstationId substation,
+                            const StationLanConfig& mapping) {
+    const std::set<PointId> mapped = list_mapped_points(mapping);
+    std::vector<std::string> names;
+    for (const PointId point : current_.points[substation]) {
+      if (!mapped.contains(point)) {
+        names.push_back(fmt::format(
+            "{} {}", point_kind_names.at(static_cast<std::size_t>(point.kind)), point.index));
+      }
+    }
+    if (!names.empty()) {
+      notes_.push_back(fmt::format("{}: no subscription has the point of {}", path.string(),
+                                   fmt::join(names, ", ")));
+    }
+  }
+
+  const ModelEquipment first_;
+  const ModelEquipment earlier_;
+  const ModelEquipment current_;
+  const ModelFetcher& fetch_models_;
+  /// Empty until a node needs them.
+  std::vector<ModelEquipment> stored_;
+  std::vector<std::string> notes_;
 };
 
 /// The layout of the grid, with what no change of the model alters taken from the deployment.
@@ -123,21 +217,23 @@ GridModel load_first_model(const fs::path& deployment) {
   return load_grid(get_first_controller_directory(deployment) / file_names::grid);
 }
 
-void update_deployment(const fs::path& deployment, const GridModel& grid, std::uint64_t revision,
-                       const Settings& settings, const DeploymentPlan& plan) {
+std::vector<std::string> update_deployment(const fs::path& deployment, const GridModel& grid,
+                                           std::uint64_t revision, const Settings& settings,
+                                           const DeploymentPlan& plan,
+                                           const ModelFetcher& fetch_models) {
   const NodeCounts counts = count_nodes(grid, plan);
   const SchemeLayout layout = make_updated_layout(deployment, grid, revision, plan);
   const KeyRing master_keys = load_master_keys(deployment);
   const fs::path model_path = get_authority_directory(deployment) / file_names::grid;
-  const GridModel earlier =
-      fs::exists(model_path) ? load_grid(model_path) : load_first_model(deployment);
+  const GridModel first = load_first_model(deployment);
+  const GridModel earlier = fs::exists(model_path) ? load_grid(model_path) : first;
   if (!keeps_ids(earlier, grid)) {
     throw InputError(
         "{} has IDs that revision {} of the controllers' model lacks or uses otherwise; after a "
         "restore from a backup, commit that file first",
         model_path.string(), revision);
   }
-  const EditKeeper keeper(earlier, grid);
+  EditKeeper keeper(first, earlier, grid, fetch_models);
   auto digests = compute_equipment_digests(grid);
   std::vector<NodeFiles> nodes = list_node_files(grid, plan);
   std::vector<fs::path> replaced_mappings;
@@ -169,6 +265,7 @@ void update_deployment(const fs::path& deployment, const GridModel& grid, std::u
   save_grid(grid, model_path);
   save_node_counts(deployment, counts);
   sync_file_system(deployment);
+  return keeper.get_notes();
 }
 
 }  // namespace ras

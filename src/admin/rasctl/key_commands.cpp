@@ -27,9 +27,10 @@ Json fetch_key_status(Session& session, const std::string& deployment) {
   const Json health = session.get_connection().fetch_json("/health");
   Json pending_nodes = Json::array();
   for (const NodeId node : load_node_counts(deployment).list_nodes()) {
-    if (node.role != Role::controller) {
-      const Json& item =
-          health.at(node.role == Role::detector ? "detectors" : "substations").at(node.index);
+    const Json& items = health.at(node.role == Role::detector ? "detectors" : "substations");
+    // A model that was restored from a backup can lack the node.
+    if (node.role != Role::controller && node.index < items.size()) {
+      const Json& item = items.at(node.index);
       if (item.at("state") == "retired") {
         continue;
       }

@@ -1,5 +1,6 @@
 #include "admin/provisioning/deployment_update.hpp"
 #include "admin/provisioning/inventory.hpp"
+#include "admin/rasctl/grid_replacement.hpp"
 #include "admin/rasctl/model_request.hpp"
 #include "admin/rasctl/settings_change.hpp"
 #include "grid/change/model_merge.hpp"
@@ -86,11 +87,53 @@ void submit_model(Session& session, const ChangeOptions& options, const GridMode
   });
 }
 
+/// The revisions whose models the controllers still have.
+std::vector<std::uint64_t> fetch_stored_revisions(Session& session) {
+  constexpr std::size_t max_revision_count = 100;
+  std::vector<std::uint64_t> revisions;
+  for (const Json& item :
+       session.get_connection().fetch_items("/model/history", max_revision_count)) {
+    revisions.push_back(item.at("revision"));
+  }
+  return revisions;
+}
+
+/// Whether grid_file is a deployment's authority/grid.json, and latest is that model or a later
+/// one. The file is only as new as the last `model provision`.
+bool is_deployed_model_committed(Session& session, const std::string& grid_file,
+                                 const Json& latest) {
+  const auto revision = find_deployed_revision(grid_file);
+  if (!revision) {
+    return false;
+  }
+  const GridModel deployed = load_grid(grid_file);
+  const Json document = convert_grid_to_json(deployed);
+  if (document == latest.at("grid")) {
+    return true;
+  }
+  if (std::ranges::count(fetch_stored_revisions(session), *revision) > 0) {
+    return document == fetch_revision(session, revision).at("grid");
+  }
+  return latest.at("revision") > *revision && keeps_ids(deployed, parse_revision_grid(latest));
+}
+
 void commit_model(Session& session, const ModelArguments& arguments) {
-  const Json revision = fetch_revision(session);
+  Json revision = fetch_revision(session);
   const CurrentSettings settings = fetch_settings(session);
+  ModelArguments files = arguments;
+  const bool is_committed = is_deployed_model_committed(session, files.grid_file, revision);
+  if (is_committed) {
+    fmt::print(stderr, "note: {} is ignored: the controllers have that model or a later one\n",
+               std::exchange(files.grid_file, {}));
+  }
   const auto [successor, body] = make_model_request(
-      parse_revision_grid(revision), settings.settings, arguments, !arguments.change.is_preview);
+      parse_revision_grid(revision), settings.settings, files, !arguments.change.is_preview);
+  if (is_committed && body.at("grid") == revision.at("grid")) {
+    revision.erase("grid");
+    revision["changes"] = Json::array();
+    return session.print_result(
+        revision, [](const Json& shown) { print_model_changes(shown.at("changes")); });
+  }
   submit_model(session, arguments.change, successor, body,
                {{"expected_revision", revision.at("revision")},
                 {"expected_settings_revision", settings.revision}});
@@ -159,7 +202,17 @@ void provision_model(Session& session, const ModelArguments& arguments) {
   }
   const Settings settings = fetch_settings(session).settings;
   validate_settings(grid, settings);
-  update_deployment(arguments.deployment, grid, revision.at("revision"), settings, plan);
+  const auto fetch_models = [&] {
+    std::vector<GridModel> models;
+    for (const std::uint64_t stored : fetch_stored_revisions(session)) {
+      models.push_back(parse_revision_grid(fetch_revision(session, stored)));
+    }
+    return models;
+  };
+  for (const std::string& note : update_deployment(
+           arguments.deployment, grid, revision.at("revision"), settings, plan, fetch_models)) {
+    fmt::print(stderr, "note: {}\n", note);
+  }
   session.print_result(fetch_model_status(session), [&](const Json& status) {
     fmt::print("Updated {}/nodes.\n", arguments.deployment);
     print_model_status(status);

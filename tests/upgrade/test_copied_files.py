@@ -1,0 +1,58 @@
+"""`model provision` on files that were copied back from a node that lacks an earlier change."""
+
+import json
+import shutil
+import tomllib
+
+from scheme_in_service import SchemeInService
+from upgrade_grid import FEEDER_COUNT, FEEDERS_PER_BUS, UNDERFREQUENCY_FEEDER, make_grid
+
+
+def test_files_of_an_older_revision_get_every_later_change(namespace, tmp_path):
+    def provision_grid():
+        (tmp_path / "grid.json").write_text(json.dumps(grid))
+        scheme.run_rasctl("model", "commit", "--grid", "grid.json")
+        status, _, error = scheme.call_rasctl(
+            "model", "provision", "--deployment", scheme.staging, "--inventory", "inventory.toml"
+        )
+        assert status == 0, error
+        return error
+
+    def copy_back(*names):
+        for name in names:
+            shutil.copy(scheme.root / "nodes/substation-2" / name, staged_directory)
+
+    def list_mapped_points(kind):
+        blocks = load_file("station_lan.toml")["subscription"]
+        points = [point for block in blocks for point in block["points"]]
+        return sorted(point["index"] for point in points if point["kind"] == kind)
+
+    def load_file(name):
+        return tomllib.loads((staged_directory / name).read_text())
+
+    scheme = SchemeInService(namespace, tmp_path)
+    shutil.copytree(scheme.root, scheme.staging)
+    staged_directory = scheme.staging / "nodes/substation-2"
+    scheme.start_controllers()
+    grid = make_grid()
+    grid["feeders"].append(grid["feeders"][FEEDERS_PER_BUS] | {"name": "Mill"})
+    grid["feeders"][FEEDERS_PER_BUS]["is_retired"] = True
+    grid["feeders"][UNDERFREQUENCY_FEEDER]["underfrequency_stage"] = None
+    grid["branches"].append(grid["branches"][2])
+    provision_grid()
+
+    copy_back("station_lan.toml")
+    grid["feeders"].append(grid["feeders"][-1] | {"name": "Quay"})
+    notes = provision_grid()
+    expected_feeders = list(range(FEEDERS_PER_BUS + 1, FEEDER_COUNT + 2))
+    assert list_mapped_points("feeder") == expected_feeders
+    blocks = [block for block in load_file("station_lan.toml")["publication"] if not block["test"]]
+    assert set(expected_feeders) <= {feeder for block in blocks for feeder in block["feeders"]}
+    assert "branch_to 3" in notes
+
+    copy_back("station_lan.toml", "node.toml")
+    grid["feeders"][0]["load_mw"] += 1
+    assert "branch_to" not in provision_grid()
+    assert list_mapped_points("feeder") == expected_feeders
+    assert list_mapped_points("branch_to") == [2, 3]
+    assert all("underfrequency_hz" not in feeder for feeder in load_file("node.toml")["feeder"])

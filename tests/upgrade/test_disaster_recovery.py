@@ -1,5 +1,6 @@
 """The documented backup, restore, replacement and override, with feeders open meanwhile."""
 
+import json
 import shutil
 
 import pytest
@@ -30,6 +31,23 @@ def restore_first_controller(scheme, lost_controllers):
     for controller in lost_controllers:
         shutil.rmtree(get_data_directory(scheme, controller))
     shutil.copytree(scheme.directory / "backup", get_data_directory(scheme, CONTROLLERS[0]))
+
+
+def restore_all_controllers(scheme):
+    scheme.stop_nodes(CONTROLLERS)
+    restore_first_controller(scheme, CONTROLLERS)
+    scheme.start_nodes(CONTROLLERS)
+    scheme.wait_until_armed()
+
+
+def commit_rating(scheme, rating_mw):
+    text = f"from,to,circuit,rating_mw\nPlant,Town,2,{rating_mw}\n"
+    (scheme.directory / "ratings.csv").write_text(text)
+    scheme.change_model("commit", "--ratings", "ratings.csv")
+
+
+def read_rating_mw(scheme):
+    return json.loads(scheme.run_rasctl("model", "export"))["branches"][1]["emergency_rating_mw"]
 
 
 def override_recovery(scheme, index):
@@ -114,3 +132,36 @@ def test_controller_that_returns_after_an_override_keeps_its_log_and_rejoins(sch
     assert scheme.read_documents(["/settings"], 2)["/settings"]["revision"] == 0
     scheme.restore_grid()
     shed_for_loss(scheme, 1)
+
+
+def test_deployed_model_does_not_revert_a_later_revision_of_the_backup(scheme):
+    commit_rating(scheme, 700)
+    scheme.roll_out_files({})
+    for controller in CONTROLLERS:
+        for path in (scheme.staging / "nodes" / controller).glob("*.json"):
+            shutil.copy(path, scheme.root / "nodes" / controller)
+    commit_rating(scheme, 560)
+    back_up_first_controller(scheme)
+    restore_all_controllers(scheme)
+    scheme.run_rasctl("model", "commit", "--grid", scheme.staging / "authority/grid.json")
+    assert read_rating_mw(scheme) == 560
+
+    commit_rating(scheme, 700)
+    scheme.roll_out_files({})
+    restore_all_controllers(scheme)
+    scheme.run_rasctl("model", "commit", "--grid", scheme.staging / "authority/grid.json")
+    assert read_rating_mw(scheme) == 700
+
+
+def test_event_id_that_the_backup_lacks_is_not_used_again(scheme):
+    back_up_first_controller(scheme)
+    lost_event = shed_for_loss(scheme, 0)
+    scheme.restore_grid()
+    detectors = ["detector-0", "detector-1"]
+    restore_all_controllers(scheme)
+    scheme.wait_for_current_table()
+    scheme.stop_nodes(detectors)
+    scheme.start_nodes(detectors)
+    scheme.wait_until_healthy()
+    scheme.wait_for_current_table()
+    assert scheme.check_protection(0)["event_id"] != lost_event["event_id"]

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "controller/state/record_revision.hpp"
+#include "scheme/protocol/event_sequence.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -43,6 +44,7 @@ void EventRegistry::add_report(const EventRecord& report, TimePoint now) {
 }
 
 void EventRegistry::add_field_table(const TableId& table) {
+  highest_field_version_ = std::max(highest_field_version_, table.version);
   if (context_.get_history().tables.contains(table) && field_tables_.insert(table).second &&
       field_tables_.size() > max_field_table_count) {
     field_tables_.erase(field_tables_.begin());
@@ -298,6 +300,11 @@ void EventRegistry::count_events_before(TimePoint time, OperationCounts& counts)
   }
   for (const EventPointer& stored : context_.get_history().events) {
     count_event(stored->record, 0);
+  }
+  if (highest_field_version_ > context_.get_history().get_newest_version()) {
+    for (ContingencyId id = 0; id < context_.model.contingencies.size(); ++id) {
+      counts[id] = std::max(counts[id], min_derived_sequence);
+    }
   }
 }
 

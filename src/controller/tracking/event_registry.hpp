@@ -70,6 +70,8 @@ class EventRegistry {
   std::vector<EventId> get_uncorroborated_events(TimePoint now) const;
 
   /// Raises counts to include every known or stored real event detected before the time.
+  /// If the field has a version that the history has lost, as after a restore from a backup, any
+  /// counted sequence may have been used, and counts covers all of them.
   void count_events_before(TimePoint time, OperationCounts& counts) const;
   /// When the latest known or stored loss of an armed contingency was detected.
   TimePoint get_latest_loss_time(TimePoint now) const;
@@ -95,6 +97,7 @@ class EventRegistry {
   const ControllerContext& context_;
   std::map<EventId, KnownEvent> events_;
   std::set<TableId> field_tables_;
+  Version highest_field_version_ = default_version;
   EventLog log_{[this](TimePoint detected_at) { return find_substitute_table(detected_at); }};
   std::vector<Claim> claims_;
   std::uint64_t revision_ = 0;

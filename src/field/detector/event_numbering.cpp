@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "scheme/protocol/event_sequence.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -9,8 +10,6 @@ namespace {
 
 /// Leaves room for the offset of a test event, and keeps a faulty report from causing a wrap.
 constexpr std::uint32_t max_sequence = 3'000'000'000;
-/// derive_sequence has exceeded this since 2023.
-constexpr std::uint32_t min_derived_sequence = 100'000'000;
 
 /// The seconds since 2020. Losses of one element are over a second apart, so no counted sequence
 /// overtakes this one.

@@ -121,6 +121,23 @@ TEST_F(TrippedSubstationTest, TelemetryFromAWrongClockIsSentInTheSchemesTime) {
   }
 }
 
+TEST_F(TrippedSubstationTest, AMeterWhoseClockStepsBackIsSentInTheSchemesTime) {
+  const auto send_sample = [&](FeederId feeder, TimePoint measured_at) {
+    deliver_sample({.point = {PointKind::feeder, feeder}, .measured_at = measured_at});
+    return take_messages<Telemetry>().back().samples.at(0).measured_at;
+  };
+  send_sample(4, TimePoint(now));
+  for (int scan = 0; scan < 3; ++scan) {
+    advance_to(now + 1s);
+    EXPECT_EQ(send_sample(0, TimePoint(now)), TimePoint(now));
+    EXPECT_EQ(send_sample(4, TimePoint(now - 1h)), TimePoint(now));
+  }
+  const TimePoint frozen_at(now);
+  advance_to(now + 20s);
+  send_sample(0, TimePoint(now));
+  EXPECT_EQ(send_sample(4, frozen_at - 1h), frozen_at);
+}
+
 TEST_F(TrippedSubstationTest, UnknownPositionIsNotBreakerFailure) {
   report_feeder(0, true, 0, false);
   advance_to(now + 1s);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/points.hpp"
 #include "scheme/protocol/node_clock.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -22,18 +24,38 @@ class EquipmentClock {
       }
     }
     for (PointSample& sample : samples) {
+      PointTime& point =
+          points_.try_emplace(sample.point, PointTime{sample.measured_at}).first->second;
+      if (sample.measured_at != point.measured_at) {
+        point = {sample.measured_at, monotonic};
+      }
       const Duration age = received_at - sample.measured_at;
       if (clock.is_confirmed() && sample.measured_at != TimePoint{} &&
           (age < -timing::event_life || age > timing::scale_to_telemetry(max_age))) {
         sample.measured_at = received_at - (monotonic - newest_received_at_) -
                              (newest_measured_at_ - sample.measured_at);
+        // No delay explains such a lag: this meter has another clock, or its clock has stepped
+        // back.
+        if (point.changed_at &&
+            clock.get_time(*point.changed_at) - sample.measured_at > max_meter_delay) {
+          sample.measured_at = clock.get_time(*point.changed_at);
+        }
       }
     }
   }
 
  private:
-  static constexpr Duration max_age = 3s;
+  struct PointTime {
+    /// By the meter's clock.
+    TimePoint measured_at{};
+    /// When a new measured_at last arrived. Monotonic.
+    std::optional<Duration> changed_at;
+  };
 
+  static constexpr Duration max_age = 3s;
+  static constexpr Duration max_meter_delay = 10s;
+
+  std::map<PointId, PointTime> points_;
   TimePoint newest_measured_at_{};
   /// Monotonic.
   Duration newest_received_at_{};

@@ -23,6 +23,8 @@ constexpr Duration power_decay_time = 100ms;
 /// A fault depresses the power until it is cleared, which takes backup protection up to this long.
 /// With power_decay_time and one scan, a reported value is at most 1 s old.
 constexpr Duration max_fault_time = 650ms;
+/// From a closing to the first value of a relay that scans once a second.
+constexpr Duration max_first_scan_delay = 1s + power_decay_time;
 /// A loss signal is confirmed if the value falls below this share within max_run_down_time.
 constexpr double max_run_down_share = 0.8;
 constexpr Duration max_run_down_time = 10s;
@@ -159,6 +161,7 @@ void RelayChannel::add_position(Level level, Duration received_at, Duration time
   const bool is_first = !history.has_reading();
   if (level != history.get_level(received_at)) {
     const bool has_rested = received_at - history.get_change_time() > contact_rest_time;
+    open_until_ = history.is_low(received_at) && has_rested ? received_at : open_until_;
     transition_count_ = has_rested ? 1 : transition_count_ + 1;
   }
   history.add_reading(level, received_at, time_to_live);
@@ -171,8 +174,10 @@ void RelayChannel::add_loss_signal(Level level, Duration received_at, Duration t
   InputHistory& history = histories_[loss_signal];
   const bool was_set = history.is_low(received_at);
   history.add_reading(level, received_at, time_to_live);
-  if (!was_set) {
-    signalled_mw_ = history.has_dropped(received_at) ? find_carried_mw(received_at).value_or(0) : 0;
+  // A signal that follows the other relays' vote belongs to that loss.
+  if (!was_set && !suspended_at_ && history.has_dropped(received_at)) {
+    signalled_mw_ = find_power_before_mw(received_at).value_or(0);
+    signalled_at_ = received_at;
   }
 }
 
@@ -211,9 +216,7 @@ Vote RelayChannel::get_vote(Duration now) const {
 }
 
 bool RelayChannel::is_running_down(Duration now) const {
-  const InputHistory& signal = histories_[loss_signal];
-  return is_supply_ && signalled_mw_ != 0 && signal.is_low(now) &&
-         now - signal.get_change_time() <= max_run_down_time;
+  return is_supply_ && signalled_mw_ != 0 && now - signalled_at_ <= max_run_down_time;
 }
 
 bool RelayChannel::has_run_down(Duration now) const {
@@ -223,9 +226,11 @@ bool RelayChannel::has_run_down(Duration now) const {
 
 void RelayChannel::suspend_voting(Duration now) {
   suspended_at_ = lost_at_ = now;
-  if (has_run_down(now)) {
+  // The other relays can have voted before this one's next scan.
+  if (is_running_down(now) && histories_[value].is_valid(now)) {
     run_down_mw_ = std::abs(power_.get_latest_mw());
   }
+  signalled_mw_ = 0;
 }
 
 bool RelayChannel::had_power(Duration now) const {
@@ -279,7 +284,27 @@ Duration RelayChannel::get_settled_time(Duration now) const {
 }
 
 std::optional<double> RelayChannel::find_power_before_mw(Duration now) const {
-  return is_running_down(now) ? signalled_mw_ : find_carried_mw(now);
+  const auto carried_mw = find_carried_mw(now);
+  return is_running_down(now) && std::abs(signalled_mw_) > std::abs(carried_mw.value_or(0))
+             ? signalled_mw_
+             : carried_mw;
+}
+
+std::optional<double> RelayChannel::find_unqualified_power_mw(Duration now) const {
+  if (!histories_[value].is_valid(now)) {
+    return std::nullopt;
+  }
+  const double power_mw =
+      std::ranges::max({power_.get_latest_mw(), power_.get_value_mw(get_settled_time(now)),
+                        histories_[value].was_briefly_high(now) ? carried_[1].power_mw : 0},
+                       {}, [](double value_mw) { return std::abs(value_mw); });
+  if (power_mw != 0) {
+    return power_mw;
+  }
+  // The grid was balanced without an element that has only just closed. Otherwise the meter is
+  // stuck.
+  const bool is_unscanned = open_until_ && now - *open_until_ <= max_first_scan_delay;
+  return is_unscanned ? std::optional(settings_.dropout_mw) : std::nullopt;
 }
 
 std::optional<double> RelayChannel::find_carried_mw(Duration now) const {

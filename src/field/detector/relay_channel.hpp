@@ -59,6 +59,8 @@ class RelayChannel {
   RelayView get_view(Duration now) const;
   /// The analogue value from before a loss that is detected now.
   std::optional<double> find_power_before_mw(Duration now) const;
+  /// The same, if the value was below the pickup or above it only briefly.
+  std::optional<double> find_unqualified_power_mw(Duration now) const;
   /// False if even the first value, after the start or a gap, can be from the decay of that loss.
   bool had_value_before_decay(Duration now) const;
 
@@ -94,8 +96,11 @@ class RelayChannel {
   Duration changing_until_{};
   /// The last two readings above the pickup that are some time apart, the older one first.
   std::array<PowerReading, 2> carried_{};
-  /// The power before the loss signal was last set.
+  /// The power before the loss signal was last set. 0 once that loss has been reported.
   double signalled_mw_ = 0;
+  Duration signalled_at_{};
+  /// When the breaker last left an open position in which it had rested.
+  std::optional<Duration> open_until_;
   /// After a loss that a falling value has confirmed: its lowest magnitude, until it rises again.
   std::optional<double> run_down_mw_;
   Duration power_reported_at_{};

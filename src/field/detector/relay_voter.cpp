@@ -81,7 +81,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
   Duration age = coincidence_window;
   Duration max_age = Duration::max();
   RelayValues powers_mw;
-  RelayValues present_powers_mw;
+  RelayValues unqualified_powers_mw;
   for (const Relay& relay : relays_) {
     const Vote vote = relay.channel.get_vote(now);
     max_age = std::min(max_age, now - relay.channel.get_power_report_time());
@@ -97,7 +97,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
     // The first values after a start can be from the decay of the power, or its residual.
     if ((!relay.is_outvoted || vote != Vote::none) && relay.channel.had_value_before_decay(now)) {
       powers_mw.add_value(relay.channel.find_power_before_mw(now));
-      present_powers_mw.add_value(relay.channel.get_view(now).power_mw);
+      unqualified_powers_mw.add_value(relay.channel.find_unqualified_power_mw(now));
     }
   }
   if (vote_count >= 2 || (is_confirmed && available_count == 1)) {
@@ -106,7 +106,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
       return VotedLoss{std::nullopt, is_inferred, age, max_age};
     }
     const auto before_mw = powers_mw.find_median();
-    return VotedLoss{before_mw ? before_mw : present_powers_mw.find_median(), is_inferred, age,
+    return VotedLoss{before_mw ? before_mw : unqualified_powers_mw.find_median(), is_inferred, age,
                      max_age};
   }
   return std::nullopt;

@@ -65,10 +65,10 @@ RunRecords read_run_records(const std::filesystem::path& directory) {
   const auto read_files = [&](const std::string& kind, const RecordHandler& handle) {
     if (kind == "run") {
       read_json_file(directory / "run.json", handle);
-    } else if (kind == "tables") {
+    } else if (kind == "tables" || kind == "defaults") {
       std::error_code ignored;
-      for (const auto& file : std::filesystem::directory_iterator(directory / kind, ignored)) {
-        if (!file.path().stem().string().starts_with("0.")) {
+      for (const auto& file : std::filesystem::directory_iterator(directory / "tables", ignored)) {
+        if (file.path().stem().string().starts_with("0.") == (kind == "defaults")) {
           read_json_file(file.path(), handle);
         }
       }
@@ -93,8 +93,8 @@ Findings check_promises(const RunRecords& run) {
   const std::vector<ExpectedShed> sheds = compute_expected_sheds(run);
   for (const auto check :
        {check_versions, check_trip_deadlines, check_reports, check_commands, check_shed_totals,
-        check_makeups, check_degraded_operation, check_history, check_outcomes, check_overfrequency,
-        check_warnings, check_expectations, check_completeness}) {
+        check_makeups, check_degraded_operation, check_default_sheds, check_history, check_outcomes,
+        check_overfrequency, check_warnings, check_expectations, check_completeness}) {
     check({run, sheds, findings});
   }
   return findings;

@@ -72,17 +72,10 @@ Losses append_overlapping_losses(const RunRecords& run, Losses losses) {
   return losses;
 }
 
-/// The relays cannot order losses that are closer than their own delays. This puts such pairs,
-/// other than the last loss, in the history's order.
-Losses apply_history_order(Losses losses) {
-  for (std::size_t end = 1; end + 1 < losses.size(); ++end) {
-    for (std::size_t index = end;
-         index > 0 && losses[index]->time - losses[index - 1]->time <= max_relay_delay &&
-         losses[index]->history_index < losses[index - 1]->history_index;
-         --index) {
-      std::swap(losses[index], losses[index - 1]);
-    }
-  }
+/// A substation can have heard other reports than the history has. This puts the losses, other than
+/// the last one, in their true order.
+Losses apply_time_order(Losses losses) {
+  std::ranges::stable_sort(losses.begin(), losses.end() - 1, {}, &Loss::time);
   return losses;
 }
 
@@ -258,7 +251,7 @@ std::vector<Losses> list_open_losses(const RunRecords& run, const Table& table, 
     candidates.push_back(open);
   }
   for (const Losses& candidate : std::vector(candidates)) {
-    if (Losses reordered = apply_history_order(candidate); reordered != candidate) {
+    if (Losses reordered = apply_time_order(candidate); reordered != candidate) {
       candidates.push_back(std::move(reordered));
     }
   }

@@ -1,5 +1,7 @@
 #include "sim/audit/loss_index.hpp"
 
+#include <utility>
+
 namespace ras::sim::audit {
 
 Loss* LossIndex::find_loss(const std::string& event_id, TimePoint time) {
@@ -42,13 +44,17 @@ void LossIndex::assign_history(const std::vector<HistoryEpisode>& history,
                                const std::map<Version, Table>& tables) {
   constexpr Duration max_time_error = 1100ms;
   constexpr Duration max_episode_time = 10s;
+  constexpr Duration max_episode_gap = 30s;
   std::map<const std::string*, TimePoint> loss_times;
   for (const auto& [needs_same_time, needs_same_id] :
        {std::pair{true, true}, {true, false}, {false, true}, {false, false}}) {
     std::size_t history_index = 0;
     // Where a date is wrong, the version's snapshot or the previous event is the better estimate.
     TimePoint estimated_time{};
-    for (const HistoryEpisode& episode : history) {
+    for (TimePoint previous_date{}; const HistoryEpisode& episode : history) {
+      // Two dates on the same wrong clock still give the time between the episodes.
+      const Duration gap = episode.detected_at - std::exchange(previous_date, episode.detected_at);
+      estimated_time += gap < max_episode_gap ? gap : Duration{};
       for (std::size_t index = episode.carried_count; index < episode.event_ids.size();
            ++index, ++history_index) {
         const std::string& id = episode.event_ids[index];

@@ -88,7 +88,10 @@ void check_makeup(const Audit& audit, const Makeup& makeup) {
     return choose_excuse(
         excuse_if(has_overload, "a branch was still overloaded at the make-up"),
         excuse_if(open_mw - sum_owed_mw(audit, makeup.sheds) <= entry_mw + tolerance_mw,
-                  owed_excuse));
+                  owed_excuse),
+        excuse_if(open_mw - load_error_mw <= entry_mw + tolerance_mw &&
+                      has_unmeasured_load_step(run, makeup.sheds),
+                  "the load stepped after it was measured"));
   });
   audit.findings.check("P5 make-up bound", verdict,
                        "event {}: {:.1f} MW of make-up took the open events to {:.1f} MW, for a "

@@ -35,6 +35,9 @@ void check_reports(const Audit& audit);
 void check_commands(const Audit& audit);
 /// P5.
 void check_shed_totals(const Audit& audit);
+/// Whether the load stepped after the last measurement of some shed's targets. A step just after
+/// the trips gives the same telemetry.
+bool has_unmeasured_load_step(const RunRecords& run, std::span<const ExpectedShed> sheds);
 /// The parts of P5 and P8 that limit a make-up.
 void check_makeups(const Audit& audit);
 /// The load of the missed targets, less their make-up, of the recent losses before the sheds and of
@@ -43,6 +46,7 @@ double sum_owed_mw(const Audit& audit, std::span<const ExpectedShed> sheds);
 inline constexpr Excuse owed_excuse = "the shed for another loss was short by as much";
 /// P6.
 void check_degraded_operation(const Audit& audit);
+void check_default_sheds(const Audit& audit);
 /// P7.
 void check_history(const Audit& audit);
 /// The part of P8 that requires a secure grid.

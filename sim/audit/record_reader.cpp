@@ -15,6 +15,10 @@ bool is_test_event(const std::string& id) {
 
 class RecordReader {
  public:
+  /// loss_order has indices into the time order of the losses. Without it they stay in that order.
+  explicit RecordReader(std::vector<std::size_t> loss_order = {})
+      : loss_order_(std::move(loss_order)) {}
+
   RunRecords read_records(GridModel grid, const RecordSource& source) {
     run_.grid = std::move(grid);
     run_.commands.resize(run_.grid.feeders.size());
@@ -109,6 +113,8 @@ class RecordReader {
   void index_losses() {
     add_unloaded_losses(openings_, run_.losses);
     std::ranges::stable_sort(run_.losses, {}, &Loss::time);
+    std::ranges::transform(loss_order_, run_.losses.begin(),
+                           [losses = run_.losses](std::size_t index) { return losses[index]; });
     const std::vector<TimePoint> returns =
         run_.faults.list_step_times({"restore", "close_by_hand"});
     for (std::size_t index = 0; Loss & loss : run_.losses) {
@@ -281,16 +287,41 @@ class RecordReader {
     }
   }
 
+  std::vector<std::size_t> loss_order_;
   RunRecords run_;
   LossIndex index_;
   std::vector<Loss> openings_;
   std::set<const Loss*> solved_losses_;
 };
 
+/// The relays cannot order losses that are closer than their own delays, and the order decides the
+/// version and the targets. Returns the indices of the losses, with such pairs in history order.
+std::vector<std::size_t> compute_detection_order(const std::vector<Loss>& losses) {
+  const auto is_detected_first = [](const Loss& loss, const Loss& earlier) {
+    return loss.history != nullptr && earlier.history != nullptr &&
+           loss.time - earlier.time <= max_relay_delay &&
+           loss.history_index < earlier.history_index;
+  };
+  std::vector<std::size_t> order;
+  for (const Loss& loss : losses) {
+    auto position = order.end();
+    while (position != order.begin() && is_detected_first(loss, losses[position[-1]])) {
+      --position;
+    }
+    order.insert(position, loss.index);
+  }
+  return order;
+}
+
 }  // namespace
 
 RunRecords read_run_records(GridModel grid, const RecordSource& source) {
-  return RecordReader().read_records(std::move(grid), source);
+  RunRecords run = RecordReader().read_records(std::move(grid), source);
+  // The other records point into the losses, so they are read again for another order.
+  if (auto order = compute_detection_order(run.losses); !std::ranges::is_sorted(order)) {
+    return RecordReader(std::move(order)).read_records(std::move(run.grid), source);
+  }
+  return run;
 }
 
 }  // namespace ras::sim::audit

@@ -74,6 +74,11 @@ bool RunRecords::is_starting(NodeId node, TimePoint time, Duration duration) con
   return true;
 }
 
+const Loss& RunRecords::find_latest_loss(TimePoint time) const {
+  return *std::find_if(losses.rbegin(), losses.rend(),
+                       [&](const Loss& loss) { return loss.time <= time; });
+}
+
 std::vector<NodeId> RunRecords::list_working_detectors(const Loss& loss) const {
   std::vector<NodeId> detectors = loss.detectors;
   std::erase_if(detectors, [&](NodeId detector) {

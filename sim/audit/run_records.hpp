@@ -125,7 +125,7 @@ struct GridSample {
   double max_loading_percent = 0;
 };
 
-/// A committed version. The local default is judged by its outcome alone, and has none.
+/// A committed version, other than the local default.
 struct Table {
   Version version = 0;
   ReferenceTable rule;
@@ -150,6 +150,29 @@ struct Table {
   double sum_load_mw(const FeederSet& feeders) const;
 };
 
+/// What one committed local default publishes.
+struct DefaultLimits {
+  struct Supply {
+    double gain = 1;
+    double max_loss_mw = 0;
+    double max_power_mw = 0;
+    double light_power_mw = 0;
+    double peak_power_mw = 0;
+  };
+  struct Substation {
+    bool has_share = false;
+    /// In the order in which they open.
+    std::vector<FeederId> feeders;
+    /// The largest amount of each quota.
+    std::map<ContingencyId, double> quotas_mw;
+  };
+
+  double headroom_mw = 0;
+  /// The armed ones.
+  std::map<ContingencyId, Supply> supplies;
+  std::map<SubstationId, Substation> substations;
+};
+
 struct RunRecords {
   nlohmann::json description;
   Interval span;
@@ -163,7 +186,7 @@ struct RunRecords {
   GridModel grid;
   FaultTimeline faults;
   HostStalls stalls;
-  /// In time order.
+  /// In time order, except that those within max_relay_delay are in the history's order.
   std::vector<Loss> losses;
   // By feeder, in time order. A close by hand is a command too.
   std::vector<std::vector<Command>> commands;
@@ -184,6 +207,7 @@ struct RunRecords {
   std::map<Version, Table> tables;
   /// The cases that the local default states it cannot secure.
   std::set<ContingencySet> default_alarmed_cases;
+  std::vector<DefaultLimits> default_limits;
 
   NodeId get_substation(FeederId feeder) const {
     return {Role::substation, grid.get_feeder_substation(feeder)};
@@ -196,6 +220,8 @@ struct RunRecords {
   /// to a server since its start. It then cannot tell an event from a replay.
   bool is_starting(NodeId node, TimePoint time, Duration duration) const;
 
+  /// The last of the losses that have occurred by the time. There must be one.
+  const Loss& find_latest_loss(TimePoint time) const;
   /// Those of the loss's detectors that were running, and not starting.
   std::vector<NodeId> list_working_detectors(const Loss& loss) const;
   /// Why no copy of the loss's event could be acted on at the node within the time.
@@ -229,8 +255,8 @@ struct RunRecords {
   Outcome find_extremes(Interval interval) const;
 };
 
-/// Calls the handler for each record of a kind: a file's name without ".jsonl", "run" for run.json
-/// or "tables" for the files in tables/.
+/// Calls the handler for each record of a kind: a file's name without ".jsonl", "run" for run.json,
+/// "tables" for the files in tables/, or "defaults" for the replaced local defaults among them.
 using RecordSource = std::function<void(const std::string& kind, const RecordHandler&)>;
 
 /// Adds the commits and the tables to a run that has its grid and its faults.

@@ -180,15 +180,34 @@ bool is_frequency_high(const RunRecords& run, TimePoint loss_time) {
          get_frequency_pu(loss_time + makeup_time) > high_frequency_pu;
 }
 
-/// Whether the shortfall is that of a load step which came after the targets' last measurement. A
-/// step just after the trips gives the same telemetry.
 bool is_shortfall_unmeasured(const RunRecords& run, Episode episode, const ShedTotals& totals,
                              double shortfall_mw) {
-  return shortfall_mw <= -totals.load_error_mw &&
-         std::ranges::any_of(episode, [&](const ExpectedShed& shed) {
-           return run.faults.has_step({"step_load"}, {shed.loss->time - run.telemetry_period,
-                                                      shed.loss->time + run.trip_deadline + 50ms});
-         });
+  return shortfall_mw <= -totals.load_error_mw && has_unmeasured_load_step(run, episode);
+}
+
+/// A substation that trips nothing does not show its version. So the history's version can be that
+/// of most substations, while a few have tripped on another. Returns why they could not agree.
+Excuse find_version_disagreement(const RunRecords& run, Episode episode, const ShedTotals& totals,
+                                 double shortfall_mw) {
+  Excuse excuse = nullptr;
+  for (const ExpectedShed& shed : episode) {
+    const Loss& loss = *shed.loss;
+    if (shed.table == nullptr || loss.history == nullptr ||
+        loss.history_version == shed.table->version) {
+      continue;
+    }
+    for (const Command* const trip : run.trips[loss.index]) {
+      excuse =
+          choose_excuse(excuse, find_disagreement(run, shed, run.get_substation(trip->feeder)));
+    }
+    for (const auto& [feeder, load_mw] : totals.missed_mw) {
+      const bool is_in_history = loss.history->prefix_feeders.back().contains(feeder);
+      shortfall_mw -= shed.targets.contains(feeder) && !is_in_history ? load_mw : 0;
+    }
+  }
+  return excuse_if(
+      shortfall_mw <= 0 && run.has_controller_alarm("mixed_versions", {episode.front().loss->time}),
+      excuse);
 }
 
 Excuse find_shortfall_excuse(const RunRecords& run, Episode episode, const ShedTotals& totals,
@@ -216,7 +235,8 @@ Excuse find_shortfall_excuse(const RunRecords& run, Episode episode, const ShedT
       excuse_if(is_shortfall_unmeasured(run, episode, totals, shortfall_mw),
                 "the load stepped after it was measured"),
       excuse_if(lacks_spare_feeders(run, episode, totals, interval),
-                "the reachable feeders were too few"));
+                "the reachable feeders were too few"),
+      find_version_disagreement(run, episode, totals, shortfall_mw));
 }
 
 /// Whether the controllers heard of every loss, and could commit it while the shortfall lasted.
@@ -265,6 +285,13 @@ void check_episode(const Audit& audit, Episode episode) {
 }
 
 }  // namespace
+
+bool has_unmeasured_load_step(const RunRecords& run, std::span<const ExpectedShed> sheds) {
+  return std::ranges::any_of(sheds, [&](const ExpectedShed& shed) {
+    return run.faults.has_step({"step_load"}, {shed.loss->time - run.telemetry_period,
+                                               shed.loss->time + run.trip_deadline + 50ms});
+  });
+}
 
 void check_shed_totals(const Audit& audit) {
   for (auto first = audit.sheds.begin(); first != audit.sheds.end();) {

@@ -34,10 +34,45 @@ void add_version(const json& record, StoreTimes& store_times, RunRecords& run) {
   }
 }
 
+void add_default_limits(const json& record, RunRecords& run) {
+  if (!record.contains("local_default")) {
+    return;
+  }
+  const json& content = record.at("local_default");
+  const auto read_mw = [](const json& value_kw) { return value_kw.get<double>() / 1000; };
+  DefaultLimits& limits = run.default_limits.emplace_back();
+  limits.headroom_mw = read_mw(content.at("headroom_kw"));
+  for (ContingencyId id = 0; const json& rule : content.at("contingencies")) {
+    if (rule.at("state") == "armed" && rule.at("loss_permille") > 0) {
+      limits.supplies[id] = {rule.at("loss_permille").get<double>() / 1000,
+                             read_mw(rule.at("max_loss_kw")), read_mw(rule.at("max_power_kw")),
+                             read_mw(rule.at("light_power_kw")), read_mw(rule.at("peak_power_kw"))};
+    }
+    ++id;
+  }
+  for (const json& zone : content.at("zones")) {
+    for (const json& item : zone.at("substations")) {
+      DefaultLimits::Substation& substation = limits.substations[item.at("substation")];
+      substation.has_share = item.at("share_kw") > 0;
+      for (const json& feeder : item.at("feeders")) {
+        substation.feeders.push_back(
+            read_index(feeder.at("feeder"), "feeder", run.grid.feeders.size()));
+      }
+      for (const json& quota : item.at("quotas")) {
+        double& max_mw = substation.quotas_mw[quota.at("contingency")];
+        for (const json& amount_kw : quota.at("amounts_kw")) {
+          max_mw = std::max(max_mw, read_mw(amount_kw));
+        }
+      }
+    }
+  }
+}
+
 void add_table(const json& record, StoreTimes& store_times, RunRecords& run) {
   const json& details = record.at("details");
   if (record.at("version") == default_version) {
     details.at("alarmed_cases").get_to(run.default_alarmed_cases);
+    add_default_limits(record, run);
     return;
   }
   if (details.at("feeder_kw").size() != run.grid.feeders.size()) {
@@ -94,6 +129,7 @@ void read_tables(const RecordSource& source, RunRecords& run) {
   StoreTimes store_times;
   source("versions", [&](const json& record) { add_version(record, store_times, run); });
   source("tables", [&](const json& record) { add_table(record, store_times, run); });
+  source("defaults", [&](const json& record) { add_default_limits(record, run); });
 }
 
 }  // namespace ras::sim::audit

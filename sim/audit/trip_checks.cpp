@@ -84,6 +84,21 @@ void check_target(const Audit& audit, const ExpectedShed& shed, FeederId feeder)
   }
 }
 
+/// No promise says which feeders top up the earlier losses' shed, but those must open on time.
+void check_top_up_deadlines(const Audit& audit, const ExpectedShed& shed) {
+  if (shed.correction_mw == 0) {
+    return;
+  }
+  FeederSet feeders =
+      compute_entry(*shed.table, std::span(shed.open_losses).first(shed.open_losses.size() - 1));
+  for (const Command* const trip : audit.run.trips[shed.loss->index]) {
+    if (trip->has_operated && trip->cause == "table" && trip->version == shed.table->version &&
+        feeders.erase(trip->feeder) > 0) {
+      check_target(audit, shed, trip->feeder);
+    }
+  }
+}
+
 /// The local default has no targets, but what it opens must open on time.
 void check_default_deadlines(const Audit& audit, const ExpectedShed& shed) {
   const RunRecords& run = audit.run;
@@ -91,8 +106,7 @@ void check_default_deadlines(const Audit& audit, const ExpectedShed& shed) {
     if (trip->cause != "default" || !trip->has_operated) {
       continue;
     }
-    const Loss& latest =
-        *std::prev(std::ranges::upper_bound(run.losses, trip->time, {}, &Loss::time));
+    const Loss& latest = run.find_latest_loss(trip->time);
     const Loss& loss = trip->time <= shed.loss->time + run.trip_deadline ? *shed.loss : latest;
     const NodeId node = run.get_substation(trip->feeder);
     const Verdict verdict(trip->time <= loss.time + run.trip_deadline, [&] {
@@ -173,8 +187,7 @@ void check_cause(const Audit& audit, const Command& trip, SelectionCache& select
                  "feeder {} got a {} trip at {:.3f} s for event '{}', which is no loss",
                  trip.feeder, trip.cause, time_s, trip.event_id) &&
              trip.cause != "makeup") {
-    const Loss& latest =
-        *std::prev(std::ranges::upper_bound(run.losses, trip.time, {}, &Loss::time));
+    const Loss& latest = run.find_latest_loss(trip.time);
     audit.findings.check(
         rule, trip.time <= latest.time + compute_max_event_age(run) || trip.is_expired,
         "feeder {} was commanded at {:.3f} s for event {}", trip.feeder, time_s, trip.loss->name);
@@ -208,6 +221,7 @@ void check_trip_deadlines(const Audit& audit) {
   for (const ExpectedShed& shed : audit.sheds) {
     audit.findings.losses[shed.loss->index].target_count = shed.targets.size();
     check_default_deadlines(audit, shed);
+    check_top_up_deadlines(audit, shed);
     for (const FeederId feeder : shed.targets) {
       if (!audit.run.is_open(feeder, shed.loss->time)) {
         check_target(audit, shed, feeder);

@@ -62,7 +62,11 @@ void check_withheld_relief(const Audit& audit, const ExpectedShed& shed) {
   const Loss& loss = *shed.loss;
   const Interval after{loss.time, loss.time + relief_time};
   const Interval around{loss.time - catch_up_time, after.to};
-  if (run.find_extremes({loss.time + 1s, loss.time + 1s}).max_loading_percent <= 100 ||
+  // A later loss of supply can make room for all of the relief.
+  const ExpectedShed& latest = audit.sheds[run.find_latest_loss(loss.time + 1s).index];
+  const bool is_released = latest.table == shed.table && latest.withheld_feeders.empty();
+  if (is_released ||
+      run.find_extremes({loss.time + 1s, loss.time + 1s}).max_loading_percent <= 100 ||
       !run.can_commit(around) || !has_observer(run, around) ||
       std::ranges::any_of(shed.open_losses,
                           [&](const Loss* open) {

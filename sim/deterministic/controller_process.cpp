@@ -106,6 +106,8 @@ void ControllerProcess::execute_output() {
                            execute_output();
                          });
   }
+  const TablePointer& local_default = controller_->get_state().get_history().default_table;
+  world_.committed_defaults.try_emplace(local_default->image.id, local_default);
   for (const Milestone& milestone : output.milestones) {
     if (const auto* const pushed = std::get_if<VersionPushed>(&milestone)) {
       world_.log("{} pushes version {}", to_string(id_), pushed->version);

@@ -49,7 +49,16 @@ bool read_back_history(World& world, VirtualPlayer& player) {
   return true;
 }
 
-/// The local default, and each version that a trip or the history names, with its two neighbours.
+json describe_table(const StoredTable& table) {
+  return json::parse(serialize_table(
+      decode_stored_table(table),
+      {{"version", table.image.id.version},
+       {"digest", format_digest(table.digest)},
+       {"snapshot_time_us", to_microseconds(table.image.id.snapshot_time)},
+       {"activation_time_us", to_microseconds(table.image.header.activation_time)}}));
+}
+
+/// The local defaults, and each version that a trip or the history names, with its two neighbours.
 void record_tables(World& world) {
   world.committed_tables.emplace(default_version, world.provisioned_default);
   std::set<Version> versions{default_version};
@@ -61,12 +70,12 @@ void record_tables(World& world) {
   }
   for (const auto& [version, table] : world.committed_tables) {
     if (versions.contains(version)) {
-      world.records["tables"].push_back(json::parse(serialize_table(
-          decode_stored_table(*table),
-          {{"version", version},
-           {"digest", format_digest(table->digest)},
-           {"snapshot_time_us", to_microseconds(table->image.id.snapshot_time)},
-           {"activation_time_us", to_microseconds(table->image.header.activation_time)}})));
+      world.records["tables"].push_back(describe_table(*table));
+    }
+  }
+  for (const auto& [id, table] : world.committed_defaults) {
+    if (id != world.provisioned_default->image.id) {
+      world.records["defaults"].push_back(describe_table(*table));
     }
   }
 }
@@ -122,7 +131,12 @@ std::string write_records(const SimulatedRun& run, const std::filesystem::path& 
                     table.dump());
   }
   for (const auto& [kind, records] : run.records) {
-    if (kind != "run" && kind != "tables") {
+    if (kind == "defaults") {
+      for (std::size_t index = 0; index < records.size(); ++index) {
+        write_text_file(output.get_tables_path() / fmt::format("0.{}.json", index),
+                        records[index].dump());
+      }
+    } else if (kind != "run" && kind != "tables") {
       RecordFile file(output.get_path(), (kind + ".jsonl").c_str());
       std::ranges::for_each(records, std::bind_front(&RecordFile::add_record, &file));
       file.flush_records();

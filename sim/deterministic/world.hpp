@@ -55,6 +55,7 @@ class World {
   Records records;
   AvailabilityHistory availability;
   std::map<Version, TablePointer> committed_tables;
+  std::map<TableId, TablePointer> committed_defaults;
   /// The most recent one.
   std::uint32_t leader = 0;
   std::set<NodeId> armed_nodes;

@@ -63,6 +63,17 @@ TEST_F(ExcuseTest, LoadStepExcusesAShortfallOnlyUntilItIsMeasured) {
   EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
 }
 
+TEST_F(ExcuseTest, LoadStepExcusesAMakeupAboveTheEntryOnlyUntilItIsMeasured) {
+  cut_off_from_detectors(3);
+  change_records("breakers", json::object(), {{"load_mw", 26}});
+  add_recorded_trip(5700, 4, {{"cause", "makeup"}});
+  add_recorded_trip(5700, 5, {{"cause", "makeup"}});
+  add_step(4900, "step_load");
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  records_["steps"].back()["time_us"] = 3'900'000;
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
+}
+
 TEST_F(ExcuseTest, JammedBreakerWasCommandedOnTime) {
   fail_target(3, "breaker_failed");
   add_trip(5084, 3, "1-1", {{"operated", false}});

@@ -90,6 +90,22 @@ TEST_F(VersionExcuseTest, NewVersionThatSelectsAnOpenFeederStillOwesItsLoad) {
   EXPECT_THAT(list_violated_promises(), ElementsAre("P1", "P5"));
 }
 
+// Event 1-1 is detected first, on version 7. Version 8 carries it, and gives event 0-1 feeder 0.
+TEST_F(VersionExcuseTest, LossesWithinTheRelayDelayAreJudgedInTheOrderOfTheirDetection) {
+  add_version(4500, 8, "cc");
+  change_records("breakers", {{"event_id", "0-1"}}, {{"version", 8}});
+  change_records("breakers", {{"feeder", 3}}, {{"time_us", 5'031'000}});
+  fail_target(1, "unreachable");
+  tables_["8"]["zones"][0]["balance_feeders"][1]["threshold"] = 29;
+  records_["episodes"][0].update(json::parse(R"({"event_ids": ["1-1", "0-1"],
+      "prefix_versions": [7, 8], "prefix_feeders": [[3], [0, 3]]})"));
+  for (const int offset_ms : {1, 20}) {
+    records_["detections"][1]["time_us"] = 1000 * (5000 + offset_ms);
+    list_violated_promises();
+    EXPECT_EQ(summary_["rules"]["P2 trip deadline"]["violated"], offset_ms == 1 ? 0 : 1);
+  }
+}
+
 // The budget withholds the relief of the second event, which is feeder 3.
 TEST_F(VersionExcuseTest, WithheldReliefMayOpenOnlyWhileTheEarlierEventIsInFlight) {
   json& common = tables_["7"]["common"];

@@ -1,6 +1,7 @@
 // Events that follow each other, and several reports of one loss.
 
 #include "tests/field/substation_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -121,6 +122,19 @@ TEST_F(SubstationStormTest, SupplyWithLessThanItsMinimumPowerShedsOnlyItsShare) 
   event.power_kw = 9000;
   deliver(detector_a, EventNotice{event});
   EXPECT_THAT(take_commands(), ElementsAre("2 table 7 0-1"));
+}
+
+TEST_F(SubstationStormTest, ReliefStaysWithheldIfAnEarlierEventArrivesLater) {
+  ArmingTable table = make_table(7);
+  table.common.storm = {.assured_count = 1, .budget = 15};
+  table.common.contingencies[0].relief = table.common.contingencies[1].relief = 10;
+  advance_to(14'500ms);
+  deliver_image(make_image(7, table));
+  deliver(detector_a, EventNotice{make_event(1, 7, 10ms)});
+  deliver(detector_a, EventNotice{make_event(0, 7, 70ms)});
+  const auto commands = take_commands();
+  ASSERT_THAT(commands, testing::Contains("0 table 7 0-1"));
+  EXPECT_KNOWN_BUG(commands.size() == 1);
 }
 
 TEST_F(SubstationStormTest, HighestSequenceDoesNotDisarmAContingency) {

@@ -1,0 +1,85 @@
+// Open bugs in an event whose table takes over from the one that shed for an earlier event.
+
+#include <set>
+
+#include "tests/deterministic/small_scenario.hpp"
+#include "tests/support/known_bugs.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+double sum_shed_mw(SimulatedRun& run, std::string_view cause) {
+  double total_mw = 0;
+  for (const auto& command : run.records["breakers"]) {
+    if (command.at("command") == "trip" && command.at("operated") == true &&
+        command.at("cause").get<std::string>() == cause) {
+      total_mw += command.at("load_mw").get<double>();
+    }
+  }
+  return total_mw;
+}
+
+// The load has fallen since the first table, so a make-up completes its entry. The next table has
+// the lower loads, and the line's detector tops the same shed up again. The line needs no relief.
+TEST(Handover, TopUpCountsTheMakeupOfTheCarriedEvents) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 11
+seed = 5
+step = [
+  {at_s = 3.36, action = "step_load", percent = -15},
+  {at_s = 3.57, action = "trip", contingencies = [5]},
+  {at_s = 5, action = "trip", contingencies = [0]},
+  {at_s = 6.97, action = "trip", contingencies = [8]},
+])");
+  const auto& episodes = run.records["episodes"];
+  ASSERT_EQ(episodes.at(1).at("prefix_feeders").front(), episodes[1].at("prefix_feeders").back());
+  const double entry_mw = episodes[0].at("entry_mw");
+  EXPECT_KNOWN_BUG(sum_shed_mw(run, "table") + sum_shed_mw(run, "makeup") <= 1.05 * entry_mw);
+}
+
+// The first table after a partition has its snapshot before the loss at 17.03 s, for which the
+// local default sheds 73 MW. The table takes that loss to have shed only its own, smaller entry.
+TEST(Handover, TableCountsWhatTheLocalDefaultShedAfterItsSnapshot) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 24
+seed = 3
+step = [
+  {at_s = 0.5, action = "partition", nodes = ["controllers"], from = ["substations", "detectors"], one_way = true},
+  {at_s = 1, action = "trip", contingencies = [5]},
+  {at_s = 4, action = "close_by_hand"},
+  {at_s = 17.03, action = "trip", contingencies = [4]},
+  {at_s = 17.3, action = "heal"},
+  {at_s = 19.4, action = "trip", contingencies = [7, 8]},
+])");
+  const auto& episodes = run.records["episodes"];
+  ASSERT_EQ(episodes.back().at("event_ids").size(), 3);
+  const double entry_mw = episodes.back().at("entry_mw");
+  const double table_mw = sum_shed_mw(run, "table") - episodes[0].at("tripped_mw").get<double>();
+  constexpr double max_feeder_mw = 30;
+  EXPECT_KNOWN_BUG(sum_shed_mw(run, "default") + table_mw <= entry_mw + max_feeder_mw);
+}
+
+// A substation that restarts does not fetch the expired table on which a carried event was shed.
+// So it does not know that the detector's top-up has replaced that event's feeders.
+TEST(Handover, RestartedSubstationSelectsTheSameFeedersAsARunningOne) {
+  const auto list_tripped_feeders = [](std::string_view step) {
+    SimulatedRun run = simulate_small_scenario(fmt::format(R"(
+duration_s = 11
+seed = 6
+step = [
+  {{at_s = 1.9, action = "trip", contingencies = [6, 2, 7, 3], offsets_ms = [0, 500, 590, 1080]}},
+  {{at_s = 3.3, action = "kill", nodes = "controllers"}},
+  {{at_s = 4.2, action = "close_by_hand"}},
+  {}
+  {{at_s = 7.3, action = "trip", contingencies = [4]}},
+])",
+                                                           step));
+    return run.records["episodes"].at(1).at("tripped_feeders").get<std::set<FeederId>>();
+  };
+  EXPECT_KNOWN_BUG(
+      list_tripped_feeders(R"({at_s = 5, action = "restart", nodes = "substations"},)") ==
+      list_tripped_feeders(""));
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

@@ -23,7 +23,7 @@ class FieldNode {
   virtual ~FieldNode() = default;
 
   /// The message must come from Authenticator::open.
-  void handle_message(const ReceivedMessage& received, Duration monotonic);
+  virtual void handle_message(const ReceivedMessage& received, Duration monotonic);
   /// One station LAN message, which the kernel received age ago.
   void handle_samples(std::span<const PointSample> samples, Duration age, Duration monotonic);
   /// The same for its relay inputs, which only a detector has.

@@ -167,6 +167,20 @@ TEST(ReplicatedState, ReportOfARestartedDetectorLeavesTheVersion) {
   EXPECT_EQ(state.get_history().events.at(0)->record, event);
 }
 
+TEST(ReplicatedState, ReportWithoutPowerReplacesAnotherOnlyIfTheSubstationsPreferIt) {
+  for (const Duration offset : {-1ms, 1ms}) {
+    ReplicatedState state = make_state();
+    commit_tables(state, 1, 1);
+    EventRecord measured = make_event(0, make_table(1, 2s), 1500ms);
+    EventRecord unmeasured = measured;
+    measured.power_kw = 47'000;
+    unmeasured.detected_at += offset;
+    state.apply_command(RecordTrips{{measured}});
+    state.apply_command(RecordTrips{{unmeasured}});
+    EXPECT_EQ(state.get_history().events.at(0)->record, offset < 0ms ? unmeasured : measured);
+  }
+}
+
 TEST(ReplicatedState, EventOnTheLocalDefaultKeepsTheOneThatTheFieldHeld) {
   const TableId held = get_test_default_table()->image.id;
   for (const auto& [named, detection_offset] : {std::pair{TableId{}, 1s}, {held, 9s}}) {

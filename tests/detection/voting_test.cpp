@@ -71,6 +71,34 @@ TEST_F(VotingTest, VoteThatWaitsForTheAnalogueValueDoesNotReportItsResidualAsThe
   EXPECT_EQ(events[0].power_kw, std::nullopt);
 }
 
+TEST_F(VotingTest, LossJustAfterAStartIsNotSizedByADecayingValue) {
+  for (const auto& [input, reading] : Inputs{{position, 0}, {loss_signal, 1}}) {
+    for (const bool has_earlier_message : {false, true}) {
+      events.clear();
+      MonitoredElement element{};
+      for (std::uint8_t relay = 0; relay < 3; ++relay) {
+        element.relays.at(relay)[value] = element.relays.at(relay)[input] = true;
+        silence_relay(relay);
+      }
+      site = LossDetector({&element, 1}, 2, now);
+      site.get_numbering().mark_complete();
+      run_for(500ms);
+      if (has_earlier_message) {
+        publish(2, {{input, 1 - *reading}, {value, 80}});
+      }
+      run_for(150ms);
+      for (std::uint8_t relay = 0; relay < 3; ++relay) {
+        publish(relay, {{input, reading}, {value, relay == 2 ? 22 : 80}});
+      }
+      run_for(190ms);
+      publish(0, {{value, 0.2}});
+      publish(1, {{value, 0.2}});
+      ASSERT_EQ(events.size(), 1);
+      EXPECT_EQ(events[0].power_kw, has_earlier_message ? std::optional(80'000) : std::nullopt);
+    }
+  }
+}
+
 TEST_F(VotingTest, PowerThatVanishesJustAfterTheStartIsALossOfUnknownSize) {
   MonitoredElement element{{.power_loss_delay = 300ms}};
   for (std::uint8_t relay = 0; relay < 3; ++relay) {

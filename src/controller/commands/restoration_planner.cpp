@@ -102,7 +102,8 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   for (const auto& [feeder, issued_at] : list_pending_feeders(snapshot.time)) {
     const SubstationId substation = model.get_feeder_substation(feeder);
     if (snapshot.substations[substation] == SubstationHealth::healthy &&
-        !context_.is_silent(substation, snapshot.time)) {
+        !context_.is_silent(substation, snapshot.time) &&
+        !field_monitor_.get_health().substations[substation].heartbeat.is_close_blocked) {
       restorations[issued_at].push_back(feeder);
     }
   }

@@ -12,6 +12,15 @@ bool is_final(const StoredEvent& event, const History& history) {
   return history.get_newest_version() >= event.stored_at_version + provisional_version_count;
 }
 
+/// Whether a substation that hears both reports computes its entry from report.
+bool is_preferred_in_field(const EventRecord& report, const EventRecord& known,
+                           const History& history) {
+  EventLog log = history.make_event_log();
+  log.replace_report(known);
+  return report.table.version != default_version && is_same_loss(report, known) &&
+         log.is_preferred(report);
+}
+
 }  // namespace
 
 bool is_contradicted(const StoredEvent& event) {
@@ -30,7 +39,9 @@ bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
                            (report.table.version == default_version ||
                             (stored.used_version == stored.record.table.version &&
                              stored.used_version != default_version));
-  return !is_final(stored, history) && !loses_table && (report.power_kw || !stored.record.power_kw);
+  const bool loses_power = !report.power_kw && stored.record.power_kw &&
+                           !is_preferred_in_field(report, stored.record, history);
+  return !is_final(stored, history) && !loses_table && !loses_power;
 }
 
 bool may_replace_entry(const StoredEvent& stored, const StoredEvent& revised, bool is_episode_kept,

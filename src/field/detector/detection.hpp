@@ -10,6 +10,8 @@ struct Detection {
   TimePoint detected_at{};
   /// What the element carried just before the loss; absent at a site without an analogue value.
   std::optional<std::int32_t> power_kw;
+  /// See VotedLoss::max_power_mw.
+  std::optional<std::int32_t> max_power_kw;
 };
 
 }  // namespace ras

@@ -1,6 +1,7 @@
 #include "field/detector/event_stamper.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
@@ -54,6 +55,12 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
     const TimePoint unanimous_since = std::max(table->header.activation_time, settlement->second);
     event.hold = std::clamp(unanimous_since + timing::arrival_bound - event.detected_at, Duration{},
                             timing::arrival_bound);
+  }
+  // Relays that disagree on the value can still agree that the loss is smaller than the table's.
+  if (const auto& rules = table->content.common.contingencies;
+      detection.max_power_kw && event.id.contingency < rules.size() &&
+      std::cmp_less(*detection.max_power_kw, rules[event.id.contingency].min_power_kw)) {
+    event.power_kw = detection.max_power_kw;
   }
   // The table has predicted the supplies after its reclose, and the relays' values lag behind them.
   if (table->header.recloses_feeders &&

@@ -104,7 +104,10 @@ void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessa
     vote_deadline_ = std::min(vote_deadline_, element.old_loss->report_at);
   } else if (const auto sequence = numbering_.choose_sequence(
                  contingency, now.time - message.max_change_age, now.time)) {
-    add_detection({{contingency, *sequence}, now.time - loss->age, to_kilowatts(loss->power_mw)},
+    add_detection({{contingency, *sequence},
+                   now.time - loss->age,
+                   to_kilowatts(loss->power_mw),
+                   to_kilowatts(loss->max_power_mw)},
                   now.time);
   }
 }

@@ -275,8 +275,10 @@ Duration RelayChannel::get_settled_time(Duration now) const {
   // The loss began when the first binary input dropped, or else up to a scan before the value did.
   Duration began_at = histories_[value].is_high(now) ? now : Duration::max();
   for (const RelayInput input : {position, power_element, loss_signal}) {
-    if (histories_[input].has_dropped(now)) {
-      began_at = std::min(began_at, histories_[input].get_change_time());
+    const InputHistory& history = histories_[input];
+    // Just after a start, the high level before the drop can be unqualified or unseen.
+    if (history.is_low(now) && now - history.get_change_time() <= coincidence_window) {
+      began_at = std::min(began_at, history.get_change_time());
     }
   }
   return began_at != Duration::max() ? began_at - power_decay_time

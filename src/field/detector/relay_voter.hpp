@@ -22,6 +22,8 @@ struct VotedLoss {
   Duration age{};
   /// The time since any relay last reported power.
   Duration max_age = Duration::max();
+  /// The larger magnitude, if power_mw is absent because two values disagree.
+  std::optional<double> max_power_mw;
 };
 
 /// Votes the relays of one element at one site, and supervises them. Times are those of

@@ -68,6 +68,13 @@ void SubstationNode::process_table(const TableImage& image,
   orders_.retry_close_order(now);
 }
 
+void SubstationNode::handle_message(const ReceivedMessage& received, Duration monotonic) {
+  if (received.sender.role == Role::controller) {
+    controller_heard_at_ = monotonic;
+  }
+  FieldNode::handle_message(received, monotonic);
+}
+
 void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {
   trips_.add_notice(notice, now);
   evaluate_events(now);
@@ -109,6 +116,14 @@ void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
   while (heartbeat.openings.size() < std::min(openings.size(), Heartbeat::max_opening_count)) {
     heartbeat.openings.push_back(openings[reported_opening_count_++ % openings.size()]);
   }
+  // The leader pushes a table in each period. If only the pushes fail, a time reply still arrives.
+  const Duration monotonic = clock_.get_monotonic(heartbeat.sent_at);
+  const bool is_controller_silent =
+      !openings.empty() && monotonic > controller_heard_at_ + timing::table_period * 5 / 4;
+  if (is_controller_silent) {
+    heartbeat.time_request = monotonic;
+  }
+  heartbeat.is_close_blocked = is_controller_silent || journal_.get_file_state().has_failed();
 }
 
 bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint now) {

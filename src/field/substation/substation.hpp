@@ -23,6 +23,7 @@ class SubstationNode final : public FieldNode {
                  std::span<const FeederConfig> feeders, const TableImage& provisioned_default,
                  const StoredFiles& stored, const ClockReading& clocks);
 
+  void handle_message(const ReceivedMessage& received, Duration monotonic) override;
   bool is_unaffected_by(std::span<const EventRecord> unverified) override {
     // Any event makes a close order void.
     return !orders_.has_pending_close() && !notice_screen_.may_open_feeder(unverified);
@@ -70,6 +71,8 @@ class SubstationNode final : public FieldNode {
   FileState default_state_;
   /// Rotates Heartbeat::openings.
   std::size_t reported_opening_count_ = 0;
+  /// On the monotonic clock.
+  Duration controller_heard_at_{};
 
   const SubstationContext context_{clock_,         tables_,   events_,  table_receiver_,
                                    confirmations_, breakers_, journal_, actions_.commands};

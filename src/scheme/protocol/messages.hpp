@@ -240,10 +240,12 @@ struct Heartbeat {
   ProvisionedModel provisioned_model;
   /// From a substation: its open breakers, in rotation if there are more than fit.
   std::vector<BreakerOpening> openings;
+  /// From a substation that cannot write its journal or hears no controller.
+  bool is_close_blocked = false;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
-             provisioned_model, openings)
+             provisioned_model, openings, is_close_blocked)
 };
 
 /// To the sender of a Heartbeat that has a time_request.

@@ -15,4 +15,4 @@ shows the acknowledgement again once its alarm has only the acknowledged element
 **Limit.** A leader that was not watching at that time, or that has lost the field itself, still removes it. It cannot tell the case from
 an occurrence that really ended, and an alarm that is wrongly unacknowledged is the safer error.
 
-**Tests.** The three of `SilentNodeAlarm`.
+**Tests.** The suite `SilentNodeAlarm`.

@@ -203,7 +203,7 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
     forwarder_.add_answer({request.request_id, {CommandStatus::invalid, error.what()}});
     return;
   }
-  const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&request.command);
+  auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&request.command);
   if (acknowledgement && !alarm_manager_.is_active(acknowledgement->alarm_key)) {
     if (!consensus_.is_caught_up || !consensus_.leader) {
       return forwarder_.add_answer(
@@ -213,6 +213,8 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
     }
     request.command =
         RejectCommand{fmt::format("alarm {} is not active", acknowledgement->alarm_key)};
+  } else if (acknowledgement) {
+    acknowledgement->elements = alarm_manager_.list_recent_elements(acknowledgement->alarm_key);
   } else if (std::holds_alternative<OverrideRecovery>(request.command)) {
     if (override_journal_.has_request(request.request_id)) {
       return override_journal_.add_request(request);

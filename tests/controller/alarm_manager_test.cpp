@@ -62,7 +62,7 @@ class SilentNodeAlarm : public Alarms {
 
   void run_with_heartbeats(int second_count) {
     for (int second = 0; second < second_count; ++second, run_for(1s)) {
-      for (SubstationId index = 1; index < model.substations.size(); ++index) {
+      for (SubstationId index = first_heard_substation; index < model.substations.size(); ++index) {
         send_to_controllers({Role::substation, index}, Heartbeat{get_now()});
       }
     }
@@ -75,6 +75,8 @@ class SilentNodeAlarm : public Alarms {
     run_with_heartbeats(8);
     ASSERT_FALSE(get_alarm(follower).acknowledgement);
   }
+
+  SubstationId first_heard_substation = 1;
 };
 
 TEST_F(SilentNodeAlarm, AFollowerThatHearsNoSubstationRemovesNoAcknowledgement) {
@@ -135,6 +137,19 @@ TEST_F(Alarms, ReturningConditionStaysRaisedAsIntermittent) {
   silent_substations = {};
   run_for(5s + AlarmManager::chatter_window);
   EXPECT_FALSE(get_alarm(0).is_active);
+}
+
+TEST_F(SilentNodeAlarm, ANodeThatFailsDuringARestartOfAllControllersIsUnacknowledged) {
+  ASSERT_EQ(model.substations[1].zone, model.substations[0].zone);
+  for (const SubstationId failed_count : {1, 2}) {
+    first_heard_substation = failed_count;
+    for (std::uint32_t index = 0; index < controller_count; ++index) {
+      start_controller(index);
+    }
+    run_with_heartbeats(15);
+    EXPECT_EQ(get_alarm(0).elements.size(), failed_count);
+    EXPECT_EQ(get_alarm(0).acknowledgement.has_value(), failed_count == 1);
+  }
 }
 
 }  // namespace

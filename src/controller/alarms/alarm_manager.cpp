@@ -1,5 +1,7 @@
 #include "controller/alarms/alarm_manager.hpp"
 
+#include <ranges>
+
 namespace ras {
 namespace {
 
@@ -30,6 +32,11 @@ bool AlarmManager::is_acknowledgement_current(const OccurrenceEnd& end) const {
 bool AlarmManager::is_active(const std::string& key) const {
   const auto state = states_.find(key);
   return state != states_.end() && state->second.alarm.is_active;
+}
+
+std::vector<ElementId> AlarmManager::list_recent_elements(const std::string& key) const {
+  const auto elements = std::views::keys(states_.at(key).element_times);
+  return {elements.begin(), elements.end()};
 }
 
 void AlarmManager::update(std::vector<Alarm> conditions, TimePoint now, Duration monotonic) {
@@ -96,6 +103,9 @@ bool AlarmManager::update_state(AlarmState& state, TimePoint now, Duration monot
     state.held_at = monotonic;
     state.occurrence_start = alarm.is_latched ? state.occurrence_start : now;
   }
+  if (state.occurrence_start == TimePoint{} && !are_elements_acknowledged(alarm).value_or(true)) {
+    state.occurrence_start = alarm.raised_at - max_raise_skew;
+  }
   const bool was_acknowledged = std::exchange(alarm.acknowledgement, std::nullopt).has_value();
   const auto& acknowledgements = context_.state.get_orders().alarm_acknowledgements;
   if (const auto stored = acknowledgements.find(alarm.get_key());
@@ -104,9 +114,6 @@ bool AlarmManager::update_state(AlarmState& state, TimePoint now, Duration monot
   } else if (stored->second.time >= state.occurrence_start) {
     alarm.acknowledgement = stored->second;
     state.removal_requested_at_version.reset();
-    if (std::exchange(state.acknowledged_at, stored->second.time) != stored->second.time) {
-      state.acknowledged_elements = {alarm.elements.begin(), alarm.elements.end()};
-    }
   } else if (monotonic >= warm_up_end_) {
     remove_acknowledgement(state, stored->second.time);
   }
@@ -130,19 +137,27 @@ void AlarmManager::remove_acknowledgement(AlarmState& state, TimePoint acknowled
   }
   const Version version = context_.get_history().get_newest_version();
   state.removal_requested_at_version = state.removal_requested_at_version.value_or(version);
-  const auto was_acknowledged = [&](ElementId element) {
-    return state.acknowledged_elements.contains(element);
-  };
   if (version < *state.removal_requested_at_version + refusal_version_count) {
     context_.outbox.peer_messages.emplace_back(
         *leader, OccurrenceEnd{alarm.get_key(), acknowledged_at, state.occurrence_start});
-  } else if (!state.has_cleared && !is_local(alarm) && state.acknowledged_at == acknowledged_at &&
-             std::ranges::all_of(alarm.elements, was_acknowledged)) {
+  } else if (!state.has_cleared && !is_local(alarm) &&
+             are_elements_acknowledged(alarm).value_or(false)) {
     // Only this controller's view had changed, and it has recovered.
     state.occurrence_start = acknowledged_at;
     std::erase_if(state.element_times,
-                  [&](const auto& entry) { return !was_acknowledged(entry.first); });
+                  [&](const auto& entry) { return entry.second != state.held_at; });
   }
+}
+
+std::optional<bool> AlarmManager::are_elements_acknowledged(const Alarm& alarm) const {
+  const auto& acknowledged = context_.state.get_orders().acknowledged_elements;
+  const auto stored = acknowledged.find(alarm.get_key());
+  if (stored == acknowledged.end()) {
+    return std::nullopt;
+  }
+  return std::ranges::all_of(alarm.elements, [&](ElementId element) {
+    return std::ranges::binary_search(stored->second, element);
+  });
 }
 
 }  // namespace ras

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "controller/context.hpp"
 
 namespace ras {
@@ -10,8 +8,8 @@ namespace ras {
 ///
 /// An acknowledgement is for one occurrence, and a new element or the escalation of a notice starts
 /// a new one. A controller that has just started cannot know when an occurrence began, so it
-/// accepts any stored acknowledgement. The others therefore remove an acknowledgement from the
-/// replicated state when its occurrence ends.
+/// accepts a stored acknowledgement that has all of its elements. The others therefore remove an
+/// acknowledgement from the replicated state when its occurrence ends.
 class AlarmManager {
  public:
   /// An alarm that is raised again within this time then clears only after this long without its
@@ -27,6 +25,8 @@ class AlarmManager {
   void update(std::vector<Alarm> conditions, TimePoint now, Duration monotonic);
 
   bool is_active(const std::string& key) const;
+  /// Of an active alarm, in ascending order.
+  std::vector<ElementId> list_recent_elements(const std::string& key) const;
   /// Whether the acknowledged occurrence has stood here since before a peer saw it end. A peer
   /// that has lost its view of the field must not end it.
   bool is_acknowledgement_current(const OccurrenceEnd& end) const;
@@ -43,9 +43,6 @@ class AlarmManager {
     Duration held_at{};
     /// An acknowledgement from before this time is for an earlier occurrence.
     TimePoint occurrence_start{};
-    /// The time of the acknowledgement that last applied here, and the elements that it covered.
-    std::optional<TimePoint> acknowledged_at;
-    std::set<ElementId> acknowledged_elements;
     /// The newest version when this controller began to ask the leader for a removal.
     std::optional<Version> removal_requested_at_version;
     bool is_intermittent = false;
@@ -56,6 +53,9 @@ class AlarmManager {
   void observe_condition(Alarm condition, TimePoint now, Duration monotonic);
   /// Returns whether the change must be published.
   bool update_state(AlarmState& state, TimePoint now, Duration monotonic);
+  /// Whether the stored acknowledgement has all of the alarm's elements; nullopt if that is
+  /// unknown.
+  std::optional<bool> are_elements_acknowledged(const Alarm& alarm) const;
   /// For a stored acknowledgement from before state.occurrence_start.
   void remove_acknowledgement(AlarmState& state, TimePoint acknowledged_at);
 

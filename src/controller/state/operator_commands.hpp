@@ -7,6 +7,7 @@
 
 #include "arming/settings.hpp"
 #include "base/bytes.hpp"
+#include "base/element_id.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
 
@@ -62,8 +63,11 @@ inline constexpr std::string_view outdated_restoration_message =
 struct AcknowledgeAlarm {
   /// Alarm::get_key.
   std::string alarm_key;
+  /// The alarm's recent ones, in ascending order. Filled in by the accepting controller, unless it
+  /// is of an earlier build.
+  std::optional<std::vector<ElementId>> elements;
 
-  RAS_FIELDS(alarm_key)
+  RAS_FIELDS(alarm_key, elements)
 };
 
 /// Ends the recovery of the controller that receives it, without the usual number of peers. It is

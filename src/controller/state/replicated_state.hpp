@@ -27,10 +27,12 @@ struct StandingOrders {
   std::uint64_t cancelled_command_count = 0;
   /// The latest refused requests, oldest first.
   std::deque<RefuseOperatorRequest> refusals;
+  /// AcknowledgeAlarm::elements, for each of alarm_acknowledgements that has them.
+  std::map<std::string, std::vector<ElementId>> acknowledged_elements;
 
   RAS_FIELDS(trips, restorations, test, alarm_acknowledgements, command_count,
              command_count_at_time_step, shed_revision, shed_revised_at, cancelled_command_count,
-             refusals)
+             refusals, acknowledged_elements)
 };
 
 /// All of a ReplicatedState. It shares the history's records, so it is cheap to take, and any
@@ -126,7 +128,7 @@ class ReplicatedState {
   std::string execute_request(const CommitOperatorRequest& command, CommandResult& result);
   void revise_settings(std::uint64_t expected_revision, const Settings& settings,
                        const Attribution& attribution, CommandResult& result);
-  void acknowledge_alarm(const std::string& key, const Attribution& attribution);
+  void acknowledge_alarm(const AcknowledgeAlarm& command, const Attribution& attribution);
 
   /// The one in force.
   const GridModel* model_;

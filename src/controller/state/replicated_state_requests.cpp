@@ -159,7 +159,7 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
     return "restore " + describe_scope(restoration->zone);
   }
   if (const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&action)) {
-    acknowledge_alarm(acknowledgement->alarm_key, attribution);
+    acknowledge_alarm(*acknowledgement, attribution);
     return "acknowledge alarm " + acknowledgement->alarm_key;
   }
   return fmt::format("override the recovery of controller {}",
@@ -184,15 +184,23 @@ void ReplicatedState::apply(const RemoveAcknowledgement& command, StateChanges& 
   if (stored != orders_.alarm_acknowledgements.end() &&
       stored->second.time == command.acknowledged_at) {
     orders_.alarm_acknowledgements.erase(stored);
+    orders_.acknowledged_elements.erase(command.alarm_key);
   }
 }
 
-void ReplicatedState::acknowledge_alarm(const std::string& key, const Attribution& attribution) {
+void ReplicatedState::acknowledge_alarm(const AcknowledgeAlarm& command,
+                                        const Attribution& attribution) {
   auto& acknowledgements = orders_.alarm_acknowledgements;
-  acknowledgements[key] = attribution;
+  acknowledgements[command.alarm_key] = attribution;
+  orders_.acknowledged_elements.erase(command.alarm_key);
+  if (command.elements) {
+    orders_.acknowledged_elements.emplace(command.alarm_key, *command.elements);
+  }
   if (acknowledgements.size() > max_alarm_acknowledgement_count) {
-    acknowledgements.erase(std::ranges::min_element(
-        acknowledgements, {}, [](const auto& entry) { return entry.second.time; }));
+    const auto oldest = std::ranges::min_element(
+        acknowledgements, {}, [](const auto& entry) { return entry.second.time; });
+    orders_.acknowledged_elements.erase(oldest->first);
+    acknowledgements.erase(oldest);
   }
 }
 

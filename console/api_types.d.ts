@@ -77,6 +77,7 @@ type Zone = {
   sheddable_mw: number;
   armed_mw: number;
   shed_feeders: number[];
+  unconfirmed_feeders: number[];
   substations: NodeCounts;
 };
 type ProtectionCounts = { on_default: number; unprotected: number };

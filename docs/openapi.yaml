@@ -855,6 +855,7 @@ components:
               sheddable_mw: {type: number}
               armed_mw: {type: number, description: The feeders in the entry of some armed contingency.}
               shed_feeders: {<<: *ids, description: Opened by the scheme and not yet restored.}
+              unconfirmed_feeders: {<<: *ids, description: Targets at silent substations that may or may not have opened.}
               substations: {$ref: "#/components/schemas/NodeCounts"}
 
     SingleEntry:

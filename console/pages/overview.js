@@ -37,6 +37,8 @@ function createZoneTile(grid, zone) {
     ),
     zone.shed_feeders.length > 0 &&
       createElement("div", { class: "critical" }, `${zone.shed_feeders.length} feeders shed`),
+    zone.unconfirmed_feeders.length > 0 &&
+      createElement("div", { class: "warning" }, `${zone.unconfirmed_feeders.length} may be shed`),
   );
 }
 

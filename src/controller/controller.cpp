@@ -23,15 +23,17 @@ constexpr std::size_t field_time_request_count = 16;
 /// Prime, so that one round of time requests spans the zones and the rounds reach every node.
 constexpr std::uint64_t node_stride = 104'729;
 
-std::vector<FeederId> list_shed_feeders(const ControllerContext& context,
-                                        const ControllerView& view) {
+/// Sets view.shed_feeders and view.unconfirmed_feeders.
+void update_shed_feeders(const ControllerContext& context, ControllerView& view) {
   std::set<FeederId> feeders;
+  std::vector<FeederId> unconfirmed;
   for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
     // The ledger also has the targets whose breakers have not opened.
     const PointRecord& point = context.get_feeder_point(feeder);
-    if (entry.is_shed() && (!entry.expected_trip || !point.is_closed ||
-                            context.is_silent(point.substation, view.status.time))) {
+    if (entry.is_shed() && (!entry.expected_trip || !point.is_closed)) {
       feeders.insert(feeders.end(), feeder);
+    } else if (entry.is_shed() && context.is_silent(point.substation, view.status.time)) {
+      unconfirmed.push_back(feeder);
     }
   }
   // Without a quorum, no trip reaches the ledger. A feeder that has tripped for an event after the
@@ -47,7 +49,9 @@ std::vector<FeederId> list_shed_feeders(const ControllerContext& context,
       }
     }
   }
-  return {feeders.begin(), feeders.end()};
+  std::erase_if(unconfirmed, [&](FeederId feeder) { return feeders.contains(feeder); });
+  view.shed_feeders = std::make_shared<const std::vector<FeederId>>(feeders.begin(), feeders.end());
+  view.unconfirmed_feeders = std::move(unconfirmed);
 }
 
 }  // namespace
@@ -370,8 +374,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   const auto previous_events = std::exchange(view_.tracked_events, tracker_.get_views());
   const bool is_field_due = field_views_.try_acquire(now);
   if (has_state_changed || is_field_due || previous_events != view_.tracked_events) {
-    view_.shed_feeders =
-        std::make_shared<const std::vector<FeederId>>(list_shed_feeders(context_, view_));
+    update_shed_feeders(context_, view_);
   }
   if (is_field_due) {
     view_.field = std::make_shared<const FieldHealth>(field_monitor_.get_health());

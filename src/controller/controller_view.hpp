@@ -99,6 +99,8 @@ struct ControllerView {
   std::shared_ptr<const std::vector<Alarm>> alarms;
   /// The feeders that the scheme has opened and no restoration has closed, in ascending order.
   std::shared_ptr<const std::vector<FeederId>> shed_feeders;
+  /// The targets at silent substations that may or may not have opened, in ascending order.
+  std::vector<FeederId> unconfirmed_feeders;
   /// See StandingOrders::shed_revision.
   std::uint64_t shed_revision = 0;
   std::map<EventId, std::shared_ptr<const TrackedEvent>> tracked_events;

@@ -26,14 +26,17 @@ class CommandOutcomes : public ShedFixture {
   }
 
   /// Plays the detector and the substations, until the test has an outcome.
-  void run_functional_test(ContingencyId contingency) {
+  void run_functional_test(ContingencyId contingency,
+                           std::optional<FeederId> unconfirmed_feeder = {}) {
     start_command(StartFunctionalTest{contingency});
     run_for(nodes[get_leader()].record.get_messages<TestOrder>().back().detected_at - get_now());
     const EventRecord test{*result.test_event, get_now(),
                            get_history().find_active_table(get_now())->image.id};
     send_to_controllers(get_detector(test.id), EventNotice{test});
     for (const FeederId feeder : list_targets(contingency)) {
-      confirm_trip(test, feeder);
+      if (feeder != unconfirmed_feeder) {
+        confirm_trip(test, feeder);
+      }
     }
     run_until([&] { return get_outcome().state != CommandState::in_progress; });
   }
@@ -205,6 +208,16 @@ TEST_F(CommandOutcomes, FunctionalTestCanFollowOneThatHasPassed) {
   run_functional_test(contingency);
   ASSERT_EQ(get_outcome().state, CommandState::completed) << get_outcome().message;
   start_command(StartFunctionalTest{contingency});
+}
+
+TEST_F(CommandOutcomes, TargetsOfADeadSubstationAreNotShownAsShed) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  silent_substations = unreachable_substations = {model.get_feeder_substation(feeder)};
+  shed_for(contingency);
+  execute_orders_for(5s);
+  EXPECT_THAT(*get_view(0)->shed_feeders, AllOf(Not(IsEmpty()), Not(Contains(feeder))));
+  EXPECT_THAT(get_view(0)->unconfirmed_feeders, Contains(feeder));
 }
 
 }  // namespace

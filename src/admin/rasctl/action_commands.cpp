@@ -152,7 +152,16 @@ void restore_load(Session& session, const ActionArguments& arguments) {
   for (const std::string& zone : arguments.subjects) {
     zones.push_back(session.resolve_zone(zone));
   }
-  if (zones.empty() && !session.options.is_json) {
+  std::size_t unconfirmed_count = 0;
+  for (const Json& zone : initial_state.at("zones")) {
+    unconfirmed_count += zone.value("unconfirmed_feeders", Json::array()).size();
+  }
+  if (unconfirmed_count > 0) {
+    fmt::print(
+        stderr,
+        "rasctl: {} targets at silent substations may be open; restore again once they are heard\n",
+        unconfirmed_count);
+  } else if (zones.empty() && !session.options.is_json) {
     fmt::print("No feeder is shed.\n");
   }
   std::vector<Json> stages;

@@ -195,10 +195,15 @@ Reply get_zones(Context& context, const Request& request) {
   for (FeederId feeder = 0; feeder < details.feeder_kw.size(); ++feeder) {
     loads_mw[grid.get_feeder_zone(feeder)] += details.feeder_kw.at(feeder) / 1000.0;
   }
-  std::vector<std::vector<FeederId>> shed_feeders(grid.zones.size());
-  for (const FeederId feeder : *request.view->shed_feeders) {
-    shed_feeders[grid.get_feeder_zone(feeder)].push_back(feeder);
-  }
+  const auto group_by_zone = [&](const std::vector<FeederId>& feeders) {
+    std::vector<std::vector<FeederId>> groups(grid.zones.size());
+    for (const FeederId feeder : feeders) {
+      groups[grid.get_feeder_zone(feeder)].push_back(feeder);
+    }
+    return groups;
+  };
+  const auto shed_feeders = group_by_zone(*request.view->shed_feeders);
+  const auto unconfirmed_feeders = group_by_zone(request.view->unconfirmed_feeders);
   std::vector<std::vector<NodeHealth>> substations(grid.zones.size());
   for (const NodeHealth& node : request.view->field->substations) {
     substations[grid.substations.at(node.node.index).zone].push_back(node);
@@ -214,6 +219,7 @@ Reply get_zones(Context& context, const Request& request) {
          {"sheddable_mw", round_mw(sheddable_mw[zone])},
          {"armed_mw", round_mw(armed_mw[zone])},
          {"shed_feeders", shed_feeders[zone]},
+         {"unconfirmed_feeders", unconfirmed_feeders[zone]},
          {"substations", convert_counts(node_state_names, counts)}});
   }
   const auto protections =

@@ -274,5 +274,31 @@ TEST_F(SchemePointsTest, NoticeSetsOnlyItsOwnPoint) {
   EXPECT_FALSE(std::get<bool>(find_point(addresses::has_alarm).value));
 }
 
+TEST_F(SchemePointsTest, ATripThatIsLearnedAfterALaterOneIsSentOnce) {
+  take_feeder_changes();
+  view.status.time += 60s;
+  const Point latest = store_trip(start_time + 50s);
+  *shed_feeders = {4};
+  EXPECT_THAT(take_feeder_changes(), ElementsAre(latest));
+  const Point second = store_trip(start_time + 20s);
+  EXPECT_THAT(take_feeder_changes(), ElementsAre(make_untimed_change(false), second));
+  shed_feeders->clear();
+  take_feeder_changes();
+  const Point first = store_trip(start_time + 10s);
+  EXPECT_THAT(take_feeder_changes(), ElementsAre(first, make_untimed_change(false)));
+  EXPECT_THAT(take_feeder_changes(), IsEmpty());
+}
+
+TEST_F(SchemePointsTest, TheLateRecordOfAnOpeningThatWasSentIsNoSecondTrip) {
+  view.status.time += 10s;
+  take_feeder_changes();
+  *shed_feeders = {4};
+  take_feeder_changes();
+  view.status.time += 5s;
+  EXPECT_EQ(take_feeder_changes().size(), 1);
+  store_trip(start_time + 5s);
+  EXPECT_THAT(take_feeder_changes(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace ras::iec104

@@ -10,6 +10,17 @@ namespace {
 /// Telemetry can show an opening before its record arrives. After this long, none is expected.
 constexpr Duration record_timeout = 3s;
 
+/// Returns false if times has the trip. An inferred trip and its confirmation differ by less than
+/// the event's life.
+bool insert_trip_time(std::vector<TimePoint>& times, TimePoint time) {
+  const auto next = std::ranges::upper_bound(times, time - timing::event_life);
+  if (next != times.end() && *next < time + timing::event_life) {
+    return false;
+  }
+  times.insert(next, time);
+  return true;
+}
+
 }  // namespace
 
 void FeederPoints::append_points(const ControllerView& view, Quality quality,
@@ -25,12 +36,13 @@ void FeederPoints::append_points(const ControllerView& view, Quality quality,
   };
   if (quality != Quality::invalid && history_) {
     for (const Trip& trip : list_new_trips(view)) {
-      apply_trip(trip, quality);
+      apply_trip(trip, quality, now);
     }
   } else if (quality != Quality::invalid) {
     // A master may have acknowledged these trips before this controller started.
     for (const Trip& trip : list_new_trips(view)) {
       feeders_.at(trip.feeder).commanded_at = feeders_[trip.feeder].point.time = trip.commanded_at;
+      insert_trip_time(feeders_[trip.feeder].trip_times, trip.commanded_at);
     }
     for (const FeederId id : *view.shed_feeders) {
       feeders_.at(id).point.value = true;
@@ -77,20 +89,32 @@ std::vector<FeederPoints::Trip> FeederPoints::list_new_trips(const ControllerVie
   return trips;
 }
 
-void FeederPoints::apply_trip(const Trip& trip, Quality quality) {
+void FeederPoints::apply_trip(const Trip& trip, Quality quality, TimePoint now) {
   Feeder& feeder = feeders_[trip.feeder];
-  // An inferred trip and its confirmation differ by less than the event's life.
   const Duration interval = trip.commanded_at - feeder.commanded_at;
-  if (interval < timing::event_life) {
-    feeder.awaits_commit &= !trip.is_stored || interval <= -timing::event_life;
+  if (!insert_trip_time(feeder.trip_times, trip.commanded_at)) {
+    feeder.awaits_commit &= !trip.is_stored || std::chrono::abs(interval) >= timing::event_life;
     return;
   }
-  if (std::get<bool>(feeder.point.value)) {
-    changes_.push_back({feeder.point.address, false, quality, {}, false});
+  if (const auto sent_at = std::exchange(feeder.unrecorded_trip_at, std::nullopt);
+      sent_at && trip.commanded_at < *sent_at + timing::event_life) {
+    return;
   }
-  feeder = {
-      {feeder.point.address, true, quality, trip.commanded_at}, trip.commanded_at, !trip.is_stored};
-  changes_.push_back(feeder.point);
+  const bool is_on = std::get<bool>(feeder.point.value);
+  const Point untimed_off{feeder.point.address, false, quality, {}, false};
+  if (is_on) {
+    changes_.push_back(untimed_off);
+  }
+  changes_.push_back({feeder.point.address, true, quality, trip.commanded_at});
+  const bool has_time_stepped_back = feeder.commanded_at > now + record_timeout;
+  if (interval > Duration{} || has_time_stepped_back) {
+    feeder.point = changes_.back();
+    feeder.commanded_at = trip.commanded_at;
+    feeder.awaits_commit = !trip.is_stored;
+    feeder.unrecorded_since.reset();
+  } else if (!is_on) {
+    changes_.push_back(untimed_off);
+  }
 }
 
 void FeederPoints::apply_state(Feeder& feeder, bool is_shed, bool is_silent, Quality quality,
@@ -108,7 +132,7 @@ void FeederPoints::apply_state(Feeder& feeder, bool is_shed, bool is_silent, Qua
   if (is_known && is_on && !is_shed && !feeder.awaits_commit) {
     changes_.push_back(point = {point.address, false, quality, now});
   } else if (feeder.unrecorded_since && now >= *feeder.unrecorded_since + record_timeout) {
-    feeder.commanded_at = *feeder.unrecorded_since;
+    feeder.unrecorded_trip_at = feeder.commanded_at = *feeder.unrecorded_since;
     changes_.push_back(point = {point.address, true, quality, feeder.commanded_at});
   } else if (std::exchange(point.quality, quality) != quality) {
     changes_.push_back({point.address, is_on, quality, {}, false});

@@ -28,6 +28,10 @@ class FeederPoints {
     bool awaits_commit = false;
     /// Since when it has been listed as shed with no record.
     std::optional<TimePoint> unrecorded_since;
+    /// The time tag of an opening that was sent with no record, until its record arrives.
+    std::optional<TimePoint> unrecorded_trip_at;
+    /// Of every recorded trip that is known, in ascending order.
+    std::vector<TimePoint> trip_times;
   };
   struct Trip {
     TimePoint commanded_at;
@@ -39,7 +43,7 @@ class FeederPoints {
 
   /// The stored trips that the previous view may have lacked, and the confirmed ones; oldest first.
   std::vector<Trip> list_new_trips(const ControllerView& view);
-  void apply_trip(const Trip& trip, Quality quality);
+  void apply_trip(const Trip& trip, Quality quality, TimePoint now);
   void apply_state(Feeder& feeder, bool is_shed, bool is_silent, Quality quality, TimePoint now);
 
   ObjectAddress first_address_;

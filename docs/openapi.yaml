@@ -1021,7 +1021,7 @@ components:
       properties:
         state:
           enum: [pending, partial, in_force, superseded]
-          description: Pending until a new event would use a table of this revision, then partial until every substation has it.
+          description: Pending until a new event at any detector would use a table of this revision, then partial until every substation has it.
         pending_substation_count: {type: integer, description: "Of the latest revision: those not known to hold its table and its local default."}
         <<: *attribution
         revision: {type: integer, description: 0 is the provisioned settings.}
@@ -1102,7 +1102,7 @@ components:
       type: object
       properties:
         <<: *model_revision
-        is_in_force: {type: boolean, description: A new event would use a table of this revision.}
+        is_in_force: {type: boolean, description: A new event at any detector would use a table of this revision.}
         pending_nodes: &node_steps
           type: array
           description: Detectors and substations. A controller's own step is in its status.

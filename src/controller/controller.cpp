@@ -372,13 +372,15 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
     view_.shed_revision = state_.get_orders().shed_revision;
   }
   const auto previous_events = std::exchange(view_.tracked_events, tracker_.get_views());
-  const bool is_field_due = field_views_.try_acquire(now);
+  const bool is_field_due = field_views_.try_acquire(now) || status.is_field_unknown;
   if (has_state_changed || is_field_due || previous_events != view_.tracked_events) {
     update_shed_feeders(context_, view_);
   }
   if (is_field_due) {
     view_.field = std::make_shared<const FieldHealth>(field_monitor_.get_health());
   }
+  status.is_field_unknown =
+      monotonic < started_at_ + FieldMonitor::silence_time && view_.field->has_silent_node();
   view_.alarms = alarm_manager_.get_alarms();
   view_.grid_snapshot = scheduler_.get_latest_snapshot();
   return std::make_shared<const ControllerView>(view_);

@@ -2,6 +2,8 @@
 
 // An immutable picture of one controller, for other threads to read.
 
+#include <algorithm>
+
 #include "arming/estimation/grid_snapshot.hpp"
 #include "controller/feed_item.hpp"
 #include "controller/state/history.hpp"
@@ -37,6 +39,9 @@ struct ControllerStatus {
   /// From list_key_epochs.
   Bytes key_epochs;
   PendingStep pending_step = PendingStep::none;
+  /// Some field node has not been heard, and the controller has not run long enough to call it
+  /// silent.
+  bool is_field_unknown = false;
 
   bool is_current() const { return consensus.is_caught_up && !is_stale; }
 };
@@ -70,6 +75,13 @@ struct NodeHealth {
 struct FieldHealth {
   std::vector<NodeHealth> substations;
   std::vector<NodeHealth> detectors;
+
+  bool has_silent_node() const {
+    const auto is_silent = [](const NodeHealth& node) {
+      return node.is_silent && !node.is_retired;
+    };
+    return std::ranges::any_of(detectors, is_silent) || std::ranges::any_of(substations, is_silent);
+  }
 };
 
 /// What this controller has reported about one target.

@@ -1,5 +1,6 @@
 """A read is current, or says that it is not."""
 
+import contextlib
 import json
 
 import pytest
@@ -52,6 +53,41 @@ def test_setting_is_in_force_once_every_substation_has_it(cluster):
     wait_until(lambda: expected.items() <= cluster.read_api("/settings").items())
     cluster.run_step("heal")
     wait_until(lambda: cluster.read_api("/settings")["state"] == "in_force")
+
+
+def test_setting_is_pending_while_a_detector_can_name_an_older_table(cluster):
+    site = cluster.read_api("/grid")["contingencies"][0]["detector_site"]
+    detectors = json.dumps([f"detector:{2 * site + side}" for side in (0, 1)])
+    feeder = cluster.read_api("/entry?contingencies=0")["feeders"][0]
+    cluster.run_step("partition", "nodes=all", f"from={detectors}", "one_way=true")
+    revision = cluster.read_api("/settings")["revision"]
+    body = {"expected_revision": revision, "changes": {"inhibited_feeders": [feeder]}}
+    assert cluster.send_request("PATCH", "/settings", body).status == 200
+    wait_until(lambda: cluster.read_api("/settings")["state"] == "in_force")
+    report = cluster.trip_largest()
+    cluster.run_step("heal")
+    opened = [trip["feeder"] for trip in cluster.list_operations(event_id=report["event_id"])]
+    assert report["contingency"] == 0 and feeder not in opened
+    cluster.restore_grid()
+
+
+def test_starting_controller_marks_its_view_of_the_protection_as_stale(cluster):
+    wait_until(lambda: cluster.read_api("/matrix")["contingencies"][0]["protection"] == "protected")
+    cluster.run_step("partition", "nodes=detectors", "from=controller:0", "one_way=true")
+    restarted_at_us = cluster.read_api("/status")["time_us"]
+    cluster.run_step("restart", "nodes=controller:0")
+
+    def is_current():
+        with contextlib.suppress(OSError):
+            response = cluster.send_request("GET", "/matrix?allow_stale=true")
+            return response.status == 200 and "RAS-Stale" not in response.headers
+
+    wait_until(is_current)
+    elapsed_us = cluster.read_api("/status")["time_us"] - restarted_at_us
+    cluster.run_step("heal")
+    cluster.check_rasctl("status", "--wait-healthy", 60)
+    # A node counts as silent after 4 s.
+    assert elapsed_us >= 4_000_000
 
 
 def test_without_a_quorum_a_shed_is_shown_and_an_expired_table_is_not(cluster):

@@ -98,13 +98,16 @@ void add_table_metrics(Context& context, const ControllerView& view, MetricList&
   metrics.add_metric("table_age_seconds", "Time since the active table's grid snapshot.",
                      to_seconds(view.status.time - stored->image.id.snapshot_time));
   metrics.add_metric("import_megawatts", "Total import.", round_mw(details.import_mw));
-  metrics.add_metric(
-      "safe_import_limit_megawatts", "The import that the armed load supports.",
-      round_mw(compute_import_limit_mw(*table->grid, *view.field, details, matrix.rows)));
   metrics.add_metric("shortfall_contingencies", "Contingencies whose entry is insecure.",
                      std::ranges::count_if(details.contingencies, [](const auto& contingency) {
                        return !contingency.is_secure();
                      }));
+  if (view.status.is_field_unknown) {
+    return;
+  }
+  metrics.add_metric(
+      "safe_import_limit_megawatts", "The import that the armed load supports.",
+      round_mw(compute_import_limit_mw(*table->grid, *view.field, details, matrix.rows)));
   metrics.add_family("contingencies", "Contingencies by the state of their protection.");
   const auto counts =
       count_protection_states(assess_protection(*table->grid, view, table->get_computed(), matrix));

@@ -113,7 +113,7 @@ Proposal make_proposal(const GridModel& current, const Request& request) {
 
 Reply get_model(Context& context, const Request& request) {
   Json document = convert_model_revision(*context.model);
-  const TablePointer active = find_table_in_use(*request.view);
+  const TablePointer active = find_oldest_usable_table(*request.view);
   document["is_in_force"] = active && active->settings_revision >= context.model->settings_revision;
   document["pending_nodes"] = list_pending_nodes(*request.view, *context.model);
   return document;

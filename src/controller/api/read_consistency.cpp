@@ -1,7 +1,9 @@
 #include "controller/api/read_consistency.hpp"
 
 #include <bit>
+#include <thread>
 
+#include "controller/alarms/field_monitor.hpp"
 #include "controller/api/cpu_quota.hpp"
 
 namespace ras::api {
@@ -11,6 +13,7 @@ namespace {
 constexpr Duration read_timeout = 2s;
 /// For a read that is answered in any case: a round trip, and repeats of lost datagrams.
 constexpr Duration stale_read_timeout = 700ms;
+constexpr Duration field_poll_interval = 50ms;
 
 /// The leader decides a command, so only those that start from the settings or the model need a
 /// current view.
@@ -32,6 +35,21 @@ bool allows_stale_view(const Route& route, const std::map<std::string, std::stri
   return parameter->second == "true";
 }
 
+/// Whether the answer treats a node that has not been heard as failed.
+bool assesses_protection(const Route& route) {
+  return route.path == "/matrix" || route.path == "/zones" || route.path == "/entry" ||
+         route.path == "/tables/{version}";
+}
+
+void wait_for_field(const Context& context) {
+  const BlockingSection blocking;
+  for (Duration elapsed{};
+       elapsed <= FieldMonitor::silence_time && context.service.get_view()->status.is_field_unknown;
+       elapsed += field_poll_interval) {
+    std::this_thread::sleep_for(field_poll_interval);
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<const ControllerView> read_view(Context& context, const Route& route,
@@ -41,9 +59,16 @@ std::shared_ptr<const ControllerView> read_view(Context& context, const Route& r
   if (!reads_replicated_state(route)) {
     return view;
   }
+  const auto lacks_field = [&] {
+    return view->status.is_field_unknown && assesses_protection(route);
+  };
+  if (lacks_field() && !allows_stale) {
+    wait_for_field(context);
+    view = context.service.get_view();
+  }
   const bool hears_majority =
       2 * std::popcount(view->status.consensus.reachable_mask) > std::ssize(context.endpoints);
-  if (view->status.is_current() || (hears_majority && !allows_stale)) {
+  if (!lacks_field() && (view->status.is_current() || (hears_majority && !allows_stale))) {
     const BlockingSection blocking;
     if (context.service.confirm_view(
             timing::scale_to_network(allows_stale ? stale_read_timeout : read_timeout))) {

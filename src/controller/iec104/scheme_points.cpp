@@ -43,9 +43,7 @@ void append_alarms(const ControllerView& view, ObjectAddress address, const std:
 
 /// Whether the controller has had no time yet to hear some field node.
 bool awaits_heartbeats(const ControllerView& view) {
-  const auto is_unheard = [](const NodeHealth& node) { return node.is_silent && !node.is_retired; };
-  return view.status.is_starting && (std::ranges::any_of(view.field->detectors, is_unheard) ||
-                                     std::ranges::any_of(view.field->substations, is_unheard));
+  return view.status.is_starting && view.field->has_silent_node();
 }
 
 /// With no table, every value is 0.

@@ -32,4 +32,23 @@ TablePointer find_table_in_use(const ControllerView& view) {
   return table && chosen < active->image.id ? table : active;
 }
 
+TablePointer find_oldest_usable_table(const ControllerView& view) {
+  TablePointer in_use = find_table_in_use(view);
+  if (!in_use) {
+    return nullptr;
+  }
+  TableId oldest = in_use->image.id;
+  for (const NodeHealth& detector : view.field->detectors) {
+    oldest = detector.is_retired ? oldest : std::min(oldest, detector.heartbeat.newest_table);
+  }
+  // A detector may have received any table since its last heartbeat.
+  const auto& tables = view.history->tables;
+  for (auto table = tables.lower_bound(oldest); table->first < in_use->image.id; ++table) {
+    if (is_within_life(table->first, view.status.time)) {
+      return table->second;
+    }
+  }
+  return in_use;
+}
+
 }  // namespace ras

@@ -8,4 +8,7 @@ namespace ras {
 /// is still open. Null if none is active.
 TablePointer find_table_in_use(const ControllerView& view);
 
+/// The same, or an older table within its life that a detector is not known to have replaced.
+TablePointer find_oldest_usable_table(const ControllerView& view);
+
 }  // namespace ras

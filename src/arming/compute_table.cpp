@@ -1,5 +1,6 @@
 #include "arming/compute_table.hpp"
 
+#include "arming/analysis/export_losses.hpp"
 #include "arming/analysis/surplus_limit.hpp"
 #include "arming/local_default/default_credit.hpp"
 #include "arming/optimization/combinations.hpp"
@@ -10,6 +11,7 @@
 #include "arming/reporting/generator_advice.hpp"
 #include "arming/reporting/table_export.hpp"
 #include "arming/reporting/table_report.hpp"
+#include "arming/sort_unique.hpp"
 
 namespace ras {
 namespace {
@@ -63,8 +65,8 @@ class TableCalculation {
     const ShedOrder order = make_order(outages, balance);
     DraftTable draft(outages, order, make_common_section(order, balance));
     plan_singles(draft, balance, limits).trim_singles();
-    const VerificationSummary summary = secure_table(
-        model_, draft, limits, options_, balance.list_insecure_cases(order.available_mw));
+    VerificationSummary summary = secure_table(model_, draft, limits, options_,
+                                               balance.list_insecure_cases(order.available_mw));
 
     ComputedTable computed;
     TableDetails& details = computed.details;
@@ -74,6 +76,9 @@ class TableCalculation {
     describe_state(details);
     details.safe_surplus_mw = float(safe_surplus_mw);
     details.cascade_limits = balance.compute_cascade_limits(order.available_mw);
+    std::ranges::copy(list_overfrequency_cases(computed, limits, summary.max_verified_size),
+                      std::back_inserter(summary.insecure_cases));
+    sort_unique(summary.insecure_cases);
     report_table(model_, settings_, solution_, draft, summary, details);
     details.max_verified_size =
         std::min(summary.max_verified_size, computed.table.common.storm.assured_count);

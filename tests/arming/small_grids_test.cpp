@@ -2,6 +2,7 @@
 #include "arming/local_default/compute_default.hpp"
 #include "arming/parallel_for.hpp"
 #include "arming/reporting/computed_image.hpp"
+#include "arming/reporting/explain.hpp"
 #include "arming/sort_unique.hpp"
 #include "base/errors.hpp"
 #include "scheme/protocol/episode_entry.hpp"
@@ -163,6 +164,22 @@ TEST_F(SmallGrid, TableThatItsReadersWouldRefuseIsNotEncoded) {
 TEST(ParallelFor, RethrowsTheExceptionOfAnyThreadOnTheCaller) {
   const auto throw_error = [](std::size_t index) { throw InputError("index {}", index); };
   EXPECT_THROW(run_parallel_for(100, 4, throw_error), InputError);
+}
+
+TEST_F(SmallGrid, TheLossOfAnExportRaisesTheFrequencyAndIsAlarmedBeyondTheLimit) {
+  for (const double export_mw : {20, 350}) {
+    model.generators[0].output_mw = -export_mw;
+    model.generators[1].output_mw = 1000 + export_mw;
+    model.generators[1].capacity_mw = 1500;
+    reset_state();
+    const ComputedTable computed = compute();
+    const EntryExplanation explanation = explain_entry(model, computed, Contingencies{0});
+    const bool is_expected_secure = export_mw == 20;
+    EXPECT_GT(explanation.max_frequency_hz - 50, 50 - explanation.min_frequency_hz);
+    EXPECT_EQ(explanation.max_frequency_hz < 51.5, is_expected_secure);
+    EXPECT_EQ(computed.details.contingencies[0].is_secure(), is_expected_secure);
+    EXPECT_EQ(is_alarmed(computed.details, Contingencies{0}), !is_expected_secure);
+  }
 }
 
 }  // namespace

@@ -22,7 +22,8 @@ EntryPhysics::EntryPhysics(const GridModel& model, const TableDetails& details,
       const double flow_mw = details.contingencies[id].flow_mw;
       const bool is_islanded =
           power_flow_.get_island(model.generators[contingency.element].bus) != 0;
-      loss_mw_ += is_islanded ? 0 : flow_mw;
+      const double supply_mw = point_.generator_mw[contingency.element] < 0 ? -flow_mw : flow_mw;
+      loss_mw_ += is_islanded ? 0 : supply_mw;
       unbalances_island |= is_islanded && flow_mw > 0;
     }
     topology.set_in_service(contingency, false);

@@ -46,7 +46,13 @@ ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot
         limits.surplus_mw * balance.get_lowering_share(id) + damping_share * loss_mw;
     limits.response_shares.push_back(
         response_mw < limits.surplus_mw ? response_mw / limits.surplus_mw : 1);
-    limits.allowances_mw.push_back(loss_mw / max_load_growth - response_mw);
+    const Contingency& contingency = model.contingencies[id];
+    const double export_mw = contingency.kind == ContingencyKind::line || loss_mw > 0
+                                 ? 0
+                                 : std::max(0.0F, -snapshot.generators[contingency.element].mw);
+    limits.exports_mw.push_back(export_mw);
+    limits.allowances_mw.push_back(loss_mw / max_load_growth - response_mw -
+                                   std::min(export_mw, max_cut_share * limits.surplus_mw / 2));
     limits.caps_mw.push_back(get_contingency_cap_mw(settings, id));
   }
   limits.cuts.resize(model.contingencies.size());

@@ -20,6 +20,9 @@ struct ShedLimits {
   std::vector<double> caps_mw;
   /// The cuts of two or three lines whose lowest ID this is. Their import uses up surplus_mw.
   std::vector<std::vector<LoadCut>> cuts;
+  /// What an interconnector or a unit takes from the grid. Its loss uses up surplus_mw as a cut
+  /// does.
+  std::vector<double> exports_mw;
 
   /// Leaves reserved_mw of the surplus unused.
   double compute_max_shed_mw(const ContingencySet& contingencies, double reserved_mw = 0) const;

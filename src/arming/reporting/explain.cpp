@@ -4,6 +4,7 @@
 
 #include "arming/ac/ac_study.hpp"
 #include "arming/analysis/entry_physics.hpp"
+#include "arming/analysis/export_losses.hpp"
 #include "arming/reporting/generator_advice.hpp"
 #include "arming/reporting/table_report.hpp"
 #include "scheme/table/entry.hpp"
@@ -124,6 +125,12 @@ EntryExplanation explain_entry(const GridModel& model, const ComputedTable& comp
     }
   }
   const EntrySecurity security = assess_entry(model, computed.details, contingencies, entry);
+  // The table does not check every set with an export.
+  if (security.exceeds_frequency_limit && std::ranges::any_of(contingencies, [&](ContingencyId id) {
+        return is_exporting(model, computed.details, id);
+      })) {
+    explanation.assurance = Assurance::alarmed;
+  }
   explanation.max_loading_percent = security.max_loading_percent;
   explanation.min_frequency_hz = security.min_frequency_hz;
   explanation.max_frequency_hz = security.max_frequency_hz;

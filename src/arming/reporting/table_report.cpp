@@ -84,7 +84,7 @@ void report_import_limit(const GridModel& model, const Settings& settings,
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     const ContingencyDetails& contingency = details.contingencies[id];
     if (model.contingencies[id].kind != ContingencyKind::interconnector ||
-        contingency.flow_mw <= 0) {
+        get_element_flow_mw(model.contingencies[id], solution) <= 0) {
       continue;
     }
     const bool is_armed = settings.modes[id] == ContingencyMode::armed;

@@ -1,5 +1,6 @@
 #include "controller/alarms/protection_state.hpp"
 
+#include "arming/analysis/export_losses.hpp"
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/alarms/detection_health.hpp"
 #include "controller/alarms/path_alarms.hpp"
@@ -146,7 +147,8 @@ double compute_import_limit_mw(const GridModel& model, const FieldHealth& field,
   double limit_mw = details.safe_import_limit_mw;
   for (ContingencyId id = 0; id < details.contingencies.size(); ++id) {
     const double flow_mw = details.contingencies[id].flow_mw;
-    if (model.contingencies[id].kind != ContingencyKind::interconnector || flow_mw <= 0) {
+    if (model.contingencies[id].kind != ContingencyKind::interconnector || flow_mw <= 0 ||
+        is_exporting(model, details, id)) {
       continue;
     }
     const auto limit_to_shed = [&](double shed_mw) {

@@ -1,0 +1,14 @@
+# An export was taken for an import
+
+**Found by** an independent tester of the core (a model).
+
+**How it showed.** For an 88 MW export and two lines, the what-if gave `verified` and at most 50.00 Hz. The real loss reached 51.55 Hz. A 130 MW export alone
+reached 51.63 Hz with no alarm beforehand.
+
+**Cause.** A table stores the magnitude of a flow, and the what-if and the import limit read it as supply. The table's own bound counted an export as no loss at all.
+
+**Fix.** They take the sign from the unit's output. An export uses up the safe surplus as load that a line cuts off does, and the sets that still exceed the limit are alarmed.
+
+**Cost.** Less relief in sets with an export. One entry for each pair with an export, and up to 500 for its triples; the time was not measured.
+
+**Test.** `SmallGrid.TheLossOfAnExportRaisesTheFrequencyAndIsAlarmedBeyondTheLimit`, which failed without the fix.

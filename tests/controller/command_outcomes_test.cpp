@@ -220,5 +220,46 @@ TEST_F(CommandOutcomes, TargetsOfADeadSubstationAreNotShownAsShed) {
   EXPECT_THAT(get_view(0)->unconfirmed_feeders, Contains(feeder));
 }
 
+TEST_F(CommandOutcomes, ManualShedListsNoFeederThatAnEventOpenedFirst) {
+  start_command(ShedManually{100});
+  event = trip_contingency(find_large_contingency());
+  ASSERT_THAT(result.feeders, IsSubsetOf(targets));
+  for (const FeederId feeder : targets) {
+    grid.set_feeder_closed(feeder, false);
+  }
+  run_for(700ms);
+  EXPECT_EQ(get_outcome().state, CommandState::in_progress);
+  for (const FeederId feeder : targets) {
+    confirm_trip(event, feeder);
+  }
+  execute_orders_for(20s);
+  EXPECT_THAT(get_outcome().operated_feeders,
+              AllOf(Not(IsEmpty()), Each(Not(AnyOfArray(targets)))));
+  EXPECT_NEAR(get_outcome().actual_mw, shed_mw, 0.02 * shed_mw);
+}
+
+TEST_F(CommandOutcomes, FunctionalTestIsUnconfirmedUntilASilentSubstationReports) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  silent_substations = {model.get_feeder_substation(feeder)};
+  run_functional_test(contingency, feeder);
+  EXPECT_EQ(get_outcome().state, CommandState::unconfirmed);
+  EXPECT_THAT(get_outcome().failed_feeders, IsEmpty());
+  silent_substations = {};
+  run_for(2s);
+  EXPECT_THAT(get_outcome().failed_feeders, IsEmpty());
+  confirm_trip(get_history().find_event(*result.test_event)->record, feeder);
+  run_for(1s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+}
+
+TEST_F(CommandOutcomes, FunctionalTestFailsIfASubstationThatIsHeardConfirmsNothing) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  run_functional_test(contingency, feeder);
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+  EXPECT_THAT(get_outcome().failed_feeders, ElementsAre(feeder));
+}
+
 }  // namespace
 }  // namespace ras

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t reviewed_action_count = 256;
 /// A manual shed has completed with this share of the requested load.
 constexpr double min_completed_share = 0.95;
+/// Twice a substation's longest interval between repeats of a confirmation.
+constexpr Duration confirmation_timeout = 4s;
 
 auto view_recent_commands(const History& history) {
   return history.actions | std::views::reverse | std::views::take(reviewed_action_count) |
@@ -32,20 +34,22 @@ CommandState classify_failure(const CommandOutcome& outcome) {
   return outcome.operated_feeders.empty() ? CommandState::failed : CommandState::partial;
 }
 
-/// Removes from an ended manual shed the feeders that a crew or a later shed has opened.
+/// Removes from an ended manual shed the feeders that a crew or another shed has opened.
 std::vector<FeederId> take_feeders_opened_later(const ControllerContext& context,
                                                 const CommandOutcome& recorded,
                                                 ShedDemand& demand) {
   std::vector<FeederId> feeders;
   const auto& ledger = context.state.get_ledger().get_entries();
   for (const auto& [feeder, command] : demand.commands) {
+    const TimePoint opened_at = context.get_feeder_point(feeder).opened_at;
     const bool has_other_cause =
-        std::ranges::binary_search(recorded.failed_feeders, feeder) ||
-        (ledger.contains(feeder) && ledger.at(feeder).opened_at > command.expires_at);
+        std::ranges::binary_search(recorded.failed_feeders, feeder)
+            ? opened_at >= command.issued_at
+            : ledger.contains(feeder) &&
+                  std::min(opened_at, ledger.at(feeder).opened_at) > command.expires_at;
     if (recorded.state != CommandState::in_progress && has_other_cause &&
         !command.has_outcome(TripOutcome::tripped) &&
-        !std::ranges::binary_search(recorded.operated_feeders, feeder) &&
-        context.get_feeder_point(feeder).opened_at > command.expires_at) {
+        !std::ranges::binary_search(recorded.operated_feeders, feeder)) {
       feeders.push_back(feeder);
     }
   }
@@ -53,6 +57,22 @@ std::vector<FeederId> take_feeders_opened_later(const ControllerContext& context
     demand.commands.erase(feeder);
   }
   return feeders;
+}
+
+/// Whether only telemetry shows an opening so far, which an event may have caused.
+bool awaits_confirmation(const ShedDemand& demand, const ShedAccount& account, TimePoint now) {
+  return std::ranges::any_of(account.opened_feeders, [&](FeederId feeder) {
+    const FeederCommand& command = demand.commands.at(feeder);
+    return !command.has_outcome(TripOutcome::tripped) && now < command.expires_at;
+  });
+}
+
+/// Whether a confirmation of a command since the time may still be on its way.
+bool may_still_confirm(const ControllerContext& context, FeederId feeder, TimePoint since,
+                       TimePoint now) {
+  const SubstationId substation = context.model.get_feeder_substation(feeder);
+  return context.is_unmeasured(substation, now) ||
+         context.get_resumption_time(substation) > std::max(since, now - confirmation_timeout);
 }
 
 bool is_restoration_void(const ControllerContext& context, const FieldCommand& command,
@@ -95,7 +115,7 @@ CommandOutcome CommandTracker::assess_manual_shed(
       outcome.operated_feeders == recorded.operated_feeders) {
     outcome.actual_mw = recorded.actual_mw;
   }
-  if (!account.pending_feeders.empty()) {
+  if (!account.pending_feeders.empty() || awaits_confirmation(demand, account, now)) {
     return outcome;
   }
   if (account.opened_mw >=
@@ -158,8 +178,11 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
   const EventPointer event = history.find_event(*action.result.test_event);
   CommandOutcome outcome;
   std::vector<std::string> faults;
+  const CommandOutcome& recorded = action.field_command->outcome;
+  std::map<FeederId, StoredTrip> trips;
   if (event) {
-    for (const auto& [feeder, stored] : collect_episode_trips({&event, 1})) {
+    trips = collect_episode_trips({&event, 1});
+    for (const auto& [feeder, stored] : trips) {
       if (stored.trip.commanded_at <= event->record.detected_at + timing::trip_deadline) {
         outcome.operated_feeders.push_back(feeder);
         outcome.actual_mw += stored.trip.load_mw;
@@ -174,10 +197,26 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
         now < due_at + timing::table_life) {
       return outcome;
     }
-    outcome.failed_feeders = std::exchange(outcome.unconfirmed_feeders, {});
-    faults.push_back(event ? fmt::format("{} targets were not commanded within the deadline",
-                                         outcome.failed_feeders.size())
-                           : "no detector sent the test event");
+    for (const FeederId feeder : outcome.unconfirmed_feeders) {
+      if (trips.contains(feeder) || std::ranges::binary_search(recorded.failed_feeders, feeder) ||
+          !may_still_confirm(context_, feeder, action.field_command->decided_at, now)) {
+        outcome.failed_feeders.push_back(feeder);
+      }
+    }
+    outcome.unconfirmed_feeders =
+        subtract_feeders(outcome.unconfirmed_feeders, outcome.failed_feeders);
+  }
+  // Only late evidence changes a result, and not the detectors' later state.
+  if (recorded.state != CommandState::in_progress &&
+      outcome.operated_feeders == recorded.operated_feeders &&
+      outcome.failed_feeders == recorded.failed_feeders) {
+    return recorded;
+  }
+  if (!event) {
+    faults.emplace_back("no detector sent the test event");
+  } else if (!outcome.failed_feeders.empty()) {
+    faults.push_back(fmt::format("{} targets were not commanded within the deadline",
+                                 outcome.failed_feeders.size()));
   }
   if (const TablePointer table = event ? history.find_table(event->entry.table) : nullptr;
       table && event->entry.feeders.empty()) {
@@ -194,6 +233,10 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
   }
   std::ranges::copy(detection.input_faults, std::back_inserter(faults));
   outcome.state = faults.empty() ? CommandState::completed : CommandState::failed;
+  if (!outcome.unconfirmed_feeders.empty()) {
+    outcome.state = faults.empty() ? CommandState::unconfirmed : outcome.state;
+    faults.push_back(fmt::format("{} targets are not heard", outcome.unconfirmed_feeders.size()));
+  }
   outcome.message = fmt::format("{}", fmt::join(faults, "; "));
   return outcome;
 }
@@ -206,9 +249,10 @@ void CommandTracker::advance(TimePoint now) {
     const FieldCommand& command = *action->field_command;
     const CommandOutcome& recorded = command.outcome;
     const bool may_change =
-        command.kind != FieldCommandKind::functional_test &&
         now < command.decided_at + restoration_life &&
-        (recorded.state != CommandState::completed || !recorded.unconfirmed_feeders.empty());
+        (recorded.state != CommandState::completed || !recorded.unconfirmed_feeders.empty() ||
+         (command.kind == FieldCommandKind::manual_shed &&
+          now < make_manual_demand(context_, action).ends_at));
     if (recorded.state != CommandState::in_progress && !may_change) {
       continue;
     }

@@ -79,7 +79,9 @@ void Controller::handle_time_reply(NodeId sender, const TimeReply& reply, Durati
 
 Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& notice,
                                               TimePoint now) {
-  if (!may_send(*model_, sender, notice)) {
+  const GridModel& sender_model =
+      get_sender_model(state_.get_history(), field_monitor_.get_health(), sender, now);
+  if (!may_send(*model_, sender_model, sender, notice)) {
     return DropCause::unauthorized;
   }
   // A report that may be misdated is left to its detector's confirmation.
@@ -101,7 +103,9 @@ Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& 
 
 Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirmation& confirmation,
                                                     TimePoint now) {
-  if (!may_send(*model_, sender, confirmation)) {
+  const GridModel& sender_model =
+      get_sender_model(state_.get_history(), field_monitor_.get_health(), sender, now);
+  if (!may_send(*model_, sender_model, sender, confirmation)) {
     return DropCause::unauthorized;
   }
   const auto is_current = [&](TimePoint time) {

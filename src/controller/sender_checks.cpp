@@ -5,6 +5,8 @@
 
 #include "grid/detector_sites.hpp"
 #include "grid/measurement_points.hpp"
+#include "grid/retirement.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
@@ -28,16 +30,47 @@ bool is_field_node(const GridModel& model, NodeId node) {
          (node.role == Role::detector && node.index < 2 * model.detector_sites.size());
 }
 
-bool may_send(const GridModel& model, NodeId sender, const EventNotice& notice) {
-  return is_watched_by(model, notice.event.id.contingency, sender) &&
+const GridModel& get_sender_model(const History& history, const FieldHealth& health, NodeId sender,
+                                  TimePoint now) {
+  const GridModel& current = *history.models.back()->grid;
+  if (sender.role != Role::detector) {
+    return current;
+  }
+  const auto last_active =
+      std::find_if(history.models.rbegin(), history.models.rend(), [&](const ModelPointer& model) {
+        return is_field_node(*model->grid, sender) && !is_retired(*model->grid, sender);
+      });
+  if (last_active == history.models.rbegin() || last_active == history.models.rend()) {
+    return current;
+  }
+  // A substation learns of the retirement with its next local default.
+  const ModelRevision& retirement = **std::prev(last_active);
+  const auto holds_earlier_default = [&](const NodeHealth& node) {
+    return !node.is_retired && node.heartbeat.sent_at != TimePoint{} &&
+           node.heartbeat.default_table.snapshot_time < retirement.attribution.time;
+  };
+  const auto is_earlier_table_active = [&](TimePoint time) {
+    const TablePointer table = history.find_active_table(time);
+    return table && table->settings_revision < retirement.settings_revision;
+  };
+  const bool is_in_use = is_earlier_table_active(now) ||
+                         is_earlier_table_active(now - timing::event_life) ||
+                         std::ranges::any_of(health.substations, holds_earlier_default);
+  return is_in_use ? *(*last_active)->grid : current;
+}
+
+bool may_send(const GridModel& model, const GridModel& sender_model, NodeId sender,
+              const EventNotice& notice) {
+  return is_watched_by(sender_model, notice.event.id.contingency, sender) &&
          are_events_valid(model, {&notice.event, 1}) && are_events_valid(model, notice.episode);
 }
 
-bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirmation) {
+bool may_send(const GridModel& model, const GridModel& sender_model, NodeId sender,
+              const Confirmation& confirmation) {
   if (sender.role == Role::detector) {
     return confirmation.trips.empty() && are_events_valid(model, confirmation.events) &&
            std::ranges::all_of(confirmation.events, [&](const EventRecord& event) {
-             return is_watched_by(model, event.id.contingency, sender);
+             return is_watched_by(sender_model, event.id.contingency, sender);
            });
   }
   return !confirmation.trips.empty() && are_events_valid(model, confirmation.events) &&

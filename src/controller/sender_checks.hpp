@@ -4,6 +4,7 @@
 // confine a stolen key to its own node's data.
 
 #include "arming/estimation/telemetry_store.hpp"
+#include "controller/controller_view.hpp"
 #include "grid/grid_model.hpp"
 #include "scheme/protocol/messages.hpp"
 
@@ -11,10 +12,17 @@ namespace ras {
 
 bool is_field_node(const GridModel& model, NodeId node);
 
+/// The model that decides which events the sender may report: the one in force, or for a retired
+/// detector the last one that had it, for as long as a substation can still act on its events.
+const GridModel& get_sender_model(const History& history, const FieldHealth& health, NodeId sender,
+                                  TimePoint now);
+
 /// The event is one of the sending detector's site, and the rest of its episode exists.
-bool may_send(const GridModel& model, NodeId sender, const EventNotice& notice);
+bool may_send(const GridModel& model, const GridModel& sender_model, NodeId sender,
+              const EventNotice& notice);
 /// A detector confirms its site's events, and a substation the trips of its own feeders.
-bool may_send(const GridModel& model, NodeId sender, const Confirmation& confirmation);
+bool may_send(const GridModel& model, const GridModel& sender_model, NodeId sender,
+              const Confirmation& confirmation);
 /// A detector measures its site's contingencies, and a substation its own other points.
 bool may_send(const GridModel& model, const TelemetryStore& telemetry, NodeId sender,
               const PointSample& sample);

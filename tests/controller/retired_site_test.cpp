@@ -1,0 +1,62 @@
+// A retired site's events are reported for as long as a substation can act on them.
+
+#include "arming/model_conversion.hpp"
+#include "grid/change/model_merge.hpp"
+#include "grid/detector_sites.hpp"
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+class RetiredSite : public ControllerCluster {
+ protected:
+  void SetUp() override {
+    run_until_armed();
+    contingency = find_large_contingency();
+    GridModel proposed = model;
+    for (const ContingencyId id :
+         list_site_contingencies(model, model.contingencies[contingency].detector_site)) {
+      proposed.contingencies[id].is_retired = true;
+    }
+    proposed = merge_model(model, proposed);
+    const Settings settings = convert_settings(model, proposed, make_default_settings(model));
+    const ChangeModel change{0, encode_model(proposed), "test", {0, settings}};
+    ASSERT_EQ(execute(get_leader(), change).status, CommandStatus::committed);
+  }
+
+  bool is_notice_accepted(const TableId& held_default) {
+    send_to_controllers(get_substation(0),
+                        Heartbeat{.sent_at = get_now(), .default_table = held_default});
+    const EventRecord event{{contingency, 1}, get_now()};
+    send_to_controllers(get_detector(event.id), EventNotice{event});
+    run_for(150ms);
+    return get_view(get_leader())->tracked_events.contains(event.id);
+  }
+
+  ContingencyId contingency = 0;
+};
+
+TEST_F(RetiredSite, LossOnATableOfTheEarlierModelIsReportedAndStored) {
+  const EventRecord event = trip_contingency(contingency);
+  ASSERT_FALSE(targets.empty());
+  run_for(150ms);
+  for (const Node& node : nodes) {
+    EXPECT_EQ(node.record.get_statuses(event.id).size(), targets.size());
+  }
+  send_to_controllers(get_detector(event.id), Confirmation{{event}, {}, get_now()});
+  run_for(500ms);
+  EXPECT_NE(get_history().find_event(event.id), nullptr);
+}
+
+TEST_F(RetiredSite, LossIsReportedWhileASubstationHoldsTheEarlierDefault) {
+  run_for(30s);
+  EXPECT_TRUE(is_notice_accepted(provisioned_default->image.id));
+}
+
+TEST_F(RetiredSite, NoticeIsDroppedOnceNoSubstationCanActOnIt) {
+  run_for(30s);
+  EXPECT_FALSE(is_notice_accepted(get_history().default_table->image.id));
+}
+
+}  // namespace
+}  // namespace ras

@@ -72,6 +72,7 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       field_monitor_(context_, wall),
       distributor_(context_, registry_, std::move(setup.sign_fragments)),
       rollout_(context_, setup.is_multicast),
+      model_recovery_(context_, std::move(setup.deployed_model)),
       leader_known_at_(monotonic),
       rate_measured_at_(monotonic) {
   view_.status.controller = context_.index;
@@ -233,7 +234,12 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
     raft_.resign_leadership();
   }
   telemetry_.infer_open_branches(now);
-  scheduler_.advance(coverage_.is_sufficient() && clock_.is_confirmed(), now);
+  if (auto request = model_recovery_.take_request(now)) {
+    submit_request(std::move(*request), monotonic);
+  }
+  scheduler_.advance(
+      coverage_.is_sufficient() && clock_.is_confirmed() && !model_recovery_.is_commit_pending(now),
+      now);
   field_monitor_.advance(now);
   makeup_planner_.advance(now);
   command_tracker_.advance(now);

@@ -22,6 +22,7 @@
 #include "controller/commands/override_journal.hpp"
 #include "controller/commands/request_forwarder.hpp"
 #include "controller/computation_failures.hpp"
+#include "controller/model/model_recovery.hpp"
 #include "controller/model/model_rollout.hpp"
 #include "controller/tables/table_distributor.hpp"
 #include "controller/tables/table_monitor.hpp"
@@ -46,6 +47,8 @@ struct ControllerSetup {
   FragmentSigner sign_fragments;
   RetentionLimits retention;
   bool is_multicast = true;
+  /// Null until `rasctl model provision` has written the files.
+  std::shared_ptr<const DeployedModel> deployed_model;
 };
 
 /// A version is durable in this controller's log. It may yet fail to commit.
@@ -201,6 +204,7 @@ class Controller {
   ComputationFailures computation_failures_;
   AlarmManager alarm_manager_{context_};
   ModelRollout rollout_;
+  ModelRecovery model_recovery_;
   KeyRing keys_;
   std::uint64_t provisioned_revision_ = 0;
 

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from cluster_support import wait_until
 from scheme_in_service import SchemeInService
+from test_model_change import PORT_CONTINGENCY, PORT_STEPS, write_grid_with_port
 from upgrade_deployment import CONTROLLERS
 
 
@@ -132,6 +133,25 @@ def test_controller_that_returns_after_an_override_keeps_its_log_and_rejoins(sch
     assert scheme.read_documents(["/settings"], 2)["/settings"]["revision"] == 0
     scheme.restore_grid()
     shed_for_loss(scheme, 1)
+
+
+def test_restore_from_backup_keeps_a_later_site_protected(scheme):
+    back_up_first_controller(scheme)
+    write_grid_with_port(scheme)
+    scheme.change_model("commit", "--grid", "grid.json", "--inventory", "inventory.toml")
+    scheme.run_rasctl("settings", "set", f"gains.{PORT_CONTINGENCY}=1.1")
+    scheme.roll_out_files(PORT_STEPS)
+    expected_model = scheme.run_rasctl("model", "export")
+
+    restore_all_controllers(scheme)
+    # The backup is so recent that its own last table can count as armed.
+    scheme.wait_for_current_table()
+    assert scheme.run_rasctl("model", "export") == expected_model
+    assert scheme.read_document("/settings")["settings"]["gains"][PORT_CONTINGENCY] == 1.1
+    scheme.wait_until_healthy()
+    scheme.wait_for_current_table()
+    scheme.check_protection(PORT_CONTINGENCY)
+    scheme.run_rasctl("keys", "status", "--deployment", scheme.staging, "--wait", "60")
 
 
 def test_deployed_model_does_not_revert_a_later_revision_of_the_backup(scheme):

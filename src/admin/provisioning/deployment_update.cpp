@@ -217,10 +217,11 @@ GridModel load_first_model(const fs::path& deployment) {
   return load_grid(get_first_controller_directory(deployment) / file_names::grid);
 }
 
-std::vector<std::string> update_deployment(const fs::path& deployment, const GridModel& grid,
-                                           std::uint64_t revision, const Settings& settings,
+std::vector<std::string> update_deployment(const fs::path& deployment, const DeployedModel& model,
                                            const DeploymentPlan& plan,
                                            const ModelFetcher& fetch_models) {
+  const GridModel& grid = model.grid;
+  const std::uint64_t revision = model.revision;
   const NodeCounts counts = count_nodes(grid, plan);
   const SchemeLayout layout = make_updated_layout(deployment, grid, revision, plan);
   const KeyRing master_keys = load_master_keys(deployment);
@@ -251,7 +252,7 @@ std::vector<std::string> update_deployment(const fs::path& deployment, const Gri
     }
   }
   timing::configure(layout.timing);
-  const ComputedTable local_default = compute_provisioned_default(grid, settings);
+  const ComputedTable local_default = compute_provisioned_default(grid, model.settings);
 
   // A rewritten mapping loses its comments, and the points of retired equipment.
   for (const fs::path& path : replaced_mappings) {
@@ -260,6 +261,11 @@ std::vector<std::string> update_deployment(const fs::path& deployment, const Gri
   }
   sync_file_system(deployment);
   write_node_files(nodes, layout, local_default, deployment);
+  const std::string model_text = format_deployed_model(model);
+  for (NodeId node{Role::controller, 0}; node.index < counts.controllers; ++node.index) {
+    FileWriter::write(get_node_directory(deployment, node) / file_names::deployed_model,
+                      model_text);
+  }
   write_key_files(deployment, counts.list_nodes(), master_keys);
   sync_file_system(deployment);
   save_grid(grid, model_path);

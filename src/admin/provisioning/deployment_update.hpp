@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "admin/provisioning/provisioning.hpp"
+#include "arming/deployed_model.hpp"
 
 namespace ras {
 
@@ -17,8 +18,7 @@ using ModelFetcher = std::function<std::vector<GridModel>()>;
 /// harmless, and completes it after an interruption. Returns a note for each mapping that lacks a
 /// point.
 std::vector<std::string> update_deployment(const std::filesystem::path& deployment,
-                                           const GridModel& grid, std::uint64_t revision,
-                                           const Settings& settings, const DeploymentPlan& plan,
+                                           const DeployedModel& model, const DeploymentPlan& plan,
                                            const ModelFetcher& fetch_models);
 
 }  // namespace ras

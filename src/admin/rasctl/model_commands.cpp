@@ -202,6 +202,9 @@ void provision_model(Session& session, const ModelArguments& arguments) {
   }
   const Settings settings = fetch_settings(session).settings;
   validate_settings(grid, settings);
+  const DeployedModel model{revision.at("revision"),
+                            TimePoint(Duration(revision.at("time_us").get<std::int64_t>())), grid,
+                            settings};
   const auto fetch_models = [&] {
     std::vector<GridModel> models;
     for (const std::uint64_t stored : fetch_stored_revisions(session)) {
@@ -209,8 +212,8 @@ void provision_model(Session& session, const ModelArguments& arguments) {
     }
     return models;
   };
-  for (const std::string& note : update_deployment(
-           arguments.deployment, grid, revision.at("revision"), settings, plan, fetch_models)) {
+  for (const std::string& note :
+       update_deployment(arguments.deployment, model, plan, fetch_models)) {
     fmt::print(stderr, "note: {}\n", note);
   }
   session.print_result(fetch_model_status(session), [&](const Json& status) {

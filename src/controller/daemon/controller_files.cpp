@@ -45,6 +45,7 @@ StoredTable load_provisioned_default(const GridModel& model, const std::filesyst
 
 ControllerSetup load_controller_setup(const ControllerConfig& config) {
   const auto model = std::make_shared<const GridModel>(load_grid(config.grid_path));
+  const auto deployed_path = config.grid_path.parent_path() / file_names::deployed_model;
   std::random_device entropy;
   return {
       .consensus = {.self = config.node.node.index,
@@ -56,7 +57,11 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
       .initial_settings = load_settings(*model, config.initial_settings_path),
       .provisioned_default = std::make_shared<const StoredTable>(
           load_provisioned_default(*model, config.node.default_table_path)),
-      .is_multicast = config.node.wan.multicast};
+      .is_multicast = config.node.wan.multicast,
+      .deployed_model =
+          std::filesystem::exists(deployed_path)
+              ? std::make_shared<const DeployedModel>(load_deployed_model(deployed_path))
+              : nullptr};
 }
 
 }  // namespace ras

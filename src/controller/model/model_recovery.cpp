@@ -1,0 +1,57 @@
+#include "controller/model/model_recovery.hpp"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "arming/model_conversion.hpp"
+#include "arming/sort_unique.hpp"
+#include "grid/change/model_difference.hpp"
+#include "grid/change/model_merge.hpp"
+
+namespace ras {
+
+std::optional<OperatorRequest> ModelRecovery::take_request(TimePoint now) {
+  if (!deployed_ || !context_.consensus.is_ready_leader || !context_.clock.is_confirmed() ||
+      !attempts_.try_acquire(now)) {
+    return std::nullopt;
+  }
+  const ModelRevision& latest = *context_.get_history().models.back();
+  // A restore uses revision numbers again, and a clock can be set back, so both must be later.
+  const bool is_lost = deployed_->revision > latest.revision &&
+                       deployed_->committed_at > latest.attribution.time &&
+                       keeps_ids(*latest.grid, deployed_->grid);
+  const std::string summary =
+      is_lost ? summarize_model_changes(list_model_changes(*latest.grid, deployed_->grid)) : "";
+  if (summary.empty()) {
+    deployed_.reset();
+    return std::nullopt;
+  }
+  const SettingsRevision& restored = *context_.get_history().settings.back();
+  Settings settings =
+      extend_settings(latest.grid->feeders.size(), restored.settings, deployed_->settings);
+  for (const FeederId feeder :
+       convert_settings(*latest.grid, deployed_->grid, restored.settings).protected_feeders) {
+    settings.protected_feeders.push_back(feeder);
+  }
+  sort_unique(settings.protected_feeders);
+  requested_at_ = now;
+  return OperatorRequest{
+      fmt::format("model-recovery-{}", now.time_since_epoch().count()),
+      {.user = to_string(NodeId{Role::controller, context_.index}),
+       .comment = fmt::format("the history lacked revision {}, which the nodes' files are for",
+                              deployed_->revision)},
+      ChangeModel{latest.revision,
+                  encode_model(deployed_->grid),
+                  summary,
+                  {restored.revision, std::move(settings)}}};
+}
+
+bool ModelRecovery::is_commit_pending(TimePoint now) const {
+  // A request that fails must not stop the tables.
+  constexpr Duration commit_timeout = 1s;
+  return deployed_ && std::chrono::abs(now - requested_at_) < commit_timeout &&
+         context_.get_history().models.back()->attribution.time < deployed_->committed_at;
+}
+
+}  // namespace ras

@@ -152,11 +152,18 @@ TEST_F(Restorations, TripFromAFastClockIsRestored) {
 
 TEST_F(Restorations, ManualTripWhoseConfirmationIsLostIsRestored) {
   const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{10, 5}).feeders;
+  const TimePoint opened_at = get_now();
   for (const FeederId feeder : feeders) {
     open_feeder(feeder);
   }
   run_for(4s);
-  EXPECT_EQ(restore_feeders().operated_feeders, feeders);
+  EXPECT_EQ(restore_feeders(17s).failed_feeders, feeders);
+  EXPECT_THAT(feeders, Each(is_open()));
+  for (const FeederId feeder : feeders) {
+    report_opening(feeder, OpeningCause::trip, opened_at);
+  }
+  restore_feeders();
+  EXPECT_THAT(feeders, Each(Not(is_open())));
 }
 
 TEST_F(Restorations, TripWithoutAMeasurementIsStoredWithTheLoadFromTelemetry) {
@@ -292,8 +299,43 @@ TEST_F(Restorations, TargetThatACrewOpensJustAfterItsSubstationCrashesStaysOpen)
   silent_substations = unreachable_substations = {};
   grid.restore_element(contingency);
   run_for(6s);
+  EXPECT_THAT(restore_feeders(17s).failed_feeders, Contains(feeder));
+  EXPECT_THAT(feeder, is_open());
+}
+
+// A crash just after the command leaves the same evidence.
+TEST_F(Restorations, TargetThatACrewOpensJustAfterItsSubstationCrashesIsNoTrip) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  silent_substations = unreachable_substations = {get_substation(feeder).index};
+  run_for(100ms);
+  open_feeder(feeder);
+  shed_for(contingency);
+  ASSERT_THAT(targets, Contains(feeder));
+  run_for(2s);
+  silent_substations = unreachable_substations = {};
+  run_for(6s);
+  EXPECT_KNOWN_BUG(
+      std::ranges::count(summarize_episode(get_history().events).tripped_feeders, feeder) == 0);
+}
+
+TEST_F(Restorations, InferredTripIsRestoredOnlyOnceItsSubstationReportsIt) {
+  const ContingencyId contingency = find_large_contingency();
+  const FeederId feeder = list_targets(contingency).front();
+  // The telemetry has no gap, as after an immediate restart.
+  unreachable_substations = {get_substation(feeder).index};
+  shed_for(contingency);
+  ASSERT_THAT(targets, Contains(feeder));
+  open_feeder(feeder);
+  run_for(2s);
+  unreachable_substations.clear();
+  grid.restore_element(contingency);
+  run_for(6s);
+  EXPECT_THAT(restore_feeders(17s).failed_feeders, Contains(feeder));
+  EXPECT_THAT(feeder, is_open());
+  report_opening(feeder, OpeningCause::trip, event.detected_at + 50ms);
   restore_feeders();
-  EXPECT_KNOWN_BUG(!grid.is_feeder_closed(feeder));
+  EXPECT_THAT(feeder, Not(is_open()));
 }
 
 TEST_F(Restorations, TripJustBeforeItsSubstationsFirstTelemetryIsStoredAndStaysOpen) {
@@ -310,6 +352,28 @@ TEST_F(Restorations, TripJustBeforeItsSubstationsFirstTelemetryIsStoredAndStaysO
   restore_feeders();
   EXPECT_THAT(feeder, is_open());
   EXPECT_THAT(summarize_episode(get_history().events).tripped_feeders, Contains(feeder));
+}
+
+TEST_F(Restorations, LedgerOfABackupIsRestoredOnlyWhereTheSubstationAgrees) {
+  const TimePoint opened_at = get_now();
+  const FeederId remembered = 0;
+  const auto forgotten = static_cast<FeederId>(model.feeders.size() - 1);
+  for (const FeederId feeder : {remembered, forgotten}) {
+    send_confirmation(trip_on_underfrequency(feeder));
+  }
+  run_for(3s);
+  for (Node& node : nodes) {
+    node.controller.reset();
+  }
+  run_for(15s);
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_for(8s);
+  report_opening(remembered, OpeningCause::trip, opened_at);
+  EXPECT_THAT(restore_feeders().message, HasSubstr("must be closed locally"));
+  EXPECT_THAT(remembered, Not(is_open()));
+  EXPECT_THAT(forgotten, is_open());
 }
 
 TEST(RecloseCheckTest, HeadroomOfAUnitWithoutParticipationIsNoReserve) {

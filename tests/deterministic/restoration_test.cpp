@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "sim/deterministic/simulation.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -36,6 +39,31 @@ step = [
   }
   EXPECT_GT(counts["trip"], 0);
   EXPECT_EQ(counts["close"], counts["trip"]);
+}
+
+// The first position after the restart is open, as it would be after a crew's opening.
+TEST(Restoration, TripBeforeTheFirstPositionAfterARestartIsRestored) {
+  auto result = simulate_scenario(parse_scenario(R"(
+grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
+system = {controllers = 3, telemetry_per_s = 1000}
+duration_s = 30
+step = [
+  {at_s = 1, action = "trip", contingencies = [0]},
+  {at_s = 3, action = "snapshot_disk", nodes = ["substation:0"]},
+  {at_s = 5, action = "close_by_hand"},
+  {at_s = 10, action = "kill", nodes = ["substation:0"]},
+  {at_s = 11.1, action = "trip", contingencies = [0]},
+  {at_s = 11.15, action = "restart", nodes = ["substation:0"], disk = "old"},
+  {at_s = 18, action = "restore"},
+])"));
+  std::map<FeederId, std::string> last_operations;
+  for (const auto& command : result.records["breakers"]) {
+    if (command.at("operated") == true) {
+      last_operations[command.at("feeder")] = command.at("command");
+    }
+  }
+  EXPECT_THAT(last_operations, testing::Contains(testing::Pair(testing::_, "close")));
+  EXPECT_KNOWN_BUG(std::ranges::count(std::views::values(last_operations), "trip") == 0);
 }
 
 TEST(Restoration, TripJustAfterARestartOnAnOldJournalIsStored) {

@@ -164,6 +164,37 @@ TEST_F(DefaultEngineTest, AStoredArmingTableAddsFeedersForALaterLoss) {
   EXPECT_THAT(lose_power(1, std::nullopt), ElementsAre(2, 3));
 }
 
+TEST_F(DefaultEngineTest, AStageOpensOnlyAFeederThatAStoredArmingTableLists) {
+  for (const FeederId listed : {8, 9}) {
+    ArmingTable table{{.feeder_count = 10, .zone_count = 1, .segment_sizes = {10}}};
+    table.zones.push_back({.feeders = {listed}, .balance_feeders = {{0, 0}}});
+    TableImage image = make_image(default_version, table);
+    image.id.snapshot_time = TimePoint(1s);
+    restart({{}, encode_table_image(image)});
+    for (int step = 0; step < 10; ++step) {
+      deliver_sample({{PointKind::frequency, 0}, 48.7F});
+      advance_to(now + 100ms);
+    }
+    EXPECT_EQ(take_commands().size(), listed == 9 ? 1 : 0);
+  }
+}
+
+TEST(DefaultProtectionTest, ADefaultOfAnEarlierModelLiftsNoProtection) {
+  const BreakerBank breakers{std::array{FeederConfig{9}}};
+  DefaultEngine engine(0, 0, breakers);
+  const auto adopt_default = [&](std::uint32_t feeder_count, std::vector<FeederId> feeders) {
+    const DefaultCommon common{feeder_count, 1, 10'000, 500'000, 700, 1100, 50'000, 30'000, 60'000};
+    ASSERT_TRUE(
+        engine.adopt({.common = encode_default_common(common),
+                      .zones = {encode_default_zone({.protected_feeders = std::move(feeders)})}}));
+  };
+  adopt_default(10, {9});
+  adopt_default(9, {});
+  EXPECT_TRUE(engine.is_protected(9));
+  adopt_default(10, {});
+  EXPECT_FALSE(engine.is_protected(9));
+}
+
 TEST_F(DefaultEngineTest, AFeederStaysProtectedIfAnotherZonesSectionListsIt) {
   restart_on_default({.protected_feeders = {9}});
   for (int step = 0; step < 10; ++step) {

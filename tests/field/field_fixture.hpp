@@ -33,6 +33,18 @@ class FieldFixture : public testing::Test {
         {.feeders = {base, base + 1, base + 2},
          .constraints = {
              {0, {{{0}, 1}}, {{0, 0}}}, {1, {{{1}, 1}}, {{1, 0}}}, {2, {{{0, 1}, 1}}, {{2, 0}}}}});
+    if (version == default_version) {
+      // No feeder is protected, so the balance list has all of them.
+      ZoneSection& zone = table.zones.front();
+      for (Constraint& constraint : zone.constraints) {
+        constraint.feeders.front().feeder_index += base;
+      }
+      zone.feeders.clear();
+      for (FeederId feeder = 0; feeder < table.common.feeder_count; ++feeder) {
+        zone.feeders.push_back(feeder);
+        zone.balance_feeders.push_back({feeder, 0});
+      }
+    }
     return table;
   }
 

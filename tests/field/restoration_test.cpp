@@ -320,6 +320,55 @@ TEST_F(RestorationTest, CommandBeforeTheFirstPositionAfterARestartProvesNoOpenin
   EXPECT_THAT(execute_close_order(), IsEmpty());
 }
 
+TEST_F(RestorationTest, CommandBeforeTheFirstPositionWithoutAJournalProvesNoOpening) {
+  restart();
+  shed_feeder();
+  report_position_for(false, 2s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, UnprovenOpeningStaysOpenAfterACrash) {
+  restart_cleanly();
+  shed_feeder();
+  restart(disk);
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, ContactBounceLeavesATripRestorable) {
+  command_manual_trip();
+  for (const bool is_closed : {false, true, false, true, false, true}) {
+    report_feeder(0, is_closed);
+    advance_to(now + 10ms);
+  }
+  report_position_for(false, 1s);
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
+TEST_F(RestorationTest, ClosedPositionOfBadQualityPutsATripInDoubt) {
+  shed_feeder();
+  report_position_for(true, 500ms, false);
+  report_position_for(false, 1s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, LongBayTestPutsATripInDoubt) {
+  shed_feeder();
+  report_position_for(false, 9s, false);
+  restart(disk);
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, ShortPeriodsOfBadQualityLeaveATripRestorable) {
+  shed_feeder();
+  for (int period_index = 0; period_index < 4; ++period_index) {
+    report_position_for(false, 2s, false);
+    report_position_for(false, 1s);
+  }
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
 TEST_F(RestorationTest, TripDuringASlowCloseIsReportedAsFailed) {
   shed_feeder();
   deliver_close_order();

@@ -161,7 +161,48 @@ TEST_F(SubscriberTest, RefusesAReplayAfterTheTimeToLive) {
   deliver_message(5, 0);
   deliver_message(6, 0, 1s);
   now += 1h;
-  EXPECT_KNOWN_BUG(deliver_message(5, 0).samples.empty());
+  EXPECT_EQ(deliver_message(5, 0).drop, StationDrop::out_of_order);
+  EXPECT_EQ(deliver_message(5, 3).drop, StationDrop::out_of_order);
+  EXPECT_EQ(deliver_message(6, 0, 1s).drop, StationDrop::out_of_order);
+  EXPECT_FALSE(deliver_message(6, 3600, 1s).drop);
+}
+
+TEST_F(SubscriberTest, RefusesAReplayOfAnyStateOfAnEarlierRun) {
+  for (std::uint32_t state = 1; state <= 5000; ++state) {
+    now = start_time + state * 250ms;
+    ASSERT_FALSE(deliver_message(state, 0, state * 250ms).drop);
+  }
+  now += 1min;
+  // After a restart with a reset clock, each recorded message has a later t.
+  ASSERT_FALSE(deliver_message(1, 0, -1000h).drop);
+  for (std::uint32_t state = 1; state <= 5000; ++state) {
+    ASSERT_EQ(deliver_message(state, 0, state * 250ms).drop, StationDrop::out_of_order);
+  }
+}
+
+// A publisher that restarts with a slow clock sends the same fields.
+TEST_F(SubscriberTest, RefusesAReplayFromBeforeTheSubscribersStart) {
+  deliver_message(500, 0);
+  now += 1h;
+  EXPECT_KNOWN_BUG(deliver_message(5, 0, -1h).samples.empty());
+}
+
+TEST_F(SubscriberTest, FollowsRestartsThatRepeatEarlierTimes) {
+  // The second run starts from a saved time, and the last two from the same reset clock.
+  for (const Duration first_time : {0s, 900s, -1'000'000s, -1'000'000s}) {
+    for (std::uint32_t state = 1; state <= 1000; ++state) {
+      now += 1s;
+      ASSERT_FALSE(deliver_message(state, 0, first_time + state * 1s).drop);
+    }
+    now += 5s;
+  }
+}
+
+TEST_F(SubscriberTest, FollowsAClockThatStepsBackDuringAnOutage) {
+  deliver_message(5, 0);
+  deliver_message(6, 0, 10s);
+  now += 1min;
+  EXPECT_FALSE(deliver_message(200, 0, 5s).drop);
 }
 
 TEST_F(SubscriberTest, SeesAChangeWhoseFirstMessageWasLost) {

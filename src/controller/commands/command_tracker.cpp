@@ -169,6 +169,21 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
       outcome.message += "; a lost element is still out, and " + violations.at(command.decided_at);
     }
   }
+  std::vector<FeederId> unproven =
+      subtract_feeders(action.result.feeders, outcome.operated_feeders);
+  const auto& ledger = context_.state.get_ledger().get_entries();
+  std::erase_if(unproven, [&](FeederId feeder) {
+    const auto entry = ledger.find(feeder);
+    return entry == ledger.end() || !entry->second.is_shed() || entry->second.is_proven() ||
+           entry->second.opened_at > command.decided_at;
+  });
+  if (!unproven.empty()) {
+    outcome.message += fmt::format(
+        "{}the scheme is not known to have opened these feeders, so they must be closed locally: "
+        "{}",
+        outcome.message.empty() ? "" : "; ",
+        list_first_names(context_.model, make_elements(ElementKind::feeder, unproven)));
+  }
   return outcome;
 }
 

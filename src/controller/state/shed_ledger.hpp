@@ -15,7 +15,7 @@ class ShedLedger {
     TimePoint closed_at{};
     /// The trip that is expected, until a record of it is stored.
     std::optional<TripRecord> expected_trip;
-    /// The trip was inferred from a position that came too late to rule out a local opening.
+    /// The trip was inferred, or its substation cannot rule out a local opening.
     bool is_unproven = false;
     /// When the restoration that names this opening was decided.
     std::optional<TimePoint> restoration_at;

@@ -1,7 +1,10 @@
 #include "controller/tracking/ledger_reconciler.hpp"
 
+#include <ranges>
+
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
+#include "scheme/table/table_codec.hpp"
 
 namespace ras {
 namespace {
@@ -21,11 +24,27 @@ bool may_have_tripped(const History& history, const TripRecord& trip) {
   });
 }
 
+/// Whether the log ends long before started_at, as a backup does. The upgrade from release 0.1 does
+/// not count: its journals have no openings, so the ledger is the only record.
+bool has_gap_before(const History& history, TimePoint started_at) {
+  for (const auto& [id, table] : history.tables | std::views::reverse) {
+    if (id.snapshot_time <= started_at) {
+      // Only the tables of release 0.1 have no storm budget.
+      return started_at - id.snapshot_time > timing::table_period + max_position_gap &&
+             decode_common_section(table->image.common).value().storm != StormBudget{};
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void LedgerReconciler::advance(TimePoint now) {
   if (outage_checks_.try_acquire(now)) {
     update_outages(now);
+  }
+  if (!has_log_gap_ && context_.consensus.is_caught_up && context_.clock.is_confirmed()) {
+    has_log_gap_ = has_gap_before(context_.get_history(), context_.clock.get_start_time());
   }
   if (!scans_.try_acquire(now)) {
     return;
@@ -42,7 +61,16 @@ void LedgerReconciler::advance(TimePoint now) {
           !context_.model.feeders[opening.feeder].is_retired &&
           context_.model.get_feeder_substation(opening.feeder) == substation.node.index) {
         add_reported_opening(opening, now, corrections);
+        reported_causes_[opening.feeder] = opening.cause;
       }
+    }
+  }
+  for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
+    // In the gap, the feeder can have been closed, and opened by a crew.
+    if (has_log_gap_.value_or(false) && entry.is_proven() &&
+        entry.opened_at < context_.clock.get_start_time() &&
+        reported_causes_[feeder] != OpeningCause::trip) {
+      corrections.unproven_feeders.push_back(feeder);
     }
   }
   RecordTrips inferred{.open_targets = list_unstored_targets(now)};
@@ -52,14 +80,9 @@ void LedgerReconciler::advance(TimePoint now) {
         corrections.opened_at.contains(trip.feeder)) {
       continue;
     }
-    if (trip.event) {
-      inferred.trips.push_back(stored);
-    }
-    if (trip.event && !has_opened_in_time(trip)) {
-      corrections.unproven_feeders.push_back(trip.feeder);
-    } else if (!trip.event && has_opened_in_time(trip)) {
-      corrections.opened_at[trip.feeder] = trip.commanded_at;
-    }
+    inferred.trips.push_back(stored);
+    // The substation may have stopped before the command, and a crew may have opened the feeder.
+    corrections.unproven_feeders.push_back(trip.feeder);
   }
   if (!corrections.closed_at.empty() || !corrections.opened_at.empty() ||
       !corrections.unproven_feeders.empty()) {
@@ -132,12 +155,6 @@ std::optional<Duration> LedgerReconciler::find_outage_remainder(const TripRecord
   return missed->second.ended_at - trip.commanded_at;
 }
 
-bool LedgerReconciler::has_opened_in_time(const TripRecord& trip) const {
-  return !find_outage_remainder(trip) &&
-         context_.get_feeder_point(trip.feeder).opened_at <=
-             trip.commanded_at + timing::scale_to_telemetry(max_position_gap);
-}
-
 void LedgerReconciler::update_outages(TimePoint now) {
   for (SubstationId substation = 0; substation < context_.model.substations.size(); ++substation) {
     if (context_.is_silent(substation, now)) {
@@ -199,8 +216,7 @@ std::vector<StoredTrip> LedgerReconciler::infer_trips(TimePoint now) const {
     }
     // A controller that learned of the event late may have missed other events.
     const TimePoint expired_at = trip.commanded_at + timing::event_life;
-    const auto known =
-        trip.event ? registry_.get_events().find(*trip.event) : registry_.get_events().end();
+    const auto known = registry_.get_events().find(*trip.event);
     return opened_at > expired_at &&
            (registry_.has_event_between(expired_at, opened_at) ||
             (known != registry_.get_events().end() && known->second.heard_at > expired_at));
@@ -208,8 +224,8 @@ std::vector<StoredTrip> LedgerReconciler::infer_trips(TimePoint now) const {
   for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
     if (entry.is_shed() && entry.expected_trip && now >= entry.opened_at + inference_delay &&
         !closed_.closed_at.contains(feeder) && context_.is_shown_open(feeder, entry.opened_at) &&
-        (!entry.expected_trip->event ||
-         may_have_tripped(context_.get_history(), *entry.expected_trip)) &&
+        entry.expected_trip->event &&
+        may_have_tripped(context_.get_history(), *entry.expected_trip) &&
         !may_have_other_cause(*entry.expected_trip)) {
       trips.push_back({*entry.expected_trip, true});
     }

@@ -8,7 +8,7 @@ namespace ras {
 /// Brings the shed ledger in line with telemetry. The leader records the trip of a target
 /// that is open and was never confirmed, as when its substation died before journalling the trip,
 /// and it records the feeders that are closed again. A substation's own report of what opened a
-/// breaker overrides the ledger.
+/// breaker overrides the ledger, and nothing else proves an opening.
 class LedgerReconciler {
  public:
   LedgerReconciler(const ControllerContext& context, const EventRegistry& registry,
@@ -31,8 +31,6 @@ class LedgerReconciler {
   void update_closed_feeders(TimePoint now);
   void add_reported_opening(const BreakerOpening& opening, TimePoint now,
                             RecordClosedFeeders& corrections) const;
-  /// Whether telemetry showed the breaker open soon enough after the command to attribute it.
-  bool has_opened_in_time(const TripRecord& trip) const;
   /// The targets that have been reported as tripped, and whose events do not show that.
   std::map<EventId, std::vector<FeederId>> list_unstored_targets(TimePoint now) const;
   std::vector<StoredTrip> infer_trips(TimePoint now) const;
@@ -48,6 +46,11 @@ class LedgerReconciler {
   std::map<SubstationId, Outage> outages_;
   /// For each expected trip that fell in an outage: its time, and the end of that outage.
   std::map<FeederId, Outage> missed_commands_;
+  /// Whether no controller recorded the time before this one's start; absent until it has caught
+  /// up.
+  std::optional<bool> has_log_gap_;
+  /// From the latest heartbeat that lists each feeder.
+  std::map<FeederId, OpeningCause> reported_causes_;
   RateLimit outage_checks_{90ms};
   RateLimit scans_{500ms};
 };

@@ -117,17 +117,17 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
   if (sample.is_valid && sample.is_closed) {
     breaker.measured_closed_at = received_at;
   }
+  const OpeningCause earlier_cause = breaker.opening.get_cause();
   if (sample.is_valid) {
-    const OpeningCause earlier_cause = breaker.opening.get_cause();
     breaker.opening.observe_position(sample.is_closed, received_at);
-    has_opening_changed_ |= breaker.opening.get_cause() != earlier_cause;
     for (PendingTrip& pending : breaker.pending_trips) {
       pending.was_closed |= sample.is_closed;
     }
     discard_failed_trips(breaker, received_at);
   } else {
-    breaker.opening.observe_unknown_position();
+    breaker.opening.observe_invalid_position(!sample.is_closed, received_at);
   }
+  has_opening_changed_ |= breaker.opening.get_cause() != earlier_cause;
   if (!has_changed) {
     return false;
   }

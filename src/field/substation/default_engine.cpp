@@ -51,6 +51,13 @@ bool DefaultEngine::adopt(const TableImage& image) {
   stored_table_.reset();
   std::ranges::copy_if(image.header.protected_feeders, std::back_inserter(protected_feeders_),
                        [&](FeederId feeder) { return breakers_.has_feeder(feeder); });
+  // IDs are never reused, so a default with fewer feeders is of an earlier grid model.
+  if (common_.feeder_count >= max_feeder_count_) {
+    max_feeder_count_ = common_.feeder_count;
+    newest_protected_feeders_ = protected_feeders_;
+  } else {
+    std::ranges::copy(newest_protected_feeders_, std::back_inserter(protected_feeders_));
+  }
   std::ranges::sort(protected_feeders_);
   default_id_ = image.id;
   original_quotas_ = substation_.quotas;
@@ -250,7 +257,9 @@ bool DefaultEngine::exceeds_headroom(const EventRecord& event) const {
 }
 
 bool DefaultEngine::is_protected(FeederId feeder) const {
-  return std::ranges::binary_search(protected_feeders_, feeder);
+  // An arming table names no protected feeder, but its balance list has every sheddable one.
+  return stored_table_ ? !std::ranges::binary_search(stored_table_->zones.front().feeders, feeder)
+                       : std::ranges::binary_search(protected_feeders_, feeder);
 }
 
 }  // namespace ras

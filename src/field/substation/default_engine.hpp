@@ -58,6 +58,9 @@ class DefaultEngine {
   DefaultCommon common_;
   DefaultSubstation substation_;
   std::vector<FeederId> protected_feeders_;
+  /// Of the last default for the newest grid model. One for an earlier model lifts no protection.
+  std::uint32_t max_feeder_count_ = 0;
+  std::vector<FeederId> newest_protected_feeders_;
   /// A default that was stored as an arming table. It acts until the controllers replace it.
   std::optional<ArmingTable> stored_table_;
 

@@ -10,6 +10,8 @@ namespace {
 
 /// A slow mechanism, or a slow report of its position, can lag a command's expiry by this long.
 constexpr Duration max_opening_lag = 1s;
+/// An auxiliary contact is steady this long after its first change.
+constexpr Duration max_bounce_time = 100ms;
 constexpr Duration close_retry_interval = 2s;
 constexpr std::uint32_t max_close_count = 4;
 
@@ -20,15 +22,17 @@ OpeningTracker::OpeningTracker(const State& stored)
       origin_(stored.is_final ? Origin::clean_stop : Origin::crash) {
   if (stored.pending_trip) {
     measured_at_ = position_gap_start_ = stored.pending_trip->commanded_at;
-    trip_deadline_ = measured_at_ + timing::event_life + max_opening_lag;
+    trip_expires_at_ = measured_at_ + timing::event_life;
+    trip_deadline_ = trip_expires_at_ + max_opening_lag;
   }
 }
 
 void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
   BreakerOpening& opening = state_.opening;
   // The breaker can have been opened locally while the substation was down.
-  const bool is_first_since_restart = measured_at_ == TimePoint{} && origin_ != Origin::no_journal;
+  const bool is_first_since_restart = measured_at_ == TimePoint{};
   measured_at_ = received_at;
+  invalid_since_ = {};
   if (is_closed) {
     opening.cause = OpeningCause::none;
     measured_closed_at_ = position_gap_start_ = received_at;
@@ -43,7 +47,8 @@ void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
           is_timely && !is_first_since_restart ? OpeningCause::trip : OpeningCause::unproven;
       is_observed_ = true;
       // Only a command that is still asserted can open the breaker a second time.
-      trip_deadline_ -= max_opening_lag;
+      trip_deadline_ =
+          std::min(trip_deadline_, std::max(trip_expires_at_, received_at + max_bounce_time));
     }
   }
   is_observed_ |= origin_ == Origin::clean_stop && opening.cause != OpeningCause::trip;
@@ -58,20 +63,32 @@ void OpeningTracker::observe_unknown_position() {
   }
 }
 
-bool OpeningTracker::observe_possible_reclose() {
-  // Just after an opening, the falling measurements give extra states.
-  if (get_cause() != OpeningCause::trip ||
-      measured_at_ < state_.opening.opened_at + max_opening_lag) {
+void OpeningTracker::observe_invalid_position(bool is_open, TimePoint received_at) {
+  observe_unknown_position();
+  // The expiry of a device that was never heard gives one sample with no real position.
+  const bool is_first_sample = measured_at_ == TimePoint{} && invalid_since_ == TimePoint{};
+  invalid_since_ = invalid_since_ == TimePoint{} ? received_at : invalid_since_;
+  if ((!is_open && !is_first_sample) ||
+      received_at - invalid_since_ > timing::scale_to_telemetry(max_position_gap)) {
+    mark_trip_unproven(received_at);
+  }
+}
+
+bool OpeningTracker::mark_trip_unproven(TimePoint time) {
+  // Just after an opening, the contacts and the falling measurements give extra states.
+  if (get_cause() != OpeningCause::trip || time < state_.opening.opened_at + max_opening_lag) {
     return false;
   }
   state_.opening.cause = OpeningCause::unproven;
+  state_.opening.known_at = time;
   is_observed_ = true;
   return true;
 }
 
 bool OpeningTracker::record_trip_command(bool is_position_valid, TimePoint expires_at,
                                          TimePoint now) {
-  trip_deadline_ = std::max(now, expires_at) + max_opening_lag;
+  trip_expires_at_ = std::max(now, expires_at);
+  trip_deadline_ = trip_expires_at_ + max_opening_lag;
   position_gap_start_ = is_position_valid || measured_at_ == TimePoint{} ? now : measured_at_;
   close_commanded_at_ = {};
   return get_cause() == OpeningCause::none &&
@@ -88,6 +105,9 @@ void OpeningTracker::record_stop() {
 
 bool OpeningTracker::is_open_by_trip_at(TimePoint opened_at) const {
   const BreakerOpening& opening = state_.opening;
+  if (opening.cause == OpeningCause::unproven && opening.known_at >= opened_at) {
+    return false;
+  }
   const TimePoint limit = opened_at + opening_time_tolerance;
   return opening.cause == OpeningCause::trip
              ? opening.opened_at <= limit
@@ -113,8 +133,9 @@ void OpeningTracker::record_close_command(TimePoint now) {
 }
 
 void OpeningTracker::shift_times(Duration step) {
-  for (TimePoint* const time : {&measured_at_, &measured_closed_at_, &trip_deadline_,
-                                &position_gap_start_, &close_commanded_at_}) {
+  for (TimePoint* const time :
+       {&measured_at_, &measured_closed_at_, &invalid_since_, &trip_expires_at_, &trip_deadline_,
+        &position_gap_start_, &close_commanded_at_}) {
     *time += *time == TimePoint{} ? 0us : step;
   }
   if (is_observed_) {

@@ -37,7 +37,10 @@ class OpeningTracker {
   void observe_unknown_position();
   /// The breaker can have closed and reopened since its last position. Returns whether that puts a
   /// trip in doubt.
-  bool observe_possible_reclose();
+  bool observe_possible_reclose() { return mark_trip_unproven(measured_at_); }
+  /// A trip is in doubt once an invalid sample does not read open, or such samples have arrived for
+  /// longer than max_position_gap, as while a crew tests the bay.
+  void observe_invalid_position(bool is_open, TimePoint received_at);
   /// Returns whether the breaker's last position, if any, is recent and closed.
   bool record_trip_command(bool is_position_valid, TimePoint expires_at, TimePoint now);
   /// Whether the breaker has been measured closed too late for the last trip command to open it.
@@ -62,12 +65,18 @@ class OpeningTracker {
   /// How the run that wrote the initial state ended.
   enum class Origin : std::uint8_t { no_journal, crash, clean_stop };
 
+  /// Returns whether the cause has changed.
+  bool mark_trip_unproven(TimePoint time);
+
   State state_;
   Origin origin_ = Origin::no_journal;
   /// Whether this run of the process has dated state_.opening.
   bool is_observed_ = false;
   TimePoint measured_at_{};
   TimePoint measured_closed_at_{};
+  /// The first invalid sample since the last valid one; the epoch if there is none.
+  TimePoint invalid_since_{};
+  TimePoint trip_expires_at_{};
   /// A breaker that is measured closed after this time is not opened by the last trip command.
   TimePoint trip_deadline_{};
   /// The last trip command's time, or that of the last valid position if there was none then.

@@ -15,6 +15,9 @@ constexpr std::chrono::milliseconds max_time_to_live = 120s;
 }  // namespace
 
 bool MessageOrder::is_newer(const Pdu& pdu, TimePoint received_at) const {
+  if (replay_window_.contains_message(pdu)) {
+    return false;
+  }
   if (!expires_at_ || received_at >= *expires_at_ || pdu.changed_at > changed_at_) {
     return true;
   }
@@ -59,6 +62,7 @@ void MessageOrder::accept(const Pdu& pdu, TimePoint received_at) {
   if (!expires_at_ || pdu.changed_at != changed_at_) {
     state_received_at_ = received_at;
   }
+  replay_window_.add_message(pdu, received_at);
   accepted_at_ = received_at;
   changed_at_ = pdu.changed_at;
   state_number_ = pdu.state_number;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/goose/pdu.hpp"
+#include "net/goose/replay_window.hpp"
 
 namespace ras::goose {
 
@@ -9,8 +9,8 @@ namespace ras::goose {
 /// A message is newer if it repeats the current state with a later sqNum, or if its state changed
 /// later (t), whatever its stNum: a lower stNum with a later t can only be a rollover or a restart
 /// of the publisher. A slightly higher stNum is newer whatever its t, since the publisher's clock
-/// can step back. Once the time-to-live has expired any message is accepted, so no state of this
-/// class can keep a publisher out for longer than that.
+/// can step back. Once the time-to-live has expired, as after a restart with a reset clock, any
+/// other message is newer too. One that the ReplayWindow contains never is.
 class MessageOrder {
  public:
   bool is_newer(const Pdu& pdu, TimePoint received_at) const;
@@ -29,6 +29,7 @@ class MessageOrder {
   void shift_expiry(Duration step);
 
  private:
+  ReplayWindow replay_window_;
   TimePoint changed_at_{};
   /// When the first message with changed_at_ arrived.
   TimePoint state_received_at_{};

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "net/goose/pdu.hpp"
+
+namespace ras::goose {
+
+/// Recognizes the messages of one control block that are not later than one that was accepted in
+/// the same run of its publisher. It keeps a bounded number of ranges in which both t and stNum
+/// rose, so a restart or a step of the publisher's clock falls outside them.
+class ReplayWindow {
+ public:
+  ReplayWindow();
+
+  bool contains_message(const Pdu& pdu) const;
+  /// Ignores a state whose t is far from received_at: a clock that is reset at each restart gives
+  /// the same t and stNum in every run.
+  void add_message(const Pdu& pdu, TimePoint received_at);
+
+ private:
+  struct State {
+    TimePoint changed_at{};
+    std::uint32_t number = 0;
+
+    bool operator==(const State&) const = default;
+    bool is_before(const State& other) const {
+      return number < other.number && changed_at <= other.changed_at;
+    }
+  };
+
+  struct Range {
+    State first;
+    State last;
+    /// The highest sqNum of last.
+    std::uint32_t sequence_number = 0;
+  };
+
+  /// Merges the shortest two adjacent ranges, or erases the oldest if none are adjacent.
+  void remove_one_range();
+
+  /// In order of arrival.
+  std::vector<Range> ranges_;
+  TimePoint max_changed_at_ = TimePoint::min();
+};
+
+}  // namespace ras::goose

@@ -41,6 +41,18 @@ TEST(UnderfrequencyRelay, TripsWhenTheRecoveryStallsBelowTheStage) {
               ElementsAre(Pair(0, 600ms)));
 }
 
+TEST(UnderfrequencyRelay, ATransducerThatFailsToTheEndOfItsRangeTripsNothing) {
+  EXPECT_THAT(record_trip_times([](double time_s) { return time_s < 0.1 ? 50 : 45; }),
+              testing::IsEmpty());
+}
+
+TEST(UnderfrequencyRelay, ATransducerCountsAgainOnceItsValueMoves) {
+  EXPECT_THAT(record_trip_times([](double time_s) {
+                return time_s < 0.1 ? 50 : time_s < 0.99 ? 45 : 48.7;
+              }),
+              ElementsAre(Pair(0, 1200ms)));
+}
+
 TEST(UnderfrequencyRelay, NoiseDoesNotBlockAStage) {
   double noise_hz = 0.05;
   EXPECT_THAT(record_trip_times([&](double /*time_s*/) {

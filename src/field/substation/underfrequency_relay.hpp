@@ -46,6 +46,8 @@ class UnderfrequencyRelay {
   std::vector<Element> elements_;
   float first_stage_hz_ = 0;
   PointSample previous_{.is_valid = false};
+  /// The value after an impossible step, for as long as it stays.
+  std::optional<float> failed_value_hz_;
 };
 
 }  // namespace ras

@@ -39,6 +39,29 @@ void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent
   }
 }
 
+/// The entry of the last event of prefix. On the local default, the stored one is a prediction for
+/// peak load, which the substations' confirmations complete.
+PrefixEntry get_confirmed_entry(std::span<const EventPointer> prefix) {
+  PrefixEntry entry = prefix.empty() ? PrefixEntry{} : prefix.back()->entry;
+  if (!entry.is_known || entry.table.version != default_version) {
+    return entry;
+  }
+  std::vector<FeederId> confirmed;
+  double confirmed_mw = 0;
+  for (const auto& [feeder, stored] : collect_episode_trips(prefix)) {
+    if (stored.trip.cause == TripCause::local_default) {
+      confirmed.push_back(feeder);
+      confirmed_mw += stored.trip.load_mw;
+    }
+  }
+  if (auto feeders = unite_feeders(entry.feeders, confirmed); feeders != entry.feeders) {
+    const double mean_mw = entry.load_mw / std::max(double(entry.feeders.size()), 1.0);
+    entry.load_mw = confirmed_mw + mean_mw * double(feeders.size() - confirmed.size());
+    entry.feeders = std::move(feeders);
+  }
+  return entry;
+}
+
 }  // namespace
 
 std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointer> episode) {
@@ -61,8 +84,9 @@ EpisodeSummary summarize_episode(std::span<const EventPointer> episode) {
   std::vector<std::pair<FeederId, float>> openings;
   for (const EventPointer& event : episode) {
     summary.events.push_back(event->record);
-    summary.prefix_entries.push_back(event->entry);
-    summary.whole_entries.push_back(unite_feeders(event->entry.feeders, event->carried_feeders));
+    const PrefixEntry& entry = summary.prefix_entries.emplace_back(
+        get_confirmed_entry(episode.first(summary.events.size())));
+    summary.whole_entries.push_back(unite_feeders(entry.feeders, event->carried_feeders));
     summary.carried_mw = event->carried_mw;
     summary.excluded_feeders = unite_feeders(summary.excluded_feeders, event->excluded_feeders);
     summary.makeup_feeders = unite_feeders(summary.makeup_feeders, event->makeup_feeders);
@@ -94,8 +118,9 @@ std::optional<EventSummary> summarize_event(const ControllerView& view, const Ev
   if (stored) {
     const std::vector<EventPointer> episode = view.history->find_episode(event);
     const auto position = std::ranges::find(episode, stored);
+    summary.entry = get_confirmed_entry({episode.begin(), position + 1});
     summary.added_entry_mw =
-        stored->entry.load_mw - (position == episode.begin() ? 0 : position[-1]->entry.load_mw);
+        summary.entry.load_mw - get_confirmed_entry({episode.begin(), position}).load_mw;
     summary.deferred_mw = episode.back()->deferred_mw;
     add_stored_targets(episode, *stored, targets);
   }

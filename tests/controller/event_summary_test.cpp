@@ -1,0 +1,33 @@
+#include "controller/tracking/event_summary.hpp"
+
+#include <gmock/gmock.h>
+
+namespace ras {
+namespace {
+
+using testing::ElementsAre;
+
+/// An entry of feeders 1 and 2 with 24 MW. Feeder 2 is unreachable, and feeder 4 replaces it.
+EpisodeSummary summarize_episode_on_version(Version version) {
+  StoredEvent event;
+  event.entry = {{.version = version}, true, {1, 2}, 24};
+  event.trips = {{{.feeder = 1, .cause = TripCause::local_default, .load_mw = 8}},
+                 {{.feeder = 3, .cause = TripCause::local_default, .load_mw = 5}},
+                 {{.feeder = 4, .cause = TripCause::makeup, .load_mw = 9}}};
+  return summarize_episode(std::array{std::make_shared<const StoredEvent>(event)});
+}
+
+TEST(EventSummary, TheDefaultsEntryHasEveryFeederThatASubstationSelected) {
+  const EpisodeSummary summary = summarize_episode_on_version(default_version);
+  EXPECT_THAT(summary.whole_entries.back(), ElementsAre(1, 2, 3));
+  EXPECT_DOUBLE_EQ(summary.prefix_entries.back().load_mw, 8 + 12 + 5);
+}
+
+TEST(EventSummary, ADegradedSubstationDoesNotChangeATablesEntry) {
+  const EpisodeSummary summary = summarize_episode_on_version(7);
+  EXPECT_THAT(summary.whole_entries.back(), ElementsAre(1, 2));
+  EXPECT_DOUBLE_EQ(summary.prefix_entries.back().load_mw, 24);
+}
+
+}  // namespace
+}  // namespace ras

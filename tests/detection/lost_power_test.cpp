@@ -79,9 +79,25 @@ TEST_F(LostPowerTest, ARestartWithinTheRunDownTimeIsNoSecondLoss) {
   EXPECT_THAT(events, SizeIs(1));
 }
 
+TEST_F(LostPowerTest, ABlockBetweenTwoScansDoesNotHideTheNextLoss) {
+  publish_for({{loss_signal, 1}, {power_element, 0}}, 150ms);
+  publish_for({{loss_signal, 0}, {power_element, 1}}, 5s);
+  publish_for(opening, 1s);
+  EXPECT_THAT(events, SizeIs(2));
+}
+
+TEST_F(LostPowerTest, ReversePowerAfterARunDownIsNoRestart) {
+  publish_for({{loss_signal, 1}}, 200ms);
+  for (const double power_mw : {100, 0, -3}) {
+    publish_for({{loss_signal, 0}, {value, power_mw}}, 2s);
+  }
+  publish_for(opening, 1s);
+  EXPECT_THAT(events, SizeIs(1));
+}
+
 TEST_F(LostPowerTest, APulseDoesNotConfirmAMuchLaterReduction) {
   publish_for({{loss_signal, 1}}, 200ms);
-  publish_for({{loss_signal, 0}}, 11s);
+  publish_for({{loss_signal, 0}}, 3s);
   publish_for({{value, 100}}, 1s);
   EXPECT_THAT(events, IsEmpty());
 }

@@ -28,6 +28,8 @@ constexpr Duration max_first_scan_delay = 1s + power_decay_time;
 /// A loss signal is confirmed if the value falls below this share within max_run_down_time.
 constexpr double max_run_down_share = 0.8;
 constexpr Duration max_run_down_time = 10s;
+/// A signal that has reset can have been spurious.
+constexpr Duration max_run_down_time_after_pulse = 2s;
 /// For this long after a loss, brief power is an attempt to restart.
 constexpr Duration restart_window = 60s;
 /// More than noise, and less than the deviation at which two relays disagree.
@@ -134,8 +136,10 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
   }
   power_reported_at_ = level == Level::high ? received_at : power_reported_at_;
   if (run_down_mw_) {
-    run_down_mw_ = power_mw && magnitude_mw < *run_down_mw_ + settings_.pickup_mw
-                       ? std::optional(std::min(magnitude_mw, *run_down_mw_))
+    // A tripped unit draws reverse power until its breaker opens.
+    const double output_mw = was_supplying_ ? std::max(latest_mw, 0.0) : magnitude_mw;
+    run_down_mw_ = power_mw && output_mw < *run_down_mw_ + settings_.pickup_mw
+                       ? std::optional(std::min(output_mw, *run_down_mw_))
                        : std::nullopt;
   }
   InputHistory& history = histories_[value];
@@ -177,7 +181,9 @@ void RelayChannel::add_loss_signal(Level level, Duration received_at, Duration t
   // A signal that follows the other relays' vote belongs to that loss.
   if (!was_set && !suspended_at_ && history.has_dropped(received_at)) {
     signalled_mw_ = find_power_before_mw(received_at).value_or(0);
-    signalled_at_ = received_at;
+    run_down_deadline_ = received_at + max_run_down_time;
+  } else if (was_set && level != Level::low) {
+    run_down_deadline_ = std::min(run_down_deadline_, received_at + max_run_down_time_after_pulse);
   }
 }
 
@@ -216,7 +222,7 @@ Vote RelayChannel::get_vote(Duration now) const {
 }
 
 bool RelayChannel::is_running_down(Duration now) const {
-  return is_supply_ && signalled_mw_ != 0 && now - signalled_at_ <= max_run_down_time;
+  return is_supply_ && signalled_mw_ != 0 && now <= run_down_deadline_;
 }
 
 bool RelayChannel::has_run_down(Duration now) const {
@@ -226,9 +232,9 @@ bool RelayChannel::has_run_down(Duration now) const {
 
 void RelayChannel::suspend_voting(Duration now) {
   suspended_at_ = lost_at_ = now;
-  // The other relays can have voted before this one's next scan.
-  if (is_running_down(now) && histories_[value].is_valid(now)) {
+  if (has_run_down(now)) {
     run_down_mw_ = std::abs(power_.get_latest_mw());
+    was_supplying_ = signalled_mw_ > 0;
   }
   signalled_mw_ = 0;
 }

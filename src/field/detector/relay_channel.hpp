@@ -98,11 +98,13 @@ class RelayChannel {
   std::array<PowerReading, 2> carried_{};
   /// The power before the loss signal was last set. 0 once that loss has been reported.
   double signalled_mw_ = 0;
-  Duration signalled_at_{};
+  Duration run_down_deadline_{};
   /// When the breaker last left an open position in which it had rested.
   std::optional<Duration> open_until_;
   /// After a loss that a falling value has confirmed: its lowest magnitude, until it rises again.
   std::optional<double> run_down_mw_;
+  /// Whether the power before that loss was positive.
+  bool was_supplying_ = false;
   Duration power_reported_at_{};
   /// When the first valid value arrived, after the start or a gap.
   Duration first_value_at_{};

@@ -8,6 +8,9 @@ namespace {
 
 /// The replay of a whole log after a start takes up to a second, during which reports are due.
 constexpr std::size_t max_replayed_entries_per_call = 4;
+/// The targets of an event that is learned late are reported within this time, if it is still
+/// tracked.
+constexpr Duration late_report_time = 5s;
 
 }  // namespace
 
@@ -153,6 +156,8 @@ void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
   adopt_model();
   for (const EventRecord& event : changes.events) {
     registry_.add_committed(event, now);
+    has_unpublished_changes_ |=
+        now + late_report_time >= event.detected_at + EventRegistry::horizon;
     alarm_updates_.reset();
   }
   for (const TripRecord& trip : changes.trips) {

@@ -107,6 +107,34 @@ TEST_F(StoredHistory, EventFromALongPartitionKeepsItsEntry) {
   EXPECT_THAT(get_history().tables, SizeIs(7));
 }
 
+TEST_F(StoredHistory, ARestartedControllerKeepsATargetThatWasOpenAlreadyAsTripped) {
+  constexpr FeederId feeder = 0;
+  grid.set_feeder_closed(feeder, false);
+  run_for(800ms);
+  const EventRecord event = trip_contingency(find_large_contingency());
+  ASSERT_EQ(targets.front(), feeder);
+  open_targets(event);
+  run_for(12s);
+  grid.set_feeder_closed(feeder, true);
+  const std::uint32_t follower = get_follower();
+  start_controller(follower);
+  run_for(5s);
+  EXPECT_EQ(summarize_event(*get_view(follower), event.id)->targets.front().status,
+            TargetStatus::tripped);
+  EXPECT_EQ(nodes[follower].record.get_statuses(event.id).at(feeder), TargetStatus::tripped);
+}
+
+TEST_F(StoredHistory, TheFeedReportsAGapForAnEventThatIsTooOldToTrack) {
+  Node& follower = nodes[get_follower()];
+  const std::size_t earlier_count = follower.record.feed_gap_count;
+  follower.is_cut_from_peers = follower.is_cut_from_field = true;
+  store_large_event();
+  run_for(EventRegistry::horizon);
+  follower.is_cut_from_peers = follower.is_cut_from_field = false;
+  run_for(5s);
+  EXPECT_GT(follower.record.feed_gap_count, earlier_count);
+}
+
 using Leadership = ControllerCluster;
 
 TEST_F(Leadership, PassesDirectlyToTheControllerThatHearsTheField) {

@@ -96,6 +96,8 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
   const bool trusts_telemetry =
       !record.id.is_test && (now < record.detected_at + get_final_report_delay() ||
                              !is_covered(registry_.get_log().get_events().back().table, record));
+  // What a leader saw before this controller started.
+  const EventPointer stored = context_.get_history().find_event(record.id);
   std::vector<FeederId> opened;
   event.lowest_status = TargetStatus::tripped;
   for (auto item = event.pending.begin(); item != event.pending.end();) {
@@ -104,7 +106,7 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
     if (std::exchange(target.may_have_outcome, false)) {
       status = std::max(status, find_confirmed_status(siblings, feeder));
     }
-    if (target.is_relayed ||
+    if (target.is_relayed || (stored && std::ranges::binary_search(stored->open_targets, feeder)) ||
         (trusts_telemetry && context_.is_shown_open(feeder, record.detected_at))) {
       status = TargetStatus::tripped;
     } else if (status < TargetStatus::unreachable && now >= target.deadlines.first_report_at) {

@@ -9,6 +9,9 @@ reached 51.63 Hz with no alarm beforehand.
 
 **Fix.** They take the sign from the unit's output. An export uses up the safe surplus as load that a line cuts off does, and the sets that still exceed the limit are alarmed.
 
+**Regression.** `ComputeTableProperty` then failed on some seeds: the power flow can make a unit export although its meter does not, and only
+the what-if saw that. The table now checks each such single with the what-if's own model.
+
 **Cost.** Less relief in sets with an export. One entry for each pair with an export, and up to 500 for its triples; the time was not measured.
 
 **Test.** `SmallGrid.TheLossOfAnExportRaisesTheFrequencyAndIsAlarmedBeyondTheLimit`, which failed without the fix.

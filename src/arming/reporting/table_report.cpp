@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "arming/reporting/alarm_text.hpp"
+#include "arming/reporting/explain.hpp"
 
 namespace ras {
 namespace {
@@ -69,6 +70,21 @@ bool needs_silent_feeder(const DraftTable& draft, ContingencyId id) {
                              [&](Rank rank) { return draft.get_order().feeders[rank].is_silent; });
 }
 
+/// The power flow can make a unit export although its meter does not show that.
+bool is_unsafe_export(const GridModel& model, const FlowSolution& solution, const DraftTable& draft,
+                      const TableDetails& details, ContingencyId id) {
+  const Contingency& contingency = model.contingencies[id];
+  if (contingency.kind == ContingencyKind::line ||
+      get_element_flow_mw(contingency, solution) >= 0) {
+    return false;
+  }
+  std::vector<FeederId> feeders;
+  for (const Rank rank : draft.get_singles()[id].shed.members.list_ranks()) {
+    feeders.push_back(draft.get_order().feeders[rank].feeder);
+  }
+  return assess_entry(model, details, {&id, 1}, feeders).exceeds_frequency_limit;
+}
+
 /// All imports are taken to rise and fall in proportion.
 void report_import_limit(const GridModel& model, const Settings& settings,
                          const FlowSolution& solution, double available_mw, TableDetails& details) {
@@ -128,6 +144,13 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
         describe_contingency(model, solution, draft, id, is_secure));
     const bool is_armed = settings.modes[id] == ContingencyMode::armed;
     if ((!is_armed && contingency.feeder_count > 0) || needs_silent_feeder(draft, id)) {
+      alarmed_cases.push_back({id});
+    }
+  }
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (details.contingencies[id].is_secure() &&
+        is_unsafe_export(model, solution, draft, details, id)) {
+      details.contingencies[id].insecurity = Insecurity::frequency;
       alarmed_cases.push_back({id});
     }
   }

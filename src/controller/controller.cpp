@@ -150,6 +150,7 @@ void Controller::review_provisioning(NodeId node) {
   if (node.role == Role::substation) {
     telemetry_.set_equipment_state(node.index,
                                    rollout_.get_equipment_state(node.index, provisioned));
+    scheduler_.set_substation_zone(node.index, rollout_.find_new_zone(node.index, provisioned));
   }
 }
 

@@ -129,7 +129,8 @@ void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
   if (!fragments) {
     return;
   }
-  TableDecoding decoding{std::move(*fragments), zone_};
+  const auto zone = zone_ ? std::optional<ZoneId>(fragments->back().section - 1) : std::nullopt;
+  TableDecoding decoding{std::move(*fragments), zone};
   if (is_decoding_deferred_) {
     actions_.decodings.push_back(std::move(decoding));
   } else {

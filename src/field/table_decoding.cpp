@@ -1,7 +1,6 @@
 #include "field/table_decoding.hpp"
 
 namespace ras {
-namespace {
 
 std::optional<TableImage> join_fragments(const std::vector<TableFragment>& fragments) {
   const TableManifest& manifest = fragments.front().manifest;
@@ -15,8 +14,6 @@ std::optional<TableImage> join_fragments(const std::vector<TableFragment>& fragm
   }
   return join_sections(manifest.table, std::move(sections));
 }
-
-}  // namespace
 
 void TableDecoding::decode_table() {
   image = join_fragments(fragments);

@@ -4,6 +4,9 @@
 
 namespace ras {
 
+/// fragments are complete sections, in order. Returns nullopt if section 0 is malformed.
+std::optional<TableImage> join_fragments(const std::vector<TableFragment>& fragments);
+
 /// The step from a table's complete fragments to its content. It shares nothing with the node, so
 /// it can run on any thread.
 struct TableDecoding {

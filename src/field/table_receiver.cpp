@@ -1,8 +1,10 @@
 #include "field/table_receiver.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
+#include "field/table_decoding.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -52,13 +54,16 @@ TableReceiver::Assembly* TableReceiver::find_or_add_assembly(const TableId& tabl
   if (assemblies_.size() == max_assembly_count && !assemblies_.contains(table)) {
     assemblies_.erase(assemblies_.begin());
   }
-  return &assemblies_.try_emplace(table, Assembly{.request_at = request_at}).first->second;
+  return &assemblies_.try_emplace(table, Assembly{.request_at = request_at, .zone = zone_})
+              .first->second;
 }
 
 std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const TableFragment& fragment,
                                                                       TimePoint now) {
   const TableId& table = fragment.manifest.table;
-  if (zone_ && fragment.section != 0 && fragment.section != 1 + *zone_) {
+  const auto started = assemblies_.find(table);
+  const std::optional<ZoneId> zone = started != assemblies_.end() ? started->second.zone : zone_;
+  if (zone && fragment.section != 0 && fragment.section != 1 + *zone) {
     return std::nullopt;
   }
   // A push starts with the zones' sections, and an answer to a discovery with the common one. If
@@ -77,6 +82,9 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   }
   assembly->request_count = std::min(assembly->request_count, 1U);
   assembly->section_count = fragment.manifest.section_count;
+  if (zone && fragment.section == 0 && assembly->sections.at(0).size() == fragment.count) {
+    adopt_header_zone(*assembly, now);
+  }
   if (!find_missing(*assembly, 1).empty()) {
     return std::nullopt;
   }
@@ -88,6 +96,17 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   }
   record_completion(table, now);
   return fragments;
+}
+
+void TableReceiver::adopt_header_zone(Assembly& assembly, TimePoint now) const {
+  const auto fragments = std::views::values(assembly.sections.at(0));
+  const auto image = join_fragments({fragments.begin(), fragments.end()});
+  const ZoneId zone = image ? image->header.get_substation_zone(self_.index, *zone_) : *zone_;
+  if (zone != zone_) {
+    assembly.sections.erase(1 + *zone_);
+    assembly.zone = zone;
+    assembly.request_at = now;
+  }
 }
 
 void TableReceiver::observe_sender(NodeId sender, const TableId& table) {
@@ -129,7 +148,7 @@ std::vector<SectionRequest> TableReceiver::find_missing(const Assembly& assembly
   std::vector<SectionRequest> requests;
   const std::uint32_t needed_count = zone_ ? 2 : std::max(1U, assembly.section_count);
   for (std::uint32_t rank = 0; rank < needed_count && requests.size() < max_section_count; ++rank) {
-    const std::uint32_t section = zone_ ? rank * (1 + *zone_) : rank;
+    const std::uint32_t section = assembly.zone ? rank * (1 + *assembly.zone) : rank;
     const auto held = assembly.sections.find(section);
     if (held == assembly.sections.end()) {
       requests.push_back({section});

@@ -14,6 +14,7 @@ namespace ras {
 class TableReceiver {
  public:
   /// With a zone, only the common section and that zone's are assembled; without, all sections.
+  /// A table's header can name another zone.
   TableReceiver(NodeId self, std::uint32_t controller_count, std::uint32_t detector_count,
                 std::optional<ZoneId> zone, TimePoint now);
 
@@ -43,6 +44,7 @@ class TableReceiver {
     std::uint32_t section_count = 0;
     TimePoint request_at{};
     std::uint32_t request_count = 0;
+    std::optional<ZoneId> zone;
   };
 
   bool is_needed(const TableId& table) const;
@@ -50,6 +52,8 @@ class TableReceiver {
   /// The missing fragments of at most max_section_count sections.
   std::vector<SectionRequest> find_missing(const Assembly& assembly,
                                            std::size_t max_section_count) const;
+  /// Call when section 0 is complete. Fetches the section of the zone that its header names.
+  void adopt_header_zone(Assembly& assembly, TimePoint now) const;
   void record_completion(const TableId& table, TimePoint now);
   NodeId select_source();
 

@@ -6,7 +6,6 @@
 #include "grid/scheme_design.hpp"
 #include "scheme/table/entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -122,7 +121,12 @@ TEST_F(ModelChange, ASubstationThatChangesItsZoneStaysArmed) {
   GridModel proposed = model;
   proposed.substations[substation.index].zone = (zone + 1) % model.zones.size();
   commit_model(merge_model(model, proposed));
-  EXPECT_KNOWN_BUG(is_feeder_available());
+  EXPECT_TRUE(is_feeder_available());
+  for (const TablePointer& table :
+       {get_history().find_newest_table(), get_history().default_table}) {
+    EXPECT_EQ(table->image.header.get_substation_zone(substation.index, zone),
+              proposed.substations[substation.index].zone);
+  }
 }
 
 TEST_F(ModelChange, FilesOfARevisionThatARestoreHasLostNeedAReload) {

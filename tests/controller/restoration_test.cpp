@@ -1,6 +1,7 @@
 // Which openings the ledger holds, and which of them a restoration undoes.
 
 #include "controller/commands/reclose_check.hpp"
+#include "grid/frequency_response.hpp"
 #include "grid/measurement_points.hpp"
 #include "tests/controller/shed_fixture.hpp"
 #include "tests/support/known_bugs.hpp"
@@ -374,6 +375,48 @@ TEST_F(Restorations, LedgerOfABackupIsRestoredOnlyWhereTheSubstationAgrees) {
   EXPECT_THAT(restore_feeders().message, HasSubstr("must be closed locally"));
   EXPECT_THAT(remembered, Not(is_open()));
   EXPECT_THAT(forgotten, is_open());
+}
+
+TEST_F(Restorations, OutageWithoutAStoredEventHoldsTheRestoration) {
+  const ContingencyId contingency = find_large_contingency();
+  const std::vector<FeederId> feeders = list_targets(contingency);
+  grid.trip_element(contingency);
+  for (const FeederId feeder : feeders) {
+    send_confirmation(trip_on_underfrequency(feeder));
+  }
+  run_for(8s);
+  ASSERT_THAT(get_history().events, IsEmpty());
+  EXPECT_EQ(restore_feeders(17s).state, CommandState::failed);
+  EXPECT_THAT(feeders, Each(is_open()));
+}
+
+TEST_F(Restorations, ManualShedDoesNotReleaseAHeldRestoration) {
+  shed_for(find_large_contingency());
+  run_for(8s);
+  ASSERT_THAT(restore_feeders(17s).message, HasSubstr("reserve"));
+  for (int shed_index = 0; shed_index < 6; ++shed_index) {
+    const CommandResult result = execute(get_leader(), ShedManually{entry_mw / 6});
+    if (result.status != CommandStatus::committed) {
+      ASSERT_GT(shed_index, 0);
+      ASSERT_THAT(result.message, HasSubstr("MW can be shed"));
+    }
+    execute_orders_for(8s);
+  }
+  EXPECT_THAT(targets, Each(is_open()));
+}
+
+TEST(RecloseCheckTest, LoadStepThatReachesAStageIsAViolation) {
+  const GridModel& model = *get_test_model();
+  const GridSnapshot before = make_nominal_snapshot(model, 0.9);
+  const GridSnapshot after = make_nominal_snapshot(model);
+  double load_mw = 0;
+  for (const PointState& feeder : after.feeders) {
+    load_mw += feeder.mw;
+  }
+  ASSERT_GT(0.1 * load_mw,
+            compute_max_loss_mw(compute_frequency_response(model, Topology(model), load_mw),
+                                model.frequency.nominal_hz - model.frequency.get_first_stage_hz()));
+  EXPECT_KNOWN_BUG(find_reclose_violation(model, before, after).has_value());
 }
 
 TEST(RecloseCheckTest, HeadroomOfAUnitWithoutParticipationIsNoReserve) {

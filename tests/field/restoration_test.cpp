@@ -142,6 +142,16 @@ TEST_F(RestorationTest, CommandBeforeTheFirstPositionDoesNotRepeatAJournalledOpe
   EXPECT_EQ(count_confirmed_openings(), 1);
 }
 
+// A breaker that has stayed open gives the same journal and positions.
+TEST_F(RestorationTest, TripBeforeTheFirstPositionOnAnOldJournalIsConfirmed) {
+  report_position_for(false, 1s);
+  const StoredFiles old_disk = disk;
+  report_position_for(true, 1s);
+  restart(old_disk);
+  shed_feeder();
+  EXPECT_KNOWN_BUG(count_confirmed_openings() == 1);
+}
+
 TEST_F(RestorationTest, TripIsRestoredAfterARestartWithOrWithoutTheJournal) {
   shed_feeder();
   for (const StoredFiles& stored : {disk, StoredFiles{}}) {

@@ -164,6 +164,26 @@ TEST_F(SubstationTest, EarlierDefaultIsAdoptedWhenTheNewestVersionNamesIt) {
   EXPECT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
 }
 
+TEST_F(SubstationTest, FetchesAndUsesTheSectionOfItsNewZone) {
+  ArmingTable table = make_table(6);
+  table.common.zone_count = 2;
+  table.zones.front().zone = 1;
+  table.zones.insert(table.zones.begin(), ZoneSection{});
+  TableImage image = make_image(6, table);
+  image.header.substation_zones = {{0, 1}};
+  const std::vector<TableFragment> fragments = split_into_fragments(image);
+  advance_to(11s);
+  take_messages<TableRequest>();
+  deliver(controller, fragments.at(1));
+  deliver(controller, fragments.at(0));
+  advance_to(now);
+  EXPECT_EQ(take_messages<TableRequest>().at(0).sections.at(0).section, 2);
+  deliver(controller, fragments.at(2));
+  advance_to(12'500ms);
+  deliver(detector_a, EventNotice{make_event(0, 6)});
+  EXPECT_THAT(take_commands(), ElementsAre("3 table 6 0-1"));
+}
+
 TEST_F(SubstationTest, DetectorCannotReportAnotherSitesContingency) {
   deliver({Role::detector, 2}, EventNotice{make_event(0, 5)});
   EXPECT_THAT(take_commands(), IsEmpty());

@@ -239,8 +239,8 @@ def test_a_substation_moves_to_another_zone(scheme):
     (scheme.directory / "grid.json").write_text(json.dumps(grid))
     assert scheme.change_model("commit", "--grid", "grid.json") == {("changed", "substation", 1)}
     scheme.wait_for_current_table()
-    # Town still reads its former zone's part of the table.
-    assert min(scheme.check_protection(0)["episode"]["entry_feeders"]) >= FEEDERS_PER_BUS
+    # Town's files still name its former zone.
+    assert min(scheme.check_protection(0)["episode"]["entry_feeders"]) < FEEDERS_PER_BUS
     scheme.roll_out_files(dict.fromkeys(CONTROLLERS, "reload") | {TOWN: "restart"})
     scheme.wait_for_current_table()
     assert min(scheme.check_protection(1)["episode"]["entry_feeders"]) < FEEDERS_PER_BUS

@@ -24,11 +24,29 @@ double compute_reserve_mw(const GridModel& model, const OperatingPoint& point) {
   return reserve_mw;
 }
 
+/// Ignores an element that both the first model and the current one have out of service.
+template <typename Element>
+bool has_outage(const std::vector<bool>& is_in_service, const std::vector<Element>& current,
+                const std::vector<Element>& first) {
+  for (std::size_t index = 0; index < current.size(); ++index) {
+    if (!is_in_service[index] &&
+        (current[index].is_in_service || index >= first.size() || first[index].is_in_service)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool has_lost_element(const GridModel& model, const History& history,
                       const GridSnapshot& snapshot) {
   const Topology topology = make_operating_point(model, snapshot).topology;
+  const GridModel& first = *history.models.front()->grid;
+  if (has_outage(topology.branches, model.branches, first.branches) ||
+      has_outage(topology.generators, model.generators, first.generators)) {
+    return true;
+  }
   return std::ranges::any_of(history.events, [&](const EventPointer& event) {
     const Contingency& contingency = model.contingencies[event->record.id.contingency];
     return !event->record.id.is_test && !contingency.is_retired &&

@@ -5,7 +5,8 @@
 
 namespace ras {
 
-/// Whether the element of any stored event is out of service in the snapshot.
+/// Whether the snapshot lacks a branch or unit that has been in service, even one that is retired
+/// or has no contingency.
 bool has_lost_element(const GridModel& model, const History& history, const GridSnapshot& snapshot);
 
 /// The branch or the reserve that cannot carry the load that `after` adds to `before`, if any.

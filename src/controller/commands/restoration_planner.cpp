@@ -25,6 +25,14 @@ bool was_inhibited_since(const History& history, FeederId feeder, TimePoint time
   return false;
 }
 
+bool has_manual_shed_since(const History& history, TimePoint time) {
+  return std::ranges::any_of(history.actions, [&](const auto& action) {
+    const std::optional<FieldCommand>& command = action->field_command;
+    return command && command->kind == FieldCommandKind::manual_shed &&
+           command->decided_at > time && command->decided_at < time + restoration_life;
+  });
+}
+
 }  // namespace
 
 bool has_uncommitted_loss(const ControllerContext& context, const EventRegistry& registry) {
@@ -114,6 +122,10 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   const bool needs_check = has_lost_element(model, context_.get_history(), snapshot);
   for (const auto& [issued_at, feeders] : restorations) {
     std::vector<FeederId> selected = unite_feeders(snapshot.reclosing_feeders, feeders);
+    if (needs_check && has_manual_shed_since(context_.get_history(), issued_at)) {
+      violations_[issued_at] = "it would undo the relief of a later manual shed";
+      continue;
+    }
     if (needs_check) {
       GridSnapshot restored = snapshot;
       estimator_.apply_reclose(selected, restored);

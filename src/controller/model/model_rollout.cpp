@@ -68,12 +68,22 @@ PendingStep ModelRollout::get_pending_step(NodeId node, const ProvisionedModel& 
 
 EquipmentState ModelRollout::get_equipment_state(SubstationId substation,
                                                  const ProvisionedModel& provisioned) const {
-  if (provisioned.zone && provisioned.zone != context_.model.substations[substation].zone) {
-    return EquipmentState::other_zone;
-  }
   return has_current_equipment({Role::substation, substation}, provisioned)
              ? EquipmentState::current
              : EquipmentState::outdated;
+}
+
+std::optional<ZoneId> ModelRollout::find_new_zone(SubstationId substation,
+                                                  const ProvisionedModel& provisioned) const {
+  const ZoneId zone = context_.model.substations[substation].zone;
+  const auto has_other_zone = [&](const auto& revision) {
+    const std::vector<Substation>& substations = revision->grid->substations;
+    return substation < substations.size() && substations[substation].zone != zone;
+  };
+  const bool may_differ = provisioned.zone
+                              ? provisioned.zone != zone
+                              : std::ranges::any_of(context_.get_history().models, has_other_zone);
+  return may_differ ? std::optional(zone) : std::nullopt;
 }
 
 void ModelRollout::add_alarms(const FieldHealth& health, PendingStep own_step,

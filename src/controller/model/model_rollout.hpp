@@ -24,6 +24,9 @@ class ModelRollout {
   PendingStep get_pending_step(NodeId node, const ProvisionedModel& provisioned) const;
   EquipmentState get_equipment_state(SubstationId substation,
                                      const ProvisionedModel& provisioned) const;
+  /// The substation's zone in the model, if its files may name another.
+  std::optional<ZoneId> find_new_zone(SubstationId substation,
+                                      const ProvisionedModel& provisioned) const;
 
   /// model_outdated, for the nodes that are heard and for this controller.
   void add_alarms(const FieldHealth& health, PendingStep own_step,

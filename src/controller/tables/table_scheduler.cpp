@@ -97,8 +97,9 @@ Settings keep_zone_priorities(Settings settings, const TablePointer& order_table
 }
 
 TableHeader make_default_header(const std::optional<EventSources>& event_sources,
+                                const std::map<SubstationId, ZoneId>& substation_zones,
                                 const Settings& settings) {
-  TableHeader header{.event_sources = event_sources};
+  TableHeader header{.event_sources = event_sources, .substation_zones = substation_zones};
   if (event_sources) {
     header.protected_feeders = settings.protected_feeders;
   }
@@ -130,6 +131,14 @@ void TableScheduler::adopt_model(const GridModel& earlier) {
   }
   newest_.reset();
   own_.reset();
+}
+
+void TableScheduler::set_substation_zone(SubstationId substation, std::optional<ZoneId> zone) {
+  if (zone) {
+    substation_zones_[substation] = *zone;
+  } else {
+    substation_zones_.erase(substation);
+  }
 }
 
 void TableScheduler::reserve_version(Version version) {
@@ -244,6 +253,7 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
                      previous ? previous->image.header.covered_counts : OperationCounts{},
                      history.default_table->image.id, !latest_snapshot_->reclosing_feeders.empty()};
   const TablePointer order_table = find_order_table();
+  header.substation_zones = substation_zones_;
   registry_.count_events_before(slot.snapshot_time, header.covered_counts);
   return {ComputationKind::table,
           [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
@@ -279,7 +289,8 @@ void TableScheduler::start_default_table(TimePoint now) {
   const TableImage& image = history.default_table->image;
   const auto is_current = [&](const StoredTable& table) {
     return table.settings_revision == settings->revision &&
-           table.image.header.event_sources == event_sources_;
+           table.image.header.event_sources == event_sources_ &&
+           std::ranges::includes(table.image.header.substation_zones, substation_zones_);
   };
   if (is_current(*history.default_table) &&
       (accepted_default_ == image.id || decode_default_common(image.common))) {
@@ -299,7 +310,7 @@ void TableScheduler::start_default_table(TimePoint now) {
   context_.outbox.computations.push_back(
       {ComputationKind::local_default,
        [&model = context_.model, settings,
-        header = make_default_header(event_sources_, settings->settings),
+        header = make_default_header(event_sources_, substation_zones_, settings->settings),
         id = TableId{std::max(now, earliest_time)}](std::size_t thread_count) {
          const ComputedTable computed =
              compute_default_table(model, settings->settings, thread_count);

@@ -36,6 +36,9 @@ class TableScheduler {
   void set_event_sources(std::optional<EventSources> sources) {
     event_sources_ = std::move(sources);
   }
+  /// Sets or erases an item of TableHeader::substation_zones. A local default that lacks one is
+  /// replaced.
+  void set_substation_zone(SubstationId substation, std::optional<ZoneId> zone);
   /// Keeps new versions above one that a log or a field node holds.
   void reserve_version(Version version);
   Version get_highest_version() const { return highest_version_; }
@@ -105,6 +108,7 @@ class TableScheduler {
   RateLimit default_proposals_{3s};
   RateLimit default_retries_{3s};
   std::optional<EventSources> event_sources_;
+  std::map<SubstationId, ZoneId> substation_zones_;
   Version highest_version_ = 0;
   std::shared_ptr<const GridSnapshot> latest_snapshot_;
   Duration computation_time_{};

@@ -36,9 +36,10 @@ bool DefaultEngine::adopt(const TableImage& image) {
     }
     return table.has_value();
   }
-  auto zone =
-      zone_ < image.zones.size() ? decode_default_zone(*common, image.zones[zone_]) : std::nullopt;
-  if (!zone || zone->zone != zone_) {
+  const ZoneId zone_id = image.header.get_substation_zone(substation_id_, zone_);
+  auto zone = zone_id < image.zones.size() ? decode_default_zone(*common, image.zones[zone_id])
+                                           : std::nullopt;
+  if (!zone || zone->zone != zone_id) {
     return false;
   }
   const auto own =

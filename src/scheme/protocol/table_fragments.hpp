@@ -21,13 +21,19 @@ struct TableHeader {
   std::optional<EventSources> event_sources;
   /// The shares of default_table that the snapshot's closed feeders cannot meet.
   std::vector<StackGap> default_gaps;
-  /// Of all zones, and set with event_sources: a substation that has changed its zone still
-  /// receives the section of the old one until it restarts.
+  /// Of all zones, and set with event_sources, for a substation that reads another zone's section.
   std::vector<FeederId> protected_feeders;
+  /// The zone whose section a substation must read, if its own files may name another.
+  std::map<SubstationId, ZoneId> substation_zones;
+
+  ZoneId get_substation_zone(SubstationId substation, ZoneId provisioned_zone) const {
+    const auto listed = substation_zones.find(substation);
+    return listed != substation_zones.end() ? listed->second : provisioned_zone;
+  }
 
   RAS_FIELDS(activation_time, removed_field, covered_counts, default_table, recloses_feeders,
              removed_field, removed_field, default_state, event_sources, default_gaps,
-             protected_feeders)
+             protected_feeders, substation_zones)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local

@@ -63,5 +63,15 @@ TEST_F(Balance, CoversAnEventAtTheNadirOfARecentLoss) {
   expect_secure_or_alarmed(model.frequency.security_limit_hz);
 }
 
+TEST_F(Balance, ExtraShedOfTwoLinesDoesNotCountTowardsALaterLoss) {
+  model = sim::generate_grid({60, 6, 300, 20}, 5);
+  settings = make_default_settings(model);
+  snapshot = make_nominal_snapshot(model);
+  const ComputedTable computed = compute();
+  ASSERT_FALSE(is_alarmed(computed.details, Contingencies{2, 8, 9}));
+  const double added_mw = get_entry_mw(computed, {8, 9, 2}) - get_entry_mw(computed, {8, 9});
+  EXPECT_GT(added_mw, 0.9 * get_entry_mw(computed, {2}));
+}
+
 }  // namespace
 }  // namespace ras

@@ -21,15 +21,5 @@ TEST_F(ArmingKnownBugs, FalseContactOfASupplyWithAConstantMeterIsOverruled) {
   EXPECT_KNOWN_BUG(snapshot.generators[link].is_closed);
 }
 
-TEST_F(ArmingKnownBugs, ExtraShedOfTwoLinesDoesNotCountTowardsALaterLoss) {
-  model = sim::generate_grid({60, 6, 300, 20}, 5);
-  settings = make_default_settings(model);
-  snapshot = make_nominal_snapshot(model);
-  const ComputedTable computed = compute();
-  ASSERT_FALSE(is_alarmed(computed.details, Contingencies{2, 8, 9}));
-  const double added_mw = get_entry_mw(computed, {8, 9, 2}) - get_entry_mw(computed, {8, 9});
-  EXPECT_KNOWN_BUG(added_mw > 0.9 * get_entry_mw(computed, {2}));
-}
-
 }  // namespace
 }  // namespace ras

@@ -12,9 +12,10 @@ TEST(LongRun, DiskUseAndTheLogToReplayStopGrowing) {
   {
     LongRun run(*get_test_model(), directory.get_path(),
                 {.snapshot_threshold_bytes = threshold_bytes}, {.event_count = 20});
-    run.run_for(1h);
-    const std::uintmax_t early_bytes = run.max_disk_bytes;
+    // The files reach their largest size in steps, over many snapshots.
     run.run_for(3h);
+    const std::uintmax_t early_bytes = run.max_disk_bytes;
+    run.run_for(9h);
     EXPECT_LT(run.max_disk_bytes, early_bytes + early_bytes / 10);
     EXPECT_LE(run.get_state().get_history().events.size(), 23);
   }

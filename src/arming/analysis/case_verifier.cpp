@@ -24,22 +24,83 @@ CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies)
 bool CaseVerifier::verify_case(const ContingencySet& contingencies, double max_shed_mw,
                                VerificationResults& results) {
   max_shed_mw_ = max_shed_mw;
-  const bool is_secure = secure_branches(contingencies, results);
+  const Outage outage(table_.get_outages(), contingencies, false);
+  bool is_secure = !outage.splits_grid();
+  if (is_secure) {
+    is_secure = secure_branches(outage, contingencies, results);
+    if (contingencies.size() == ContingencySet::max_size && table_.can_have_terms(contingencies)) {
+      is_secure &= complete_balance(outage, contingencies, results);
+    }
+  }
   if (!is_secure) {
     results.insecure_cases.push_back(contingencies);
   }
   return is_secure;
 }
 
-bool CaseVerifier::secure_branches(const ContingencySet& contingencies,
+bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& triple,
+                                    VerificationResults& results) {
+  const double min_load_mw = table_.compute_min_load_mw(triple);
+  if (min_load_mw == 0) {
+    return true;
+  }
+  const ShedOrder& order = table_.get_order();
+  const double load_mw = order.compute_load_mw(entry_.shed.members);
+  const double sufficient_mw = min_load_mw - remedies_.max_miscounted_mw;
+  if (load_mw >= sufficient_mw || !remedies_.can_amend) {
+    return load_mw >= sufficient_mw;
+  }
+  const auto select_feeders = [&](const auto& is_acceptable) {
+    Amendment selected{.contingencies = triple, .load_mw = load_mw};
+    for (Rank rank = 0; rank < order.available_count && selected.load_mw < min_load_mw; ++rank) {
+      if (entry_.shed.members.contains(rank) || order.feeders[rank].is_credited) {
+        continue;
+      }
+      if (selected.load_mw + order.feeders[rank].load_mw > max_shed_mw_) {
+        break;
+      }
+      if (is_acceptable(rank)) {
+        selected.plan.ranks.push_back(rank);
+        selected.load_mw += order.feeders[rank].load_mw;
+      }
+    }
+    return selected;
+  };
+  const auto try_add_feeders = [&](std::span<const Rank> ranks) {
+    Shed shed = entry_.shed;
+    shed.add_feeders(table_.get_outages(), order, ranks);
+    const bool is_harmless = !search_.find_overload(outage, shed);
+    if (is_harmless) {
+      entry_.shed = std::move(shed);
+    }
+    return is_harmless;
+  };
+  // The frequency comes before an overload, so these are shed unless harmless ones are found.
+  Amendment amendment = select_feeders([](Rank) { return true; });
+  bool is_secure = !search_.find_overload(outage, entry_.shed);
+  if (is_secure && !try_add_feeders(amendment.plan.ranks)) {
+    is_secure = false;
+    if (remedies_.can_optimize && !remedies_.overdue_token.stop_requested()) {
+      ++results.optimization_count;
+      Amendment harmless = select_feeders([&](Rank rank) { return try_add_feeders({&rank, 1}); });
+      if (harmless.load_mw >= sufficient_mw) {
+        amendment = std::move(harmless);
+        is_secure = true;
+      }
+    }
+  }
+  is_secure &= amendment.load_mw >= sufficient_mw;
+  if (!amendment.plan.ranks.empty()) {
+    results.amendments.push_back(std::move(amendment));
+  }
+  return is_secure;
+}
+
+bool CaseVerifier::secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
                                    VerificationResults& results) {
   const OutageModel& outages = table_.get_outages();
-  const Outage real_outage(outages, contingencies, false);
-  if (real_outage.splits_grid()) {
-    return false;
-  }
   table_.compute_entry(contingencies, entry_);
-  if (!table_.can_have_terms(contingencies)) {
+  if (!table_.can_have_terms(contingencies) || remedies_.is_balance_only) {
     return !search_.find_overload(real_outage, entry_.shed);
   }
   // The gains size the shed where that is feasible, but the real flows decide whether it is secure.

@@ -20,6 +20,10 @@ struct Remedies {
   bool can_optimize = false;
   /// Once its stop is requested, can_optimize no longer applies.
   std::stop_token overdue_token;
+  /// Whether only the balance is amended, and no overload.
+  bool is_balance_only = false;
+  /// See ShedLimits.
+  double max_miscounted_mw = 0;
 };
 
 /// Runs the power flow of one set's entry, and amends the entry if it falls short. Holds scratch
@@ -28,12 +32,17 @@ class CaseVerifier {
  public:
   CaseVerifier(const DraftTable& table, Remedies remedies);
 
-  /// Returns whether every branch is secure. No amendment takes the entry above max_shed_mw.
+  /// Returns whether the set is secure. No amendment takes the entry above max_shed_mw.
   bool verify_case(const ContingencySet& contingencies, double max_shed_mw,
                    VerificationResults& results);
 
  private:
-  bool secure_branches(const ContingencySet& contingencies, VerificationResults& results);
+  bool secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
+                       VerificationResults& results);
+  /// Adds the next feeders of the balance list until entry_ has DraftTable::compute_min_load_mw.
+  /// Returns whether it does.
+  bool complete_balance(const Outage& outage, const ContingencySet& triple,
+                        VerificationResults& results);
   /// Amends entry_ if it leaves an overload, and returns whether none is left.
   bool amend_entry(const Outage& outage, const ContingencySet& contingencies,
                    bool keeps_partial_relief, VerificationResults& results);

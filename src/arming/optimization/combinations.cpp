@@ -70,6 +70,10 @@ class CombinationSearch {
       selected = select_coupled_triples(selected, pairs);
     }
     verify_cases(selected);
+    std::vector<ContingencySet> miscounted;
+    std::ranges::set_difference(list_miscounted_triples(pairs), selected,
+                                std::back_inserter(miscounted));
+    verify_cases(miscounted, true);
     std::ranges::set_difference(insecure, selected, std::back_inserter(summary_.insecure_cases));
   }
 
@@ -108,6 +112,35 @@ class CombinationSearch {
     return true;
   }
 
+  /// The triples in which a pair's terms shed the feeders that a later loss of supply counts on.
+  std::vector<ContingencySet> list_miscounted_triples(std::span<const ContingencySet> pairs) const {
+    std::vector<std::vector<ContingencySet>> triples(pairs.size());
+    run_parallel_for(pairs.size(), thread_count_, [&](std::size_t index) {
+      const ContingencySet& pair = pairs[index];
+      const double load_mw = table_.get_amended_load_mw(pair) - limits_.max_miscounted_mw;
+      if (load_mw <= 0 || load_mw <= table_.compute_unamended_load_mw(pair)) {
+        return;
+      }
+      CaseEntry entry = table_.make_case_entry();
+      for (const ContingencyId id : participants_) {
+        if (id == pair[0] || id == pair[1] || table_.get_common().contingencies[id].loss == 0) {
+          continue;
+        }
+        ContingencySet triple = pair;
+        triple.insert(id);
+        if (const double sufficient_mw =
+                table_.compute_min_load_mw(triple) - limits_.max_miscounted_mw;
+            sufficient_mw > 0) {
+          table_.compute_members(triple, entry);
+          if (table_.get_order().compute_load_mw(entry.shed.members) < sufficient_mw) {
+            triples[index].push_back(triple);
+          }
+        }
+      }
+    });
+    return merge_unique(triples);
+  }
+
   std::vector<ContingencySet> find_triples(bool applies_gains) const {
     return find_insecure_triples(table_, participants_, insecure_pairs_,
                                  {.applies_gains = applies_gains,
@@ -118,14 +151,16 @@ class CombinationSearch {
   }
 
   /// The budgets are checked between batches, so the result does not depend on the threads.
-  void verify_cases(std::span<const ContingencySet> cases) {
+  void verify_cases(std::span<const ContingencySet> cases, bool is_balance_only = false) {
     while (!cases.empty()) {
       const auto batch = cases.first(std::min(cases.size(), cases_per_task * tasks_per_batch));
       cases = cases.subspan(batch.size());
       const Remedies remedies = {
           .can_amend = amendment_size_ < get_budget(max_amendment_size),
           .can_optimize = optimization_count_ < get_budget(max_optimization_count),
-          .overdue_token = overdue_token_};
+          .overdue_token = overdue_token_,
+          .is_balance_only = is_balance_only,
+          .max_miscounted_mw = limits_.max_miscounted_mw};
       std::vector<VerificationResults> tasks((batch.size() + cases_per_task - 1) / cases_per_task);
       run_parallel_chunks(batch.size(), cases_per_task, thread_count_,
                           [&, verifier = CaseVerifier(table_, remedies)](std::size_t begin,

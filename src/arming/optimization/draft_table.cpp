@@ -1,5 +1,6 @@
 #include "arming/optimization/draft_table.hpp"
 
+#include "arming/analysis/pair_set.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
@@ -147,17 +148,48 @@ void DraftTable::insert_balance_members(const ContingencySet& contingencies,
       compute_balance_level(common_, {contingencies.begin(), contingencies.end()})));
 }
 
-void DraftTable::compute_members(const ContingencySet& contingencies, CaseEntry& entry) const {
-  RankSet& members = entry.shed.members;
-  members.clear();
+void DraftTable::insert_unamended_members(const ContingencySet& contingencies,
+                                          RankSet& members) const {
   insert_balance_members(contingencies, members);
   for (const ContingencyId contingency : contingencies) {
     members.insert_all(singles_[contingency].shed.members);
   }
+}
+
+void DraftTable::compute_members(const ContingencySet& contingencies, CaseEntry& entry) const {
+  RankSet& members = entry.shed.members;
+  members.clear();
+  insert_unamended_members(contingencies, members);
   compute_levels(contingencies, entry);
   for (const std::uint32_t index : entry.active_constraints) {
     insert_list_members(constraints_[index], 0, entry.levels[index], members);
   }
+}
+
+double DraftTable::compute_unamended_load_mw(const ContingencySet& contingencies) const {
+  RankSet members(order_.feeders.size());
+  insert_unamended_members(contingencies, members);
+  return order_.compute_load_mw(members);
+}
+
+double DraftTable::compute_min_load_mw(const ContingencySet& triple) const {
+  const auto compute_deficit_mw = [&](const ContingencySet& set) {
+    double deficit = -double(common_.balance_headroom);
+    for (const ContingencyId id : set) {
+      deficit += common_.contingencies[id].loss;
+    }
+    return order_.unit_mw * std::max(0.0, deficit);
+  };
+  double min_load_mw = 0;
+  for (const ContingencySet& pair : list_pairs(triple)) {
+    const double deficit_mw = compute_deficit_mw(triple) - compute_deficit_mw(pair);
+    if (deficit_mw > 0 && get_amended_load_mw(pair) > 0) {
+      const double added_mw = compute_unamended_load_mw(triple) - compute_unamended_load_mw(pair);
+      min_load_mw =
+          std::max(min_load_mw, get_amended_load_mw(pair) + std::min(deficit_mw, added_mw));
+    }
+  }
+  return min_load_mw;
 }
 
 void DraftTable::compute_added_members(const ContingencySet& triple, ContingencyId third,

@@ -64,6 +64,13 @@ class DraftTable {
   /// compute_entry without the shed's effect.
   void compute_members(const ContingencySet& contingencies, CaseEntry& entry) const;
 
+  /// The load that the balance and the single entries select, with no term of a pair.
+  double compute_unamended_load_mw(const ContingencySet& contingencies) const;
+
+  /// The load that a triple's entry needs for each of its losses of supply to be shed for in full
+  /// if it comes last. The generators have then taken up what the other two's terms have shed.
+  double compute_min_load_mw(const ContingencySet& triple) const;
+
   /// The members that a third contingency adds to pair_entry, which is the entry of the other two.
   void compute_added_members(const ContingencySet& triple, ContingencyId third,
                              const CaseEntry& pair_entry, CaseEntry& entry) const;
@@ -89,6 +96,7 @@ class DraftTable {
 
   void index_last_term(std::uint32_t constraint);
   void insert_balance_members(const ContingencySet& contingencies, RankSet& members) const;
+  void insert_unamended_members(const ContingencySet& contingencies, RankSet& members) const;
   void compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const;
   /// The difference between an entry's load and the sum of the loads of its single entries.
   std::vector<BusInjection> list_corrections(const ContingencySet& contingencies,

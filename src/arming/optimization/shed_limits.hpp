@@ -23,6 +23,8 @@ struct ShedLimits {
   /// What an interconnector or a unit takes from the grid. Its loss uses up surplus_mw as a cut
   /// does.
   std::vector<double> exports_mw;
+  /// The most of a pair's relief that may count towards a later loss of supply.
+  double max_miscounted_mw = 0;
 
   /// Leaves reserved_mw of the surplus unused.
   double compute_max_shed_mw(const ContingencySet& contingencies, double reserved_mw = 0) const;

@@ -68,6 +68,13 @@ TEST_F(CommandOutcomes, JammedBreakerOfAManualShedIsReplacedInItsZoneAndAlarmed)
   EXPECT_FALSE(has_alarm(0, alarm_names::command_failed));
 }
 
+TEST_F(CommandOutcomes, ManualShedAwaitsThePositionsAfterItsLastOrder) {
+  start_command(ShedManually{20, 2});
+  unreachable_substations = list_zone_substations(2);
+  run_until([&] { return get_outcome().state != CommandState::in_progress; });
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+}
+
 TEST_F(CommandOutcomes, ManualShedInACutOffZoneIsUnconfirmedUntilTheZoneShowsItFailed) {
   start_command(ShedManually{100, 2});
   silent_substations = unreachable_substations = list_zone_substations(2);

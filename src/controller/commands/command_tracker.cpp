@@ -118,10 +118,15 @@ CommandOutcome CommandTracker::assess_manual_shed(
   if (!account.pending_feeders.empty() || awaits_confirmation(demand, account, now)) {
     return outcome;
   }
+  const auto is_position_awaited = [&](FeederId feeder) {
+    return now <
+           demand.commands.at(feeder).expires_at + 2 * timing::breaker_time + get_max_report_gap();
+  };
   if (account.opened_mw >=
       demand.required_mw * (now < demand.ends_at ? 1 - max_shed_error : min_completed_share)) {
     outcome.state = CommandState::completed;
-  } else if (now >= demand.ends_at) {
+  } else if (now >= demand.ends_at &&
+             std::ranges::none_of(account.unknown_feeders, is_position_awaited)) {
     outcome.state = classify_failure(outcome);
     outcome.message = fmt::format("{:.1f} of {:.1f} MW is known to be shed", account.opened_mw,
                                   demand.required_mw);

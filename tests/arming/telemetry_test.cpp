@@ -314,6 +314,22 @@ TEST_F(Telemetry, MeterThatLagsARecloseIsSubstituted) {
   EXPECT_FLOAT_EQ(snapshot.feeders[0].mw, 0.001F);
 }
 
+TEST_F(Telemetry, FilteredMeterIsSubstitutedUntilItHasSettledAfterAReclose) {
+  run_for(1s);
+  simulation.set_feeder_closed(0, false);
+  run_for(5s);
+  simulation.set_feeder_closed(0, true);
+  const Fault apply_filter = on_first_feeder([&, closed_at = now](PointSample& sample) {
+    sample.value *= 1 - std::exp(-std::chrono::duration<float>(now - closed_at).count());
+  });
+  for (int step = 0; step < 20; ++step) {
+    run_for(250ms, apply_filter);
+    EXPECT_NEAR(snapshot.feeders[0].mw / simulation.get_feeder_load_mw(0), 1, 0.06) << step;
+    EXPECT_THAT(snapshot.alarms, testing::IsEmpty());
+  }
+  EXPECT_TRUE(snapshot.feeders[0].is_trusted);
+}
+
 TEST_F(Telemetry, RelayReportsALossAtASilentSubstationButAFalseContactDoesNot) {
   const Fault silent =
       silence(model.buses[model.generators[model.contingencies[0].element].bus].substation);

@@ -26,6 +26,11 @@ namespace {
 Duration get_silence_time() {
   return timing::scale_to_telemetry(1500ms);
 }
+/// A filtered meter has come within max_pickup_error of the load by this time after a reclose.
+Duration get_max_pickup_time() {
+  return timing::scale_to_telemetry(8s);
+}
+constexpr float max_pickup_error = 0.03F;
 /// A sample from further in the future has a wrong clock, and would mask the samples after it.
 constexpr Duration max_clock_lead = 500ms;
 /// A jump is believed once the new value has persisted for this long.
@@ -93,11 +98,24 @@ bool confirm_value(PointRecord& record, const PointSample& sample,
   return false;
 }
 
-/// A meter can lag its breaker, and still read no load in the first samples after a reclose.
-bool is_lagging_reclose(const PointRecord& record, const PointSample& sample) {
-  return sample.point.kind == PointKind::feeder && sample.is_closed && record.value == 0 &&
-         std::abs(sample.value) < max_idle_load * record.scale &&
-         sample.measured_at - record.suspect_since < get_max_report_gap();
+/// A meter can lag its breaker, and still read no load in the first samples after a reclose. A
+/// filtered one then rises towards the load for some seconds.
+bool check_reclose_lag(PointRecord& record, const PointSample& sample) {
+  if (sample.point.kind != PointKind::feeder || !sample.is_closed || record.value != 0) {
+    return false;
+  }
+  const Duration elapsed = sample.measured_at - record.suspect_since;
+  const float magnitude = std::abs(sample.value);
+  if (magnitude < max_idle_load * record.scale) {
+    return elapsed < get_max_report_gap();
+  }
+  if (magnitude > (1 + max_pickup_error) * record.pickup_value) {
+    record.pickup_value = magnitude;
+    record.pickup_rose_at = sample.measured_at;
+  }
+  return magnitude < (1 - max_pickup_error) * std::abs(record.value_before_opening.value_or(0)) &&
+         sample.measured_at - record.pickup_rose_at < get_max_report_gap() &&
+         elapsed < get_max_pickup_time();
 }
 
 std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint load_stepped_at,
@@ -129,13 +147,14 @@ std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint l
 bool is_switching_transient(PointKind kind, const PointRecord& record, TimePoint now) {
   return kind == PointKind::feeder
              ? record.fault == ArmingAlarmKind::telemetry_late &&
-                   now - record.reclosed_at < 2 * get_max_report_gap()
+                   now - record.reclosed_at < get_max_pickup_time() + get_max_report_gap()
              : record.suspect_value && now - record.received_at < get_max_report_gap();
 }
 
 void record_switching(PointRecord& record, bool is_closed, TimePoint now) {
   if (is_closed) {
     record.reclosed_at = now;
+    record.pickup_value = 0;
     return;
   }
   record.opened_at = now;
@@ -361,7 +380,7 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   const float value = sample.is_closed ? sample.value : 0;
   if (!std::isfinite(value)) {
     record.fault = ArmingAlarmKind::telemetry_invalid;
-  } else if (is_lagging_reclose(record, sample)) {
+  } else if (check_reclose_lag(record, sample)) {
     record.fault = ArmingAlarmKind::telemetry_late;
   } else if (sample.is_closed && (!is_plausible(*model_, sample, record.scale) ||
                                   !confirm_value(record, sample, earlier_jump, has_moved))) {

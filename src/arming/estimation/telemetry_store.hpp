@@ -40,6 +40,9 @@ struct PointRecord {
   /// While the contact reads open: what the meter reads, and when that last changed.
   float open_value = 0;
   TimePoint open_value_changed_at{};
+  /// After a reclose, until a value is believed: its magnitude when it last rose, and that time.
+  TimePoint pickup_rose_at{};
+  float pickup_value = 0;
   /// Nominal magnitude, against which a jump is judged.
   float scale = 0;
   /// False where a constant value is normal.

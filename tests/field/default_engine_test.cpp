@@ -44,6 +44,25 @@ TEST_F(DefaultEngineTest, ShedsItsPartOfTheSummedLossesOnce) {
   EXPECT_THAT(lose_power(0, 90'000), ElementsAre(2, 3));
 }
 
+TEST_F(DefaultEngineTest, BreakerThatHasFailedOnceIsUsedLast) {
+  event = make_event(1, default_version);
+  event.power_kw = 10'000;
+  deliver(detector_a, EventNotice{event});
+  ASSERT_THAT(take_commands(), ElementsAre("0 default 0 1-1"));
+  advance_to(now + 30s);
+  report_feeder(0, true);
+  for (FeederId feeder = 3; feeder < 9; ++feeder) {
+    report_feeder(feeder, false);
+  }
+  EXPECT_THAT(lose_power(0, 32'000), ElementsAre(1));
+  EXPECT_THAT(lose_power(0, 4'000), ElementsAre(2, 0));
+}
+
+TEST_F(DefaultEngineTest, FeederWithAPositionAndNoLoadMeasurementCountsAsNominal) {
+  restart_on_default({}, std::numeric_limits<float>::quiet_NaN());
+  EXPECT_THAT(lose_power(0, 33'500), ElementsAre(0, 1));
+}
+
 TEST_F(DefaultEngineTest, KeepsTheSummedLossAcrossARestart) {
   EXPECT_THAT(lose_power(0, 20'000), IsEmpty());
   advance_to(now + 1s);

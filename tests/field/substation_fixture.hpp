@@ -37,7 +37,7 @@ class SubstationTest : public FieldFixture {
 
   /// With no table, and a stored default. Its share is the summed loss from 30 to 38 MW.
   /// Contingency 0 is a unit of 34 MW at nominal load, and 1 is a line with a quota of 1 to 3 MW.
-  void restart_on_default(const TableHeader& header = {}) {
+  void restart_on_default(const TableHeader& header = {}, float load_mw = 2) {
     DefaultCommon common{
         layout.feeder_count, 1, 10'000, 500'000, 700, 1100, 50'000, 30'000, 60'000};
     common.contingencies = {{.loss_permille = 1000,
@@ -61,7 +61,7 @@ class SubstationTest : public FieldFixture {
     image.zones = {encode_default_zone({0, {substation}})};
     restart({disk.journal, encode_table_image(image)});
     for (const DefaultFeeder& listed : substation.feeders) {
-      report_feeder(listed.feeder, true);
+      report_feeder(listed.feeder, true, load_mw);
     }
   }
 

@@ -151,6 +151,29 @@ TEST_F(SubstationStormTest, LossAfterARecloseByHandIsShedOnTheSameTable) {
   EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-2"));
 }
 
+TEST_F(SubstationStormTest, RecloseByHandDoesNotArmAFeederThatTheSettingsExclude) {
+  // The default lists feeder 8, and omits 9, as it does an inhibited one or one beyond a cap.
+  restart_on_default();
+  report_feeder(9, true);
+  ArmingTable table = make_table(7);
+  table.zones[0] = {.constraints = {{0, {{{0}, 1}}, {{8}, {9}}}}};
+  index_armed_feeders(table.zones[0]);
+  advance_to(14'500ms);
+  deliver_image(make_image(7, table));
+  deliver_loss(0, 7);
+  ASSERT_THAT(take_commands(), ElementsAre("8 table 7 0-1", "9 table 7 0-1"));
+  report_feeder(8, false);
+  report_feeder(9, false);
+  table.zones[0] = {};
+  advance_to(18'500ms);
+  deliver_image(make_image(9, table));
+  report_feeder(8, true);
+  report_feeder(9, true);
+  advance_to(19'500ms);
+  deliver_loss(0, 9, 2);
+  EXPECT_THAT(take_commands(), ElementsAre("8 table 9 0-2"));
+}
+
 TEST_F(SubstationStormTest, TableThatHasMeasuredARecloseByHandDecidesAlone) {
   deliver_loss(0, 5);
   reclose_by_hand(0);

@@ -26,6 +26,8 @@ constexpr float max_load_jump_factor = 3;
 constexpr Duration jump_confirmation_time = 400ms;
 /// A meter can lag the closing of its breaker by this long.
 constexpr Duration max_pickup_delay = 2s;
+/// A breaker that has failed to open may have been repaired after this time.
+constexpr Duration failure_retry_delay = 10s;
 
 }  // namespace
 
@@ -48,14 +50,23 @@ std::size_t BreakerBank::get_index(FeederId feeder) const {
   return std::ranges::lower_bound(feeders_, feeder) - feeders_.begin();
 }
 
+bool BreakerBank::is_trip_commanded(FeederId feeder) const {
+  const Breaker& breaker = get_breaker(feeder);
+  return breaker.last_trip && breaker.reclosed_at <= breaker.commanded_at;
+}
+
 std::optional<float> BreakerBank::get_sheddable_mw(FeederId feeder) const {
   const Breaker& breaker = get_breaker(feeder);
-  const bool is_commanded = breaker.last_trip && breaker.reclosed_at <= breaker.commanded_at;
+  const bool is_commanded = is_trip_commanded(feeder);
   if (!breaker.is_position_valid) {
     return is_commanded ? std::optional(0.0F) : std::nullopt;
   }
   // One that a command has left closed is still opening, or has failed.
-  return breaker.is_closed && !is_commanded ? breaker.load_mw : 0;
+  if (!breaker.is_closed ||
+      (is_commanded && breaker.measured_closed_at < breaker.commanded_at + failure_retry_delay)) {
+    return 0;
+  }
+  return breaker.is_load_measured ? std::optional(breaker.load_mw) : std::nullopt;
 }
 
 bool BreakerBank::is_open_by_trip(FeederId feeder) const {
@@ -149,6 +160,7 @@ void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
     }
   }
   breaker.load_mw = load_mw;
+  breaker.is_load_measured = true;
   breaker.jumped_at.reset();
 }
 

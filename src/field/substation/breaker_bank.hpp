@@ -31,6 +31,8 @@ class BreakerBank {
   /// The load that a trip would shed: 0 if the breaker is open or about to open, and nullopt if it
   /// has no valid measurement.
   std::optional<float> get_sheddable_mw(FeederId feeder) const;
+  /// Whether the breaker has had a trip command, and has not moved to closed since.
+  bool is_trip_commanded(FeederId feeder) const;
   /// The last trip command, unless the breaker has been reclosed by command since.
   const std::optional<CommandedTrip>& get_last_trip(FeederId feeder) const {
     return get_breaker(feeder).last_trip;
@@ -89,6 +91,7 @@ class BreakerBank {
     bool is_position_valid = false;
     bool is_closed = true;
     bool was_closed_at_trip = false;
+    bool is_load_measured = false;
     float load_mw = 0;
     /// Present while the latest values are too far above load_mw to be believed yet.
     std::optional<TimePoint> jumped_at;

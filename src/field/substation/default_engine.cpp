@@ -147,6 +147,10 @@ bool DefaultEngine::is_counted(const EventRecord& event) const {
 }
 
 void DefaultEngine::measure_loads() {
+  // A breaker that has failed to open is the last resort.
+  std::ranges::sort(substation_.feeders, {}, [&](const DefaultFeeder& listed) {
+    return std::pair(breakers_.is_trip_commanded(listed.feeder), listed.feeder);
+  });
   std::ranges::transform(substation_.feeders, load_kw_.begin(), [&](const DefaultFeeder& listed) {
     const std::optional<float> load_mw = breakers_.get_sheddable_mw(listed.feeder);
     return load_mw ? convert_to_default_kw(*load_mw) : listed.nominal_kw;
@@ -255,6 +259,11 @@ bool DefaultEngine::exceeds_headroom(const EventRecord& event) const {
   apply_default_loss(common_, {}, {event.id.contingency, event.power_kw}, {}, state);
   return !event.id.is_test &&
          state.loss_kw > std::max<std::int64_t>(common_.headroom_kw, state_.loss_kw);
+}
+
+bool DefaultEngine::is_sheddable(FeederId feeder) const {
+  return !is_protected(feeder) && (stored_table_ || std::ranges::count(substation_.feeders, feeder,
+                                                                       &DefaultFeeder::feeder) > 0);
 }
 
 bool DefaultEngine::is_protected(FeederId feeder) const {

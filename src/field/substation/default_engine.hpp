@@ -38,6 +38,8 @@ class DefaultEngine {
   /// Whether the event, after the earlier ones, reaches the shares.
   bool exceeds_headroom(const EventRecord& event) const;
   bool is_protected(FeederId feeder) const;
+  /// False if the default's settings protect or inhibit it, or its zone's cap has no room for it.
+  bool is_sheddable(FeederId feeder) const;
 
  private:
   void update_interval();

@@ -214,7 +214,7 @@ void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId
       continue;
     }
     select_feeders(common, table.content.zones.front(), {&contingency, 1}, single_entry_);
-    if (last_trip->event->id.contingency == contingency ||
+    if ((last_trip->event->id.contingency == contingency && local_default_.is_sheddable(feeder)) ||
         std::ranges::binary_search(single_entry_, feeder)) {
       selection_.push_back(feeder);
     }

@@ -158,8 +158,11 @@ void record_switching(PointRecord& record, bool is_closed, TimePoint now) {
     return;
   }
   record.opened_at = now;
-  record.value_before_opening =
-      find_fault(record, {}, now) ? std::nullopt : std::optional(record.value);
+  // A meter that has not settled since the reclose leaves the load from before it.
+  if (record.value != 0 || record.fault != ArmingAlarmKind::telemetry_late) {
+    record.value_before_opening =
+        find_fault(record, {}, now) ? std::nullopt : std::optional(record.value);
+  }
 }
 
 /// After a real opening a filtered meter decays, which shows no power, whatever it still reads.

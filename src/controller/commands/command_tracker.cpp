@@ -153,7 +153,9 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
     // A meter can lag its breaker.
     if (has_closed && !has_failed_finally && (!point.fault || is_overdue || is_void)) {
       outcome.operated_feeders.push_back(feeder);
-      outcome.actual_mw += point.is_closed ? point.value : point.value_before_opening.value_or(0);
+      outcome.actual_mw += point.is_closed && (point.value != 0 || !point.fault)
+                               ? point.value
+                               : point.value_before_opening.value_or(0);
     } else if (has_failed_finally || ((is_overdue || is_void) && !point.is_closed &&
                                       !context_.is_unmeasured(point.substation, now))) {
       outcome.failed_feeders.push_back(feeder);

@@ -5,9 +5,10 @@ on the old table. 100 MW opened, and no controller showed an event, a shed feede
 
 **Cause.** Controllers dropped the site's notices from the commit on. A substation drops them only once it has the next local default.
 
-**Fix.** A retired detector keeps the rights that its last model gave it while the active table is of that model, or a substation has last reported
-a local default from before the retirement. A fixed delay would miss a substation that is cut off from the controllers' tables.
+**Fix.** A retired detector keeps the rights that its last model gave it while the active table is from before the retirement, and for one event's life after that.
 
-**Cost.** A substation that went silent before the retirement keeps the detector's key accepted, as it is at that substation itself.
+**Failed attempt.** The first fix also accepted the detector while any substation had last reported an earlier local default. A second tester (a model) retired a
+line's far end while one substation was down. 20 s later its relays reported an opening, and the controllers' repeat of the event opened 150 MW. Controllers act on
+whatever they accept, so one substation's state must not decide. If such a substation trips, its confirmation stores the event, as for any event that no detector reports.
 
 **Tests.** `RetiredSite.*`.

@@ -79,8 +79,7 @@ void Controller::handle_time_reply(NodeId sender, const TimeReply& reply, Durati
 
 Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& notice,
                                               TimePoint now) {
-  const GridModel& sender_model =
-      get_sender_model(state_.get_history(), field_monitor_.get_health(), sender, now);
+  const GridModel& sender_model = get_sender_model(state_.get_history(), sender, now);
   if (!may_send(*model_, sender_model, sender, notice)) {
     return DropCause::unauthorized;
   }
@@ -103,8 +102,7 @@ Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& 
 
 Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirmation& confirmation,
                                                     TimePoint now) {
-  const GridModel& sender_model =
-      get_sender_model(state_.get_history(), field_monitor_.get_health(), sender, now);
+  const GridModel& sender_model = get_sender_model(state_.get_history(), sender, now);
   if (!may_send(*model_, sender_model, sender, confirmation)) {
     return DropCause::unauthorized;
   }

@@ -30,8 +30,7 @@ bool is_field_node(const GridModel& model, NodeId node) {
          (node.role == Role::detector && node.index < 2 * model.detector_sites.size());
 }
 
-const GridModel& get_sender_model(const History& history, const FieldHealth& health, NodeId sender,
-                                  TimePoint now) {
+const GridModel& get_sender_model(const History& history, NodeId sender, TimePoint now) {
   const GridModel& current = *history.models.back()->grid;
   if (sender.role != Role::detector) {
     return current;
@@ -43,19 +42,13 @@ const GridModel& get_sender_model(const History& history, const FieldHealth& hea
   if (last_active == history.models.rbegin() || last_active == history.models.rend()) {
     return current;
   }
-  // A substation learns of the retirement with its next local default.
   const ModelRevision& retirement = **std::prev(last_active);
-  const auto holds_earlier_default = [&](const NodeHealth& node) {
-    return !node.is_retired && node.heartbeat.sent_at != TimePoint{} &&
-           node.heartbeat.default_table.snapshot_time < retirement.attribution.time;
-  };
   const auto is_earlier_table_active = [&](TimePoint time) {
     const TablePointer table = history.find_active_table(time);
     return table && table->settings_revision < retirement.settings_revision;
   };
-  const bool is_in_use = is_earlier_table_active(now) ||
-                         is_earlier_table_active(now - timing::event_life) ||
-                         std::ranges::any_of(health.substations, holds_earlier_default);
+  const bool is_in_use =
+      is_earlier_table_active(now) || is_earlier_table_active(now - timing::event_life);
   return is_in_use ? *(*last_active)->grid : current;
 }
 

@@ -4,7 +4,7 @@
 // confine a stolen key to its own node's data.
 
 #include "arming/estimation/telemetry_store.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/state/history.hpp"
 #include "grid/grid_model.hpp"
 #include "scheme/protocol/messages.hpp"
 
@@ -13,9 +13,8 @@ namespace ras {
 bool is_field_node(const GridModel& model, NodeId node);
 
 /// The model that decides which events the sender may report: the one in force, or for a retired
-/// detector the last one that had it, for as long as a substation can still act on its events.
-const GridModel& get_sender_model(const History& history, const FieldHealth& health, NodeId sender,
-                                  TimePoint now);
+/// detector the last one that had it, while a table from before its retirement is in use.
+const GridModel& get_sender_model(const History& history, NodeId sender, TimePoint now);
 
 /// The event is one of the sending detector's site, and the rest of its episode exists.
 bool may_send(const GridModel& model, const GridModel& sender_model, NodeId sender,

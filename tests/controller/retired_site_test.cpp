@@ -1,4 +1,4 @@
-// A retired site's events are reported for as long as a substation can act on them.
+// A retired site's events are reported only while a table from before its retirement is in use.
 
 #include "arming/model_conversion.hpp"
 #include "grid/change/model_merge.hpp"
@@ -48,9 +48,9 @@ TEST_F(RetiredSite, LossOnATableOfTheEarlierModelIsReportedAndStored) {
   EXPECT_NE(get_history().find_event(event.id), nullptr);
 }
 
-TEST_F(RetiredSite, LossIsReportedWhileASubstationHoldsTheEarlierDefault) {
+TEST_F(RetiredSite, NoticeIsDroppedAlthoughASubstationHoldsTheEarlierDefault) {
   run_for(30s);
-  EXPECT_TRUE(is_notice_accepted(provisioned_default->image.id));
+  EXPECT_FALSE(is_notice_accepted(provisioned_default->image.id));
 }
 
 TEST_F(RetiredSite, NoticeIsDroppedOnceNoSubstationCanActOnIt) {

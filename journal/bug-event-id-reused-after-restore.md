@@ -7,6 +7,7 @@ of an event that the backup lacked. The shed was right, but a feeder had tripped
 
 **Fix.** A field node that holds a higher version than the history proves that commits were lost. The leader's tables then cover every counted
 sequence, and detectors derive the next ones from the time, as they already do when they start without a table.
+A second tester (a model) got a repeated ID from a contingency that was committed again after the restore. So once every contingency of revision 0 is covered like this, added ones are too.
 
 **Rejected.** Learning the counts from heartbeats: it changes the wire format, trusts one node with every contingency's count, and leaves the first tables without them.
 
@@ -14,4 +15,4 @@ sequence, and detectors derive the next ones from the time, as they already do w
 
 **Limit.** If every field node has also restarted while no controller ran, none reports a version, and counting continues from the backup.
 
-**Test.** `test_event_id_that_the_backup_lacks_is_not_used_again`.
+**Tests.** `test_event_id_that_the_backup_lacks_is_not_used_again` and `EventIdentity.ContingencyThatIsAddedAfterARestoreHasItsLostEventsCovered`.

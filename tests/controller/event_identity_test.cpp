@@ -1,5 +1,6 @@
 // One loss is one event of the history, whatever the numbers and clocks of its reports.
 
+#include "grid/scheme_design.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
@@ -41,6 +42,22 @@ TEST_P(MisdatedReport, IsStoredOnceWithItsCorrectedTime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ClockErrors, MisdatedReport, Values<Duration>(-37s, 1s, 1h));
+
+TEST_F(EventIdentity, ContingencyThatIsAddedAfterARestoreHasItsLostEventsCovered) {
+  send_detector_heartbeats({get_now(), get_history().get_newest_version() + 100});
+  run_for(6s);
+  GridModel successor = model;
+  successor.generators.push_back(
+      {.bus = model.generators[0].bus, .output_mw = 2, .capacity_mw = 2});
+  add_contingency(successor, ContingencyKind::generator, successor.generators.size() - 1);
+  const ChangeModel change{
+      0, encode_model(successor), "test", {0, make_default_settings(successor)}};
+  ASSERT_EQ(execute(get_leader(), change).status, CommandStatus::committed);
+  run_for(6s);
+  const EventId lost_event{static_cast<ContingencyId>(model.contingencies.size()), 1};
+  EXPECT_TRUE(
+      is_covered(get_history().find_newest_table()->image.header.covered_counts, lost_event));
+}
 
 TEST_F(EventIdentity, EarlierLossWithAUsedSequenceIsAnEventOfItsOwn) {
   const EventRecord earlier{{0, 1}, get_now()};

@@ -301,7 +301,13 @@ void EventRegistry::count_events_before(TimePoint time, OperationCounts& counts)
   for (const EventPointer& stored : context_.get_history().events) {
     count_event(stored->record, 0);
   }
-  if (highest_field_version_ > context_.get_history().get_newest_version()) {
+  // A contingency that is committed after the restore may have had events before it too.
+  const std::size_t first_count = context_.get_history().models.front()->grid->contingencies.size();
+  const std::size_t derived_count = std::ranges::count_if(counts, [&](const auto& entry) {
+    return entry.first < first_count && entry.second >= min_derived_sequence;
+  });
+  if (highest_field_version_ > context_.get_history().get_newest_version() ||
+      (derived_count > 0 && derived_count == first_count)) {
     for (ContingencyId id = 0; id < context_.model.contingencies.size(); ++id) {
       counts[id] = std::max(counts[id], min_derived_sequence);
     }

@@ -7,9 +7,11 @@
 
 **Fix.** The frequency model, an edited inertia, a participation that was set to 0, and each feeder's stage and protection come from the model in
 service. This happens before the registers are read, because a register names a stage by its number. A case does state a capacity, so one that
-differs on a unit with edited dynamics is ambiguous, and is refused. So is an interconnector that would become a generator.
+differs is ambiguous, and is refused. So is an interconnector that would become a generator.
 
-**Limit.** A unit counts as edited if its inertia constant is not the importer's 4 s. With exactly 4 s its capacity follows the case, and the commit lists that change.
+**Failed attempt.** At first a unit with the importer's inertia constant of 4 s counted as unedited. A second tester (a model) edited both values in that ratio, and the case reset them.
+
+**Cost.** A new capacity must be committed in the exported model before the case. The exception is a 4 s unit at full output in both models, whose capacity follows the dispatch.
 A positive participation follows the case's dispatch.
 
-**Tests.** `ModelRequestTest.ACaseKeepsTheValuesThatItDoesNotState`, `ACaseChangesTheCapacityOnlyOfAUnitWithImportedDynamics` and `ACaseDoesNotConvertAnInterconnectorToAGenerator`.
+**Tests.** `ModelRequestTest.ACaseKeepsTheValuesThatItDoesNotState`, `ACaseWithAnotherCapacityIsRefused` and `ACaseDoesNotConvertAnInterconnectorToAGenerator`.

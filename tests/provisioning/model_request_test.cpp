@@ -116,12 +116,12 @@ TEST_F(ModelRequestTest, ACaseKeepsTheValuesThatItDoesNotState) {
   EXPECT_EQ(convert_grid_to_json(make_request().successor), convert_grid_to_json(model));
 }
 
-TEST_F(ModelRequestTest, ACaseChangesTheCapacityOnlyOfAUnitWithImportedDynamics) {
+TEST_F(ModelRequestTest, ACaseWithAnotherCapacityIsRefused) {
   commission_from_case();
   std::string changed_case(triangle_case);
   files.grid_file =
       write_file("case.m", changed_case.replace(changed_case.find(" 300 "), 5, " 250 "));
-  EXPECT_EQ(make_request().successor.generators[0].capacity_mw, 250);
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("capacity_mw")));
   model.generators[0].capacity_mw = 200;
   EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("capacity_mw")));
 }

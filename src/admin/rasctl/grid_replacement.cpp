@@ -83,13 +83,16 @@ void keep_unit_dynamics(const Generator& current, const std::string& case_file, 
   if (current.participation == 0 && current.output_mw > 0) {
     unit.participation = 0;
   }
-  if (is_equal(current.inertia_mw_s, inertia_constant_s * current.capacity_mw)) {
+  // The import raises a capacity to the unit's output, so that capacity follows the dispatch.
+  if (is_equal(current.capacity_mw, current.output_mw) &&
+      is_equal(unit.capacity_mw, unit.output_mw) &&
+      is_equal(current.inertia_mw_s, inertia_constant_s * current.capacity_mw)) {
     return;
   }
   if (!is_equal(current.capacity_mw, unit.capacity_mw)) {
     throw InputError(
-        "{}: mpc.gen row {} has a capacity of {:.3f} MW, but the unit in service has edited "
-        "dynamics with capacity_mw {:.3f}; correct PMAX, or first commit the new capacity_mw in "
+        "{}: mpc.gen row {} has a capacity of {:.3f} MW, but the unit in service has "
+        "capacity_mw {:.3f}; correct PMAX, or first commit the new capacity_mw in "
         "the file of `rasctl model export`",
         case_file, row, unit.capacity_mw, current.capacity_mw);
   }

@@ -146,9 +146,10 @@ void stack_shares(const GridModel& model, const Settings& settings,
   local_default.common.stack_kw = std::max(1, stack_kw);
 }
 
-/// Whether the largest one, two and three losses of supply leave a margin above the first stage.
+/// Whether the largest one, two and three losses of supply leave a margin above the first stage,
+/// and the largest one keeps min_single_hz.
 bool keeps_frequency(const GridModel& model, const StudiedLoad& level,
-                     const LocalDefault& local_default) {
+                     const LocalDefault& local_default, double min_single_hz) {
   std::vector<ContingencyId> supplies;
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     // An operator who lowers a gain has asked for less shed.
@@ -163,7 +164,8 @@ bool keeps_frequency(const GridModel& model, const StudiedLoad& level,
   for (std::size_t size = 1; size <= std::min(supplies.size(), ContingencySet::max_size); ++size) {
     const auto lost = std::span(supplies).first(size);
     const double shed_mw = level.compute_load_mw(level.get_entry(local_default, lost));
-    if (level.compute_nadir_hz(model, lost, shed_mw) < min_frequency_hz) {
+    if (level.compute_nadir_hz(model, lost, shed_mw) <
+        std::max(min_frequency_hz, size == 1 ? min_single_hz : 0)) {
       return false;
     }
   }
@@ -187,14 +189,21 @@ LocalDefault plan_default_shares(const GridModel& model, const Settings& setting
   const double max_headroom_mw =
       default_headroom_fraction *
       std::min(light.details.balance_headroom_mw, peak.details.balance_headroom_mw);
-  for (int step = headroom_step_count; step >= 0; --step) {
-    local_default.common.headroom_kw =
-        convert_to_default_kw(max_headroom_mw * step / headroom_step_count);
-    if (std::ranges::all_of(levels, [&](const StudiedLoad& level) {
-          return keeps_frequency(model, level, local_default);
-        })) {
-      break;
+  const auto fit_headroom = [&](double min_single_hz) {
+    for (int step = headroom_step_count; step >= 0; --step) {
+      local_default.common.headroom_kw =
+          convert_to_default_kw(max_headroom_mw * step / headroom_step_count);
+      if (std::ranges::all_of(levels, [&](const StudiedLoad& level) {
+            return keeps_frequency(model, level, local_default, min_single_hz);
+          })) {
+        return true;
+      }
     }
+    return false;
+  };
+  // Where no headroom keeps the security limit, giving it all up would only shed for small losses.
+  if (!fit_headroom(model.frequency.security_limit_hz)) {
+    fit_headroom(0);
   }
   for (const auto& [id, cap_mw] : settings.contingency_caps_mw) {
     local_default.common.contingencies[id].max_loss_kw =

@@ -9,11 +9,12 @@
 **Fix.** The relay remembers the signal for 2 s after its end, or until a loss is reported.
 
 **Failed attempts.** The third relay's signal arrives after the vote. It was remembered too, and voted again at the element's return. A fixed simulator seed showed the false shed.
-An independent tester of the fixes (a model) found three more faults:
+An independent tester of the fixes (a model) found more faults:
 
 - With a memory of 10 s, a spurious pulse and a dip 6 s later shed 210 MW.
 - Every signalled loss made the relay wait for a rise of its value. A block between two scans has none, so the next loss was missed.
 - Reverse power counted as that rise, so the breaker's opening was a second event.
+- A supply that settled at 60% was not watched for 60 s. It is now in service after 2.5 s without a fall.
 
 **Limit.** A spurious pulse on two relays and a dip of a fifth within 2 s look like a turbine trip.
 

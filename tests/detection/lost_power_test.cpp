@@ -86,6 +86,14 @@ TEST_F(LostPowerTest, ABlockBetweenTwoScansDoesNotHideTheNextLoss) {
   EXPECT_THAT(events, SizeIs(2));
 }
 
+TEST_F(LostPowerTest, TheRestOfAPartialRunDownIsAnotherLoss) {
+  publish_for({{loss_signal, 1}}, 200ms);
+  publish_for({{loss_signal, 0}, {value, 90}}, 5s);
+  publish_for(opening, 1s);
+  ASSERT_THAT(events, SizeIs(2));
+  EXPECT_EQ(events[1].power_kw, 90'000);
+}
+
 TEST_F(LostPowerTest, ReversePowerAfterARunDownIsNoRestart) {
   publish_for({{loss_signal, 1}}, 200ms);
   for (const double power_mw : {100, 0, -3}) {

@@ -327,5 +327,15 @@ TEST(MessageOrder, AChangeAmongMissedScansIsRecentOrHasTheEarliestDate) {
   EXPECT_EQ(order.estimate_change_age(pdu, start_time + 4250ms), 4s);
 }
 
+TEST(MessageOrder, ALossInTheLastScanOfALongOutageIsRecent) {
+  MessageOrder order;
+  Pdu pdu{.time_to_live = 10s, .changed_at = start_time, .state_number = 1};
+  order.accept(pdu, start_time);
+  // The breaker opens with the twelfth scan, which is the first to arrive.
+  pdu.state_number = 13;
+  pdu.changed_at += 3s;
+  EXPECT_KNOWN_BUG(order.estimate_change_age(pdu, pdu.changed_at) <= 1s);
+}
+
 }  // namespace
 }  // namespace ras::goose

@@ -30,6 +30,8 @@ constexpr double max_run_down_share = 0.8;
 constexpr Duration max_run_down_time = 10s;
 /// A signal that has reset can have been spurious.
 constexpr Duration max_run_down_time_after_pulse = 2s;
+/// Longer than two scans.
+constexpr Duration run_down_settling_time = 2500ms;
 /// For this long after a loss, brief power is an attempt to restart.
 constexpr Duration restart_window = 60s;
 /// More than noise, and less than the deviation at which two relays disagree.
@@ -72,6 +74,11 @@ RelayChannel::RelayChannel(const ElementSettings& settings, const RelayInputSet&
 
 void RelayChannel::add_reading(const RelayReading& reading, Duration received_at,
                                Duration time_to_live) {
+  // A supply that settles at a lower power, as after one pole's block, is in service.
+  if (run_down_mw_ && *run_down_mw_ >= significant_power_pickups * settings_.pickup_mw &&
+      received_at - run_down_step_.received_at > run_down_settling_time) {
+    run_down_mw_.reset();
+  }
   // A loss signal can be a pulse, which ends before the power does.
   if (suspended_at_ && !is_switched_off(received_at) &&
       (!run_down_mw_ || received_at - *suspended_at_ > restart_window) &&
@@ -138,6 +145,9 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
   if (run_down_mw_) {
     // A tripped unit draws reverse power until its breaker opens.
     const double output_mw = was_supplying_ ? std::max(latest_mw, 0.0) : magnitude_mw;
+    if (output_mw < (1 - min_step_share) * run_down_step_.power_mw) {
+      run_down_step_ = {output_mw, received_at};
+    }
     run_down_mw_ = power_mw && output_mw < *run_down_mw_ + settings_.pickup_mw
                        ? std::optional(std::min(output_mw, *run_down_mw_))
                        : std::nullopt;
@@ -234,6 +244,7 @@ void RelayChannel::suspend_voting(Duration now) {
   suspended_at_ = lost_at_ = now;
   if (has_run_down(now)) {
     run_down_mw_ = std::abs(power_.get_latest_mw());
+    run_down_step_ = {*run_down_mw_, now};
     was_supplying_ = signalled_mw_ > 0;
   }
   signalled_mw_ = 0;

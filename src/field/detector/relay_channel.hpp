@@ -101,8 +101,11 @@ class RelayChannel {
   Duration run_down_deadline_{};
   /// When the breaker last left an open position in which it had rested.
   std::optional<Duration> open_until_;
-  /// After a loss that a falling value has confirmed: its lowest magnitude, until it rises again.
+  /// After a loss that a falling value has confirmed: its lowest magnitude, until it rises or
+  /// settles.
   std::optional<double> run_down_mw_;
+  /// Its latest fall by more than noise.
+  PowerReading run_down_step_;
   /// Whether the power before that loss was positive.
   bool was_supplying_ = false;
   Duration power_reported_at_{};

@@ -6,6 +6,11 @@
 
 **Cause.** A step was blocked for one scan only, and any value above 80% of the stage was believed.
 
-**Fix.** After a fall of over 3 Hz in one message, the value trips nothing until it moves. A first value is compared with the first stage.
+**Fix.** A value that is 2 Hz below the first stage within 200 ms of crossing it is invalid, for the stages, for orders and in the telemetry.
+
+**Failed attempt.** The first fix looked for one step of 3 Hz, and blocked only the stages. An independent tester of the fixes (a model) showed that a
+filtered transducer fails in two steps, and that the value still blocked a restoration, with no alarm.
+
+**Limit.** A substation with no stage does not make this check.
 
 **Tests.** `UnderfrequencyRelay.ATransducerThatFailsToTheEndOfItsRangeTripsNothing` and `ATransducerCountsAgainOnceItsValueMoves`.

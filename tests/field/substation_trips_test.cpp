@@ -273,6 +273,14 @@ TEST_F(SubstationTest, UnknownEventThatSeemsExpiredPromptsATimeRequest) {
   EXPECT_THAT(take_commands(), testing::ElementsAre("6 default 0 0-1"));
 }
 
+TEST_F(SubstationTest, AFailedTransducerIsReportedAsInvalid) {
+  for (const float frequency_hz : {50.0F, 45.0F, 50.0F}) {
+    deliver_sample({{PointKind::frequency, 0}, frequency_hz});
+    EXPECT_EQ(take_messages<Telemetry>().back().samples.at(0).is_valid, frequency_hz > 45);
+    advance_to(now + 100ms);
+  }
+}
+
 TEST_F(SubstationTest, UnderfrequencyStageRunsOnItsOwnTimer) {
   for (const float frequency_hz : {48.9F, 48.9F, 50.0F, 48.9F, 48.9F}) {
     deliver_sample({{PointKind::frequency, 0}, frequency_hz});

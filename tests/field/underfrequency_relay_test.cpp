@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <functional>
 #include <map>
 
@@ -44,6 +45,17 @@ TEST(UnderfrequencyRelay, TripsWhenTheRecoveryStallsBelowTheStage) {
 TEST(UnderfrequencyRelay, ATransducerThatFailsToTheEndOfItsRangeTripsNothing) {
   EXPECT_THAT(record_trip_times([](double time_s) { return time_s < 0.1 ? 50 : 45; }),
               testing::IsEmpty());
+}
+
+TEST(UnderfrequencyRelay, AFilteredTransducerThatFailsTripsNothing) {
+  EXPECT_THAT(record_trip_times([](double time_s) { return 45 + 5 * std::exp(-time_s / 0.1); }),
+              testing::IsEmpty());
+}
+
+TEST(UnderfrequencyRelay, TheEndOfAnUpwardSpikeIsNoFailure) {
+  EXPECT_THAT(record_trip_times(
+                  [](double time_s) { return time_s < 0.1 ? 55 : std::max(50 - time_s, 48.7); }),
+              testing::SizeIs(1));
 }
 
 TEST(UnderfrequencyRelay, ATransducerCountsAgainOnceItsValueMoves) {

@@ -160,7 +160,8 @@ bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint 
 void SubstationNode::process_samples(std::span<const PointSample> samples, TimePoint received_at,
                                      TimePoint now) {
   bool has_changed = false;
-  for (const PointSample& sample : samples) {
+  std::vector<PointSample> telemetry(samples.begin(), samples.end());
+  for (PointSample& sample : telemetry) {
     has_changed |= breakers_.observe(sample, received_at, now);
     if (sample.point.kind != PointKind::frequency) {
       rearm_failed_stage(sample, received_at);
@@ -168,9 +169,12 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
     }
     PointSample frequency = sample;
     frequency.is_valid = sample.is_valid && now - received_at <= UnderfrequencyRelay::max_input_age;
+    underfrequency_relay_.observe(frequency, clock_.get_monotonic(now));
+    if (underfrequency_relay_.has_failed_transducer()) {
+      sample.is_valid = frequency.is_valid = false;
+    }
     local_default_.observe_frequency(frequency, now);
     orders_.observe_frequency(frequency, now);
-    underfrequency_relay_.observe(frequency, clock_.get_monotonic(now));
     trip_underfrequency_stages(now);
     const Duration measured_at = clock_.get_monotonic(received_at);
     for (const FeederId feeder : overfrequency_relay_.select_feeders(frequency, measured_at, now)) {
@@ -182,7 +186,6 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
   if (breakers_.take_opening_change()) {
     journal_.get_file_state().mark_changed(now + timing::trip_deadline);
   }
-  std::vector<PointSample> telemetry(samples.begin(), samples.end());
   equipment_clock_.translate_times(telemetry, clock_, received_at);
   send_telemetry(telemetry, has_changed, clock_.get_monotonic(now));
 }

@@ -1,6 +1,5 @@
 #include "field/substation/underfrequency_relay.hpp"
 
-#include <cmath>
 #include <utility>
 
 namespace ras {
@@ -15,11 +14,10 @@ constexpr float min_rise_hz = 0.01F;
 constexpr float assumed_fall_hz_per_s = 1;
 /// A fall of 2 Hz/s, the most that generators withstand, over a scan of 250 ms.
 constexpr float max_plausible_step_hz = 0.5F;
-/// No grid falls this far between two messages. A transducer that fails to the end of its range
-/// does.
-constexpr float min_failure_step_hz = 3;
-/// Its value counts again once it has moved by this much.
-constexpr float min_recovery_step_hz = 0.1F;
+/// No grid falls this far below the first stage so soon after crossing it. A transducer that fails
+/// to the end of its range does.
+constexpr float failure_depth_hz = 2;
+constexpr Duration max_failure_time = 200ms;
 /// A meter with that scan that has sent no other value for this long has measured the same one
 /// again.
 constexpr Duration max_scan_interval = 275ms;
@@ -43,15 +41,14 @@ UnderfrequencyRelay::UnderfrequencyRelay(std::span<const FeederConfig> feeders) 
 void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
   const PointSample previous = std::exchange(previous_, frequency);
   const bool had_measurement = previous.is_valid;
-  const float previous_hz = had_measurement ? previous.value : first_stage_hz_;
-  if (frequency.is_valid && previous_hz - frequency.value > min_failure_step_hz) {
-    failed_value_hz_ = frequency.value;
-  } else if (frequency.is_valid && failed_value_hz_ &&
-             std::abs(frequency.value - *failed_value_hz_) > min_recovery_step_hz) {
-    failed_value_hz_.reset();
+  if (frequency.is_valid) {
+    crossed_at_ =
+        frequency.value < first_stage_hz_ ? std::optional(crossed_at_.value_or(now)) : std::nullopt;
+    has_failed_transducer_ = crossed_at_ && frequency.value < first_stage_hz_ - failure_depth_hz &&
+                             (has_failed_transducer_ || now - *crossed_at_ <= max_failure_time);
   }
   for (Element& element : elements_) {
-    const bool is_below = frequency.is_valid && !failed_value_hz_ &&
+    const bool is_below = frequency.is_valid && !has_failed_transducer_ &&
                           frequency.value < element.stage.frequency_hz &&
                           frequency.value > min_plausible_ratio * element.stage.frequency_hz;
     if (!is_retransmission(frequency, previous)) {

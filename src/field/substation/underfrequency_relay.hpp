@@ -27,6 +27,7 @@ class UnderfrequencyRelay {
   /// The feeder's breaker has not opened, so its stage may operate again in this excursion.
   void rearm_stage(FeederId feeder);
   std::optional<Duration> find_deadline() const;
+  bool has_failed_transducer() const { return has_failed_transducer_; }
 
  private:
   struct Element {
@@ -46,8 +47,9 @@ class UnderfrequencyRelay {
   std::vector<Element> elements_;
   float first_stage_hz_ = 0;
   PointSample previous_{.is_valid = false};
-  /// The value after an impossible step, for as long as it stays.
-  std::optional<float> failed_value_hz_;
+  /// Since when the frequency has been below the first stage.
+  std::optional<Duration> crossed_at_;
+  bool has_failed_transducer_ = false;
 };
 
 }  // namespace ras

@@ -195,6 +195,13 @@ TEST_F(SubstationTest, DetectorCannotListAnotherSitesContingencyAsAnEarlierEvent
   EXPECT_KNOWN_BUG(std::ranges::count(take_commands(), "0 table 5 0-1") == 0);
 }
 
+TEST_F(SubstationTest, DetectorCannotNameAnyFeederAsATopUp) {
+  TargetBitmap bitmap = encode_target_bitmaps(5, std::vector<FeederId>{7}, 99)[0];
+  bitmap.has_top_up = true;
+  deliver({Role::detector, 2}, EventNotice{make_event(2, 5), {}, bitmap});
+  EXPECT_KNOWN_BUG(take_commands().empty());
+}
+
 TEST_F(SubstationTest, FunctionalTestLeavesRealEventsUnaffected) {
   EventRecord test = make_event(0, 5);
   test.id.is_test = true;

@@ -212,6 +212,12 @@ TEST(DefaultProtectionTest, ADefaultOfAnEarlierModelLiftsNoProtection) {
   EXPECT_TRUE(engine.is_protected(9));
   adopt_default(10, {});
   EXPECT_FALSE(engine.is_protected(9));
+
+  // After a restore from backup, a version names the default of the earlier model.
+  adopt_default(10, {9});
+  adopt_default(9, {});
+  engine.rebase({TimePoint(1s), 5}, {.default_table = {}});
+  EXPECT_FALSE(engine.is_protected(9));
 }
 
 TEST_F(DefaultEngineTest, AFeederStaysProtectedIfAnotherZonesSectionListsIt) {

@@ -370,6 +370,27 @@ TEST_F(RestorationTest, LongBayTestPutsATripInDoubt) {
   EXPECT_THAT(execute_close_order(), IsEmpty());
 }
 
+TEST_F(RestorationTest, LongBayTestAfterTheLossOfTheJournalPutsATripInDoubt) {
+  shed_feeder();
+  for (const Duration valid_duration : {0s, 2s}) {
+    restart();
+    report_position_for(false, valid_duration);
+    report_position_for(false, 9s, false);
+    report_position_for(false, 2s);
+    EXPECT_THAT(execute_close_order(), IsEmpty());
+  }
+}
+
+TEST_F(RestorationTest, RestartOfTheBayLeavesATripRestorable) {
+  shed_feeder();
+  // The subscription's expiry.
+  report_feeder(0, false, 0, false);
+  advance_to(now + 8s);
+  report_position_for(false, 500ms, false);
+  report_position_for(false, 1s);
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
 TEST_F(RestorationTest, ShortPeriodsOfBadQualityLeaveATripRestorable) {
   shed_feeder();
   for (int period_index = 0; period_index < 4; ++period_index) {

@@ -52,21 +52,24 @@ bool DefaultEngine::adopt(const TableImage& image) {
   stored_table_.reset();
   std::ranges::copy_if(image.header.protected_feeders, std::back_inserter(protected_feeders_),
                        [&](FeederId feeder) { return breakers_.has_feeder(feeder); });
-  // IDs are never reused, so a default with fewer feeders is of an earlier grid model.
-  if (common_.feeder_count >= max_feeder_count_) {
-    max_feeder_count_ = common_.feeder_count;
-    newest_protected_feeders_ = protected_feeders_;
-  } else {
-    std::ranges::copy(newest_protected_feeders_, std::back_inserter(protected_feeders_));
-  }
   std::ranges::sort(protected_feeders_);
   default_id_ = image.id;
+  update_newest_protection();
   original_quotas_ = substation_.quotas;
   original_interval_ = compute_stack_interval(common_, substation_, {});
   update_interval();
   load_kw_.resize(substation_.feeders.size());
   selection_.reserve(substation_.feeders.size());
   return true;
+}
+
+// IDs are never reused, so a default with fewer feeders is of an earlier grid model. A version
+// names one after a restore from backup.
+void DefaultEngine::update_newest_protection() {
+  if (common_.feeder_count >= max_feeder_count_ || gaps_default_id_ == default_id_) {
+    max_feeder_count_ = common_.feeder_count;
+    newest_protected_feeders_ = protected_feeders_;
+  }
 }
 
 // Gaps fit only the default that their table names. With another default the substation keeps its
@@ -89,6 +92,7 @@ void DefaultEngine::rebase(const TableId& table, const TableHeader& header) {
   history_.base_time = relief_time_ = table.snapshot_time;
   gaps_ = header.default_gaps;
   gaps_default_id_ = header.default_table;
+  update_newest_protection();
   update_interval();
   state_ = {std::clamp<std::int64_t>(header.default_state.loss_kw, 0, max_default_kw),
             std::clamp<std::int64_t>(header.default_state.relief_kw, 0, max_default_kw)};
@@ -269,7 +273,8 @@ bool DefaultEngine::is_sheddable(FeederId feeder) const {
 bool DefaultEngine::is_protected(FeederId feeder) const {
   // An arming table names no protected feeder, but its balance list has every sheddable one.
   return stored_table_ ? !std::ranges::binary_search(stored_table_->zones.front().feeders, feeder)
-                       : std::ranges::binary_search(protected_feeders_, feeder);
+                       : std::ranges::binary_search(protected_feeders_, feeder) ||
+                             std::ranges::binary_search(newest_protected_feeders_, feeder);
 }
 
 }  // namespace ras

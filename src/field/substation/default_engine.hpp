@@ -43,6 +43,7 @@ class DefaultEngine {
 
  private:
   void update_interval();
+  void update_newest_protection();
   bool is_counted(const EventRecord& event) const;
   void measure_loads();
   void decay_relief(TimePoint now);

@@ -32,7 +32,8 @@ void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
   // The breaker can have been opened locally while the substation was down.
   const bool is_first_since_restart = measured_at_ == TimePoint{};
   measured_at_ = received_at;
-  invalid_since_ = {};
+  invalid_at_ = {};
+  invalid_duration_ = {};
   if (is_closed) {
     opening.cause = OpeningCause::none;
     measured_closed_at_ = position_gap_start_ = received_at;
@@ -49,6 +50,9 @@ void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
       // Only a command that is still asserted can open the breaker a second time.
       trip_deadline_ =
           std::min(trip_deadline_, std::max(trip_expires_at_, received_at + max_bounce_time));
+    } else if (is_first_since_restart && is_first_position_in_doubt_) {
+      opening.cause = OpeningCause::unproven;
+      is_observed_ = true;
     }
   }
   is_observed_ |= origin_ == Origin::clean_stop && opening.cause != OpeningCause::trip;
@@ -66,17 +70,24 @@ void OpeningTracker::observe_unknown_position() {
 void OpeningTracker::observe_invalid_position(bool is_open, TimePoint received_at) {
   observe_unknown_position();
   // The expiry of a device that was never heard gives one sample with no real position.
-  const bool is_first_sample = measured_at_ == TimePoint{} && invalid_since_ == TimePoint{};
-  invalid_since_ = invalid_since_ == TimePoint{} ? received_at : invalid_since_;
+  const bool is_first_sample = measured_at_ == TimePoint{} && invalid_at_ == TimePoint{};
+  // A longer interval is a silence of the device, which its state numbers account for.
+  invalid_duration_ += invalid_at_ == TimePoint{}
+                           ? 0us
+                           : std::min(received_at - invalid_at_, timing::telemetry_period);
+  invalid_at_ = received_at;
   if ((!is_open && !is_first_sample) ||
-      received_at - invalid_since_ > timing::scale_to_telemetry(max_position_gap)) {
+      invalid_duration_ > timing::scale_to_telemetry(max_position_gap)) {
+    is_first_position_in_doubt_ |= measured_at_ == TimePoint{};
     mark_trip_unproven(received_at);
   }
 }
 
 bool OpeningTracker::mark_trip_unproven(TimePoint time) {
+  const bool is_left_to_ledger = get_cause() != OpeningCause::none && !is_observed_;
   // Just after an opening, the contacts and the falling measurements give extra states.
-  if (get_cause() != OpeningCause::trip || time < state_.opening.opened_at + max_opening_lag) {
+  if ((get_cause() != OpeningCause::trip && !is_left_to_ledger) ||
+      time < state_.opening.opened_at + max_opening_lag) {
     return false;
   }
   state_.opening.cause = OpeningCause::unproven;
@@ -134,7 +145,7 @@ void OpeningTracker::record_close_command(TimePoint now) {
 
 void OpeningTracker::shift_times(Duration step) {
   for (TimePoint* const time :
-       {&measured_at_, &measured_closed_at_, &invalid_since_, &trip_expires_at_, &trip_deadline_,
+       {&measured_at_, &measured_closed_at_, &invalid_at_, &trip_expires_at_, &trip_deadline_,
         &position_gap_start_, &close_commanded_at_}) {
     *time += *time == TimePoint{} ? 0us : step;
   }

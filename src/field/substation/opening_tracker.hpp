@@ -74,8 +74,11 @@ class OpeningTracker {
   bool is_observed_ = false;
   TimePoint measured_at_{};
   TimePoint measured_closed_at_{};
-  /// The first invalid sample since the last valid one; the epoch if there is none.
-  TimePoint invalid_since_{};
+  /// The latest invalid sample since the last valid one; the epoch if there is none.
+  TimePoint invalid_at_{};
+  Duration invalid_duration_{};
+  /// Whether invalid samples before the first valid one can have hidden a reclose.
+  bool is_first_position_in_doubt_ = false;
   TimePoint trip_expires_at_{};
   /// A breaker that is measured closed after this time is not opened by the last trip command.
   TimePoint trip_deadline_{};

@@ -95,7 +95,7 @@ double sum_reclosed_mw(const RunRecords& run, Episode episode) {
   const ExpectedShed& shed = episode.back();
   double total_mw = 0;
   for (FeederId feeder = 0; shed.table != nullptr && feeder < run.grid.feeders.size(); ++feeder) {
-    if (run.is_open(feeder, shed.table->snapshot.from) &&
+    if (run.find_open_time(feeder, shed.table->snapshot.from) <= shed.table->snapshot.to &&
         shed.table->rule.get_feeder_mw(feeder) == 0 &&
         !run.is_open(feeder, shed.loss->time + run.trip_deadline + 50ms)) {
       total_mw += run.grid.feeders[feeder].load_mw;
@@ -185,31 +185,6 @@ bool is_shortfall_unmeasured(const RunRecords& run, Episode episode, const ShedT
   return shortfall_mw <= -totals.load_error_mw && has_unmeasured_load_step(run, episode);
 }
 
-/// A substation that trips nothing does not show its version. So the history's version can be that
-/// of most substations, while a few have tripped on another. Returns why they could not agree.
-Excuse find_version_disagreement(const RunRecords& run, Episode episode, const ShedTotals& totals,
-                                 double shortfall_mw) {
-  Excuse excuse = nullptr;
-  for (const ExpectedShed& shed : episode) {
-    const Loss& loss = *shed.loss;
-    if (shed.table == nullptr || loss.history == nullptr ||
-        loss.history_version == shed.table->version) {
-      continue;
-    }
-    for (const Command* const trip : run.trips[loss.index]) {
-      excuse =
-          choose_excuse(excuse, find_disagreement(run, shed, run.get_substation(trip->feeder)));
-    }
-    for (const auto& [feeder, load_mw] : totals.missed_mw) {
-      const bool is_in_history = loss.history->prefix_feeders.back().contains(feeder);
-      shortfall_mw -= shed.targets.contains(feeder) && !is_in_history ? load_mw : 0;
-    }
-  }
-  return excuse_if(
-      shortfall_mw <= 0 && run.has_controller_alarm("mixed_versions", {episode.front().loss->time}),
-      excuse);
-}
-
 Excuse find_shortfall_excuse(const RunRecords& run, Episode episode, const ShedTotals& totals,
                              double shortfall_mw) {
   const Interval interval{episode.front().loss->time, episode.back().loss->time + makeup_time};
@@ -235,8 +210,7 @@ Excuse find_shortfall_excuse(const RunRecords& run, Episode episode, const ShedT
       excuse_if(is_shortfall_unmeasured(run, episode, totals, shortfall_mw),
                 "the load stepped after it was measured"),
       excuse_if(lacks_spare_feeders(run, episode, totals, interval),
-                "the reachable feeders were too few"),
-      find_version_disagreement(run, episode, totals, shortfall_mw));
+                "the reachable feeders were too few"));
 }
 
 /// Whether the controllers heard of every loss, and could commit it while the shortfall lasted.

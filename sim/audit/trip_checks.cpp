@@ -62,7 +62,8 @@ void check_target(const Audit& audit, const ExpectedShed& shed, FeederId feeder)
   const RunRecords& run = audit.run;
   const Loss& loss = *shed.loss;
   const NodeId node = run.get_substation(feeder);
-  const auto time = find_command_time(run, feeder, shed.get_first_open_loss().time, loss);
+  const TimePoint first_at = std::ranges::min(shed.open_losses, {}, &Loss::time)->time;
+  const auto time = find_command_time(run, feeder, first_at, loss);
   const Verdict verdict(time && *time <= loss.time + run.trip_deadline, [&] {
     return find_trip_excuse(run, shed, feeder,
                             std::ranges::any_of(run.trips[loss.index], [&](const Command* trip) {

@@ -1,4 +1,4 @@
-// Open bugs in an event whose table takes over from the one that shed for an earlier event.
+// An event whose table takes over from the one that shed for an earlier event.
 
 #include <set>
 
@@ -17,6 +17,55 @@ double sum_shed_mw(SimulatedRun& run, std::string_view cause) {
     }
   }
   return total_mw;
+}
+
+// The loss at 3.66 s is reported too late to trip. The next episode opens its targets as well.
+TEST(Handover, MakeupWaitsForTheNextEpisodeThatCommandedItsTargets) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 9
+seed = 72000443
+step = [
+  {at_s = 1.985, action = "trip", contingencies = [9]},
+  {at_s = 2.246, action = "pause", nodes = ["detector:2", "detector:3"]},
+  {at_s = 2.857, action = "trip", contingencies = [7]},
+  {at_s = 3.429, action = "trip", contingencies = [6]},
+  {at_s = 3.66, action = "trip", contingencies = [3]},
+  {at_s = 4.505, action = "trip", contingencies = [0]},
+  {at_s = 4.58, action = "resume", nodes = "down"},
+])");
+  EXPECT_GT(sum_shed_mw(run, "table"), 300);
+  EXPECT_EQ(run.findings.rules["P5 upper bound"].violated, 0);
+}
+
+// The controllers hear neither the loss nor its zone before the snapshot at 2.6 s, and the
+// frequency does not show it yet. That table covers the loss, and grants the headroom again.
+TEST(Handover, TableGrantsNoHeadroomThatAnUnheardLossHasUsed) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 9
+step = [
+  {at_s = 2.55, action = "partition", nodes = ["detectors", "zone:0"], from = ["controllers"], one_way = true},
+  {at_s = 2.57, action = "trip", contingencies = [2]},
+  {at_s = 3.2, action = "heal"},
+  {at_s = 4.3, action = "trip", contingencies = [3]},
+])");
+  const auto& episode = run.records["episodes"].at(1);
+  const double lost_mw = episode.at("event_powers_kw").back().get<double>() / 1000;
+  EXPECT_KNOWN_BUG(episode.at("tripped_mw").get<double>() >= 0.75 * lost_mw);
+}
+
+// The first loss is 10 ms after a snapshot. The restarted site and substations learn of it neither
+// from that table nor from a detector, so they give the second loss the headroom again.
+TEST(Handover, RestartedZoneKnowsTheLossThatIsStillOpen) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 9
+seed = 6
+step = [
+  {at_s = 2.61, action = "trip", contingencies = [2]},
+  {at_s = 3.2, action = "restart", nodes = ["zone:0"]},
+  {at_s = 4.73, action = "trip", contingencies = [4]},
+])");
+  const double entry_mw = run.records["episodes"].back().at("entry_mw");
+  EXPECT_KNOWN_BUG(sum_shed_mw(run, "table") >= 0.95 * entry_mw);
 }
 
 // The load has fallen since the first table, so a make-up completes its entry. The next table has

@@ -137,6 +137,38 @@ TEST_F(SubstationStormTest, ReliefStaysWithheldIfAnEarlierEventArrivesLater) {
   EXPECT_KNOWN_BUG(commands.size() == 1);
 }
 
+TEST_F(SubstationStormTest, OwnTableForAReportWithNoneDoesNotChooseTheVersionAfterAPause) {
+  advance_to(11s);
+  deliver({Role::detector, 2}, EventNotice{make_event(2, default_version)});
+  push_table(6);
+  advance_to(12'500ms);
+  deliver_loss(1, 6);
+  EXPECT_THAT(take_commands(), ElementsAre("4 table 6 1-1"));
+}
+
+TEST_F(SubstationStormTest, OwnTableForAReportWithNoneChoosesTheVersionUntilAPause) {
+  push_table(6);
+  advance_to(11'900ms);
+  deliver({Role::detector, 2}, EventNotice{make_event(2, default_version)});
+  for (const ContingencyId contingency : {0, 1}) {
+    advance_to(now + 300ms);
+    deliver_loss(contingency, 6);
+  }
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1", "1 table 5 1-1", "2 table 5 1-1"));
+}
+
+TEST_F(SubstationStormTest, VersionIsTheSameIfEveryCopyOfThePreferredReportIsLost) {
+  push_table(6);
+  advance_to(12'500ms);
+  const EventRecord preferred = make_event(0, 6, 20ms, 85ms);
+  deliver(detector_a, EventNotice{make_event(0, 5, 20ms, 85ms)});
+  advance_to(now + 200ms);
+  deliver({Role::detector, 1}, EventNotice{preferred});
+  const auto commands = take_commands();
+  ASSERT_EQ(commands.size(), 1);
+  EXPECT_KNOWN_BUG(commands[0] == "3 table 6 0-1");
+}
+
 TEST_F(SubstationStormTest, HighestSequenceDoesNotDisarmAContingency) {
   push_table(7, {{0, UINT32_MAX}});
   advance_to(14'500ms);

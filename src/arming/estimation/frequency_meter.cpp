@@ -54,6 +54,8 @@ std::optional<FrequencyTrend> FrequencyMeter::compute_trend(const FrequencyModel
     } else if (time - *previous_time < bin_width / 2) {
       continue;
     } else {
+      // A steady value gives no samples. The slopes before such a gap are no longer the trend.
+      step_count = time - *previous_time > 2 * max_age ? 0 : step_count;
       const double step_s = to_seconds(time - *previous_time);
       slope_starts[step_count % slope_count] = *previous_time;
       slopes[step_count++ % slope_count] = (drop_hz - trend.drop_hz) / step_s;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "arming/optimization/makeup.hpp"
+#include "controller/backup_shed/makeup_delay.hpp"
 #include "controller/backup_shed/shed_account.hpp"
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/backup_shed/uncommanded_shed.hpp"
@@ -148,6 +149,11 @@ void MakeupPlanner::advance(TimePoint now) {
   }
   std::erase_if(inputs.shortfalls, [&](const Shortfall& shortfall) {
     return is_settled(shortfall, are_flows_steady);
+  });
+  const bool has_reclose = !inputs.shortfalls.empty() && has_unsettled_reclose(context_, now);
+  std::erase_if(inputs.shortfalls, [&](const Shortfall& shortfall) {
+    return (has_reclose && !shortfall.demand.action) ||
+           has_live_overtaking_event(registry_, shortfall.demand, now);
   });
   // A committed amount comes before withheld relief.
   std::ranges::stable_partition(inputs.shortfalls, [](const Shortfall& shortfall) {

@@ -114,9 +114,18 @@ TableId EventLog::choose_table(const EventRecord& event) const {
   if (!is_usable(newest)) {
     return {};
   }
+  // Nodes can have different own tables for a report that names none. So such a report chooses the
+  // version of later events only until a pause of timing::event_life.
+  TimePoint overlap_from = event.detected_at;
+  for (const EventRecord& earlier : earlier_events | std::views::reverse) {
+    if (earlier.detected_at + timing::event_life > overlap_from) {
+      overlap_from = earlier.detected_at;
+    }
+  }
   const EventRecord* last_covered = nullptr;
   for (const EventRecord& earlier : earlier_events) {
-    const TableId table = get_named_table(earlier);
+    const TableId table =
+        earlier.detected_at >= overlap_from ? get_named_table(earlier) : earlier.table;
     if (is_covered(newest, earlier)) {
       last_covered = &earlier;
     } else if (is_usable(table) && (last_covered == nullptr || is_covered(table, *last_covered))) {

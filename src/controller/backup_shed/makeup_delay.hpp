@@ -1,0 +1,19 @@
+#pragma once
+
+// Conditions under which the controller's view is incomplete for a moment, so a make-up must wait.
+
+#include "controller/backup_shed/shed_demand.hpp"
+#include "controller/tracking/event_registry.hpp"
+
+namespace ras {
+
+/// Whether a feeder has just closed after being open for a while. The telemetry of what was
+/// switched with it, such as the lost element's return, may still be on its way.
+bool has_unsettled_reclose(const ControllerContext& context, TimePoint now);
+
+/// Whether an event of the demand was reported only after a later event, which is still live. The
+/// substations have then shed for the later one from the demand's own targets.
+bool has_live_overtaking_event(const EventRegistry& registry, const ShedDemand& demand,
+                               TimePoint now);
+
+}  // namespace ras

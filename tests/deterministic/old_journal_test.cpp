@@ -1,0 +1,34 @@
+#include "tests/deterministic/small_scenario.hpp"
+#include "tests/support/known_bugs.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+// The journal and the first position both have the feeders open, so the substation confirms
+// nothing. No controller has seen them closed.
+TEST(OldJournal, TripOnAnOldJournalIsStoredAfterAControllerOutage) {
+  std::size_t trip_count = 0;
+  std::size_t missing_count = 0;
+  // The times cover the period in which the bays publish their positions.
+  for (const double time_s : {11.1, 11.2, 11.3, 11.4, 11.5}) {
+    SimulatedRun run = simulate_small_scenario(fmt::format(R"(
+duration_s = 16
+step = [
+  {{at_s = 1, action = "trip", contingencies = [0]}},
+  {{at_s = 3, action = "snapshot_disk", nodes = ["substations"]}},
+  {{at_s = 5, action = "close_by_hand"}},
+  {{at_s = 10, action = "kill", nodes = ["substations", "controllers"]}},
+  {{at_s = {}, action = "restart", nodes = ["substations"], disk = "old"}},
+  {{at_s = {}, action = "trip", contingencies = [0]}},
+  {{at_s = 13, action = "restart", nodes = ["controllers"]}},
+])",
+                                                           time_s, time_s + 0.1));
+    trip_count += run.findings.rules["P7 complete history"].checked;
+    missing_count += run.findings.rules["P7 complete history"].violated;
+  }
+  ASSERT_GT(trip_count, 0);
+  EXPECT_KNOWN_BUG(missing_count == 0);
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

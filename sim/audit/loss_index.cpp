@@ -54,7 +54,7 @@ void LossIndex::assign_history(const std::vector<HistoryEpisode>& history,
     for (TimePoint previous_date{}; const HistoryEpisode& episode : history) {
       // Two dates on the same wrong clock still give the time between the episodes.
       const Duration gap = episode.detected_at - std::exchange(previous_date, episode.detected_at);
-      estimated_time += gap < max_episode_gap ? gap : Duration{};
+      estimated_time += std::chrono::abs(gap) < max_episode_gap ? gap : Duration{};
       for (std::size_t index = episode.carried_count; index < episode.event_ids.size();
            ++index, ++history_index) {
         const std::string& id = episode.event_ids[index];

@@ -180,9 +180,10 @@ bool RunRecords::is_automatic_reclose(const Command& command) const {
     return false;
   }
   const Command* const trip = find_last_operation(command.feeder, command.time - 1us);
-  const auto next_loss =
-      std::ranges::upper_bound(losses, trip == nullptr ? span.from : trip->time, {}, &Loss::time);
-  return next_loss != losses.begin() && std::prev(next_loss)->returned_at > command.time;
+  const auto latest = std::find_if(losses.rbegin(), losses.rend(), [&](const Loss& loss) {
+    return loss.time <= (trip == nullptr ? span.from : trip->time);
+  });
+  return latest != losses.rend() && latest->returned_at > command.time;
 }
 
 double RunRecords::sum_underfrequency_mw(Interval interval) const {

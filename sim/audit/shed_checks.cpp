@@ -104,16 +104,18 @@ double sum_reclosed_mw(const RunRecords& run, Episode episode) {
   return total_mw;
 }
 
-/// Whether a branch was overloaded just before the episode's first make-up command.
-bool was_overloaded_at_makeup(const RunRecords& run, Episode episode) {
-  TimePoint first_at = no_deadline;
+/// The load of the make-up trips just before which a branch was overloaded.
+double sum_overload_makeup_mw(const RunRecords& run, Episode episode) {
+  double total_mw = 0;
   for (const ExpectedShed& shed : episode) {
     for (const Command* const trip : run.trips[shed.loss->index]) {
-      first_at = trip->cause == "makeup" ? std::min(first_at, trip->time) : first_at;
+      if (trip->cause == "makeup" && trip->has_operated &&
+          run.find_extremes({trip->time - measurement_age, trip->time}).max_loading_percent > 100) {
+        total_mw += trip->load_mw;
+      }
     }
   }
-  return first_at != no_deadline &&
-         run.find_extremes({first_at - measurement_age, first_at}).max_loading_percent > 100;
+  return total_mw;
 }
 
 Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& totals,
@@ -127,8 +129,7 @@ Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& total
   if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_owed_mw(audit, episode))) {
     return owed_excuse;
   }
-  if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_reclosed_mw(run, episode)) &&
-      was_overloaded_at_makeup(run, episode)) {
+  if (excess_mw <= std::min(sum_overload_makeup_mw(run, episode), sum_reclosed_mw(run, episode))) {
     return "a make-up offset load that had closed since the table's snapshot";
   }
   if (excess_mw <= sum_alternative_mw(run, episode)) {

@@ -64,7 +64,10 @@ void check_withheld_relief(const Audit& audit, const ExpectedShed& shed) {
   const Interval around{loss.time - catch_up_time, after.to};
   // A later loss of supply can make room for all of the relief.
   const ExpectedShed& latest = audit.sheds[run.find_latest_loss(loss.time + 1s).index];
-  const bool is_released = latest.table == shed.table && latest.withheld_feeders.empty();
+  const bool is_released = latest.table == shed.table && latest.withheld_feeders.empty() &&
+                           std::ranges::all_of(shed.withheld_feeders, [&](FeederId feeder) {
+                             return run.is_open(feeder, loss.time + 1s);
+                           });
   if (is_released ||
       run.find_extremes({loss.time + 1s, loss.time + 1s}).max_loading_percent <= 100 ||
       !run.can_commit(around) || !has_observer(run, around) ||

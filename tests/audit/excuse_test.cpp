@@ -74,6 +74,20 @@ TEST_F(ExcuseTest, LoadStepExcusesAMakeupAboveTheEntryOnlyUntilItIsMeasured) {
   EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
 }
 
+TEST_F(ExcuseTest, RecloseExcusesOnlyTheMakeupThatFollowsAnOverload) {
+  tables_["7"]["details"]["feeder_kw"][5] = 0;
+  add_trip(2000, 5, "", {{"event_id", nullptr}, {"cause", "manual"}});
+  add_step(4000, "close_by_hand");
+  add_recorded_trip(5700, 4, {{"cause", "makeup"}, {"load_mw", 2}});
+  add_recorded_trip(7000, 2, {{"cause", "makeup"}, {"load_mw", 15}});
+  add_recorded_trip(7000, 5, {{"cause", "makeup"}, {"load_mw", 10}});
+  for (const int time_us : {5'600'000, 6'900'000}) {
+    change_records("frequency", {{"time_us", time_us}}, {{"max_loading_percent", 105}});
+    list_violated_promises();
+    EXPECT_EQ(summary_["rules"]["P5 upper bound"]["violated"], time_us == 5'600'000 ? 1 : 0);
+  }
+}
+
 TEST_F(ExcuseTest, JammedBreakerWasCommandedOnTime) {
   fail_target(3, "breaker_failed");
   add_trip(5084, 3, "1-1", {{"operated", false}});

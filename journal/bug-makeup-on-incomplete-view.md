@@ -13,3 +13,6 @@ with their commit, and planned 36 MW before that.
 **Cost.** Such a make-up comes up to 0.4 or 0.6 s later. A reclose within 1.2 s of the opening delays nothing.
 
 **Tests.** `Handover.MakeupWaitsForTheNextEpisodeThatCommandedItsTargets` and the scenario `makeup_during_a_local_restoration`.
+
+**Open.** Broad 73000047 still gets a needless make-up of 28 MW, and has no test. Under 60% packet loss, a crew recloses 0.8 s after the trips,
+and a target whose trip was never confirmed is measured closed. From the records, the leader seems not to have heard of its opening.

@@ -6,6 +6,7 @@
 #include "controller/commands/request_decision.hpp"
 #include "controller/controller.hpp"
 #include "controller/sender_checks.hpp"
+#include "controller/state/model_history.hpp"
 #include "scheme/protocol/event_time.hpp"
 
 namespace ras {
@@ -227,8 +228,13 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
     request.command = RejectCommand{fmt::format("controller {} is not recovering", context_.index)};
   } else if (std::holds_alternative<EndSession>(request.command)) {
     override_journal_.store_request(request);
-  } else if (auto* const change = std::get_if<ChangeModel>(&request.command)) {
-    change->keeps_older_settings = true;
+  } else if (const auto* const rollback = std::get_if<RollBackSettings>(&request.command)) {
+    const History& history = state_.get_history();
+    if (const auto target = history.find_settings(rollback->target_revision);
+        target && precedes_stored_models(history, *target)) {
+      request.command =
+          ChangeSettings{rollback->expected_revision, restore_settings(history, *target)};
+    }
   }
   forwarder_.submit_request(std::move(request), now);
   is_tick_requested_ = true;

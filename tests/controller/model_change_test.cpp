@@ -221,6 +221,10 @@ TEST_F(ModelChange, NamesAndSettingsOfExpiredModelsSurviveASnapshot) {
               CommandStatus::committed);
     EXPECT_EQ(get_history().settings.back()->settings.protected_feeders, expected_feeders);
   }
+  // A replica of an earlier build refuses this command, so all must.
+  ReplicatedState replica = nodes[get_leader()].controller->get_state();
+  const CommitOperatorRequest rollback{{"rollback", {"engineer"}, RollBackSettings{12, 0}}};
+  EXPECT_EQ(replica.apply_command(rollback).answer->second.status, CommandStatus::invalid);
 }
 
 TEST_F(ModelChange, AControllerWithAnEmptyDiskGetsTheModelFromASnapshot) {

@@ -76,6 +76,12 @@ bool decode_models(History& history) {
   return true;
 }
 
+bool precedes_stored_models(const History& history, const SettingsRevision& settings) {
+  const auto& models = history.models;
+  return models.size() > 1 && models[1]->revision > 1 &&
+         settings.revision < models[1]->settings_revision;
+}
+
 Settings restore_settings(const History& history, const SettingsRevision& target) {
   const ModelPointer model = *std::prev(std::ranges::upper_bound(
       history.models, target.revision, {}, &ModelRevision::settings_revision));

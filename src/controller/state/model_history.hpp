@@ -25,6 +25,10 @@ std::pair<std::shared_ptr<const GridModel>, TablePointer> bind_to_own_model(
 /// malformed.
 bool decode_models(History& history);
 
+/// An earlier build drops such a revision, so the log refuses a rollback to it on every replica.
+/// The accepting controller submits that rollback as a change.
+bool precedes_stored_models(const History& history, const SettingsRevision& settings);
+
 /// A stored revision, with the current settings of the elements that have been added since.
 Settings restore_settings(const History& history, const SettingsRevision& target);
 

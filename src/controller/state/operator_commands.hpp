@@ -87,11 +87,8 @@ struct ChangeModel {
   Bytes content;
   std::string summary;
   ChangeSettings settings;
-  /// Set by the accepting controller. In a log of an earlier build, the settings of a model expire
-  /// with it, and a replay must refuse the same rollbacks.
-  bool keeps_older_settings = false;
 
-  RAS_FIELDS(expected_revision, content, summary, settings, keeps_older_settings)
+  RAS_FIELDS(expected_revision, content, summary, settings)
 };
 
 /// Revokes a session on every controller. It is not listed as an action.

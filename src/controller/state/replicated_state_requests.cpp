@@ -106,7 +106,8 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
     return "change settings";
   }
   if (const auto* const rollback = std::get_if<RollBackSettings>(&action)) {
-    if (const auto target = history_.find_settings(rollback->target_revision)) {
+    if (const auto target = history_.find_settings(rollback->target_revision);
+        target && !precedes_stored_models(history_, *target)) {
       revise_settings(rollback->expected_revision, restore_settings(history_, *target), attribution,
                       result);
     } else {
@@ -118,12 +119,6 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
   if (const auto* const change = std::get_if<ChangeModel>(&action)) {
     revise_model(history_, *change, attribution, result);
     model_ = history_.models.back()->grid.get();
-    if (!change->keeps_older_settings &&
-        history_.models.size() > limits_.model_revision_count + 1) {
-      std::erase_if(history_.settings, [&](const auto& settings) {
-        return settings->revision < history_.models[2]->settings_revision;
-      });
-    }
     return fmt::format("change the grid model ({})", change->summary);
   }
   if (const auto* const test = std::get_if<StartFunctionalTest>(&action)) {

@@ -52,12 +52,14 @@ struct PeerStatus {
   std::uint8_t campaign_penalty = 0;
   /// False from an earlier release, whose snapshots drop the ID.
   bool stores_history_id = false;
+  /// False from an earlier release. See raft/snapshot_parts.hpp.
+  bool accepts_snapshot_parts = false;
 
   bool operator==(const PeerStatus&) const = default;
   RAS_FIELDS(term, role, last, commit_index, refuses_pre_vote, has_disk_fault, hears_recipient,
              votes_for_recipient, is_vote_durable, match_index, log_request, restart_count, round,
              echoed_round, read, echoed_read, has_slow_disk, history_id, connected_mask, can_lead,
-             campaign_penalty, stores_history_id)
+             campaign_penalty, stores_history_id, accepts_snapshot_parts)
 };
 
 struct SegmentEntry {
@@ -79,8 +81,12 @@ struct LogSegment {
   /// Not const, so that it can be decoded; a sender's is shared with its log, and never modified.
   std::shared_ptr<Bytes> snapshot;
   std::vector<SegmentEntry> entries;
+  /// If not 0, snapshot is only the part from snapshot_offset of a snapshot of this size.
+  std::uint64_t snapshot_size = 0;
+  std::uint64_t snapshot_offset = 0;
 
-  RAS_FIELDS(request_id, term, source_last, previous, snapshot, entries)
+  RAS_FIELDS(request_id, term, source_last, previous, snapshot, entries, snapshot_size,
+             snapshot_offset)
 };
 
 }  // namespace ras::raft

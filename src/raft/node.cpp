@@ -4,6 +4,7 @@
 #include "base/errors.hpp"
 #include "raft/consensus.hpp"
 #include "raft/link.hpp"
+#include "raft/snapshot_parts.hpp"
 
 namespace ras::raft {
 namespace {
@@ -18,6 +19,9 @@ struct Connection {
   std::optional<std::uint64_t> served_request;
   std::uint64_t host_stream_begin = 0;
   Duration host_progress_at{};
+  bool accepts_snapshot_parts = false;
+  std::optional<SnapshotSplitter> splitter;
+  SnapshotAssembler assembler;
 };
 
 }  // namespace
@@ -37,23 +41,36 @@ struct Node::State {
     host_time = time;
   }
 
+  std::optional<LogSegment> take_segment(PeerId peer) {
+    std::optional<SnapshotSplitter>& splitter = connections[peer].splitter;
+    if (!splitter) {
+      std::optional<LogSegment> segment = consensus.take_segment(peer);
+      if (!segment || !segment->snapshot || !connections[peer].accepts_snapshot_parts) {
+        return segment;
+      }
+      splitter.emplace(std::move(*segment));
+    }
+    LogSegment part = splitter->take_part();
+    if (!splitter->has_part()) {
+      splitter.reset();
+    }
+    return part;
+  }
+
   void queue_segments(PeerId peer) {
     Connection& connection = connections[peer];
     SendStream& stream = connection.link.get_stream(Channel::log);
     const std::optional<std::uint64_t> request = consensus.get_served_request(peer);
     if (std::exchange(connection.served_request, request) != request) {
       stream.clear();
+      connection.splitter.reset();
     }
     while (stream.get_queued_count() < max_queued_fragments) {
-      const std::optional<LogSegment> segment = consensus.take_segment(peer);
+      const std::optional<LogSegment> segment = take_segment(peer);
       if (!segment) {
         break;
       }
-      // A snapshot has tens of megabytes, which a growing buffer would copy again.
-      Bytes encoded;
-      encoded.reserve(segment->snapshot ? segment->snapshot->size() + 2 * max_entry_size : 0);
-      append_encoded(encoded, *segment);
-      stream.push_message(std::move(encoded));
+      stream.push_message(encode(*segment));
     }
   }
 
@@ -100,6 +117,7 @@ bool Node::handle_packet(PeerId sender, ByteView payload, TimePoint now) {
     state.deadline = {};
   }
   if (input.status) {
+    state.connections[sender].accepts_snapshot_parts = input.status->accepts_snapshot_parts;
     state.consensus.handle_status(sender, *input.status, state.now);
     state.deadline = {};
   }
@@ -108,8 +126,10 @@ bool Node::handle_packet(PeerId sender, ByteView payload, TimePoint now) {
     if (!segment) {
       return false;
     }
-    state.consensus.handle_segment(sender, std::move(*segment));
-    state.deadline = {};
+    if (auto whole = state.connections[sender].assembler.add_segment(std::move(*segment))) {
+      state.consensus.handle_segment(sender, std::move(*whole));
+      state.deadline = {};
+    }
   }
   for (Bytes& message : input.messages[static_cast<std::size_t>(Channel::host)]) {
     state.host_messages.push_back({sender, std::move(message)});
@@ -197,7 +217,9 @@ Output Node::take_output(TimePoint now) {
     Link& link = state.connections[peer].link;
     state.queue_segments(peer);
     state.expire_host_messages(state.connections[peer]);
-    link.set_status(consensus.make_status(peer), consensus.get_status_period(peer), state.now);
+    PeerStatus status = consensus.make_status(peer);
+    status.accepts_snapshot_parts = true;
+    link.set_status(status, consensus.get_status_period(peer), state.now);
     link.take_packets(state.now, output.packets);
     state.deadline = std::min(state.deadline, link.get_deadline());
   }

@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "tests/raft/test_cluster.hpp"
 #include "tests/support/known_bugs.hpp"
@@ -223,6 +224,36 @@ TEST(Cluster, EmptyDiskIsRefilledFromASnapshot) {
   EXPECT_EQ(cluster[follower].installed_snapshot_count, 1);
   EXPECT_EQ(cluster[follower].applied.size(), 10);
   EXPECT_LT(cluster[leader].disk.entries.size(), 5);
+}
+
+// The thread that runs the node also reports trips, so no call may copy a whole snapshot.
+TEST(Cluster, SendingASnapshotDoesNotCopyItWhole) {
+  constexpr std::size_t snapshot_size = 30'000'000;
+  Bytes content(snapshot_size);
+  std::ranges::generate(content, std::minstd_rand());
+  StoredState stored;
+  stored.hard_state.term = 1;
+  stored.snapshot = Snapshot{{1, 1}, share_bytes(content)};
+  TimePoint now{1000s};
+  std::array nodes = {Node({.self = 0, .peer_count = 2, .seed = 1}, stored, now),
+                      Node({.self = 1, .peer_count = 2, .seed = 2}, {}, now)};
+  const auto get_heap_size = [] { return mallinfo2().hblkhd + mallinfo2().uordblks; };
+  std::optional<Snapshot> installed;
+  for (; !installed && now < TimePoint{1060s}; now += 5ms) {
+    for (const PeerId peer : {0, 1}) {
+      const std::size_t heap_size = get_heap_size();
+      const Output output = nodes[peer].take_output(now);
+      ASSERT_LT(get_heap_size(), heap_size + snapshot_size / 3);
+      for (const PeerBytes& packet : output.packets) {
+        nodes[packet.peer].handle_packet(peer, packet.bytes, now);
+      }
+      if (output.write) {
+        nodes[peer].handle_write_result(true, now);
+      }
+      installed = peer == 1 ? output.snapshot_to_install : std::nullopt;
+    }
+  }
+  EXPECT_TRUE(installed && *installed->data == content);
 }
 
 TEST(Cluster, OldDiskDoesNotVoteAwayAnAcknowledgedWrite) {

@@ -1,3 +1,4 @@
+#include "base/doubtful_position.hpp"
 #include "tests/arming/telemetry_fixture.hpp"
 
 namespace ras {
@@ -187,6 +188,23 @@ TEST_F(CrossChecks, EntryThatNeedsABayWithNoValidPositionIsAlarmed) {
   const ComputedTable computed = compute();
   EXPECT_THAT(list_entry(computed, {line}), Not(IsEmpty()));
   EXPECT_TRUE(is_alarmed(computed.details, Contingencies{line}));
+}
+
+TEST_F(CrossChecks, BayWithABadSharedQualityIsVerifiedWhileItsBusShowsItsLoad) {
+  run_for(1s);
+  const FeederId feeder = list_entry(compute(), {line}).front();
+  const auto invalidate_zone = [&](PointSample& sample) {
+    if (sample.point.kind == PointKind::feeder &&
+        model.get_feeder_zone(sample.point.index) == model.get_feeder_zone(feeder)) {
+      sample = {sample.point, doubtfully_closed_value, true, false, sample.measured_at};
+    }
+    return true;
+  };
+  run_for(3s, invalidate_zone);
+  EXPECT_FALSE(is_alarmed(compute().details, Contingencies{line}));
+  simulation.set_feeder_closed(feeder, false);
+  run_for(3s, invalidate_zone);
+  EXPECT_TRUE(snapshot.feeders[feeder].is_bay_silent);
 }
 
 TEST_F(CrossChecks, LoadThatIsOnNoFeederDoesNotShrinkAMeasuredLoss) {

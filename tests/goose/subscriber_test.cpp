@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/doubtful_position.hpp"
 #include "tests/goose/goose_fixtures.hpp"
 #include "tests/support/known_bugs.hpp"
 
@@ -299,6 +300,17 @@ TEST_F(SubscriberTest, AClosedFeederWithABadPowerQualityKeepsItsPosition) {
   members.emplace_back(quality_invalid);
   const PointSample sample = deliver_message(1, 0).samples[0];
   EXPECT_TRUE(sample.is_valid && sample.is_closed && std::isnan(sample.value));
+}
+
+TEST_F(SubscriberTest, OnlyADeviceInServiceReadsClosedWithABadSharedQuality) {
+  Subscription mapped = subscription;
+  mapped.points[0].point.kind = PointKind::feeder;
+  subscriber = Subscriber(mapped, start_time);
+  members = make_relay_members(250, position_closed, quality_test);
+  EXPECT_FALSE(is_doubtfully_closed(deliver_message(1, 0).samples[0]));
+  members = make_relay_members(250, position_closed, quality_invalid);
+  EXPECT_TRUE(is_doubtfully_closed(deliver_message(2, 0).samples[0]));
+  EXPECT_FALSE(is_doubtfully_closed(subscriber.handle_timer(subscriber.get_deadline())[0]));
 }
 
 TEST_F(SubscriberTest, AnOpenPositionNeedsOnlyItsOwnQuality) {

@@ -36,11 +36,13 @@ std::vector<const PointRecord*> list_relays(const GridModel& model, const Teleme
   return relays;
 }
 
-/// By bus: the MW that its feeders and branches take; NaN if one of them is not measured. A branch
-/// counts by its far end if possible, which a fault of this substation's meters does not affect.
+/// By bus: the MW that its feeders and branches take beyond its generation; NaN if one of them is
+/// not measured. A branch counts by its far end if possible, which a fault of this substation's
+/// meters does not affect.
 std::vector<float> sum_bus_outflows(const GridModel& model, std::span<const PointState> from_ends,
                                     std::span<const PointState> to_ends,
-                                    std::span<const PointState> feeders) {
+                                    std::span<const PointState> feeders,
+                                    std::span<const PointState> generators) {
   const auto get_mw = [](const PointState& preferred, const PointState& other) {
     return preferred.is_trusted ? preferred.mw : other.is_trusted ? other.mw : std::nanf("");
   };
@@ -51,6 +53,9 @@ std::vector<float> sum_bus_outflows(const GridModel& model, std::span<const Poin
   for (std::size_t index = 0; index < model.branches.size(); ++index) {
     outflows_mw[model.branches[index].from_bus] += get_mw(to_ends[index], from_ends[index]);
     outflows_mw[model.branches[index].to_bus] -= get_mw(from_ends[index], to_ends[index]);
+  }
+  for (std::size_t index = 0; index < generators.size(); ++index) {
+    outflows_mw[model.generators[index].bus] -= get_mw(generators[index], generators[index]);
   }
   return outflows_mw;
 }
@@ -102,6 +107,27 @@ void overrule_false_contacts(const GridModel& model, const TelemetryStore& store
   }
 }
 
+void confirm_doubtful_bays(const GridModel& model, const TelemetryStore& store,
+                           std::span<const PointState> from_ends,
+                           std::span<const PointState> to_ends, GridSnapshot& snapshot) {
+  if (std::ranges::none_of(snapshot.feeders, &PointState::is_bay_silent)) {
+    return;
+  }
+  std::vector<PointState> estimates = snapshot.feeders;
+  for (PointState& estimate : estimates) {
+    estimate.is_trusted = true;
+  }
+  const std::vector<float> missing_mw =
+      sum_bus_outflows(model, from_ends, to_ends, estimates, snapshot.generators);
+  for (FeederId feeder = 0; feeder < estimates.size(); ++feeder) {
+    if (snapshot.feeders[feeder].is_bay_silent &&
+        store.find_point({PointKind::feeder, feeder})->is_doubtfully_closed &&
+        missing_mw[model.feeders[feeder].bus] < estimates[feeder].mw / 2) {
+      snapshot.feeders[feeder].is_bay_silent = false;
+    }
+  }
+}
+
 std::vector<SupplyEvidence> list_supply_evidence(const GridModel& model,
                                                  const TelemetryStore& store,
                                                  std::span<const PointState> from_ends,
@@ -110,11 +136,8 @@ std::vector<SupplyEvidence> list_supply_evidence(const GridModel& model,
   const TimePoint now = snapshot.time;
   // From then on, every meter shows the state after the latest switching.
   const TimePoint settled_at = store.get_last_switching_time() + 2 * get_max_report_gap();
-  std::vector<float> unexplained_mw = sum_bus_outflows(model, from_ends, to_ends, snapshot.feeders);
-  for (std::size_t index = 0; index < model.generators.size(); ++index) {
-    const PointState& state = snapshot.generators[index];
-    unexplained_mw[model.generators[index].bus] -= state.is_trusted ? state.mw : std::nanf("");
-  }
+  const std::vector<float> unexplained_mw =
+      sum_bus_outflows(model, from_ends, to_ends, snapshot.feeders, snapshot.generators);
   const auto relays = list_relays(model, store, false);
   std::vector<SupplyEvidence> evidence(model.generators.size());
   for (std::uint32_t index = 0; index < evidence.size(); ++index) {

@@ -17,6 +17,12 @@ void overrule_false_contacts(const GridModel& model, const TelemetryStore& store
                              std::span<PointState> from_ends, std::span<PointState> to_ends,
                              GridSnapshot& snapshot);
 
+/// Clears is_bay_silent of each feeder that reads closed with a bad Quality, if the flows into its
+/// bus lack less than half of its load. The feeders of snapshot have been substituted.
+void confirm_doubtful_bays(const GridModel& model, const TelemetryStore& store,
+                           std::span<const PointState> from_ends,
+                           std::span<const PointState> to_ends, GridSnapshot& snapshot);
+
 /// By generator. The feeders and generators of snapshot are screened, and not yet substituted.
 std::vector<SupplyEvidence> list_supply_evidence(const GridModel& model,
                                                  const TelemetryStore& store,

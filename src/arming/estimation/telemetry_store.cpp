@@ -13,6 +13,7 @@
 #include "arming/estimation/open_branches.hpp"
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "arming/reporting/alarm_text.hpp"
+#include "base/doubtful_position.hpp"
 #include "base/time_units.hpp"
 #include "grid/element_names.hpp"
 #include "grid/measurement_points.hpp"
@@ -333,6 +334,7 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
     return;
   }
   PointRecord& record = points_[get_kind_index(sample.point.kind)][sample.point.index];
+  record.is_doubtfully_closed = is_doubtfully_closed(sample);
   // After the time has been set back, the record must not mask the samples that follow.
   if (const Duration step = std::exchange(record.received_at, now) - now; step > max_clock_lead) {
     for (TimePoint* const time :
@@ -498,6 +500,7 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   }
   complete_snapshot(*model_, from_ends, to_ends, frequencies, open_relays,
                     list_supply_evidence(*model_, *this, from_ends, to_ends, snapshot), snapshot);
+  confirm_doubtful_bays(*model_, *this, from_ends, to_ends, snapshot);
   // Until every point has reported since a switching, the flows do not belong to one state.
   for (PointState& branch : snapshot.branches) {
     branch.is_trusted &= now - switched_at_ > get_max_report_gap() + step_confirmation_time;

@@ -25,6 +25,8 @@ struct PointRecord {
   std::optional<float> value_before_opening;
   /// When the latest sample was received, whatever its quality; the epoch if none was.
   TimePoint received_at{};
+  /// Of that sample; see base/doubtful_position.hpp.
+  bool is_doubtfully_closed = false;
 
   // Screening state.
   TimePoint measured_at{};

@@ -128,11 +128,14 @@ std::optional<std::size_t> append_leaves(ByteView bytes, int depth, std::vector<
 
 }  // namespace
 
-bool is_usable_quality(BitString quality) {
+bool is_test_or_blocked(BitString quality) {
   constexpr unsigned test_bit = 11;
   constexpr unsigned operator_blocked_bit = 12;
-  return !quality.is_set(0) && !quality.is_set(1) && !quality.is_set(test_bit) &&
-         !quality.is_set(operator_blocked_bit);
+  return quality.is_set(test_bit) || quality.is_set(operator_blocked_bit);
+}
+
+bool is_usable_quality(BitString quality) {
+  return !quality.is_set(0) && !quality.is_set(1) && !is_test_or_blocked(quality);
 }
 
 std::optional<double> get_number(const Member& member) {

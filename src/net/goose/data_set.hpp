@@ -31,6 +31,7 @@ inline constexpr BitString quality_good{0, 13};
 inline constexpr BitString quality_invalid{0b01'00000000'0'0'0, 13};
 inline constexpr BitString quality_test{0b00'00000000'0'1'0, 13};
 
+bool is_test_or_blocked(BitString quality);
 /// Whether a Quality has good validity, and is neither a test value nor blocked by an operator.
 bool is_usable_quality(BitString quality);
 

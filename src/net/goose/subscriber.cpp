@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/doubtful_position.hpp"
 #include "net/goose/relay_mapping.hpp"
 
 namespace ras::goose {
@@ -34,6 +35,13 @@ PointSample read_sample(const PointMapping& mapping, std::span<const Member> mem
         std::ranges::count(mapping.qualities, own_quality) > 0) {
       sample.is_valid = *are_qualities_usable({&own_quality, 1}, members);
       sample.value = is_closed_feeder ? std::numeric_limits<float>::quiet_NaN() : 0;
+    }
+    const auto is_out_of_service = [&](std::uint32_t index) {
+      return is_test_or_blocked(std::get<BitString>(members[index]));
+    };
+    if (!sample.is_valid && is_closed_feeder) {
+      sample.value =
+          std::ranges::none_of(mapping.qualities, is_out_of_service) ? doubtfully_closed_value : 0;
     }
   }
   return sample;
@@ -136,6 +144,7 @@ std::span<const PointSample> Subscriber::invalidate_samples() {
   }
   is_expired_ = true;
   for (PointSample& sample : samples_) {
+    sample.value = is_doubtfully_closed(sample) ? 0 : sample.value;
     sample.is_valid = false;
   }
   return samples_;

@@ -93,7 +93,6 @@ void RequestForwarder::advance(TimePoint now) {
     paused_at_ = previous;
     resumed_at_ = now;
   }
-  std::vector<OperatorRequest> overdue_logouts;
   std::erase_if(submissions_, [&](const Submission& submission) {
     const OperatorRequest& request = submission.request;
     // An installed snapshot can hold the result.
@@ -107,17 +106,11 @@ void RequestForwarder::advance(TimePoint now) {
       add_answer(make_unavailable(request,
                                   "no leader decided the request in time, so its outcome is "
                                   "unknown; repeat it with the same request ID"));
-      if (std::holds_alternative<EndSession>(request.command)) {
-        overdue_logouts.push_back(request);
-      }
     } else {
       return false;
     }
     return true;
   });
-  for (OperatorRequest& logout : overdue_logouts) {
-    record_request(std::move(logout));
-  }
   const auto leader = context_.consensus.leader;
   for (Submission& submission : submissions_) {
     if (!leader || !submission.repeats.try_acquire(now)) {

@@ -11,3 +11,4 @@
 **Cost.** An appended member of the command and of the snapshot. An acknowledgement of an earlier build is accepted as before.
 
 **Test.** `SilentNodeAlarm.ANodeThatFailsDuringARestartOfAllControllersIsUnacknowledged`, which failed without the fix.
+The tester's script passes now.

@@ -11,3 +11,4 @@
 **Cost.** A cut-off substation that did trip is missing from `ras_shed_feeders` until it is heard.
 
 **Test.** `CommandOutcomes.TargetsOfADeadSubstationAreNotShownAsShed`, which failed without the fix.
+The tester's script passes now.

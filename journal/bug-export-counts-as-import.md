@@ -12,6 +12,9 @@ reached 51.63 Hz with no alarm beforehand.
 **Regression.** `ComputeTableProperty` then failed on some seeds: the power flow can make a unit export although its meter does not, and only
 the what-if saw that. The table now checks each such single with the what-if's own model.
 
+**Still open.** In the rerun the case was alarmed, with 51.67 Hz predicted, but still reached 51.55 Hz with the reclose off. Only a quarter of the
+surplus is kept for an export, since more would take the relief from single lines. `SmallGrid.AnExportAndALinesReliefShareTheSafeSurplus` shows it.
+
 **Cost.** Less relief in sets with an export. One entry for each pair with an export, and up to 500 for its triples; the time was not measured.
 
 **Test.** `SmallGrid.TheLossOfAnExportRaisesTheFrequencyAndIsAlarmedBeyondTheLimit`, which failed without the fix.

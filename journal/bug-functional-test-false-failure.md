@@ -11,3 +11,4 @@
 **Cost.** None measured.
 
 **Test.** `CommandOutcomes.FunctionalTestIsUnconfirmedUntilASilentSubstationReports`, which failed without the fix.
+The tester's script passes now.

@@ -11,3 +11,4 @@
 **Cost.** Eight bytes for each trip, until the controller restarts.
 
 **Test.** `SchemePointsTest.ATripThatIsLearnedAfterALaterOneIsSentOnce`, which failed without the fix.
+The tester's script passes now.

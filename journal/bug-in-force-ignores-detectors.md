@@ -11,3 +11,4 @@
 **Cost.** While any detector is silent, a revision stays `pending` for up to 10 s.
 
 **Test.** `test_setting_is_pending_while_a_detector_can_name_an_older_table`, on real processes. It failed without the fix.
+The tester's script passes now.

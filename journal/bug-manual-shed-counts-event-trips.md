@@ -11,3 +11,4 @@
 **Cost.** With a lost confirmation, the reply takes up to 3 s.
 
 **Test.** `CommandOutcomes.ManualShedListsNoFeederThatAnEventOpenedFirst`, which failed without the fix.
+The tester's script passes now.

@@ -7,6 +7,7 @@
 #include "base/errors.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "tests/arming/arming_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -164,6 +165,24 @@ TEST_F(SmallGrid, TableThatItsReadersWouldRefuseIsNotEncoded) {
 TEST(ParallelFor, RethrowsTheExceptionOfAnyThreadOnTheCaller) {
   const auto throw_error = [](std::size_t index) { throw InputError("index {}", index); };
   EXPECT_THROW(run_parallel_for(100, 4, throw_error), InputError);
+}
+
+TEST_F(SmallGrid, AnExportAndALinesReliefShareTheSafeSurplus) {
+  model.generators[1].capacity_mw = 1500;
+  model.branches[0].emergency_rating_mw = 60;
+  model.branches.push_back(model.branches[0]);
+  model.contingencies.push_back({"line", ContingencyKind::line, 0, 0});
+  const auto set_export = [&](double export_mw) {
+    model.generators[0].output_mw = -export_mw;
+    model.generators[1].output_mw = 1000 + export_mw;
+    reset_state();
+  };
+  set_export(0);
+  set_export(0.9 * compute().details.safe_surplus_mw);
+  const ComputedTable computed = compute();
+  ASSERT_LE(explain_entry(model, computed, Contingencies{0}).max_frequency_hz, 51.5);
+  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{0, 1}));
+  EXPECT_KNOWN_BUG((explain_entry(model, computed, Contingencies{0, 1}).max_frequency_hz <= 51.5));
 }
 
 TEST_F(SmallGrid, TheLossOfAnExportRaisesTheFrequencyAndIsAlarmedBeyondTheLimit) {

@@ -1021,7 +1021,7 @@ components:
       properties:
         state:
           enum: [pending, partial, in_force, superseded]
-          description: Pending until a new event at any detector would use a table of this revision, then partial until every substation has it.
+          description: Pending until a new event would use a table of this revision, then partial until every substation has it and no detector can name an older table.
         pending_substation_count: {type: integer, description: "Of the latest revision: those not known to hold its table and its local default."}
         <<: *attribution
         revision: {type: integer, description: 0 is the provisioned settings.}

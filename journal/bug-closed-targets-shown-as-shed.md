@@ -8,6 +8,9 @@
 
 **Fix.** Such a target is shed only once a record or a position shows it. Until then `/zones`, the console and `rasctl restore` say that it may be open.
 
+**Regression.** An independent tester of the fixes (a model) showed that `rasctl restore --all` then exited with 0 while such feeders were open. It now
+exits with 3 (`test_a_restoration_does_not_succeed_while_unheard_targets_may_be_open`).
+
 **Cost.** A cut-off substation that did trip is missing from `ras_shed_feeders` until it is heard.
 
 **Test.** `CommandOutcomes.TargetsOfADeadSubstationAreNotShownAsShed`, which failed without the fix.

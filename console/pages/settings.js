@@ -16,7 +16,7 @@ import { formatChange, renderPreview } from "./settings_preview.js";
 
 /** @param {Revision} revision */
 function describeRollout(revision) {
-  return revision.state === "partial"
+  return revision.state === "partial" && revision.pending_substation_count > 0
     ? `pending at ${revision.pending_substation_count} substations`
     : revision.state.replace("_", " ");
 }

@@ -156,6 +156,16 @@ def test_a_restoration_of_several_zones_stops_at_a_new_event(cluster, shed):
     assert restore.returncode == 1
 
 
+def test_a_restoration_does_not_succeed_while_unheard_targets_may_be_open(cluster, shed):
+    cluster.run_step("partition", "nodes=substations", "from=controllers", "one_way=true")
+    cluster.run_step("trip", "select=largest")
+    wait_until(lambda: any(z["unconfirmed_feeders"] for z in cluster.read_api("/zones")["zones"]))
+    assert "may be open" in cluster.check_rasctl("restore", "--all", status=3)
+    cluster.run_step("heal")
+    opened_count = len(wait_until(lambda: shed.list_feeders("trip")))
+    wait_until(lambda: cluster.read_api("/status")["shed_feeder_count"] >= opened_count)
+
+
 def test_values_that_are_not_numbers_are_alarmed(cluster):
     cluster.run_step("corrupt_telemetry", "percent=10", "kind=nan")
     wait_until(lambda: "telemetry_invalid" in cluster.check_rasctl("alarms", "list"))

@@ -63,6 +63,8 @@ def test_setting_is_pending_while_a_detector_can_name_an_older_table(cluster):
     revision = cluster.read_api("/settings")["revision"]
     body = {"expected_revision": revision, "changes": {"inhibited_feeders": [feeder]}}
     assert cluster.send_request("PATCH", "/settings", body).status == 200
+    cluster.wait_for_settings_in_table()
+    assert cluster.read_api(f"/settings/history/{revision}")["state"] == "superseded"
     wait_until(lambda: cluster.read_api("/settings")["state"] == "in_force")
     report = cluster.trip_largest()
     cluster.run_step("heal")

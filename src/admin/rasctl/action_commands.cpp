@@ -154,9 +154,12 @@ void restore_load(Session& session, const ActionArguments& arguments) {
   }
   std::size_t unconfirmed_count = 0;
   for (const Json& zone : initial_state.at("zones")) {
-    unconfirmed_count += zone.value("unconfirmed_feeders", Json::array()).size();
+    if (arguments.is_for_all || std::ranges::count(zones, zone.at("zone").get<ZoneId>()) > 0) {
+      unconfirmed_count += zone.value("unconfirmed_feeders", Json::array()).size();
+    }
   }
   if (unconfirmed_count > 0) {
+    session.exit_status = ExitStatus::unavailable;
     fmt::print(
         stderr,
         "rasctl: {} targets at silent substations may be open; restore again once they are heard\n",

@@ -24,13 +24,15 @@ std::size_t count_pending_substations(const ControllerView& view, std::uint64_t 
 }
 
 void add_rollout(const ControllerView& view, std::uint64_t revision, Json& document) {
-  const TablePointer active = find_oldest_usable_table(view);
+  const TablePointer active = find_table_in_use(view);
   const std::uint64_t active_revision = active ? active->settings_revision : 0;
   const bool is_latest = revision == view.history->settings.back()->revision;
   const std::size_t pending_count = is_latest ? count_pending_substations(view, revision) : 0;
   document["pending_substation_count"] = pending_count;
   if (revision == active_revision) {
-    document["state"] = pending_count == 0 ? "in_force" : "partial";
+    const bool may_use_older =
+        active && find_oldest_usable_table(view)->settings_revision < revision;
+    document["state"] = pending_count == 0 && !may_use_older ? "in_force" : "partial";
   } else {
     document["state"] = revision > active_revision ? "pending" : "superseded";
   }

@@ -19,4 +19,4 @@ busy cores. Nothing was rerun at rated size.
 | An event that one substation reported was never stored. | Its detectors reached one substation, and were killed. | Fixed: stored after 10 s with all 7 trips, and `unknown_event`. |
 | An event that was reported after 32 tables had no entry. | Its reporters were paused for 44 versions. | Fixed: all 12 targets. |
 | The report at 150 ms can be only `unconfirmed`. | A target's substation was killed just before the loss. | Unchanged: `unconfirmed` at 116 ms, and `unreachable` at 509 to 545 ms. A round trip can take 160 ms, so no earlier verdict is possible. |
-| A snapshot was copied on the thread that reports. | `long-run-benchmark`, in one process | [It still showed](bug-snapshot-copy-delays-reports.md). |
+| A snapshot was copied on the thread that reports. | `long-run-benchmark`, in one process | [It still showed](bug-snapshot-copy-delays-reports.md), and is now fixed. |

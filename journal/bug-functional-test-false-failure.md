@@ -8,6 +8,9 @@
 
 **Fix.** A target is `unconfirmed` until its substation has been heard again for 4 s. Late confirmations change the result for two minutes.
 
+**Regression.** An independent tester of the fixes (a model) showed late confirmations completing a test that had failed for a relay, which had
+recovered since. A failed test now stays failed, and only its lists change.
+
 **Cost.** None measured.
 
 **Test.** `CommandOutcomes.FunctionalTestIsUnconfirmedUntilASilentSubstationReports`, which failed without the fix.

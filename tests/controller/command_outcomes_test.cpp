@@ -266,6 +266,10 @@ TEST_F(CommandOutcomes, FunctionalTestFailsIfASubstationThatIsHeardConfirmsNothi
   run_functional_test(contingency, feeder);
   EXPECT_EQ(get_outcome().state, CommandState::failed);
   EXPECT_THAT(get_outcome().failed_feeders, ElementsAre(feeder));
+  confirm_trip(get_history().find_event(*result.test_event)->record, feeder);
+  run_for(1s);
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+  EXPECT_THAT(get_outcome().failed_feeders, IsEmpty());
 }
 
 }  // namespace

@@ -254,6 +254,12 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
     faults.emplace_back("an opening at one end of the line would not be detected");
   }
   std::ranges::copy(detection.input_faults, std::back_inserter(faults));
+  // A fault that the test has found may have ended since.
+  if (faults.empty() && recorded.state == CommandState::failed) {
+    outcome.state = recorded.state;
+    outcome.message = recorded.message;
+    return outcome;
+  }
   outcome.state = faults.empty() ? CommandState::completed : CommandState::failed;
   if (!outcome.unconfirmed_feeders.empty()) {
     outcome.state = faults.empty() ? CommandState::unconfirmed : outcome.state;

@@ -259,6 +259,7 @@ TEST_F(Makeup, SurvivesTheLossOfTheLeader) {
 TEST_F(Makeup, RestartedControllersCountTargetsThatAnEarlierShedHadOpenedToo) {
   shed_for(find_large_contingency(1));
   execute_orders_for(1s);
+  grid.restore_element(event.id.contingency);
   for (const FeederId feeder : std::exchange(targets, {})) {
     grid.set_feeder_closed(feeder, true);
   }
@@ -398,10 +399,27 @@ TEST_F(Makeup, TargetThatItsRecloserClosesDoesNotEndIt) {
   shed_for(largest);
   execute_orders_for(410ms);
   grid.set_feeder_closed(entry.back(), true);
+  shed_mw -= grid.get_feeder_load_mw(entry.back());
   send_telemetry(get_substation(entry.back()).index);
   execute_orders_for(3s);
   expect_entry_shed();
   EXPECT_THAT(ordered_feeders, Not(Contains(entry.back())));
+}
+
+TEST_F(Makeup, TargetsThatTheirReclosersCloseAreReplaced) {
+  shed_for(largest);
+  // The first dead time ends within the life of the command, and the second after it.
+  for (const std::size_t first : {0, 6}) {
+    execute_orders_for(300ms);
+    for (const FeederId feeder : std::span(entry).subspan(first, 6)) {
+      grid.set_feeder_closed(feeder, true);
+      shed_mw -= grid.get_feeder_load_mw(feeder);
+      send_telemetry(get_substation(feeder).index);
+    }
+  }
+  execute_orders_for(3s);
+  expect_entry_shed();
+  EXPECT_THAT(ordered_feeders, Each(Not(AnyOfArray(entry))));
 }
 
 TEST_F(Makeup, RestorationOfAnUnrelatedZoneDoesNotEndIt) {

@@ -13,6 +13,8 @@ namespace {
 constexpr double max_load_change = 0.3;
 /// While its element is seen to be out, nobody restores a shed sooner.
 constexpr Duration min_restoration_time = 2s;
+/// Half of the rise at which the over-frequency reclose can start.
+constexpr double max_replacement_frequency_pu = 1.0055;
 
 /// The feeder's load just before it opened.
 double find_shed_mw(const PointRecord& point, const FeederCommand& command, double table_mw) {
@@ -48,6 +50,17 @@ bool is_result_due(const ControllerContext& context, FeederId feeder, const Feed
          context.is_shown_closed(feeder, opened_by);
 }
 
+/// Whether the bay's own recloser has undone the trip. At a high frequency, the substation has.
+/// A close that comes with the return of a lost element is a restoration.
+bool is_reclosed_automatically(const ControllerContext& context, const ShedDemand& demand,
+                               const PointRecord& point, const FeederCommand& command) {
+  return demand.outage_measured_at > point.reclosed_at + timing::trip_deadline &&
+         !demand.has_telemetry_gap && point.is_closed && point.opened_at >= command.issued_at &&
+         point.reclosed_at <= command.issued_at + min_restoration_time &&
+         context.telemetry.find_point({PointKind::frequency, point.substation})->value <
+             max_replacement_frequency_pu * context.model.frequency.nominal_hz;
+}
+
 /// Whether a breaker has closed again at a time that a crew or an operator can have chosen.
 bool is_restored(const ControllerContext& context, const ShedDemand& demand, FeederId feeder,
                  const FeederCommand& command) {
@@ -77,6 +90,11 @@ ShedAccount compute_shed_account(const ControllerContext& context, const ShedDem
       return found != nullptr && found->has_outcome(TripOutcome::tripped);
     };
     const bool has_opened = has_opened_since(point, command.issued_at);
+    if (is_reclosed_automatically(context, demand, point, command)) {
+      (now < command.expires_at ? account.pending_feeders : account.failed_feeders)
+          .push_back(feeder);
+      continue;
+    }
     restored_count += is_restored(context, demand, feeder, command) ? 1 : 0;
     // After a gap, a position is evidence only once the rest of the state has been reported too.
     const TimePoint resumed_at = context.get_resumption_time(point.substation);

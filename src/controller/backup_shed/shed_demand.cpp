@@ -118,6 +118,25 @@ bool has_returned(const ControllerContext& context, const EventRecord& event) {
          });
 }
 
+/// See ShedDemand::outage_measured_at.
+TimePoint find_outage_measurement_time(const ControllerContext& context,
+                                       std::span<const EventPointer> episode) {
+  TimePoint earliest = no_deadline;
+  for (const EventPointer& event : episode) {
+    if (has_returned(context, event->record)) {
+      return {};
+    }
+    TimePoint measured_at{};
+    for (const PointRecord* const point : get_element_points(context, event->record)) {
+      if (!point->is_closed || std::abs(point->value) <= max_idle_power * point->scale) {
+        measured_at = std::max(measured_at, point->value_at);
+      }
+    }
+    earliest = std::min(earliest, measured_at);
+  }
+  return earliest;
+}
+
 double compute_carried_surplus_mw(const History& history, std::span<const EventPointer> episode) {
   double surplus_mw = -episode.back()->carried_mw;
   for (const CarriedEvent& carried : episode.front()->carried_events) {
@@ -251,6 +270,7 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
       demand.required_mw = required_mw.value_or(0);
       demand.carried_surplus_mw = compute_carried_surplus_mw(history, demand.episode);
       demand.has_telemetry_gap = has_telemetry_gap(context, demand.episode.front()->record, now);
+      demand.outage_measured_at = find_outage_measurement_time(context, demand.episode);
       if (!required_mw || !uses_real_version(demand.episode)) {
         demand.ends_at = now;
       }

@@ -36,6 +36,8 @@ struct ShedDemand {
   bool is_relief_only = false;
   /// The telemetry of a lost element has had a gap, in which the grid can have been restored.
   bool has_telemetry_gap = false;
+  /// Every lost element was measured out of service at this time or later.
+  TimePoint outage_measured_at{};
 
   /// The command to the feeder, if it was live after the time since and after the breaker's latest
   /// reclose; otherwise null.

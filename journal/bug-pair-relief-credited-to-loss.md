@@ -13,6 +13,7 @@ would cause an overload are passed over. A triple for which the bounds leave no 
 PEGASE 1354 have 47 and 41 more alarmed sets, of 170,000 and 164,000. One run of each took 2.3 s of CPU for 1.9, and 1.8 for 1.7.
 
 The larger table moved a step in the store's size past the 1 h warm-up of `LongRun.DiskUseAndTheLogToReplayStopGrowing`. The size then
-stayed within 0.2% for 22 hours. The test now compares 3 h with a further 9 h, at the same bound.
+stayed within 0.2% for 22 hours. The test now compares 3 h with a further 9 h, at the same bound. The step was from 6.50 to 7.23 MB, in
+the directory as a whole; its file was not identified. The test limits it to one snapshot threshold.
 
 **Test.** `Balance.ExtraShedOfTwoLinesDoesNotCountTowardsALaterLoss`.

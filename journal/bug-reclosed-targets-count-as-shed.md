@@ -10,7 +10,8 @@
 where the over-frequency reclose may have closed it. A later close is still taken for a crew's.
 
 **Failed attempt.** Replacing at once caused needless make-ups in about a fifth of the simulator's seeds, where a crew returns the element and
-closes the feeders together. Every lost element must now be measured out of service after the close.
+closes the feeders together. Every lost element must now be measured out of service after the close. Judging that by the
+sample's own time failed the original case, so an open position counts when it is received.
 
 Two tests had relied on the old count. One now subtracts the reclosed load, and the other returns the unit before it closes the feeders.
 

@@ -13,7 +13,10 @@ TEST(LongRun, DiskUseAndTheLogToReplayStopGrowing) {
     LongRun run(*get_test_model(), directory.get_path(),
                 {.snapshot_threshold_bytes = threshold_bytes}, {.event_count = 20});
     // The files reach their largest size in steps, over many snapshots.
-    run.run_for(3h);
+    run.run_for(1h);
+    const std::uintmax_t first_hour_bytes = run.max_disk_bytes;
+    run.run_for(2h);
+    EXPECT_LT(run.max_disk_bytes, first_hour_bytes + threshold_bytes);
     const std::uintmax_t early_bytes = run.max_disk_bytes;
     run.run_for(9h);
     EXPECT_LT(run.max_disk_bytes, early_bytes + early_bytes / 10);

@@ -129,7 +129,9 @@ TimePoint find_outage_measurement_time(const ControllerContext& context,
     TimePoint measured_at{};
     for (const PointRecord* const point : get_element_points(context, event->record)) {
       if (!point->is_closed || std::abs(point->value) <= max_idle_power * point->scale) {
-        measured_at = std::max(measured_at, point->value_at);
+        // A device repeats an unchanged open position with its first time.
+        const bool is_open = !point->is_closed && !point->fault;
+        measured_at = std::max(measured_at, is_open ? point->received_at : point->value_at);
       }
     }
     earliest = std::min(earliest, measured_at);

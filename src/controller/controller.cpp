@@ -238,7 +238,6 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   if (auto request = model_recovery_.take_request(now)) {
     submit_request(std::move(*request), monotonic);
   }
-  scheduler_.set_reserved_surplus_mw(forwarder_.get_reserved_surplus_mw());
   scheduler_.advance(
       coverage_.is_sufficient() && clock_.is_confirmed() && !model_recovery_.is_commit_pending(now),
       now);

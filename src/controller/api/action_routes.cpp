@@ -105,9 +105,9 @@ Reply shed_manually(Context& context, const Request& request) {
   if (!load_mw.is_number() || load_mw.get<double>() <= 0) {
     throw InputError("load_mw is {:.40}, but must be a positive number", load_mw.dump());
   }
+  const Duration deadline = read_monotonic_clock() + outcome_timeout;
   const CommandResult result =
       execute_command(context, request, ShedManually{load_mw, find_zone_member(context, request)});
-  const Duration deadline = read_monotonic_clock() + outcome_timeout;
   const BlockingSection blocking;
   Json command = read_command(context, result);
   while (command["state"] == "in_progress" && read_monotonic_clock() < deadline) {

@@ -1,6 +1,5 @@
 #include "controller/backup_shed/shed_state.hpp"
 
-#include "arming/analysis/surplus_limit.hpp"
 #include "controller/backup_shed/false_contacts.hpp"
 #include "controller/backup_shed/shed_account.hpp"
 #include "controller/state/feeder_set.hpp"
@@ -15,6 +14,8 @@ namespace {
 
 /// A restoration ends the make-up, so it waits this long for evidence.
 constexpr Duration evidence_timeout = 3s;
+/// Allows for a change of the frequency between a table's snapshot and the relief.
+constexpr double reserve_factor = 1.1;
 
 void add_event_imbalances(const ControllerContext& context, const EventLog& log,
                           GridSnapshot& snapshot) {
@@ -156,31 +157,6 @@ GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventReg
     snapshot.feeders[feeder].is_sheddable = false;
   }
   return snapshot;
-}
-
-TableId choose_next_event_table(const ControllerContext& context, const EventRegistry& registry,
-                                TimePoint now) {
-  const TablePointer active = context.get_history().find_active_table(now);
-  if (!active) {
-    return {};
-  }
-  const TableId chosen =
-      registry.get_log().choose_table({.detected_at = now, .table = active->image.id});
-  return chosen.version == default_version ? active->image.id : chosen;
-}
-
-double compute_unpromised_surplus_mw(const ControllerContext& context,
-                                     const EventRegistry& registry, TimePoint now) {
-  const auto& tables = context.get_history().tables;
-  float promised_mw = 0;
-  for (auto table = tables.lower_bound(choose_next_event_table(context, registry, now));
-       table != tables.end(); ++table) {
-    if (table->first.version != default_version) {
-      promised_mw = std::max(promised_mw, decode_stored_details(*table->second).safe_surplus_mw);
-    }
-  }
-  return compute_measured_surplus_mw(context.model, take_shed_snapshot(context, registry, now)) -
-         promised_mw;
 }
 
 }  // namespace ras

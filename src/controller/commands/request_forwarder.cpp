@@ -1,6 +1,5 @@
 #include "controller/commands/request_forwarder.hpp"
 
-#include "controller/backup_shed/shed_state.hpp"
 #include "controller/commands/request_decision.hpp"
 
 namespace ras {
@@ -14,26 +13,7 @@ RequestAnswer make_unavailable(const OperatorRequest& request, std::string messa
   return {request.request_id, {CommandStatus::unavailable, std::move(message)}};
 }
 
-/// A manual shed waits for its table until this time, which leaves time for the commit.
-TimePoint get_reservation_deadline(const OperatorRequest& request) {
-  return request.attribution.time + RequestForwarder::get_timeout(request) - 700ms;
-}
-
 }  // namespace
-
-Duration RequestForwarder::get_timeout(const OperatorRequest& request) {
-  return std::holds_alternative<ShedManually>(request.command)
-             ? std::max(timeout, timing::table_period + timing::snapshot_lead + 1600ms)
-             : timeout;
-}
-
-double RequestForwarder::get_reserved_surplus_mw() const {
-  double load_mw = 0;
-  for (const auto& [request_id, reservation] : reservations_) {
-    load_mw += reservation.load_mw;
-  }
-  return reserve_factor * load_mw;
-}
 
 TimePoint RequestForwarder::get_earliest_send_time(TimePoint now) const {
   if (advanced_at_ < now - min_pause) {
@@ -66,7 +46,7 @@ void RequestForwarder::record_request(OperatorRequest request) {
 
 void RequestForwarder::handle_forwarded_request(OperatorRequest request) {
   const bool is_known =
-      request.request_id == proposed_id_ || reservations_.contains(request.request_id) ||
+      request.request_id == proposed_id_ ||
       std::ranges::count(queue_, request.request_id, &OperatorRequest::request_id) > 0;
   if (!is_known && queue_.size() < max_pending_count) {
     queue_.push_back(std::move(request));
@@ -75,7 +55,6 @@ void RequestForwarder::handle_forwarded_request(OperatorRequest request) {
 
 void RequestForwarder::handle_answer(const RequestAnswer& answer) {
   proposed_refusals_.erase(answer.request_id);
-  reservations_.erase(answer.request_id);
   if (proposed_id_ == answer.request_id) {
     proposed_id_.reset();
   }
@@ -102,7 +81,7 @@ void RequestForwarder::advance(TimePoint now) {
     }
     if (result) {
       add_answer({request.request_id, *result});
-    } else if (std::chrono::abs(now - *submission.submitted_at) >= get_timeout(request)) {
+    } else if (std::chrono::abs(now - *submission.submitted_at) >= timeout) {
       add_answer(make_unavailable(request,
                                   "no leader decided the request in time, so its outcome is "
                                   "unknown; repeat it with the same request ID"));
@@ -125,32 +104,10 @@ void RequestForwarder::advance(TimePoint now) {
   if (!context_.consensus.is_ready_leader) {
     queue_.clear();
     proposed_refusals_.clear();
-    reservations_.clear();
     proposed_id_.reset();
   }
-  review_reservations(now);
   while (!queue_.empty() && (!proposed_id_ || proposal_timeout_.is_due(now))) {
     decide_next_request(now);
-  }
-}
-
-bool RequestForwarder::needs_reservation(const std::string& request_id, double load_mw,
-                                         TimePoint now) const {
-  const auto reservation = reservations_.find(request_id);
-  return (reservation == reservations_.end() ||
-          choose_next_event_table(context_, registry_, now).snapshot_time <=
-              reservation->second.reserved_at) &&
-         load_mw > compute_unpromised_surplus_mw(context_, registry_, now);
-}
-
-void RequestForwarder::review_reservations(TimePoint now) {
-  for (auto& [request_id, reservation] : reservations_) {
-    if (reservation.request &&
-        (now >= get_reservation_deadline(*reservation.request) || now < reservation.reserved_at ||
-         choose_next_event_table(context_, registry_, now).snapshot_time >
-             reservation.reserved_at)) {
-      queue_.push_back(*std::exchange(reservation.request, std::nullopt));
-    }
   }
 }
 
@@ -160,27 +117,14 @@ void RequestForwarder::decide_next_request(TimePoint now) {
   // A late copy of a request that has been answered as unavailable must not act much later.
   const bool is_stale = !std::holds_alternative<OverrideRecovery>(request.command) &&
                         !std::holds_alternative<EndSession>(request.command) &&
-                        now > request.attribution.time + get_timeout(request);
+                        now > request.attribution.time + timeout;
   if (is_stale || find_result(request)) {
-    reservations_.erase(request.request_id);
     return;
   }
   const auto refusal = proposed_refusals_.find(request.request_id);
   CommandResult result = refusal != proposed_refusals_.end()
                              ? refusal->second
                              : decide_request(context_, registry_, request, now);
-  if (result.status == CommandStatus::committed &&
-      std::holds_alternative<ShedManually>(request.command) &&
-      needs_reservation(request.request_id, result.load_mw, now)) {
-    if (now < get_reservation_deadline(request)) {
-      Reservation& reservation = reservations_[request.request_id];
-      reservation = {result.load_mw, now, std::move(request)};
-      return;
-    }
-    result = {CommandStatus::refused,
-              "no table that allows for this shed came into use in time, so a contingency after it "
-              "could cause over-frequency; request it again"};
-  }
   if (result.status == CommandStatus::committed) {
     proposed_id_ = request.request_id;
     proposal_timeout_.restart(now);

@@ -13,14 +13,9 @@ namespace ras {
 /// caller then reads its own write. A refusal is a log entry too, and the first entry for a request
 /// ID is its result, whichever copy or leader it comes from. The leader accepts one request at a
 /// time, each on the state that the one before has left.
-///
-/// A table promises the whole safe surplus to new events. So the leader decides a manual shed only
-/// once a table that reserves its load is in use.
 class RequestForwarder {
  public:
   static constexpr Duration timeout = 5s;
-  /// Longer than timeout only for a manual shed, with a table period above the default.
-  static Duration get_timeout(const OperatorRequest& request);
 
   RequestForwarder(const ControllerContext& context, const EventRegistry& registry)
       : context_(context), registry_(registry) {}
@@ -36,8 +31,6 @@ class RequestForwarder {
   /// A result from the log.
   void handle_answer(const RequestAnswer& answer);
   void advance(TimePoint now);
-  /// What the next table must leave for the manual sheds that are not committed yet.
-  double get_reserved_surplus_mw() const;
 
   std::vector<RequestAnswer> take_answers() { return std::exchange(answers_, {}); }
   /// Answers a request that was not submitted.
@@ -51,18 +44,8 @@ class RequestForwarder {
     RateLimit repeats{500ms};
   };
 
-  struct Reservation {
-    double load_mw = 0;
-    TimePoint reserved_at{};
-    /// Present while the request waits outside queue_.
-    std::optional<OperatorRequest> request;
-  };
-
   std::optional<CommandResult> find_result(const OperatorRequest& request) const;
   void decide_next_request(TimePoint now);
-  /// Whether a manual shed of load_mw must wait for another table.
-  bool needs_reservation(const std::string& request_id, double load_mw, TimePoint now) const;
-  void review_reservations(TimePoint now);
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
@@ -73,8 +56,6 @@ class RequestForwarder {
   std::optional<std::string> proposed_id_;
   /// By request ID, until they are applied. A later copy of such a request is refused too.
   std::map<std::string, CommandResult> proposed_refusals_;
-  /// By request ID, until the request is answered.
-  std::map<std::string, Reservation> reservations_;
   RateLimit proposal_timeout_{timeout};
   TimePoint advanced_at_ = no_deadline;
   TimePoint paused_at_{};

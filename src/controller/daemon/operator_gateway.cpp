@@ -27,13 +27,12 @@ bool OperatorGateway::confirm_view(Duration timeout) {
 CommandResult OperatorGateway::execute_request(OperatorRequest request) {
   const auto caller = std::make_shared<std::promise<CommandResult>>();
   std::future<CommandResult> result = caller->get_future();
-  const Duration timeout = RequestForwarder::get_timeout(request);
   mailbox_.post([this, caller, request = std::move(request)] {
     callers_.emplace(request.request_id, caller);
     controller_.submit_request(request, read_monotonic_clock());
   });
   // The controller answers within its own timeout, unless it is stopping.
-  if (result.wait_for(timeout + 1s) != std::future_status::ready) {
+  if (result.wait_for(RequestForwarder::timeout + 1s) != std::future_status::ready) {
     return {CommandStatus::unavailable, "the controller did not answer"};
   }
   return result.get();

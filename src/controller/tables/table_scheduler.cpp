@@ -198,7 +198,6 @@ void TableScheduler::start_table(TimePoint now) {
 void TableScheduler::take_snapshot(const Slot& slot) {
   slot_ = slot;
   planned_snapshot_ = restorations_.take_planned_snapshot(slot.snapshot_time);
-  planned_snapshot_.reserved_surplus_mw += reserved_surplus_mw_;
   planned_snapshot_.capped_feeders = list_capped_feeders(context_, details_cache_);
   planned_snapshot_.zone_drifts = drift_meter_.compute_zone_drifts(
       newest_ ? std::span(newest_->details->zone_drifts) : std::span<const float>{});

@@ -39,8 +39,6 @@ class TableScheduler {
   /// Sets or erases an item of TableHeader::substation_zones. A local default that lacks one is
   /// replaced.
   void set_substation_zone(SubstationId substation, std::optional<ZoneId> zone);
-  /// The next tables keep this much of the safe surplus from new events.
-  void set_reserved_surplus_mw(double surplus_mw) { reserved_surplus_mw_ = surplus_mw; }
   /// Keeps new versions above one that a log or a field node holds.
   void reserve_version(Version version);
   Version get_highest_version() const { return highest_version_; }
@@ -95,7 +93,6 @@ class TableScheduler {
   Slot slot_;
   /// The snapshot of slot_, and the losses that latest_snapshot_ adds to it.
   GridSnapshot planned_snapshot_;
-  double reserved_surplus_mw_ = 0;
   std::vector<UnsettledLoss> applied_losses_;
   /// The leader's table for slot_, from its computation until its proposal.
   std::optional<ComputationResult> candidate_;

@@ -123,6 +123,8 @@ def test_functional_test_what_if_and_manual_shed(cluster, console):
 
     shed_at_us = cluster.read_api("/status")["time_us"]
     wait_until(lambda: cluster.read_api("/status")["active_table"]["snapshot_time_us"] > shed_at_us)
+    # A restoration is refused for the 3 s in which the shed's order is repeated.
+    wait_until(lambda: cluster.read_api("/status")["time_us"] > shed_at_us + 3_200_000)
     trip_count = len(list_operations(cluster, "trip"))
     console.wait_for_text(f"{trip_count} feeders shed", "#status")
     console.click("Restore all")

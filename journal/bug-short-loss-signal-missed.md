@@ -15,6 +15,7 @@ An independent tester of the fixes (a model) found more faults:
 - Every signalled loss made the relay wait for a rise of its value. A block between two scans has none, so the next loss was missed.
 - Reverse power counted as that rise, so the breaker's opening was a second event.
 - A supply that settled at 60% was not watched for 60 s. It is now in service after 2.5 s without a fall.
+- A block, and its opening 1.2 s later, were two losses if the value lagged: 473 MW for 210. A low power element now keeps the relay from voting for 2.5 s.
 
 **Limit.** A spurious pulse on two relays and a dip of a fifth within 2 s look like a turbine trip.
 

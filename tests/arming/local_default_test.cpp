@@ -51,6 +51,9 @@ TEST_F(LocalDefaultTest, ShedsTheSummedLossLessOneHeadroomAtEveryLoad) {
 }
 
 TEST_F(LocalDefaultTest, RoundingKeepsTheLargestLossWithinTheSecurityLimit) {
+  // One large feeder at each substation.
+  model = sim::generate_grid({16, 4, 16, 8}, 1);
+  settings = make_default_settings(model);
   const double nominal_mw = get_import_mw({0});
   for (int extra_mw = 0; extra_mw < 40; extra_mw += 5) {
     model.generators[model.contingencies[0].element].output_mw = nominal_mw + extra_mw;

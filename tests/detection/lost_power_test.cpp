@@ -94,6 +94,14 @@ TEST_F(LostPowerTest, TheRestOfAPartialRunDownIsAnotherLoss) {
   EXPECT_EQ(events[1].power_kw, 90'000);
 }
 
+TEST_F(LostPowerTest, ABlockAndItsOpeningAreOneLossWhileTheValueLags) {
+  publish_for({{loss_signal, 1}, {power_element, 0}}, 100ms);
+  publish_for({{loss_signal, 0}}, 800ms);
+  publish_for({{value, 0}}, 300ms);
+  publish_for(opening, 1s);
+  EXPECT_THAT(events, SizeIs(1));
+}
+
 TEST_F(LostPowerTest, ReversePowerAfterARunDownIsNoRestart) {
   publish_for({{loss_signal, 1}}, 200ms);
   for (const double power_mw : {100, 0, -3}) {

@@ -80,7 +80,9 @@ void RelayChannel::add_reading(const RelayReading& reading, Duration received_at
     run_down_mw_.reset();
   }
   // A loss signal can be a pulse, which ends before the power does.
-  if (suspended_at_ && !is_switched_off(received_at) &&
+  const bool may_value_lag = lost_at_ && histories_[power_element].is_low(received_at) &&
+                             received_at - *lost_at_ <= run_down_settling_time;
+  if (suspended_at_ && !is_switched_off(received_at) && !may_value_lag &&
       (!run_down_mw_ || received_at - *suspended_at_ > restart_window) &&
       received_at - min_power_time >=
           std::max({*suspended_at_, histories_[position].get_change_time(),

@@ -1,17 +1,12 @@
-# The make-up stopped while an overload remained
+# The make-up stops while an overload remains
 
-**Found by** the project's [review of the make-up](makeup-evidence.md).
+**Found by** the project's [review of the make-up](makeup-evidence.md). It is open.
 
-**How it showed.** With a jammed target and 10% more load, a line's make-up ended at the entry's MW, and a branch stayed at 106.8%.
+**How it shows.** With a jammed target and 10% more load, a line's make-up ends at the entry's MW, and a branch stays at 106.8%.
 
-**Cause.** The 5% bound on overlapping contingencies was applied to single events too.
+**Cause.** The make-up keeps within the 5% bound of P5.
 
-**Fix.** For an event that no other overlaps, the make-up goes on if that ends a measured overload. The excess is a surplus that the
-tables have promised to new events, so it is deferred until a table has reserved it, like withheld relief.
+**Failed attempt.** For an event that no other overlaps, the make-up went on against a measured overload. An independent tester of the fixes (a model)
+showed that an unrelated overload in another zone then doubled the shed, 33.9 MW for 17, and remained. The change also broke P5, so it was undone.
 
-**Failed attempt.** Reserving only once the flows were trusted again, 1.6 s after the last switching, left the overload for over 6 s.
-The reservation now starts at once, and only the order waits for the measurement.
-
-**Still open.** For overlapping events the bound is a promise, so it holds, and `shed_incomplete` reports the overload.
-
-**Tests.** `Makeup.OverloadThatNeedsMoreThanTheEntryIsRelieved`, and the expected failure `OverloadThatNeedsMoreThanACombinedEntryIsRelieved`.
+**Test.** `Makeup.OverloadThatNeedsMoreThanTheEntryIsRelieved`, expected to fail.

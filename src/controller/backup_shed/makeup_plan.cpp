@@ -61,19 +61,6 @@ double sum_caps_mw(const Settings& settings, std::span<const EventPointer> episo
   return total_mw;
 }
 
-bool has_measured_overload(const GridModel& model, const GridSnapshot& state,
-                           std::span<const double> planned_flows_mw) {
-  for (std::size_t branch = 0; branch < state.branches.size(); ++branch) {
-    const double rating_mw = model.branches[branch].emergency_rating_mw;
-    if (rating_mw > 0 && state.branches[branch].is_trusted &&
-        std::abs(state.branches[branch].mw) >
-            std::max(rating_mw, std::abs(planned_flows_mw[branch]))) {
-      return true;
-    }
-  }
-  return false;
-}
-
 class MakeupPlan {
  public:
   MakeupPlan(const GridModel& model, const MakeupInputs& inputs)
@@ -111,44 +98,28 @@ class MakeupPlan {
     // What was shed for an element that has returned, or is disarmed, need not relieve the others.
     // Load that has closed since the table's snapshot can undo the entry's relief.
     const double relief_mw = latest.entry.load_mw - demand.required_mw + shortfall.reclosed_mw;
-    const double cap_room_mw = sum_caps_mw(settings, demand.episode) - demand.required_mw;
-    const double max_excess_mw = std::min(
-        tolerance_mw + (1 + max_shed_error) * latest.entry.withheld_mw + relief_mw, cap_room_mw);
+    const double max_excess_mw =
+        std::min(tolerance_mw + (1 + max_shed_error) * latest.entry.withheld_mw + relief_mw,
+                 sum_caps_mw(settings, demand.episode) - demand.required_mw);
     const auto is_supply = [&](const EventPointer& event) {
       return model_.contingencies[event->record.id.contingency].kind != ContingencyKind::line;
     };
-    const std::vector<FeederId> candidates = list_candidates(shortfall, std::nullopt);
-    MakeupTarget target{
-        .planned_flows_mw = compute_planned_flows(model_, shortfall),
-        .missing_mw = missing_mw,
-        .tolerance_mw = tolerance_mw,
-        .max_mw = missing_mw + shortfall.uncommanded_mw + max_excess_mw,
-        .has_lost_supply = std::ranges::any_of(demand.episode, is_supply),
-        .min_relief = settings.min_relief_percent / 100,
-        .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty()};
-    MakeupSelection selection = select_makeup(model_, point_, candidates, target);
+    MakeupSelection selection = select_makeup(
+        model_, point_, list_candidates(shortfall, std::nullopt),
+        {.planned_flows_mw = compute_planned_flows(model_, shortfall),
+         .missing_mw = missing_mw,
+         .tolerance_mw = tolerance_mw,
+         .max_mw = missing_mw + shortfall.uncommanded_mw + max_excess_mw,
+         .has_lost_supply = std::ranges::any_of(demand.episode, is_supply),
+         .min_relief = settings.min_relief_percent / 100,
+         .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty()});
     // The entry's own MW were in its table's budget.
     const double entry_mw =
         missing_mw + relief_mw > 0 && (is_short(shortfall) || shortfall.reclosed_mw > 0)
             ? missing_mw + relief_mw + tolerance_mw
             : 0;
-    double allowed_mw = std::max(std::min(entry_mw, max_shed_mw_), free_surplus_mw_);
-    // Replacements can give less relief for each MW than the targets. More than the entry is shed
-    // only if that ends a measured overload. The tables reserve it while the flows settle.
-    if (shortfall.may_exceed_entry && selection.feeders.empty() && !selection.is_sufficient) {
-      const bool is_measured =
-          has_measured_overload(model_, inputs_.state, target.planned_flows_mw);
-      if (is_measured || inputs_.state.time < demand.last_command_at + get_max_value_age()) {
-        target.max_mw = missing_mw + shortfall.uncommanded_mw +
-                        std::min(cap_room_mw, compute_quiet_surplus_mw(model_, inputs_.state));
-        MakeupSelection extended = select_makeup(model_, point_, candidates, target);
-        if (extended.is_sufficient) {
-          selection.feeders = std::move(extended.feeders);
-          allowed_mw = is_measured ? free_surplus_mw_ : 0;
-        }
-      }
-    }
-    const double deferred_mw = defer_feeders(allowed_mw, selection.feeders);
+    const double deferred_mw = defer_feeders(
+        std::max(std::min(entry_mw, max_shed_mw_), free_surplus_mw_), selection.feeders);
     return {.excluded_feeders = shortfall.failed_feeders,
             .order = {.feeders = std::move(selection.feeders),
                       .event = latest.record,

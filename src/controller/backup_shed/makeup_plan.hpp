@@ -15,8 +15,6 @@ struct Shortfall {
   double uncommanded_mw = 0;
   /// The load of the feeders that demand.table takes as open, and that closed by the event.
   double reclosed_mw = 0;
-  /// No other event overlaps this one, so no combined entry bounds the relief of an overload.
-  bool may_exceed_entry = false;
 };
 
 struct MakeupInputs {

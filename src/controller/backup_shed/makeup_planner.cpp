@@ -141,11 +141,6 @@ void MakeupPlanner::advance(TimePoint now) {
     if (are_flows_steady && !shortfall.demand.action && !shortfall.demand.is_relief_only) {
       shortfall.reclosed_mw = sum_reclosed_mw(context_, shortfall.demand, *shortfall.details);
     }
-    const std::vector<EventPointer>& episode = shortfall.demand.episode;
-    shortfall.may_exceed_entry =
-        episode.size() == 1 && episode.front()->carried_events.empty() &&
-        !registry_.has_event_within(
-            now - episode.front()->record.detected_at - timing::trip_deadline, now);
   }
   std::erase_if(inputs.shortfalls, [&](const Shortfall& shortfall) {
     return is_settled(shortfall, are_flows_steady);

@@ -12,6 +12,9 @@ has a low `stNum` for its `t`, and a step of the clock a high one, so both are f
 **Rejected.** Refusing every earlier `t` shuts out a relay that restarts without a time source, for good. Remembering the states of a
 wrong clock shuts out its second restart, which repeats them. A set of exact states covers only minutes of a scanning device.
 
+**Failed attempt.** The first fix refused a relay that reset its counters in its first state and kept `t`, so a loss was missed. An independent tester
+of the fixes (a model) showed that. State 1 is now accepted again while it is the latest.
+
 **Cost.** 2.5 kB for each subscription.
 
 **Limit.** A message from before the daemon's start, or from a clock that is over 60 s off, still looks like a restart.

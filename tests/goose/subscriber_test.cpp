@@ -188,6 +188,13 @@ TEST_F(SubscriberTest, RefusesAReplayFromBeforeTheSubscribersStart) {
   EXPECT_KNOWN_BUG(deliver_message(5, 0, -1h).samples.empty());
 }
 
+TEST_F(SubscriberTest, FollowsAResetOfTheCountersThatKeepsTheFirstStatesTime) {
+  deliver_message(1, 500);
+  now += 1min;
+  EXPECT_FALSE(deliver_message(1, 0).drop);
+  EXPECT_FALSE(deliver_message(1, 1).drop);
+}
+
 TEST_F(SubscriberTest, FollowsRestartsThatRepeatEarlierTimes) {
   // The second run starts from a saved time, and the last two from the same reset clock.
   for (const Duration first_time : {0s, 900s, -1'000'000s, -1'000'000s}) {

@@ -18,6 +18,10 @@ ReplayWindow::ReplayWindow() {
 
 bool ReplayWindow::contains_message(const Pdu& pdu) const {
   const State state{pdu.changed_at, pdu.state_number};
+  // A publisher can reset its counters and keep t. Repeating its latest state changes no input.
+  if (state.number == 1 && !ranges_.empty() && ranges_.back().last == state) {
+    return false;
+  }
   const auto is_in_range = [&](const Range& range) {
     if (state == range.last) {
       return static_cast<std::int32_t>(pdu.sequence_number - range.sequence_number) <= 0;

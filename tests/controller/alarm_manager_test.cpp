@@ -93,6 +93,14 @@ TEST_F(SilentNodeAlarm, ARestartedLeaderKeepsTheAcknowledgementToo) {
   EXPECT_TRUE(get_alarm(get_leader()).acknowledgement);
 }
 
+TEST_F(SilentNodeAlarm, ALeaderThatLosesTheFieldRemovesNoAcknowledgement) {
+  const std::uint32_t follower = get_follower();
+  ASSERT_TRUE(get_alarm(follower).acknowledgement);
+  nodes[get_leader()].is_cut_from_field = true;
+  run_with_heartbeats(8);
+  EXPECT_TRUE(get_alarm(follower).acknowledgement);
+}
+
 TEST_F(SilentNodeAlarm, AFollowerThatHearsTheFieldAgainRegainsTheAcknowledgement) {
   const std::uint32_t follower = get_follower();
   cut_follower_from_field();

@@ -89,7 +89,25 @@ TEST_F(Makeup, OverloadThatNeedsMoreThanTheEntryIsRelieved) {
   jammed_feeders = {list_targets(line).front()};
   grid.step_load(10);
   shed_for(line);
+  const double stepped_entry_mw = shed_mw + grid.get_feeder_load_mw(*jammed_feeders.begin());
+  execute_orders_for(2s);
+  EXPECT_TRUE(has_alarm(0, alarm_names::shed_incomplete));
+  execute_orders_for(4s);
+  EXPECT_LE(shed_mw, 1.05 * stepped_entry_mw);
+  EXPECT_LE(grid.get_max_frequency_hz(), 51.5);
+  EXPECT_TRUE(has_alarm(0, alarm_names::shed_incomplete));
+  EXPECT_KNOWN_BUG(grid.get_max_loading_percent() <= 100);
+}
+
+TEST_F(Makeup, OverloadThatNeedsMoreThanACombinedEntryIsRelieved) {
+  const std::vector<ContingencyId> lines = list_armed_lines();
+  jammed_feeders = {list_targets(lines.front()).front()};
+  grid.step_load(10);
+  shed_for(lines.front());
+  shed_for(lines.back());
+  const double stepped_entry_mw = shed_mw + grid.get_feeder_load_mw(*jammed_feeders.begin());
   execute_orders_for(6s);
+  EXPECT_LE(shed_mw, 1.05 * stepped_entry_mw);
   EXPECT_TRUE(has_alarm(0, alarm_names::shed_incomplete));
   EXPECT_KNOWN_BUG(grid.get_max_loading_percent() <= 100);
 }

@@ -46,6 +46,11 @@ TEST_F(Requests, FollowerAnswersAChangeOnceItCanBeReadThere) {
   EXPECT_EQ(newest->image.header.default_table, get_history().default_table->image.id);
 }
 
+TEST_F(Requests, RestorationIsRefusedWhileAManualShedOrderIsLive) {
+  execute(0, ShedManually{30});
+  EXPECT_THAT(execute(0, RestoreFeeders{}).message, testing::HasSubstr("still being carried out"));
+}
+
 TEST_F(Requests, RepeatReturnsTheFirstResultAndAConcurrentEditConflicts) {
   EXPECT_EQ(execute(0, make_gain_change(0, 1.2), "first").status, CommandStatus::committed);
   EXPECT_EQ(execute(1, make_gain_change(0, 1.2), "first").status, CommandStatus::committed);

@@ -51,6 +51,14 @@ TEST_F(RetiredSite, LossOnATableOfTheEarlierModelIsReportedAndStored) {
 TEST_F(RetiredSite, NoticeIsDroppedAlthoughASubstationHoldsTheEarlierDefault) {
   run_for(30s);
   EXPECT_FALSE(is_notice_accepted(provisioned_default->image.id));
+  const EventRecord confirmed{{contingency, 1}, get_now()};
+  confirm_trip(confirmed, 0);
+  // The report of one substation is stored after 10 s.
+  for (int repeat = 0; repeat < 12; ++repeat) {
+    run_for(1s);
+    confirm_trip(confirmed, 0);
+  }
+  EXPECT_NE(get_history().find_event(confirmed.id), nullptr);
 }
 
 TEST_F(RetiredSite, NoticeIsDroppedOnceNoSubstationCanActOnIt) {

@@ -33,11 +33,21 @@ TEST_F(ShedBounds, ManualShedAndLinesOnOneTableShareTheSafeSurplus) {
   }
   execute(get_leader(), ShedManually{0.9 * details.safe_surplus_mw});
   execute_orders_for(300ms);
+  ASSERT_GT(shed_mw, 0.85 * details.safe_surplus_mw);
   for (const ContingencyId line : lines) {
     shed_for(line);
   }
   execute_orders_for(10s);
   EXPECT_KNOWN_BUG(grid.get_max_frequency_hz() <= 51.5);
+}
+
+TEST_F(ShedBounds, ManualShedAgainstADeficitWaitsForNoTable) {
+  run_for(4s);
+  grid.trip_element(find_large_contingency());
+  run_for(1s);
+  const TimePoint requested_at = get_now();
+  EXPECT_EQ(execute(get_leader(), ShedManually{40}).status, CommandStatus::committed);
+  EXPECT_LT(get_now() - requested_at, 200ms);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "scheme/protocol/target_bitmap.hpp"
 #include "tests/field/substation_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -42,6 +43,30 @@ TEST_F(DefaultEngineTest, ShedsItsPartOfTheSummedLossesOnce) {
   ++event.id.sequence;
   EXPECT_THAT(deliver_event(), IsEmpty());
   EXPECT_THAT(lose_power(0, 90'000), ElementsAre(2, 3));
+}
+
+TEST_F(DefaultEngineTest, NewFilesProtectAFeederThatTheStoredDefaultDoesNot) {
+  const auto make_default = [&](std::vector<FeederId> feeders) {
+    return TableImage{.common = encode_default_common({layout.feeder_count, 1, 10'000, 500'000, 700,
+                                                       1100, 50'000, 30'000, 60'000}),
+                      .zones = {encode_default_zone({.protected_feeders = std::move(feeders)})}};
+  };
+  const auto run_stage = [&](const StoredFiles& stored) {
+    node = std::make_unique<SubstationNode>(
+        NodeId{Role::substation, 0}, layout, 0,
+        std::vector<FeederConfig>{{9, UnderfrequencyStage{49, 100ms}}}, make_default({9}), stored,
+        ClockReading{now, TimePoint(now)});
+    for (int step = 0; step < 10; ++step) {
+      deliver_sample({{PointKind::frequency, 0}, 48.7F});
+      advance_to(now + 100ms);
+    }
+    return take_commands();
+  };
+  ASSERT_THAT(run_stage({}), IsEmpty());
+  TableImage older_default = make_default({});
+  older_default.id.snapshot_time = TimePoint(1s);
+  const auto commands = run_stage({{}, encode_table_image(older_default)});
+  EXPECT_KNOWN_BUG(commands.empty());
 }
 
 TEST_F(DefaultEngineTest, BreakerThatHasFailedOnceIsUsedLast) {

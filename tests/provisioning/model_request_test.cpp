@@ -124,6 +124,8 @@ TEST_F(ModelRequestTest, ACaseWithAnotherCapacityIsRefused) {
   EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("capacity_mw")));
   model.generators[0].capacity_mw = 200;
   EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("capacity_mw")));
+  model.generators[0].capacity_mw = 250;
+  EXPECT_EQ(make_request().successor.generators[0].capacity_mw, 250);
 }
 
 TEST_F(ModelRequestTest, ACaseDoesNotConvertAnInterconnectorToAGenerator) {

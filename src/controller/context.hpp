@@ -41,6 +41,8 @@ struct ControllerContext {
   const NodeClock& clock;
   Outbox& outbox;
   const ReportIntervals& report_intervals;
+  /// Of the newest users file that this controller or a peer has read. Never null.
+  std::shared_ptr<const AccountList> accounts = std::make_shared<const AccountList>();
 
   const History& get_history() const { return state.get_history(); }
   const PointRecord& get_feeder_point(FeederId feeder) const {

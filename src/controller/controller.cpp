@@ -230,6 +230,7 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   tracker_.scan_log(raft_);
   registry_.advance(now);
   coverage_.advance(now);
+  account_exchange_.advance(now);
   if (coverage_.should_resign_leadership(now) ||
       (controller_count_ > 1 && scheduler_.is_computation_stalled(now))) {
     raft_.resign_leadership();
@@ -388,6 +389,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   }
   status.is_field_unknown =
       monotonic < started_at_ + FieldMonitor::silence_time && view_.field->has_silent_node();
+  view_.accounts = context_.accounts;
   view_.alarms = alarm_manager_.get_alarms();
   view_.grid_snapshot = scheduler_.get_latest_snapshot();
   return std::make_shared<const ControllerView>(view_);

@@ -17,6 +17,7 @@
 #include "controller/alarms/meter_balance.hpp"
 #include "controller/archive_queue.hpp"
 #include "controller/backup_shed/makeup_planner.hpp"
+#include "controller/commands/account_exchange.hpp"
 #include "controller/commands/command_tracker.hpp"
 #include "controller/commands/order_dispatcher.hpp"
 #include "controller/commands/override_journal.hpp"
@@ -100,6 +101,7 @@ class Controller {
   }
   void handle_computation_result(ComputationResult result, Duration monotonic);
   void submit_request(OperatorRequest request, Duration monotonic);
+  void add_accounts(AccountList accounts) { account_exchange_.add_list(std::move(accounts)); }
   /// Call about once a second.
   void observe_wall_clock(Duration monotonic, TimePoint wall);
   /// Call at the start, and after the keys behind ControllerSetup::sign_fragments have changed.
@@ -198,6 +200,7 @@ class Controller {
                                   details_cache_};
   RequestForwarder forwarder_{context_, registry_};
   OverrideJournal override_journal_{context_, forwarder_, raft_};
+  AccountExchange account_exchange_{context_, controller_count_};
   EpisodeAlarms episode_alarms_;
   MeterBalance meter_balance_;
   DefaultMonitor default_monitor_;

@@ -173,6 +173,8 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
     is_tick_requested_ = true;
   } else if (const auto* const report = std::get_if<CoverageReport>(&*message)) {
     coverage_.handle_report(received.peer, *report, now);
+  } else if (auto* const accounts = std::get_if<AccountReport>(&*message)) {
+    account_exchange_.handle_report(received.peer, std::move(*accounts));
   } else if (const auto* const end = std::get_if<OccurrenceEnd>(&*message)) {
     if (!alarm_manager_.is_acknowledgement_current(*end)) {
       outbox_.proposals.emplace_back(RemoveAcknowledgement{end->alarm_key, end->acknowledged_at});

@@ -118,6 +118,8 @@ struct ControllerView {
   std::map<EventId, std::shared_ptr<const TrackedEvent>> tracked_events;
   /// The grid as this controller last saw it for a table; null before the first.
   std::shared_ptr<const GridSnapshot> grid_snapshot;
+  /// See ControllerContext::accounts.
+  std::shared_ptr<const AccountList> accounts = std::make_shared<const AccountList>();
 };
 
 }  // namespace ras

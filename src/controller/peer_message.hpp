@@ -43,10 +43,19 @@ struct OccurrenceEnd {
   RAS_FIELDS(alarm_key, acknowledged_at, ended_at)
 };
 
+/// To every peer: the newest revision of the users file that the sender knows.
+struct AccountReport {
+  std::uint64_t revision = 0;
+  /// In reply to a report of an earlier revision.
+  std::optional<AccountList> accounts;
+
+  RAS_FIELDS(revision, accounts)
+};
+
 /// A follower forwards OperatorRequests, and the RecordTrips that the leader seems not to have
 /// received itself. The index of an alternative is its wire type: append only.
 using PeerMessage = std::variant<OperatorRequest, RequestAnswer, RecordTrips, CoverageReport,
-                                 TripRelay, OccurrenceEnd>;
+                                 TripRelay, OccurrenceEnd, AccountReport>;
 
 Bytes encode_peer_message(const PeerMessage& message);
 std::optional<PeerMessage> decode_peer_message(ByteView bytes);

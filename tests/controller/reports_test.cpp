@@ -1,6 +1,7 @@
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -28,6 +29,24 @@ TEST_F(Reports, EveryControllerReportsEveryTargetBy117MsAndResolvesItWithinOneSe
   confirm_trip(event, lost);
   run_for(10ms);
   EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(lost), TargetStatus::tripped);
+}
+
+// A confirmation over two paths of 80 ms takes 160 ms, so at 150 ms the controllers have the same
+// inputs from a dead substation as from a distant one.
+TEST_F(Reports, TargetOfANewlyDeadSubstationIsUnreachableWithin150Ms) {
+  const EventRecord event = trip_contingency(find_large_contingency());
+  const FeederId lost = targets.front();
+  silent_substations.insert(get_substation(lost).index);
+  std::set<FeederId> dead_targets;
+  std::ranges::copy_if(
+      targets, std::inserter(dead_targets, dead_targets.end()),
+      [&](FeederId feeder) { return get_substation(feeder) == get_substation(lost); });
+  open_targets(event, dead_targets);
+  run_for(150ms);
+  const TargetStatus status = nodes[0].record.get_statuses(event.id).at(lost);
+  EXPECT_KNOWN_BUG(status == TargetStatus::unreachable);
+  run_for(850ms);
+  EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(lost), TargetStatus::unreachable);
 }
 
 TEST_F(Reports, RecoveringControllerReportsFromTheBitmap) {

@@ -63,6 +63,35 @@ TEST_F(RequestDecision, LogoutWithoutAQuorumSurvivesARestart) {
   EXPECT_TRUE(get_history().ended_sessions->contains("session"));
 }
 
+TEST_F(RequestDecision, LeaderRefusesACredentialThatWasRevokedDuringAPartition) {
+  Node& follower = nodes[get_follower()];
+  follower.is_cut_from_peers = true;
+  nodes[get_leader()].controller->add_accounts({2, {{"demoted", 0}, {"kept", 2}}});
+  for (const Credential& credential :
+       {Credential{1, "removed", 1}, {1, "demoted", 1}, {1, "kept", 1}, {3, "added", 1}}) {
+    follower.controller->submit_request(
+        {credential.digest, {"kim"}, ShedManually{1}, {}, credential},
+        get_now() - follower.controller->get_time({}));
+  }
+  run_for(1s);
+  follower.is_cut_from_peers = false;
+  run_until([&] { return follower.record.answers.size() == 4; });
+  EXPECT_EQ(follower.record.answers.at("removed").status, CommandStatus::refused);
+  EXPECT_EQ(follower.record.answers.at("demoted").status, CommandStatus::refused);
+  EXPECT_EQ(follower.record.answers.at("kept").status, CommandStatus::committed);
+  EXPECT_EQ(follower.record.answers.at("added").status, CommandStatus::committed);
+}
+
+TEST_F(RequestDecision, AccountsSpreadWithoutAQuorum) {
+  nodes[2].is_cut_from_peers = true;
+  start_controller(0);
+  start_controller(1);
+  nodes[0].controller->add_accounts({2, {{"kept", 2}}});
+  run_for(1s);
+  EXPECT_FALSE(get_view(1)->status.consensus.leader);
+  EXPECT_THAT(get_view(1)->accounts->roles, ElementsAre(Pair("kept", 2)));
+}
+
 TEST_F(RequestDecision, RefusalThatIsNotYetCommittedHoldsForALaterCopy) {
   const std::uint32_t leader = get_leader();
   const StartFunctionalTest test{find_large_contingency()};

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
 #include "admin/accounts/secrets.hpp"
+#include "base/files.hpp"
 #include "base/toml_file/toml_file.hpp"
 
 namespace ras {
@@ -11,7 +13,22 @@ namespace {
 
 constexpr int file_format = 1;
 constexpr std::size_t min_session_key_length = 64;
+/// Their digests must fit in one message between controllers.
+constexpr std::size_t max_user_count = 50'000;
 constexpr std::array<std::string_view, 3> role_names = {"viewer", "operator", "engineer"};
+/// A comment, because earlier releases refuse an unknown key. It is the last line, so that a file
+/// that is being copied has no revision.
+constexpr std::string_view revision_prefix = "\n# revision = ";
+
+std::uint64_t parse_revision(std::string_view text) {
+  const std::size_t position = text.rfind(revision_prefix);
+  std::uint64_t revision = 0;
+  if (position != std::string_view::npos) {
+    const std::string_view digits = text.substr(position + revision_prefix.size());
+    std::from_chars(digits.data(), digits.data() + digits.size(), revision);
+  }
+  return revision;
+}
 
 User parse_user(const TomlValue& table) {
   table.check_keys({"name", "role", "password_hash", "token_hash"});
@@ -49,6 +66,10 @@ UserSecrets reset_secrets(User& user) {
   return secrets;
 }
 
+std::string compute_credential_digest(const User& user) {
+  return hash_token(fmt::format("{} {} {}", user.name, user.password_hash, user.token_hash));
+}
+
 void check_user_name(std::string_view name) {
   const auto is_allowed = [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '.' || character == '_' ||
@@ -61,6 +82,7 @@ void check_user_name(std::string_view name) {
 }
 
 UsersFile load_users_file(const std::filesystem::path& path) {
+  const std::string text = read_file(path);
   const TomlFile file(path);
   file.check_format(file_format);
   const TomlValue root = file.get_root().check_keys({"format", "session_key", "user"});
@@ -74,8 +96,13 @@ UsersFile load_users_file(const std::filesystem::path& path) {
     if (result.find_user(user.name) != nullptr) {
       table.throw_error(fmt::format("'{}' appears twice", user.name));
     }
+    if (result.users.size() == max_user_count) {
+      table.throw_error(fmt::format("exceeds the limit of {} users", max_user_count));
+    }
     result.users.push_back(std::move(user));
   }
+  // The file may have been replaced between the reads.
+  result.revision = read_file(path) == text ? parse_revision(text) : 0;
   return result;
 }
 
@@ -88,7 +115,7 @@ std::string format_users_file(const UsersFile& file) {
                     quote_toml(user.name), to_string(user.role), quote_toml(user.password_hash),
                     quote_toml(user.token_hash));
   }
-  return text;
+  return fmt::format("{}{}{}\n", text, revision_prefix, file.revision);
 }
 
 }  // namespace ras

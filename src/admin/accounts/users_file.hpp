@@ -28,6 +28,8 @@ struct UsersFile {
   /// Authenticates session cookies, and the requests that controllers forward to each other.
   std::string session_key;
   std::vector<User> users;
+  /// Grows with each change. 0 for a file of an earlier release, or one that is incomplete.
+  std::uint64_t revision = 0;
 
   const User* find_user(std::string_view name) const;
 };
@@ -39,6 +41,8 @@ struct UserSecrets {
 
 /// Gives the user a random password and token, and returns them; only their hashes are stored.
 UserSecrets reset_secrets(User& user);
+/// Changes with the name, the password or the token, and reveals none of them.
+std::string compute_credential_digest(const User& user);
 /// Throws InputError unless the name has 1 to 64 letters, digits or characters of "._@-".
 void check_user_name(std::string_view name);
 

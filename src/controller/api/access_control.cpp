@@ -13,6 +13,10 @@ std::string make_cookie(const UsersFile& users, const User& user, const std::str
          compute_mac(users.session_key, fmt::format("session {} {}", claims, user.password_hash));
 }
 
+Credential make_credential(const UsersFile& users, const User& user) {
+  return {users.revision, compute_credential_digest(user), static_cast<std::uint8_t>(user.role)};
+}
+
 std::string remove_last_field(const std::string& text) {
   return text.substr(0, text.rfind(':'));
 }
@@ -55,7 +59,7 @@ Principal AccessControl::authenticate(const Credentials& credentials, TimePoint 
     const std::string token_hash = hash_token(credentials.bearer_token);
     for (const User& user : users->users) {
       if (equals_in_constant_time(user.token_hash, token_hash)) {
-        return {user.name, user.role, {}};
+        return {user.name, user.role, {}, {}, make_credential(*users, user)};
       }
     }
     throw HttpError(http_status::unauthorized, "the bearer token is not valid");
@@ -80,7 +84,8 @@ Principal AccessControl::authenticate_session(const UsersFile& users, const std:
   }
   return {user->name, user->role, compute_mac(users.session_key, "csrf " + claims),
           fmt::format("{:020}{}", expires_at.time_since_epoch().count(),
-                      claims.substr(claims.rfind(':')))};
+                      claims.substr(claims.rfind(':'))),
+          make_credential(users, *user)};
 }
 
 std::string AccessControl::log_in(const std::string& user, const std::string& password,

@@ -16,6 +16,7 @@
 #include "base/log.hpp"
 #include "base/realtime_sync.hpp"
 #include "base/time.hpp"
+#include "controller/state/account_list.hpp"
 
 namespace ras::api {
 
@@ -31,6 +32,7 @@ struct Principal {
   std::string csrf_token;
   /// For EndedSessions. Empty for a bearer token.
   std::string session_id;
+  Credential credential;
 };
 
 /// Thread-safe. Each function throws HttpError when it refuses.

@@ -61,8 +61,11 @@ CommandResult execute_command(Context& context, const Request& request, Operator
     command = RejectCommand{rejection};
   }
   const BlockingSection blocking;
-  CommandResult result = context.service.execute_request(
-      {std::move(request_id), {request.user, {}, comment}, std::move(command), request.session_id});
+  CommandResult result = context.service.execute_request({std::move(request_id),
+                                                          {request.user, {}, comment},
+                                                          std::move(command),
+                                                          request.session_id,
+                                                          request.credential});
   if (result.status != CommandStatus::committed) {
     throw HttpError(get_failure_status(result.status), "{}", result.message);
   }

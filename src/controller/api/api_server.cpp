@@ -49,15 +49,19 @@ class ApiServer::Dispatcher {
 
   Principal authenticate(const Credentials& credentials) {
     const auto view = first_context_.service.get_view();
-    Principal principal = access_.authenticate(credentials, view->status.time);
-    check_session(principal, *view);
-    return principal;
+    return apply_revocations(access_.authenticate(credentials, view->status.time), *view);
   }
 
-  static void check_session(const Principal& principal, const ControllerView& view) {
+  static Principal apply_revocations(Principal principal, const ControllerView& view) {
     if (view.history->ended_sessions->contains(principal.session_id)) {
       throw HttpError(http_status::unauthorized, "the session has ended");
     }
+    const auto role = view.accounts->find_role(principal.credential);
+    if (!role) {
+      throw HttpError(http_status::unauthorized, "a newer users.toml has revoked the credential");
+    }
+    principal.role = static_cast<UserRole>(*role);
+    return principal;
   }
 
   void check_large_request(const httplib::Request& http, httplib::Response& /*response*/) {
@@ -121,7 +125,8 @@ class ApiServer::Dispatcher {
                     http.get_header_value("Idempotency-Key")};
     request.view = read_view(first_context_, match.route, request.query);
     request.session_id = principal.session_id;
-    check_session(principal, *request.view);
+    request.credential = apply_revocations(principal, *request.view).credential;
+    request.credential.role = static_cast<std::uint8_t>(match.route.role);
     // Before the handler runs, because its 404 is stale too.
     if (is_read(http) && !request.view->status.is_current()) {
       response.set_header(stale_header, "true");

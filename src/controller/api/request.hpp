@@ -38,6 +38,8 @@ struct Request {
   std::shared_ptr<const ControllerView> view;
   /// Empty for a bearer token.
   std::string session_id;
+  /// See OperatorRequest::credential.
+  Credential credential;
 
   /// Throws HttpError while the controller has not caught up.
   const History& get_history() const;

@@ -168,6 +168,9 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
   if (context.get_history().ended_sessions->contains(request.session_id)) {
     return refuse("the session has ended");
   }
+  if (context.accounts->find_role(request.credential) != request.credential.role) {
+    return refuse("a newer users.toml has revoked the credential or its role");
+  }
   try {
     // The accepting controller may have had another model.
     validate_request(context.model, request);

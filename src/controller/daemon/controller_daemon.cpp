@@ -5,6 +5,7 @@
 
 #include "base/errors.hpp"
 #include "base/scheduling.hpp"
+#include "controller/daemon/account_files.hpp"
 #include "controller/daemon/archive_files.hpp"
 #include "controller/daemon/controller_files.hpp"
 #include "controller/daemon/controller_log.hpp"
@@ -32,21 +33,22 @@ std::size_t get_computation_thread_count() {
 
 ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
                                    const ControllerConfig& config)
-    : ControllerDaemon(std::move(config_path), config.node, load_controller_setup(config),
+    : ControllerDaemon(std::move(config_path), config, load_controller_setup(config),
                        RaftStore(config.node.data_directory, config.node.layout.deployment_id)) {}
 
-ControllerDaemon::ControllerDaemon(std::filesystem::path config_path, const NodeConfig& config,
-                                   const ControllerSetup& setup, RaftStore store)
+ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
+                                   const ControllerConfig& config, const ControllerSetup& setup,
+                                   RaftStore store)
     : config_path_(std::move(config_path)),
-      config_(config),
-      self_(config.node),
+      config_(config.node),
+      self_(config_.node),
       log_(to_string(self_)),
-      authenticator_(self_, config.keys),
+      authenticator_(self_, config_.keys),
       controller_(create_controller(setup, store)),
       gateway_(controller_, mailbox_, setup.consensus.seed),
-      wan_(self_, config.wan,
+      wan_(self_, config_.wan,
            {TrafficClass::protection, TrafficClass::control, TrafficClass::telemetry}),
-      ingest_(wan_, self_, config.keys),
+      ingest_(wan_, self_, config_.keys),
       store_writer_(std::move(store), [this](std::optional<std::string> error) {
         mailbox_.post([this, error = std::move(error)] { handle_write_completion(error); });
       }) {
@@ -70,6 +72,11 @@ ControllerDaemon::ControllerDaemon(std::filesystem::path config_path, const Node
                 "worker {} is full", kind);
     }
   }
+  controller_.add_accounts(load_stored_accounts(config_.data_directory));
+  gateway_.publish_view(read_monotonic_clock());
+  account_watcher_ = start_account_watcher(config, gateway_, log_, [this](AccountList accounts) {
+    mailbox_.post([this, accounts = std::move(accounts)] { controller_.add_accounts(accounts); });
+  });
   announce_configuration();
 }
 

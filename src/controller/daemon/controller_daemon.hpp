@@ -28,7 +28,7 @@ class ControllerDaemon {
   }
 
  private:
-  ControllerDaemon(std::filesystem::path config_path, const NodeConfig& config,
+  ControllerDaemon(std::filesystem::path config_path, const ControllerConfig& config,
                    const ControllerSetup& setup, RaftStore store);
 
   Controller create_controller(ControllerSetup setup, RaftStore& store);
@@ -64,6 +64,7 @@ class ControllerDaemon {
   TelemetryIngest ingest_;
   StoreWriter store_writer_;
   BackgroundWorker archive_writer_{1};
+  std::jthread account_watcher_;
   std::array<std::optional<BackgroundWorker>, computation_kind_count> workers_;
 };
 

@@ -24,10 +24,9 @@ class OperatorGateway final : public OperatorService {
   void publish_feed(std::vector<FeedContent> contents, Duration monotonic);
   /// Publishes a view if one is due or a request or read is answered, and then the answers.
   void publish_answers(const std::vector<RequestAnswer>& answers, Duration monotonic);
-
- private:
   void publish_view(Duration monotonic);
 
+ private:
   Controller& controller_;
   Mailbox& mailbox_;
   Feed feed_;

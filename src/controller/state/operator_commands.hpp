@@ -10,6 +10,7 @@
 #include "base/element_id.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "controller/state/account_list.hpp"
 
 namespace ras {
 
@@ -128,8 +129,10 @@ struct OperatorRequest {
   OperatorCommand command;
   /// Empty for a bearer token.
   std::string session_id;
+  /// The user's, with the role that the command needs.
+  Credential credential;
 
-  RAS_FIELDS(request_id, attribution, command, session_id)
+  RAS_FIELDS(request_id, attribution, command, session_id, credential)
 };
 
 enum class CommandStatus : std::uint8_t {

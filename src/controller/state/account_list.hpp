@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/fields.hpp"
+
+namespace ras {
+
+/// An account as one revision of the users file has it. It reveals no secret.
+struct Credential {
+  std::uint64_t revision = 0;
+  /// Of the name, the password and the token. Empty if no user has made the request.
+  std::string digest;
+  /// A UserRole.
+  std::uint8_t role = 0;
+
+  RAS_FIELDS(revision, digest, role)
+};
+
+/// The accounts of one revision of the users file. It restricts the earlier revisions, and grants
+/// nothing.
+struct AccountList {
+  std::uint64_t revision = 0;
+  /// By Credential::digest.
+  std::map<std::string, std::uint8_t> roles;
+
+  /// At most credential.role; absent if the credential is revoked.
+  std::optional<std::uint8_t> find_role(const Credential& credential) const {
+    if (credential.revision >= revision || credential.digest.empty()) {
+      return credential.role;
+    }
+    const auto account = roles.find(credential.digest);
+    return account == roles.end() ? std::nullopt
+                                  : std::optional(std::min(account->second, credential.role));
+  }
+
+  RAS_FIELDS(revision, roles)
+};
+
+}  // namespace ras

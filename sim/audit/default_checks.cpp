@@ -15,6 +15,7 @@ namespace {
 constexpr Duration carry_time = 5s;
 /// In multiples of the root of the summed squares of the feeders' loads: 3 standard deviations.
 constexpr double max_rounding_error = 1.5;
+constexpr Duration max_makeup_delay = 10s;
 
 /// Losses that follow each other within carry_time.
 using LossGroup = std::span<const Loss>;
@@ -122,6 +123,14 @@ double compute_min_shed_mw(const RunRecords& run, const DefaultLimits& limits,
   return (1 - shed_tolerance) * min_mw - max_rounding_error * error_mw;
 }
 
+Excuse find_excess_excuse(const RunRecords& run, LossGroup group) {
+  Excuse excuse = nullptr;
+  for (const Loss& loss : group) {
+    excuse = choose_excuse(excuse, find_default_disagreement(run, loss));
+  }
+  return excuse;
+}
+
 Excuse find_shortfall_excuse(const Audit& audit, LossGroup group) {
   const RunRecords& run = audit.run;
   Excuse excuse = nullptr;
@@ -139,6 +148,64 @@ Excuse find_shortfall_excuse(const Audit& audit, LossGroup group) {
     }
   }
   return excuse;
+}
+
+/// A make-up needs an incomplete shed, and the total that opens has the bound of a complete one.
+void check_default_makeup(const Audit& audit, LossGroup group) {
+  constexpr std::string_view rule = "P6 default make-up";
+  const RunRecords& run = audit.run;
+  DefaultShed opened;
+  double makeup_mw = 0;
+  bool has_failed_trip = false;
+  for (const Loss& loss : group) {
+    for (const Command* const trip : run.trips[loss.index]) {
+      if (trip->cause != "default" && !trip->is_default_makeup()) {
+        continue;
+      }
+      const NodeId node = run.get_substation(trip->feeder);
+      has_failed_trip |= !trip->has_operated && trip->cause == "default";
+      if (trip->has_operated) {
+        opened.commanded_mw += trip->load_mw;
+        opened.max_feeder_mw[node.index] =
+            std::max(opened.max_feeder_mw[node.index], trip->load_mw);
+      }
+      const auto is_listed = [&](const DefaultLimits& limits) {
+        return limits.substations.contains(node.index) &&
+               std::ranges::count(limits.substations.at(node.index).feeders, trip->feeder) > 0;
+      };
+      if (trip->is_default_makeup()) {
+        makeup_mw += trip->has_operated ? trip->load_mw : 0;
+        audit.findings.check(
+            rule,
+            run.has_alarm("degraded", node, {loss.time, trip->time}) &&
+                trip->time <= loss.time + max_makeup_delay &&
+                std::ranges::any_of(run.default_limits, is_listed),
+            "event {}: the make-up of feeder {} was late, unlisted, or not on the default",
+            loss.name, trip->feeder);
+      }
+    }
+  }
+  if (makeup_mw == 0) {
+    return;
+  }
+  double max_mw = 0;
+  bool is_short = has_failed_trip;
+  for (const DefaultLimits& limits : run.default_limits) {
+    max_mw = std::max(max_mw, compute_max_shed_mw(limits, opened, group));
+    double due_mw = -limits.headroom_mw;
+    for (const Loss& loss : group) {
+      due_mw += bound_supply_mw(limits, loss).second;
+    }
+    is_short |= opened.commanded_mw - makeup_mw < (1 - shed_tolerance) * due_mw;
+  }
+  audit.findings.check(rule, is_short || find_shortfall_excuse(audit, group) != nullptr,
+                       "event {} got {:.1f} MW of make-up, but the default's whole shed had opened",
+                       group.front().name, makeup_mw);
+  audit.findings.check(
+      rule, {opened.commanded_mw <= max_mw, [&] { return find_excess_excuse(run, group); }},
+      "event {}: {:.1f} MW of make-up took the default's shed to {:.1f} MW, for a bound of {:.1f} "
+      "MW",
+      group.front().name, makeup_mw, opened.commanded_mw, max_mw);
 }
 
 void check_group(const Audit& audit, LossGroup group) {
@@ -172,13 +239,7 @@ void check_group(const Audit& audit, LossGroup group) {
     max_mw = std::max(max_mw, compute_max_shed_mw(limits, shed, group));
   }
   if (shed.commanded_mw > 0) {
-    const auto find_excuse = [&] {
-      Excuse excuse = nullptr;
-      for (const Loss& loss : group) {
-        excuse = choose_excuse(excuse, find_default_disagreement(run, loss));
-      }
-      return excuse;
-    };
+    const auto find_excuse = [&] { return find_excess_excuse(run, group); };
     check_bound("P6 default upper bound", {shed.commanded_mw <= max_mw, find_excuse}, max_mw);
   }
   const auto is_on_default = [&](const Loss& loss) {
@@ -205,6 +266,7 @@ void check_default_sheds(const Audit& audit) {
       ++end;
     }
     check_group(audit, {first, end});
+    check_default_makeup(audit, {first, end});
     first = end;
   }
 }

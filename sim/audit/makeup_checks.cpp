@@ -18,7 +18,7 @@ struct Makeup {
 Makeup find_makeup(const Audit& audit, const ExpectedShed& named) {
   Makeup makeup{named.loss};
   for (const Command* const trip : audit.run.trips[named.loss->index]) {
-    if (trip->cause == "makeup" && trip->has_operated) {
+    if (trip->cause == "makeup" && trip->has_operated && !trip->is_default_makeup()) {
       makeup.commands = {std::min(makeup.commands.from, trip->time),
                          std::max(makeup.commands.to, trip->time)};
       makeup.shed_mw += trip->load_mw;

@@ -98,6 +98,9 @@ struct Command {
   Version version = 0;
   std::vector<Version> alternative_versions;
   std::string cause;
+
+  /// A substation's own make-up, which has no table's entry as its bound.
+  bool is_default_makeup() const { return cause == "makeup" && version == 0; }
 };
 
 struct Report {

@@ -58,8 +58,8 @@ ShedTotals compute_totals(const RunRecords& run, Episode episode) {
       if (!trip->has_operated) {
         continue;
       }
-      totals.shed_mw[trip->cause] += trip->load_mw;
-      if (trip->cause == "makeup") {
+      totals.shed_mw[trip->is_default_makeup() ? "default" : trip->cause] += trip->load_mw;
+      if (trip->cause == "makeup" && !trip->is_default_makeup()) {
         totals.max_feeder_mw = std::max(totals.max_feeder_mw, trip->load_mw);
       } else if (trip->cause == "table" && shed.table != nullptr) {
         totals.entry_mw +=

@@ -319,7 +319,7 @@ void Controller::update_alarms(Duration monotonic) {
               "the wall clock differs from the scheme's time");
   }
   computation_failures_.add_alarms(monotonic, alarms);
-  tracker_.add_alarms(alarms);
+  tracker_.add_alarms(now, alarms);
   if (auto difference = scheduler_.get_disagreement()) {
     add_alarm(alarms, alarm_names::table_disagreement, "", std::move(*difference));
   }

@@ -60,6 +60,16 @@ TEST_F(DefaultShedTest, ShedMustCoverTheLostSupplyBeyondTheHeadroom) {
   EXPECT_EQ(count_violations("P6 default lower bound"), 1);
 }
 
+TEST_F(DefaultShedTest, MakeupNeedsAnIncompleteShedAndKeepsItsBound) {
+  add_trip(5700, 5, "1-1", {{"cause", "makeup"}, {"version", 0}});
+  EXPECT_EQ(count_violations("P6 default make-up"), 1);
+  change_records("breakers", {{"feeder", 3}}, {{"operated", false}});
+  EXPECT_EQ(count_violations("P6 default make-up"), 0);
+  change_records("breakers", json::object(), {{"load_mw", 100}});
+  set_lost_power(10);
+  EXPECT_EQ(count_violations("P6 default make-up"), 1);
+}
+
 TEST_F(DefaultShedTest, FeederMustBeListedInSomeDefaultThatWasCommitted) {
   EXPECT_EQ(count_violations("P6 default feeder"), 0);
   const json replaced = tables_["0"];

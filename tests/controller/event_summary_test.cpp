@@ -23,6 +23,18 @@ TEST(EventSummary, TheDefaultsEntryHasEveryFeederThatASubstationSelected) {
   EXPECT_DOUBLE_EQ(summary.prefix_entries.back().load_mw, 8 + 12 + 5);
 }
 
+TEST(EventSummary, ALaterEventNeverLowersTheDefaultsEntry) {
+  StoredEvent first;
+  first.entry = {{}, true, {1, 2}, 24};
+  first.trips = {{{.feeder = 1, .cause = TripCause::local_default, .load_mw = 8}},
+                 {{.feeder = 2, .cause = TripCause::local_default, .load_mw = 8}}};
+  StoredEvent second = first;
+  second.trips = {{{.feeder = 3, .cause = TripCause::local_default, .load_mw = 5}}};
+  const EpisodeSummary summary = summarize_episode(std::array{
+      std::make_shared<const StoredEvent>(first), std::make_shared<const StoredEvent>(second)});
+  EXPECT_DOUBLE_EQ(summary.prefix_entries[1].load_mw - summary.prefix_entries[0].load_mw, 5);
+}
+
 TEST(EventSummary, ADegradedSubstationDoesNotChangeATablesEntry) {
   const EpisodeSummary summary = summarize_episode_on_version(7);
   EXPECT_THAT(summary.whole_entries.back(), ElementsAre(1, 2));

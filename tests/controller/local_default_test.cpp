@@ -22,6 +22,21 @@ TEST_F(LocalDefaults, OneThatWasStoredAsAnArmingTableIsReplacedOnce) {
   EXPECT_EQ(get_history().find_newest_table()->image.header.default_table, replacement->image.id);
 }
 
+TEST_F(LocalDefaults, OneWithoutTheDataOfTheMakeupIsReplaced) {
+  ComputedTable earlier = decode_stored_table(*provisioned_default);
+  LocalDefault local_default = earlier.local_default.value_or(LocalDefault{});
+  const std::int32_t inertia = std::exchange(local_default.common.inertia_kw_s_per_hz, 0);
+  ASSERT_GT(inertia, 0);
+  earlier.local_default = local_default;
+  provisioned_default = std::make_shared<const StoredTable>(make_stored_table(earlier, {}, {}, 0));
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_until_armed();
+  const auto replacement = decode_stored_table(*get_history().default_table).local_default;
+  EXPECT_EQ(replacement.value_or(LocalDefault{}).common.inertia_kw_s_per_hz, inertia);
+}
+
 TEST_F(LocalDefaults, SubstationThatKeepsAnotherOneIsAlarmed) {
   run_until_armed();
   const auto report_default = [&](const TableId& held, int second_count) {

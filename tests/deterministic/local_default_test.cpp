@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "sim/deterministic/simulation.hpp"
+#include "tests/deterministic/small_scenario.hpp"
 #include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
@@ -129,7 +129,87 @@ step = [
   {at_s = 14, action = "trip", contingencies = [0]},
 ])"));
   const double nadir_hz = result.records["physics"].at(0).at("min_frequency_hz");
+  EXPECT_GT(nadir_hz, 48.8);
+  EXPECT_THAT(result.findings.violations, testing::IsEmpty());
+}
+
+TEST(LocalDefault, ReplacesSubstationsThatDiedAfterTheLastTable) {
+  expect_frequency_within(48.8, 50.5, 30, R"(
+  {at_s = 1, action = "kill", nodes = "controllers"},
+  {at_s = 9, action = "kill", nodes = "substations:50%"},
+  {at_s = 13, action = "trip", contingencies = [0]},
+  {at_s = 22, action = "trip", contingencies = [1]})");
+}
+
+TEST(LocalDefault, CompleteShedGetsNoMakeup) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 24
+step = [
+  {at_s = 1, action = "kill", nodes = "controllers"},
+  {at_s = 13, action = "trip", contingencies = [1, 0, 2], offsets_ms = [0, 1500, 2400]},
+])");
+  ASSERT_FALSE(run.records["breakers"].empty());
+  for (const auto& command : run.records["breakers"]) {
+    EXPECT_EQ(command.at("cause"), "default");
+  }
+}
+
+TEST(LocalDefault, ReplacesTheQuotaOfADeadSubstation) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 20
+step = [
+  {at_s = 1, action = "kill", nodes = "controllers"},
+  {at_s = 9, action = "kill", nodes = "substations:50%"},
+  {at_s = 13, action = "trip", contingencies = [9]},
+])");
+  const double loading_percent = run.records["physics"].at(0).at("max_loading_percent");
+  EXPECT_KNOWN_BUG(loading_percent <= 100);
+}
+
+TEST(LastTable, JammedBreakersAreReplacedWithoutALeader) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 12
+step = [
+  {at_s = 1, action = "kill", nodes = "controllers"},
+  {at_s = 1, action = "jam_breakers", percent = 60},
+  {at_s = 6, action = "trip", contingencies = [0]},
+])");
+  const double nadir_hz = run.records["physics"].at(0).at("min_frequency_hz");
   EXPECT_KNOWN_BUG(nadir_hz > 48.8);
+}
+
+/// Whether any controller ends with shed_incomplete, after a loss at trip_time_s with no quorum.
+bool has_incomplete_shed_alarm(int trip_time_s, std::string_view steps) {
+  SimulatedRun run = simulate_small_scenario(fmt::format(R"(
+duration_s = 40
+step = [
+  {{at_s = 1, action = "kill", nodes = ["controller:0", "controller:1"]}},
+  {{at_s = {}, action = "trip", contingencies = [9]}},
+  {}
+])",
+                                                         trip_time_s, steps));
+  std::map<std::string, bool> states;
+  for (const auto& alarm : run.records["alarms"]) {
+    if (alarm.at("alarm") == "shed_incomplete") {
+      states[alarm.at("node")] = alarm.at("active");
+    }
+  }
+  return std::ranges::any_of(states, [](const auto& state) { return state.second; });
+}
+
+TEST(IncompleteShed, IsAlarmedWithoutAQuorum) {
+  for (const int trip_time_s : {5, 14}) {
+    EXPECT_TRUE(has_incomplete_shed_alarm(trip_time_s,
+                                          R"({at_s = 2, action = "jam_breakers", percent = 100})"));
+    EXPECT_FALSE(has_incomplete_shed_alarm(trip_time_s, ""));
+  }
+}
+
+TEST(IncompleteShed, OnTheDefaultIsAlarmedAfterALateCommit) {
+  const std::string restart = R"({at_s = 28, action = "restart", nodes = "controllers"},)";
+  EXPECT_TRUE(has_incomplete_shed_alarm(
+      14, restart + R"({at_s = 2, action = "jam_breakers", percent = 100})"));
+  EXPECT_FALSE(has_incomplete_shed_alarm(14, restart));
 }
 
 TEST(LocalDefault, KeepsALossOnTheLastTableAcrossARestartOfTheWholeField) {

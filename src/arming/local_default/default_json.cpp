@@ -10,7 +10,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultContingency, loss_permille, max_loss_k
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultCommon, headroom_kw, stack_kw, light_load_permille,
                                    peak_load_permille, nominal_millihertz, stiffness_kw_per_hz,
                                    relief_decay_ms, contingencies, reclose_window_ms,
-                                   reclose_lead_ms)
+                                   reclose_lead_ms, inertia_kw_s_per_hz, min_nadir_millihertz,
+                                   first_stage_millihertz)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultFeeder, feeder, nominal_kw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultQuota, contingency, amounts_kw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultSubstation, substation, start_kw, share_kw,

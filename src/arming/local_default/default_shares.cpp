@@ -66,6 +66,10 @@ double compute_reclose_lead_s(const FrequencyResponse& response) {
   return 1 / (3 * rate_per_s);
 }
 
+double compute_min_nadir_hz(const FrequencyModel& frequency) {
+  return std::lerp(frequency.get_first_stage_hz(), frequency.security_limit_hz, kept_gap_fraction);
+}
+
 DefaultCommon make_common(const GridModel& model, const Settings& settings,
                           std::span<const StudiedLoad> levels, const CommonSection& live) {
   const auto round_value = [](double value) {
@@ -84,7 +88,10 @@ DefaultCommon make_common(const GridModel& model, const Settings& settings,
       .relief_decay_ms = round_value(
           std::clamp<double>(1000 * model.frequency.agc_time_constant_s, 1, max_default_kw)),
       .reclose_window_ms = round_value(1000 * settings.overfrequency_reclose_s),
-      .reclose_lead_ms = round_value(1000 * compute_reclose_lead_s(response))};
+      .reclose_lead_ms = round_value(1000 * compute_reclose_lead_s(response)),
+      .inertia_kw_s_per_hz = std::max(1, convert_to_default_kw(response.inertia_mw_s_per_hz)),
+      .min_nadir_millihertz = round_value(1000 * compute_min_nadir_hz(model.frequency)),
+      .first_stage_millihertz = round_value(1000 * model.frequency.get_first_stage_hz())};
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     common.contingencies.push_back(
         describe_contingency(model, settings, levels, id, get_contingency_state(live, id)));
@@ -159,8 +166,7 @@ bool keeps_frequency(const GridModel& model, const StudiedLoad& level,
   }
   std::ranges::stable_sort(supplies, std::greater{},
                            [&](ContingencyId id) { return level.losses[id].power_kw; });
-  const double min_frequency_hz = std::lerp(model.frequency.get_first_stage_hz(),
-                                            model.frequency.security_limit_hz, kept_gap_fraction);
+  const double min_frequency_hz = compute_min_nadir_hz(model.frequency);
   for (std::size_t size = 1; size <= std::min(supplies.size(), ContingencySet::max_size); ++size) {
     const auto lost = std::span(supplies).first(size);
     const double shed_mw = level.compute_load_mw(level.get_entry(local_default, lost));

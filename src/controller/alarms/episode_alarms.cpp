@@ -18,20 +18,20 @@ constexpr std::size_t reviewed_episode_count = 32;
 /// By then the confirmations have been committed. A make-up that is still under way is alarmed
 /// until it is confirmed.
 constexpr Duration review_delay = 900ms;
-constexpr double min_shed_fraction = 0.95;
 
 /// The targets with no record of a trip.
 std::vector<FeederId> list_missing_targets(const ControllerContext& context,
-                                           const EpisodeSummary& summary, TimePoint now) {
+                                           const EpisodeSummary& summary, bool has_amount,
+                                           TimePoint now) {
   const PrefixEntry& entry = summary.prefix_entries.back();
   std::vector<FeederId> missing = subtract_feeders(entry.feeders, summary.tripped_feeders);
   if (entry.table.version == default_version) {
     // The local default also selects feeders that were open already or export, and these get no
-    // command. Only telemetry from soon after the episode tells them apart.
+    // command. Only telemetry from soon after the episode tells them apart. Later, the amount does.
     const bool is_recent = now < summary.events.back().detected_at + timing::table_life;
     std::erase_if(missing, [&](FeederId feeder) {
       const PointRecord& point = context.get_feeder_point(feeder);
-      return !is_recent || !point.is_closed || point.value < 0;
+      return is_recent ? !point.is_closed || point.value < 0 : has_amount;
     });
   }
   return missing;
@@ -63,6 +63,7 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
   std::vector<Alarm> alarms;
   std::set<Version> versions;
   std::set<FeederId> failed;
+  bool has_default_makeup = false;
   for (const EventPointer& event : episode) {
     if (!event->entry.is_known) {
       add_alarm(alarms, alarm_names::unknown_event, to_string(event->record.id),
@@ -75,6 +76,8 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
     for (const StoredTrip& stored : event->trips) {
       if (stored.trip.version != default_version) {
         versions.insert({stored.trip.version, summary.table.version});
+      } else {
+        has_default_makeup |= stored.trip.cause == TripCause::makeup;
       }
       if (!std::ranges::binary_search(summary.tripped_feeders, stored.trip.feeder)) {
         failed.insert(stored.trip.feeder);
@@ -98,16 +101,16 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
               list_first_names(context.model, feeders), feeders);
   }
   const PrefixEntry& entry = summary.prefix_entries.back();
-  const auto missing = list_missing_targets(context, summary, now);
-  const bool is_made_up = subtract_feeders(missing, summary.excluded_feeders).empty() &&
-                          summary.tripped_mw >= min_shed_fraction * entry.load_mw;
+  const bool has_amount = summary.tripped_mw >= min_shed_fraction * entry.load_mw;
+  const auto missing = list_missing_targets(
+      context, summary, summary.tripped_mw >= min_shed_fraction * episode.back()->entry.load_mw,
+      now);
+  const bool is_made_up =
+      has_amount &&
+      (subtract_feeders(missing, summary.excluded_feeders).empty() || has_default_makeup);
   if (!episode.back()->is_makeup_sufficient || (!missing.empty() && !is_made_up)) {
-    const auto feeders = make_elements(ElementKind::feeder, missing);
-    add_alarm(alarms, alarm_names::shed_incomplete, subject,
-              fmt::format("{:.1f} of {:.1f} MW is known to be shed{}{}", summary.tripped_mw,
-                          entry.load_mw, missing.empty() ? "" : "; no trip of ",
-                          list_first_names(context.model, feeders)),
-              feeders);
+    add_incomplete_shed_alarm(context.model, summary.events.front().id, summary.tripped_mw,
+                              entry.load_mw, missing, alarms);
   }
   return alarms;
 }
@@ -188,6 +191,16 @@ void review_uncommitted_event(const ControllerContext& context, const EventLog& 
 }
 
 }  // namespace
+
+void add_incomplete_shed_alarm(const GridModel& model, const EventId& event, double shed_mw,
+                               double entry_mw, std::span<const FeederId> missing_feeders,
+                               std::vector<Alarm>& alarms) {
+  const auto feeders = make_elements(ElementKind::feeder, missing_feeders);
+  add_alarm(alarms, alarm_names::shed_incomplete, to_string(event),
+            fmt::format("{:.1f} of {:.1f} MW is known to be shed{}{}", shed_mw, entry_mw,
+                        feeders.empty() ? "" : "; no trip of ", list_first_names(model, feeders)),
+            feeders);
+}
 
 void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegistry& registry,
                                TimePoint now, std::vector<Alarm>& alarms) {

@@ -4,6 +4,13 @@
 
 namespace ras {
 
+/// A shed with missing targets is complete once this part of its entry's MW has opened.
+inline constexpr double min_shed_fraction = 0.95;
+
+void add_incomplete_shed_alarm(const GridModel& model, const EventId& event, double shed_mw,
+                               double entry_mw, std::span<const FeederId> missing_feeders,
+                               std::vector<Alarm>& alarms);
+
 /// What went wrong in the latest episodes. Each alarm stands until it is acknowledged.
 class EpisodeAlarms {
  public:

@@ -285,15 +285,18 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
 void TableScheduler::start_default_table(TimePoint now) {
   const History& history = context_.get_history();
   const auto& settings = history.settings.back();
-  // A default that was stored as an arming table is replaced too.
+  // A default that was stored as an arming table, or without the make-up's data, is replaced too.
   const TableImage& image = history.default_table->image;
+  const auto has_current_format = [&] {
+    return decode_default_common(image.common).value_or(DefaultCommon{}).inertia_kw_s_per_hz > 0;
+  };
   const auto is_current = [&](const StoredTable& table) {
     return table.settings_revision == settings->revision &&
            table.image.header.event_sources == event_sources_ &&
            std::ranges::includes(table.image.header.substation_zones, substation_zones_);
   };
   if (is_current(*history.default_table) &&
-      (accepted_default_ == image.id || decode_default_common(image.common))) {
+      (accepted_default_ == image.id || has_current_format())) {
     accepted_default_ = image.id;
     computed_default_.reset();
     return;

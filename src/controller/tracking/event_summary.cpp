@@ -46,18 +46,29 @@ PrefixEntry get_confirmed_entry(std::span<const EventPointer> prefix) {
   if (!entry.is_known || entry.table.version != default_version) {
     return entry;
   }
-  std::vector<FeederId> confirmed;
-  double confirmed_mw = 0;
-  for (const auto& [feeder, stored] : collect_episode_trips(prefix)) {
-    if (stored.trip.cause == TripCause::local_default) {
-      confirmed.push_back(feeder);
-      confirmed_mw += stored.trip.load_mw;
+  // Each event adds the load of its own feeders, so the amount never falls along an episode.
+  entry.feeders.clear();
+  entry.load_mw = 0;
+  PrefixEntry earlier;
+  for (const EventPointer& event : prefix) {
+    const std::vector<FeederId> predicted = subtract_feeders(event->entry.feeders, earlier.feeders);
+    const double predicted_mw = event->entry.load_mw - earlier.load_mw;
+    std::vector<FeederId> confirmed;
+    double confirmed_mw = 0;
+    for (const auto& [feeder, stored] : collect_episode_trips({&event, 1})) {
+      if (stored.trip.cause == TripCause::local_default &&
+          !std::ranges::binary_search(entry.feeders, feeder)) {
+        confirmed.push_back(feeder);
+        confirmed_mw += stored.trip.load_mw;
+      }
     }
-  }
-  if (auto feeders = unite_feeders(entry.feeders, confirmed); feeders != entry.feeders) {
-    const double mean_mw = entry.load_mw / std::max(double(entry.feeders.size()), 1.0);
-    entry.load_mw = confirmed_mw + mean_mw * double(feeders.size() - confirmed.size());
-    entry.feeders = std::move(feeders);
+    const auto added = subtract_feeders(unite_feeders(predicted, confirmed), entry.feeders);
+    const double mean_mw = predicted_mw / std::max(double(predicted.size()), 1.0);
+    entry.load_mw += added == predicted
+                         ? predicted_mw
+                         : confirmed_mw + mean_mw * double(added.size() - confirmed.size());
+    entry.feeders = unite_feeders(entry.feeders, added);
+    earlier = event->entry;
   }
   return entry;
 }

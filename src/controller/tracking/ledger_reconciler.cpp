@@ -28,7 +28,7 @@ bool may_have_tripped(const History& history, const TripRecord& trip) {
 /// not count: its journals have no openings, so the ledger is the only record.
 bool has_gap_before(const History& history, TimePoint started_at) {
   for (const auto& [id, table] : history.tables | std::views::reverse) {
-    if (id.snapshot_time <= started_at) {
+    if (id.version != default_version && id.snapshot_time <= started_at) {
       // Only the tables of release 0.1 have no storm budget.
       return started_at - id.snapshot_time > timing::table_period + max_position_gap &&
              decode_common_section(table->image.common).value().storm != StormBudget{};

@@ -3,6 +3,7 @@
 #include "controller/tracking/target_tracker.hpp"
 
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/alarms/episode_alarms.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
@@ -230,11 +231,28 @@ void TargetTracker::add_target(Event& event, FeederId feeder, const Deadlines& d
   }
 }
 
-void TargetTracker::add_alarms(std::vector<Alarm>& alarms) const {
+void TargetTracker::add_alarms(TimePoint now, std::vector<Alarm>& alarms) const {
   for (const auto& [id, event] : events_) {
     if (!event.entry.is_known && event.entry.table.version == default_version) {
       add_alarm(alarms, alarm_names::unknown_event, to_string(id),
                 "this controller lacks its local default, and reports only confirmed targets");
+    }
+    if (id.is_test || event.pending.empty() || context_.get_history().find_event(id) ||
+        now < event.progress.record.detected_at + get_final_report_delay()) {
+      continue;
+    }
+    std::vector<FeederId> missing;
+    for (const auto& [feeder, target] : event.pending) {
+      if (const PointRecord& point = context_.get_feeder_point(feeder);
+          target.reported_status >= TargetStatus::unreachable && point.is_closed &&
+          point.value >= 0 && point.reclosed_at < event.progress.record.detected_at) {
+        missing.push_back(feeder);
+      }
+    }
+    if (!missing.empty() && event.progress.confirmed_mw < min_shed_fraction * event.entry.load_mw) {
+      add_incomplete_shed_alarm(context_.model, id, event.progress.confirmed_mw,
+                                event.entry.load_mw, missing, alarms);
+      alarms.back().is_latched = true;
     }
   }
 }

@@ -40,8 +40,9 @@ class TargetTracker {
   /// Whether an event with unconfirmed targets is close to its report deadline.
   bool is_urgent() const { return is_urgent_; }
 
-  /// unknown_event, for each event whose targets this controller cannot name.
-  void add_alarms(std::vector<Alarm>& alarms) const;
+  /// unknown_event, for each event whose targets this controller cannot name, and shed_incomplete
+  /// for one that is not committed.
+  void add_alarms(TimePoint now, std::vector<Alarm>& alarms) const;
   std::map<EventId, std::shared_ptr<const TrackedEvent>> get_views();
 
  private:

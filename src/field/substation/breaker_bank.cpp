@@ -55,6 +55,12 @@ bool BreakerBank::is_trip_commanded(FeederId feeder) const {
   return breaker.last_trip && breaker.reclosed_at <= breaker.commanded_at;
 }
 
+bool BreakerBank::has_failed_to_open(FeederId feeder) const {
+  const Breaker& breaker = get_breaker(feeder);
+  return is_trip_commanded(feeder) && breaker.is_position_valid && breaker.is_closed &&
+         breaker.measured_closed_at >= breaker.commanded_at + get_opening_timeout();
+}
+
 std::optional<float> BreakerBank::get_sheddable_mw(FeederId feeder) const {
   const Breaker& breaker = get_breaker(feeder);
   const bool is_commanded = is_trip_commanded(feeder);

@@ -33,6 +33,8 @@ class BreakerBank {
   std::optional<float> get_sheddable_mw(FeederId feeder) const;
   /// Whether the breaker has had a trip command, and has not moved to closed since.
   bool is_trip_commanded(FeederId feeder) const;
+  /// Whether it was also still measured closed when it should have opened.
+  bool has_failed_to_open(FeederId feeder) const;
   /// The last trip command, unless the breaker has been reclosed by command since.
   const std::optional<CommandedTrip>& get_last_trip(FeederId feeder) const {
     return get_breaker(feeder).last_trip;

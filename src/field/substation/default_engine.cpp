@@ -90,6 +90,7 @@ void DefaultEngine::rebase(const TableId& table, const TableHeader& header) {
     return;
   }
   history_.base_time = relief_time_ = table.snapshot_time;
+  makeup_end_kw_ = 0;
   gaps_ = header.default_gaps;
   gaps_default_id_ = header.default_table;
   update_newest_protection();
@@ -143,11 +144,12 @@ void DefaultEngine::decay_relief(TimePoint now) {
   }
 }
 
-bool DefaultEngine::is_counted(const EventRecord& event) const {
-  return std::ranges::any_of(history_.losses, [&](const CountedLoss& loss) {
+const CountedLoss* DefaultEngine::find_counted_loss(const EventRecord& event) const {
+  const auto counted = std::ranges::find_if(history_.losses, [&](const CountedLoss& loss) {
     return loss.contingency == event.id.contingency &&
            std::chrono::abs(loss.detected_at - event.detected_at) <= timing::loss_window;
   });
+  return counted == history_.losses.end() ? nullptr : &*counted;
 }
 
 void DefaultEngine::measure_loads() {
@@ -223,6 +225,63 @@ std::span<const FeederId> DefaultEngine::select_feeders(const EventRecord& event
     select_table_feeders(*stored_table_, event);
   }
   return selection_;
+}
+
+std::span<const FeederId> DefaultEngine::select_makeup(const DefaultDemand& demand,
+                                                       TimePoint since) {
+  selection_.clear();
+  measure_loads();
+  for (std::size_t index = 0; index < load_kw_.size(); ++index) {
+    if (breakers_.get_last_command_time(substation_.feeders[index].feeder) >=
+        since - timing::trip_deadline) {
+      load_kw_[index] = 0;
+    }
+  }
+  if (!stored_table_) {
+    select_default_feeders(substation_, demand, load_kw_, carry_kw_, selection_);
+  }
+  return selection_;
+}
+
+std::span<const FeederId> DefaultEngine::select_replacements(const CommandedTrip& failed,
+                                                             TimePoint since) {
+  const auto listed =
+      std::ranges::find(substation_.feeders, failed.record.feeder, &DefaultFeeder::feeder);
+  if (listed == substation_.feeders.end()) {
+    return {};
+  }
+  const std::int32_t load_kw =
+      failed.record.load_mw > 0 ? convert_to_default_kw(failed.record.load_mw) : listed->nominal_kw;
+  return select_makeup(has_quota(failed.event->id.contingency) ? DefaultDemand{.quota_kw = load_kw}
+                                                               : DefaultDemand{.share_kw = load_kw},
+                       since);
+}
+
+bool DefaultEngine::has_quota(ContingencyId contingency) const {
+  return std::ranges::binary_search(substation_.quotas, contingency, {},
+                                    &DefaultQuota::contingency);
+}
+
+std::span<const FeederId> DefaultEngine::select_next_shares(std::int32_t deficit_kw,
+                                                            TimePoint since) {
+  const std::int64_t start_kw =
+      std::max<std::int64_t>({makeup_end_kw_, state_.loss_kw, common_.headroom_kw});
+  makeup_end_kw_ = start_kw + std::max(0, deficit_kw);
+  return select_makeup({compute_covered_share_kw(common_, substation_, makeup_end_kw_) -
+                        compute_covered_share_kw(common_, substation_, start_kw)},
+                       since);
+}
+
+DefaultEngine::LossCoverage DefaultEngine::get_loss_coverage(const EventRecord& event) const {
+  const CountedLoss* const loss = find_counted_loss(event);
+  if (loss == nullptr || event.id.contingency >= common_.contingencies.size()) {
+    return {};
+  }
+  const DefaultContingency& rule = common_.contingencies[event.id.contingency];
+  const bool is_armed = rule.state == ContingencyState::armed;
+  return {is_armed, loss->added.loss_kw > 0 && state_.loss_kw > common_.headroom_kw,
+          rule.loss_permille > 0 &&
+              (!is_armed || rule.loss_permille < 1000 || loss->added.loss_kw >= rule.max_loss_kw)};
 }
 
 void DefaultEngine::select_table_feeders(const ArmingTable& table, const EventRecord& event) {

@@ -11,6 +11,14 @@ namespace ras {
 /// any order and any number of times. Only adopt and rebase allocate.
 class DefaultEngine {
  public:
+  struct LossCoverage {
+    bool is_armed = false;
+    /// It is a loss of supply, and the summed loss exceeds the headroom.
+    bool has_shares = false;
+    /// It is a loss of supply, and its mode, gain or cap leaves a part of it unshed.
+    bool is_limited = false;
+  };
+
   /// breakers must outlive this.
   DefaultEngine(SubstationId substation, ZoneId zone, const BreakerBank& breakers);
 
@@ -34,7 +42,16 @@ class DefaultEngine {
   /// Counts the event, and returns the feeders to open for it: none if it was counted before. A
   /// test is not counted. The result is valid until the next call.
   std::span<const FeederId> select_feeders(const EventRecord& event, TimePoint now);
+  /// The feeders that replace one whose trip has failed. This and select_next_shares pass over the
+  /// feeders that were commanded for the events from the time since.
+  std::span<const FeederId> select_replacements(const CommandedTrip& failed, TimePoint since);
+  /// Covers the next deficit_kw of the stack. The substations' deficits differ, so this leaves the
+  /// summed loss, on which they must agree, as it is.
+  std::span<const FeederId> select_next_shares(std::int32_t deficit_kw, TimePoint since);
 
+  /// The event must have been counted.
+  LossCoverage get_loss_coverage(const EventRecord& event) const;
+  bool has_quota(ContingencyId contingency) const;
   /// Whether the event, after the earlier ones, reaches the shares.
   bool exceeds_headroom(const EventRecord& event) const;
   bool is_protected(FeederId feeder) const;
@@ -44,7 +61,9 @@ class DefaultEngine {
  private:
   void update_interval();
   void update_newest_protection();
-  bool is_counted(const EventRecord& event) const;
+  const CountedLoss* find_counted_loss(const EventRecord& event) const;
+  bool is_counted(const EventRecord& event) const { return find_counted_loss(event) != nullptr; }
+  std::span<const FeederId> select_makeup(const DefaultDemand& demand, TimePoint since);
   void measure_loads();
   void decay_relief(TimePoint now);
   DefaultDemand apply_loss(const EventRecord& event);
@@ -72,6 +91,8 @@ class DefaultEngine {
   std::optional<TableId> gaps_default_id_;
   DefaultState state_;
   std::int64_t carry_kw_ = 0;
+  /// The summed loss whose shares select_next_shares has reached.
+  std::int64_t makeup_end_kw_ = 0;
   DefaultHistory history_;
   TimePoint counted_at_{};
   /// The time for which state_.relief_kw holds.

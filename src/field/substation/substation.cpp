@@ -174,6 +174,7 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
       sample.is_valid = frequency.is_valid = false;
     }
     local_default_.observe_frequency(frequency, now);
+    default_makeup_.observe_frequency(frequency, received_at, now);
     orders_.observe_frequency(frequency, now);
     trip_underfrequency_stages(now);
     const Duration measured_at = clock_.get_monotonic(received_at);
@@ -229,6 +230,7 @@ void SubstationNode::process_timer(TimePoint now) {
   trip_underfrequency_stages(now);
   trips_.end_holds(now);
   evaluate_events(now);
+  default_makeup_.replace_failed_trips(now);
   if (now >= orders_.get_deadline()) {
     orders_.retry_close_order(now);
   }
@@ -295,7 +297,7 @@ void SubstationNode::handle_write_result(StoredFile file, bool is_durable, Durat
 TimePoint SubstationNode::get_role_deadline() const {
   const auto stage_deadline = underfrequency_relay_.find_deadline();
   return std::min({stage_deadline ? get_time(*stage_deadline) : no_deadline, trips_.get_deadline(),
-                   orders_.get_deadline(), breakers_.get_deadline(),
+                   orders_.get_deadline(), breakers_.get_deadline(), default_makeup_.get_deadline(),
                    journal_.get_file_state().get_deadline(), default_state_.get_deadline()});
 }
 

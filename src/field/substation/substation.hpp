@@ -76,7 +76,8 @@ class SubstationNode final : public FieldNode {
 
   const SubstationContext context_{clock_,         tables_,   events_,  table_receiver_,
                                    confirmations_, breakers_, journal_, actions_.commands};
-  TripEngine trips_{context_, local_default_};
+  DefaultMakeup default_makeup_{context_, local_default_};
+  TripEngine trips_{context_, local_default_, default_makeup_};
   OrderExecutor orders_{context_};
   NoticeScreen notice_screen_{context_};
 };

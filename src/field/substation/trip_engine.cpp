@@ -9,8 +9,9 @@
 
 namespace ras {
 
-TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_default)
-    : context_(context), local_default_(local_default) {
+TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_default,
+                       DefaultMakeup& makeup)
+    : context_(context), local_default_(local_default), makeup_(makeup) {
   context.commands.reserve(context.breakers.get_feeders().size());
   selection_.reserve(2 * context.breakers.get_feeders().size());
   live_events_.reserve(reserved_event_count);
@@ -94,6 +95,9 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
       now > event.detected_at + timing::trip_deadline) {
     return false;
   }
+  if (prefix.table.version != default_version) {
+    makeup_.cancel_makeup(event);
+  }
   const CachedTable* const table = context_.tables.find(prefix.table);
   if (prefix.table.version == default_version || (is_degraded && table == nullptr)) {
     // A degraded substation has no choice of version to wait for. One that has just started would
@@ -111,6 +115,9 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     const std::span<const FeederId> feeders = local_default_.select_feeders(event, now);
     selection_.assign(feeders.begin(), feeders.end());
     command_selection(event, default_version, now);
+    if (prefix.table.version == default_version) {
+      makeup_.start_makeup(event, now);
+    }
     live.is_done = true;
     return true;
   }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "field/substation/default_engine.hpp"
-#include "field/substation/substation_context.hpp"
+#include "field/substation/default_makeup.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 
 namespace ras {
@@ -12,8 +11,8 @@ class TripEngine {
  public:
   static constexpr std::size_t reserved_event_count = 64;
 
-  /// local_default must outlive this.
-  TripEngine(const SubstationContext& context, DefaultEngine& local_default);
+  /// The arguments must outlive this.
+  TripEngine(const SubstationContext& context, DefaultEngine& local_default, DefaultMakeup& makeup);
 
   void reserve_for_table(const CachedTable& table);
   /// Whether the notice has a test or a bitmap that add_notice would use.
@@ -63,6 +62,7 @@ class TripEngine {
 
   const SubstationContext& context_;
   DefaultEngine& local_default_;
+  DefaultMakeup& makeup_;
   std::vector<LiveEvent> live_events_;
   TimePoint holds_ended_at_{};
   TimePoint release_at_ = no_deadline;

@@ -1,0 +1,151 @@
+#include "field/substation/default_makeup.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "base/time_units.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// After the latest event. The frequency has passed its nadir by then.
+constexpr Duration makeup_window = 8s;
+constexpr Duration check_interval = 100ms;
+/// Over less time, the transducer's noise would decide the slope, and the last trips would not
+/// show.
+Duration get_min_interval() {
+  return timing::breaker_time + 100ms;
+}
+/// Within this time the same value is a retransmission, which says nothing of the slope.
+constexpr Duration max_repeat_interval = 1100ms;
+
+}  // namespace
+
+DefaultMakeup::DefaultMakeup(const SubstationContext& context, DefaultEngine& local_default)
+    : context_(context),
+      local_default_(local_default),
+      replaced_commands_(context.breakers.get_feeders().size()) {}
+
+bool DefaultMakeup::is_active(TimePoint now) const {
+  // After a step of the node's time, the times of the commands cannot be compared with the event's.
+  const Duration age = context_.clock.get_monotonic(now) - detected_at_;
+  return event_ && age < makeup_window &&
+         std::chrono::abs(now - event_->detected_at - age) < timing::trip_deadline;
+}
+
+void DefaultMakeup::start_makeup(const EventRecord& event, TimePoint now) {
+  if (event.id.is_test) {
+    return;
+  }
+  if (!is_active(now)) {
+    event_.reset();
+    first_detected_at_ = event.detected_at;
+    has_shares_ = is_limited_ = has_extended_ = false;
+    check_at_ = context_.clock.get_monotonic(now) + timing::event_life + timing::breaker_time;
+  }
+  const DefaultEngine::LossCoverage coverage = local_default_.get_loss_coverage(event);
+  has_shares_ |= coverage.has_shares;
+  is_limited_ |= coverage.is_limited;
+  first_detected_at_ = std::min(first_detected_at_, event.detected_at);
+  if (coverage.is_armed && (!event_ || event.detected_at > event_->detected_at)) {
+    event_ = event;
+    detected_at_ = context_.clock.get_monotonic(event.detected_at);
+  }
+}
+
+void DefaultMakeup::cancel_makeup(const EventRecord& event) {
+  if (!event.id.is_test && !event.is_disarmed) {
+    event_.reset();
+  }
+}
+
+TimePoint DefaultMakeup::get_deadline() const {
+  return event_ ? context_.clock.get_time(check_at_) : no_deadline;
+}
+
+void DefaultMakeup::replace_failed_trips(TimePoint now) {
+  if (!is_active(now)) {
+    return event_.reset();
+  }
+  const Duration time = context_.clock.get_monotonic(now);
+  // After a pause, the positions are out of date until the next check.
+  if (time < check_at_ || time - std::exchange(check_at_, time + check_interval) > check_interval) {
+    return;
+  }
+  const bool is_made_up = has_extended_ && (!previous_ || previous_->fall_hz_per_s <= 0);
+  const BreakerBank& breakers = context_.breakers;
+  for (std::size_t index = 0; index < replaced_commands_.size(); ++index) {
+    const FeederId feeder = breakers.get_feeders()[index];
+    const auto& trip = breakers.get_last_trip(feeder);
+    if (!trip || !trip->event || trip->record.version != default_version ||
+        trip->event->detected_at < first_detected_at_ ||
+        trip->record.commanded_at == replaced_commands_[index]) {
+      continue;
+    }
+    // Only this substation can replace a quota. A share waits until the frequency has shown whether
+    // the next shares replace it.
+    const bool has_quota = local_default_.has_quota(trip->event->id.contingency);
+    const Duration delay = (has_quota ? 1 : 2) * (timing::event_life + timing::breaker_time);
+    if ((has_quota || !is_made_up) && now >= trip->record.commanded_at + delay &&
+        breakers.has_failed_to_open(feeder)) {
+      replaced_commands_[index] = trip->record.commanded_at;
+      trip_feeders(local_default_.select_replacements(*trip, first_detected_at_), now);
+    }
+  }
+}
+
+void DefaultMakeup::observe_frequency(const PointSample& frequency, TimePoint received_at,
+                                      TimePoint now) {
+  if (!frequency.is_valid || !std::isfinite(frequency.value)) {
+    return previous_.reset();
+  }
+  const Duration time = context_.clock.get_monotonic(received_at);
+  if (previous_ &&
+      time < previous_->time + (frequency.value == previous_->frequency_hz ? max_repeat_interval
+                                                                           : get_min_interval())) {
+    return;
+  }
+  const auto earlier = std::exchange(previous_, Measurement{time, frequency.value});
+  if (!earlier) {
+    return;
+  }
+  const double interval_s = to_seconds(time - earlier->time);
+  previous_->fall_hz_per_s = (earlier->frequency_hz - frequency.value) / interval_s;
+  const DefaultCommon& common = local_default_.get_common();
+  // Until the shed, the slope is that of the whole loss. Below the first stage, the stages act.
+  if (!is_active(now) || !has_shares_ || is_limited_ || common.reclose_lead_ms <= 0 ||
+      earlier->time < detected_at_ + timing::shed_delay ||
+      frequency.value < common.first_stage_millihertz / 1000.0) {
+    return;
+  }
+  // A wrong sample, or a loss whose event is still in flight, steepens only one interval.
+  const double fall_hz_per_s = std::min(previous_->fall_hz_per_s, earlier->fall_hz_per_s);
+  const double margin_hz =
+      earlier->frequency_hz - fall_hz_per_s * interval_s - common.min_nadir_millihertz / 1000.0;
+  const double excess_hz_per_s =
+      fall_hz_per_s - std::max(0.0, margin_hz) / (common.reclose_lead_ms / 1000.0);
+  if (excess_hz_per_s > 0) {
+    const std::int32_t deficit_kw =
+        convert_to_default_kw(excess_hz_per_s * common.inertia_kw_s_per_hz / 1000);
+    const auto feeders = local_default_.select_next_shares(deficit_kw, first_detected_at_);
+    trip_feeders(feeders, now);
+    has_extended_ = true;
+    // If these trips fail, the frequency shows it.
+    for (std::size_t index = 0; index < replaced_commands_.size(); ++index) {
+      if (std::ranges::count(feeders, context_.breakers.get_feeders()[index]) > 0) {
+        replaced_commands_[index] = now;
+      }
+    }
+  }
+}
+
+void DefaultMakeup::trip_feeders(std::span<const FeederId> feeders, TimePoint now) {
+  for (const FeederId feeder : feeders) {
+    context_.breakers.trip({feeder, BreakerAction::trip, event_->id, default_version,
+                            TripCause::makeup, now + timing::event_life},
+                           event_, now, context_.commands);
+  }
+}
+
+}  // namespace ras

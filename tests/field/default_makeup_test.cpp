@@ -1,0 +1,83 @@
+#include "tests/field/substation_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// See restart_on_default for the substation's default.
+class DefaultMakeupTest : public SubstationTest {
+ protected:
+  DefaultMakeupTest() {
+    restart_on_default();
+    advance_to(now + 3s);
+  }
+
+  void lose_power(ContingencyId contingency, std::int32_t power_kw) {
+    deliver_sample({{PointKind::frequency, 0}, 50});
+    EventRecord event = make_event(contingency, default_version);
+    event.power_kw = power_kw;
+    deliver(detector_a, EventNotice{event});
+  }
+
+  /// Reports one value every 200 ms, and returns the commands.
+  std::vector<std::string> report_frequencies(const std::vector<float>& values_hz) {
+    for (const float value_hz : values_hz) {
+      advance_to(now + 200ms);
+      deliver_sample({{PointKind::frequency, 0}, value_hz});
+    }
+    return take_commands();
+  }
+
+  const std::vector<float> falling_hz = {49.8F, 49.6F, 49.4F, 49.2F};
+  const std::vector<float> nominal_hz = std::vector<float>(6, 50);
+};
+
+TEST_F(DefaultMakeupTest, BreakerThatStaysClosedIsReplacedOnce) {
+  lose_power(1, 10'000);
+  ASSERT_THAT(report_frequencies({50}), ElementsAre("0 default 0 1-1"));
+  report_feeder(0, true);
+  EXPECT_THAT(report_frequencies({50, 50}), ElementsAre("1 makeup 0 1-1"));
+  report_feeder(1, false);
+  EXPECT_THAT(report_frequencies(nominal_hz), IsEmpty());
+}
+
+TEST_F(DefaultMakeupTest, BreakerThatIsUnheardOrWasClosedAgainIsNotReplaced) {
+  lose_power(1, 20'000);
+  ASSERT_EQ(report_frequencies({50}).size(), 2);
+  report_feeder(0, false);
+  report_feeder(0, true);
+  EXPECT_THAT(report_frequencies(nominal_hz), IsEmpty());
+}
+
+TEST_F(DefaultMakeupTest, FallingFrequencyOpensTheNextShareAndNoFeederTwice) {
+  lose_power(0, 32'000);
+  ASSERT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
+  advance_to(now + 20ms);
+  report_feeder(0, false);
+  report_feeder(0, true);
+  EXPECT_THAT(report_frequencies(falling_hz),
+              ElementsAre("1 makeup 0 0-1", "2 makeup 0 0-1", "3 makeup 0 0-1"));
+}
+
+TEST_F(DefaultMakeupTest, WrongOrStuckSampleOpensNothing) {
+  lose_power(0, 29'000);
+  EXPECT_THAT(report_frequencies({49.95F, 49.9F, 49.01F, 49.8F, 49.75F, 49.01F, 49.01F, 49.01F,
+                                  49.01F, 49.01F, 49.01F, 49.01F, 49.01F}),
+              IsEmpty());
+}
+
+TEST_F(DefaultMakeupTest, FallingFrequencyNeedsARecentLossBeyondTheHeadroom) {
+  EXPECT_THAT(report_frequencies(falling_hz), IsEmpty());
+  lose_power(0, 9'000);
+  EXPECT_THAT(report_frequencies(falling_hz), IsEmpty());
+  restart_on_default();
+  advance_to(now + 3s);
+  lose_power(0, 29'000);
+  advance_to(now + 8s);
+  EXPECT_THAT(report_frequencies(falling_hz), IsEmpty());
+}
+
+}  // namespace
+}  // namespace ras

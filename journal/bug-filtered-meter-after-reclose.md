@@ -10,4 +10,4 @@
 
 **Cost.** A feeder whose load has really fallen is estimated for 1.2 s after its reclose.
 
-**Test.** `Telemetry.FilteredMeterIsSubstitutedUntilItHasSettledAfterAReclose`.
+**Test.** `Telemetry.FilteredMeterIsSubstitutedUntilItHasSettledAfterAReclose` and `FeederThatOpensBeforeItsMeterHasSettledKeepsItsEarlierLoad`.

@@ -330,6 +330,19 @@ TEST_F(Telemetry, FilteredMeterIsSubstitutedUntilItHasSettledAfterAReclose) {
   EXPECT_TRUE(snapshot.feeders[0].is_trusted);
 }
 
+TEST_F(Telemetry, FeederThatOpensBeforeItsMeterHasSettledKeepsItsEarlierLoad) {
+  run_for(1s);
+  const double load_mw = simulation.get_feeder_load_mw(0);
+  simulation.set_feeder_closed(0, false);
+  run_for(5s);
+  simulation.set_feeder_closed(0, true);
+  run_for(500ms, on_first_feeder([](PointSample& sample) { sample.value *= 0.3F; }));
+  simulation.set_feeder_closed(0, false);
+  run_for(500ms);
+  EXPECT_NEAR(store.find_point({PointKind::feeder, 0})->value_before_opening.value_or(0), load_mw,
+              0.03 * load_mw);
+}
+
 TEST_F(Telemetry, RelayReportsALossAtASilentSubstationButAFalseContactDoesNot) {
   const Fault silent =
       silence(model.buses[model.generators[model.contingencies[0].element].bus].substation);

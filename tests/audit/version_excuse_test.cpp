@@ -118,5 +118,27 @@ TEST_F(VersionExcuseTest, WithheldReliefMayOpenOnlyWhileTheEarlierEventIsInFligh
   EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
 }
 
+TEST_F(VersionExcuseTest, WithheldReliefNeedsAnAlarmUnlessALaterLossHasOpenedIt) {
+  json& common = tables_["7"]["common"];
+  common["storm"] = json::parse(
+      R"({"assured_count": 1, "budget": 0, "shared_relief": 99, "terms": [], "overlaps": []})");
+  common["contingencies"][1]["supply"] = 10;
+  common["contingencies"][2]["supply"] = 200;
+  erase_records("breakers", {{"feeder", 3}});
+  change_records("frequency", json::object(), {{"max_loading_percent", 120}});
+  const auto count_violations = [&] {
+    list_violated_promises();
+    return summary_.value("/rules/P9 withheld relief/violated"_json_pointer, 0);
+  };
+  EXPECT_EQ(count_violations(), 1);
+  // The third loss makes room for the relief, but the feeder stays closed.
+  add_record("detections", 5500, {{"event_id", "2-1"}, {"contingency", 2}});
+  EXPECT_EQ(count_violations(), 1);
+  add_trip(5530, 3, "2-1");
+  EXPECT_EQ(count_violations(), 0);
+  erase_records("detections", {{"contingency", 2}});
+  EXPECT_EQ(count_violations(), 1);
+}
+
 }  // namespace
 }  // namespace ras::sim

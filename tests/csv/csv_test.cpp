@@ -45,6 +45,7 @@ TEST(CsvTable, NamesTheLineAndTheCause) {
       {"feeder,load_mw\nMill,", "a.csv:2: load_mw is empty"},
       {"feeder,load_mw\nMill,1,5", "a.csv:2: the row has 3 cells"},
       {"feeder;load_mw\nMill;1.400", "a.csv:2: load_mw is '1.400', which is ambiguous"},
+      {"feeder\tload_mw\nMill\t1.400", "a.csv:2: load_mw is '1.400', which is ambiguous"},
       {"feeder;load_mw\nMill;1,234", "a.csv:2: load_mw is '1,234', which is ambiguous"},
       {"feeder;load_mw\nMill;1.234\nDock;2,5", "a.csv:2: load_mw is '1.234', which is ambiguous"},
       {"feeder,load_mw\nMill,1\n\"Dock,2\nQuay,3", "a.csv:3: a quotation mark is unbalanced"},

@@ -50,6 +50,12 @@ class ModelRequestTest : public testing::Test {
     model = load_scheme(files).first;
   }
 
+  void write_changed_case(std::string_view text, std::string_view replacement) {
+    std::string changed(triangle_case);
+    files.grid_file =
+        write_file("case.m", changed.replace(changed.find(text), text.size(), replacement));
+  }
+
   const TemporaryDirectory directory;
   GridModel model = sim::generate_grid({60, 6, 300, 20}, 1);
   ModelFiles files;
@@ -92,6 +98,58 @@ TEST_F(ModelRequestTest, ACaseAloneDiscardsNoContingencyList) {
     contingency.name = "Registered " + contingency.name;
   }
   EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--contingencies")));
+}
+
+TEST_F(ModelRequestTest, ACaseAloneDiscardsNoSingleContingency) {
+  commission_from_case();
+  const GridModel derived = model;
+  model.contingencies.front().name = "Registered";
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--contingencies")));
+  model = derived;
+  write_changed_case("100 1 100 0", "100 0 100 0");
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--contingencies")));
+}
+
+TEST_F(ModelRequestTest, ACaseKeepsRenamedZones) {
+  commission_from_case();
+  for (Zone& zone : model.zones) {
+    zone.name = "Renamed " + zone.name;
+  }
+  EXPECT_EQ(convert_grid_to_json(make_request().successor), convert_grid_to_json(model));
+}
+
+TEST_F(ModelRequestTest, ARegisterKeepsTheValuesOfTheColumnsThatItOmits) {
+  commission_from_case();
+  model.feeders = {{"Mill", model.feeders.front().bus, 90, false, 2},
+                   {"Clinic", model.feeders.back().bus, 30, true}};
+  const std::string rows = fmt::format("Mill,{},90\nClinic,{},30\n",
+                                       model.substations[model.get_feeder_substation(0)].name,
+                                       model.substations[model.get_feeder_substation(1)].name);
+  files.feeders_file = write_file("feeders.csv", "feeder,substation,load_mw\n" + rows);
+  EXPECT_EQ(convert_grid_to_json(make_request().successor), convert_grid_to_json(model));
+  files.grid_file.clear();
+  EXPECT_EQ(convert_grid_to_json(make_request().successor), convert_grid_to_json(model));
+  write_file("feeders.csv", "feeder,substation,load_mw,underfrequency_stage\n" + rows);
+  EXPECT_FALSE(make_request().successor.feeders[0].underfrequency_stage);
+}
+
+TEST_F(ModelRequestTest, ACaseMayNotRenumberParallelCircuits) {
+  commission_from_case();
+  write_changed_case("branch = [", "branch = [2 1 0 0.1 0 50 0 0 0 0 1; ");
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("circuit numbers")));
+  write_changed_case("0 0 0 0 1];", "0 0 0 0 1; 2 1 0 0.1 0 50 0 0 0 0 1];");
+  EXPECT_EQ(make_request().successor.branches.size(), 4);
+}
+
+TEST_F(ModelRequestTest, ARatingForARetiredCircuitIsRefused) {
+  commission_from_case();
+  files.grid_file.clear();
+  files.ratings_file = write_file(
+      "ratings.csv", get_rating_register().export_csv(model, make_default_settings(model)));
+  GridModel without = model;
+  without.branches[2].is_retired = true;
+  model = merge_model(model, without);
+  EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("is retired")));
 }
 
 TEST_F(ModelRequestTest, ACaseAloneKeepsTheGroups) {

@@ -1,6 +1,7 @@
 """`model provision` on files that were copied back from a node that lacks an earlier change."""
 
 import json
+import resource
 import shutil
 import tomllib
 
@@ -56,3 +57,47 @@ def test_files_of_an_older_revision_get_every_later_change(namespace, tmp_path):
     assert list_mapped_points("feeder") == expected_feeders
     assert list_mapped_points("branch_to") == [2, 3]
     assert all("underfrequency_hz" not in feeder for feeder in load_file("node.toml")["feeder"])
+
+
+def stage_added_feeder(namespace, tmp_path):
+    """Commits a feeder at substation 2. Returns the scheme and that node's staged directory."""
+    scheme = SchemeInService(namespace, tmp_path)
+    shutil.copytree(scheme.root, scheme.staging)
+    scheme.start_controllers()
+    grid = make_grid()
+    grid["feeders"].append(grid["feeders"][FEEDERS_PER_BUS] | {"name": "Mill"})
+    (tmp_path / "grid.json").write_text(json.dumps(grid))
+    scheme.run_rasctl("model", "commit", "--grid", "grid.json")
+    return scheme, scheme.staging / "nodes/substation-2"
+
+
+def call_provision(scheme):
+    return scheme.call_rasctl(
+        "model", "provision", "--deployment", scheme.staging, "--inventory", "inventory.toml"
+    )
+
+
+def test_a_node_keeps_its_edited_timing(namespace, tmp_path):
+    scheme, staged_directory = stage_added_feeder(namespace, tmp_path)
+    path = staged_directory / "scheme.toml"
+    path.write_text(path.read_text().replace("table_life_ms = 10000", "table_life_ms = 30000"))
+    status, _, notes = call_provision(scheme)
+    assert status == 0, notes
+    assert tomllib.loads(path.read_text())["timing"]["table_life_ms"] == 30000
+    assert "substation-2/scheme.toml: [timing] differs" in notes
+
+
+def test_a_failed_provision_leaves_no_partial_copy_of_a_mapping(namespace, tmp_path):
+    scheme, staged_directory = stage_added_feeder(namespace, tmp_path)
+    path = staged_directory / "station_lan.toml"
+    expected_text = path.read_text() + "# A comment.\n" * 20_000
+    path.write_text(expected_text)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (len(expected_text) - 1, limits[1]))
+    try:
+        status, _, _ = call_provision(scheme)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert status != 0
+    assert call_provision(scheme)[0] == 0
+    assert (staged_directory / "station_lan.toml.before-1").stat().st_size == len(expected_text)

@@ -11,6 +11,7 @@
 #include "admin/provisioning/mapping_update.hpp"
 #include "admin/provisioning/node_files.hpp"
 #include "admin/provisioning/node_setup.hpp"
+#include "base/files.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/change/node_equipment.hpp"
 #include "grid/element_names.hpp"
@@ -59,6 +60,15 @@ class EditKeeper {
   EditKeeper(const GridModel& first, const GridModel& earlier, const GridModel& grid,
              const ModelFetcher& fetch_models)
       : first_{first}, earlier_{earlier}, current_{grid}, fetch_models_(fetch_models) {}
+
+  void keep_timing(const fs::path& directory, const timing::Settings& expected, NodeFiles& files) {
+    const fs::path path = directory / file_names::scheme;
+    files.timing = fs::exists(path) ? load_scheme_file(path).layout.timing : expected;
+    if (files.timing != expected) {
+      notes_.push_back(fmt::format(
+          "{}: [timing] differs from that of controller 0, which new nodes get", path.string()));
+    }
+  }
 
   const std::vector<std::string>& get_notes() const { return notes_; }
 
@@ -246,6 +256,7 @@ std::vector<std::string> update_deployment(const fs::path& deployment, const Dep
     // A node that was retired before it was first provisioned has no files.
     if (is_known && fs::exists(get_node_directory(deployment, node) / file_names::node)) {
       keeper.keep_edits(get_node_directory(deployment, node), files);
+      keeper.keep_timing(get_node_directory(deployment, node), layout.timing, files);
       if (files.station_lan) {
         replaced_mappings.push_back(get_node_directory(deployment, node) / file_names::station_lan);
       }
@@ -256,8 +267,10 @@ std::vector<std::string> update_deployment(const fs::path& deployment, const Dep
 
   // A rewritten mapping loses its comments, and the points of retired equipment.
   for (const fs::path& path : replaced_mappings) {
-    fs::copy_file(path, fmt::format("{}.before-{}", path.string(), revision),
-                  fs::copy_options::skip_existing);
+    if (const fs::path copy = fmt::format("{}.before-{}", path.string(), revision);
+        !fs::exists(copy)) {
+      FileWriter::write(copy, read_file(path), FileAccess::owner_only);
+    }
   }
   sync_file_system(deployment);
   write_node_files(nodes, layout, local_default, deployment);

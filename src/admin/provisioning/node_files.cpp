@@ -74,11 +74,13 @@ void write_node_files(std::span<const NodeFiles> nodes, const SchemeLayout& layo
                       const ComputedTable& local_default, const std::filesystem::path& deployment) {
   const Bytes default_table = encode_table_image(make_default_image(local_default));
   FileWriter writer;
-  for (const auto& [file, wan, station_lan] : nodes) {
+  SchemeLayout node_layout = layout;
+  for (const auto& [file, wan, station_lan, node_timing] : nodes) {
+    node_layout.timing = node_timing.value_or(layout.timing);
     const std::filesystem::path directory = get_node_directory(deployment, file.node);
     std::filesystem::create_directories(directory);
     FileWriter::write(directory / file_names::node, format_node_file(file));
-    writer.write_shared(directory / file_names::scheme, format_scheme_file(layout, wan));
+    writer.write_shared(directory / file_names::scheme, format_scheme_file(node_layout, wan));
     if (file.node.role != Role::controller ||
         !std::filesystem::exists(directory / file_names::default_table)) {
       writer.write_shared(directory / file_names::default_table, as_text(default_table));

@@ -13,6 +13,8 @@ struct NodeFiles {
   WanConfig wan;
   /// Absent on a controller, and if the existing file is to stay.
   std::optional<StationLanConfig> station_lan;
+  /// Replaces the layout's timing.
+  std::optional<timing::Settings> timing;
 };
 
 /// Retired nodes included. Throws InputError unless the plan has every other node once.

@@ -1,5 +1,6 @@
 #include "admin/rasctl/grid_replacement.hpp"
 
+#include <map>
 #include <set>
 
 #include "admin/config/file_names.hpp"
@@ -48,6 +49,61 @@ bool replaces_feeder(const GridModel& current, const GridModel& proposed, const 
     }
   }
   return false;
+}
+
+/// Whether a case's derived list omits or renames a contingency of an element that the case has.
+bool replaces_contingency(const GridModel& current, const GridModel& proposed) {
+  const GridModel successor = merge_model(current, proposed);
+  for (ContingencyId id = 0; id < current.contingencies.size(); ++id) {
+    const Contingency& item = successor.contingencies[id];
+    const bool has_element = item.kind == ContingencyKind::line
+                                 ? !successor.branches[item.element].is_retired
+                                 : !successor.generators[item.element].is_retired;
+    if (has_element && !current.contingencies[id].is_retired &&
+        (item.is_retired || fold_name(item.name) != fold_name(current.contingencies[id].name))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// A register's circuit counts in the order of the grid file, and without one in that of the IDs.
+void refuse_renumbered_circuits(const GridModel& proposed, const IdMap& ids,
+                                const std::string& grid_file) {
+  std::map<std::pair<SubstationId, SubstationId>, std::uint32_t> previous_ids;
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    const SubstationId from = proposed.buses[proposed.branches[index].from_bus].substation;
+    const SubstationId to = proposed.buses[proposed.branches[index].to_bus].substation;
+    if (std::exchange(previous_ids[std::minmax(from, to)], ids[index]) > ids[index]) {
+      throw InputError(
+          "{}: would change the circuit numbers between '{}' and '{}'; list those branches in "
+          "their present order and direction, and any new one after them",
+          grid_file, proposed.substations[from].name, proposed.substations[to].name);
+    }
+  }
+}
+
+/// A case only numbers its zones. One that current lacks takes the name of the zone, of those that
+/// the case lacks, with which it shares the most substations.
+void keep_zone_names(const GridModel& current, const IdMaps& ids, GridModel& imported) {
+  std::map<std::pair<ZoneId, ZoneId>, std::size_t> shared_counts;
+  for (std::size_t index = 0; index < ids.substations.size(); ++index) {
+    const ZoneId zone = imported.substations[index].zone;
+    if (const SubstationId id = ids.substations[index];
+        id < current.substations.size() && ids.zones[zone] >= current.zones.size() &&
+        std::ranges::count(ids.zones, current.substations[id].zone) == 0) {
+      ++shared_counts[{zone, current.substations[id].zone}];
+    }
+  }
+  while (!shared_counts.empty()) {
+    const auto match = std::ranges::max_element(shared_counts, {}, [](const auto& entry) {
+                         return entry.second;
+                       })->first;
+    imported.zones[match.first].name = current.zones[match.second].name;
+    std::erase_if(shared_counts, [&](const auto& entry) {
+      return entry.first.first == match.first || entry.first.second == match.second;
+    });
+  }
 }
 
 /// A copy of a deployed model can have a renamed feeder. As a new one it would take the next ID,
@@ -111,6 +167,27 @@ std::optional<std::uint64_t> find_deployed_revision(const std::string& grid_file
       .layout.model_revision;
 }
 
+void keep_feeder_values(const GridModel& current, const CsvTable* table, GridModel& proposed) {
+  const auto is_omitted = [&](std::string_view column) {
+    return table == nullptr || !table->has_column(column);
+  };
+  const IdMap ids = match_models(current, proposed).feeders;
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    Feeder& feeder = proposed.feeders[index];
+    const FeederId id = ids[index];
+    const bool is_in_service = id < current.feeders.size() && !current.feeders[id].is_retired;
+    if (is_in_service && is_omitted("protected")) {
+      feeder.is_protected = current.feeders[id].is_protected;
+    }
+    if (is_in_service && is_omitted("underfrequency_stage")) {
+      feeder.underfrequency_stage = current.feeders[id].underfrequency_stage;
+    }
+    if (feeder.underfrequency_stage >= proposed.frequency.underfrequency_stages_hz.size()) {
+      feeder.underfrequency_stage.reset();
+    }
+  }
+}
+
 void keep_commissioned_values(const GridModel& current, const std::string& case_file,
                               GridModel& imported) {
   // merge_model refuses another nominal frequency.
@@ -125,16 +202,8 @@ void keep_commissioned_values(const GridModel& current, const std::string& case_
                          imported.generators[index]);
     }
   }
-  for (std::size_t index = 0; index < ids.feeders.size(); ++index) {
-    Feeder& feeder = imported.feeders[index];
-    if (const FeederId id = ids.feeders[index];
-        id < current.feeders.size() && !current.feeders[id].is_retired) {
-      feeder.is_protected = current.feeders[id].is_protected;
-      feeder.underfrequency_stage = current.feeders[id].underfrequency_stage;
-    } else if (feeder.underfrequency_stage >= current.frequency.underfrequency_stages_hz.size()) {
-      feeder.underfrequency_stage.reset();
-    }
-  }
+  keep_zone_names(current, ids, imported);
+  keep_feeder_values(current, nullptr, imported);
   fmt::print(stderr,
              "note: {}: the dynamics in service are kept; derived ones apply to new units\n",
              case_file);
@@ -172,6 +241,7 @@ void check_grid_replacement(const GridModel& current, const GridModel& proposed,
         "register, which `rasctl export {1}` writes",
         files.grid_file, kind);
   };
+  refuse_renumbered_circuits(proposed, ids.branches, files.grid_file);
   if (files.feeders_file.empty()) {
     if (discards_all(current.feeders, proposed.feeders, ids.feeders) ||
         (!is_json_grid(files.grid_file) && replaces_feeder(current, proposed, ids))) {
@@ -180,7 +250,8 @@ void check_grid_replacement(const GridModel& current, const GridModel& proposed,
     refuse_shifted_feeders(current, proposed, ids.feeders);
   }
   if (files.contingencies_file.empty() && !is_json_grid(files.grid_file) &&
-      discards_all(current.contingencies, proposed.contingencies, ids.contingencies)) {
+      (discards_all(current.contingencies, proposed.contingencies, ids.contingencies) ||
+       replaces_contingency(current, proposed))) {
     refuse("contingencies");
   }
 }

@@ -21,6 +21,10 @@ std::vector<Rename> list_deployed_renames(const GridModel& current, const std::s
 /// file.
 std::optional<std::uint64_t> find_deployed_revision(const std::string& grid_file);
 
+/// Gives each feeder the protection and the stage that it has in current, unless table has that
+/// column. table is the feeder register of proposed, or null.
+void keep_feeder_values(const GridModel& current, const CsvTable* table, GridModel& proposed);
+
 /// Replaces the values that the import of case_file has assumed with those of current, for the
 /// elements that both have. Throws InputError if the case contradicts one.
 void keep_commissioned_values(const GridModel& current, const std::string& case_file,

@@ -85,6 +85,10 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
   }
   validate_grid(grid);
   if (!files.feeders_file.empty()) {
+    if (!base.buses.empty()) {
+      keep_feeder_values(is_json_grid(files.grid_file) ? imported.model : base,
+                         &tables.front().second, grid);
+    }
     if (!files.grid_file.empty()) {
       check_registered_load(files.feeders_file, imported.model, grid);
     }

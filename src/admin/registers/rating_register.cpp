@@ -25,6 +25,9 @@ void replace_ratings(const CsvTable& table, GridModel& grid) {
       table.throw_error(row, "from",
                         fmt::format("whose branch is that of line {}", earlier->second));
     }
+    if (grid.branches[branch].is_retired) {
+      table.throw_error(row, "from", "whose branch is retired");
+    }
     grid.branches[branch].emergency_rating_mw =
         table.get_number(row, "rating_mw", 0, max_rating_mw);
   }

@@ -265,9 +265,9 @@ double CsvTable::get_number(const CsvRow& row, std::string_view column, double m
   require_column({column});
   std::string text(get_text(row, column));
   const MatchedColumn& match = *find_column(column);
-  // Spreadsheets save semicolons in the locales where a point groups thousands.
+  // Where a point groups thousands, spreadsheets separate cells by semicolons or tabs.
   const bool is_point_decimal =
-      !match.has_decimal_comma && (match.has_decimal_point || delimiter_ != ';');
+      !match.has_decimal_comma && (match.has_decimal_point || delimiter_ == ',');
   if ((may_be_thousands(text, '.') && !is_point_decimal) ||
       (may_be_thousands(text, ',') && !match.has_decimal_comma)) {
     throw_error(row, column,

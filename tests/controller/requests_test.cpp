@@ -146,6 +146,17 @@ TEST_F(Requests, RequestThatWaitedThroughALongPauseIsNotExecuted) {
   EXPECT_EQ(execute(follower, ShedManually{50}).status, CommandStatus::committed);
 }
 
+TEST_F(Requests, RequestJustAfterAPauseIsNotDatedBeforeIt) {
+  const std::uint32_t follower = get_follower();
+  auto paused = std::move(nodes[follower].controller);
+  run_for(3s);
+  nodes[follower].controller = std::move(paused);
+  const TimePoint sent_at = get_now();
+  ASSERT_EQ(execute(follower, ShedManually{50}).status, CommandStatus::committed);
+  EXPECT_GE(get_history().actions.back()->attribution.time, sent_at);
+  EXPECT_LE(get_history().actions.back()->attribution.time, get_now());
+}
+
 TEST_F(Requests, RestorationIsRefusedBelowTheFirstUnderfrequencyStage) {
   shed_and_wait_for_cover();
   for (ContingencyId supply = 1; supply < 3; ++supply) {
@@ -194,6 +205,22 @@ TEST_F(Requests, FunctionalTestIsOrderedAtBothDetectorsAndOpensNoEpisode) {
   EXPECT_THAT(summary->targets, Not(IsEmpty()));
   EXPECT_THAT(get_history().get_episodes(), IsEmpty());
   EXPECT_THAT(*get_view(0)->shed_feeders, IsEmpty());
+}
+
+TEST_F(Requests, FunctionalTestIsStoredWithTheNewerOfTwoDetectorsVersions) {
+  const TableId older = get_history().find_active_table(get_now())->image.id;
+  run_for(2s);
+  const EventId test =
+      execute(0, StartFunctionalTest{find_large_contingency()}).test_event.value_or(EventId{});
+  run_for(nodes[get_leader()].record.get_messages<TestOrder>().at(0).detected_at - get_now());
+  const TimePoint detected_at = get_now();
+  const TableId newer = get_history().find_active_table(detected_at)->image.id;
+  for (const TableId& table : {older, newer, older}) {
+    send_to_controllers(get_detector(test), EventNotice{{test, detected_at, table, 85ms}});
+    run_for(10ms);
+  }
+  run_for(1s);
+  EXPECT_EQ(get_history().find_event(test)->entry.table.version, newer.version);
 }
 
 TEST_F(Requests, AcknowledgementReachesEveryControllerAndEndsWithTheOccurrence) {

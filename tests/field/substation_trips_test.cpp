@@ -212,6 +212,18 @@ TEST_F(SubstationTest, FunctionalTestLeavesRealEventsUnaffected) {
   EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1"));
 }
 
+TEST_F(SubstationTest, FunctionalTestUsesTheNewerOfTwoDetectorsVersions) {
+  push_table(6);
+  advance_to(12'500ms);
+  for (const Version version : {5, 6, 5}) {
+    EventNotice notice{make_event(0, version, 20ms, 85ms)};
+    notice.event.id.is_test = true;
+    deliver(version == 5 ? detector_a : detector_b, notice);
+  }
+  advance_to(now + 70ms);
+  EXPECT_THAT(take_commands(), ElementsAre(testing::EndsWith("table 6 0-test1")));
+}
+
 TEST_F(SubstationTest, FrequencySampleFromDuringAPauseTripsNothing) {
   const PointSample low_frequency{{PointKind::frequency, 0}, 48.9F};
   deliver_sample(low_frequency);

@@ -115,10 +115,9 @@ void RequestForwarder::decide_next_request(TimePoint now) {
   OperatorRequest request = std::move(queue_.front());
   queue_.pop_front();
   // A late copy of a request that has been answered as unavailable must not act much later.
-  const bool is_stale = !std::holds_alternative<OverrideRecovery>(request.command) &&
-                        !std::holds_alternative<EndSession>(request.command) &&
-                        now > request.attribution.time + timeout;
-  if (is_stale || find_result(request)) {
+  const bool has_taken_effect = std::holds_alternative<OverrideRecovery>(request.command) ||
+                                std::holds_alternative<EndSession>(request.command);
+  if ((!has_taken_effect && now > request.attribution.time + timeout) || find_result(request)) {
     return;
   }
   const auto refusal = proposed_refusals_.find(request.request_id);
@@ -126,6 +125,10 @@ void RequestForwarder::decide_next_request(TimePoint now) {
                              ? refusal->second
                              : decide_request(context_, registry_, request, now);
   if (result.status == CommandStatus::committed) {
+    // Until now the time is a lower bound, which after a pause can precede the request.
+    if (!has_taken_effect) {
+      request.attribution.time = now;
+    }
     proposed_id_ = request.request_id;
     proposal_timeout_.restart(now);
     context_.outbox.proposals.emplace_back(

@@ -112,7 +112,10 @@ void EventRegistry::accept_report(EventRecord report, bool is_preferred, TimePoi
   const EventId id = resolve_id(report);
   const std::uint32_t sequence = std::exchange(report.id, id).sequence;
   if (const auto known = events_.find(id); known != events_.end()) {
-    if (is_preferred && can_replace(report, known->second.record)) {
+    const EventRecord& record = known->second.record;
+    if (id.is_test
+            ? outranks_report(report, record) && now < record.detected_at + timing::trip_deadline
+            : is_preferred && can_replace(report, record)) {
       set_record(report, now);
     }
   } else if (const EventPointer stored = context_.get_history().find_event(id)) {

@@ -35,7 +35,8 @@ TripEngine::LiveEvent& TripEngine::find_or_add_live_event(const EventRecord& rep
 
 bool TripEngine::needs_notice(const EventNotice& notice) const {
   return std::ranges::none_of(live_events_, [&](const LiveEvent& live) {
-    return is_same_loss(live.report, notice.event) && !needs_bitmap(live, notice.targets);
+    return is_same_loss(live.report, notice.event) && !needs_bitmap(live, notice.targets) &&
+           (!notice.event.id.is_test || !outranks_report(notice.event, live.report));
   });
 }
 
@@ -51,6 +52,10 @@ void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
     return;
   }
   LiveEvent& live = find_or_add_live_event(notice.event);
+  // The event log chooses between the reports of a loss, but has no tests.
+  if (notice.event.id.is_test && outranks_report(notice.event, live.report)) {
+    live.report = notice.event;
+  }
   if (!needs_bitmap(live, notice.targets)) {
     return;
   }

@@ -46,9 +46,13 @@ bool is_same_loss(const EventRecord& first, const EventRecord& second) {
          std::chrono::abs(first.detected_at - second.detected_at) <= timing::loss_window;
 }
 
+bool outranks_report(const EventRecord& report, const EventRecord& other) {
+  return get_report_rank(report) < get_report_rank(other);
+}
+
 bool EventLog::is_preferred(const EventRecord& report) const {
   const EventRecord* const known = find_loss(report);
-  return known == nullptr || get_report_rank(report) < get_report_rank(*known);
+  return known == nullptr || outranks_report(report, *known);
 }
 
 bool EventLog::would_change(const EventRecord& report, TimePoint now) const {

@@ -24,6 +24,9 @@ bool is_within_life(const TableId& table, TimePoint time);
 /// Whether two reports are of one contingency within timing::loss_window, or of one test.
 bool is_same_loss(const EventRecord& first, const EventRecord& second);
 
+/// Whether every node prefers report to other, which is of the same loss or test.
+bool outranks_report(const EventRecord& report, const EventRecord& other);
+
 /// The input of the entry rule for one event.
 struct EventPrefix {
   /// Version 0 if no table is within its life.

@@ -8,6 +8,7 @@
 #include "controller/sender_checks.hpp"
 #include "controller/state/model_history.hpp"
 #include "scheme/protocol/event_time.hpp"
+#include "scheme/protocol/loss_history.hpp"
 
 namespace ras {
 
@@ -28,6 +29,7 @@ void Controller::handle_message(const ReceivedMessage& received, std::size_t pla
   } else if (const auto* const heartbeat = std::get_if<Heartbeat>(&message)) {
     verdict = handle_heartbeat(sender, *heartbeat, plane, now);
   } else if (const auto* const request = std::get_if<TableRequest>(&message)) {
+    send_events_before_start(registry_.get_log(), sender, *request, now, outbox_.messages);
     distributor_.answer_request(sender, *request);
   } else if (const auto* const reply = std::get_if<TimeReply>(&message)) {
     handle_time_reply(sender, *reply, monotonic);

@@ -38,6 +38,9 @@ FieldNode::FieldNode(NodeId self, SchemeLayout layout, std::optional<ZoneId> zon
 void FieldNode::handle_message(const ReceivedMessage& received, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
   const Message& message = received.message;
+  if (const auto* const history = std::get_if<LossHistory>(&message)) {
+    add_missed_events(*history, now);
+  }
   if (const auto* const notice = std::get_if<EventNotice>(&message)) {
     handle_notice(received.sender, *notice, now);
   } else if (const auto* const fragment = std::get_if<TableFragment>(&message)) {
@@ -99,6 +102,35 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
   if (events_.get_events().size() > max_event_count) {
     erase_distant_events(now);
   }
+}
+
+void FieldNode::add_missed_events(const LossHistory& history, TimePoint now) {
+  for (const EventRecord& report : history.events) {
+    // A report with no table always has a hold, unless it was shortened for the local default.
+    const bool is_complete = report.table.version != default_version || report.hold > 0us;
+    if (is_complete && report.id.contingency < layout_.contingency_sites.size() &&
+        report.stored_standing_contingencies.empty() &&
+        report.detected_at + timing::event_life < now &&
+        events_.get_events().size() < max_event_count) {
+      events_.add_report(report, now);
+    }
+  }
+  request_carried_tables(now);
+}
+
+// The next event must not open again what an open event has opened on its own version.
+void FieldNode::request_carried_tables(TimePoint now) {
+  if (const CachedTable* const table = tables_.find_usable(now)) {
+    for (const EventRecord& event : events_.find_events_since(table->id.snapshot_time)) {
+      table_receiver_.request_table(events_.choose_table(event), now);
+    }
+  }
+}
+
+bool FieldNode::may_lack_open_events(TimePoint now) const {
+  const CachedTable* const table = tables_.find_usable(now);
+  return (table != nullptr ? table->id.snapshot_time : now - timing::table_life) <
+         clock_.get_start_time();
 }
 
 bool FieldNode::has_new_record(const EventNotice& notice, TimePoint now) const {
@@ -164,6 +196,7 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
       table_receiver_.request_table(newest.header.default_table, now);
     }
     erase_distant_events(newest.id.snapshot_time);
+    request_carried_tables(now);
   }
   process_table(*decoding.image, std::move(decoding.fragments), now);
   update_status(now);
@@ -217,6 +250,10 @@ void FieldNode::handle_timer(const ClockReading& clocks) {
   wall_lag_ = now - clocks.wall;
   process_timer(now);
   confirmations_.handle_timer(now, actions_.messages);
+  // No answer says that there are no such events, and one can be lost, so the request is repeated.
+  if (now >= heartbeat_at_ && tables_.find_newest() != nullptr && may_lack_open_events(now)) {
+    table_receiver_.start_discovery(now);
+  }
   send_table_requests(now);
   update_status(now);
   if (now >= heartbeat_at_) {
@@ -235,6 +272,10 @@ void FieldNode::send_table_requests(TimePoint now) {
     request.time_request = clock_.get_monotonic(now);
   }
   complete_request(request);
+  for (std::size_t index = first_index;
+       index < actions_.messages.size() && may_lack_open_events(now); ++index) {
+    std::get<TableRequest>(actions_.messages[index].message).uptime = now - clock_.get_start_time();
+  }
 }
 
 Duration FieldNode::get_deadline() const {

@@ -121,6 +121,10 @@ class FieldNode {
  private:
   bool has_new_record(const EventNotice& notice, TimePoint now) const;
   void handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
+  void add_missed_events(const LossHistory& history, TimePoint now);
+  void request_carried_tables(TimePoint now);
+  /// Whether an event from before this node's start can be open.
+  bool may_lack_open_events(TimePoint now) const;
   void erase_distant_events(TimePoint time);
   void handle_fragment(const TableFragment& fragment, TimePoint now);
   void handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic);

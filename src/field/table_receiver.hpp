@@ -25,6 +25,8 @@ class TableReceiver {
   void observe_sender(NodeId sender, const TableId& table);
   /// Fetches the table at once, unless it is held or too old.
   void request_table(const TableId& table, TimePoint now);
+  /// Asks a source for newer tables at once.
+  void start_discovery(TimePoint now) { discover_at_ = now; }
   /// The local default that the node holds.
   void set_default_table(const TableId& table) { default_table_ = table; }
   /// Fetches the local default that the newest version names, unless it is held. From then on no

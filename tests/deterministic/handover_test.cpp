@@ -53,23 +53,28 @@ step = [
   EXPECT_KNOWN_BUG(episode.at("tripped_mw").get<double>() >= 0.75 * lost_mw);
 }
 
-// The first loss is 10 ms after a snapshot. The restarted site and substations learn of it neither
-// from that table nor from a detector, so they give the second loss the headroom again.
+// The first loss is 10 ms after a snapshot. The restarted site and substations must ask for it, or
+// they give the second loss the headroom again.
 TEST(Handover, RestartedZoneKnowsTheLossThatIsStillOpen) {
-  SimulatedRun run = simulate_small_scenario(R"(
+  for (const auto& [restart_s, nodes] : {std::pair(3.2, R"("zone:0")"),
+                                         {2.85, R"("substations", "detectors")"},
+                                         {4.0, R"("substations", "detectors")"}}) {
+    SimulatedRun run = simulate_small_scenario(fmt::format(R"(
 duration_s = 9
 seed = 6
 step = [
-  {at_s = 2.61, action = "trip", contingencies = [2]},
-  {at_s = 3.2, action = "restart", nodes = ["zone:0"]},
-  {at_s = 4.73, action = "trip", contingencies = [4]},
-])");
-  const double entry_mw = run.records["episodes"].back().at("entry_mw");
-  EXPECT_KNOWN_BUG(sum_shed_mw(run, "table") >= 0.95 * entry_mw);
+  {{at_s = 2.61, action = "trip", contingencies = [2]}},
+  {{at_s = {}, action = "restart", nodes = [{}]}},
+  {{at_s = 4.73, action = "trip", contingencies = [4]}},
+])",
+                                                           restart_s, nodes));
+    const double entry_mw = run.records["episodes"].back().at("entry_mw");
+    EXPECT_NEAR(sum_shed_mw(run, "table"), entry_mw, 0.05 * entry_mw) << restart_s;
+  }
 }
 
 // The load has fallen since the first table, so a make-up completes its entry. The next table has
-// the lower loads, and the line's detector tops the same shed up again. The line needs no relief.
+// the lower loads, so the line's detector tops the same shed up too. The line needs no relief.
 TEST(Handover, TopUpCountsTheMakeupOfTheCarriedEvents) {
   SimulatedRun run = simulate_small_scenario(R"(
 duration_s = 11
@@ -83,7 +88,7 @@ step = [
   const auto& episodes = run.records["episodes"];
   ASSERT_EQ(episodes.at(1).at("prefix_feeders").front(), episodes[1].at("prefix_feeders").back());
   const double entry_mw = episodes[0].at("entry_mw");
-  EXPECT_KNOWN_BUG(sum_shed_mw(run, "table") + sum_shed_mw(run, "makeup") <= 1.05 * entry_mw);
+  EXPECT_LE(sum_shed_mw(run, "table") + sum_shed_mw(run, "makeup"), 1.05 * entry_mw);
 }
 
 // The first table after a partition has its snapshot before the loss at 17.03 s, for which the
@@ -108,8 +113,8 @@ step = [
   EXPECT_KNOWN_BUG(sum_shed_mw(run, "default") + table_mw <= entry_mw + max_feeder_mw);
 }
 
-// A substation that restarts does not fetch the expired table on which a carried event was shed.
-// So it does not know that the detector's top-up has replaced that event's feeders.
+// A substation that restarts must fetch the table on which a carried event was shed. Otherwise
+// it does not know that the detector's top-up has replaced that event's feeders.
 TEST(Handover, RestartedSubstationSelectsTheSameFeedersAsARunningOne) {
   const auto list_tripped_feeders = [](std::string_view step) {
     SimulatedRun run = simulate_small_scenario(fmt::format(R"(
@@ -125,9 +130,8 @@ step = [
                                                            step));
     return run.records["episodes"].at(1).at("tripped_feeders").get<std::set<FeederId>>();
   };
-  EXPECT_KNOWN_BUG(
-      list_tripped_feeders(R"({at_s = 5, action = "restart", nodes = "substations"},)") ==
-      list_tripped_feeders(""));
+  EXPECT_EQ(list_tripped_feeders(R"({at_s = 5, action = "restart", nodes = "substations"},)"),
+            list_tripped_feeders(""));
 }
 
 }  // namespace

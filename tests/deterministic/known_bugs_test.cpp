@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "sim/deterministic/simulation.hpp"
+#include "tests/deterministic/small_scenario.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -66,6 +66,93 @@ step = [
                                     R"(
 grid = {substations = 60, zones = 6, feeders = 300, contingencies = 24}
 system = {controllers = 5, telemetry_per_s = 3000})") == 0);
+}
+
+// The table is from before the reclose, and the restarted controllers first see the stages' feeders
+// open. Only the stored trips have their loads.
+TEST(LateEvent, MakeupCountsStagesThatNeitherTheTableNorTheControllersMeasured) {
+  EXPECT_EQ(count_violations("P5 make-up bound", R"(
+duration_s = 17
+step = [
+  {at_s = 1, action = "trip", contingencies = [1, 2]},
+  {at_s = 5.3, action = "partition", nodes = ["detectors"], from = ["all"]},
+  {at_s = 5.3, action = "close_by_hand"},
+  {at_s = 10, action = "trip", contingencies = [0]},
+  {at_s = 12, action = "restart", nodes = "controllers"},
+  {at_s = 13.4, action = "heal"},
+])"),
+            0);
+}
+
+// Two of the first three events never reach the history, so it has other targets for the fourth
+// than the substations. A crew has closed those, and the make-up replaces them.
+TEST(KnownBug, MakeupStaysWithinTheEntryIfTheHistoryLacksAnEarlierEvent) {
+  EXPECT_KNOWN_BUG(count_violations("P5 upper bound", R"(
+duration_s = 12
+seed = 73000255
+step = [
+  {at_s = 2.3, action = "partition", nodes = ["all"], from = ["controllers"], one_way = true},
+  {at_s = 2.33, action = "trip", contingencies = [2, 5, 7], offsets_ms = [0, 3, 37]},
+  {at_s = 2.5, action = "restart", nodes = ["zone:0"], disk = "empty"},
+  {at_s = 4.3, action = "close_by_hand"},
+  {at_s = 5, action = "heal"},
+  {at_s = 5, action = "partition", nodes = ["detector:6", "detector:7"], from = ["controllers"]},
+  {at_s = 5.7, action = "trip", contingencies = [4]},
+])") == 0);
+}
+
+// The unit returns with its feeders, and trips again while no detector runs. The make-up rightly
+// sheds for that, but in the name of the first event, which the audit takes for a second shed.
+TEST(KnownBug, AuditAcceptsAMakeupForAnUnreportedSecondLoss) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 10
+step = [
+  {at_s = 3.07, action = "trip", contingencies = [1]},
+  {at_s = 4, action = "close_by_hand"},
+  {at_s = 6.4, action = "kill", nodes = "detectors"},
+  {at_s = 6.5, action = "trip", contingencies = [1]},
+])");
+  for (const auto& command : run.records["breakers"]) {
+    ASSERT_NE(command.value("cause", ""), "underfrequency");
+  }
+  EXPECT_KNOWN_BUG(run.findings.rules["P5 make-up bound"].violated == 0);
+}
+
+// A make-up may offset load that closed after the table's snapshot. The audit looks for that load
+// only in the table of the last event.
+TEST(KnownBug, AuditAcceptsAMakeupForLoadThatClosedBeforeALaterTable) {
+  EXPECT_KNOWN_BUG(count_violations("P5 upper bound", R"(
+duration_s = 24
+seed = 16
+network = {loss_percent = 1, delay_ms = [80, 80]}
+step = [
+  {at_s = 7.9932, action = "trip", contingencies = [0, 2, 8, 5], offsets_ms = [0, 20, 26, 32]},
+  {at_s = 11.1584, action = "restore"},
+  {at_s = 13.9678, action = "trip", contingencies = [9]},
+  {at_s = 16.5808, action = "trip", contingencies = [8]},
+])") == 0);
+}
+
+// With a storm budget, the audit leaves targets that depend on the events' order out of the entry.
+// It excuses their trips, but not the make-up that replaces those at a dead substation.
+TEST(KnownBug, AuditAcceptsAMakeupForTargetsThatDependOnTheOrder) {
+  EXPECT_KNOWN_BUG(count_violations("P5 upper bound", R"(
+duration_s = 19
+seed = 6
+network = {loss_burst_ms = 10, extreme_delay_percent = 100}
+step = [
+  {at_s = 4.5535, action = "kill", nodes = ["substation:8", "substation:1"]},
+  {at_s = 4.9478, action = "set_settings", zone_priorities = "reverse"},
+  {at_s = 6.8323, action = "trip", contingencies = [7], mode = "blocked"},
+  {at_s = 6.8827, action = "trip", contingencies = [5], mode = "from_end"},
+  {at_s = 6.9446, action = "trip", contingencies = [6], mode = "failed_reclose"},
+  {at_s = 8.2619, action = "close_by_hand"},
+  {at_s = 10.0093, action = "heal"},
+  {at_s = 12.1098, action = "kill", nodes = ["substations:30%"]},
+  {at_s = 14.0880, action = "trip", contingencies = [2], mode = "blocked"},
+  {at_s = 14.0889, action = "trip", contingencies = [8]},
+  {at_s = 14.0895, action = "trip", contingencies = [6], mode = "blocked"},
+])") == 0);
 }
 
 }  // namespace

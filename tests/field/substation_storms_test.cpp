@@ -169,6 +169,29 @@ TEST_F(SubstationStormTest, VersionIsTheSameIfEveryCopyOfThePreferredReportIsLos
   EXPECT_KNOWN_BUG(commands[0] == "3 table 6 0-1");
 }
 
+TEST_F(SubstationStormTest, TripsOnTimeWithNeitherTheTableNorTheBitmapOfThePreferredReport) {
+  advance_to(12'500ms);
+  deliver(detector_a, EventNotice{make_event(0, 5, 20ms, 85ms)});
+  deliver({Role::detector, 1}, EventNotice{make_event(0, 6, 20ms, 85ms)});
+  advance_to(now + 80ms);
+  EXPECT_KNOWN_BUG(!take_commands().empty());
+}
+
+// Both detectors were paused, and resume with different tables.
+TEST_F(SubstationStormTest, ExpiredReportsChooseOneVersionInEitherOrderOfArrival) {
+  for (const auto& versions : {std::array<Version, 2>{5, 6}, {6, 5}}) {
+    restart();
+    push_table(5);
+    push_table(6);
+    advance_to(std::max<Duration>(now, 12'600ms));
+    for (const Version version : versions) {
+      deliver(detector_a, EventNotice{make_event(0, version, 450ms, 525ms)});
+    }
+    deliver_loss(1, 6);
+    EXPECT_THAT(take_commands(), ElementsAre("4 table 6 1-1", "5 table 6 1-1"));
+  }
+}
+
 TEST_F(SubstationStormTest, HighestSequenceDoesNotDisarmAContingency) {
   push_table(7, {{0, UINT32_MAX}});
   advance_to(14'500ms);

@@ -175,7 +175,7 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
            EventNotice{event, {4, event}, {table.version, UINT32_MAX, Bytes(750, 255)}},
            EventNotice{event, {16, event}}, Confirmation{{6, corrected}, {16, trip}, time},
            Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
-           fragments[1000], heartbeat}) {
+           fragments[1000], heartbeat, LossHistory{{LossHistory::max_full_size, corrected}}}) {
     EXPECT_LE(seal(make_authenticator(detector), {}, message).size(), max_datagram_size);
   }
 }

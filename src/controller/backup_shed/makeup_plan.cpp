@@ -91,7 +91,9 @@ class MakeupPlan {
     const ShedDemand& demand = shortfall.demand;
     const StoredEvent& latest = *demand.episode.back();
     const Settings& settings = inputs_.settings->settings;
-    const double tolerance_mw = compute_tolerance_mw(demand);
+    std::vector<FeederId> candidates = list_candidates(shortfall, std::nullopt);
+    const double tolerance_mw =
+        std::max(compute_tolerance_mw(demand), compute_top_up_tolerance_mw(shortfall, candidates));
     const double missing_mw = is_short(shortfall) && shortfall.missing_mw > tolerance_mw / 10
                                   ? shortfall.missing_mw
                                   : std::min(shortfall.missing_mw, 0.0);
@@ -105,7 +107,7 @@ class MakeupPlan {
       return model_.contingencies[event->record.id.contingency].kind != ContingencyKind::line;
     };
     MakeupSelection selection = select_makeup(
-        model_, point_, list_candidates(shortfall, std::nullopt),
+        model_, point_, std::move(candidates),
         {.planned_flows_mw = compute_planned_flows(model_, shortfall),
          .missing_mw = missing_mw,
          .tolerance_mw = tolerance_mw,
@@ -141,7 +143,28 @@ class MakeupPlan {
              (std::ranges::binary_search(shortfall.details->unavailable_feeders, feeder) &&
               (shortfall.reclosed_mw == 0 || shortfall.details->feeder_kw[feeder] != 0));
     });
+    std::ranges::stable_partition(candidates, [&](FeederId feeder) {
+      return std::ranges::binary_search(shortfall.top_up_feeders, feeder);
+    });
     return candidates;
+  }
+
+  /// Half of the top-up's feeder that completes the shortfall, since the top-up rounds that way.
+  /// Smaller feeders in its place would come on top of it.
+  double compute_top_up_tolerance_mw(const Shortfall& shortfall,
+                                     std::span<const FeederId> candidates) const {
+    double missing_mw = shortfall.missing_mw;
+    for (const FeederId feeder : candidates) {
+      if (missing_mw <= 0 || !std::ranges::binary_search(shortfall.top_up_feeders, feeder)) {
+        break;
+      }
+      const double load_mw = point_.feeder_mw[feeder];
+      if (load_mw >= missing_mw && load_mw <= 2 * missing_mw) {
+        return load_mw / 2;
+      }
+      missing_mw -= load_mw;
+    }
+    return 0;
   }
 
   /// Keeps the first feeders, up to max_mw, and sorts them. Returns the load of the others,

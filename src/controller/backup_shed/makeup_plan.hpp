@@ -15,6 +15,9 @@ struct Shortfall {
   double uncommanded_mw = 0;
   /// The load of the feeders that demand.table takes as open, and that closed by the event.
   double reclosed_mw = 0;
+  /// What the next event on the newest table would open for this episode. Its detector does not
+  /// know the make-up, which therefore takes these first.
+  std::vector<FeederId> top_up_feeders;
 };
 
 struct MakeupInputs {

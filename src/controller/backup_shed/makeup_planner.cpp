@@ -8,6 +8,8 @@
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/backup_shed/uncommanded_shed.hpp"
 #include "controller/state/feeder_set.hpp"
+#include "controller/state/prefix_entry.hpp"
+#include "scheme/protocol/handover.hpp"
 
 namespace ras {
 namespace {
@@ -181,6 +183,14 @@ void MakeupPlanner::start_plan(MakeupInputs inputs, TimePoint now) {
   if (const TablePointer active = history.find_active_table(now)) {
     inputs.promised_surplus_mw = std::max<double>(
         inputs.promised_surplus_mw, details_cache_.get_details(*active)->safe_surplus_mw);
+  }
+  for (Shortfall& shortfall : inputs.shortfalls) {
+    if (!shortfall.demand.action) {
+      shortfall.top_up_feeders =
+          list_next_top_up(registry_.get_log(), shortfall.demand.episode.back()->record.detected_at,
+                           history.find_newest_table()->image.id,
+                           make_table_finder(history, context_.state.get_decoded_tables()));
+    }
   }
   is_computing_ = true;
   context_.outbox.computations.push_back(

@@ -20,6 +20,22 @@ bool is_commanded(std::span<const ShedDemand> demands, FeederId feeder, const Po
   });
 }
 
+/// The load of a feeder that has opened since the time. A controller that has restarted has not
+/// measured it, and a table from before its last reclose has none.
+double find_opened_mw(const ControllerContext& context, const TableDetails& details,
+                      FeederId feeder, TimePoint since) {
+  if (const auto measured_mw = context.get_feeder_point(feeder).value_before_opening) {
+    return *measured_mw;
+  }
+  for (const TripRecord& trip : *context.get_history().other_trips) {
+    if (trip.feeder == feeder && trip.outcome == TripOutcome::tripped &&
+        trip.commanded_at >= since && trip.load_mw > 0) {
+      return trip.load_mw;
+    }
+  }
+  return get_total_mw(details, {&feeder, 1});
+}
+
 }  // namespace
 
 UncommandedShed::UncommandedShed(const ControllerContext& context,
@@ -42,8 +58,7 @@ UncommandedShed::UncommandedShed(const ControllerContext& context,
     const PointRecord& point = context.get_feeder_point(feeder);
     const auto stage = context.model.feeders[feeder].underfrequency_stage;
     if (has_opened_since(point, since) && !is_commanded(demands, feeder, point, since)) {
-      openings_mw_.emplace(point.opened_at, point.value_before_opening.value_or(
-                                                get_total_mw(details, {&feeder, 1})));
+      openings_mw_.emplace(point.opened_at, find_opened_mw(context, details, feeder, since));
     } else if (point.is_closed && stage && reached_at[*stage]) {
       const TimePoint picked_up_at = std::max(
           *reached_at[*stage], context.get_resumption_time(point.substation) + relay_start_time);

@@ -38,6 +38,15 @@ void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const Hi
 
 }  // namespace
 
+TableFinder make_table_finder(const History& history, DecodedTableCache& decoded_tables) {
+  // The cache can evict a table during the computation.
+  return [&, used_tables = std::vector<std::shared_ptr<const ComputedTable>>()](
+             const TableId& id) mutable -> const ArmingTable* {
+    const TablePointer stored = id.version == default_version ? nullptr : history.find_table(id);
+    return stored ? &used_tables.emplace_back(decoded_tables.get_table(*stored))->table : nullptr;
+  };
+}
+
 PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix,
                                   const History& history, DecodedTableCache& decoded_tables) {
   const TablePointer stored = prefix.table.version == default_version
@@ -53,13 +62,8 @@ PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix
     entry.table = stored->image.id;
     return entry;
   }
-  // The cache can evict a table during the computation.
-  std::vector used_tables{table};
-  const auto find_table = [&](const TableId& id) -> const ArmingTable* {
-    const TablePointer other = id.version == default_version ? nullptr : history.find_table(id);
-    return other ? &used_tables.emplace_back(decoded_tables.get_table(*other))->table : nullptr;
-  };
-  const std::vector<FeederId> feeders = list_targets(log, prefix, table->table, find_table).feeders;
+  const std::vector<FeederId> feeders =
+      list_targets(log, prefix, table->table, make_table_finder(history, decoded_tables)).feeders;
   return {stored->image.id, true, feeders, get_total_mw(table->details, feeders)};
 }
 

@@ -1,8 +1,12 @@
 #pragma once
 
 #include "controller/state/history.hpp"
+#include "scheme/protocol/episode_entry.hpp"
 
 namespace ras {
+
+/// Its results stay valid for as long as it exists.
+TableFinder make_table_finder(const History& history, DecodedTableCache& decoded_tables);
 
 /// The targets of the prefix's last event alone.
 PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix,

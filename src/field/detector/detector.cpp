@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "scheme/protocol/loss_history.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -133,6 +134,7 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     if (request->sent_at < now - request_life) {
       count_drop(DropCause::expired);
     } else {
+      send_events_before_start(events_, received.sender, *request, now, actions_.messages);
       table_server_.answer_request(received.sender, *request, actions_.messages);
       if (const CachedTable* const table = tables_.find_usable(now);
           request->loss_count &&
@@ -141,6 +143,9 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
                           actions_.messages);
       }
     }
+    return true;
+  }
+  if (std::holds_alternative<LossHistory>(received.message)) {
     return true;
   }
   const auto* const order = std::get_if<TestOrder>(&received.message);

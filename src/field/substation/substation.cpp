@@ -129,10 +129,6 @@ void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
 bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint now) {
   if (const auto* const history = std::get_if<LossHistory>(&received.message)) {
     for (const EventRecord& report : history->events) {
-      if (report.table.version != default_version &&
-          report.detected_at + timing::event_life < now) {
-        events_.add_report(report, now);
-      }
       trips_.record_missed_loss(report, now);
     }
     return true;

@@ -27,6 +27,14 @@ auto get_report_rank(const EventRecord& report) {
                     ~report.table.version, report.id, report.power_kw);
 }
 
+/// Whether the report had expired when it was sent, and its partner's can still be in flight. It
+/// has tripped nothing, but it chooses the version of later events.
+bool is_newly_sent_after_expiry(const EventRecord& report, TimePoint now) {
+  const Duration send_delay = report.hold - timing::arrival_bound;
+  return send_delay >= timing::event_life &&
+         now <= report.detected_at + send_delay + timing::event_life;
+}
+
 }  // namespace
 
 bool is_covered(const TableId& table, const EventRecord& event) {
@@ -60,6 +68,7 @@ bool EventLog::would_change(const EventRecord& report, TimePoint now) const {
   return known == nullptr ||
          (is_preferred(report) &&
           (now <= std::min(report.detected_at, known->detected_at) + timing::trip_deadline ||
+           is_newly_sent_after_expiry(*known, now) ||
            (report.table == known->table && is_same_loss(report, *known))));
 }
 

@@ -47,7 +47,7 @@ class EventLog {
   /// Whether the report is of a new loss, or is released before the known report.
   bool is_preferred(const EventRecord& report) const;
   /// The same, but a report that arrives after the trip deadline changes no table: the trips have
-  /// been made.
+  /// been made, unless the known report was itself sent too late for any.
   bool would_change(const EventRecord& report, TimePoint now) const;
   /// Inserts a report that is not a test, if would_change holds.
   void add_report(const EventRecord& report, TimePoint now);

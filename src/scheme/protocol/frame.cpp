@@ -27,7 +27,7 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::signature, {true, true, true}, Scheme::mac},  // TableRequest
     {Scheme::mac, {true, false, false}},                   // PeerPacket
     {Scheme::signature, {false, true, false}},             // DetectorTimeReply
-    {Scheme::signature, {false, true, false}},             // LossHistory
+    {Scheme::signature, {true, true, false}},              // LossHistory
 }};
 
 // A notice's times and table IDs travel as differences, which MessagePack stores in fewer bytes:

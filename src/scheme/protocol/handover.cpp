@@ -111,21 +111,9 @@ class OpenedFeeders {
   std::size_t carried_count_ = 0;
 };
 
-}  // namespace
-
-EventTargets list_targets(const EventLog& log, const EventPrefix& prefix, const ArmingTable& table,
-                          const TableFinder& find_table) {
-  const std::vector<FeederId> added =
-      TargetSelector().select_targets(log, prefix, table, find_table);
-  bool has_handover = false;
-  visit_earlier_versions(log, prefix, [&](const EventPrefix& earlier, std::size_t /*count*/) {
-    has_handover |= find_table(earlier.table) != nullptr;
-  });
-  const EventRecord& last = prefix.events.back();
-  if (!has_handover || last.is_disarmed ||
-      get_contingency_state(table.common, last.id.contingency) != ContingencyState::armed) {
-    return {added};
-  }
+std::vector<FeederId> list_handover_targets(const EventLog& log, const EventPrefix& prefix,
+                                            const ArmingTable& table,
+                                            const TableFinder& find_table) {
   // Only the two latest handovers are replayed, which bounds the work in a storm of any length.
   const auto find_entry = [&](const EventPrefix& earlier) -> std::optional<FeederLoads> {
     const ArmingTable* const content = find_table(earlier.table);
@@ -148,7 +136,40 @@ EventTargets list_targets(const EventLog& log, const EventPrefix& prefix, const 
   const std::size_t count = prefix.events.size();
   const FeederLoads loads = subtract_loads(opened.list_loads(count), opened.list_loads(count - 1));
   const auto feeders = loads | std::views::keys;
-  return {{feeders.begin(), feeders.end()}, !std::ranges::includes(added, feeders)};
+  return {feeders.begin(), feeders.end()};
+}
+
+}  // namespace
+
+EventTargets list_targets(const EventLog& log, const EventPrefix& prefix, const ArmingTable& table,
+                          const TableFinder& find_table) {
+  const std::vector<FeederId> added =
+      TargetSelector().select_targets(log, prefix, table, find_table);
+  bool has_handover = false;
+  visit_earlier_versions(log, prefix, [&](const EventPrefix& earlier, std::size_t /*count*/) {
+    has_handover |= find_table(earlier.table) != nullptr;
+  });
+  const EventRecord& last = prefix.events.back();
+  if (!has_handover || last.is_disarmed ||
+      get_contingency_state(table.common, last.id.contingency) != ContingencyState::armed) {
+    return {added};
+  }
+  std::vector<FeederId> feeders = list_handover_targets(log, prefix, table, find_table);
+  const bool has_top_up = !std::ranges::includes(added, feeders);
+  return {std::move(feeders), has_top_up};
+}
+
+std::vector<FeederId> list_next_top_up(EventLog log, TimePoint time, const TableId& table,
+                                       const TableFinder& find_table) {
+  const ArmingTable* const content = find_table(table);
+  if (content == nullptr || time < table.snapshot_time) {
+    return {};
+  }
+  // The entry rule drops an unknown contingency, so this event adds nothing of its own.
+  log.erase_events([&](const EventRecord& event) { return event.detected_at > time; });
+  log.replace_report({.id = {std::numeric_limits<ContingencyId>::max()}, .detected_at = time});
+  return list_handover_targets(log, {table, log.find_events_since(table.snapshot_time)}, *content,
+                               find_table);
 }
 
 }  // namespace ras

@@ -24,4 +24,9 @@ struct EventTargets {
 EventTargets list_targets(const EventLog& log, const EventPrefix& prefix, const ArmingTable& table,
                           const TableFinder& find_table);
 
+/// The top-up that the next event on the table would open for the events up to the time, in
+/// ascending order.
+std::vector<FeederId> list_next_top_up(EventLog log, TimePoint time, const TableId& table,
+                                       const TableFinder& find_table);
+
 }  // namespace ras

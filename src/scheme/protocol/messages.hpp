@@ -328,8 +328,10 @@ struct TableRequest {
   std::optional<Duration> time_request;
   /// Set by a substation that has no usable table.
   std::optional<LossCount> loss_count;
+  /// Set while an event from before the sender's start can be open. A LossHistory answers it.
+  std::optional<Duration> uptime;
 
-  RAS_FIELDS(sent_at, table, sections, time_request, loss_count)
+  RAS_FIELDS(sent_at, table, sections, time_request, loss_count, uptime)
 };
 
 /// Controller to controller: one datagram of the consensus transport.
@@ -350,10 +352,13 @@ struct DetectorTimeReply {
 };
 
 /// Detector to a substation whose LossCount is lower than its own: the latest expired events. They
-/// add to the summed loss of the local default, and never trip anything.
+/// add to the summed loss of the local default, and never trip anything. A controller or detector
+/// also sends one to a field node that has just started.
 struct LossHistory {
   /// So many records without a table fit in a datagram.
   static constexpr std::size_t max_size = 20;
+  /// The same for records with every field.
+  static constexpr std::size_t max_full_size = 12;
 
   std::vector<EventRecord> events;
 

@@ -42,6 +42,20 @@ TEST_F(StoredHistory, OverrideIsRecordedAfterARestartAndAnsweredAgain) {
   EXPECT_THAT(get_history().actions, SizeIs(1));
 }
 
+TEST_F(StoredHistory, ShorterTableLifeRewritesNoStoredEvent) {
+  const TableId table = get_history().find_active_table(get_now())->image.id;
+  run_for(table.snapshot_time + 9s - get_now());
+  const EventId event{find_large_contingency(), 1};
+  send_to_controllers(get_detector(event), EventNotice{{event, get_now(), table}});
+  run_for(12s);
+  const PrefixEntry expected = get_history().find_event(event)->entry;
+  ASSERT_EQ(expected.table, table);
+  timing::configure({.table_life = 7s});
+  restart_controllers();
+  timing::configure({});
+  EXPECT_EQ(get_history().find_event(event)->entry, expected);
+}
+
 TEST_F(StoredHistory, DiskOfAnotherHistoryChangesNothing) {
   const raft::StoredState foreign_disk = [&] {
     run_for(20s);

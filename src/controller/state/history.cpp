@@ -25,13 +25,12 @@ auto get_detection_order(const EventPointer& event) {
   return std::tuple(!event->precedes_time_step, event->record.detected_at, event->record.id);
 }
 
-/// Of the first event, within timing::table_life from the time, that has a confirmed trip on a real
+/// Of the first event, within table_life from the time, that has a confirmed trip on a real
 /// version. The local default counts only for an event at exactly that time.
-std::optional<Version> find_next_used_version(std::span<const EventPointer> events,
-                                              TimePoint time) {
+std::optional<Version> find_next_used_version(std::span<const EventPointer> events, TimePoint time,
+                                              Duration table_life) {
   for (auto event = std::ranges::lower_bound(events, time, {}, &StoredEvent::get_comparable_time);
-       event != events.end() && (*event)->record.detected_at <= time + timing::table_life;
-       ++event) {
+       event != events.end() && (*event)->record.detected_at <= time + table_life; ++event) {
     const std::optional<Version> version = (*event)->used_version;
     if (version && (version != default_version || (*event)->record.detected_at == time)) {
       return version;
@@ -80,13 +79,14 @@ EventPointer History::find_loss(const EventRecord& report) const {
 }
 
 EventLog History::make_event_log() const {
-  return EventLog([this](TimePoint detected_at) { return find_substitute_table(detected_at); });
+  return EventLog([this](TimePoint detected_at) { return find_substitute_table(detected_at); },
+                  episode_timing);
 }
 
 TableId History::find_substitute_table(TimePoint detected_at) const {
   TablePointer table = find_active_table(detected_at);
   // A version can be committed after its activation time, or never reach the field.
-  if (const auto used = find_next_used_version(events, detected_at);
+  if (const auto used = find_next_used_version(events, detected_at, episode_timing.table_life);
       table && used && *used < table->image.id.version) {
     table = *used == default_version ? nullptr : find_version(*used);
   }

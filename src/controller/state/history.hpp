@@ -37,6 +37,9 @@ struct History {
   std::vector<DetectorSilence> silences;
   /// The revisions between 0 and the next in models, oldest first.
   std::vector<std::shared_ptr<const ExpiredModel>> expired_models;
+  /// Of the newest version's leader, so that a replay of the log gives the same records after the
+  /// configuration has changed.
+  EpisodeTiming episode_timing;
 
   /// Returns the event's index in events.
   std::size_t insert_event(EventPointer event);
@@ -77,7 +80,7 @@ struct History {
   std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
 
   RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions,
-             id, silences, expired_models)
+             id, silences, expired_models, episode_timing)
 };
 
 }  // namespace ras

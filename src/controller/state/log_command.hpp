@@ -3,6 +3,7 @@
 // The payloads of the replicated log.
 
 #include "controller/state/records.hpp"
+#include "scheme/protocol/episode.hpp"
 
 namespace ras {
 
@@ -13,8 +14,10 @@ struct CommitTable {
   std::uint64_t history_id = 0;
   /// The detectors that the leader does not hear.
   std::vector<std::uint32_t> silent_detectors;
+  /// Becomes History::episode_timing.
+  EpisodeTiming episode_timing;
 
-  RAS_FIELDS(table, history_id, silent_detectors)
+  RAS_FIELDS(table, history_id, silent_detectors, episode_timing)
 };
 
 struct RecordTrips {

@@ -49,12 +49,14 @@ void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
   } else {
     history_.tables[id] = changes.table;
     history_.id = history_.id != 0 ? history_.id : command.history_id;
+    history_.episode_timing = command.episode_timing;
     record_silences(history_, command.silent_detectors);
-    if (previous && id.snapshot_time < previous->image.id.snapshot_time - timing::table_period) {
+    if (previous && id.snapshot_time <
+                        previous->image.id.snapshot_time - history_.episode_timing.table_period) {
       apply_time_step(id.snapshot_time);
     }
     // A journal can deliver an event from before a step, after that step.
-    mark_events_before_step(id.snapshot_time + 2 * timing::table_life);
+    mark_events_before_step(id.snapshot_time + 2 * history_.episode_timing.table_life);
     if (previous) {
       revise_contradicted_versions(previous->image.id.snapshot_time);
     }
@@ -77,7 +79,7 @@ void ReplicatedState::mark_events_before_step(TimePoint detected_after) {
 
 void ReplicatedState::apply_time_step(TimePoint now) {
   mark_events_before_step({});
-  ledger_.limit_times(now - timing::table_life);
+  ledger_.limit_times(now - history_.episode_timing.table_life);
   orders_.trips.clear();
   orders_.restorations.clear();
   ledger_.cancel_restorations();

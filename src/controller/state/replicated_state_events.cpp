@@ -8,7 +8,6 @@
 #include "controller/state/record_revision.hpp"
 #include "controller/state/released_episode.hpp"
 #include "controller/state/replicated_state.hpp"
-#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
@@ -70,7 +69,9 @@ void add_stored_report(const StoredEvent& event, const History& history, EventLo
   const TablePointer newest = history.find_newest_table();
   const TablePointer used =
       event.used_version ? history.find_version(*event.used_version) : nullptr;
-  if (!used || !is_within_life(used->image.id, event.record.detected_at) ||
+  if (!used ||
+      !is_within_life(used->image.id, event.record.detected_at,
+                      history.episode_timing.table_life) ||
       !is_covered(newest->image.id, event.record)) {
     return;
   }
@@ -99,7 +100,8 @@ std::optional<EventId> revise_events(std::span<EventPointer> events, TimePoint c
       continue;
     }
     const TimePoint detected_at = stored->record.detected_at;
-    if (detected_at > changed_at + timing::table_life && stored->episode == stored->record.id) {
+    if (detected_at > changed_at + history.episode_timing.table_life &&
+        stored->episode == stored->record.id) {
       break;
     }
     add_stored_report(*stored, history, log);
@@ -217,7 +219,7 @@ EventId ReplicatedState::store_event(EventRecord record, bool is_unverified,
 void ReplicatedState::assign_episodes(TimePoint changed_at, bool is_unverified) {
   auto& events = history_.events;
   const auto first = std::ranges::lower_bound(
-      events, changed_at - timing::table_life, {},
+      events, changed_at - history_.episode_timing.table_life, {},
       [](const EventPointer& event) { return event->get_comparable_time(); });
   const std::span<EventPointer> revised(first, events.end());
   const std::vector<EventPointer> original(first, events.end());
@@ -308,8 +310,8 @@ void ReplicatedState::store_event_trips(const EventId& event, std::span<StoredTr
 void ReplicatedState::revise_substitute_versions(const StoredEvent& event) {
   const TimePoint detected_at = event.get_comparable_time();
   const auto first = std::find_if(
-      std::ranges::lower_bound(history_.events, detected_at - timing::table_life, {},
-                               &StoredEvent::get_comparable_time),
+      std::ranges::lower_bound(history_.events, detected_at - history_.episode_timing.table_life,
+                               {}, &StoredEvent::get_comparable_time),
       history_.events.end(),
       [](const EventPointer& other) { return other->record.table.version == default_version; });
   if (first != history_.events.end() && (*first)->record.detected_at <= detected_at) {

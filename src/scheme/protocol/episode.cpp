@@ -41,9 +41,9 @@ bool is_covered(const TableId& table, const EventRecord& event) {
   return event.detected_at < table.snapshot_time;
 }
 
-bool is_within_life(const TableId& table, TimePoint time) {
+bool is_within_life(const TableId& table, TimePoint time, Duration life) {
   return table.version != default_version && time >= table.snapshot_time &&
-         time <= table.snapshot_time + timing::table_life;
+         time <= table.snapshot_time + life;
 }
 
 bool is_same_loss(const EventRecord& first, const EventRecord& second) {
@@ -114,8 +114,10 @@ TableId EventLog::get_named_table(const EventRecord& event) const {
 }
 
 TableId EventLog::choose_table(const EventRecord& event) const {
-  const auto is_usable = [&](const TableId& id) { return is_within_life(id, event.detected_at); };
-  auto earlier_events = find_events_since(event.detected_at - timing::table_life) |
+  const auto is_usable = [&](const TableId& id) {
+    return is_within_life(id, event.detected_at, timing_.table_life);
+  };
+  auto earlier_events = find_events_since(event.detected_at - timing_.table_life) |
                         std::views::filter([&](const EventRecord& other) {
                           return !event.id.is_test && !other.is_disarmed &&
                                  get_detection_order(other) < get_detection_order(event);
@@ -128,10 +130,10 @@ TableId EventLog::choose_table(const EventRecord& event) const {
     return {};
   }
   // Nodes can have different own tables for a report that names none. So such a report chooses the
-  // version of later events only until a pause of timing::event_life.
+  // version of later events only until a pause of timing_.event_life.
   TimePoint overlap_from = event.detected_at;
   for (const EventRecord& earlier : earlier_events | std::views::reverse) {
-    if (earlier.detected_at + timing::event_life > overlap_from) {
+    if (earlier.detected_at + timing_.event_life > overlap_from) {
       overlap_from = earlier.detected_at;
     }
   }
@@ -154,7 +156,7 @@ EventPrefix EventLog::find_prefix(const EventRecord& event) const {
     return {table, {&event, 1}};
   }
   const TimePoint open_from = table.version == default_version
-                                  ? event.detected_at - timing::table_period
+                                  ? event.detected_at - timing_.table_period
                                   : table.snapshot_time;
   return {table, {find_events_since(open_from).data(), &event + 1}};
 }

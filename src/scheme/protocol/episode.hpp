@@ -14,12 +14,22 @@
 #include <functional>
 
 #include "scheme/protocol/messages.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 
+/// The settings that group events into episodes; by default the configured ones.
+struct EpisodeTiming {
+  Duration table_life = timing::table_life;
+  Duration table_period = timing::table_period;
+  Duration event_life = timing::event_life;
+
+  RAS_FIELDS(table_life, table_period, event_life)
+};
+
 bool is_covered(const TableId& table, const EventRecord& event);
 /// Whether the table is a committed version that an event detected at the time may use.
-bool is_within_life(const TableId& table, TimePoint time);
+bool is_within_life(const TableId& table, TimePoint time, Duration life = timing::table_life);
 
 /// Whether two reports are of one contingency within timing::loss_window, or of one test.
 bool is_same_loss(const EventRecord& first, const EventRecord& second);
@@ -42,7 +52,8 @@ class EventLog {
   using TableLookup = std::function<TableId(TimePoint detected_at)>;
 
   /// find_own_table gives this node's active table, which stands in for a report that names none.
-  explicit EventLog(TableLookup find_own_table) : find_own_table_(std::move(find_own_table)) {}
+  explicit EventLog(TableLookup find_own_table, const EpisodeTiming& episode_timing = {})
+      : find_own_table_(std::move(find_own_table)), timing_(episode_timing) {}
 
   /// Whether the report is of a new loss, or is released before the known report.
   bool is_preferred(const EventRecord& report) const;
@@ -76,6 +87,7 @@ class EventLog {
   TableId get_named_table(const EventRecord& event) const;
 
   TableLookup find_own_table_;
+  EpisodeTiming timing_;
   std::vector<EventRecord> events_;
 };
 

@@ -13,7 +13,6 @@ A second tester (a model) got a repeated ID from a contingency that was committe
 
 **Cost.** Event numbers have nine digits after a restore, and each table's header lists every contingency.
 
-**Limit.** If every field node has also restarted while no controller ran, none reports a version, and counting continues from the backup.
-`test_event_id_is_not_used_again_if_every_node_restarts_for_a_restore` is the expected failure. A substation could report the version in its journal.
+If every field node had restarted too, none held a version. A substation now also reports the one in its journal, which it writes after each event.
 
-**Tests.** `test_event_id_that_the_backup_lacks_is_not_used_again` and `EventIdentity.ContingencyThatIsAddedAfterARestoreHasItsLostEventsCovered`.
+**Tests.** `test_event_id_is_not_used_again_if_every_node_restarts_for_a_restore`, `test_event_id_that_the_backup_lacks_is_not_used_again` and `EventIdentity.ContingencyThatIsAddedAfterARestoreHasItsLostEventsCovered`.

@@ -14,6 +14,6 @@ lack of reserve closed 215 MW as soon as the operator shed 50 MW by hand.
 
 **Cost.** A grid with a retired branch or unit always has the check.
 
-**Limit.** The frequency dip of the load step is not checked. A refusal would strand a large zone, and closing in steps was not built.
+The frequency dip of the load step is [another bug](bug-restoration-trips-stages.md).
 
 **Tests.** `Restorations.OutageWithoutAStoredEventHoldsTheRestoration` and `ManualShedDoesNotReleaseAHeldRestoration`.

@@ -19,8 +19,12 @@ void ControllerProcess::start_program(DiskContent disk) {
       .snapshot_threshold_entries = world_.random.draw_one_of<std::size_t>({15, 60, 10'000})};
   const ClockReading clocks = read_clocks();
   controller_ = std::make_unique<Controller>(
-      ControllerSetup{consensus, world_.shared_model, world_.initial_settings,
-                      world_.provisioned_default, [](std::span<TableFragment>) {}},
+      ControllerSetup{.consensus = consensus,
+                      .model = world_.shared_model,
+                      .initial_settings = world_.initial_settings,
+                      .provisioned_default = world_.provisioned_default,
+                      .sign_fragments = [](std::span<TableFragment>) {},
+                      .is_pickup_dispatched = world_.scenario.is_pickup_dispatched},
       disk_, clocks.monotonic, clocks.wall);
 }
 

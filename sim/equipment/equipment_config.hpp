@@ -24,9 +24,11 @@ struct EquipmentConfig {
   /// The origin of the load drift, which replicas of the grid share. By default the start.
   std::optional<TimePoint> started_at;
   timing::Settings timing;
+  bool is_pickup_dispatched = true;
 
   RAS_FIELDS(grid_file, deployment_directory, record_directory, seed, load_drift_percent_per_s,
-             telemetry_per_s, telemetry_skew, shared_memory_path, started_at, timing)
+             telemetry_per_s, telemetry_skew, shared_memory_path, started_at, timing,
+             is_pickup_dispatched)
 };
 
 void save_equipment_config(const std::filesystem::path& path, const EquipmentConfig& config);

@@ -28,7 +28,10 @@ class GridProcess {
   explicit GridProcess(const EquipmentConfig& config)
       : model_(load_grid(config.grid_file)),
         shared_(config.shared_memory_path),
-        simulation_(model_, {config.seed, config.load_drift_percent_per_s},
+        simulation_(model_,
+                    {.seed = config.seed,
+                     .load_drift_percent_per_s = config.load_drift_percent_per_s,
+                     .is_pickup_dispatched = config.is_pickup_dispatched},
                     config.started_at.value_or(read_wall_clock())),
         episodes_(config.record_directory, record_names::physics),
         time_series_(config.record_directory, record_names::frequency),

@@ -61,6 +61,7 @@ GridSimulation::GridSimulation(const GridModel& model, const SimulationOptions& 
       now_(start),
       drift_rad_per_s_(options.load_drift_percent_per_s / 100 / max_drift),
       is_early_reclose_a_deficit_(options.is_early_reclose_a_deficit),
+      is_pickup_dispatched_(options.is_pickup_dispatched),
       demand_mw_(model.feeders.size()),
       full_load_setpoint_mw_(model.generators.size()),
       is_feeder_closed_(model.feeders.size(), true),
@@ -199,11 +200,12 @@ bool GridSimulation::set_feeder_closed(FeederId feeder, bool is_closed) {
                    get_frequency_hz() > max_restoration_pu * model_->frequency.nominal_hz) &&
                       is_feeder_dispatched_[feeder]
                 : now_ >= restored_at_ + restoration_overlap;
-  if (is_disturbance) {
+  if (is_disturbance || (is_closed && !is_pickup_dispatched_)) {
     const double load_mw =
         power_flow_.get_island(model_->feeders[feeder].bus) == 0 ? demand_mw_[feeder] : 0;
     deficit_mw_ += is_closed ? load_mw : -load_mw;
-  } else if (is_feeder_dispatched_[feeder] != is_closed) {
+  }
+  if (!is_disturbance && is_feeder_dispatched_[feeder] != is_closed) {
     is_feeder_dispatched_[feeder] = is_closed;
     update_dispatch();
   }

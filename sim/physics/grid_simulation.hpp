@@ -22,6 +22,8 @@ struct SimulationOptions {
   /// Whether closing a feeder adds a deficit if it was shed for an element that is still out.
   /// Otherwise that stands for a restoration which generation control has had minutes to prepare.
   bool is_early_reclose_a_deficit = false;
+  /// If false, every close adds a deficit, which only the governors and generation control answer.
+  bool is_pickup_dispatched = true;
 };
 
 /// Every change acts at the time of the last advance_to. The model must outlive the simulation.
@@ -96,6 +98,7 @@ class GridSimulation {
   TimePoint restored_at_ = TimePoint::min();
   double drift_rad_per_s_;
   bool is_early_reclose_a_deficit_;
+  bool is_pickup_dispatched_;
   double load_scale_ = 1;
   std::vector<Drift> drifts_;
   std::vector<double> demand_mw_;

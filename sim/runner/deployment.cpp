@@ -105,7 +105,8 @@ Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
 DeploymentPlan Deployment::make_deployment_plan() const {
   const auto unicast_rate = scenario_.find_unicast_rate_mbit_s();
   const auto substation_points = list_substation_points(grid_);
-  DeploymentPlan deployment{.timing = scenario_.timing};
+  DeploymentPlan deployment{.timing = scenario_.timing,
+                            .is_pickup_dispatched = scenario_.is_pickup_dispatched};
   for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
     const NodeId node = get_plan().get_node(number);
     deployment.nodes.push_back({node, get_plan().make_wan_config(node, !unicast_rate)});
@@ -159,7 +160,8 @@ EquipmentConfig Deployment::make_equipment_config() const {
           .telemetry_per_s = scenario_.telemetry_per_s,
           .telemetry_skew = scenario_.telemetry_skew,
           .started_at = part_ ? std::optional(part_->grid_started_at) : std::nullopt,
-          .timing = scenario_.timing};
+          .timing = scenario_.timing,
+          .is_pickup_dispatched = scenario_.is_pickup_dispatched};
 }
 
 std::filesystem::path Deployment::get_data_path(NodeId node) const {

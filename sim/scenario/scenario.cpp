@@ -17,7 +17,7 @@ void read_count(const TomlValue& table, std::string_view key, Integer max, Integ
 
 void parse_grid_table(const TomlValue& table, Scenario& scenario) {
   table.check_keys({"substations", "zones", "feeders", "contingencies", "load_drift_percent_per_s",
-                    "case", "stressed", "nominal_hz"});
+                    "dispatched_pickup", "case", "stressed", "nominal_hz"});
   scenario.grid_location = table.get_location();
   read_count(table, "substations", 30'000U, scenario.grid_size.substation_count);
   read_count(table, "zones", 1'000U, scenario.grid_size.zone_count);
@@ -25,6 +25,9 @@ void parse_grid_table(const TomlValue& table, Scenario& scenario) {
   read_count(table, "contingencies", 10'000U, scenario.grid_size.contingency_count);
   if (const auto drift = table.find("load_drift_percent_per_s")) {
     scenario.load_drift_percent_per_s = drift->as_number(0, 100);
+  }
+  if (const auto value = table.find("dispatched_pickup")) {
+    scenario.is_pickup_dispatched = value->as_bool();
   }
   if (const auto case_file = table.find("case")) {
     scenario.case_path = case_file->as_path();

@@ -18,6 +18,7 @@ struct Scenario {
 
   GridSize grid_size;
   double load_drift_percent_per_s = 0.2;
+  bool is_pickup_dispatched = true;
   /// A MATPOWER case that replaces the generated grid.
   std::optional<std::filesystem::path> case_path;
   /// False imports the case as an operator would.

@@ -70,6 +70,8 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       context_{setup.consensus.self, *model_, state_,  telemetry_,
                consensus_,           clock_,  outbox_, report_intervals_},
       field_monitor_(context_, wall),
+      restorations_(context_, registry_, field_monitor_, details_cache_,
+                    setup.is_pickup_dispatched),
       distributor_(context_, registry_, std::move(setup.sign_fragments)),
       rollout_(context_, setup.is_multicast),
       model_recovery_(context_, std::move(setup.deployed_model)),

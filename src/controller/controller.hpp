@@ -50,6 +50,10 @@ struct ControllerSetup {
   bool is_multicast = true;
   /// Null until `rasctl model provision` has written the files.
   std::shared_ptr<const DeployedModel> deployed_model;
+  /// Whether the supply takes up restored load as it closes, so that the frequency does not move.
+  /// A restoration then needs one table instead of minutes. Only the test bed's grid does
+  /// that; see journal/bug-restoration-trips-stages.md.
+  bool is_pickup_dispatched = false;
 };
 
 /// A version is durable in this controller's log. It may yet fail to commit.
@@ -190,7 +194,7 @@ class Controller {
   MakeupPlanner makeup_planner_{context_, registry_, details_cache_};
   FieldMonitor field_monitor_;
   LedgerReconciler reconciler_{context_, registry_, field_monitor_, tracker_};
-  RestorationPlanner restorations_{context_, registry_, field_monitor_, details_cache_};
+  RestorationPlanner restorations_;
   OrderDispatcher dispatcher_{context_, registry_, restorations_};
   TelemetryCoverage coverage_{context_};
   TableScheduler scheduler_{context_, registry_, restorations_, details_cache_};

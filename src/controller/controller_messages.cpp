@@ -152,7 +152,8 @@ Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat&
       !field_monitor_.add_heartbeat(sender, heartbeat, plane, now)) {
     return std::nullopt;
   }
-  scheduler_.reserve_version(heartbeat.newest_table.version);
+  scheduler_.reserve_version(std::max(heartbeat.newest_table.version, heartbeat.journal_version));
+  registry_.add_field_table({.version = heartbeat.journal_version});
   registry_.add_field_table(heartbeat.newest_table);
   review_provisioning(sender);
   if (sender.role == Role::substation) {

@@ -159,9 +159,11 @@ FrequencyExtremes compute_extremes(const FrequencyResponse& response, double los
   return extremes;
 }
 
-double compute_max_loss_mw(const FrequencyResponse& response, double max_drop_hz) {
-  return find_max_safe_mw(compute_steady_deficit_mw(response, max_drop_hz), [&](double loss_mw) {
-    return predict_extremes(response, {}, loss_mw).max_drop_hz <= max_drop_hz;
+double compute_max_loss_mw(const FrequencyResponse& response, double max_drop_hz,
+                           const FrequencyState& state, double deficit_mw) {
+  const double max_mw = compute_steady_deficit_mw(response, max_drop_hz) - deficit_mw;
+  return find_max_safe_mw(std::max(0.0, max_mw), [&](double loss_mw) {
+    return predict_extremes(response, state, deficit_mw + loss_mw).max_drop_hz <= max_drop_hz;
   });
 }
 

@@ -105,8 +105,10 @@ inline double compute_max_drop_hz(const FrequencyResponse& response, double loss
   return compute_extremes(response, loss_mw, shed_mw, shed_delay).max_drop_hz;
 }
 
-/// The largest loss that needs no shed to keep the drop within max_drop_hz.
-double compute_max_loss_mw(const FrequencyResponse& response, double max_drop_hz);
+/// The largest loss that needs no shed to keep the drop within max_drop_hz, from a state with the
+/// given deficit.
+double compute_max_loss_mw(const FrequencyResponse& response, double max_drop_hz,
+                           const FrequencyState& state = {}, double deficit_mw = 0);
 
 /// The largest shed that keeps the rise within max_rise_hz, from a state with the given deficit.
 double compute_max_surplus_mw(const FrequencyResponse& response, double max_rise_hz,

@@ -47,7 +47,8 @@ void ControllerCluster::start_controller(std::uint32_t index, Duration clock_err
                         .initial_settings = make_default_settings(model),
                         .provisioned_default = provisioned_default,
                         .sign_fragments = [](std::span<TableFragment> /*fragments*/) {},
-                        .retention = retention};
+                        .retention = retention,
+                        .is_pickup_dispatched = true};
   Node& node = nodes.at(index);
   node.record = {};
   node.controller = std::make_unique<Controller>(std::move(setup), node.disk, monotonic_,

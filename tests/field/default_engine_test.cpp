@@ -47,7 +47,8 @@ TEST_F(DefaultEngineTest, ShedsItsPartOfTheSummedLossesOnce) {
 
 TEST_F(DefaultEngineTest, NewFilesProtectAFeederThatTheStoredDefaultDoesNot) {
   const auto make_default = [&](std::vector<FeederId> feeders) {
-    return TableImage{.common = encode_default_common({layout.feeder_count, 1, 10'000, 500'000, 700,
+    return TableImage{.id = {.digest_prefix = 1 + feeders.size()},
+                      .common = encode_default_common({layout.feeder_count, 1, 10'000, 500'000, 700,
                                                        1100, 50'000, 30'000, 60'000}),
                       .zones = {encode_default_zone({.protected_feeders = std::move(feeders)})}};
   };
@@ -65,8 +66,17 @@ TEST_F(DefaultEngineTest, NewFilesProtectAFeederThatTheStoredDefaultDoesNot) {
   ASSERT_THAT(run_stage({}), IsEmpty());
   TableImage older_default = make_default({});
   older_default.id.snapshot_time = TimePoint(1s);
-  const auto commands = run_stage({{}, encode_table_image(older_default)});
-  EXPECT_KNOWN_BUG(commands.empty());
+  EXPECT_THAT(run_stage({{}, encode_table_image(older_default)}), IsEmpty());
+
+  // Once a version names the stored default, it decides, also after a restart.
+  confirm_time();
+  const Version version = now / 2s + 1;
+  TableImage image = make_image(version, make_table(version));
+  image.header.default_table = older_default.id;
+  deliver_image(image);
+  advance_to(now + 1s);
+  finish_writes();
+  EXPECT_THAT(run_stage(disk), ElementsAre("9 underfrequency 0 none"));
 }
 
 TEST_F(DefaultEngineTest, BreakerThatHasFailedOnceIsUsedLast) {

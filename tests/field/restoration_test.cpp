@@ -34,7 +34,7 @@ class RestorationTest : public SubstationTest {
     }
   }
 
-  /// Delivers the next table, and an order that names it and the trip at the test's start.
+  /// Delivers the next table, and an order that names it and the trip at ledger_opened_at.
   void deliver_close_order() {
     issued_at = issued_at.value_or(TimePoint(now));
     const Version version = (now + 1s) / 2s + 1;
@@ -44,7 +44,7 @@ class RestorationTest : public SubstationTest {
                                      .issued_at = *issued_at,
                                      .expires_at = TimePoint(now + 1500ms),
                                      .table = get_table_id(version),
-                                     .opened_at = {started_at},
+                                     .opened_at = {ledger_opened_at},
                                      .latest_loss_at = TimePoint{}});
   }
 
@@ -84,6 +84,7 @@ class RestorationTest : public SubstationTest {
   }
 
   const TimePoint started_at{now};
+  TimePoint ledger_opened_at = started_at;
   std::optional<TimePoint> issued_at;
 };
 
@@ -313,6 +314,47 @@ TEST_F(RestorationTest, FeederThatOpensAfterACleanStopStaysOpenAndIsReported) {
               ElementsAre(AllOf(Field(&BreakerOpening::cause, OpeningCause::local),
                                 Field(&BreakerOpening::known_at, Gt(started_at + 1s)))));
   EXPECT_THAT(execute_close_order(), IsEmpty());
+}
+
+TEST_F(RestorationTest, ConfirmedTripOfARunThatCouldNotWriteItsJournalIsRestored) {
+  restart_cleanly();
+  const StoredFiles read_only_disk = disk;
+  report_position_for(true, 3s);
+  ledger_opened_at = TimePoint(now);
+  shed_feeder();
+  restart(read_only_disk);
+  report_position_for(false, 3s);
+  EXPECT_THAT(take_messages<Heartbeat>().back().openings,
+              ElementsAre(Field(&BreakerOpening::opened_at, Lt(ledger_opened_at))));
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
+TEST_F(RestorationTest, BreakerIsReportedAfterItsLastCloseCommand) {
+  shed_feeder();
+  for (std::size_t command_count = 0; command_count < 4;
+       command_count += execute_close_order().size()) {
+    ASSERT_LT(TimePoint(now), started_at + 30s);
+    EXPECT_THAT(take_messages<Heartbeat>(), Each(Field(&Heartbeat::unclosed_feeders, IsEmpty())));
+  }
+  report_position_for(false, 2s);
+  const Heartbeat heartbeat = take_messages<Heartbeat>().back();
+  EXPECT_THAT(heartbeat.unclosed_feeders, ElementsAre(0));
+  EXPECT_EQ(heartbeat.failed_restoration_at, issued_at);
+}
+
+TEST_F(RestorationTest, OrderForAReplacedTableClosesNothing) {
+  shed_feeder();
+  push_table(7);
+  push_table(8);
+  report_position_for(false, 1500ms);
+  deliver(controller, BreakerOrder{.action = BreakerAction::close,
+                                   .feeders = {0},
+                                   .issued_at = started_at + 1s,
+                                   .expires_at = TimePoint(now + 1s),
+                                   .table = get_table_id(7),
+                                   .opened_at = {started_at}});
+  report_position_for(false, 1s);
+  EXPECT_THAT(take_commands(), IsEmpty());
 }
 
 TEST_F(RestorationTest, TripJustBeforeACleanStopIsRestored) {

@@ -195,6 +195,15 @@ TEST_F(SubscriberTest, FollowsAResetOfTheCountersThatKeepsTheFirstStatesTime) {
   EXPECT_FALSE(deliver_message(1, 1).drop);
 }
 
+TEST_F(SubscriberTest, RefusesAReplayOfAStateThatWasOldAtItsFirstReceipt) {
+  ASSERT_FALSE(deliver_message(7, 600, -10min).drop);
+  ASSERT_FALSE(deliver_message(7, 601, -10min).drop);
+  now += 1s;
+  ASSERT_FALSE(deliver_message(8, 0, 1s).drop);
+  now += 10s;
+  EXPECT_TRUE(deliver_message(7, 600, -10min).samples.empty());
+}
+
 TEST_F(SubscriberTest, FollowsRestartsThatRepeatEarlierTimes) {
   // The second run starts from a saved time, and the last two from the same reset clock.
   for (const Duration first_time : {0s, 900s, -1'000'000s, -1'000'000s}) {

@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 from cluster_support import wait_until
-from known_bugs import check_known_bug, known_bug
 from scheme_in_service import SchemeInService
 from test_model_change import PORT_CONTINGENCY, PORT_STEPS, write_grid_with_port
 from upgrade_deployment import CONTROLLERS, FIELD_NODES
@@ -188,7 +187,6 @@ def test_event_id_that_the_backup_lacks_is_not_used_again(scheme):
     assert scheme.check_protection(0)["event_id"] != lost_event["event_id"]
 
 
-@known_bug("no running node shows that the backup lacks versions")
 def test_event_id_is_not_used_again_if_every_node_restarts_for_a_restore(scheme):
     back_up_first_controller(scheme)
     lost_event = shed_for_loss(scheme, 0)
@@ -198,4 +196,4 @@ def test_event_id_is_not_used_again_if_every_node_restarts_for_a_restore(scheme)
     scheme.start_nodes(CONTROLLERS + FIELD_NODES)
     scheme.wait_until_healthy()
     scheme.wait_for_current_table()
-    check_known_bug(scheme.record_loss(0)["event_id"] != lost_event["event_id"])
+    assert scheme.record_loss(0)["event_id"] != lost_event["event_id"]

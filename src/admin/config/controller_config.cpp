@@ -15,15 +15,15 @@ ControllerConfig load_controller_config(const std::filesystem::path& path) {
   if (node.node.role != Role::controller) {
     throw InputError("{}: node is {}, not a controller", path.string(), to_string(node.node));
   }
-  ApiConfig api{node.node.index, load_node_file(path).api_endpoints,
-                directory / file_names::certificate, directory / file_names::private_key,
-                directory / file_names::users};
+  const NodeFile file = load_node_file(path);
+  ApiConfig api{node.node.index, file.api_endpoints, directory / file_names::certificate,
+                directory / file_names::private_key, directory / file_names::users};
   if (api.endpoints.size() != node.layout.controller_count) {
     throw InputError("{}: api_endpoints has {} elements, but controller_count is {}", path.string(),
                      api.endpoints.size(), node.layout.controller_count);
   }
   return {std::move(node), directory / file_names::grid, directory / file_names::initial_settings,
-          std::move(api)};
+          std::move(api), file.is_pickup_dispatched};
 }
 
 }  // namespace ras

@@ -33,7 +33,11 @@ std::string format_feeder(const FeederConfig& feeder) {
 void parse_role_keys(const TomlValue& root, NodeFile& file) {
   switch (file.node.role) {
     case Role::controller:
-      root.check_keys({"format", "node", "listen", "data_directory", "api_endpoints"});
+      root.check_keys(
+          {"format", "node", "listen", "data_directory", "api_endpoints", "dispatched_pickup"});
+      if (const auto value = root.find("dispatched_pickup")) {
+        file.is_pickup_dispatched = value->as_bool();
+      }
       for (const TomlValue& endpoint : root.get("api_endpoints").as_array()) {
         file.api_endpoints.push_back(parse_api_endpoint(endpoint));
       }
@@ -102,6 +106,7 @@ std::string format_node_file(const NodeFile& file) {
       text += fmt::format("  \"{}:{}\",\n", endpoint.host, endpoint.port);
     }
     text += "]\n";
+    text += file.is_pickup_dispatched ? "dispatched_pickup = true\n" : "";
   } else if (file.node.role == Role::substation) {
     text += fmt::format("zone = {}\n", file.zone);
     for (const FeederConfig& feeder : file.feeders) {

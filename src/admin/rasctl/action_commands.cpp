@@ -12,6 +12,8 @@ namespace ras::rasctl {
 namespace {
 
 constexpr double outcome_timeout_s = 40;
+/// A restoration that closes in steps takes minutes.
+constexpr double restoration_timeout_s = 900;
 
 struct ActionArguments {
   /// Contingencies, zones or alarm keys.
@@ -54,7 +56,8 @@ void wait_for_outcome(Session& session, Json& reply) {
     session.get_connection().require_current_reads();
     try {
       command = poll_until(
-          outcome_timeout_s, [&] { return session.get_connection().fetch_json(path); }, has_ended);
+          command.at("kind") == "restoration" ? restoration_timeout_s : outcome_timeout_s,
+          [&] { return session.get_connection().fetch_json(path); }, has_ended);
     } catch (const CommandError& error) {
       fmt::print(stderr, "rasctl: {}\n", error.what());
     }

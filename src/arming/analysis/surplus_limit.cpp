@@ -49,6 +49,13 @@ double sum_unseen_mw(const GridSnapshot& snapshot, const FrequencyTrend& trend, 
   return unseen_mw;
 }
 
+double estimate_deficit_mw(const GridSnapshot& snapshot, const FrequencyResponse& response,
+                           const FrequencyTrend& trend) {
+  return infer_deficit_mw(response, {trend.drop_hz, trend.lagged_drop_hz},
+                          trend.drop_rate_hz_per_s) +
+         sum_unseen_mw(snapshot, trend, -1);
+}
+
 double compute_surplus_mw(const GridModel& model, const GridSnapshot& snapshot, double max_rise_hz,
                           const FrequencyTrend& trend, double unseen_mw = 0) {
   const FrequencyState state{trend.drop_hz, trend.lagged_drop_hz};
@@ -69,10 +76,22 @@ double compute_quiet_surplus_mw(const GridModel& model, const GridSnapshot& snap
       model, snapshot, get_max_rise_hz(frequency) - wander_fraction * frequency.nominal_hz, {});
 }
 
-double compute_measured_surplus_mw(const GridModel& model, const GridSnapshot& snapshot) {
+FrequencyTrend estimate_frequency_trend(const GridModel& model, const GridSnapshot& snapshot) {
   const double drop_hz = model.frequency.nominal_hz - snapshot.frequency_hz;
-  const FrequencyTrend trend = snapshot.frequency_trend.value_or(
+  return snapshot.frequency_trend.value_or(
       FrequencyTrend{drop_hz, drop_hz, 0, snapshot.time - max_rise_time});
+}
+
+double compute_max_pickup_mw(const GridModel& model, const GridSnapshot& snapshot,
+                             double max_drop_hz) {
+  const FrequencyTrend trend = estimate_frequency_trend(model, snapshot);
+  const FrequencyResponse response = compute_response(model, snapshot, 0);
+  return compute_max_loss_mw(response, max_drop_hz, {trend.drop_hz, trend.lagged_drop_hz},
+                             estimate_deficit_mw(snapshot, response, trend));
+}
+
+double compute_measured_surplus_mw(const GridModel& model, const GridSnapshot& snapshot) {
+  const FrequencyTrend trend = estimate_frequency_trend(model, snapshot);
   const double unseen_mw = sum_unseen_mw(snapshot, trend, 1);
   // A rise beyond the wander comes from a shed, and the wander can still add to it.
   const double wander_hz = wander_fraction * model.frequency.nominal_hz;
@@ -92,15 +111,18 @@ std::optional<double> predict_max_drop_hz(const GridModel& model, const GridSnap
   if (!trend) {
     return std::nullopt;
   }
-  // The load of reclosing_feeders is in neither the trend nor recent_imbalances.
+  // The load of reclosing_feeders is not in the trend. An imbalance after the snapshot gives it.
+  const bool has_pickup =
+      std::ranges::any_of(snapshot.recent_imbalances, [&](const Imbalance& item) {
+        return item.time > snapshot.time && item.surplus_mw < 0 && !item.contingency;
+      });
   const bool has_surplus = -trend->drop_hz > wander_fraction * model.frequency.nominal_hz;
-  if (!has_surplus && !snapshot.reclosing_feeders.empty()) {
+  if (!has_surplus && !has_pickup && !snapshot.reclosing_feeders.empty()) {
     return std::nullopt;
   }
   const FrequencyState state{trend->drop_hz, trend->lagged_drop_hz};
   const FrequencyResponse response = compute_response(model, snapshot, 0);
-  const double deficit_mw = infer_deficit_mw(response, state, trend->drop_rate_hz_per_s) +
-                            sum_unseen_mw(snapshot, *trend, -1);
+  const double deficit_mw = estimate_deficit_mw(snapshot, response, *trend);
   return predict_extremes(response, state, deficit_mw).max_drop_hz;
 }
 

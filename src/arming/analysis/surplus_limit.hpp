@@ -25,4 +25,11 @@ double compute_safe_surplus_mw(const GridModel& model, const GridSnapshot& snaps
 /// the younger recent_imbalances; nullopt if they do not determine the deficit.
 std::optional<double> predict_max_drop_hz(const GridModel& model, const GridSnapshot& snapshot);
 
+/// frequency_trend, or a steady frequency_hz if that is absent.
+FrequencyTrend estimate_frequency_trend(const GridModel& model, const GridSnapshot& snapshot);
+
+/// The largest step of load that keeps the drop within max_drop_hz, on top of the present deficit.
+double compute_max_pickup_mw(const GridModel& model, const GridSnapshot& snapshot,
+                             double max_drop_hz);
+
 }  // namespace ras

@@ -101,16 +101,25 @@ void RecloseEstimator::record_loads(const GridSnapshot& snapshot) {
   }
 }
 
+std::vector<double> RecloseEstimator::estimate_loads_mw(const GridSnapshot& snapshot) const {
+  const double level = compute_load_level(snapshot);
+  std::vector<double> loads_mw = reference_mw_;
+  for (double& load_mw : loads_mw) {
+    load_mw *= level;
+  }
+  return loads_mw;
+}
+
 void RecloseEstimator::apply_reclose(std::span<const FeederId> feeders,
                                      GridSnapshot& snapshot) const {
   if (feeders.empty()) {
     return;
   }
-  const double level = compute_load_level(snapshot);
+  const std::vector<double> loads_mw = estimate_loads_mw(snapshot);
   double added_mw = 0;
   for (const FeederId feeder : feeders) {
     if (PointState& state = snapshot.feeders[feeder]; !state.is_closed) {
-      state = {static_cast<float>(level * reference_mw_[feeder])};
+      state = {static_cast<float>(loads_mw[feeder])};
       added_mw += state.mw;
     }
   }

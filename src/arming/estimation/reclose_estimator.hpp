@@ -20,6 +20,8 @@ class RecloseEstimator {
   /// Remembers the loads of the feeders that are closed and trusted. An open feeder that it has
   /// never seen closed gets its PointState::max_mw.
   void record_loads(const GridSnapshot& snapshot);
+  /// By feeder: the load that it carries, or would carry if it were closed.
+  std::vector<double> estimate_loads_mw(const GridSnapshot& snapshot) const;
   /// Closes the feeders, and gives their load first to the supplies that have been lowered since
   /// they opened.
   void apply_reclose(std::span<const FeederId> feeders, GridSnapshot& snapshot) const;

@@ -140,7 +140,12 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
   const bool is_void =
       is_restoration_void(context_, command, registry_.get_latest_loss_time(now), now);
   // Feeders close once the tables from before the latest loss are out of use.
-  const bool is_overdue = now >= command.decided_at + timing::table_life + 3 * timing::table_period;
+  const std::optional<TimePoint> deferred_at = restorations_.find_deferral_time(command.decided_at);
+  const bool is_overdue =
+      command.outcome.state != CommandState::in_progress ||
+      now >= std::max(command.decided_at + timing::table_life,
+                      deferred_at.value_or(TimePoint{}) + 2 * timing::table_period) +
+                 3 * timing::table_period;
   CommandOutcome outcome{.actual_mw = command.outcome.actual_mw,
                          .operated_feeders = command.outcome.operated_feeders};
   for (const FeederId feeder :
@@ -173,7 +178,10 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
                                   is_void ? "; a new event has ended the restoration" : "");
     if (const auto& violations = restorations_.get_violations();
         violations.contains(command.decided_at)) {
-      outcome.message += "; a lost element is still out, and " + violations.at(command.decided_at);
+      outcome.message += "; " + violations.at(command.decided_at);
+    } else if (!is_void && deferred_at > restorations_.get_end_time(command.decided_at) -
+                                             2 * timing::table_period) {
+      outcome.message += "; the frequency has not recovered in time for the rest, so restore again";
     }
   }
   std::vector<FeederId> unproven =
@@ -184,13 +192,23 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
     return entry == ledger.end() || !entry->second.is_shed() || entry->second.is_proven() ||
            entry->second.opened_at > command.decided_at;
   });
-  if (!unproven.empty()) {
-    outcome.message += fmt::format(
-        "{}the scheme is not known to have opened these feeders, so they must be closed locally: "
-        "{}",
-        outcome.message.empty() ? "" : "; ",
-        list_first_names(context_.model, make_elements(ElementKind::feeder, unproven)));
-  }
+  std::vector<FeederId> unheard;
+  std::ranges::copy_if(unproven, std::back_inserter(unheard), [&](FeederId feeder) {
+    return !is_void && (may_still_confirm(context_, feeder, TimePoint{}, now) ||
+                        !context_.is_shown_open(feeder, now - get_max_value_age()));
+  });
+  const auto add_note = [&](std::span<const FeederId> feeders, std::string_view text) {
+    if (!feeders.empty()) {
+      outcome.message += fmt::format(
+          "{}{}: {}", outcome.message.empty() ? "" : "; ", text,
+          list_first_names(context_.model, make_elements(ElementKind::feeder, feeders)));
+    }
+  };
+  add_note(subtract_feeders(unproven, unheard),
+           "the scheme is not known to have opened these feeders, so they must be closed locally");
+  add_note(
+      unheard,
+      "these feeders are not heard, and may still close if their substation confirms the trip");
   return outcome;
 }
 
@@ -277,7 +295,9 @@ void CommandTracker::advance(TimePoint now) {
     const FieldCommand& command = *action->field_command;
     const CommandOutcome& recorded = command.outcome;
     const bool may_change =
-        now < command.decided_at + restoration_life &&
+        now < (command.kind == FieldCommandKind::restoration
+                   ? restorations_.get_end_time(command.decided_at)
+                   : command.decided_at + restoration_life) &&
         (recorded.state != CommandState::completed || !recorded.unconfirmed_feeders.empty() ||
          (command.kind == FieldCommandKind::manual_shed &&
           now < make_manual_demand(context_, action).ends_at));

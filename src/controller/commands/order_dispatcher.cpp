@@ -40,7 +40,8 @@ void OrderDispatcher::advance(TimePoint now) {
       queue_trip_orders(now);
       send_test_order(now);
     }
-    if (close_rounds_.is_due(now)) {
+    // Without a leader, this controller can have missed an inhibit.
+    if (close_rounds_.is_due(now) && context_.consensus.leader) {
       queue_close_orders(now);
     }
   }
@@ -88,7 +89,11 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
     if (!table || !table->image.header.recloses_feeders || !is_within_life(table->image.id, now)) {
       return false;
     }
-    const TimePoint due_at = table->image.header.activation_time - close_order_lead;
+    // A step uses the headroom that the previous table grants to a loss. So it waits until every
+    // substation has heard any event on that table.
+    const TimePoint due_at =
+        table->image.header.activation_time +
+        (restorations_.is_stepped() ? timing::arrival_bound : -close_order_lead);
     is_expedited_ = is_expedited_ || (now < due_at && due_at < now + ticks::slow);
     return now >= due_at && has_started(due_at, close_follower_delay, now);
   };

@@ -4,6 +4,7 @@
 
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "controller/backup_shed/shed_state.hpp"
+#include "controller/commands/load_pickup.hpp"
 #include "controller/commands/reclose_check.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/tables/shed_loads.hpp"
@@ -25,11 +26,11 @@ bool was_inhibited_since(const History& history, FeederId feeder, TimePoint time
   return false;
 }
 
-bool has_manual_shed_since(const History& history, TimePoint time) {
+bool has_manual_shed_since(const History& history, TimePoint time, TimePoint until) {
   return std::ranges::any_of(history.actions, [&](const auto& action) {
     const std::optional<FieldCommand>& command = action->field_command;
     return command && command->kind == FieldCommandKind::manual_shed &&
-           command->decided_at > time && command->decided_at < time + restoration_life;
+           command->decided_at > time && command->decided_at < until;
   });
 }
 
@@ -50,7 +51,7 @@ std::map<FeederId, TimePoint> RestorationPlanner::list_pending_feeders(TimePoint
   }
   for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
     const std::optional<TimePoint>& issued_at = entry.restoration_at;
-    if (issued_at && entry.is_proven() && now < *issued_at + restoration_life &&
+    if (issued_at && entry.is_proven() && now < get_end_time(*issued_at) &&
         is_restoration_after(*issued_at, latest_loss_at) &&
         !was_inhibited_since(context_.get_history(), feeder, *issued_at) &&
         !context_.was_closed_since(feeder, *issued_at) &&
@@ -109,9 +110,12 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   std::map<TimePoint, std::vector<FeederId>> restorations;
   for (const auto& [feeder, issued_at] : list_pending_feeders(snapshot.time)) {
     const SubstationId substation = model.get_feeder_substation(feeder);
+    const Heartbeat& heartbeat = field_monitor_.get_health().substations[substation].heartbeat;
+    const bool has_failed = heartbeat.failed_restoration_at == issued_at &&
+                            std::ranges::count(heartbeat.unclosed_feeders, feeder) > 0;
     if (snapshot.substations[substation] == SubstationHealth::healthy &&
-        !context_.is_silent(substation, snapshot.time) &&
-        !field_monitor_.get_health().substations[substation].heartbeat.is_close_blocked) {
+        !context_.is_silent(substation, snapshot.time) && !heartbeat.is_close_blocked &&
+        !has_failed && !snapshot.feeders[feeder].is_bay_silent) {
       restorations[issued_at].push_back(feeder);
     }
   }
@@ -122,7 +126,8 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   const bool needs_check = has_lost_element(model, context_.get_history(), snapshot);
   for (const auto& [issued_at, feeders] : restorations) {
     std::vector<FeederId> selected = unite_feeders(snapshot.reclosing_feeders, feeders);
-    if (needs_check && has_manual_shed_since(context_.get_history(), issued_at)) {
+    if ((needs_check || deferrals_.contains(issued_at)) &&
+        has_manual_shed_since(context_.get_history(), issued_at, get_end_time(issued_at))) {
       violations_[issued_at] = "it would undo the relief of a later manual shed";
       continue;
     }
@@ -130,7 +135,7 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
       GridSnapshot restored = snapshot;
       estimator_.apply_reclose(selected, restored);
       if (auto violation = find_reclose_violation(model, snapshot, restored)) {
-        violations_[issued_at] = std::move(*violation);
+        violations_[issued_at] = "a lost element is still out, and " + *violation;
         continue;
       }
     }
@@ -138,7 +143,50 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   }
 }
 
-GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
+std::optional<TimePoint> RestorationPlanner::find_deferral_time(TimePoint issued_at) const {
+  const auto found = deferrals_.find(issued_at);
+  return found != deferrals_.end() ? std::optional(found->second.deferred_at) : std::nullopt;
+}
+
+TimePoint RestorationPlanner::get_end_time(TimePoint issued_at) const {
+  const auto found = deferrals_.find(issued_at);
+  return (found != deferrals_.end() ? found->second.progressed_at : issued_at) + restoration_life;
+}
+
+void RestorationPlanner::limit_to_pickup_step(const std::vector<FeederId>* planned_step,
+                                              GridSnapshot& snapshot) {
+  std::vector<double> load_mw = estimator_.estimate_loads_mw(snapshot);
+  std::map<FeederId, TimePoint> possible_closes;
+  for (const auto& [feeder, listing] : unconfirmed_) {
+    possible_closes[feeder] = listing.activation_time + timing::table_period;
+  }
+  add_recent_pickup(context_, possible_closes, load_mw, snapshot);
+  // Their load is counted already, so listing them again adds none.
+  for (const FeederId feeder : std::views::keys(unconfirmed_)) {
+    load_mw[feeder] = possible_closes[feeder] >= snapshot.time ? 0 : load_mw[feeder];
+  }
+  const std::vector<FeederId> candidates = std::exchange(snapshot.reclosing_feeders, {});
+  snapshot.reclosing_feeders = select_pickup_step(
+      context_, planned_step != nullptr ? intersect_feeders(candidates, *planned_step) : candidates,
+      load_mw, snapshot);
+  std::erase_if(deferrals_, [&](const auto& item) {
+    return std::chrono::abs(snapshot.time - item.second.deferred_at) > restoration_life;
+  });
+  std::map<TimePoint, std::size_t> deferred_counts;
+  for (const FeederId feeder : subtract_feeders(candidates, snapshot.reclosing_feeders)) {
+    ++deferred_counts[*context_.state.get_ledger().get_entries().at(feeder).restoration_at];
+  }
+  for (const auto& [issued_at, count] : deferred_counts) {
+    Deferral& deferral = deferrals_[issued_at];
+    if (count < deferral.min_feeder_count) {
+      deferral = {count, snapshot.time};
+    }
+    deferral.deferred_at = snapshot.time;
+  }
+}
+
+GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
+                                                       const std::vector<FeederId>* planned_step) {
   GridSnapshot snapshot = context_.telemetry.take_snapshot(now);
   recall_shed_loads(context_.state, snapshot);
   estimator_.record_loads(snapshot);
@@ -152,6 +200,9 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now) {
   std::erase_if(unconfirmed_, [&](const auto& entry) {
     return entry.second.snapshot_time > now + timing::table_period;
   });
+  if (is_stepped()) {
+    limit_to_pickup_step(planned_step, snapshot);
+  }
   const auto keys = std::views::keys(unconfirmed_);
   const std::vector<FeederId> unconfirmed(keys.begin(), keys.end());
   estimator_.apply_reclose(unite_feeders(snapshot.reclosing_feeders, unconfirmed), snapshot);

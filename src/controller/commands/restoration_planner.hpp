@@ -33,31 +33,50 @@ class RestorationPlanner {
   };
 
   RestorationPlanner(const ControllerContext& context, const EventRegistry& registry,
-                     const FieldMonitor& field_monitor, DetailsCache& details_cache)
+                     const FieldMonitor& field_monitor, DetailsCache& details_cache,
+                     bool is_pickup_dispatched)
       : context_(context),
         registry_(registry),
         field_monitor_(field_monitor),
         details_cache_(details_cache),
-        estimator_(context.model) {}
+        estimator_(context.model),
+        is_pickup_dispatched_(is_pickup_dispatched) {}
 
   /// The grid that the next table must secure: the measured one, after the pending restorations.
-  GridSnapshot take_planned_snapshot(TimePoint now);
+  /// To review a computed table, planned_step is its reclosing feeders, and no step exceeds them.
+  GridSnapshot take_planned_snapshot(TimePoint now,
+                                     const std::vector<FeederId>* planned_step = nullptr);
+  /// Whether restorations close in steps; see load_pickup.hpp.
+  bool is_stepped() const { return !is_pickup_dispatched_; }
+  /// When a table last left a part of the restoration for a later step.
+  std::optional<TimePoint> find_deferral_time(TimePoint issued_at) const;
+  /// When the restoration stops trying. One that closes in steps lasts while it makes progress.
+  TimePoint get_end_time(TimePoint issued_at) const;
   /// Call for each table that this controller proposes.
   void record_recloses(const Listing& listing, std::span<const FeederId> feeders);
   /// The pending feeders that the active or the next table is computed for.
   std::vector<Reclose> list_armed_recloses(TimePoint now) const;
   /// Whether a restoration is still to close some feeder.
   bool has_pending_feeders(TimePoint now) const { return !list_pending_feeders(now).empty(); }
-  /// By the time of its decision: why the grid cannot carry a restoration while an element is out.
+  /// By the time of its decision: why the grid cannot carry a restoration.
   const std::map<TimePoint, std::string>& get_violations() const { return violations_; }
   /// Call after the context's model has changed.
   void adopt_model();
 
  private:
+  /// The feeders of a restoration that wait for a later step.
+  struct Deferral {
+    std::size_t min_feeder_count = SIZE_MAX;
+    /// When min_feeder_count last fell.
+    TimePoint progressed_at{};
+    TimePoint deferred_at{};
+  };
+
   /// The feeders that are ordered to close and do not show closed, with the time of that order.
   std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
   bool are_earlier_tables_unused(TimePoint now) const;
   void select_reclosing_feeders(GridSnapshot& snapshot);
+  void limit_to_pickup_step(const std::vector<FeederId>* planned_step, GridSnapshot& snapshot);
   /// Brings unconfirmed_ up to date with the committed tables and the telemetry.
   void update_unconfirmed_feeders();
 
@@ -66,6 +85,9 @@ class RestorationPlanner {
   const FieldMonitor& field_monitor_;
   DetailsCache& details_cache_;
   RecloseEstimator estimator_;
+  bool is_pickup_dispatched_;
+  /// By the time of a restoration's decision.
+  std::map<TimePoint, Deferral> deferrals_;
   /// The feeders that a table has listed and whose position since then is unknown.
   std::map<FeederId, Listing> unconfirmed_;
   std::map<TimePoint, std::string> violations_;

@@ -61,7 +61,8 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
       .deployed_model =
           std::filesystem::exists(deployed_path)
               ? std::make_shared<const DeployedModel>(load_deployed_model(deployed_path))
-              : nullptr};
+              : nullptr,
+      .is_pickup_dispatched = config.is_pickup_dispatched};
 }
 
 }  // namespace ras

@@ -405,8 +405,9 @@ void TableScheduler::review_candidate(TimePoint now) {
     if (now < slot_.activation_time - get_proposal_lead()) {
       return;
     }
-    if (describe_deviation(context_.model, *candidate_->details, now - slot_.snapshot_time,
-                           restorations_.take_planned_snapshot(now))) {
+    if (describe_deviation(
+            context_.model, *candidate_->details, now - slot_.snapshot_time,
+            restorations_.take_planned_snapshot(now, &candidate_->details->reclosing_feeders))) {
       take_snapshot({slot_.activation_time, now, slot_.term});
       return start_computation();
     }

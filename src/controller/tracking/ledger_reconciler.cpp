@@ -125,7 +125,9 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
   if (opening.known_at > now + max_dating_error || corrections.closed_at.contains(feeder)) {
     return;
   }
-  if (opening.cause == OpeningCause::local && entry.is_shed() &&
+  // A confirmed trip found the breaker closed, so an earlier opening is from an outdated journal.
+  const bool is_outdated = entry.is_proven() && opening.opened_at < entry.opened_at;
+  if (opening.cause == OpeningCause::local && entry.is_shed() && !is_outdated &&
       opening.known_at > entry.opened_at + timing::event_life) {
     corrections.closed_at[feeder] = opening.known_at;
   }
@@ -138,7 +140,7 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
   const bool is_missing =
       entry.is_proven()
           ? opening.opened_at > entry.opened_at + opening_time_tolerance
-          : opening.known_at > std::max(entry.opened_at, entry.closed_at + opening_time_tolerance);
+          : opening.known_at >= std::max(entry.opened_at, entry.closed_at + opening_time_tolerance);
   if (opening.cause == OpeningCause::trip && is_missing &&
       now >= opening.opened_at + inference_delay &&
       context_.is_shown_open(feeder, opening.opened_at) &&

@@ -159,6 +159,9 @@ void DefaultEngine::measure_loads() {
   });
   std::ranges::transform(substation_.feeders, load_kw_.begin(), [&](const DefaultFeeder& listed) {
     const std::optional<float> load_mw = breakers_.get_sheddable_mw(listed.feeder);
+    if (is_protected(listed.feeder)) {
+      return 0;
+    }
     return load_mw ? convert_to_default_kw(*load_mw) : listed.nominal_kw;
   });
 }

@@ -24,6 +24,8 @@ class DefaultEngine {
 
   /// Returns false, and keeps the earlier default, if the image has no valid section for the zone.
   bool adopt(const TableImage& image);
+  /// No later default lifts a present protection, until a version names it.
+  void keep_protection() { max_feeder_count_ = UINT32_MAX; }
   /// Starts again from the state that the newest table gives, and the events that it leaves open.
   void rebase(const TableId& table, const TableHeader& header);
   void observe_frequency(const PointSample& sample, TimePoint now);

@@ -43,6 +43,7 @@ class Journal {
   /// Queues the stored trips again. Returns false, and schedules a rewrite, if the file is damaged.
   bool load_file(ByteView stored, TimePoint now);
   void set_newest_table(const TableId& table, const TableHeader& header);
+  Version get_newest_version() const { return newest_table_.version; }
   /// Whether the newest table counts the event, and the event had expired by
   /// that table's snapshot. Both are required, so that neither a wrong
   /// sequence nor a wrong time can disarm a contingency.

@@ -19,7 +19,8 @@ constexpr std::uint32_t max_close_count = 4;
 
 OpeningTracker::OpeningTracker(const State& stored)
     : state_{stored.opening, stored.restoration_at},
-      origin_(stored.is_final ? Origin::clean_stop : Origin::crash) {
+      origin_(stored.is_final ? Origin::clean_stop : Origin::crash),
+      is_open_since_start_(true) {
   if (stored.pending_trip) {
     measured_at_ = position_gap_start_ = stored.pending_trip->commanded_at;
     trip_expires_at_ = measured_at_ + timing::event_life;
@@ -36,6 +37,7 @@ void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
   invalid_duration_ = {};
   if (is_closed) {
     opening.cause = OpeningCause::none;
+    is_open_since_start_ = false;
     measured_closed_at_ = position_gap_start_ = received_at;
     is_observed_ = true;
   } else if (opening.cause == OpeningCause::none) {
@@ -53,6 +55,9 @@ void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
     } else if (is_first_since_restart && is_first_position_in_doubt_) {
       opening.cause = OpeningCause::unproven;
       is_observed_ = true;
+    } else if (is_first_since_restart && origin_ == Origin::clean_stop) {
+      // The journal rules out only the trips before it.
+      opening.opened_at = opening.known_at;
     }
   }
   is_observed_ |= origin_ == Origin::clean_stop && opening.cause != OpeningCause::trip;
@@ -84,7 +89,8 @@ void OpeningTracker::observe_invalid_position(bool is_open, TimePoint received_a
 }
 
 bool OpeningTracker::mark_trip_unproven(TimePoint time) {
-  const bool is_left_to_ledger = get_cause() != OpeningCause::none && !is_observed_;
+  const bool is_left_to_ledger =
+      (get_cause() != OpeningCause::none && !is_observed_) || may_have_unjournalled_trip();
   // Just after an opening, the contacts and the falling measurements give extra states.
   if ((get_cause() != OpeningCause::trip && !is_left_to_ledger) ||
       time < state_.opening.opened_at + max_opening_lag) {
@@ -118,6 +124,9 @@ bool OpeningTracker::is_open_by_trip_at(TimePoint opened_at) const {
   const BreakerOpening& opening = state_.opening;
   if (opening.cause == OpeningCause::unproven && opening.known_at >= opened_at) {
     return false;
+  }
+  if (may_have_unjournalled_trip() && opening.opened_at < opened_at) {
+    return true;
   }
   const TimePoint limit = opened_at + opening_time_tolerance;
   return opening.cause == OpeningCause::trip

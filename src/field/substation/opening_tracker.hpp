@@ -54,6 +54,7 @@ class OpeningTracker {
   bool record_restoration(TimePoint issued_at);
   /// A close command is repeated a few times, and only once it is measured to have had no effect.
   bool is_close_command_due() const;
+  bool has_close_commands_left() const { return remaining_close_count_ > 0; }
   void record_close_command(TimePoint now);
 
   /// Call after the node's time has stepped.
@@ -65,6 +66,10 @@ class OpeningTracker {
   /// How the run that wrote the initial state ended.
   enum class Origin : std::uint8_t { no_journal, crash, clean_stop };
 
+  /// Whether a run that could not write the journal may have caused the `local` opening.
+  bool may_have_unjournalled_trip() const {
+    return is_open_since_start_ && get_cause() == OpeningCause::local;
+  }
   /// Returns whether the cause has changed.
   bool mark_trip_unproven(TimePoint time);
 
@@ -72,6 +77,8 @@ class OpeningTracker {
   Origin origin_ = Origin::no_journal;
   /// Whether this run of the process has dated state_.opening.
   bool is_observed_ = false;
+  /// Whether the breaker has not been measured closed since the journal was loaded.
+  bool is_open_since_start_ = false;
   TimePoint measured_at_{};
   TimePoint measured_closed_at_{};
   /// The latest invalid sample since the last valid one; the epoch if there is none.

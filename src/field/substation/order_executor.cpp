@@ -102,6 +102,11 @@ void OrderExecutor::execute_close_order(const BreakerOrder& order, TimePoint now
                              latest->detected_at > *order.latest_loss_at + timing::loss_window))) {
     return;
   }
+  // Only the table in force can vouch for the load, and for the settings.
+  if (const CachedTable* const active = context_.tables.find_active(now);
+      active != nullptr && active->id > order.table) {
+    return;
+  }
   pending_close_ = order;
   const std::vector<FeederId> feeders = list_restorable_feeders(order);
   const CachedTable* const table = context_.tables.find(order.table);

@@ -21,12 +21,18 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
     : FieldNode(self, std::move(layout), zone, clocks),
       breakers_(feeders),
       underfrequency_relay_(feeders),
-      local_default_(self.index, zone, breakers_) {
+      local_default_(self.index, zone, breakers_),
+      provisioned_default_id_(provisioned_default.id) {
   if (!adopt_default_table(provisioned_default)) {
     throw InputError("the local default has no valid section for zone {}", zone);
   }
   // Both files can be recovered from the controllers, so a damaged one does not stop protection.
   if (const auto refreshed_default = decode_table_image(stored.default_table)) {
+    // Either can be the later one if the provisioned files have changed.
+    if (refreshed_default->header.default_table != provisioned_default_id_) {
+      local_default_.keep_protection();
+      unconfirmed_default_ = refreshed_default;
+    }
     adopt_default_table(*refreshed_default);
   }
   set_alarm(FieldAlarm::disk_failure, !journal_.load_file(stored.journal, clocks.wall));
@@ -53,11 +59,19 @@ bool SubstationNode::adopt_default_table(const TableImage& image) {
   return is_valid;
 }
 
+void SubstationNode::store_default_table(TableImage image, TimePoint now) {
+  unconfirmed_default_.reset();
+  image.header.default_table = provisioned_default_id_;
+  local_default_file_ = encode_table_image(image);
+  default_state_.mark_changed(now);
+}
+
 void SubstationNode::process_table(const TableImage& image,
                                    std::vector<TableFragment> /*fragments*/, TimePoint now) {
   if (image.id.version == default_version && adopt_default_table(image)) {
-    local_default_file_ = encode_table_image(image);
-    default_state_.mark_changed(now);
+    store_default_table(image, now);
+  } else if (unconfirmed_default_ && unconfirmed_default_->id == image.header.default_table) {
+    store_default_table(*unconfirmed_default_, now);
   }
   if (const CachedTable* const table = tables_.find(image.id)) {
     reserve_for_table(*table);
@@ -96,7 +110,26 @@ void SubstationNode::complete_request(TableRequest& request) const {
   request.loss_count = count;
 }
 
+void SubstationNode::report_unclosed_feeders(Heartbeat& heartbeat) {
+  for (const FeederId feeder : breakers_.get_feeders()) {
+    const OpeningTracker& tracker = breakers_.get_opening(feeder);
+    const TimePoint issued_at = tracker.get_state().restoration_at;
+    if (tracker.get_cause() == OpeningCause::none || tracker.has_close_commands_left() ||
+        issued_at == TimePoint{} || issued_at < heartbeat.failed_restoration_at) {
+      continue;
+    }
+    if (std::exchange(heartbeat.failed_restoration_at, issued_at) != issued_at) {
+      heartbeat.unclosed_feeders.clear();
+    }
+    if (heartbeat.unclosed_feeders.size() < Heartbeat::max_unclosed_count) {
+      heartbeat.unclosed_feeders.push_back(feeder);
+    }
+  }
+}
+
 void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
+  heartbeat.journal_version = journal_.get_newest_version();
+  report_unclosed_feeders(heartbeat);
   if (!clock_.is_confirmed()) {
     return;
   }

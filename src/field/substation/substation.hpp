@@ -51,6 +51,8 @@ class SubstationNode final : public FieldNode {
   void shift_record_times(Duration step) override;
 
   bool adopt_default_table(const TableImage& image);
+  void store_default_table(TableImage image, TimePoint now);
+  void report_unclosed_feeders(Heartbeat& heartbeat);
   void reserve_for_table(const CachedTable& table);
   void evaluate_events(TimePoint now);
   void rearm_failed_stage(const PointSample& sample, TimePoint received_at);
@@ -66,7 +68,10 @@ class SubstationNode final : public FieldNode {
   DefaultEngine local_default_;
   OverfrequencyRelay overfrequency_relay_{breakers_, local_default_.get_common(),
                                           local_default_.get_substation()};
-  /// The encoded image of a refreshed local default.
+  TableId provisioned_default_id_;
+  /// A default that was stored with other provisioned files, until a version names it.
+  std::optional<TableImage> unconfirmed_default_;
+  /// The encoded image of a refreshed local default. Its header names the provisioned one.
   Bytes local_default_file_;
   FileState default_state_;
   /// Rotates Heartbeat::openings.

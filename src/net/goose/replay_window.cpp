@@ -1,6 +1,7 @@
 #include "net/goose/replay_window.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace ras::goose {
 namespace {
@@ -9,6 +10,8 @@ constexpr std::size_t max_range_count = 64;
 constexpr Duration min_range_duration = 1s;
 /// Allows for a publisher that stamps TAI instead of UTC.
 constexpr Duration max_clock_offset = 60s;
+/// A clock that a restart has reset is further behind than this.
+constexpr Duration max_state_age = std::chrono::days(90);
 
 }  // namespace
 
@@ -38,7 +41,13 @@ void ReplayWindow::add_message(const Pdu& pdu, TimePoint received_at) {
     return;
   }
   if (std::chrono::abs(received_at - pdu.changed_at) > max_clock_offset) {
+    undated_ = {state, state, pdu.sequence_number};
     return;
+  }
+  if (const auto earlier = std::exchange(undated_, std::nullopt);
+      earlier && ranges_.size() < max_range_count && earlier->last.is_before(state) &&
+      state.changed_at - earlier->last.changed_at < max_state_age) {
+    ranges_.push_back(*earlier);
   }
   max_changed_at_ = std::max(max_changed_at_, pdu.changed_at);
   Range added{state, state, pdu.sequence_number};

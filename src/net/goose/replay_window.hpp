@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "net/goose/pdu.hpp"
@@ -15,7 +16,8 @@ class ReplayWindow {
 
   bool contains_message(const Pdu& pdu) const;
   /// Ignores a state whose t is far from received_at: a clock that is reset at each restart gives
-  /// the same t and stNum in every run.
+  /// the same t and stNum in every run. One that has only stood for long is added with its
+  /// successor.
   void add_message(const Pdu& pdu, TimePoint received_at);
 
  private:
@@ -41,6 +43,8 @@ class ReplayWindow {
 
   /// In order of arrival.
   std::vector<Range> ranges_;
+  /// The latest state, if its t was far from the time of its receipt.
+  std::optional<Range> undated_;
   TimePoint max_changed_at_ = TimePoint::min();
 };
 

@@ -219,6 +219,7 @@ struct ProvisionedModel {
 struct Heartbeat {
   static constexpr std::size_t max_failed_path_count = 128;
   static constexpr std::size_t max_opening_count = 16;
+  static constexpr std::size_t max_unclosed_count = 32;
 
   TimePoint sent_at{};
   /// Present when the sender requests a TimeReply: its monotonic clock, to be echoed.
@@ -242,10 +243,17 @@ struct Heartbeat {
   std::vector<BreakerOpening> openings;
   /// From a substation that cannot write its journal or hears no controller.
   bool is_close_blocked = false;
+  /// From a substation: the newest version that it has held, also before a restart.
+  Version journal_version = default_version;
+  /// From a substation: the open feeders that get no further command for the restoration with this
+  /// issued_at.
+  TimePoint failed_restoration_at{};
+  std::vector<FeederId> unclosed_feeders;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
-             provisioned_model, openings, is_close_blocked)
+             provisioned_model, openings, is_close_blocked, journal_version, failed_restoration_at,
+             unclosed_feeders)
 };
 
 /// To the sender of a Heartbeat that has a time_request.

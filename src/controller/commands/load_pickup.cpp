@@ -1,0 +1,110 @@
+#include "controller/commands/load_pickup.hpp"
+
+#include <cmath>
+#include <numeric>
+
+#include "arming/analysis/surplus_limit.hpp"
+#include "base/time_units.hpp"
+
+namespace ras {
+namespace {
+
+/// A frequency transducer's filter has passed a change of the slope by then.
+constexpr Duration max_transducer_lag = 700ms;
+/// Earlier steps and losses no longer matter once the frequency stays within this drop.
+constexpr double max_settled_drop_hz = 0.1;
+
+bool is_frequency_measured(const ControllerContext& context, TimePoint now) {
+  for (SubstationId id = 0; id < context.model.substations.size(); ++id) {
+    const PointRecord& point = *context.telemetry.find_point({PointKind::frequency, id});
+    if (!point.fault && point.value_at >= now - get_max_value_age()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void add_pickup(TimePoint time, double load_mw, const GridModel& model, GridSnapshot& snapshot) {
+  if (load_mw <= 0) {
+    return;
+  }
+  // Without a trend, a recent loss has an unknown size. This one's is known.
+  if (!snapshot.has_recent_loss) {
+    snapshot.frequency_trend = estimate_frequency_trend(model, snapshot);
+  }
+  snapshot.has_recent_loss = true;
+  snapshot.recent_imbalances.push_back({time, -load_mw});
+}
+
+}  // namespace
+
+void add_recent_pickup(const ControllerContext& context,
+                       const std::map<FeederId, TimePoint>& possible_closes,
+                       std::span<const double> load_mw, GridSnapshot& snapshot) {
+  const bool is_measured = is_frequency_measured(context, snapshot.time);
+  const TimePoint measured_from = snapshot.frequency_trend
+                                      ? snapshot.frequency_trend->rate_measured_from
+                                      : snapshot.time - get_max_report_gap();
+  // Generation control has taken up the load after this many of its time constants.
+  constexpr double max_relative_age = 4;
+  double unseen_mw = 0;
+  for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
+    const TimePoint closed_at = possible_closes.contains(feeder)
+                                    ? possible_closes.at(feeder)
+                                    : context.get_feeder_point(feeder).reclosed_at;
+    const double relative_age = std::max(0.0, to_seconds(snapshot.time - closed_at)) /
+                                context.model.frequency.agc_time_constant_s;
+    if (relative_age < max_relative_age &&
+        (!is_measured || closed_at + max_transducer_lag > measured_from)) {
+      unseen_mw += load_mw[feeder] * std::exp(-relative_age);
+    }
+  }
+  add_pickup(snapshot.time, unseen_mw, context.model, snapshot);
+}
+
+std::vector<FeederId> select_pickup_step(const ControllerContext& context,
+                                         std::vector<FeederId> candidates,
+                                         std::span<const double> load_mw, GridSnapshot& snapshot) {
+  const GridModel& model = context.model;
+  if (candidates.empty() || (snapshot.has_recent_loss && !snapshot.frequency_trend)) {
+    return {};
+  }
+  // The zones that are shed last are restored first. Large feeders need the large first step.
+  const auto& priorities = context.get_history().settings.back()->settings.zone_priorities;
+  std::ranges::stable_sort(candidates, std::greater{}, [&](FeederId feeder) {
+    return std::pair(priorities[model.get_feeder_zone(feeder)], model.feeders[feeder].load_mw);
+  });
+  // Load that stays clear of the stages in one step is not split.
+  const FrequencyModel& frequency = model.frequency;
+  double candidates_mw = 0;
+  for (const FeederId feeder : candidates) {
+    candidates_mw += std::max(0.0, load_mw[feeder]);
+  }
+  double max_mw =
+      compute_max_pickup_mw(model, snapshot,
+                            frequency.nominal_hz - std::midpoint(frequency.security_limit_hz,
+                                                                 frequency.get_first_stage_hz()));
+  if (candidates_mw >= max_mw) {
+    max_mw =
+        compute_max_pickup_mw(model, snapshot, frequency.nominal_hz - frequency.security_limit_hz);
+  }
+  std::vector<FeederId> selected;
+  double selected_mw = 0;
+  for (const FeederId feeder : candidates) {
+    // A feeder's embedded generation returns only minutes after its load.
+    if (const double total_mw = selected_mw + std::max(0.0, load_mw[feeder]); total_mw < max_mw) {
+      selected.push_back(feeder);
+      selected_mw = total_mw;
+    }
+  }
+  // No step is smaller than one feeder.
+  if (selected.empty() && compute_max_pickup_mw(model, snapshot, max_settled_drop_hz) > 0) {
+    selected = {candidates.front()};
+    selected_mw = load_mw[candidates.front()];
+  }
+  add_pickup(snapshot.time + timing::snapshot_lead, selected_mw, model, snapshot);
+  std::ranges::sort(selected);
+  return selected;
+}
+
+}  // namespace ras

@@ -1,0 +1,23 @@
+#pragma once
+
+// Restored load lowers the frequency as a loss of supply does. So a restoration closes in steps,
+// each as large as the measured frequency allows.
+
+#include "controller/context.hpp"
+
+namespace ras {
+
+/// Adds to the snapshot, as a recent loss, the reclosed load that its frequency cannot show yet.
+/// possible_closes has the latest time at which each of its feeders can have closed unseen, and
+/// load_mw is by feeder.
+void add_recent_pickup(const ControllerContext& context,
+                       const std::map<FeederId, TimePoint>& possible_closes,
+                       std::span<const double> load_mw, GridSnapshot& snapshot);
+
+/// Returns those candidates that can close together, in ascending order, and adds their load to
+/// the snapshot as a recent loss.
+std::vector<FeederId> select_pickup_step(const ControllerContext& context,
+                                         std::vector<FeederId> candidates,
+                                         std::span<const double> load_mw, GridSnapshot& snapshot);
+
+}  // namespace ras

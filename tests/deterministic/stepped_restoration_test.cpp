@@ -1,0 +1,63 @@
+// Restorations on a grid whose frequency responds to the restored load.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sim/deterministic/simulation.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+/// Sheds for the largest import, returns it, and requests one restoration at 5 s.
+SimulatedRun simulate_restoration(double duration_s, std::string_view steps = "") {
+  return simulate_scenario(parse_scenario(fmt::format(R"(
+duration_s = {}
+grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10, dispatched_pickup = false}}
+system = {{controllers = 3, telemetry_per_s = 500}}
+step = [
+  {{at_s = 1, action = "trip", contingencies = [0]}},
+  {{at_s = 5, action = "restore", repeat = false}},
+  {}
+])",
+                                                      duration_s, steps)));
+}
+
+std::ptrdiff_t count_operations(SimulatedRun& run, const char* key, const char* value) {
+  return std::ranges::count_if(run.records["breakers"], [&](const auto& command) {
+    return command.at("operated") == true && command.value(key, "") == value;
+  });
+}
+
+void expect_no_stage(SimulatedRun& run) {
+  EXPECT_EQ(count_operations(run, "cause", "underfrequency"), 0);
+  for (const auto& sample : run.records["frequency"]) {
+    ASSERT_GT(sample.at("frequency_hz"), 48.8);
+  }
+}
+
+TEST(SteppedRestoration, OneRequestClosesEveryFeederAndTripsNoStage) {
+  auto run = simulate_restoration(240);
+  expect_no_stage(run);
+  EXPECT_GT(count_operations(run, "command", "trip"), 0);
+  EXPECT_EQ(count_operations(run, "command", "close"), count_operations(run, "command", "trip"));
+}
+
+TEST(SteppedRestoration, NewLeaderCountsTheStepOfTheOldOne) {
+  auto run = simulate_restoration(25, R"({at_s = 7.6, action = "kill", nodes = ["leader"]},)");
+  expect_no_stage(run);
+  EXPECT_GT(count_operations(run, "command", "close"), 0);
+}
+
+// The table of the first step activates at 8 s.
+TEST(SteppedRestoration, LossAtAnyPhaseOfAStepTripsNoStage) {
+  for (const double loss_at_s : {7.9, 7.99, 8.05, 8.2, 9.0, 10.1, 12.3, 20.5}) {
+    SCOPED_TRACE(loss_at_s);
+    auto run = simulate_restoration(
+        loss_at_s + 8,
+        fmt::format(R"({{at_s = {}, action = "trip", contingencies = [0]}},)", loss_at_s));
+    expect_no_stage(run);
+  }
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

@@ -169,13 +169,20 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   heartbeat.drop_counts.fill(UINT32_MAX);
   heartbeat.elements.assign(ElementStatus::max_count_per_heartbeat,
                             {UINT32_MAX, 3, 3, 2, {255, 255, 255}, true, 1.5F});
+  Heartbeat substation_heartbeat{time, 1h, table, time, table};
+  substation_heartbeat.drop_counts.fill(UINT32_MAX);
+  substation_heartbeat.failed_paths.assign(Heartbeat::max_failed_path_count, 60'000);
+  substation_heartbeat.openings.assign(Heartbeat::max_opening_count,
+                                       {UINT32_MAX, OpeningCause::trip, time, time});
+  substation_heartbeat.unclosed_feeders.assign(Heartbeat::max_unclosed_count, UINT32_MAX);
   const TableImage image = make_image(table, 6'000'000);
   auto fragments = split_into_fragments(image);
   for (const Message& message : std::vector<Message>{
            EventNotice{event, {4, event}, {table.version, UINT32_MAX, Bytes(750, 255)}},
            EventNotice{event, {16, event}}, Confirmation{{6, corrected}, {16, trip}, time},
            Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
-           fragments[1000], heartbeat, LossHistory{{LossHistory::max_full_size, corrected}}}) {
+           fragments[1000], heartbeat, substation_heartbeat,
+           LossHistory{{LossHistory::max_full_size, corrected}}}) {
     EXPECT_LE(seal(make_authenticator(detector), {}, message).size(), max_datagram_size);
   }
 }

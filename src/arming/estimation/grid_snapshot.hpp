@@ -31,6 +31,8 @@ struct PointState {
   bool is_bay_silent = false;
   /// For a supply: what its relays read, and would report at its loss, if that is less than mw.
   std::optional<float> low_relay_mw;
+  /// For a feeder that counts as load: it keeps its share of the zone's cap, since it may be open.
+  bool may_be_shed = false;
 };
 
 /// The measured course of the frequency. A drop is nominal frequency minus frequency.

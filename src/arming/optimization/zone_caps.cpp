@@ -79,7 +79,9 @@ std::vector<Reservation> list_reservations(const GridModel& model, const GridSna
     reservation.free_mw = free_mw;
     for (const FeederId feeder : reservation.feeders) {
       reservation.free_mw -=
-          uses[feeder] == FeederUse::credited ? 0 : std::max(0.0F, snapshot.feeders[feeder].mw);
+          uses[feeder] == FeederUse::credited || snapshot.feeders[feeder].may_be_shed
+              ? 0
+              : std::max(0.0F, snapshot.feeders[feeder].mw);
     }
   }
   return reservations;
@@ -109,7 +111,7 @@ double compute_committed_mw(const GridModel& model, const GridSnapshot& snapshot
   double load_mw = 0;
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
     if (model.get_feeder_zone(feeder) == zone &&
-        (!snapshot.feeders[feeder].is_closed ||
+        (!snapshot.feeders[feeder].is_closed || snapshot.feeders[feeder].may_be_shed ||
          (!uses.empty() && uses[feeder] == FeederUse::credited))) {
       const PointState& state = snapshot.feeders[feeder];
       load_mw += std::max<double>({0, model.feeders[feeder].load_mw, state.mw, state.max_mw});

@@ -105,6 +105,11 @@ void RestorationPlanner::update_unconfirmed_feeders() {
   });
 }
 
+bool RestorationPlanner::is_held_by_manual_shed(TimePoint issued_at) const {
+  return (!is_grid_intact_ || deferrals_.contains(issued_at)) &&
+         has_manual_shed_since(context_.get_history(), issued_at, get_end_time(issued_at));
+}
+
 void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   const GridModel& model = context_.model;
   std::map<TimePoint, std::vector<FeederId>> restorations;
@@ -120,18 +125,18 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
     }
   }
   violations_.clear();
+  is_grid_intact_ = false;
   if (restorations.empty() || !are_earlier_tables_unused(snapshot.time)) {
     return;
   }
-  const bool needs_check = has_lost_element(model, context_.get_history(), snapshot);
+  is_grid_intact_ = !has_lost_element(model, context_.get_history(), snapshot);
   for (const auto& [issued_at, feeders] : restorations) {
     std::vector<FeederId> selected = unite_feeders(snapshot.reclosing_feeders, feeders);
-    if ((needs_check || deferrals_.contains(issued_at)) &&
-        has_manual_shed_since(context_.get_history(), issued_at, get_end_time(issued_at))) {
+    if (is_held_by_manual_shed(issued_at)) {
       violations_[issued_at] = "it would undo the relief of a later manual shed";
       continue;
     }
-    if (needs_check) {
+    if (!is_grid_intact_) {
       GridSnapshot restored = snapshot;
       estimator_.apply_reclose(selected, restored);
       if (auto violation = find_reclose_violation(model, snapshot, restored)) {
@@ -213,6 +218,11 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
   for (const FeederId feeder : unconfirmed) {
     snapshot.feeders[feeder].is_sheddable = false;
   }
+  for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
+    PointState& state = snapshot.feeders[feeder];
+    state.may_be_shed = entry.is_shed() && !state.is_sheddable &&
+                        !context_.is_shown_closed(feeder, entry.opened_at + timing::event_life);
+  }
   return snapshot;
 }
 
@@ -236,7 +246,9 @@ std::vector<RestorationPlanner::Reclose> RestorationPlanner::list_armed_recloses
       }
     }
     for (auto& [issued_at, feeders] : feeders_by_restoration) {
-      recloses.push_back({table, issued_at, std::move(feeders)});
+      if (!is_held_by_manual_shed(issued_at)) {
+        recloses.push_back({table, issued_at, std::move(feeders)});
+      }
     }
   }
   return recloses;

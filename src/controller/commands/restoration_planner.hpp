@@ -75,6 +75,7 @@ class RestorationPlanner {
   /// The feeders that are ordered to close and do not show closed, with the time of that order.
   std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
   bool are_earlier_tables_unused(TimePoint now) const;
+  bool is_held_by_manual_shed(TimePoint issued_at) const;
   void select_reclosing_feeders(GridSnapshot& snapshot);
   void limit_to_pickup_step(const std::vector<FeederId>* planned_step, GridSnapshot& snapshot);
   /// Brings unconfirmed_ up to date with the committed tables and the telemetry.
@@ -86,6 +87,8 @@ class RestorationPlanner {
   DetailsCache& details_cache_;
   RecloseEstimator estimator_;
   bool is_pickup_dispatched_;
+  /// Whether the latest snapshot was found to have no lost element.
+  bool is_grid_intact_ = false;
   /// By the time of a restoration's decision.
   std::map<TimePoint, Deferral> deferrals_;
   /// The feeders that a table has listed and whose position since then is unknown.

@@ -1,0 +1,9 @@
+# A restoration undid a manual shed that came after its table
+
+**Found by** an independent tester of the clients' records (a model). With a line out, 45 MW closed 0.3 s after a manual shed of 40 MW in the same zone had completed.
+
+**Cause.** Only the table's snapshot checked for a later manual shed.
+
+**Fix.** Each round of close orders checks too, and withdraws a held order, as for an inhibit.
+
+**Test.** `Restorations.ManualShedWithdrawsARecloseThatATableHasListed`.

@@ -10,8 +10,10 @@ was at 133%.
 **Fix.** A contact that reads open is overruled while its own meter and a second device measure changing power. The rerun equals
 its control: 25 MW and 128%, alarmed beforehand, because the frequency of that 600 MW grid bounds the shed.
 
-**Failed attempts.** A supply whose meter reads a constant value cannot be told from a frozen meter after a real opening, so its
-false contact is still believed.
+**A constant meter.** At first such a supply's false contact was still believed, since its meter looks like a frozen one after a
+real opening. Other devices tell the two apart. The contact is now overruled after 1.2 s if the relays read closed and agree with
+the meter, or after 3.5 s if both the bus and the grid lack that output. `FalseContactOfASupplyWithAConstantMeterIsOverruled` and
+`FlowsOverruleTheFalseContactOfASupplyWithoutRelays` failed without it.
 
 **Regression.** An independent tester of the fixes (a model) showed that meters with a 2 s filter overruled a real opening for 7
 s, so that a parallel line shed nothing. A reading that falls by over 0.5% between samples no longer counts

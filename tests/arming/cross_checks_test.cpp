@@ -16,6 +16,16 @@ class CrossChecks : public TelemetryFixture {
     };
   }
 
+  /// The unit's contact reads open, and its meter repeats the value of the last snapshot.
+  Fault force_open_contact(std::uint32_t unit, bool has_relays) const {
+    return [=, output_mw = snapshot.generators[unit].mw](PointSample& sample) {
+      if (sample.point == PointId{PointKind::generator, unit}) {
+        sample = {sample.point, output_mw, false, true, sample.measured_at};
+      }
+      return has_relays || sample.point.kind != PointKind::contingency;
+    };
+  }
+
   void expect_true_output(std::uint32_t unit) const {
     const double output_mw = simulation.get_flows().generator_output_mw[unit];
     EXPECT_NEAR(snapshot.generators[unit].mw, output_mw, 0.03 * output_mw);
@@ -37,6 +47,64 @@ TEST_F(CrossChecks, RelaysOverruleAFrozenImportMeter) {
   run_for(7s, force_value({PointKind::generator, link}, snapshot.generators[link].mw / 3));
   EXPECT_NEAR(get_entry_mw(compute(), {0}), entry_mw, 0.05 * entry_mw);
   EXPECT_THAT(snapshot.alarms, has_alarm(ArmingAlarmKind::telemetry_frozen));
+}
+
+// A detector dates its samples by the element's last switching, which its partner, or a corrected
+// clock, dates slightly earlier.
+TEST_F(CrossChecks, RelaysOverruleAFrozenMeterAfterTheirDateHasMovedBack) {
+  const auto import_mw = static_cast<float>(simulation.get_flows().generator_output_mw[link]);
+  const TimePoint switched_at = now;
+  for (const bool has_risen : {false, true}) {
+    run_for(7s, [&](PointSample& sample) {
+      if (sample.point == PointId{PointKind::contingency, 0}) {
+        sample.value = has_risen ? sample.value : import_mw / 3;
+        sample.measured_at = switched_at - (has_risen ? 1us : 0us);
+      }
+      return force_value({PointKind::generator, link}, import_mw / 3)(sample);
+    });
+  }
+  expect_true_output(link);
+}
+
+TEST_F(CrossChecks, EarlierRelayPositionCountsOnlyOnceTheLaterOneIsNoLongerReported) {
+  const PointId point{PointKind::contingency, 0};
+  const PointSample closed{point, 100, true, true, now - 60s};
+  store.add_sample({point, 0, false, true, now}, now);
+  for (Duration elapsed = 250ms; elapsed < 5s; elapsed += 250ms) {
+    store.add_sample(closed, now + elapsed);
+    ASSERT_EQ(store.find_point(point)->is_closed, elapsed > 3500ms) << elapsed.count();
+  }
+}
+
+TEST_F(CrossChecks, DetectorWithoutAValueDoesNotEraseItsPartnersValue) {
+  const PointId point{PointKind::contingency, 0};
+  store.add_sample({point, 100, true, true, now}, now);
+  store.add_sample({point, 0, true, true, now - 1ms}, now + 100ms);
+  EXPECT_EQ(store.find_point(point)->value, 100);
+}
+
+TEST_F(CrossChecks, FalseContactOfASupplyWithAConstantMeterIsOverruled) {
+  run_for(1s);
+  run_for(2s, force_open_contact(link, true));
+  EXPECT_TRUE(snapshot.generators[link].is_closed);
+  expect_true_output(link);
+  EXPECT_THAT(snapshot.alarms, has_alarm(ArmingAlarmKind::telemetry_invalid));
+}
+
+TEST_F(CrossChecks, FlowsOverruleTheFalseContactOfASupplyWithoutRelays) {
+  run_for(1s);
+  run_for(7s, force_open_contact(link, false));
+  expect_true_output(link);
+}
+
+TEST_F(CrossChecks, FrozenSupplyMeterDoesNotOverruleARealOpening) {
+  run_for(1s);
+  const std::array faults = {force_open_contact(link, false), force_open_contact(link, true)};
+  simulation.trip_element(0);
+  for (int count = 0; count < 60; ++count) {
+    run_for(250ms, faults.at(count / 30));
+    ASSERT_FALSE(snapshot.generators[link].is_closed) << count;
+  }
 }
 
 TEST_F(CrossChecks, MeterThatIsStuckAtZeroIsReplacedForEveryUnit) {

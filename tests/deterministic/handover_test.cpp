@@ -48,9 +48,15 @@ step = [
   {at_s = 3.2, action = "heal"},
   {at_s = 4.3, action = "trip", contingencies = [3]},
 ])");
-  const auto& episode = run.records["episodes"].at(1);
+  const auto& episode = run.records["episodes"].back();
   const double lost_mw = episode.at("event_powers_kw").back().get<double>() / 1000;
-  EXPECT_KNOWN_BUG(episode.at("tripped_mw").get<double>() >= 0.75 * lost_mw);
+  double shed_mw = 0;
+  for (const auto& command : run.records["breakers"]) {
+    if (command.at("operated") == true && command.at("event_id") == "3-1") {
+      shed_mw += command.at("load_mw").get<double>();
+    }
+  }
+  EXPECT_GE(shed_mw, 0.75 * lost_mw);
 }
 
 // The first loss is 10 ms after a snapshot. The restarted site and substations learn of it neither

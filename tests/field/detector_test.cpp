@@ -251,39 +251,57 @@ TEST_F(DetectorTest, ReportsNoPowerThatMayBeOlderThanItsTablesReclose) {
   EXPECT_EQ(trip(1).power_kw, 300'000);
 }
 
-TEST_F(DetectorTest, TwoValuesThatDisagreeStillShowASmallerLossIfBothDo) {
-  constexpr RelayInputSet inputs{{true, true}};
-  node = std::make_unique<Detector>(
-      detector_a, layout,
-      std::vector<MonitoredElement>{{{0}, {inputs, inputs}}, {{1}, {inputs, inputs}}}, TableId{},
-      ClockReading{now, TimePoint(now)});
-  const auto report_relays = [&](ContingencyId id, double position,
-                                 std::array<double, 2> flows_mw) {
+class DisagreeingRelays : public DetectorTest {
+ protected:
+  using RelayFlows = std::array<double, 2>;
+
+  /// Each of two elements has two relays, and the table assumes that it supplies 300 MW.
+  void start_with_flows(RelayFlows first_mw, RelayFlows second_mw) {
+    constexpr RelayInputSet inputs{{true, true}};
+    node = std::make_unique<Detector>(
+        detector_a, layout,
+        std::vector<MonitoredElement>{{{0}, {inputs, inputs}}, {{1}, {inputs, inputs}}}, TableId{},
+        ClockReading{now, TimePoint(now)});
+    advance_to(now + 1s);
+    report_relays(0, 1, first_mw);
+    report_relays(1, 1, second_mw);
+    ArmingTable table = make_table(7);
+    table.common.storm.assured_count = 3;
+    for (ContingencyRule& rule : table.common.contingencies) {
+      rule.power_kw = 300'000;
+      rule.min_power_kw = 285'000;
+    }
+    advance_to(13s);
+    deliver_image(make_image(7, table));
+    advance_to(15s);
+    confirm_time();
+  }
+
+  void report_relays(ContingencyId id, double position, RelayFlows flows_mw) {
     for (std::uint8_t relay = 0; relay < 2; ++relay) {
       const std::array readings = {RelayReading{id, relay, RelayInput::value, flows_mw.at(relay)},
                                    RelayReading{id, relay, RelayInput::position, position}};
       node->handle_relay_message({readings, 1h}, {}, now);
     }
-  };
-  advance_to(now + 1s);
-  report_relays(0, 1, {20, 60});
-  report_relays(1, 1, {20, 300});
-  ArmingTable table = make_table(7);
-  table.common.storm.assured_count = 3;
-  for (ContingencyRule& rule : table.common.contingencies) {
-    rule.power_kw = 300'000;
-    rule.min_power_kw = 285'000;
   }
-  advance_to(13s);
-  deliver_image(make_image(7, table));
-  advance_to(15s);
-  confirm_time();
-  for (const ContingencyId id : {0, 1}) {
+
+  EventRecord open_element(ContingencyId id) {
     take_messages<EventNotice>();
     report_relays(id, 0, {0, 0});
-    EXPECT_EQ(take_messages<EventNotice>().at(0).event.power_kw,
-              id == 0 ? std::optional(60'000) : std::nullopt);
+    return take_messages<EventNotice>().at(0).event;
   }
+};
+
+TEST_F(DisagreeingRelays, TwoValuesThatDisagreeStillShowASmallerLossIfBothDo) {
+  start_with_flows({20, 60}, {20, 300});
+  EXPECT_EQ(open_element(0).power_kw, 60'000);
+  EXPECT_EQ(open_element(1).power_kw, std::nullopt);
+}
+
+TEST_F(DisagreeingRelays, ExportOfAReversedLinkIsNoLostSupply) {
+  start_with_flows({-100, -250}, {-100, -400});
+  EXPECT_EQ(open_element(0).power_kw, -100'000);
+  EXPECT_EQ(open_element(1).power_kw, -100'000);
 }
 
 TEST_F(DetectorTest, RestartedDetectorNamesNoOlderTableWhileItsEarlierAcknowledgementCounts) {

@@ -23,6 +23,12 @@ bool has_carried_power_since(const PointRecord* record, TimePoint time, TimePoin
          is_carrying_power(*record, record->value);
 }
 
+bool is_confirmed_by_relays(const PointRecord* relay, float meter_mw, TimePoint now) {
+  return relay != nullptr && relay->is_closed && !relay->fault &&
+         now - relay->received_at <= get_max_value_age() &&
+         std::abs(relay->value - meter_mw) <= max_relay_error * std::abs(meter_mw);
+}
+
 /// By branch if is_line, and otherwise by generator; null for an element that no relay watches.
 std::vector<const PointRecord*> list_relays(const GridModel& model, const TelemetryStore& store,
                                             bool is_line) {
@@ -60,6 +66,29 @@ std::vector<float> sum_bus_outflows(const GridModel& model, std::span<const Poin
   return outflows_mw;
 }
 
+bool has_power_while_open(const PointRecord& record, const PointState& state) {
+  return !state.is_closed && !record.is_closed && state.is_trusted &&
+         std::isfinite(record.open_value) && is_carrying_power(record, record.open_value);
+}
+
+/// Whether both the bus of an open unit and the whole grid lack about output_mw.
+bool is_output_missing(const GridModel& model, std::span<const PointState> from_ends,
+                       std::span<const PointState> to_ends, const GridSnapshot& snapshot,
+                       std::uint32_t unit, float output_mw) {
+  constexpr float max_bus_error = 0.25F;
+  float deficit_mw = 0;
+  for (const PointState& feeder : snapshot.feeders) {
+    deficit_mw += feeder.mw;
+  }
+  for (const PointState& generator : snapshot.generators) {
+    deficit_mw -= generator.mw;
+  }
+  const float outflow_mw = sum_bus_outflows(model, from_ends, to_ends, snapshot.feeders,
+                                            snapshot.generators)[model.generators[unit].bus];
+  return !model.generators[unit].is_retired && deficit_mw / output_mw > 0.5F &&
+         std::abs(outflow_mw / output_mw - 1) < max_bus_error;
+}
+
 }  // namespace
 
 bool is_carrying_power(const PointRecord& record, float value_mw) {
@@ -70,25 +99,35 @@ bool is_carrying_power(const PointRecord& record, float value_mw) {
 void overrule_false_contacts(const GridModel& model, const TelemetryStore& store,
                              std::span<PointState> from_ends, std::span<PointState> to_ends,
                              GridSnapshot& snapshot) {
+  const auto overrule_contact = [&](const PointRecord& record, ElementId element,
+                                    PointState& state) {
+    state = {record.open_value};
+    add_alarm_item(
+        snapshot.alarms, ArmingAlarmKind::telemetry_invalid,
+        [&] { return get_element_name(model, element) + " reads open but carries power"; },
+        element);
+  };
   const auto check_contact = [&](const PointRecord& record, ElementId element,
                                  std::initializer_list<const PointRecord*> others,
                                  PointState& state) {
-    if (record.is_closed || !state.is_trusted) {
+    if (!has_power_while_open(record, state)) {
       return;
     }
     // Meters lag a real opening, and a frozen one never follows it.
     const TimePoint settled_at = record.closed_at + get_max_report_gap();
-    if (record.open_value_changed_at > settled_at && std::isfinite(record.open_value) &&
-        is_carrying_power(record, record.open_value) &&
-        std::ranges::any_of(others, [&](const PointRecord* other) {
-          return has_carried_power_since(other, settled_at, snapshot.time) &&
-                 std::abs(record.open_value) < 2 * std::abs(other->value);
-        })) {
-      state = {record.open_value};
-      add_alarm_item(
-          snapshot.alarms, ArmingAlarmKind::telemetry_invalid,
-          [&] { return get_element_name(model, element) + " reads open but carries power"; },
-          element);
+    const auto is_confirmed_by = [&](const PointRecord* other) {
+      if (record.open_value_changed_at > settled_at &&
+          has_carried_power_since(other, settled_at, snapshot.time)) {
+        return std::abs(record.open_value) < 2 * std::abs(other->value);
+      }
+      // A supply can follow a flat schedule, and its relays have contacts of their own.
+      return element.kind == ElementKind::generator &&
+             is_confirmed_by_relays(other, record.open_value, snapshot.time) &&
+             other->received_at > settled_at &&
+             record.measured_at - record.open_value_fell_at > get_max_report_gap();
+    };
+    if (std::ranges::any_of(others, is_confirmed_by)) {
+      overrule_contact(record, element, state);
     }
   };
   const auto line_relays = list_relays(model, store, true);
@@ -104,6 +143,16 @@ void overrule_false_contacts(const GridModel& model, const TelemetryStore& store
   for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
     check_contact(*store.find_point({PointKind::generator, index}), {ElementKind::generator, index},
                   {supply_relays[index]}, snapshot.generators[index]);
+  }
+  for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
+    const PointRecord& meter = *store.find_point({PointKind::generator, index});
+    // By then no trusted measurement is from before a real opening.
+    if (has_power_while_open(meter, snapshot.generators[index]) &&
+        snapshot.time - meter.closed_at > get_max_value_age() &&
+        (supply_relays[index] == nullptr || supply_relays[index]->is_closed) &&
+        is_output_missing(model, from_ends, to_ends, snapshot, index, meter.open_value)) {
+      overrule_contact(meter, {ElementKind::generator, index}, snapshot.generators[index]);
+    }
   }
 }
 
@@ -145,12 +194,8 @@ std::vector<SupplyEvidence> list_supply_evidence(const GridModel& model,
     const PointRecord& meter = *store.find_point({PointKind::generator, index});
     SupplyEvidence& item = evidence[index];
     // A flat schedule is no fault, which relays show that read the same, however steadily.
-    const PointRecord* const relay = relays[index];
-    const bool is_confirmed =
-        relay != nullptr && relay->is_closed && !relay->fault &&
-        now - relay->received_at <= get_max_value_age() &&
-        std::abs(relay->value - meter.value) <= max_relay_error * std::abs(meter.value);
-    item.is_meter_constant = now - meter.changed_at > get_frozen_time() && !is_confirmed;
+    item.is_meter_constant = now - meter.changed_at > get_frozen_time() &&
+                             !is_confirmed_by_relays(relays[index], meter.value, now);
     // Switching moves a governed unit, and its meter and its relays show that at different times.
     const TimePoint since = item.is_meter_constant   ? meter.changed_at + get_max_report_gap()
                             : unit.participation > 0 ? settled_at

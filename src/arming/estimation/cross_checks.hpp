@@ -12,7 +12,7 @@ namespace ras {
 bool is_carrying_power(const PointRecord& record, float value_mw);
 
 /// Closes each branch end and supply whose contact reads open although its own meter and a second
-/// device have measured power since, and alarms it.
+/// device, or the flows from a supply's bus, have measured power since, and alarms it.
 void overrule_false_contacts(const GridModel& model, const TelemetryStore& store,
                              std::span<PointState> from_ends, std::span<PointState> to_ends,
                              GridSnapshot& snapshot);

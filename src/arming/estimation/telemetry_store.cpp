@@ -172,9 +172,20 @@ void record_open_value(PointRecord& record, const PointSample& sample) {
   const float earlier_mw = std::exchange(record.open_value, sample.value);
   if (std::abs(sample.value) < (1 - min_decay_share) * std::abs(earlier_mw)) {
     record.open_value_changed_at = {};
+    record.open_value_fell_at = sample.measured_at;
   } else if (sample.value != earlier_mw) {
     record.open_value_changed_at = sample.measured_at;
   }
+}
+
+/// A contingency point's sample is dated by the element's last switching, which differs between two
+/// detectors and moves with their clocks. So an earlier date does not make its value older. It
+/// yields only to a current record that has another position, or a value that the sample lacks.
+bool is_superseded_relay_sample(const PointRecord& record, const PointSample& sample,
+                                TimePoint now) {
+  return sample.point.kind == PointKind::contingency && sample.measured_at < record.measured_at &&
+         std::chrono::abs(now - record.received_at) <= get_max_value_age() &&
+         (sample.is_closed != record.is_closed || (sample.value == 0 && record.value != 0));
 }
 
 /// Whether the record shows a loss of supply from which the frequency may not have recovered.
@@ -336,14 +347,19 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   PointRecord& record = points_[get_kind_index(sample.point.kind)][sample.point.index];
   record.is_doubtfully_closed = is_doubtfully_closed(sample);
   // After the time has been set back, the record must not mask the samples that follow.
-  if (const Duration step = std::exchange(record.received_at, now) - now; step > max_clock_lead) {
+  if (const Duration step = record.received_at - now; step > max_clock_lead) {
+    record.received_at = now;
     for (TimePoint* const time :
          {&record.value_at, &record.position_at, &record.closed_at, &record.opened_at,
           &record.reclosed_at, &record.measured_at, &record.changed_at, &record.stepped_at,
-          &record.suspect_since, &record.open_value_changed_at}) {
+          &record.suspect_since, &record.open_value_changed_at, &record.open_value_fell_at}) {
       *time = std::max(TimePoint(), *time - step);
     }
   }
+  if (is_superseded_relay_sample(record, sample, now)) {
+    return;
+  }
+  record.received_at = now;
   if (sample.point.kind != PointKind::contingency) {
     heard_at_[record.substation] = now;
     if (sample.measured_at > record.measured_at &&
@@ -356,10 +372,12 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
     record.fault = ArmingAlarmKind::telemetry_late;
     return;
   }
-  if (sample.measured_at < record.measured_at) {
+  if (sample.measured_at < record.measured_at && sample.point.kind != PointKind::contingency) {
     return;
   }
-  record.measured_at = sample.measured_at;
+  record.measured_at = sample.is_closed == record.is_closed
+                           ? std::max(record.measured_at, sample.measured_at)
+                           : sample.measured_at;
   const auto earlier_jump = std::exchange(record.suspect_value, std::nullopt);
   // A contact that reads open while the element carries power is a false signal.
   if (!sample.is_valid || (sample.point.kind == PointKind::contingency && !sample.is_closed &&
@@ -378,7 +396,7 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
     record.closed_at = sample.measured_at;
   }
   record.is_closed = sample.is_closed;
-  record.position_at = sample.measured_at;
+  record.position_at = record.measured_at;
   if (!sample.is_closed) {
     record_open_value(record, sample);
   }

@@ -39,9 +39,10 @@ struct PointRecord {
   TimePoint suspect_since{};
   /// Present while the latest sample is a plausible jump that is not yet believed.
   std::optional<float> suspect_value;
-  /// While the contact reads open: what the meter reads, and when that last changed.
+  /// While the contact reads open: what the meter reads, and when that last changed and fell.
   float open_value = 0;
   TimePoint open_value_changed_at{};
+  TimePoint open_value_fell_at{};
   /// After a reclose, until a value is believed: its magnitude when it last rose, and that time.
   TimePoint pickup_rose_at{};
   float pickup_value = 0;

@@ -30,6 +30,8 @@ Duration get_min_stall_time() {
 constexpr Duration max_comparable_skew = 200ms;
 /// An event between two controllers' snapshots makes them differ once.
 constexpr std::size_t alarmed_difference_count = 3;
+/// The frequency does not wander by this much between a snapshot and the proposal of its table.
+constexpr double min_loss_drop_hz = 0.02;
 /// More than a century of versions. A larger claim comes from a faulty node.
 constexpr Version max_version_jump = Version{1} << 31;
 constexpr Version max_reserved_version = Version{1} << 52;
@@ -50,6 +52,32 @@ bool is_isolated(const ControllerContext& context, TimePoint now) {
     }
   }
   return true;
+}
+
+/// Whether a supply that is in service in snapshot has a site from which no node is heard.
+bool has_unheard_supply(const ControllerContext& context, const GridSnapshot& snapshot,
+                        TimePoint now) {
+  const TimePoint heard_since = now - get_isolation_timeout();
+  for (ContingencyId id = 0; id < context.model.contingencies.size(); ++id) {
+    const Contingency& contingency = context.model.contingencies[id];
+    const PointRecord& relay = *context.telemetry.find_point({PointKind::contingency, id});
+    if (contingency.kind != ContingencyKind::line && !contingency.is_retired &&
+        snapshot.generators[contingency.element].mw > 0 &&
+        context.telemetry.get_last_heard(relay.substation) < heard_since &&
+        relay.received_at < heard_since) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool has_frequency_fallen(const ControllerContext& context, const GridSnapshot& snapshot,
+                          TimePoint now) {
+  const FrequencyModel& model = context.model.frequency;
+  const auto trend =
+      context.telemetry.get_frequency_meter().compute_trend(model, now, get_max_report_gap());
+  return trend && trend->drop_hz >
+                      std::max(0.0, model.nominal_hz - snapshot.frequency_hz) + min_loss_drop_hz;
 }
 
 /// Nothing announces an element's return to service, so each of these stays armed.
@@ -384,9 +412,10 @@ void TableScheduler::review_candidate(TimePoint now) {
   // skips two in a row, so that the table in use does not expire.
   const bool has_recent_table =
       newest_ && slot_.snapshot_time - newest_->snapshot_time < timing::table_period * 3 / 2;
+  const bool can_wait = now + get_isolation_timeout() + min_snapshot_lead <= slot_.activation_time;
   if (candidate_ && has_recent_table && is_isolated(context_, now)) {
     isolated_at_ = now;
-    if (now + get_isolation_timeout() + min_snapshot_lead > slot_.activation_time) {
+    if (!can_wait) {
       candidate_.reset();
     }
   }
@@ -400,6 +429,18 @@ void TableScheduler::review_candidate(TimePoint now) {
   if (applied_losses_ !=
       list_unsettled_losses(context_, registry_.get_log(), slot_.snapshot_time)) {
     return start_computation();
+  }
+  // Only the frequency shows a loss at a site that is not heard. The table in use has that event
+  // open, whereas this one could cover it and grant its headroom again.
+  if (has_recent_table) {
+    const bool is_unheard = has_unheard_supply(context_, *latest_snapshot_, now);
+    const bool has_fallen = has_frequency_fallen(context_, *latest_snapshot_, now);
+    if (is_unheard && has_fallen && !can_wait) {
+      return candidate_.reset();
+    }
+    if (can_wait && (is_unheard || (has_fallen && can_recompute(now)))) {
+      return;
+    }
   }
   if (can_recompute(now)) {
     if (now < slot_.activation_time - get_proposal_lead()) {

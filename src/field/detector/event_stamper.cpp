@@ -59,7 +59,8 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   // Relays that disagree on the value can still agree that the loss is smaller than the table's.
   if (const auto& rules = table->content.common.contingencies;
       detection.max_power_kw && event.id.contingency < rules.size() &&
-      std::cmp_less(*detection.max_power_kw, rules[event.id.contingency].min_power_kw)) {
+      std::cmp_less(std::max(*detection.max_power_kw, 0),
+                    rules[event.id.contingency].min_power_kw)) {
     event.power_kw = detection.max_power_kw;
   }
   // The table has predicted the supplies after its reclose, and the relays' values lag behind them.

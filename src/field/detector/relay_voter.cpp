@@ -39,6 +39,10 @@ class RelayValues {
            std::abs(values_[0] - values_[1]) > max_lag_deviation * get_max_magnitude();
   }
 
+  double get_max_value() const {
+    return *std::max_element(values_.begin(), values_.begin() + count_);
+  }
+
   double get_max_magnitude() const {
     return std::max({std::abs(values_[0]), std::abs(values_[1]), std::abs(values_[2])});
   }
@@ -106,7 +110,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
   if (vote_count >= 2 || (is_confirmed && available_count == 1)) {
     // The value sizes the shed, so one relay must not decide it against another.
     if (powers_mw.is_ambiguous()) {
-      return VotedLoss{std::nullopt, is_inferred, age, max_age, powers_mw.get_max_magnitude()};
+      return VotedLoss{std::nullopt, is_inferred, age, max_age, powers_mw.get_max_value()};
     }
     const auto before_mw = powers_mw.find_median();
     return VotedLoss{before_mw ? before_mw : unqualified_powers_mw.find_median(), is_inferred, age,

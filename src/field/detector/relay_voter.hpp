@@ -22,7 +22,7 @@ struct VotedLoss {
   Duration age{};
   /// The time since any relay last reported power.
   Duration max_age = Duration::max();
-  /// The larger magnitude, if power_mw is absent because two values disagree.
+  /// The larger signed value, if power_mw is absent because two values disagree.
   std::optional<double> max_power_mw;
 };
 

@@ -149,6 +149,7 @@ void Cluster::require_start_up(const std::function<bool()>& condition,
 
 void Cluster::stop_processes() {
   monitor_.stop_recording_alarms();
+  supervisor_.release_realtime_priorities();
   const std::size_t node_count = deployment_.get_plan().get_node_count();
   // The nodes stop first, so that the equipment records their last commands.
   for (const auto& [first, end] :

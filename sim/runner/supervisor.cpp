@@ -1,5 +1,6 @@
 #include "sim/runner/supervisor.hpp"
 
+#include <sched.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -38,6 +39,7 @@ Supervisor::Supervisor(TaskQueue& tasks, int output_descriptor, ExitHandler hand
 
 Supervisor::~Supervisor() {
   is_stopping_ = true;
+  release_realtime_priorities();
   // The end of a worker thread kills the processes that it started, reported or not.
   workers_.clear();
   while (wait(nullptr) > 0 || errno == EINTR) {
@@ -65,6 +67,13 @@ void Supervisor::stop_process(ProcessIndex index, int signal) {
     kill(process.pid, signal);
   }
   set_paused(index, false);
+}
+
+void Supervisor::release_realtime_priorities() {
+  const sched_param parameters{};
+  for (const auto& [pid, index] : indices_) {
+    sched_setscheduler(pid, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters);
+  }
 }
 
 void Supervisor::set_paused(ProcessIndex index, bool is_paused) {

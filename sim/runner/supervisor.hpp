@@ -36,6 +36,10 @@ class Supervisor {
   /// If the process is being stopped, the operation waits for its exit. It precedes the next start.
   void add_disk_operation(ProcessIndex index, DiskOperation operation);
 
+  /// Makes every process's main thread an ordinary one. Call it before stopping them all: thousands
+  /// of exits at real-time priority would stall every other thread on the host.
+  void release_realtime_priorities();
+
   /// Call on SIGCHLD.
   void reap_processes();
 

@@ -121,7 +121,7 @@ void Controller::adopt_model() {
   }
   replaced_models_.push_back(std::exchange(model_, current));
   reconstruct_object(context_, {context_.index, *model_, state_, telemetry_, consensus_, clock_,
-                                outbox_, report_intervals_});
+                                outbox_, report_intervals_, context_.accounts});
   state_.get_decoded_tables() = {};
   details_cache_ = {};
   telemetry_.adopt_model(*model_);
@@ -243,6 +243,7 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
       coverage_.is_sufficient() && clock_.is_confirmed() && !model_recovery_.is_commit_pending(now),
       now);
   field_monitor_.advance(now);
+  scheduler_.set_unheard_detectors(field_monitor_.list_unheard_detectors());
   makeup_planner_.advance(now);
   command_tracker_.advance(now);
   reconciler_.advance(now);
@@ -303,6 +304,11 @@ void Controller::update_alarms(Duration monotonic) {
     if (!is_armed(now)) {
       add_alarm(alarms, alarm_names::table_stale, "", "no committed version is within its life");
     }
+  } else if (monotonic >= started_at_ + FieldMonitor::silence_time) {
+    // A lost site leaves its contingencies unprotected, so its alarm has no grace period.
+    add_field_alarms(*model_, field_monitor_.get_health(), now, alarms);
+    std::erase_if(alarms,
+                  [](const Alarm& alarm) { return alarm.name != alarm_names::detector_site_lost; });
   }
   if (consensus_.has_disk_fault) {
     add_alarm(alarms, alarm_names::disk_failure, "", "a write of the log failed or is overdue");

@@ -94,7 +94,9 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
   }
   if (!notice.event.id.is_test) {
     for (const EventRecord& event : notice.episode) {
-      events_.add_report(event, now);
+      if (!clock_.is_in_future(event.detected_at, now)) {
+        events_.add_report(event, now);
+      }
     }
     events_.add_report(notice.event, now);
   }

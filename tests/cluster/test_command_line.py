@@ -209,6 +209,33 @@ def test_unexpected_exit_fails_the_run(tmp_path, argument, name, expected_status
     assert not list_processes(tmp_path / "output")
 
 
+@pytest.mark.parametrize("role", ["detector", "controller"])
+def test_daemon_logs_the_process_that_stopped_it(tmp_path, role):
+    with start_ras_sim("run", tmp_path, {"duration_s": 2}) as process:
+        pid = wait_until(lambda: find_pids(tmp_path, f"{role}-1/"))[0]
+        read_until(process, "Armed")
+        os.kill(pid, signal.SIGTERM)
+        assert f"{role}:1 exited with status 0" in process.stdout.read()
+    lines = map(json.loads, (tmp_path / "output/log.jsonl").read_text().splitlines())
+    expected = {"node": f"{role}:1", "event": "stopping", "signal": 15, "sender_pid": os.getpid()}
+    assert any(expected.items() <= line.items() for line in lines)
+
+
+def test_nodes_do_not_exit_at_realtime_priority(tmp_path):
+    with start_ras_sim("run", tmp_path, {"duration_s": 2}) as process:
+        pid = wait_until(lambda: find_pids(tmp_path, "substation-7/"))[0]
+        read_until(process, "Armed")
+        priority = os.sched_getparam(pid).sched_priority
+        if priority == 0:
+            pytest.skip("this host grants no real-time priority")
+        # The runner must now wait for it, so its last priority can be read.
+        os.kill(pid, signal.SIGSTOP)
+        with contextlib.suppress(ProcessLookupError):
+            while (priority := os.sched_getparam(pid).sched_priority) > 0:
+                time.sleep(0.05)
+        assert priority == 0
+
+
 def test_undelivered_load_exits_with_3(tmp_path):
     scenario = {"duration_s": 5, "grid": {"substations": 12, "zones": 2, "feeders": 48}}
     scenario["grid"]["contingencies"] = 4

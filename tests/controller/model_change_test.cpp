@@ -139,6 +139,16 @@ TEST_F(ModelChange, FilesOfARevisionThatARestoreHasLostNeedAReload) {
   EXPECT_EQ(get_view(get_leader())->field->detectors.at(0).pending_step, PendingStep::reload);
 }
 
+TEST_F(ModelChange, KeepsTheRevocationsOfUsers) {
+  run_until_armed();
+  for (Node& node : nodes) {
+    node.controller->add_accounts({2});
+  }
+  commit_model(add_substation(model));
+  run_for(1s);
+  EXPECT_EQ(get_view(0)->accounts->revision, 2);
+}
+
 TEST_F(ModelChange, ARetiredFeederIsNeitherArmedNorReclosed) {
   run_until_armed();
   const ContingencyId contingency = find_large_contingency();

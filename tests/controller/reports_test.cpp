@@ -1,3 +1,4 @@
+#include "base/errors.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
@@ -47,6 +48,26 @@ TEST_F(Reports, TargetOfANewlyDeadSubstationIsUnreachableWithin150Ms) {
   EXPECT_KNOWN_BUG(status == TargetStatus::unreachable);
   run_for(850ms);
   EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(lost), TargetStatus::unreachable);
+}
+
+// A controller that skipped the entry would diverge from a peer that can decode it.
+TEST_F(Reports, UndecodableEntryOfAPeerStopsNoController) {
+  const std::uint32_t faulty = get_leader();
+  raft::StoredState& disk = nodes[faulty].disk;
+  raft::LogPosition position = disk.entries.back().position;
+  ++position.index;
+  disk.entries.push_back({position, raft::share_bytes({0xff})});
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  std::string error;
+  try {
+    run_for(5s);
+  } catch (const InputError& exception) {
+    error = exception.what();
+    EXPECT_THAT(error, HasSubstr("is not a command"));
+  }
+  EXPECT_KNOWN_BUG(error.empty());
 }
 
 TEST_F(Reports, RecoveringControllerReportsFromTheBitmap) {

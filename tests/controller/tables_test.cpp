@@ -197,6 +197,21 @@ TEST_F(Tables, ReplayedHeartbeatDoesNotHideALostSite) {
   EXPECT_TRUE(has_alarm(0, alarm_names::detector_site_lost));
 }
 
+TEST_F(Tables, StartingControllerAlarmsALostSiteAfterFourSeconds) {
+  start_controller(0);
+  const auto run_without_site = [&](Duration duration) {
+    for (; duration > 0s; duration -= 250ms) {
+      send_detector_heartbeats({}, 2);
+      run_for(250ms);
+    }
+  };
+  run_without_site(3750ms);
+  EXPECT_FALSE(has_alarm(0, alarm_names::detector_site_lost));
+  run_without_site(750ms);
+  EXPECT_TRUE(has_alarm(0, alarm_names::detector_site_lost));
+  EXPECT_FALSE(has_alarm(0, alarm_names::node_silent));
+}
+
 TEST_F(Tables, SilentSiteBlocksSettlement) {
   run_for(timing::table_life + 1s);
   send_detector_heartbeats(get_newest_id(), 2);

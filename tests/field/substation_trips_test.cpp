@@ -202,6 +202,50 @@ TEST_F(SubstationTest, DetectorCannotNameAnyFeederAsATopUp) {
   EXPECT_KNOWN_BUG(take_commands().empty());
 }
 
+/// The default lists feeders 0 to 8, so feeder 9 is protected or inhibited. Version 7 is active.
+class BitmapGuard : public SubstationTest {
+ protected:
+  BitmapGuard() {
+    restart_on_default();
+    advance_to(13s);
+    TableImage image = make_image(7, make_table(7));
+    image.header.default_table.snapshot_time = TimePoint(1s);
+    deliver_image(image);
+    advance_to(14'500ms);
+  }
+
+  void deliver_bitmap(Version version) {
+    TargetBitmap bitmap = encode_target_bitmaps(version, std::vector<FeederId>{1, 9}, 99)[0];
+    bitmap.has_top_up = true;
+    EventRecord event = make_event(2, version);
+    event.table.snapshot_time = std::min(event.table.snapshot_time, event.detected_at);
+    deliver({Role::detector, 2}, EventNotice{event, {}, bitmap});
+  }
+};
+
+TEST_F(BitmapGuard, TopUpOpensNoExcludedFeeder) {
+  deliver_bitmap(7);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 2-1"));
+}
+
+TEST_F(BitmapGuard, VersionThatCannotBeActiveOpensNoExcludedFeeder) {
+  deliver_bitmap(8);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 8 2-1"));
+}
+
+TEST_F(BitmapGuard, MissedVersionMayHaveArmedTheFeeder) {
+  advance_to(16'500ms);
+  deliver_bitmap(8);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 8 2-1", "9 table 8 2-1"));
+}
+
+TEST_F(SubstationTest, ListedEventFromTheFutureNeverTrips) {
+  deliver({Role::detector, 2}, EventNotice{make_event(2, 5), {make_event(0, 5, -3s)}});
+  advance_to(now + 3100ms);
+  deliver(detector_a, EventNotice{make_event(1, 5)});
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1"));
+}
+
 TEST_F(SubstationTest, FunctionalTestLeavesRealEventsUnaffected) {
   EventRecord test = make_event(0, 5);
   test.id.is_test = true;

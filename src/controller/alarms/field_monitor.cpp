@@ -58,6 +58,9 @@ bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std:
 
 void FieldMonitor::shift_times(Duration step) {
   started_at_ += step;
+  for (auto& [detector, time] : unlisted_at_) {
+    time += step;
+  }
   for (auto* const nodes : {&health_.substations, &health_.detectors}) {
     for (NodeHealth& node : *nodes) {
       for (TimePoint& heard_at : node.heard_at) {
@@ -67,8 +70,39 @@ void FieldMonitor::shift_times(Duration step) {
   }
 }
 
+bool FieldMonitor::is_unheard(const NodeHealth& detector) const {
+  return detector.is_silent && !health_.detectors[detector.node.index ^ 1].is_silent;
+}
+
+std::vector<std::uint32_t> FieldMonitor::list_unheard_detectors() const {
+  std::vector<std::uint32_t> indices;
+  for (const NodeHealth& detector : health_.detectors) {
+    if (is_unheard(detector)) {
+      indices.push_back(detector.node.index);
+    }
+  }
+  return indices;
+}
+
+TimePoint FieldMonitor::get_unlisted_expiry(const TableId& table) const {
+  TimePoint expires_at{};
+  for (const NodeHealth& detector : health_.detectors) {
+    if (const auto unlisted = unlisted_at_.find(detector.node.index);
+        unlisted != unlisted_at_.end() && !detector.is_retired &&
+        detector.heartbeat.newest_table < table) {
+      expires_at = std::max(expires_at, unlisted->second + timing::table_life);
+    }
+  }
+  return expires_at;
+}
+
 void FieldMonitor::advance(TimePoint now) {
   if (silence_checks_.try_acquire(now)) {
+    for (const NodeHealth& detector : health_.detectors) {
+      if (!is_unheard(detector) && get_last_heard(detector) != TimePoint{}) {
+        unlisted_at_[detector.node.index] = now;
+      }
+    }
     for (auto* const nodes : {&health_.substations, &health_.detectors}) {
       for (NodeHealth& node : *nodes) {
         node.is_silent = is_silent(node, now);
@@ -81,10 +115,11 @@ void FieldMonitor::advance(TimePoint now) {
   }
   if (settlement_.table != newest->image.id) {
     const auto settled_at = find_settlement_time(newest->image.id, now);
-    if (!settled_at) {
+    const TimePoint unlisted_expiry = get_unlisted_expiry(newest->image.id);
+    if (!settled_at || now < unlisted_expiry) {
       return;
     }
-    settlement_ = {newest->image.id, *settled_at};
+    settlement_ = {newest->image.id, std::max(*settled_at, unlisted_expiry)};
     settlement_send_count_ = 0;
   }
   if (settlement_send_count_ < settlement_copy_count) {

@@ -30,11 +30,21 @@ class FieldMonitor {
   }
   /// The time from which no detector names a table older than this one, if it has come.
   std::optional<TimePoint> find_settlement_time(const TableId& table, TimePoint now) const;
+  /// See TableHeader::unheard_detectors.
+  std::vector<std::uint32_t> list_unheard_detectors() const;
 
  private:
+  /// A silent detector can fetch tables from other detectors, and names the last one until that
+  /// expires, unless it lists the detector as unheard. Returns when the last table expires that
+  /// does not list a detector which lacks the given table.
+  TimePoint get_unlisted_expiry(const TableId& table) const;
+  bool is_unheard(const NodeHealth& detector) const;
+
   const ControllerContext& context_;
   FieldHealth health_;
   TimePoint started_at_;
+  /// For each detector that has ever been heard: the last time at which is_unheard was false.
+  std::map<std::uint32_t, TimePoint> unlisted_at_;
   RateLimit silence_checks_{500ms};
   Settlement settlement_;
   std::size_t settlement_send_count_ = 0;

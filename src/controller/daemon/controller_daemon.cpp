@@ -134,6 +134,7 @@ void ControllerDaemon::handle_datagram(const Datagram& datagram, std::size_t pla
 
 void ControllerDaemon::handle_signal(int signal) {
   if (signal != SIGHUP) {
+    log_.write("stopping", {{"signal", signal}, {"sender_pid", loop_.get_signal_sender_pid()}});
     loop_.stop();
     return;
   }

@@ -254,6 +254,7 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
                      history.default_table->image.id, !latest_snapshot_->reclosing_feeders.empty()};
   const TablePointer order_table = find_order_table();
   header.substation_zones = substation_zones_;
+  header.unheard_detectors = unheard_detectors_;
   registry_.count_events_before(slot.snapshot_time, header.covered_counts);
   return {ComputationKind::table,
           [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),

@@ -39,6 +39,10 @@ class TableScheduler {
   /// Sets or erases an item of TableHeader::substation_zones. A local default that lacks one is
   /// replaced.
   void set_substation_zone(SubstationId substation, std::optional<ZoneId> zone);
+  /// See TableHeader::unheard_detectors.
+  void set_unheard_detectors(std::vector<std::uint32_t> indices) {
+    unheard_detectors_ = std::move(indices);
+  }
   /// Keeps new versions above one that a log or a field node holds.
   void reserve_version(Version version);
   Version get_highest_version() const { return highest_version_; }
@@ -109,6 +113,7 @@ class TableScheduler {
   RateLimit default_retries_{3s};
   std::optional<EventSources> event_sources_;
   std::map<SubstationId, ZoneId> substation_zones_;
+  std::vector<std::uint32_t> unheard_detectors_;
   Version highest_version_ = 0;
   std::shared_ptr<const GridSnapshot> latest_snapshot_;
   Duration computation_time_{};

@@ -152,6 +152,7 @@ void FieldDaemon::handle_station_messages(std::span<const StationMessage> messag
 
 void FieldDaemon::handle_signal(int signal) {
   if (signal != SIGHUP) {
+    log_.write("stopping", {{"signal", signal}, {"sender_pid", loop_.get_signal_sender_pid()}});
     loop_.stop();
     return;
   }

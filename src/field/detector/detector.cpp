@@ -113,6 +113,7 @@ void Detector::start_test(const TestOrder& order, TimePoint now) {
 void Detector::process_notice(const EventNotice& notice, TimePoint now) {
   if (!notice.event.id.is_test) {
     losses_.get_numbering().add_event(notice.event.id, notice.event.detected_at, now);
+    broadcaster_.review_targets(now);
   }
   if (now <= notice.event.detected_at + timing::event_life) {
     table_receiver_.request_table(events_.choose_table(notice.event), now);
@@ -164,6 +165,7 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
 void Detector::process_table(const TableImage& /*image*/, std::vector<TableFragment> fragments,
                              TimePoint now) {
   table_server_.add_table(std::move(fragments));
+  broadcaster_.review_targets(now);
   if (const CachedTable* const newest = tables_.find_newest()) {
     EventNumbering& numbering = losses_.get_numbering();
     for (const auto& [contingency, sequence] : newest->header.covered_counts) {

@@ -52,7 +52,7 @@ class Detector final : public FieldNode {
   /// Each with its monotonic time. They wait until the time is checked: a report with a wrong date
   /// counts as a second loss beside the partner's, and a replay at that date would trip.
   std::vector<std::pair<Detection, Duration>> unreported_;
-  EventStamper stamper_;
+  EventStamper stamper_{self_.index};
   EventBroadcaster broadcaster_;
   TableServer table_server_;
   /// The tests that have been started, with their detection times.

@@ -98,6 +98,15 @@ void EventBroadcaster::add_event(const EventRecord& event, TimePoint start_at) {
   broadcasts_.push_back({event, start_at});
 }
 
+void EventBroadcaster::review_targets(TimePoint now) {
+  for (Broadcast& broadcast : broadcasts_) {
+    // The second round is at most 1 ms away, and is the first that must have a bitmap.
+    if (broadcast.round > 1 && !broadcast.event.id.is_test) {
+      broadcast.review_at = now;
+    }
+  }
+}
+
 void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& tables, TimePoint now,
                                     std::vector<OutgoingMessage>& messages) {
   const auto is_due = [&](const Broadcast& broadcast) { return broadcast.get_deadline() <= now; };
@@ -115,6 +124,8 @@ void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& ta
                                          broadcast.unicast_targets};
       }
       ++broadcast.round;
+    } else if (broadcast.review_at <= now && !has_first_round) {
+      send_changed_targets(broadcast, events, tables, messages);
     }
   }
   if (has_first_round && has_multicast_) {
@@ -159,10 +170,34 @@ void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
   }
 }
 
+void EventBroadcaster::send_changed_targets(Broadcast& broadcast, const EventLog& events,
+                                            const TableStore& tables,
+                                            std::vector<OutgoingMessage>& messages) const {
+  broadcast.review_at = no_deadline;
+  const EventRecord* const report = events.find_loss(broadcast.event);
+  if (report == nullptr) {
+    return;
+  }
+  const EventPrefix prefix = events.find_prefix(*report);
+  const std::vector<TargetBitmap> sent_bitmaps = broadcast.bitmaps;
+  update_targets(broadcast, events, prefix, tables);
+  if (broadcast.bitmaps == sent_bitmaps) {
+    return;
+  }
+  for (const TargetBitmap& bitmap : broadcast.bitmaps) {
+    messages.push_back(
+        {Destination::to_everyone(), make_notice(find_relayed_events(events, prefix), bitmap)});
+    if (!has_multicast_) {
+      messages.back().unicast_round = {static_cast<int>(broadcast.round), false,
+                                       broadcast.unicast_targets};
+    }
+  }
+}
+
 TimePoint EventBroadcaster::get_deadline() const {
   TimePoint deadline = no_deadline;
   for (const Broadcast& broadcast : broadcasts_) {
-    deadline = std::min(deadline, broadcast.get_deadline());
+    deadline = std::min({deadline, broadcast.get_deadline(), broadcast.review_at});
   }
   return deadline;
 }

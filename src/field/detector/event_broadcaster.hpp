@@ -16,6 +16,9 @@ class EventBroadcaster {
 
   /// The first round is due at start_at. A real event must be in the log by then.
   void add_event(const EventRecord& event, TimePoint start_at);
+  /// Call after an event or a table has arrived. An event whose targets that changes is repeated
+  /// at once, because its next round can be too late for the deadline.
+  void review_targets(TimePoint now);
 
   /// Sends at most one round of each event, so that a first copy never waits for a bitmap.
   void handle_timer(const EventLog& events, const TableStore& tables, TimePoint now,
@@ -33,7 +36,9 @@ class EventBroadcaster {
     std::vector<EventRecord> target_prefix;
     std::optional<UnicastTargets> unicast_targets;
     std::vector<TargetBitmap> bitmaps;
+    TimePoint review_at = no_deadline;
 
+    /// Of the next round.
     TimePoint get_deadline() const;
   };
 
@@ -41,6 +46,8 @@ class EventBroadcaster {
                       const TableStore& tables) const;
   void send_round(Broadcast& broadcast, const EventLog& events, const TableStore& tables,
                   std::vector<OutgoingMessage>& messages) const;
+  void send_changed_targets(Broadcast& broadcast, const EventLog& events, const TableStore& tables,
+                            std::vector<OutgoingMessage>& messages) const;
 
   NodeId self_;
   bool has_multicast_ = true;

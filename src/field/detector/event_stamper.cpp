@@ -39,10 +39,13 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
                     .hold = sent_at - detection.detected_at + timing::arrival_bound,
                     .power_kw = detection.power_kw};
   const CachedTable* const table = tables.find_usable(detection.detected_at);
-  // An earlier run of this process may have acknowledged the table that is due. Other sites then
-  // send their events with no hold, so an older table must not become their version.
+  // An earlier run of this process may have acknowledged the table that is due, or the leader may
+  // have settled it without this detector. Other sites then send their events with no hold, so an
+  // older table must not become their version.
   if (table == nullptr ||
-      (is_successor_due(table->header, detection.detected_at) && started_at > scheduled_snapshot)) {
+      (is_successor_due(table->header, detection.detected_at) &&
+       (started_at > scheduled_snapshot ||
+        std::ranges::binary_search(table->header.unheard_detectors, detector_index_)))) {
     // The history needs the local default that the field holds, which may since have been replaced.
     if (const CachedTable* const newest = tables.find_newest()) {
       event.table = newest->header.default_table;

@@ -20,6 +20,8 @@ namespace ras {
 /// Chooses an event's table and hold.
 class EventStamper {
  public:
+  explicit EventStamper(std::uint32_t detector_index) : detector_index_(detector_index) {}
+
   void add_settlement(const Settlement& settlement);
 
   /// started_at is when this run of the detector began.
@@ -27,6 +29,7 @@ class EventStamper {
                     TimePoint sent_at) const;
 
  private:
+  std::uint32_t detector_index_;
   std::map<TableId, TimePoint> settled_at_;
 };
 

@@ -47,6 +47,22 @@ bool TripEngine::needs_bitmap(const LiveEvent& live, const TargetBitmap& bitmap)
                                                   bitmap.version, &TableId::version) == 0);
 }
 
+// Only the controllers' signature can lift a feeder's protection or inhibit. A substation that
+// has missed a table cannot tell whether they have, and must trust the detector.
+bool TripEngine::may_be_armed(FeederId feeder, const CachedTable* table, TimePoint now) const {
+  if (local_default_.is_sheddable(feeder)) {
+    return true;
+  }
+  if (table == nullptr) {
+    table = context_.tables.find_newest();
+    if (table == nullptr ||
+        now + timing::arrival_bound >= table->header.activation_time + timing::table_period) {
+      return true;
+    }
+  }
+  return std::ranges::binary_search(table->content.zones.front().feeders, feeder);
+}
+
 void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
   if (!is_live(notice.event, now)) {
     return;
@@ -141,7 +157,8 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     live.used_version = prefix.table.version;
   }
   for (const auto& [version, feeder] : live.bitmap_feeders) {
-    if (version == prefix.table.version && (table == nullptr || live.bitmap.has_top_up)) {
+    if (version == prefix.table.version && (table == nullptr || live.bitmap.has_top_up) &&
+        may_be_armed(feeder, table, now)) {
       selection_.push_back(feeder);
     }
   }

@@ -48,6 +48,8 @@ class TripEngine {
   bool is_live(const EventRecord& event, TimePoint now) const;
   LiveEvent& find_or_add_live_event(const EventRecord& report);
   bool needs_bitmap(const LiveEvent& live, const TargetBitmap& bitmap) const;
+  /// Whether an event's table, which is null if the substation lacks it, can arm the feeder.
+  bool may_be_armed(FeederId feeder, const CachedTable* table, TimePoint now) const;
   /// Returns whether the local default has acted.
   bool evaluate_event(LiveEvent& live, const EventRecord& event, bool is_degraded, TimePoint now);
   /// Adds the expired events before event to the summed loss of the local default.

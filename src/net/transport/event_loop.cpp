@@ -73,6 +73,7 @@ void EventLoop::watch_signals(std::initializer_list<int> signals,
   watch(signals_.get(), lowest_priority, [this, handler = std::move(handler)] {
     signalfd_siginfo information{};
     if (read(signals_.get(), &information, sizeof information) > 0) {
+      signal_sender_pid_ = information.ssi_pid;
       handler(static_cast<int>(information.ssi_signo));
     }
   });

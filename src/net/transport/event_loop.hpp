@@ -36,6 +36,8 @@ class EventLoop {
   void unwatch(int descriptor);
   /// Blocks the signals and passes each one that arrives to the handler. Call it at most once.
   void watch_signals(std::initializer_list<int> signals, std::function<void(int)> handler);
+  /// The process that sent the latest signal; 0 for the kernel or another PID namespace.
+  std::uint32_t get_signal_sender_pid() const { return signal_sender_pid_; }
 
   /// Waits until a descriptor is readable, wake is called or read_monotonic_clock() reaches the
   /// deadline, then runs the handlers. It may return early. Duration::max() is no deadline.
@@ -61,6 +63,7 @@ class EventLoop {
   FileDescriptor timer_;
   FileDescriptor wake_event_;
   FileDescriptor signals_;
+  std::uint32_t signal_sender_pid_ = 0;
   std::vector<std::unique_ptr<Watch>> watches_;
   bool has_removed_watches_ = false;
   Duration armed_deadline_ = Duration::max();

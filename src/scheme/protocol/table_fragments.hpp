@@ -25,6 +25,9 @@ struct TableHeader {
   std::vector<FeederId> protected_feeders;
   /// The zone whose section a substation must read, if its own files may name another.
   std::map<SubstationId, ZoneId> substation_zones;
+  /// The silent detectors whose partners are heard, in ascending order. A later table may be
+  /// settled without them.
+  std::vector<std::uint32_t> unheard_detectors;
 
   ZoneId get_substation_zone(SubstationId substation, ZoneId provisioned_zone) const {
     const auto listed = substation_zones.find(substation);
@@ -33,7 +36,7 @@ struct TableHeader {
 
   RAS_FIELDS(activation_time, removed_field, covered_counts, default_table, recloses_feeders,
              removed_field, removed_field, default_state, event_sources, default_gaps,
-             protected_feeders, substation_zones)
+             protected_feeders, substation_zones, unheard_detectors)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local

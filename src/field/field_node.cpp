@@ -338,16 +338,22 @@ void FieldNode::set_default_table(const TableId& table) {
 }
 
 void FieldNode::adopt_event_sources(const TableHeader& local_default) {
-  const auto& sources = local_default.event_sources;
-  // A stored default can be of an earlier model than the node's files.
-  if (!sources || sources == event_sources_ ||
-      sources->contingency_sites.size() < layout_.contingency_sites.size()) {
+  const auto& stated = local_default.event_sources;
+  // A default of revision 0 states none, and a stored one can be older than the node's files.
+  const EventSources& sources =
+      stated && stated->contingency_sites.size() >= provisioned_sources_.contingency_sites.size()
+          ? *stated
+          : provisioned_sources_;
+  if (sources == event_sources_) {
     return;
   }
-  event_sources_ = *sources;
-  layout_.contingency_sites = sources->contingency_sites;
-  layout_.remote_sites = sources->remote_sites;
-  layout_.retired_sites = sources->retired_sites;
+  event_sources_ = sources;
+  // A restore from a backup can lose contingencies that the detectors still list in their notices.
+  auto& sites = layout_.contingency_sites;
+  sites.resize(std::max(sites.size(), sources.contingency_sites.size()));
+  std::ranges::copy(sources.contingency_sites, sites.begin());
+  layout_.remote_sites = sources.remote_sites;
+  layout_.retired_sites = sources.retired_sites;
   actions_.has_new_event_sources = true;
 }
 

@@ -147,7 +147,9 @@ class FieldNode {
   Bytes key_epochs_;
   std::vector<std::uint32_t> failed_paths_;
   ProvisionedModel provisioned_model_;
-  EventSources event_sources_;
+  const EventSources provisioned_sources_{layout_.contingency_sites, layout_.remote_sites,
+                                          layout_.retired_sites};
+  EventSources event_sources_ = provisioned_sources_;
   bool is_time_request_due_ = false;
   bool is_armed_ = false;
   bool is_decoding_deferred_ = false;

@@ -211,7 +211,7 @@ def test_unexpected_exit_fails_the_run(tmp_path, argument, name, expected_status
 
 @pytest.mark.parametrize("role", ["detector", "controller"])
 def test_daemon_logs_the_process_that_stopped_it(tmp_path, role):
-    with start_ras_sim("run", tmp_path, {"duration_s": 2}) as process:
+    with start_ras_sim("run", tmp_path, {"duration_s": 5}) as process:
         pid = wait_until(lambda: find_pids(tmp_path, f"{role}-1/"))[0]
         read_until(process, "Armed")
         os.kill(pid, signal.SIGTERM)
@@ -222,18 +222,14 @@ def test_daemon_logs_the_process_that_stopped_it(tmp_path, role):
 
 
 def test_nodes_do_not_exit_at_realtime_priority(tmp_path):
-    with start_ras_sim("run", tmp_path, {"duration_s": 2}) as process:
+    with start_ras_sim("run", tmp_path, {"duration_s": 5}) as process:
         pid = wait_until(lambda: find_pids(tmp_path, "substation-7/"))[0]
         read_until(process, "Armed")
-        priority = os.sched_getparam(pid).sched_priority
-        if priority == 0:
+        if os.sched_getparam(pid).sched_priority == 0:
             pytest.skip("this host grants no real-time priority")
         # The runner must now wait for it, so its last priority can be read.
         os.kill(pid, signal.SIGSTOP)
-        with contextlib.suppress(ProcessLookupError):
-            while (priority := os.sched_getparam(pid).sched_priority) > 0:
-                time.sleep(0.05)
-        assert priority == 0
+        wait_until(lambda: os.sched_getparam(pid).sched_priority == 0)
 
 
 def test_undelivered_load_exits_with_3(tmp_path):

@@ -114,6 +114,29 @@ TEST_F(SilentNodeAlarm, AFollowerThatHearsTheFieldAgainRegainsTheAcknowledgement
   }
 }
 
+TEST_F(Alarms, FollowerThatLearnsOfAnAcknowledgedElementLateKeepsTheAcknowledgement) {
+  const std::uint32_t follower = get_follower();
+  const EventRecord event = trip_contingency(find_large_contingency());
+  open_targets(event, {targets.at(0), targets.at(1)});
+  confirm_trip(event, targets[0], TripOutcome::breaker_failed);
+  key = alarm_names::breaker_failed;
+  run_until([&] { return get_alarm(follower).is_active; });
+  ASSERT_EQ(get_alarm(follower).elements.size(), 1);
+  nodes[follower].is_cut_from_peers = nodes[follower].is_cut_from_field = true;
+  confirm_trip(event, targets[1], TripOutcome::breaker_failed);
+  run_for(3s);
+  const Alarm alarm = get_alarm(get_leader());
+  ASSERT_EQ(alarm.elements.size(), 2);
+  ASSERT_EQ(execute(get_leader(), AcknowledgeAlarm{alarm.get_key()}).status,
+            CommandStatus::committed);
+  run_for(3s);
+  nodes[follower].is_cut_from_peers = nodes[follower].is_cut_from_field = false;
+  run_for(12s);
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    EXPECT_FALSE(get_alarm(index).is_active) << index;
+  }
+}
+
 TEST_F(Alarms, ARestartedControllersDiskFailureIsNew) {
   const std::uint32_t follower = get_follower();
   key = alarm_names::disk_failure;

@@ -21,7 +21,7 @@ std::size_t count_violations(std::string_view rule, std::string_view scenario,
 }
 
 // A site that is cut off from the tables names an old version. The other site hears of that event
-// after 80 ms, and sends the top-up for its own event in the repeat at 160 ms.
+// after 80 ms, and only then can send the top-up for its own event.
 TEST(KnownBug, TopUpForSimultaneousEventsOnTwoVersionsTripsOnTime) {
   EXPECT_KNOWN_BUG(count_violations("P2 trip deadline", R"(
 duration_s = 16

@@ -184,6 +184,27 @@ TEST_F(SubstationTest, FetchesAndUsesTheSectionOfItsNewZone) {
   EXPECT_THAT(take_commands(), ElementsAre("3 table 6 0-1"));
 }
 
+// A restore from a backup brings a default of revision 0, or of one with fewer contingencies.
+TEST_F(SubstationTest, DefaultOfAnEarlierModelReinstatesARetiredSite) {
+  for (const auto& restored :
+       {std::optional<EventSources>(), std::optional(EventSources{layout.contingency_sites})}) {
+    restart();
+    deliver_image(make_image(5, make_table(5)));
+    const auto deliver_default = [&](const std::optional<EventSources>& sources) {
+      advance_to(now + 1ms);
+      TableImage image = make_image(0, make_table(0));
+      image.id.snapshot_time = TimePoint(now);
+      image.header.event_sources = sources;
+      deliver_image(image);
+      deliver(detector_a, EventNotice{make_event(0, 5)});
+    };
+    deliver_default(EventSources{.contingency_sites = {0, 0, 1, 1}, .retired_sites = {0}});
+    EXPECT_THAT(take_commands(), IsEmpty());
+    deliver_default(restored);
+    EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
+  }
+}
+
 TEST_F(SubstationTest, DetectorCannotReportAnotherSitesContingency) {
   deliver({Role::detector, 2}, EventNotice{make_event(0, 5)});
   EXPECT_THAT(take_commands(), IsEmpty());

@@ -104,6 +104,7 @@ def test_isolated_controller_refuses_a_removed_user(cluster, authority):
         cluster.run_step("heal")
     wait_for_role(cluster, token, "none")
     cluster.check_rasctl("status", "--wait-healthy", 60)
+    assert isolated_role in ("viewer", "none")
     check_known_bug(isolated_role == "none")
 
 

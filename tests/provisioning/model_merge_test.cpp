@@ -124,5 +124,14 @@ TEST(MappingUpdate, KeepsEditsAndTheLayoutOfCommands) {
             updated.publications);
 }
 
+TEST(NodeEquipment, UnicastDetectorNeedsTheRouteOfAReinstatedFeeder) {
+  const GridModel reinstated = sim::generate_grid({24, 3, 96, 8}, 1);
+  GridModel retired = reinstated;
+  retired.feeders.at(50).is_retired = true;
+  EXPECT_TRUE(needs_new_routes(retired, reinstated, Role::detector, false));
+  EXPECT_FALSE(needs_new_routes(retired, reinstated, Role::detector, true));
+  EXPECT_FALSE(needs_new_routes(reinstated, retired, Role::detector, false));
+}
+
 }  // namespace
 }  // namespace ras

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "admin/config/data_directory.hpp"
+#include "admin/provisioning/deployment_users.hpp"
 #include "admin/provisioning/inventory.hpp"
 #include "admin/provisioning/key_rotation.hpp"
 #include "base/files.hpp"
@@ -114,6 +115,16 @@ TEST_F(Provisioning, OneControllersKeyCannotSignForAnother) {
   provision();
   EXPECT_KNOWN_BUG(!is_accepted({Role::controller, 2}, load_keys(controller), substation,
                                 load_keys(substation), BreakerOrder{}));
+}
+
+TEST_F(Provisioning, InterruptedRemovalOfAUserCanBeRepeated) {
+  provision();
+  UsersFile users = load_deployment_users(deployment);
+  users.users.clear();
+  fs::remove(get_file(controller, "users.toml"));
+  fs::create_directory(get_file(controller, "users.toml"));
+  EXPECT_THROW(save_deployment_users(deployment, users), std::system_error);
+  EXPECT_NE(load_deployment_users(deployment).find_user("admin"), nullptr);
 }
 
 TEST_F(Provisioning, RefusesToOverwriteADeployment) {

@@ -48,6 +48,13 @@ def commit_rating(scheme, rating_mw):
     scheme.change_model("commit", "--ratings", "ratings.csv")
 
 
+def install_deployed_model(scheme):
+    scheme.roll_out_files({})
+    for controller in CONTROLLERS:
+        for path in (scheme.staging / "nodes" / controller).glob("*.json"):
+            shutil.copy(path, scheme.root / "nodes" / controller)
+
+
 def read_rating_mw(scheme):
     return json.loads(scheme.run_rasctl("model", "export"))["branches"][1]["emergency_rating_mw"]
 
@@ -155,12 +162,21 @@ def test_restore_from_backup_keeps_a_later_site_protected(scheme):
     scheme.run_rasctl("keys", "status", "--deployment", scheme.staging, "--wait", "60")
 
 
+def test_revision_number_of_the_files_is_not_used_for_another_model(scheme):
+    back_up_first_controller(scheme)
+    for rating_mw in (701, 702, 703):
+        commit_rating(scheme, rating_mw)
+    install_deployed_model(scheme)
+    restore_all_controllers(scheme)
+    scheme.wait_for_current_table()
+    assert read_rating_mw(scheme) == 703
+    commit_rating(scheme, 704)
+    assert scheme.read_document("/status")["model_revision"] == 4
+
+
 def test_deployed_model_does_not_revert_a_later_revision_of_the_backup(scheme):
     commit_rating(scheme, 700)
-    scheme.roll_out_files({})
-    for controller in CONTROLLERS:
-        for path in (scheme.staging / "nodes" / controller).glob("*.json"):
-            shutil.copy(path, scheme.root / "nodes" / controller)
+    install_deployed_model(scheme)
     commit_rating(scheme, 560)
     back_up_first_controller(scheme)
     restore_all_controllers(scheme)

@@ -111,7 +111,9 @@ bool AlarmManager::update_state(AlarmState& state, TimePoint now, Duration monot
   if (const auto stored = acknowledgements.find(alarm.get_key());
       stored == acknowledgements.end()) {
     state.removal_requested_at_version.reset();
-  } else if (stored->second.time >= state.occurrence_start) {
+  } else if (stored->second.time >= state.occurrence_start ||
+             (alarm.is_latched && are_elements_acknowledged(alarm).value_or(false))) {
+    // A latched alarm has one occurrence, so it does not matter when an element became known here.
     alarm.acknowledgement = stored->second;
     state.removal_requested_at_version.reset();
   } else if (monotonic >= warm_up_end_) {

@@ -12,18 +12,23 @@
 namespace ras {
 
 std::optional<OperatorRequest> ModelRecovery::take_request(TimePoint now) {
-  if (!deployed_ || !context_.consensus.is_ready_leader || !context_.clock.is_confirmed() ||
-      !attempts_.try_acquire(now)) {
+  if (!deployed_ || !context_.consensus.is_ready_leader || !context_.clock.is_confirmed()) {
     return std::nullopt;
   }
   const ModelRevision& latest = *context_.get_history().models.back();
-  // A restore uses revision numbers again, and a clock can be set back, so both must be later.
-  const bool is_lost = deployed_->revision > latest.revision &&
-                       deployed_->committed_at > latest.attribution.time &&
-                       keeps_ids(*latest.grid, deployed_->grid);
+  if (std::exchange(reviewed_revision_, latest.revision) != latest.revision) {
+    attempts_.reset();
+  }
+  if (!attempts_.try_acquire(now)) {
+    return std::nullopt;
+  }
+  const bool is_behind =
+      deployed_->revision > latest.revision && keeps_ids(*latest.grid, deployed_->grid);
   const std::string summary =
-      is_lost ? summarize_model_changes(list_model_changes(*latest.grid, deployed_->grid)) : "";
-  if (summary.empty()) {
+      is_behind ? summarize_model_changes(list_model_changes(*latest.grid, deployed_->grid)) : "";
+  // A restore can use revision numbers again, and a clock can be set back, so both must be later
+  // for a change. Nodes name their files by the number, so the model is repeated until it has that.
+  if (!is_behind || (!summary.empty() && deployed_->committed_at <= latest.attribution.time)) {
     deployed_.reset();
     return std::nullopt;
   }
@@ -43,7 +48,7 @@ std::optional<OperatorRequest> ModelRecovery::take_request(TimePoint now) {
                               deployed_->revision)},
       ChangeModel{latest.revision,
                   encode_model(deployed_->grid),
-                  summary,
+                  summary.empty() ? "no change" : summary,
                   {restored.revision, std::move(settings)}}};
 }
 

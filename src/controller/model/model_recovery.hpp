@@ -23,6 +23,7 @@ class ModelRecovery {
   /// Null once the history is known not to need it.
   std::shared_ptr<const DeployedModel> deployed_;
   RateLimit attempts_{5s};
+  std::uint64_t reviewed_revision_ = 0;
   TimePoint requested_at_{};
 };
 

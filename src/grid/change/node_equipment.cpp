@@ -81,9 +81,14 @@ bool needs_new_routes(const GridModel& provisioned, const GridModel& current, Ro
                               std::span(current.substations).first(provisioned.substations.size()),
                               {}, &Substation::zone, &Substation::zone);
   }
-  return !is_multicast &&
-         !std::ranges::all_of(std::span(current.feeders).subspan(provisioned.feeders.size()),
-                              &Feeder::is_retired);
+  // A detector's files give no substation for a retired feeder.
+  for (FeederId feeder = 0; !is_multicast && feeder < current.feeders.size(); ++feeder) {
+    if (!current.feeders[feeder].is_retired &&
+        (feeder >= provisioned.feeders.size() || provisioned.feeders[feeder].is_retired)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace ras

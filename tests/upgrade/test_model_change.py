@@ -101,7 +101,7 @@ def test_feeders_are_added_renamed_retired_and_rolled_back(scheme):
         ("changed", "feeder", 1),
         ("retired", "feeder", FEEDER_COUNT),
     }
-    scheme.roll_out_files({TOWN: "restart"})
+    scheme.roll_out_files({TOWN: "restart", "detector-0": "reload", "detector-1": "reload"})
     scheme.wait_for_current_table()
     assert {0, 1, FEEDER_COUNT} & set(scheme.check_protection(1)["episode"]["entry_feeders"]) == {
         0,

@@ -1,5 +1,6 @@
 #include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -111,6 +112,32 @@ TEST_F(Tables, LeaderThatHearsNoTelemetryYields) {
     EXPECT_LT(decode_stored_details(*table).unavailable_feeders.size(), model.feeders.size() / 2);
   }
   EXPECT_LT(get_now() - get_newest_id().snapshot_time, timing::table_period + 100ms);
+}
+
+// At rated size the proof takes over 1 s in a storm. Events are then held until the table settles.
+TEST_F(Tables, ComputationInAStormEndsInTimeForItsPush) {
+  run_until_armed();
+  auto& leader = nodes[get_leader()];
+  run_until([&] { return get_now().time_since_epoch() % timing::table_period / 20ms == 5; });
+  leader.is_starved = true;
+  for (ContingencyId contingency = 0; contingency < 4; ++contingency) {
+    trip_contingency(contingency);
+    run_for(100ms);
+  }
+  const auto find_computation = [&] {
+    return std::ranges::find(leader.starved_computations, ComputationKind::table,
+                             &Computation::kind);
+  };
+  run_until([&] { return find_computation() != leader.starved_computations.end(); });
+  const auto is_cut_short = [&] {
+    return std::ranges::any_of(
+        find_computation()->run(1).details.value_or(TableDetails{}).alarms,
+        [](const ArmingAlarm& alarm) { return alarm.detail.find("overdue") != std::string::npos; });
+  };
+  run_for(timing::snapshot_lead - timing::push_pacing - timing::round_trip);
+  EXPECT_KNOWN_BUG(is_cut_short());
+  run_for(500ms);
+  EXPECT_TRUE(is_cut_short());
 }
 
 TEST_F(Tables, ComputationThatOutlastsItsLeadAlarmsWhatItHasNotVerified) {

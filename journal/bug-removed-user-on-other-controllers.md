@@ -22,3 +22,6 @@ so the leader refuses one that a returning controller accepted before it had the
 **What remains.** A controller that hears no peer cannot know of the change: `test_isolated_controller_refuses_a_removed_user`.
 
 **Tests.** `tests/operator/test_revocation.py`, of which five failed without the fix, and `RequestDecision.LeaderRefusesACredentialThatWasRevokedDuringAPartition`.
+
+**Regression.** Each host of a multi-host run provisions its own token, and the newest file revoked the others. The test bed now writes
+those files without a revision. The test's failure had been skipped for a host stall of 0.46 s, so that stall must now be a tenth of the slowest report.

@@ -1,7 +1,10 @@
 #include "sim/runner/deployment.hpp"
 
 #include "admin/config/file_names.hpp"
+#include "admin/provisioning/deployment_directory.hpp"
+#include "admin/provisioning/deployment_users.hpp"
 #include "base/errors.hpp"
+#include "base/files.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/import/matpower_import.hpp"
 #include "grid/measurement_points.hpp"
@@ -100,6 +103,15 @@ Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
   write_grid_records(grid, output.get_path());
   credentials_ =
       provision_deployment(grid, make_default_settings(grid), make_deployment_plan(), get_path());
+  if (part_) {
+    // Each host has its own token. With a revision, the newest file would revoke the others.
+    UsersFile users = load_deployment_users(get_path());
+    users.revision = 0;
+    for (NodeId node{Role::controller, 0}; node.index < scenario.controller_count; ++node.index) {
+      write_file_durably(ras::get_node_directory(get_path(), node) / file_names::users,
+                         as_byte_view(format_users_file(users)));
+    }
+  }
 }
 
 DeploymentPlan Deployment::make_deployment_plan() const {

@@ -102,7 +102,7 @@ def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
     ):
         pytest.skip(f"the hypervisor took as much time as the results were late: {result.stdout}")
     if not summary["passed"]:
-        raise DeadlineError(result.stdout)
+        raise DeadlineError(result.stdout, summary["report_latency_ms"]["max"] / 1000)
     assert [event["event_id"] for event in summary["events"]] == ["0-1", "1-1", "0-2", "1-2"]
     assert summary["promises"]["P2"]["checked"] > 100
 

@@ -60,6 +60,17 @@ TEST_F(Telemetry, SwitchingStaysInThePastWhenTheTimeIsSetBack) {
   EXPECT_LT(store.find_point(sample.point)->opened_at, now - 38s);
 }
 
+TEST_F(Telemetry, ReorderedSampleWithTheTimeOfAnOpeningIsNoReclose) {
+  run_for(2s);
+  const PointSample closed = simulation.measure_point({PointKind::feeder, 0});
+  simulation.set_feeder_closed(0, false);
+  const PointSample open = simulation.measure_point(closed.point);
+  ASSERT_EQ(open.measured_at, closed.measured_at);
+  store.add_sample(open, now + 5ms);
+  store.add_sample(closed, now + 80ms);
+  EXPECT_FALSE(store.find_point(closed.point)->is_closed);
+}
+
 TEST_F(Telemetry, SwitchingStaysRecentWhenTheTimeIsSetForward) {
   simulation.set_feeder_closed(0, false);
   run_for(250ms);

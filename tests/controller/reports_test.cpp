@@ -329,6 +329,24 @@ TEST_F(Reports, OneSubstationAndALateDetectorSupplyAPreferredReport) {
   EXPECT_EQ(get_history().find_event(event.id)->entry.table, event.table);
 }
 
+// If the preferred report's entry is empty, no substation says that it has used that one.
+TEST_F(Reports, HistoryTakesThePreferredOfTwoLateReportsWithoutATrip) {
+  run_for(2s);
+  const ContingencyId contingency = find_large_contingency();
+  const TableId active = get_history().find_active_table(get_now())->image.id;
+  const EventRecord other{{contingency, 1}, get_now(), {}, timing::arrival_bound};
+  EventRecord preferred = other;
+  preferred.table = get_history().find_version(active.version - 1)->image.id;
+  run_for(900ms);
+  for (const EventRecord& report : {other, preferred}) {
+    send_to_controllers(get_detector(report.id), Confirmation{{report}, {}, get_now()});
+    run_for(300ms);
+  }
+  const EventPointer stored = get_history().find_event(other.id);
+  ASSERT_NE(stored, nullptr);
+  EXPECT_KNOWN_BUG(stored->entry.table == preferred.table);
+}
+
 TEST_F(Reports, DegradedSubstationsDoNotOutvoteANewerTable) {
   run_for(2s);
   const EventRecord event = trip_contingency(find_large_contingency());

@@ -36,6 +36,20 @@ step = [
 ])") == 0);
 }
 
+// The same with no fault: the second table covers the first event, and the load has changed.
+TEST(KnownBug, TopUpAcrossAChangeOfTableTripsOnTime) {
+  EXPECT_KNOWN_BUG(count_violations("P2 trip deadline", R"(
+duration_s = 11
+seed = 7163
+network = {loss_percent = 1, loss_burst_ms = 100, delay_ms = [80, 80]}
+step = [
+  {at_s = 3.9066, action = "step_load", percent = -8},
+  {at_s = 4.6058, action = "trip", contingencies = [9], mode = "from_end"},
+  {at_s = 7.9838, action = "trip", contingencies = [2]},
+  {at_s = 8.0208, action = "trip", contingencies = [4], mode = "to_end"},
+])") == 0);
+}
+
 // The first event opens nothing, so only its detectors would report it. It gives the second event
 // its version, which the history cannot derive without it.
 TEST(LostEvent, HistoryHasTheVersionThatALostEventChose) {
@@ -66,6 +80,22 @@ step = [
                                     R"(
 grid = {substations = 60, zones = 6, feeders = 300, contingencies = 24}
 system = {controllers = 5, telemetry_per_s = 3000})") == 0);
+}
+
+// The losses come while the breakers close, so a periodic sample still shows a target open.
+TEST(LossDuringAReclose, ClosingFeederIsNotReportedAsTripped) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    EXPECT_EQ(count_violations("P3 true report", fmt::format(R"(
+duration_s = 8
+seed = {}
+step = [
+  {{at_s = 1, action = "trip", contingencies = [0, 1, 2]}},
+  {{at_s = 4, action = "restore"}},
+  {{at_s = 6.001, action = "trip", contingencies = [4, 7, 8]}},
+])",
+                                                             seed)),
+              0);
+  }
 }
 
 // The table is from before the reclose, and the restarted controllers first see the stages' feeders

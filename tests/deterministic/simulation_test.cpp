@@ -30,5 +30,9 @@ INSTANTIATE_TEST_SUITE_P(Simulation, RandomSeeds,
                          testing::Combine(testing::Values(FaultMix::broad, FaultMix::focused),
                                           testing::Range<std::uint64_t>(1, 51)));
 
+INSTANTIATE_TEST_SUITE_P(FixedFailures, RandomSeeds,
+                         testing::Combine(testing::Values(FaultMix::focused),
+                                          testing::Values(73000122, 73000136, 73000222)));
+
 }  // namespace
 }  // namespace ras::sim::deterministic

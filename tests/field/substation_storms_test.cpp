@@ -174,7 +174,11 @@ TEST_F(SubstationStormTest, TripsOnTimeWithNeitherTheTableNorTheBitmapOfThePrefe
   deliver(detector_a, EventNotice{make_event(0, 5, 20ms, 85ms)});
   deliver({Role::detector, 1}, EventNotice{make_event(0, 6, 20ms, 85ms)});
   advance_to(now + 80ms);
-  EXPECT_KNOWN_BUG(!take_commands().empty());
+  const bool has_tripped_on_time = !node->get_actions().commands.empty();
+  deliver_image(make_image(6, make_table(6)));
+  advance_to(now + 1ms);
+  ASSERT_THAT(take_commands(), ElementsAre("3 table 6 0-1"));
+  EXPECT_KNOWN_BUG(has_tripped_on_time);
 }
 
 // Both detectors were paused, and resume with different tables.

@@ -152,6 +152,13 @@ bool is_switching_transient(PointKind kind, const PointRecord& record, TimePoint
              : record.suspect_value && now - record.received_at < get_max_report_gap();
 }
 
+/// A periodic sample can have the same time as the switching that follows it, and arrive later.
+bool precedes_last_switching(const PointRecord& record, const PointSample& sample, TimePoint now) {
+  return sample.is_closed != record.is_closed && sample.measured_at == record.position_at &&
+         sample.measured_at == record.suspect_since &&
+         now < std::max(record.opened_at, record.reclosed_at) + timing::arrival_bound;
+}
+
 void record_switching(PointRecord& record, bool is_closed, TimePoint now) {
   if (is_closed) {
     record.reclosed_at = now;
@@ -372,7 +379,8 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
     record.fault = ArmingAlarmKind::telemetry_late;
     return;
   }
-  if (sample.measured_at < record.measured_at && sample.point.kind != PointKind::contingency) {
+  if (sample.point.kind != PointKind::contingency &&
+      (sample.measured_at < record.measured_at || precedes_last_switching(record, sample, now))) {
     return;
   }
   record.measured_at = sample.is_closed == record.is_closed

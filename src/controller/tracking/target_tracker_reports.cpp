@@ -30,6 +30,15 @@ std::optional<TargetStatus> find_confirmed_status(const auto& events, FeederId f
   return status;
 }
 
+/// From this time on, an open position is not one that a restoration is about to close.
+TimePoint find_reclose_end(const History& history, TimePoint detected_at) {
+  const TablePointer table = history.find_active_table(detected_at + timing::arrival_bound);
+  return table && table->image.header.recloses_feeders
+             ? std::max(detected_at,
+                        table->image.header.activation_time + timing::breaker_time + 5ms)
+             : detected_at;
+}
+
 }  // namespace
 
 void TargetTracker::add_committed_trip(const TripRecord& trip, TimePoint now) {
@@ -96,6 +105,7 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
   const bool trusts_telemetry =
       !record.id.is_test && (now < record.detected_at + get_final_report_delay() ||
                              !is_covered(registry_.get_log().get_events().back().table, record));
+  const TimePoint open_since = find_reclose_end(context_.get_history(), record.detected_at);
   // What a leader saw before this controller started.
   const EventPointer stored = context_.get_history().find_event(record.id);
   std::vector<FeederId> opened;
@@ -107,7 +117,7 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
       status = std::max(status, find_confirmed_status(siblings, feeder));
     }
     if (target.is_relayed || (stored && std::ranges::binary_search(stored->open_targets, feeder)) ||
-        (trusts_telemetry && context_.is_shown_open(feeder, record.detected_at))) {
+        (trusts_telemetry && context_.is_shown_open(feeder, open_since))) {
       status = TargetStatus::tripped;
     } else if (status < TargetStatus::unreachable && now >= target.deadlines.first_report_at) {
       const bool is_unreachable =

@@ -81,6 +81,22 @@ TEST_F(Provisioning, NodeAdoptsAnUnmarkedDataDirectoryAndRefusesAnotherDeploymen
   EXPECT_NO_THROW(claim_data_directory(config));
 }
 
+TEST_F(Provisioning, SubstationWithACopiedIdRefusesTheDataOfRenumberedFeeders) {
+  provision();
+  NodeConfig config = load_node_config(get_file(substation));
+  config.data_directory = directory.get_path();
+  claim_data_directory(config);
+  deployment += "2";
+  std::ranges::reverse(grid.feeders);
+  plan = load_plan(format_inventory_template(grid));
+  provision();
+  NodeConfig renumbered = load_node_config(get_file(substation));
+  renumbered.data_directory = config.data_directory;
+  renumbered.layout.deployment_id = config.layout.deployment_id;
+  EXPECT_KNOWN_BUG(
+      testing::Value([&] { claim_data_directory(renumbered); }, testing::Throws<InputError>()));
+}
+
 TEST_F(Provisioning, EveryNodeLoadsWhatWasPlanned) {
   provision();
   std::size_t feeder_count = 0;

@@ -7,6 +7,7 @@
 #include "arming/reporting/computed_image.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "controller/daemon/first_model.hpp"
 #include "field/daemon/daemon_program.hpp"
 #include "grid/grid_file.hpp"
 
@@ -47,7 +48,7 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
   const auto model = std::make_shared<const GridModel>(load_grid(config.grid_path));
   const auto deployed_path = config.grid_path.parent_path() / file_names::deployed_model;
   std::random_device entropy;
-  return {
+  ControllerSetup setup{
       .consensus = {.self = config.node.node.index,
                     .peer_count = config.node.layout.controller_count,
                     .seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
@@ -63,6 +64,8 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
               ? std::make_shared<const DeployedModel>(load_deployed_model(deployed_path))
               : nullptr,
       .is_pickup_dispatched = config.is_pickup_dispatched};
+  bind_data_to_first_model(config, *model);
+  return setup;
 }
 
 }  // namespace ras

@@ -1,0 +1,93 @@
+"""`rasctl init` is run again, and the old deployment_id is copied to keep the data."""
+
+import json
+import re
+import shutil
+import subprocess
+
+import pytest
+from cluster_support import wait_until
+from known_bugs import check_known_bug, known_bug
+from scheme_in_service import SchemeInService
+from upgrade_deployment import CONTROLLERS
+from upgrade_grid import make_grid
+
+ID_PATTERN = re.compile("deployment_id.*")
+
+
+@pytest.fixture
+def scheme(namespace, tmp_path):
+    """Stopped controllers, whose stored settings protect feeder 0."""
+    stopped = SchemeInService(namespace, tmp_path)
+    stopped.start_controllers()
+    stopped.run_rasctl("settings", "set", "protected_feeders=[0]")
+    stopped.stop_nodes(CONTROLLERS)
+    return stopped
+
+
+def provision_again(scheme, grid):
+    previous_root = scheme.root.rename(scheme.directory / "previous")
+    (scheme.directory / "grid.json").write_text(json.dumps(grid))
+    inputs = ["--grid", "grid.json", "--inventory", "inventory.toml"]
+    command = [scheme.bin_directory / "rasctl", "init", *inputs, "-o", scheme.root]
+    subprocess.run(command, cwd=scheme.directory, check=True, stdout=subprocess.DEVNULL)
+    for node in CONTROLLERS:
+        source, target = previous_root / "nodes" / node, scheme.root / "nodes" / node
+        id_line = ID_PATTERN.search((source / "scheme.toml").read_text())[0]
+        path = target / "scheme.toml"
+        path.write_text(ID_PATTERN.sub(id_line, path.read_text()))
+        (source / "data").rename(target / "data")
+    shutil.rmtree(previous_root)
+
+
+def is_start_refused(scheme):
+    config_path = scheme.root / "nodes/controller-0/node.toml"
+    log_path = scheme.directory / "start.log"
+    with log_path.open("w") as log:
+        command = [scheme.bin_directory / "ras-controller", "--config", config_path]
+        process = scheme.namespace.start_process(command, stdout=log, stderr=log)
+    wait_until(lambda: process.poll() is not None or '"started"' in log_path.read_text())
+    process.terminate()
+    return process.wait() == 2 and "first_grid.json" in log_path.read_text()
+
+
+def make_reordered_grid(kind):
+    grid = make_grid()
+    first, second = grid[kind][:2]
+    first["name"], second["name"] = second["name"], first["name"]
+    return grid
+
+
+def test_other_ids_are_refused_until_the_first_model_is_provisioned(scheme):
+    extended = make_grid()
+    extended["feeders"].append(extended["feeders"][0] | {"name": "Mill"})
+    for grid in [*map(make_reordered_grid, ["feeders", "zones", "contingencies"]), extended]:
+        provision_again(scheme, grid)
+        assert is_start_refused(scheme)
+    copy_path = scheme.root / "nodes/controller-0/data/first_grid.json"
+    provision_again(scheme, json.loads(copy_path.read_text()))
+    scheme.start_controllers()
+    assert scheme.read_document("/settings")["settings"]["protected_feeders"] == [0]
+
+
+def test_other_loads_and_names_keep_the_data(scheme):
+    grid = make_grid()
+    grid["feeders"][0] |= {"name": "Mill", "load_mw": 45}
+    provision_again(scheme, grid)
+    scheme.start_controllers()
+    assert scheme.read_document("/settings")["settings"]["protected_feeders"] == [0]
+
+
+def test_torn_copy_of_the_first_model_is_replaced(scheme):
+    (scheme.root / "nodes/controller-0/data/first_grid.json").write_text('{"format')
+    scheme.start_controllers()
+    scheme.stop_nodes(CONTROLLERS)
+    provision_again(scheme, make_reordered_grid("feeders"))
+    assert is_start_refused(scheme)
+
+
+@known_bug("the data of an earlier build does not record its first model")
+def test_other_ids_are_refused_on_data_of_an_earlier_build(scheme):
+    (scheme.root / "nodes/controller-0/data/first_grid.json").unlink(missing_ok=True)
+    provision_again(scheme, make_reordered_grid("feeders"))
+    check_known_bug(is_start_refused(scheme))

@@ -380,6 +380,29 @@ TEST_F(Telemetry, TopologyChangeRearmsTheTableAndIsAlarmed) {
   EXPECT_THAT(list_entry(after, {line}), IsEmpty());
 }
 
+TEST_F(Telemetry, ChangeOfServiceStateReplacesOnlyAPositionThatIsNoLongerReported) {
+  run_for(1s);
+  const std::uint32_t branch = model.contingencies[find_largest_line(compute())].element;
+  const std::uint32_t live_branch = branch == 0 ? 1 : 0;
+  run_for(5s, [&](PointSample& sample) {
+    return sample.point != PointId{PointKind::branch_from, branch} &&
+           sample.point != PointId{PointKind::branch_to, branch} &&
+           sample.point != PointId{PointKind::generator, 0} &&
+           sample.point.kind != PointKind::contingency;
+  });
+  GridModel successor = model;
+  successor.branches[branch].is_in_service = false;
+  successor.branches[live_branch].is_in_service = false;
+  successor.generators[0].is_in_service = false;
+  store.adopt_model(successor);
+  snapshot = store.take_snapshot(now);
+  EXPECT_FALSE(snapshot.branches[branch].is_closed);
+  EXPECT_FALSE(snapshot.generators[0].is_closed);
+  EXPECT_TRUE(snapshot.branches[live_branch].is_closed);
+  store.adopt_model(model);
+  EXPECT_TRUE(store.take_snapshot(now).branches[branch].is_closed);
+}
+
 TEST_F(Telemetry, NetworkThatDiffersFromTheModelIsAlarmed) {
   run_for(1s);
   model.branches[model.contingencies[find_largest_line(compute())].element].reactance_pu /= 3;

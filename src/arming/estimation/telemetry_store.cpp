@@ -310,13 +310,21 @@ TelemetryStore::TelemetryStore(const GridModel& model)
 
 void TelemetryStore::adopt_model(const GridModel& successor) {
   const TelemetryStore initial(successor);
+  const TelemetryStore previous(*model_);
+  const TimePoint live_since = std::ranges::max(heard_at_) - get_max_report_gap();
   for (std::size_t kind = 0; kind < points_.size(); ++kind) {
     points_[kind].resize(initial.points_[kind].size());
     for (std::size_t index = 0; index < points_[kind].size(); ++index) {
       PointRecord& record = points_[kind][index];
       record.scale = initial.points_[kind][index].scale;
       record.can_freeze = initial.points_[kind][index].can_freeze;
-      if (record.received_at == TimePoint{}) {
+      // A change of is_in_service is newer than a position that is no longer reported.
+      const bool is_superseded =
+          index < previous.points_[kind].size() &&
+          previous.points_[kind][index].is_closed != initial.points_[kind][index].is_closed &&
+          record.is_closed != initial.points_[kind][index].is_closed &&
+          record.position_at < live_since;
+      if (record.received_at == TimePoint{} || is_superseded) {
         record = initial.points_[kind][index];
       }
     }

@@ -78,6 +78,31 @@ TEST_F(ModelRequestTest, ACopyOfTheDeployedModelNeedsItsRenames) {
   EXPECT_EQ(format_grid(make_request().successor), format_grid(deployed));
 }
 
+TEST_F(ModelRequestTest, ARowWithAFeedersIdAndAnotherNameNeedsARename) {
+  model.feeders[3].name = "7";
+  std::string text = get_feeder_register().export_csv(model, make_default_settings(model));
+  files.feeders_file = write_file("feeders.csv", text);
+  model.feeders[3].name = "007";
+  EXPECT_THAT(
+      [&] { make_request(); },
+      ThrowsMessage<InputError>(HasSubstr("feeders.csv:5: feeder is '7', but feeder 3 is '007'")));
+  files.renames = {"feeder:3=7"};
+  EXPECT_EQ(make_request().successor.feeders.size(), model.feeders.size());
+  files.renames.clear();
+  write_file("feeders.csv", text.replace(text.find("\n3,7,"), 2, "\n"));
+  EXPECT_TRUE(make_request().successor.feeders[3].is_retired);
+}
+
+TEST_F(ModelRequestTest, ARegisterThatWasRenumberedAfterADeletionRetiresOneFeeder) {
+  GridModel listed = model;
+  listed.feeders.erase(listed.feeders.begin());
+  files.feeders_file = write_file(
+      "feeders.csv", get_feeder_register().export_csv(listed, make_default_settings(listed)));
+  const GridModel successor = make_request().successor;
+  EXPECT_TRUE(successor.feeders.front().is_retired);
+  EXPECT_EQ(std::ranges::count(successor.feeders, true, &Feeder::is_retired), 1);
+}
+
 TEST_F(ModelRequestTest, ACaseAloneDiscardsNoFeederRegister) {
   commission_from_case();
   for (Feeder& feeder : model.feeders) {

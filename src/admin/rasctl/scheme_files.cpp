@@ -1,8 +1,11 @@
 #include "admin/rasctl/scheme_files.hpp"
 
+#include <map>
 #include <numeric>
+#include <set>
 
 #include "admin/rasctl/grid_replacement.hpp"
+#include "grid/change/model_merge.hpp"
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
 
@@ -38,6 +41,40 @@ void check_registered_load(const std::string& path, const GridModel& source,
     throw InputError("{}: substation '{}' has no feeder, but {:.1f} MW of load in the case; {}",
                      path, source.substations[largest - unlisted_mw.begin()].name, *largest,
                      remedy);
+  }
+}
+
+/// Feeders are recognized by name, so a row with a feeder's id and another name would retire that
+/// feeder, and add one that its substation cannot operate.
+void refuse_renamed_rows(const CsvTable& table, const GridModel& current,
+                         const GridModel& proposed) {
+  const IdMaps ids = match_models(current, proposed);
+  const auto get_substation = [&](FeederId index) {
+    return ids.substations[proposed.get_feeder_substation(index)];
+  };
+  std::map<std::string, FeederId, std::less<>> omitted_feeders;
+  for (FeederId id = 0; id < current.feeders.size(); ++id) {
+    if (!current.feeders[id].is_retired) {
+      omitted_feeders.emplace(std::to_string(id), id);
+    }
+  }
+  std::set<SubstationId> extended_substations;
+  for (FeederId index = 0; index < ids.feeders.size(); ++index) {
+    if (omitted_feeders.erase(std::to_string(ids.feeders[index])) == 0) {
+      extended_substations.insert(get_substation(index));
+    }
+  }
+  for (FeederId index = 0; index < ids.feeders.size(); ++index) {
+    const CsvRow& row = table.get_rows()[index];
+    const auto omitted = omitted_feeders.find(table.get_text(row, "id"));
+    if (omitted != omitted_feeders.end() && extended_substations.contains(get_substation(index)) &&
+        current.get_feeder_substation(omitted->second) == get_substation(index)) {
+      table.throw_error(row, "feeder",
+                        fmt::format("but feeder {0} is '{1}'; correct the name, or give --rename "
+                                    "\"feeder:{0}={2}\", or clear the id if it is another feeder",
+                                    omitted->second, current.feeders[omitted->second].name,
+                                    proposed.feeders[index].name));
+    }
   }
 }
 
@@ -86,6 +123,7 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
   validate_grid(grid);
   if (!files.feeders_file.empty()) {
     if (!base.buses.empty()) {
+      refuse_renamed_rows(tables.front().second, base, grid);
       keep_feeder_values(is_json_grid(files.grid_file) ? imported.model : base,
                          &tables.front().second, grid);
     }

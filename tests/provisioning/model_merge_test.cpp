@@ -54,6 +54,25 @@ TEST_F(ModelMerge, AFeederThatMovesGetsANewIdAndItsOldOneWhenItReturns) {
   }
 }
 
+TEST(ModelMatch, ASubstationWithARetiredOnesNameKeepsItsOwnElements) {
+  GridModel current{.zones = {{"Zone"}},
+                    .substations = {{"City"}, {"City"}},
+                    .buses = {{0}, {1}},
+                    .feeders = {{"Mill", 0}, {"Dock", 0}, {"Mill", 1}}};
+  current.substations[0].is_retired = true;
+  current.feeders[0].is_retired = current.feeders[1].is_retired = true;
+  GridModel proposed = current;
+  proposed.feeders = {{"Dock", 1}};
+  EXPECT_EQ(match_models(current, proposed).feeders, IdMap{3});
+  proposed.feeders = {{"Mill", 1}, {"Dock", 1}};
+  EXPECT_EQ(match_models(current, proposed).feeders, (IdMap{2, 3}));
+  const GridModel without_retired{.zones = {{"Zone"}},
+                                  .substations = {{"City"}},
+                                  .buses = {{0}},
+                                  .feeders = {{"Mill", 0}, {"Dock", 0}}};
+  EXPECT_EQ(match_models(current, without_retired).feeders, (IdMap{2, 3}));
+}
+
 TEST_F(ModelMerge, ARetiredSubstationTakesItsEquipmentAndItsDetectorsAlong) {
   const SubstationId substation = model.detector_sites.front();
   proposed.substations[substation].is_retired = true;

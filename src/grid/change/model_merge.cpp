@@ -18,22 +18,61 @@ concept Retirable = requires(Element element) {
   element.is_retired;
 };
 
-/// describe(model, element) identifies an element. Those with one description match by position.
+/// The substations that an element is at.
+template <typename Element>
+std::vector<SubstationId> list_substations(const GridModel& model, const Element& element) {
+  if constexpr (std::is_same_v<Element, Branch>) {
+    return {model.buses[element.from_bus].substation, model.buses[element.to_bus].substation};
+  } else if constexpr (std::is_same_v<Element, Feeder> || std::is_same_v<Element, Generator>) {
+    return {model.buses[element.bus].substation};
+  } else if constexpr (std::is_same_v<Element, Bus>) {
+    return {element.substation};
+  } else if constexpr (std::is_same_v<Element, SubstationId>) {
+    return {element};
+  } else {
+    return {};
+  }
+}
+
+/// An element is identified by describe(model, element), and by the IDs of its substations, whose
+/// names can repeat. Those that are equal in both match by position.
 template <typename Element>
 IdMap match_elements(const GridModel& current, const GridModel& proposed,
-                     std::vector<Element> GridModel::*list, const auto& describe) {
+                     const IdMap& substation_ids, std::vector<Element> GridModel::*list,
+                     const auto& describe) {
   struct Candidates {
     IdMap ids;
     std::size_t matched_count = 0;
+    std::size_t listed_count = 0;
   };
-  std::map<std::string, Candidates> groups;
+  std::map<std::pair<std::string, std::vector<SubstationId>>, Candidates> groups;
   std::uint32_t next_id = 0;
   for (const Element& element : current.*list) {
-    groups[fold_name(describe(current, element))].ids.push_back(next_id++);
+    groups[{fold_name(describe(current, element)), list_substations(current, element)}]
+        .ids.push_back(next_id++);
+  }
+  std::vector<Candidates*> listed_groups;
+  for (const Element& element : proposed.*list) {
+    std::vector<SubstationId> substations = list_substations(proposed, element);
+    for (SubstationId& substation : substations) {
+      substation = substation_ids[substation];
+    }
+    listed_groups.push_back(&groups[{fold_name(describe(proposed, element)), substations}]);
+    ++listed_groups.back()->listed_count;
   }
   IdMap result;
-  for (const Element& element : proposed.*list) {
-    auto& [ids, matched_count] = groups[fold_name(describe(proposed, element))];
+  for (Candidates* const group : listed_groups) {
+    auto& [ids, matched_count, listed_count] = *group;
+    if constexpr (std::is_same_v<Element, Substation>) {
+      // A model can omit a retired substation whose name another one has taken.
+      const auto is_retired_id = [&](SubstationId id) {
+        return current.substations[id].is_retired;
+      };
+      if (matched_count == 0 &&
+          listed_count + std::ranges::count_if(ids, is_retired_id) == ids.size()) {
+        std::erase_if(ids, is_retired_id);
+      }
+    }
     result.push_back(matched_count < ids.size() ? ids[matched_count++] : next_id++);
   }
   if constexpr (Retirable<Element>) {
@@ -147,10 +186,10 @@ GridModel make_successor(const GridModel& current, const IdMaps& ids, GridModel 
 }  // namespace
 
 IdMaps match_models(const GridModel& current, const GridModel& proposed) {
-  const auto match = [&](auto list, const auto& describe) {
-    return match_elements(current, proposed, list, describe);
-  };
   IdMaps ids;
+  const auto match = [&](auto list, const auto& describe) {
+    return match_elements(current, proposed, ids.substations, list, describe);
+  };
   ids.zones =
       match(&GridModel::zones, [](const GridModel&, const Zone& zone) { return zone.name; });
   ids.substations = match(&GridModel::substations, [](const GridModel&, const Substation& item) {

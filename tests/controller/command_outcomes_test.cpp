@@ -134,6 +134,25 @@ TEST_F(CommandOutcomes, RestorationWithABreakerThatStaysOpenIsPartialUntilItClos
   EXPECT_NEAR(get_outcome().actual_mw, shed_mw, 0.05 * shed_mw);
 }
 
+TEST_F(CommandOutcomes, LaterActionsEndNeitherTheAlarmNorTheTrackingOfACommand) {
+  jammed_feeders = {complete_manual_shed().front()};
+  start_command(RestoreFeeders{});
+  execute_orders_for(17s);
+  ASSERT_TRUE(has_alarm(0, alarm_names::command_failed));
+  ASSERT_TRUE(has_alarm(0, alarm_names::node_silent));
+  const auto alarms = get_view(0)->alarms;
+  const AcknowledgeAlarm acknowledgement{
+      std::ranges::find(*alarms, alarm_names::node_silent, &Alarm::name)->get_key()};
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_EQ(execute(get_leader(), acknowledgement).status, CommandStatus::committed);
+  }
+  EXPECT_TRUE(has_alarm(0, alarm_names::command_failed));
+  jammed_feeders.clear();
+  execute_orders_for(4s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_FALSE(has_alarm(0, alarm_names::command_failed));
+}
+
 TEST_F(CommandOutcomes, RestorationThatWasRequestedBeforeAnEventIsRefused) {
   const std::uint32_t follower = get_follower();
   nodes[follower].is_cut_from_peers = true;

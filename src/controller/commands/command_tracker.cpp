@@ -15,14 +15,13 @@
 namespace ras {
 namespace {
 
-constexpr std::size_t reviewed_action_count = 256;
 /// A manual shed has completed with this share of the requested load.
 constexpr double min_completed_share = 0.95;
 /// Twice a substation's longest interval between repeats of a confirmation.
 constexpr Duration confirmation_timeout = 4s;
 
 auto view_recent_commands(const History& history) {
-  return history.actions | std::views::reverse | std::views::take(reviewed_action_count) |
+  return history.actions | std::views::reverse |
          std::views::filter([](const auto& action) { return action->field_command.has_value(); });
 }
 
@@ -317,18 +316,26 @@ void CommandTracker::advance(TimePoint now) {
 
 void add_command_alarms(const ControllerContext& context, std::vector<Alarm>& alarms) {
   // A restoration whose feeders a later one has taken over raises no alarm of its own.
-  std::vector<FeederId> later_restored;
+  std::vector<std::span<const FeederId>> later_restorations;
+  const auto is_taken_over = [&](FeederId feeder) {
+    return std::ranges::any_of(later_restorations | std::views::reverse, [&](auto feeders) {
+      return std::ranges::binary_search(feeders, feeder);
+    });
+  };
   for (const auto& action : view_recent_commands(context.get_history())) {
     const CommandOutcome& outcome = action->field_command->outcome;
     if (action->field_command->kind == FieldCommandKind::restoration) {
-      const bool is_superseded = std::ranges::includes(
-          later_restored, subtract_feeders(action->result.feeders, outcome.operated_feeders));
-      if (!std::ranges::includes(later_restored, action->result.feeders)) {
-        later_restored = unite_feeders(later_restored, action->result.feeders);
-      }
-      if (is_superseded) {
+      const bool is_resolved =
+          outcome.state == CommandState::completed ||
+          std::ranges::all_of(subtract_feeders(action->result.feeders, outcome.operated_feeders),
+                              is_taken_over);
+      later_restorations.emplace_back(action->result.feeders);
+      if (is_resolved) {
         continue;
       }
+    }
+    if (outcome.state == CommandState::completed && outcome.jammed_feeders.empty()) {
+      continue;
     }
     const std::string subject = fmt::format("command:{}", action->field_command->id);
     if (outcome.state != CommandState::in_progress && outcome.state != CommandState::completed) {

@@ -9,7 +9,8 @@ namespace ras {
 namespace {
 
 constexpr Duration manual_shed_life = 3s;
-constexpr std::size_t max_alarm_acknowledgement_count = 1024;
+/// Each is an action, so the acknowledgement of a command's alarm outlives the command.
+constexpr std::size_t max_alarm_acknowledgement_count = RetentionLimits{}.action_count;
 constexpr std::size_t max_refusal_count = 4096;
 
 FieldCommand start_field_command(const CommitOperatorRequest& command, std::uint64_t id) {

@@ -16,6 +16,8 @@ namespace {
 
 /// A controller that has just started has not heard everyone yet, which is no alarm.
 constexpr Duration alarm_grace = 10s;
+/// A tick that is this late follows a pause, in which the controller has heard nothing.
+constexpr Duration min_pause = 1s;
 /// An election that succeeds within this time is no alarm.
 constexpr Duration election_grace = 3s;
 constexpr Duration rate_window = 1s;
@@ -163,6 +165,10 @@ ControllerOutput Controller::take_output(Duration monotonic) {
   exchange_with_consensus(monotonic, output);
   const bool is_slow_tick = monotonic >= slow_tick_at_;
   if (is_slow_tick) {
+    if (monotonic >= std::max(slow_tick_at_, started_at_) + min_pause) {
+      resumed_at_ = monotonic;
+      alarm_updates_.reset();
+    }
     slow_tick_at_ = monotonic + ticks::slow - now.time_since_epoch() % ticks::slow;
     run_slow_tick(monotonic, output);
   }
@@ -293,7 +299,9 @@ bool Controller::is_armed(TimePoint now) const {
 
 void Controller::update_alarms(Duration monotonic) {
   const TimePoint now = get_time(monotonic);
-  view_.status.is_starting = monotonic < started_at_ + alarm_grace;
+  const bool is_resuming =
+      resumed_at_ > started_at_ && monotonic < resumed_at_ + FieldMonitor::silence_time;
+  view_.status.is_starting = monotonic < started_at_ + alarm_grace || is_resuming;
   std::vector<Alarm> alarms;
   if (consensus_.leader) {
     leader_known_at_ = monotonic;
@@ -306,7 +314,7 @@ void Controller::update_alarms(Duration monotonic) {
     if (!is_armed(now)) {
       add_alarm(alarms, alarm_names::table_stale, "", "no committed version is within its life");
     }
-  } else if (monotonic >= started_at_ + FieldMonitor::silence_time) {
+  } else if (monotonic >= resumed_at_ + FieldMonitor::silence_time) {
     // A lost site leaves its contingencies unprotected, so its alarm has no grace period.
     add_field_alarms(*model_, field_monitor_.get_health(), now, alarms);
     std::erase_if(alarms,
@@ -363,6 +371,10 @@ void Controller::update_alarms(Duration monotonic) {
     }
     rollout_.add_alarms(field_monitor_.get_health(), view_.status.pending_step, alarms);
   }
+  if (is_resuming) {
+    // An alarm that is only withheld must not clear, which would end its acknowledgement.
+    std::ranges::copy(*alarm_manager_.get_alarms(), std::back_inserter(alarms));
+  }
   alarm_manager_.update(std::move(alarms), now, monotonic);
 }
 
@@ -396,7 +408,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
     view_.field = std::make_shared<const FieldHealth>(field_monitor_.get_health());
   }
   status.is_field_unknown =
-      monotonic < started_at_ + FieldMonitor::silence_time && view_.field->has_silent_node();
+      monotonic < resumed_at_ + FieldMonitor::silence_time && view_.field->has_silent_node();
   view_.accounts = context_.accounts;
   view_.alarms = alarm_manager_.get_alarms();
   view_.grid_snapshot = scheduler_.get_latest_snapshot();

@@ -170,6 +170,8 @@ class Controller {
   /// Random. It names the history if this controller commits the first version.
   const raft::HistoryId proposed_history_id_;
   const Duration started_at_;
+  /// The end of the latest pause of the process, or else its start.
+  Duration resumed_at_ = started_at_;
   NodeClock clock_;
   raft::Node raft_;
   raft::Status consensus_;

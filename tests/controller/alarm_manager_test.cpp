@@ -37,6 +37,27 @@ TEST_F(Alarms, AcknowledgementSurvivesARollingRestart) {
   }
 }
 
+TEST_F(Alarms, PauseOfAControllerNeitherRaisesNorClearsAnAlarm) {
+  const std::uint32_t follower = get_follower();
+  const auto list_alarm_keys = [&] {
+    std::set<std::string> keys;
+    std::ranges::transform(*get_view(follower)->alarms, std::inserter(keys, keys.end()),
+                           &Alarm::get_key);
+    return keys;
+  };
+  const auto expected_keys = list_alarm_keys();
+  auto paused = std::move(nodes[follower].controller);
+  run_for(12100ms);
+  nodes[follower].controller = std::move(paused);
+  for (Duration elapsed{}; elapsed < 6s; elapsed += 10ms) {
+    run_for(10ms);
+    ASSERT_EQ(list_alarm_keys(), expected_keys) << elapsed.count();
+  }
+  do_detectors_acknowledge = false;
+  run_for(5s);
+  EXPECT_TRUE(has_alarm(follower, alarm_names::detector_site_lost));
+}
+
 TEST_F(Alarms, NewElementIsUnacknowledgedAndStaysSoThroughRestarts) {
   const TimePoint raised_at = get_alarm(1).raised_at;
   silent_substations = {1, 2};

@@ -34,6 +34,18 @@ TEST(CsvTable, ReadsWhatSpreadsheetsSave) {
   }
 }
 
+TEST(CsvTable, SkipsATitleWithQuotationMarks) {
+  for (const std::string title : {"Feeders \"Winter 2027\"\n\n",
+                                  "\"Winter\" feeders\r\n19\" rack\r\n", "Feeders\n\"Winter\n"}) {
+    EXPECT_EQ(read_rows(title + "feeder;load_mw\n\"Mill; A\";2"),
+              (std::vector<Row>{{"Mill; A", 2, false}}));
+    EXPECT_THAT([&] { read_rows(title + "feeder,load_mw\nMill,1\nDo\"ck,2"); },
+                throws_input_error("a.csv:5: a quotation mark is unbalanced"));
+  }
+  EXPECT_THAT([] { read_rows("Title\n\"feeder,load_mw\nMill,1"); },
+              throws_input_error("a quotation mark on line 2"));
+}
+
 TEST(CsvTable, NamesTheLineAndTheCause) {
   const std::vector<std::pair<std::string_view, std::string>> cases = {
       {"", "a.csv: no row is a header"},

@@ -80,24 +80,28 @@ std::string decode_text(std::string bytes, const std::string& encoding,
   return text;
 }
 
-CsvRows split_rows(std::string_view text, char delimiter) {
+CsvRows split_rows(std::string_view text, char delimiter, std::size_t first_line) {
   text.remove_prefix(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0);
   csv_parser parser{};
   csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   csv_set_delim(&parser, delimiter);
-  RowCollector collector;
+  RowCollector collector{.row = {first_line, {}}, .next_line = first_line};
+  std::string_view remaining_text;
   bool is_valid = true;
   // libcsv counts no lines, so it is given one at a time.
   while (is_valid && !text.empty()) {
     const std::string_view line = get_first_line(text);
     text.remove_prefix(line.size());
-    ++collector.next_line;
+    if (collector.next_line++ == collector.row.line) {
+      remaining_text = text;
+    }
     is_valid = csv_parse(&parser, line.data(), line.size(), RowCollector::add_cell,
                          RowCollector::end_row, &collector) == line.size();
   }
   if (!is_valid ||
       csv_fini(&parser, RowCollector::add_cell, RowCollector::end_row, &collector) != 0) {
     collector.result.malformed_line = collector.row.line;
+    collector.result.remaining_text = remaining_text;
   }
   csv_free(&parser);
   return std::move(collector.result);

@@ -13,9 +13,11 @@ struct CsvRows {
   std::vector<CsvRow> rows;
   /// The line of the first row whose quotes are unbalanced; rows ends before it.
   std::optional<std::size_t> malformed_line;
+  /// The part of the text that follows malformed_line.
+  std::string_view remaining_text;
 };
 
-/// Omits empty rows.
-CsvRows split_rows(std::string_view text, char delimiter);
+/// Omits empty rows. first_line is the number of the line that text starts with.
+CsvRows split_rows(std::string_view text, char delimiter, std::size_t first_line = 1);
 
 }  // namespace ras

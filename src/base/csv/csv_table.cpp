@@ -22,6 +22,8 @@ namespace ras {
 namespace {
 
 constexpr std::size_t min_matched_column_count = 2;
+/// Bounds how often a file is split again after a malformed line.
+constexpr std::size_t max_title_line_count = 100;
 
 /// "Load (MW)" and "load_mw" both become "loadmw".
 std::string fold_header(std::string_view header) {
@@ -143,10 +145,18 @@ CsvTable CsvTable::load(const std::filesystem::path& path, const std::string& en
 
 CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const CsvColumn> columns)
     : file_name_(std::move(file_name)) {
+  const auto is_header_row = [&](const CsvRow& row) { return is_header(row, columns); };
+  // The first line that no delimiter gets past, or SIZE_MAX.
+  std::size_t malformed_line = 0;
   for (const char delimiter : {',', ';', '\t', '|'}) {
     CsvRows split = split_rows(text, delimiter);
-    const auto header = std::ranges::find_if(
-        split.rows, [&](const CsvRow& row) { return is_header(row, columns); });
+    malformed_line = std::max(malformed_line, split.malformed_line.value_or(SIZE_MAX));
+    // A title above the header is free text, with any quotation marks.
+    while (split.malformed_line && *split.malformed_line <= max_title_line_count &&
+           std::ranges::none_of(split.rows, is_header_row)) {
+      split = split_rows(split.remaining_text, delimiter, *split.malformed_line + 1);
+    }
+    const auto header = std::ranges::find_if(split.rows, is_header_row);
     if (header == split.rows.end()) {
       continue;
     }
@@ -166,8 +176,12 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const
   std::vector<std::string_view> names;
   std::ranges::transform(columns, std::back_inserter(names),
                          [](const CsvColumn& column) { return column.front(); });
-  throw InputError("{}: no row is a header with at least two of the columns {}", file_name_,
-                   fmt::join(names, ", "));
+  throw InputError(
+      "{}: no row is a header with at least two of the columns {}{}", file_name_,
+      fmt::join(names, ", "),
+      malformed_line == SIZE_MAX
+          ? ""
+          : fmt::format("; a quotation mark on line {} is unbalanced", malformed_line));
 }
 
 void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> columns) {

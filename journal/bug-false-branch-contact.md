@@ -13,7 +13,9 @@ its control: 25 MW and 128%, alarmed beforehand, because the frequency of that 6
 **A constant meter.** At first such a supply's false contact was still believed, since its meter looks like a frozen one after a
 real opening. Other devices tell the two apart. The contact is now overruled after 1.2 s if the relays read closed and agree with
 the meter, or after 3.5 s if both the bus and the grid lack that output. `FalseContactOfASupplyWithAConstantMeterIsOverruled` and
-`FlowsOverruleTheFalseContactOfASupplyWithoutRelays` failed without it.
+`FlowsOverruleTheFalseContactOfASupplyWithoutRelays` failed without it. An independent tester of the fixes (a model) then showed that
+filtered meters decay together and pass the second check, so it also needs a meter that is not decaying
+(`FilteredMetersDoNotOverruleTheOpeningOfASupplyWithoutRelays`).
 
 **Regression.** An independent tester of the fixes (a model) showed that meters with a 2 s filter overruled a real opening for 7
 s, so that a parallel line shed nothing. A reading that falls by over 0.5% between samples no longer counts

@@ -1,3 +1,5 @@
+#include <map>
+
 #include "base/doubtful_position.hpp"
 #include "tests/arming/telemetry_fixture.hpp"
 
@@ -85,10 +87,13 @@ TEST_F(CrossChecks, DetectorWithoutAValueDoesNotEraseItsPartnersValue) {
 
 TEST_F(CrossChecks, FalseContactOfASupplyWithAConstantMeterIsOverruled) {
   run_for(1s);
-  run_for(2s, force_open_contact(link, true));
-  EXPECT_TRUE(snapshot.generators[link].is_closed);
-  expect_true_output(link);
-  EXPECT_THAT(snapshot.alarms, has_alarm(ArmingAlarmKind::telemetry_invalid));
+  const Fault fault = force_open_contact(link, true);
+  for (const Duration duration : {2s, 5s}) {
+    run_for(duration, fault);
+    EXPECT_TRUE(snapshot.generators[link].is_closed);
+    expect_true_output(link);
+    EXPECT_THAT(snapshot.alarms, has_alarm(ArmingAlarmKind::telemetry_invalid));
+  }
 }
 
 TEST_F(CrossChecks, FlowsOverruleTheFalseContactOfASupplyWithoutRelays) {
@@ -103,6 +108,23 @@ TEST_F(CrossChecks, FrozenSupplyMeterDoesNotOverruleARealOpening) {
   simulation.trip_element(0);
   for (int count = 0; count < 60; ++count) {
     run_for(250ms, faults.at(count / 30));
+    ASSERT_FALSE(snapshot.generators[link].is_closed) << count;
+  }
+}
+
+TEST_F(CrossChecks, FilteredMetersDoNotOverruleTheOpeningOfASupplyWithoutRelays) {
+  std::map<std::pair<PointKind, std::uint32_t>, float> filtered_values;
+  const Fault filter_meters = [&](PointSample& sample) {
+    float& value =
+        filtered_values.try_emplace({sample.point.kind, sample.point.index}, sample.value)
+            .first->second;
+    sample.value = value = 0.9F * value + 0.1F * sample.value;
+    return sample.point.kind != PointKind::contingency;
+  };
+  run_for(1s, filter_meters);
+  simulation.trip_element(0);
+  for (int count = 0; count < 40; ++count) {
+    run_for(250ms, filter_meters);
     ASSERT_FALSE(snapshot.generators[link].is_closed) << count;
   }
 }
@@ -221,6 +243,51 @@ TEST_F(CrossChecks, FlowsOpenALineWithNoPositionAndNoRelayUntilItCarriesPowerAga
   simulation.restore_element(line);
   run_for(500ms, hide_position);
   EXPECT_TRUE(snapshot.branches[branch].is_closed);
+}
+
+TEST_F(CrossChecks, BranchWhoseOpenEndIsNoLongerMeasuredStaysOpenUntilItCarriesPower) {
+  bool is_from_end_valid = true;
+  const Fault open_from_end = [&](PointSample& sample) {
+    sample.is_closed |= sample.point == PointId{PointKind::branch_to, branch};
+    sample.is_valid = is_from_end_valid || sample.point != PointId{PointKind::branch_from, branch};
+    return sample.point.kind != PointKind::contingency;
+  };
+  simulation.trip_element(line);
+  run_for(10s, open_from_end);
+  is_from_end_valid = false;
+  for (int count = 0; count < 40; ++count) {
+    run_for(250ms, open_from_end);
+    ASSERT_FALSE(snapshot.branches[branch].is_closed) << count;
+  }
+  simulation.restore_element(line);
+  run_for(500ms, open_from_end);
+  EXPECT_TRUE(snapshot.branches[branch].is_closed);
+}
+
+// Each substation reports once a second, at one of four phases.
+TEST_F(CrossChecks, SnapshotJustAfterALargeRecloseUnderstatesNoLoss) {
+  const auto switch_feeders = [&](bool is_closed) {
+    for (FeederId feeder = 0; feeder < model.feeders.size(); feeder += 3) {
+      simulation.set_feeder_closed(feeder, is_closed);
+    }
+  };
+  run_for(1s);
+  switch_feeders(false);
+  run_for(60s);
+  switch_feeders(true);
+  for (std::uint32_t phase = 0; phase < 8; ++phase) {
+    run_for(250ms, [&](PointSample& sample) {
+      return *find_point_substation(model, sample.point) % 4 == phase % 4;
+    });
+    const ComputedTable computed = compute({.includes_combinations = false});
+    for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+      if (const Contingency& unit = model.contingencies[id]; unit.kind != ContingencyKind::line) {
+        EXPECT_GT(computed.table.common.contingencies[id].power_kw / 1000.0,
+                  0.9 * simulation.get_flows().generator_output_mw[unit.element])
+            << "contingency " << id << ", phase " << phase;
+      }
+    }
+  }
 }
 
 TEST_F(CrossChecks, MetersThatAreStuckAtZeroOpenNoBranch) {

@@ -103,7 +103,7 @@ void ControllerCluster::send_telemetry(SubstationId substation) {
   static const auto points = list_substation_points(model);
   Telemetry telemetry;
   for (const PointId point : points[substation]) {
-    telemetry.samples.push_back(grid.measure_point(point));
+    edit_sample(telemetry.samples.emplace_back(grid.measure_point(point)));
   }
   for (const Node& node : nodes) {
     if (node.controller && !node.is_cut_from_field && !silent_substations.contains(substation)) {

@@ -102,6 +102,8 @@ class ControllerCluster : public testing::Test {
   /// Each is a sender and a recipient among the controllers.
   std::set<std::pair<std::uint32_t, std::uint32_t>> cut_links;
   std::set<SubstationId> silent_substations;
+  /// Changes each measurement before it is sent.
+  std::function<void(PointSample&)> edit_sample = [](PointSample& /*sample*/) {};
   std::vector<FeederId> targets;
   /// Whether every detector reports the newest table every 250 ms.
   bool do_detectors_acknowledge = false;

@@ -30,6 +30,19 @@ TEST_F(OrderSettings, RevisionIsNotInUseWhileAnEventIsOpenAgainstAnEarlierTable)
   EXPECT_EQ(find_table_in_use(*get_view(get_leader()))->settings_revision, 1);
 }
 
+TEST_F(OrderSettings, PrioritiesThatAreInUseAfterAnEventChooseTheShed) {
+  do_detectors_acknowledge = true;
+  run_for(4s);
+  shed_for(model.contingencies.size() - 1);
+  change_settings([](Settings& settings) { std::ranges::reverse(settings.zone_priorities); });
+  run_until([&] { return is_revision_fully_used(*get_view(get_leader()), 1); });
+  const ComputedTable table = decode_stored_table(*find_table_in_use(*get_view(get_leader())));
+  const std::vector<FeederId> entry =
+      get_entry(table.table, {}, table.table.common.balance_headroom + 1);
+  ASSERT_EQ(entry.size(), 1);
+  EXPECT_EQ(model.get_feeder_zone(entry[0]), model.zones.size() - 1);
+}
+
 TEST_F(OrderSettings, RestartedControllersKnowTheLoadsOfShedFeeders) {
   do_detectors_acknowledge = true;
   grid.step_load(-40);

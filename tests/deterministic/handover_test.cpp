@@ -38,7 +38,7 @@ step = [
 }
 
 // The controllers hear neither the loss nor its zone before the snapshot at 2.6 s, and the
-// frequency does not show it yet. That table covers the loss, and grants the headroom again.
+// frequency does not show it yet. A table of that snapshot would grant the headroom again.
 TEST(Handover, TableGrantsNoHeadroomThatAnUnheardLossHasUsed) {
   SimulatedRun run = simulate_small_scenario(R"(
 duration_s = 9
@@ -56,7 +56,11 @@ step = [
       shed_mw += command.at("load_mw").get<double>();
     }
   }
+  ASSERT_GT(lost_mw, 50);
   EXPECT_GE(shed_mw, 0.75 * lost_mw);
+  for (const auto& sample : run.records["frequency"]) {
+    ASSERT_GT(sample.at("frequency_hz").get<double>(), 49.0);
+  }
 }
 
 // The first loss is 10 ms after a snapshot. The restarted site and substations must ask for it, or

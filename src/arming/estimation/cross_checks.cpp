@@ -66,6 +66,11 @@ std::vector<float> sum_bus_outflows(const GridModel& model, std::span<const Poin
   return outflows_mw;
 }
 
+/// A filtered meter decays after a real opening.
+bool is_decaying(const PointRecord& record) {
+  return record.measured_at - record.open_value_fell_at <= get_max_report_gap();
+}
+
 bool has_power_while_open(const PointRecord& record, const PointState& state) {
   return !state.is_closed && !record.is_closed && state.is_trusted &&
          std::isfinite(record.open_value) && is_carrying_power(record, record.open_value);
@@ -123,8 +128,7 @@ void overrule_false_contacts(const GridModel& model, const TelemetryStore& store
       // A supply can follow a flat schedule, and its relays have contacts of their own.
       return element.kind == ElementKind::generator &&
              is_confirmed_by_relays(other, record.open_value, snapshot.time) &&
-             other->received_at > settled_at &&
-             record.measured_at - record.open_value_fell_at > get_max_report_gap();
+             other->received_at > settled_at && !is_decaying(record);
     };
     if (std::ranges::any_of(others, is_confirmed_by)) {
       overrule_contact(record, element, state);
@@ -147,7 +151,7 @@ void overrule_false_contacts(const GridModel& model, const TelemetryStore& store
   for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
     const PointRecord& meter = *store.find_point({PointKind::generator, index});
     // By then no trusted measurement is from before a real opening.
-    if (has_power_while_open(meter, snapshot.generators[index]) &&
+    if (has_power_while_open(meter, snapshot.generators[index]) && !is_decaying(meter) &&
         snapshot.time - meter.closed_at > get_max_value_age() &&
         (supply_relays[index] == nullptr || supply_relays[index]->is_closed) &&
         is_output_missing(model, from_ends, to_ends, snapshot, index, meter.open_value)) {

@@ -195,6 +195,14 @@ bool is_superseded_relay_sample(const PointRecord& record, const PointSample& sa
          (sample.is_closed != record.is_closed || (sample.value == 0 && record.value != 0));
 }
 
+/// Whether a branch end was open when it was last measured, and no power at the far end refutes
+/// that.
+bool is_still_open(const PointState& end, const PointState& far_end,
+                   const PointRecord& far_record) {
+  return !end.is_trusted && !end.is_closed && far_end.is_closed &&
+         !is_carrying_power(far_record, far_end.mw);
+}
+
 /// Whether the record shows a loss of supply from which the frequency may not have recovered.
 bool is_unrecovered_loss(const GridModel& model, const PointRecord& record, TimePoint now) {
   return !record.is_closed &&
@@ -502,8 +510,11 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   const bool is_frequency_unknown = std::ranges::none_of(frequencies, &PointState::is_trusted);
   overrule_false_contacts(*model_, *this, from_ends, to_ends, snapshot);
   for (std::uint32_t branch = 0; branch < from_ends.size(); ++branch) {
-    if (find_point({PointKind::branch_from, branch})->is_inferred_open &&
-        find_point({PointKind::branch_to, branch})->is_inferred_open) {
+    const PointRecord& from_end = *find_point({PointKind::branch_from, branch});
+    const PointRecord& to_end = *find_point({PointKind::branch_to, branch});
+    if ((from_end.is_inferred_open && to_end.is_inferred_open) ||
+        is_still_open(from_ends[branch], to_ends[branch], to_end) ||
+        is_still_open(to_ends[branch], from_ends[branch], from_end)) {
       from_ends[branch] = to_ends[branch] = {.is_closed = false, .is_trusted = false};
     }
   }

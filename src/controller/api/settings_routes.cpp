@@ -30,8 +30,7 @@ void add_rollout(const ControllerView& view, std::uint64_t revision, Json& docum
   const std::size_t pending_count = is_latest ? count_pending_substations(view, revision) : 0;
   document["pending_substation_count"] = pending_count;
   if (revision == active_revision) {
-    const bool may_use_older =
-        active && find_oldest_usable_table(view)->settings_revision < revision;
+    const bool may_use_older = active && !is_revision_fully_used(view, revision);
     document["state"] = pending_count == 0 && !may_use_older ? "in_force" : "partial";
   } else {
     document["state"] = revision > active_revision ? "pending" : "superseded";

@@ -53,6 +53,29 @@ void add_event_imbalances(const ControllerContext& context, const EventLog& log,
   }
 }
 
+/// An event sheds for a supply's whole output. What it still delivers while it runs down holds the
+/// frequency up, and is a deficit that is yet to come.
+void add_run_down_imbalances(const ControllerContext& context, const EventLog& log,
+                             GridSnapshot& snapshot) {
+  constexpr Duration max_run_down_time = 30s;
+  constexpr double max_output_share = 0.9;
+  for (const EventRecord& event : log.find_events_since(snapshot.time - max_run_down_time)) {
+    const Contingency& contingency = context.model.contingencies[event.id.contingency];
+    if (contingency.kind == ContingencyKind::line ||
+        event.detected_at >= snapshot.time - timing::settling_time) {
+      continue;
+    }
+    const PointRecord& meter =
+        *context.telemetry.find_point({PointKind::generator, contingency.element});
+    const double output_mw = snapshot.generators[contingency.element].mw;
+    if (meter.opened_at < event.detected_at - timing::settling_time && output_mw > 0 &&
+        1000 * output_mw < max_output_share * event.power_kw.value_or(0)) {
+      snapshot.has_recent_loss = true;
+      snapshot.recent_imbalances.push_back({snapshot.time, -output_mw});
+    }
+  }
+}
+
 void add_order_imbalances(const ControllerContext& context, GridSnapshot& snapshot) {
   for (const TripOrder& order : context.state.get_orders().trips) {
     if (snapshot.time > order.expires_at + timing::table_life) {
@@ -94,6 +117,7 @@ void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDe
 void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
                     GridSnapshot& snapshot) {
   add_event_imbalances(context, registry.get_log(), snapshot);
+  add_run_down_imbalances(context, registry.get_log(), snapshot);
   add_order_imbalances(context, snapshot);
   for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
     const PointRecord& point = context.get_feeder_point(feeder);

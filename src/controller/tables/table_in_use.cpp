@@ -5,6 +5,22 @@
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
+namespace {
+
+bool has_zone_priorities(const StoredTable& table, const Settings& settings) {
+  const std::vector<float> costs = decode_stored_details(table).zone_costs;
+  const auto& priorities = settings.zone_priorities;
+  for (ZoneId zone = 0; zone < std::min(costs.size(), priorities.size()); ++zone) {
+    for (ZoneId other = 0; other < zone && settings.priority_weight_percent > 0; ++other) {
+      if ((costs[zone] <=> costs[other]) != (priorities[zone] <=> priorities[other])) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace
 
 TablePointer find_table_in_use(const ControllerView& view) {
   const History& history = *view.history;
@@ -49,6 +65,15 @@ TablePointer find_oldest_usable_table(const ControllerView& view) {
     }
   }
   return in_use;
+}
+
+bool is_revision_fully_used(const ControllerView& view, std::uint64_t revision) {
+  const auto uses_revision = [&](const TablePointer& table) {
+    const auto stored = view.history->find_settings(revision);
+    return table && stored && table->settings_revision == revision &&
+           has_zone_priorities(*table, stored->settings);
+  };
+  return uses_revision(find_table_in_use(view)) && uses_revision(find_oldest_usable_table(view));
 }
 
 }  // namespace ras

@@ -6,4 +6,6 @@
 
 **Fix.** Each round of close orders checks too, and withdraws a held order, as for an inhibit.
 
-**Test.** `Restorations.ManualShedWithdrawsARecloseThatATableHasListed`.
+A second tester (a model) read that only a controller that had seen a step would stop the steps. Any manual shed over two table periods after the request now does.
+
+**Tests.** `RestorationModes.ManualShedHoldsTheRemainderOfASteppedRestoration` and `RestorationModes.ManualShedWithdrawsARecloseThatATableHasListed`.

@@ -10,6 +10,8 @@
 that its table does not grant the same headroom to an event. Close orders leave 85 ms after the activation, since an event just before it has the previous table's headroom.
 A restoration lasts while it makes progress, and `rasctl` waits for it.
 
+While an element is out, each step is checked against the ratings as well as the whole, and one that fails holds the restoration. That came from reading, and has no test.
+
 **Measured** on real daemons with the mock plant: a shed of 215 MW closed 52 MW first and then 3 to 14 MW at a time, with a nadir of 49.26 Hz.
 
 **Failed attempt.** With a fixed life of 120 s, that restoration ended with 38 MW open.
@@ -23,4 +25,6 @@ So its controllers are told that the plant dispatches the pickup. `dispatched_pi
 
 **Limit.** A single feeder that exceeds the step closes alone, since no smaller step exists. A controller that starts more than 120 s into a restoration does not continue it.
 
-**Tests.** `SteppedRestoration.*`.
+**Wrong guess.** The physical plant first took a `close_by_hand` as one load step of every open feeder. Four of ten random scenarios then broke a promise within about 10 s of one. In virtual time that step stands for crews again.
+
+**Tests.** `SteppedRestoration.*`, `SteppedRestorationSeeds` and `test_a_large_restoration_closes_in_steps_and_trips_no_stage`.

@@ -8,4 +8,4 @@
 
 **Cost.** A restoration pauses during an election. An inhibit that is committed within 600 ms of a follower's isolation can still meet its order.
 
-**Tests.** `Restorations.FollowerWithoutALeaderClosesNoFeederThatMayBeInhibited` and `RestorationTest.OrderForAReplacedTableClosesNothing`.
+**Tests.** `RestorationModes.FollowerWithoutALeaderClosesNoFeederThatMayBeInhibited` and `RestorationTest.OrderForAReplacedTableClosesNothing`.

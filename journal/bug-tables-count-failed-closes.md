@@ -10,4 +10,4 @@
 
 **Cost.** The tables of the 8 s or so in which the commands repeat still count the load, since any command can succeed. A heartbeat names at most 32 feeders.
 
-**Tests.** `Restorations.TablesStopCountingTheLoadOfBreakersThatDoNotClose` and `RestorationTest.BreakerIsReportedAfterItsLastCloseCommand`.
+**Tests.** `RestorationModes.TablesStopCountingTheLoadOfBreakersThatDoNotClose` and `RestorationTest.BreakerIsReportedAfterItsLastCloseCommand`.

@@ -8,4 +8,4 @@
 
 **Limit.** Orders do not count it, because a make-up must replace targets that the flows show to be closed.
 
-**Test.** `Restorations.FeedersThatMayHaveStayedOpenKeepTheirShareOfTheZoneCap`.
+**Test.** `RestorationModes.FeedersThatMayHaveStayedOpenKeepTheirShareOfTheZoneCap`.

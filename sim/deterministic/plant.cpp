@@ -172,9 +172,12 @@ void Plant::restore_elements() {
 }
 
 void Plant::close_feeders() {
+  // This stands for crews that close one feeder at a time, while generation control follows.
+  grid_.set_pickup_dispatched(true);
   while (has_open_feeder()) {
     move_breaker(*open_feeders_.begin(), true);
   }
+  grid_.set_pickup_dispatched(world_.scenario.is_pickup_dispatched);
 }
 
 void Plant::step_load(double percent) {

@@ -43,6 +43,7 @@ class GridSimulation {
   bool restore_element(ContingencyId contingency);
   /// Returns whether the breaker moved.
   bool set_feeder_closed(FeederId feeder, bool is_closed);
+  void set_pickup_dispatched(bool is_dispatched) { is_pickup_dispatched_ = is_dispatched; }
   /// Scales every load by 1 + percent / 100; steps compound.
   void step_load(double percent);
 

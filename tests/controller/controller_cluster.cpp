@@ -48,7 +48,7 @@ void ControllerCluster::start_controller(std::uint32_t index, Duration clock_err
                         .provisioned_default = provisioned_default,
                         .sign_fragments = [](std::span<TableFragment> /*fragments*/) {},
                         .retention = retention,
-                        .is_pickup_dispatched = true};
+                        .is_pickup_dispatched = is_pickup_dispatched};
   Node& node = nodes.at(index);
   node.record = {};
   node.controller = std::make_unique<Controller>(std::move(setup), node.disk, monotonic_,

@@ -109,6 +109,7 @@ class ControllerCluster : public testing::Test {
   bool do_detectors_acknowledge = false;
   std::size_t snapshot_threshold_entries = 10'000;
   RetentionLimits retention;
+  bool is_pickup_dispatched = true;
   TablePointer provisioned_default = get_test_default_table();
 
  private:

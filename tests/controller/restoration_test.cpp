@@ -63,6 +63,19 @@ class Restorations : public ShedFixture {
   }
 };
 
+/// The parameter is is_pickup_dispatched.
+class RestorationModes : public Restorations, public WithParamInterface<bool> {
+ protected:
+  RestorationModes() {
+    is_pickup_dispatched = GetParam();
+    for (std::uint32_t index = 0; index < controller_count; ++index) {
+      start_controller(index);
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Pickup, RestorationModes, Bool());
+
 TEST_F(Restorations, EarlierEventThatIsLearnedLaterEndsTheRestoration) {
   const std::vector<FeederId> listed = shed_manually();
   for (Node& node : nodes) {
@@ -430,7 +443,7 @@ TEST_F(Restorations, OpeningThatItsSubstationDoubtsIsNotOrdered) {
   EXPECT_THAT(feeder, is_open());
 }
 
-TEST_F(Restorations, TablesStopCountingTheLoadOfBreakersThatDoNotClose) {
+TEST_P(RestorationModes, TablesStopCountingTheLoadOfBreakersThatDoNotClose) {
   const std::vector<FeederId> feeders = shed_manually();
   jammed_feeders = {feeders.begin(), feeders.end()};
   restore_feeders(10s);
@@ -451,7 +464,7 @@ TEST_F(Restorations, TablesStopCountingTheLoadOfBreakersThatDoNotClose) {
   EXPECT_EQ(restore_feeders().state, CommandState::completed);
 }
 
-TEST_F(Restorations, FollowerWithoutALeaderClosesNoFeederThatMayBeInhibited) {
+TEST_P(RestorationModes, FollowerWithoutALeaderClosesNoFeederThatMayBeInhibited) {
   const std::vector<FeederId> feeders = shed_manually();
   execute(get_leader(), RestoreFeeders{});
   run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
@@ -499,7 +512,7 @@ TEST_F(Restorations, LocalOpeningFromAnOutdatedJournalErasesNoLaterTrip) {
   EXPECT_THAT(restore_feeders().operated_feeders, Contains(feeder));
 }
 
-TEST_F(Restorations, ManualShedWithdrawsARecloseThatATableHasListed) {
+TEST_P(RestorationModes, ManualShedWithdrawsARecloseThatATableHasListed) {
   const std::vector<FeederId> feeders = shed_manually();
   ContingencyId line = 0;
   while (model.contingencies.at(line).kind != ContingencyKind::line ||
@@ -516,7 +529,7 @@ TEST_F(Restorations, ManualShedWithdrawsARecloseThatATableHasListed) {
   EXPECT_THAT(feeders, Each(is_open()));
 }
 
-TEST_F(Restorations, FeedersThatMayHaveStayedOpenKeepTheirShareOfTheZoneCap) {
+TEST_P(RestorationModes, FeedersThatMayHaveStayedOpenKeepTheirShareOfTheZoneCap) {
   constexpr double cap_mw = 70;
   const ContingencyId contingency = find_large_contingency();
   change_settings([](Settings& settings) { settings.zone_caps_mw[0] = cap_mw; });
@@ -536,6 +549,31 @@ TEST_F(Restorations, FeedersThatMayHaveStayedOpenKeepTheirShareOfTheZoneCap) {
     zone_mw += model.get_feeder_zone(feeder) == 0 ? grid.get_feeder_load_mw(feeder) : 0;
   }
   EXPECT_LE(zone_mw, 1.03 * cap_mw);
+}
+
+TEST_F(Restorations, CloseByASubstationThatMissedTheEventIsReported) {
+  const std::vector<FeederId> feeders = shed_manually();
+  execute(get_leader(), RestoreFeeders{});
+  run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
+  shed_for(find_large_contingency());
+  run_until([&] { return get_outcome().state == CommandState::failed; });
+  for (const FeederId feeder : feeders) {
+    grid.set_feeder_closed(feeder, true);
+  }
+  run_for(2s);
+  EXPECT_EQ(get_outcome().operated_feeders, feeders);
+}
+
+// No controller has seen a step of it, as after a restart.
+TEST_P(RestorationModes, ManualShedHoldsTheRemainderOfASteppedRestoration) {
+  const FeederId feeder = shed_manually().front();
+  silent_substations = {get_substation(feeder).index};
+  run_for(2s);
+  restore_feeders(6s);
+  ASSERT_EQ(execute(get_leader(), ShedManually{10, 0}).status, CommandStatus::committed);
+  silent_substations.clear();
+  execute_orders_for(10s);
+  EXPECT_EQ(grid.is_feeder_closed(feeder), is_pickup_dispatched);
 }
 
 }  // namespace

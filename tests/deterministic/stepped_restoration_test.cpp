@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "sim/deterministic/scenario_generator.hpp"
 #include "sim/deterministic/simulation.hpp"
 
 namespace ras::sim::deterministic {
@@ -28,7 +29,21 @@ std::ptrdiff_t count_operations(SimulatedRun& run, const char* key, const char* 
   });
 }
 
+/// The scenario times of the closes, in ascending order.
+std::vector<double> list_close_times_s(SimulatedRun& run) {
+  const std::int64_t trip_time_us = run.records["steps"].front().at("time_us");
+  std::vector<double> times_s;
+  for (const auto& command : run.records["breakers"]) {
+    if (command.at("operated") == true && command.at("command") == "close") {
+      const std::int64_t time_us = command.at("time_us");
+      times_s.push_back(1 + static_cast<double>(time_us - trip_time_us) / 1e6);
+    }
+  }
+  return times_s;
+}
+
 void expect_no_stage(SimulatedRun& run) {
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
   EXPECT_EQ(count_operations(run, "cause", "underfrequency"), 0);
   for (const auto& sample : run.records["frequency"]) {
     ASSERT_GT(sample.at("frequency_hz"), 48.8);
@@ -45,7 +60,7 @@ TEST(SteppedRestoration, OneRequestClosesEveryFeederAndTripsNoStage) {
 TEST(SteppedRestoration, NewLeaderCountsTheStepOfTheOldOne) {
   auto run = simulate_restoration(25, R"({at_s = 7.6, action = "kill", nodes = ["leader"]},)");
   expect_no_stage(run);
-  EXPECT_GT(count_operations(run, "command", "close"), 0);
+  EXPECT_THAT(list_close_times_s(run), testing::Contains(testing::Gt(12)));
 }
 
 // The table of the first step activates at 8 s.
@@ -56,8 +71,26 @@ TEST(SteppedRestoration, LossAtAnyPhaseOfAStepTripsNoStage) {
         loss_at_s + 8,
         fmt::format(R"({{at_s = {}, action = "trip", contingencies = [0]}},)", loss_at_s));
     expect_no_stage(run);
+    if (loss_at_s >= 8.2) {
+      EXPECT_THAT(list_close_times_s(run), testing::Contains(testing::Lt(loss_at_s)));
+    }
   }
 }
+
+using SteppedRestorationSeeds = testing::TestWithParam<std::tuple<FaultMix, std::uint64_t>>;
+
+TEST_P(SteppedRestorationSeeds, KeepEveryPromise) {
+  const auto [mix, seed] = GetParam();
+  Scenario scenario = parse_scenario(generate_scenario(seed, mix));
+  scenario.is_pickup_dispatched = false;
+  SimulatedRun run = simulate_scenario(scenario);
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  EXPECT_GT(count_operations(run, "command", "close"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, SteppedRestorationSeeds,
+                         testing::Combine(testing::Values(FaultMix::broad, FaultMix::focused),
+                                          testing::Range<std::uint64_t>(1, 6)));
 
 }  // namespace
 }  // namespace ras::sim::deterministic

@@ -329,6 +329,18 @@ TEST_F(RestorationTest, ConfirmedTripOfARunThatCouldNotWriteItsJournalIsRestored
   EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
 }
 
+// The order names the first trip, as it does once a backup has replaced the ledger.
+TEST_F(RestorationTest, LocalOpeningThatAReadOnlyJournalMissedStaysOpenForAnOldLedger) {
+  shed_feeder();
+  const StoredFiles read_only_disk = disk;
+  report_position_for(true, 10s);
+  report_position_for(false, 3s);
+  restart(read_only_disk);
+  report_position_for(false, 3s);
+  const auto commands = execute_close_order();
+  EXPECT_KNOWN_BUG(commands.empty());
+}
+
 TEST_F(RestorationTest, BreakerIsReportedAfterItsLastCloseCommand) {
   shed_feeder();
   for (std::size_t command_count = 0; command_count < 4;

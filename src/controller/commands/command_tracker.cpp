@@ -83,6 +83,17 @@ bool is_restoration_void(const ControllerContext& context, const FieldCommand& c
           now >= std::max(latest_loss_at, orders.shed_revised_at) + timing::settling_time);
 }
 
+/// Whether a substation that missed the end of the restoration can have closed the feeder for it.
+bool was_closed_by_held_order(const ControllerContext& context, const FieldCommand& command,
+                              FeederId feeder, TimePoint latest_loss_at) {
+  const StandingOrders& orders = context.state.get_orders();
+  const auto latest = orders.restorations.find(context.model.get_feeder_zone(feeder));
+  const TimePoint reclosed_at = context.get_feeder_point(feeder).reclosed_at;
+  return latest != orders.restorations.end() && latest->second == command.decided_at &&
+         reclosed_at > std::max(latest_loss_at, command.decided_at) &&
+         reclosed_at < latest_loss_at + timing::table_period + get_max_report_gap();
+}
+
 }  // namespace
 
 CommandOutcome CommandTracker::assess_manual_shed(
@@ -153,7 +164,8 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
     const bool has_closed = point.reclosed_at >= command.decided_at ||
                             context_.is_shown_closed(feeder, command.decided_at);
     const bool has_failed_finally =
-        is_void && std::ranges::binary_search(command.outcome.failed_feeders, feeder);
+        is_void && std::ranges::binary_search(command.outcome.failed_feeders, feeder) &&
+        !was_closed_by_held_order(context_, command, feeder, registry_.get_latest_loss_time(now));
     // A meter can lag its breaker.
     if (has_closed && !has_failed_finally && (!point.fault || is_overdue || is_void)) {
       outcome.operated_feeders.push_back(feeder);

@@ -106,8 +106,11 @@ void RestorationPlanner::update_unconfirmed_feeders() {
 }
 
 bool RestorationPlanner::is_held_by_manual_shed(TimePoint issued_at) const {
-  return (!is_grid_intact_ || deferrals_.contains(issued_at)) &&
-         has_manual_shed_since(context_.get_history(), issued_at, get_end_time(issued_at));
+  const bool is_limited = !is_grid_intact_ || deferrals_.contains(issued_at);
+  // A restart loses deferrals_. A restoration of one step has closed within two periods.
+  const TimePoint since = is_limited ? issued_at : issued_at + 2 * timing::table_period;
+  return (is_limited || is_stepped()) &&
+         has_manual_shed_since(context_.get_history(), since, get_end_time(issued_at));
 }
 
 void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
@@ -171,9 +174,23 @@ void RestorationPlanner::limit_to_pickup_step(const std::vector<FeederId>* plann
     load_mw[feeder] = possible_closes[feeder] >= snapshot.time ? 0 : load_mw[feeder];
   }
   const std::vector<FeederId> candidates = std::exchange(snapshot.reclosing_feeders, {});
+  const GridSnapshot before = snapshot;
   snapshot.reclosing_feeders = select_pickup_step(
       context_, planned_step != nullptr ? intersect_feeders(candidates, *planned_step) : candidates,
       load_mw, snapshot);
+  // A part of the feeders can overload a branch that the others would relieve.
+  if (!is_grid_intact_ && !snapshot.reclosing_feeders.empty()) {
+    GridSnapshot restored = before;
+    estimator_.apply_reclose(snapshot.reclosing_feeders, restored);
+    if (const auto violation = find_reclose_violation(context_.model, before, restored)) {
+      const auto& entries = context_.state.get_ledger().get_entries();
+      for (const FeederId feeder : snapshot.reclosing_feeders) {
+        violations_[*entries.at(feeder).restoration_at] = "its next step is held: " + *violation;
+      }
+      snapshot = before;
+      return;
+    }
+  }
   std::erase_if(deferrals_, [&](const auto& item) {
     return std::chrono::abs(snapshot.time - item.second.deferred_at) > restoration_life;
   });

@@ -191,11 +191,17 @@ void check_default_makeup(const Audit& audit, LossGroup group) {
   double max_mw = 0;
   bool is_short = has_failed_trip;
   for (const DefaultLimits& limits : run.default_limits) {
-    max_mw = std::max(max_mw, compute_max_shed_mw(limits, opened, group));
     double due_mw = -limits.headroom_mw;
+    // The frequency also shows a loss that no detector has reported.
+    double unreported_mw = 0;
     for (const Loss& loss : group) {
       due_mw += bound_supply_mw(limits, loss).second;
+      if (!loss.is_reported && limits.supplies.contains(loss.contingency)) {
+        unreported_mw += std::max(0.0, loss.power_kw / 1000.0);
+      }
     }
+    due_mw += unreported_mw;
+    max_mw = std::max(max_mw, compute_max_shed_mw(limits, opened, group) + unreported_mw);
     is_short |= opened.commanded_mw - makeup_mw < (1 - shed_tolerance) * due_mw;
   }
   audit.findings.check(rule, is_short || find_shortfall_excuse(audit, group) != nullptr,

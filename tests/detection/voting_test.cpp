@@ -382,11 +382,12 @@ TEST_F(VotingTest, APulsedLossSignalAndItsRunDownAreOneLoss) {
   EXPECT_THAT(events, SizeIs(2));
 }
 
-TEST_F(VotingTest, AFaultBeforeTheOpeningDoesNotReduceALinesFlow) {
+TEST_F(VotingTest, AFaultOfOneSecondDoesNotReduceTheLostPower) {
+  site.set_supply(0, true);
   for (std::uint8_t relay = 0; relay < 3; ++relay) {
     publish(relay, {{value, 37}});
   }
-  run_for(200ms);
+  run_for(1s);
   open_breaker();
   ASSERT_THAT(events, SizeIs(1));
   EXPECT_KNOWN_BUG(events[0].power_kw == 150'000);

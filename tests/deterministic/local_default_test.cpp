@@ -220,12 +220,10 @@ TEST(LocalDefault, KeepsALossOnTheLastTableAcrossARestartOfTheWholeField) {
   {at_s = 18, action = "trip", contingencies = [1]})");
 }
 
-TEST(LocalDefault, ASubstationThatMissedTheLastTablesAddsNoShare) {
-  const auto simulate_shed_mw = [](std::string_view restarted_nodes) -> double {
-    auto result = simulate_scenario(parse_scenario(fmt::format(R"(
+/// Half of the substations miss the last tables, and then no controller or detector holds one.
+double simulate_shed_mw(std::string_view restarted_nodes) {
+  SimulatedRun run = simulate_small_scenario(fmt::format(R"(
 duration_s = 26
-grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10}}
-system = {{controllers = 3, telemetry_per_s = 1000}}
 step = [
   {{at_s = 1, action = "kill", nodes = "substations:50%"}},
   {{at_s = 8, action = "kill", nodes = "controllers"}},
@@ -233,19 +231,25 @@ step = [
   {{at_s = 12, action = "restart", nodes = "{}"}},
   {{at_s = 24, action = "trip", contingencies = [0]}},
 ])",
-                                                               restarted_nodes)));
-    double shed_mw = 0;
-    for (const auto& record : result.records["breakers"]) {
-      if (record.at("command") == "trip" && record.at("operated") == true) {
-        shed_mw += record.at("load_mw").get<double>();
-      }
+                                                         restarted_nodes));
+  double shed_mw = 0;
+  for (const auto& record : run.records["breakers"]) {
+    if (record.at("command") == "trip" && record.at("operated") == true) {
+      shed_mw += record.at("load_mw").get<double>();
     }
-    return shed_mw;
-  };
+  }
+  EXPECT_GT(shed_mw, 0);
+  return shed_mw;
+}
+
+TEST(LocalDefault, ASubstationThatMissedTheLastTablesAddsNoShare) {
   const double expected_mw = simulate_shed_mw("detectors");
-  ASSERT_GT(expected_mw, 0);
-  const double shed_mw = simulate_shed_mw("substations:50%");
-  EXPECT_KNOWN_BUG(shed_mw < 1.1 * expected_mw);
+  EXPECT_NEAR(simulate_shed_mw("substations:50%"), expected_mw, 0.1 * expected_mw);
+}
+
+TEST(LocalDefault, ASubstationThatMissedTheLastTablesAddsNoShareAfterEveryNodeRestarts) {
+  const double expected_mw = simulate_shed_mw("detectors");
+  EXPECT_KNOWN_BUG(simulate_shed_mw("substations") < 1.1 * expected_mw);
 }
 
 }  // namespace

@@ -115,6 +115,19 @@ TEST_F(DetectorTest, ASupplyStaysOneInATableThatHasNoPowerForIt) {
   EXPECT_EQ(trip(1).power_kw, 100'000);
 }
 
+TEST_F(DetectorTest, AFaultBeforeTheOpeningDoesNotReduceALinesFlowOnTheDefault) {
+  advance_to(30s);
+  confirm_time();
+  report_relay(1, 1, -300);
+  advance_to(now + 2s);
+  report_relay(0, 1, 75);
+  report_relay(1, 1, -75);
+  advance_to(now + 200ms);
+  EXPECT_EQ(trip(0).power_kw, 300'000);
+  advance_to(now + 500ms);
+  EXPECT_EQ(trip(1).power_kw, -300'000);
+}
+
 TEST_F(DetectorTest, SettledTableIsSentAtOnceAndRepeatedWithBitmap) {
   const EventRecord event = trip();
   EXPECT_EQ(event.table, get_table_id(5));

@@ -29,4 +29,25 @@ bool has_live_overtaking_event(const EventRegistry& registry, const ShedDemand& 
          });
 }
 
+std::vector<FeederId> list_missed_event_openings(const ControllerContext& context,
+                                                 const EventRegistry& registry,
+                                                 const ShedDemand& demand,
+                                                 std::vector<FeederId> feeders) {
+  std::erase_if(feeders, [&](FeederId feeder) {
+    return demand.action || context.get_feeder_point(feeder).is_closed;
+  });
+  if (feeders.empty()) {
+    return feeders;
+  }
+  const std::vector<TimePoint> loss_times = registry.list_uncommitted_loss_times();
+  std::erase_if(feeders, [&](FeederId feeder) {
+    const TimePoint opened_at = context.get_feeder_point(feeder).opened_at;
+    return std::ranges::none_of(loss_times, [&](TimePoint lost_at) {
+      return lost_at >= demand.table->image.id.snapshot_time && lost_at <= opened_at &&
+             opened_at < lost_at + timing::settling_time;
+    });
+  });
+  return feeders;
+}
+
 }  // namespace ras

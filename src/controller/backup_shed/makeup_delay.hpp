@@ -16,4 +16,11 @@ bool has_unsettled_reclose(const ControllerContext& context, TimePoint now);
 bool has_live_overtaking_event(const EventRegistry& registry, const ShedDemand& demand,
                                TimePoint now);
 
+/// Those of feeders that opened with a loss which is open against the demand's table, and is not
+/// committed yet. They are probably its targets, which the combined entry counts only once.
+std::vector<FeederId> list_missed_event_openings(const ControllerContext& context,
+                                                 const EventRegistry& registry,
+                                                 const ShedDemand& demand,
+                                                 std::vector<FeederId> feeders);
+
 }  // namespace ras

@@ -90,6 +90,10 @@ void MakeupPlanner::measure_shortfall(const ShedDemand& demand, std::span<const 
   if (account.is_being_restored) {
     return release_deferred_load(demand);
   }
+  const auto openings =
+      list_missed_event_openings(context_, registry_, demand, account.failed_feeders);
+  account.failed_feeders = subtract_feeders(account.failed_feeders, openings);
+  account.pending_feeders = unite_feeders(account.pending_feeders, openings);
   auto shares = infeed_meter_.measure_connected_shares(demand, account.unknown_feeders, now);
   for (const FeederId feeder : account.failed_feeders) {
     const PointRecord& point = context_.get_feeder_point(feeder);

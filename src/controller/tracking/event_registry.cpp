@@ -281,6 +281,18 @@ bool EventRegistry::has_event_between(TimePoint from, TimePoint to) const {
          (stored != events.end() && (*stored)->record.detected_at < to);
 }
 
+std::vector<TimePoint> EventRegistry::list_uncommitted_loss_times() const {
+  std::vector<TimePoint> times;
+  const auto add_report_time = [&](const EventRecord& report) {
+    if (!report.id.is_test && !context_.get_history().find_loss(report)) {
+      times.push_back(report.detected_at);
+    }
+  };
+  std::ranges::for_each(log_.get_events(), add_report_time);
+  std::ranges::for_each(claims_, add_report_time, &Claim::record);
+  return times;
+}
+
 std::vector<EventId> EventRegistry::get_uncorroborated_events(TimePoint now) const {
   std::vector<EventId> events;
   for (const Claim& claim : claims_) {

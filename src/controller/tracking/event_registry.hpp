@@ -66,6 +66,8 @@ class EventRegistry {
   bool has_event_within(Duration duration, TimePoint now) const;
   /// Whether a known or stored event was detected in the interval.
   bool has_event_between(TimePoint from, TimePoint to) const;
+  /// When the losses were detected that a report or a claim names, and that the history lacks.
+  std::vector<TimePoint> list_uncommitted_loss_times() const;
   /// The events that one substation has claimed for a while and nothing corroborates.
   std::vector<EventId> get_uncorroborated_events(TimePoint now) const;
 

@@ -12,6 +12,8 @@ struct Detection {
   std::optional<std::int32_t> power_kw;
   /// See VotedLoss::max_power_mw.
   std::optional<std::int32_t> max_power_kw;
+  /// See VotedLoss::pre_fault_mw.
+  std::optional<std::int32_t> pre_fault_kw;
 };
 
 }  // namespace ras

@@ -137,6 +137,7 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     } else {
       send_events_before_start(events_, received.sender, *request, now, actions_.messages);
       table_server_.answer_request(received.sender, *request, actions_.messages);
+      relay_removed_shares(received.sender, *request);
       if (const CachedTable* const table = tables_.find_usable(now);
           request->loss_count &&
           (table == nullptr || table->id.snapshot_time <= request->loss_count->since)) {
@@ -160,6 +161,17 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     start_test(*order, now);
   }
   return true;
+}
+
+void Detector::relay_removed_shares(NodeId sender, const TableRequest& request) {
+  // A detector that holds a table serves that instead.
+  if (tables_.find_newest() != nullptr) {
+    removed_shares_ = {};
+  } else if (sender.role == Role::substation && request.removed_shares) {
+    if (const auto range = removed_shares_.add_report(sender.index, *request.removed_shares)) {
+      actions_.messages.push_back({Destination::to_node(sender), LossHistory{{}, range}});
+    }
+  }
 }
 
 void Detector::process_table(const TableImage& /*image*/, std::vector<TableFragment> fragments,

@@ -3,6 +3,7 @@
 #include "field/detector/event_broadcaster.hpp"
 #include "field/detector/event_stamper.hpp"
 #include "field/detector/loss_detector.hpp"
+#include "field/detector/removed_shares.hpp"
 #include "field/field_node.hpp"
 #include "scheme/protocol/table_server.hpp"
 
@@ -42,6 +43,7 @@ class Detector final : public FieldNode {
   }
 
   void queue_detections(std::span<const Detection> detections);
+  void relay_removed_shares(NodeId sender, const TableRequest& request);
   void send_reports(TimePoint now);
   void report_event(const Detection& detection, TimePoint now);
   void start_test(const TestOrder& order, TimePoint now);
@@ -55,6 +57,7 @@ class Detector final : public FieldNode {
   EventStamper stamper_{self_.index};
   EventBroadcaster broadcaster_;
   TableServer table_server_;
+  RemovedShares removed_shares_;
   /// The tests that have been started, with their detection times.
   std::map<EventId, TimePoint> tests_;
 };

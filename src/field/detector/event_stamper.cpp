@@ -50,6 +50,11 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
     if (const CachedTable* const newest = tables.find_newest()) {
       event.table = newest->header.default_table;
     }
+    // The default sizes a line's relief by this value, and no make-up measures the overload. So a
+    // recent fall of the flow is taken for a fault.
+    if (detection.pre_fault_kw) {
+      event.power_kw = detection.pre_fault_kw;
+    }
     return event;
   }
   event.table = table->id;

@@ -107,7 +107,8 @@ void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessa
     add_detection({{contingency, *sequence},
                    now.time - loss->age,
                    to_kilowatts(loss->power_mw),
-                   to_kilowatts(loss->max_power_mw)},
+                   to_kilowatts(loss->max_power_mw),
+                   to_kilowatts(loss->pre_fault_mw)},
                   now.time);
   }
 }

@@ -311,6 +311,15 @@ std::optional<double> RelayChannel::find_power_before_mw(Duration now) const {
              : carried_mw;
 }
 
+std::optional<double> RelayChannel::find_pre_fault_mw(Duration now) const {
+  const auto before_mw = find_power_before_mw(now);
+  if (!before_mw || (is_supply_ && *before_mw > 0)) {
+    return before_mw;
+  }
+  const double earlier_mw = power_.get_value_mw(get_settled_time(now) - max_fault_time);
+  return std::abs(earlier_mw) > std::abs(*before_mw) ? earlier_mw : *before_mw;
+}
+
 std::optional<double> RelayChannel::find_unqualified_power_mw(Duration now) const {
   if (!histories_[value].is_valid(now)) {
     return std::nullopt;

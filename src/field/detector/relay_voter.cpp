@@ -89,6 +89,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
   Duration max_age = Duration::max();
   RelayValues powers_mw;
   RelayValues unqualified_powers_mw;
+  RelayValues pre_fault_mw;
   for (const Relay& relay : relays_) {
     const Vote vote = relay.channel.get_vote(now);
     max_age = std::min(max_age, now - relay.channel.get_power_report_time());
@@ -104,6 +105,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
     // The first values after a start can be from the decay of the power, or its residual.
     if ((!relay.is_outvoted || vote != Vote::none) && relay.channel.had_value_before_decay(now)) {
       powers_mw.add_value(relay.channel.find_power_before_mw(now));
+      pre_fault_mw.add_value(relay.channel.find_pre_fault_mw(now));
       unqualified_powers_mw.add_value(relay.channel.find_unqualified_power_mw(now));
     }
   }
@@ -113,8 +115,12 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
       return VotedLoss{std::nullopt, is_inferred, age, max_age, powers_mw.get_max_value()};
     }
     const auto before_mw = powers_mw.find_median();
-    return VotedLoss{before_mw ? before_mw : unqualified_powers_mw.find_median(), is_inferred, age,
-                     max_age};
+    return VotedLoss{before_mw ? before_mw : unqualified_powers_mw.find_median(),
+                     is_inferred,
+                     age,
+                     max_age,
+                     std::nullopt,
+                     pre_fault_mw.is_ambiguous() ? std::nullopt : pre_fault_mw.find_median()};
   }
   return std::nullopt;
 }

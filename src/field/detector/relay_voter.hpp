@@ -24,6 +24,8 @@ struct VotedLoss {
   Duration max_age = Duration::max();
   /// The larger signed value, if power_mw is absent because two values disagree.
   std::optional<double> max_power_mw;
+  /// The median of RelayChannel::find_pre_fault_mw, unless two values disagree.
+  std::optional<double> pre_fault_mw;
 };
 
 /// Votes the relays of one element at one site, and supervises them. Times are those of

@@ -112,6 +112,31 @@ LossCount DefaultEngine::get_loss_count() const {
   return {history_.base_time, static_cast<std::uint32_t>(count)};
 }
 
+StackRange DefaultEngine::get_removed_shares() const {
+  StackRange range{default_id_, history_.base_time, original_interval_.start_kw,
+                   original_interval_.start_kw};
+  for (std::size_t index = gaps_default_id_ == default_id_ ? gaps_.size() : 0; index-- > 0;) {
+    if (gaps_[index].end_kw == range.start_kw) {
+      const std::int64_t earlier_kw = index == 0 ? 0 : gaps_[index - 1].total_kw;
+      range.start_kw -= static_cast<std::int32_t>(
+          std::clamp<std::int64_t>(gaps_[index].total_kw - earlier_kw, 0, range.start_kw));
+    }
+  }
+  return range;
+}
+
+void DefaultEngine::remove_own_share(const StackRange& range) {
+  if (range.default_table == default_id_ && range.snapshot_time > history_.base_time &&
+      range.start_kw <= original_interval_.start_kw &&
+      original_interval_.start_kw + original_interval_.share_kw <= range.end_kw) {
+    StackInterval interval = history_.interval.value_or(original_interval_);
+    interval.share_kw = 0;
+    history_.interval = interval;
+    gaps_default_id_.reset();
+    update_interval();
+  }
+}
+
 void DefaultEngine::restore_loss(std::int64_t loss_kw, const DefaultHistory& history) {
   const auto limit_power = [](std::int64_t power_kw) {
     return std::clamp<std::int64_t>(power_kw, 0, max_default_kw);

@@ -34,6 +34,10 @@ class DefaultEngine {
   std::int64_t get_loss_kw() const { return state_.loss_kw; }
   const DefaultHistory& get_history() const { return history_; }
   LossCount get_loss_count() const;
+  /// What the newest table has removed from the stack just before this substation's share.
+  StackRange get_removed_shares() const;
+  /// Gives up the share if range is from a later table and includes it. Others have replaced it.
+  void remove_own_share(const StackRange& range);
   /// Continues from the summed loss before a restart, as the other substations do.
   void restore_loss(std::int64_t loss_kw, const DefaultHistory& history);
 

@@ -324,6 +324,16 @@ struct LossCount {
   RAS_FIELDS(since, count)
 };
 
+/// Adjacent shares that the version with snapshot_time has removed from a local default's stack.
+struct StackRange {
+  TableId default_table;
+  TimePoint snapshot_time{};
+  std::int32_t start_kw = 0;
+  std::int32_t end_kw = 0;
+
+  RAS_FIELDS(default_table, snapshot_time, start_kw, end_kw)
+};
+
 /// Substation or detector to a controller or detector.
 struct TableRequest {
   TimePoint sent_at{};
@@ -338,8 +348,10 @@ struct TableRequest {
   std::optional<LossCount> loss_count;
   /// Set while an event from before the sender's start can be open. A LossHistory answers it.
   std::optional<Duration> uptime;
+  /// From a substation: the range, which can be empty, that ends at the start of its share.
+  std::optional<StackRange> removed_shares;
 
-  RAS_FIELDS(sent_at, table, sections, time_request, loss_count, uptime)
+  RAS_FIELDS(sent_at, table, sections, time_request, loss_count, uptime, removed_shares)
 };
 
 /// Controller to controller: one datagram of the consensus transport.
@@ -369,8 +381,10 @@ struct LossHistory {
   static constexpr std::size_t max_full_size = 12;
 
   std::vector<EventRecord> events;
+  /// Set if a table that the recipient has missed removes its share.
+  std::optional<StackRange> removed_shares;
 
-  RAS_FIELDS(events)
+  RAS_FIELDS(events, removed_shares)
 };
 
 /// The index of an alternative is its wire type: append only.

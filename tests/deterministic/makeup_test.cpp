@@ -1,0 +1,48 @@
+// The make-up when the controllers' view of a complete shed is delayed.
+
+#include <gmock/gmock.h>
+
+#include "tests/deterministic/small_scenario.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+void expect_only_table_trips(const std::string& scenario) {
+  SimulatedRun run = simulate_small_scenario(scenario);
+  ASSERT_FALSE(run.records["breakers"].empty()) << scenario;
+  for (const auto& command : run.records["breakers"]) {
+    ASSERT_EQ(command.at("cause"), "table") << scenario;
+  }
+}
+
+TEST(MissedEvent, TargetsThatItHasOpenedAreNotReplaced) {
+  expect_only_table_trips(R"(
+duration_s = 12
+seed = 42
+step = [
+  {at_s = 5.262, action = "partition", nodes = "detectors", from = "leader", one_way = true},
+  {at_s = 5.272, action = "trip", contingencies = [7]},
+  {at_s = 5.572, action = "trip", contingencies = [8]},
+  {at_s = 5.772, action = "heal"},
+])");
+}
+
+TEST(PausedNodes, CauseNoMakeupOrDefaultTripForACompleteShed) {
+  for (const auto* const nodes : {"all", "controllers", "leader", "substations"}) {
+    for (const double duration_s : {0.02, 0.3, 1.0}) {
+      for (const double start_s : {2.99 - duration_s, 3.1, 3.39}) {
+        expect_only_table_trips(fmt::format(R"(
+duration_s = 7
+step = [
+  {{at_s = 3, action = "trip", contingencies = [0]}},
+  {{at_s = {1:.3f}, action = "pause", nodes = "{0}"}},
+  {{at_s = {2:.3f}, action = "resume", nodes = "{0}"}},
+])",
+                                            nodes, start_s, start_s + duration_s));
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

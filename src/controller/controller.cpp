@@ -253,7 +253,7 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   field_monitor_.advance(now);
   scheduler_.set_unheard_detectors(field_monitor_.list_unheard_detectors());
   makeup_planner_.advance(now);
-  command_tracker_.advance(now);
+  command_tracker_.advance(makeup_planner_.has_pending_order(now), now);
   reconciler_.advance(now);
   const bool has_deviation_changed = consensus_.is_caught_up && table_monitor_.advance(now);
   if (alarm_updates_.try_acquire(now) || has_deviation_changed) {

@@ -179,6 +179,25 @@ TEST_F(LocalDefaultTest, ShedsForASupplyThatTheModelHasOutOfService) {
               expected_mw, 0.1 * expected_mw);
 }
 
+TEST_F(LocalDefaultTest, RelievesALineThatTheModelHasOutOfService) {
+  const StudiedLoad load = solve_load(1);
+  const ContingencyId line = model.contingencies.size() - 1;
+  ASSERT_EQ(model.contingencies[line].kind, ContingencyKind::line);
+  const std::vector<FeederId> expected = load.get_entry(compute_default(), {&line, 1});
+  ASSERT_THAT(expected, Not(IsEmpty()));
+  model.branches[model.contingencies[line].element].is_in_service = false;
+  const DefaultLoss loss{line, load.losses[line].power_kw};
+  EXPECT_EQ(get_default_entry(compute_default(), {&loss, 1}, load.feeder_kw), expected);
+}
+
+TEST_F(LocalDefaultTest, ShedsNothingForAUnitThatWasPumping) {
+  Generator& unit = model.generators[model.contingencies[1].element];
+  unit.is_interconnector = false;
+  model.contingencies[1].kind = ContingencyKind::generator;
+  const DefaultLoss loss{1, convert_to_default_kw(-unit.capacity_mw / 2)};
+  EXPECT_THAT(get_default_entry(compute_default(), {&loss, 1}, solve_load(1).feeder_kw), IsEmpty());
+}
+
 TEST_F(LocalDefaultTest, LiveTableCreditsDegradedSubstationsInCombinationsToo) {
   const ComputedTable default_table = compute_default_table(model, settings);
   const ComputedTable healthy = compute();

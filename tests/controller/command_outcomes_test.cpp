@@ -88,6 +88,50 @@ TEST_F(CommandOutcomes, ManualShedInACutOffZoneIsUnconfirmedUntilTheZoneShowsItF
   EXPECT_EQ(shed_mw, 0);
 }
 
+TEST_F(CommandOutcomes, ManualShedThatNeverArrivedIsNotCompletedByAStage) {
+  start_command(ShedManually{100, 2});
+  silent_substations = unreachable_substations = list_zone_substations(2);
+  execute_orders_for(1s);
+  const TimePoint tripped_at = get_now();
+  for (const FeederId feeder : result.feeders) {
+    open_feeder(feeder);
+  }
+  execute_orders_for(12s);
+  silent_substations.clear();
+  execute_orders_for(2s);
+  for (const FeederId feeder : result.feeders) {
+    send_to_controllers(get_substation(feeder),
+                        Confirmation{.trips = {{.feeder = feeder,
+                                                .cause = TripCause::underfrequency,
+                                                .commanded_at = tripped_at}},
+                                     .sent_at = get_now()});
+  }
+  execute_orders_for(5s);
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+  EXPECT_EQ(get_outcome().actual_mw, 0);
+}
+
+TEST_F(CommandOutcomes, ManualShedDoesNotFailWhileItsReplacementIsBeingCommitted) {
+  start_command(ShedManually{50, 2});
+  const TimePoint decided_at =
+      get_history().find_command(result.command_id)->field_command->decided_at;
+  silent_substations = unreachable_substations = list_zone_substations(2);
+  execute_orders_for(decided_at + 4850ms - get_now());
+  silent_substations = unreachable_substations = {};
+  for (const SubstationId substation : list_zone_substations(2)) {
+    send_telemetry(substation);
+  }
+  execute_orders_for(980ms);
+  cut_links = {{0, 1}, {0, 2}, {1, 2}};
+  execute_orders_for(450ms);
+  cut_links.clear();
+  for (int step = 0; step < 300 && get_outcome().state == CommandState::in_progress; ++step) {
+    execute_orders_for(10ms);
+  }
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_GT(shed_mw, 45);
+}
+
 TEST_F(CommandOutcomes, NewLeaderCompletesAManualShedWhoseOrderExpired) {
   start_command(ShedManually{100, 2});
   unreachable_substations = list_zone_substations(2);

@@ -424,6 +424,60 @@ TEST_F(Makeup, TargetsThatTheirReclosersCloseAreReplaced) {
   EXPECT_THAT(ordered_feeders, Each(Not(AnyOfArray(entry))));
 }
 
+TEST_F(Makeup, SupplyThatReclosesWithoutPowerDoesNotEndIt) {
+  const PointId unit{PointKind::generator, model.contingencies[largest].element};
+  const SubstationId substation = model.buses[model.generators[unit.index].bus].substation;
+  jam_targets(8);
+  shed_for(largest);
+  silent_substations = {substation};
+  // The event is committed only after the reclose.
+  split_controllers();
+  for (Duration elapsed{}; elapsed < 3s; elapsed += 50ms) {
+    if (elapsed > 400ms) {
+      cut_links.clear();
+    }
+    Telemetry telemetry;
+    for (const auto points = list_substation_points(model);
+         const PointId point : points[substation]) {
+      telemetry.samples.push_back(grid.measure_point(point));
+      telemetry.samples.back().is_closed |= point == unit && elapsed > 400ms;
+    }
+    for (Node& node : nodes) {
+      node.controller->handle_samples({Role::substation, substation}, telemetry.samples,
+                                      get_now() - node.controller->get_time(0s));
+    }
+    execute_orders_for(50ms);
+  }
+  expect_entry_shed();
+}
+
+TEST_F(Makeup, SupplyThatReclosesWithinTheEventsLifeEndsIt) {
+  jam_targets(8);
+  shed_for(largest);
+  execute_orders_for(300ms);
+  grid.restore_element(largest);
+  send_telemetry(
+      model.buses[model.generators[model.contingencies[largest].element].bus].substation);
+  execute_orders_for(3s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+// During a slow run-down the whole entry is a surplus, so the substations close a part of it.
+TEST_F(Makeup, LoadThatTheOverfrequencyRecloseHasClosedIsShedWhenTheSupplyHasGone) {
+  shed_for(largest);
+  execute_orders_for(3s);
+  for (const FeederId feeder : std::span(entry).first(entry.size() / 3)) {
+    grid.set_feeder_closed(feeder, true);
+    shed_mw -= grid.get_feeder_load_mw(feeder);
+    send_to_controllers(
+        get_substation(feeder),
+        Heartbeat{.sent_at = get_now(),
+                  .alarm_mask = 1U << static_cast<unsigned>(FieldAlarm::overfrequency_reclose)});
+  }
+  execute_orders_for(4s);
+  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
+}
+
 TEST_F(Makeup, RestorationOfAnUnrelatedZoneDoesNotEndIt) {
   const ZoneId zone = 5;
   execute(get_leader(), ShedManually{10, zone});

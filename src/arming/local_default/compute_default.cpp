@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "arming/compute_table.hpp"
 #include "arming/local_default/default_quotas.hpp"
 #include "arming/local_default/default_shares.hpp"
@@ -87,24 +89,72 @@ void describe_entries(const GridModel& model, std::span<const StudiedLoad> level
   details.verified_case_count = model.contingencies.size();
 }
 
+ComputedTable compute_singles(const GridModel& model, const GridSnapshot& snapshot,
+                              const Settings& settings, std::size_t thread_count) {
+  return compute_table(model, snapshot, settings,
+                       {.thread_count = thread_count, .includes_combinations = false});
+}
+
+LocalDefault plan_default(const GridModel& model, const Settings& settings,
+                          std::span<const StudiedLoad> levels, std::size_t thread_count) {
+  LocalDefault local_default =
+      plan_default_shares(model, settings, levels,
+                          compute_singles(model, levels.front().snapshot, settings, thread_count),
+                          compute_singles(model, levels.back().snapshot, settings, thread_count));
+  add_default_quotas(model, settings, solve_load_range(model, settings, quota_level_count),
+                     thread_count, local_default);
+  bound_default_quotas(model, settings, levels, local_default);
+  return local_default;
+}
+
+/// A line that the model has out of service can be lost only after its return. So it gets its rule
+/// and its quotas from the grid with every monitored line in service.
+void add_returned_lines(GridModel model, const Settings& settings, std::size_t thread_count,
+                        LocalDefault& local_default) {
+  std::vector<ContingencyId> lines;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const Contingency& line = model.contingencies[id];
+    if (line.kind == ContingencyKind::line && !line.is_retired &&
+        !model.branches[line.element].is_retired &&
+        !std::exchange(model.branches[line.element].is_in_service, true)) {
+      lines.push_back(id);
+    }
+  }
+  if (lines.empty()) {
+    return;
+  }
+  const LocalDefault intact = plan_default(
+      model, settings, solve_load_range(model, settings, checked_level_count), thread_count);
+  for (const ContingencyId id : lines) {
+    local_default.common.contingencies[id] = intact.common.contingencies[id];
+  }
+  for (DefaultZone& zone : local_default.zones) {
+    const std::vector<DefaultSubstation>& sources = intact.zones[zone.zone].substations;
+    for (DefaultSubstation& substation : zone.substations) {
+      const auto source =
+          std::ranges::find(sources, substation.substation, &DefaultSubstation::substation);
+      if (source != sources.end()) {
+        std::ranges::copy_if(source->quotas, std::back_inserter(substation.quotas),
+                             [&](const DefaultQuota& quota) {
+                               return std::ranges::binary_search(lines, quota.contingency);
+                             });
+        std::ranges::sort(substation.quotas, {}, &DefaultQuota::contingency);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 ComputedTable compute_default_table(const GridModel& model, const Settings& settings,
                                     std::size_t thread_count) {
-  const auto compute_singles = [&](const GridSnapshot& snapshot) {
-    return compute_table(model, snapshot, settings,
-                         {.thread_count = thread_count, .includes_combinations = false});
-  };
   const std::vector<StudiedLoad> levels = solve_load_range(model, settings, checked_level_count);
-  LocalDefault local_default =
-      plan_default_shares(model, settings, levels, compute_singles(levels.front().snapshot),
-                          compute_singles(levels.back().snapshot));
-  add_default_quotas(model, settings, solve_load_range(model, settings, quota_level_count),
-                     thread_count, local_default);
-  bound_default_quotas(model, settings, levels, local_default);
+  LocalDefault local_default = plan_default(model, settings, levels, thread_count);
+  add_returned_lines(model, settings, thread_count, local_default);
 
-  ComputedTable computed{make_nominal_table(local_default),
-                         compute_singles(make_nominal_snapshot(model)).details};
+  ComputedTable computed{
+      make_nominal_table(local_default),
+      compute_singles(model, make_nominal_snapshot(model), settings, thread_count).details};
   describe_entries(model, levels, local_default, thread_count, computed);
   computed.local_default = std::move(local_default);
   return computed;

@@ -14,10 +14,9 @@ constexpr double share_fraction = 0.98;
 constexpr int headroom_step_count = 6;
 /// The part of the gap from the security limit to the first under-frequency stage that is kept.
 constexpr double kept_gap_fraction = 0.5;
-/// A supply that reports more than this multiple of its capacity is not believed.
+/// A supply that reports more than this multiple of its capacity is not believed. A link can
+/// export as much, and a storage unit can draw it.
 constexpr double max_capacity_multiple = 1.2;
-/// A generating unit draws at most this part of its capacity.
-constexpr double max_auxiliary_fraction = 0.1;
 /// Multiples of the golden ratio cover the interval from 0 to 1 evenly, over any run of them.
 constexpr double rounding_step = 0.6180339887;
 
@@ -44,14 +43,12 @@ DefaultContingency describe_contingency(const GridModel& model, const Settings& 
   const double capacity_mw = std::max({unit.capacity_mw, light_kw / 1000.0, peak_kw / 1000.0});
   // More than the loss would be a surplus, so the rest of a higher gain goes into the quotas.
   const double gain = std::min(1.0, settings.gains[id] * settings.gain_scale);
-  return {
-      .state = state,
-      .loss_permille = static_cast<std::int32_t>(std::ceil(1000 * gain)),
-      .min_power_kw = convert_to_default_kw(
-          -capacity_mw * (unit.is_interconnector ? max_capacity_multiple : max_auxiliary_fraction)),
-      .max_power_kw = convert_to_default_kw(capacity_mw * max_capacity_multiple),
-      .light_power_kw = std::max(0, light_kw),
-      .peak_power_kw = std::max(0, peak_kw)};
+  return {.state = state,
+          .loss_permille = static_cast<std::int32_t>(std::ceil(1000 * gain)),
+          .min_power_kw = convert_to_default_kw(-capacity_mw * max_capacity_multiple),
+          .max_power_kw = convert_to_default_kw(capacity_mw * max_capacity_multiple),
+          .light_power_kw = std::max(0, light_kw),
+          .peak_power_kw = std::max(0, peak_kw)};
 }
 
 /// A third of the time constant with which the frequency's rise slows, by damping and by both parts

@@ -73,6 +73,12 @@ TimePoint MakeupPlanner::get_latest_order_time() const {
   return orders.empty() ? TimePoint{} : orders.back().issued_at;
 }
 
+bool MakeupPlanner::has_pending_order(TimePoint now) const {
+  return (is_computing_ && now < planned_at_ + max_plan_age) ||
+         (get_latest_order_time() < order_issued_at_ && now >= order_issued_at_ &&
+          now < order_expires_at_);
+}
+
 void MakeupPlanner::release_deferred_load(const ShedDemand& demand) const {
   if (demand.has_deferred_load()) {
     const StoredEvent& latest = *demand.episode.back();
@@ -221,6 +227,10 @@ void MakeupPlanner::handle_result(ComputationResult result, TimePoint now) {
     order.issued_at = now;
     order.expires_at = now + timing::scale_to_network(order_life) +
                        (is_commit_time_recent ? std::max(commit_time_, 0us) : 0us);
+    if (!order.feeders.empty()) {
+      order_issued_at_ = order.issued_at;
+      order_expires_at_ = order.expires_at;
+    }
     context_.outbox.proposals.push_back(std::move(*result.command));
     reviews_.reset();
   }

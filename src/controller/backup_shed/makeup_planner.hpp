@@ -26,6 +26,8 @@ class MakeupPlanner {
   void adopt_model() { infeed_meter_.adopt_model(); }
   void advance(TimePoint now);
   void handle_result(ComputationResult result, TimePoint now);
+  /// Whether an order that the state does not show yet can still take effect.
+  bool has_pending_order(TimePoint now) const;
 
  private:
   /// Adds the demand to the shortfalls and connected_mw of inputs, unless it is being restored.
@@ -52,6 +54,9 @@ class MakeupPlanner {
   TimePoint last_proposed_at_{};
   Duration commit_time_{};
   bool is_computing_ = false;
+  /// Of the latest order with feeders that this controller has proposed.
+  TimePoint order_issued_at_{};
+  TimePoint order_expires_at_{};
   /// Of the settings that the latest plan obeys.
   std::uint64_t planned_revision_ = 0;
 };

@@ -20,6 +20,9 @@ constexpr Duration manual_window = 6s;
 constexpr std::size_t max_episode_count = 128;
 /// In multiples of PointRecord::scale: what the meter of an element that is out may still read.
 constexpr float max_idle_power = 0.1F;
+/// Likewise for a supply whose breaker has reclosed. It is below the minimum output of one that
+/// runs.
+constexpr float max_blocked_power = 0.02F;
 
 void add_confirmation(const TripRecord& trip, ShedDemand& demand) {
   // A substation on its local default opens feeders outside the entry.
@@ -110,12 +113,23 @@ bool has_returned(const ControllerContext& context, const EventRecord& event) {
     }
   }
   const auto points = get_element_points(context, event);
+  const bool is_line =
+      context.model.contingencies[event.id.contingency].kind == ContingencyKind::line;
+  const auto shows_return = [&](const PointRecord* point) {
+    const bool has_reclosed = point->reclosed_at > event.detected_at + timing::event_life;
+    if (std::abs(point->value) > max_idle_power * point->scale) {
+      // The value is 0 while the breaker is open, so this one is from after its reclose.
+      return has_reclosed || point->value_at > settled_at || point->opened_at >= event.detected_at;
+    }
+    // Behind its closed breaker, a supply can be blocked or open at its far end.
+    const bool is_measured_idle =
+        !point->fault && std::abs(point->value) <= max_blocked_power * point->scale &&
+        (point->value_at > point->reclosed_at + timing::event_life ||
+         point->received_at > point->reclosed_at + timing::telemetry_period);
+    return has_reclosed && (is_line || !is_measured_idle);
+  };
   return std::ranges::all_of(points, &PointRecord::is_closed) &&
-         std::ranges::any_of(points, [&](const PointRecord* point) {
-           return point->reclosed_at > event.detected_at + timing::event_life ||
-                  (std::abs(point->value) > max_idle_power * point->scale &&
-                   point->value_at > settled_at);
-         });
+         std::ranges::any_of(points, shows_return);
 }
 
 /// See ShedDemand::outage_measured_at.

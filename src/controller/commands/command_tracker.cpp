@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <ranges>
+#include <set>
 
 #include "arming/optimization/makeup.hpp"
 #include "controller/alarms/alarm_conditions.hpp"
@@ -33,12 +34,43 @@ CommandState classify_failure(const CommandOutcome& outcome) {
   return outcome.operated_feeders.empty() ? CommandState::failed : CommandState::partial;
 }
 
+/// The feeders that an event or a stage is confirmed to have opened while the demand commanded
+/// them.
+std::set<FeederId> list_other_trips(const History& history, const ShedDemand& demand) {
+  std::set<FeederId> feeders;
+  const auto add_trip = [&](const TripRecord& trip) {
+    const auto command = demand.commands.find(trip.feeder);
+    if (command != demand.commands.end() && trip.cause != TripCause::manual &&
+        trip.outcome == TripOutcome::tripped &&
+        trip.commanded_at >= demand.started_at - timing::event_life &&
+        trip.commanded_at <= command->second.expires_at) {
+      feeders.insert(trip.feeder);
+    }
+  };
+  for (const EventPointer& event : history.events | std::views::reverse) {
+    if (event->get_comparable_time() < demand.started_at - timing::table_life) {
+      break;
+    }
+    for (const StoredTrip& stored : event->trips) {
+      if (!stored.is_inferred && !event->record.id.is_test) {
+        add_trip(stored.trip);
+      }
+    }
+  }
+  const std::vector<TripRecord>& trips = *history.other_trips;
+  std::for_each(std::ranges::lower_bound(trips, demand.started_at - timing::event_life, {},
+                                         &TripRecord::commanded_at),
+                trips.end(), add_trip);
+  return feeders;
+}
+
 /// Removes from an ended manual shed the feeders that a crew or another shed has opened.
 std::vector<FeederId> take_feeders_opened_later(const ControllerContext& context,
                                                 const CommandOutcome& recorded,
                                                 ShedDemand& demand) {
   std::vector<FeederId> feeders;
   const auto& ledger = context.state.get_ledger().get_entries();
+  const std::set<FeederId> other_trips = list_other_trips(context.get_history(), demand);
   for (const auto& [feeder, command] : demand.commands) {
     const TimePoint opened_at = context.get_feeder_point(feeder).opened_at;
     const bool has_other_cause =
@@ -46,7 +78,8 @@ std::vector<FeederId> take_feeders_opened_later(const ControllerContext& context
             ? opened_at >= command.issued_at
             : ledger.contains(feeder) &&
                   std::min(opened_at, ledger.at(feeder).opened_at) > command.expires_at;
-    if (recorded.state != CommandState::in_progress && has_other_cause &&
+    if (recorded.state != CommandState::in_progress &&
+        (has_other_cause || other_trips.contains(feeder)) &&
         !command.has_outcome(TripOutcome::tripped) &&
         !std::ranges::binary_search(recorded.operated_feeders, feeder)) {
       feeders.push_back(feeder);
@@ -105,6 +138,16 @@ CommandOutcome CommandTracker::assess_manual_shed(
       demand.table ? demand.table : context_.get_history().find_newest_table();
   const ShedAccount account = compute_shed_account(
       context_, demand, list_shed_demands(context_, now), *details_cache_.get_details(*table), now);
+  // After an outage, a position arrives before the confirmation that tells what has opened it.
+  const auto is_cause_awaited = [&](FeederId feeder) {
+    return !demand.commands.at(feeder).has_outcome(TripOutcome::tripped) &&
+           !std::ranges::binary_search(recorded.operated_feeders, feeder) &&
+           may_still_confirm(context_, feeder, demand.started_at, now);
+  };
+  const bool has_unknown_cause = std::ranges::any_of(account.opened_feeders, is_cause_awaited);
+  if (has_unknown_cause && (recorded.state != CommandState::in_progress || now < demand.ends_at)) {
+    return recorded;
+  }
   CommandOutcome outcome{
       .actual_mw = account.opened_mw,
       .operated_feeders = account.opened_feeders,
@@ -298,7 +341,7 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
   return outcome;
 }
 
-void CommandTracker::advance(TimePoint now) {
+void CommandTracker::advance(bool has_pending_order, TimePoint now) {
   if (!context_.consensus.is_ready_leader || !checks_.try_acquire(now)) {
     return;
   }
@@ -319,7 +362,10 @@ void CommandTracker::advance(TimePoint now) {
         command.kind == FieldCommandKind::manual_shed   ? assess_manual_shed(action, now)
         : command.kind == FieldCommandKind::restoration ? assess_restoration(*action, now)
                                                         : assess_functional_test(*action, now);
-    if (outcome != recorded) {
+    const bool may_still_open =
+        has_pending_order && command.kind == FieldCommandKind::manual_shed &&
+        recorded.state == CommandState::in_progress && outcome.state != CommandState::completed;
+    if (outcome != recorded && !may_still_open) {
       context_.outbox.proposals.emplace_back(
           RecordCommandOutcome{action->request_id, std::move(outcome)});
     }

@@ -17,7 +17,8 @@ class CommandTracker {
         restorations_(restorations),
         details_cache_(details_cache) {}
 
-  void advance(TimePoint now);
+  /// See MakeupPlanner::has_pending_order.
+  void advance(bool has_pending_order, TimePoint now);
 
  private:
   CommandOutcome assess_manual_shed(const std::shared_ptr<const OperatorAction>& action,

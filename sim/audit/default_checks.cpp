@@ -157,13 +157,16 @@ void check_default_makeup(const Audit& audit, LossGroup group) {
   DefaultShed opened;
   double makeup_mw = 0;
   bool has_failed_trip = false;
+  std::vector<TimePoint> makeup_times;
   for (const Loss& loss : group) {
+    const bool has_makeup = std::ranges::any_of(run.trips[loss.index], &Command::is_default_makeup);
     for (const Command* const trip : run.trips[loss.index]) {
-      if (trip->cause != "default" && !trip->is_default_makeup()) {
+      if (trip->cause != "default" && !has_makeup) {
         continue;
       }
       const NodeId node = run.get_substation(trip->feeder);
-      has_failed_trip |= !trip->has_operated && trip->cause == "default";
+      has_failed_trip |=
+          !trip->has_operated && trip->cause == "default" && !run.is_open(trip->feeder, trip->time);
       if (trip->has_operated) {
         opened.commanded_mw += trip->load_mw;
         opened.max_feeder_mw[node.index] =
@@ -174,7 +177,10 @@ void check_default_makeup(const Audit& audit, LossGroup group) {
                std::ranges::count(limits.substations.at(node.index).feeders, trip->feeder) > 0;
       };
       if (trip->is_default_makeup()) {
-        makeup_mw += trip->has_operated ? trip->load_mw : 0;
+        if (trip->has_operated) {
+          makeup_mw += trip->load_mw;
+          makeup_times.push_back(trip->time);
+        }
         audit.findings.check(
             rule,
             run.has_alarm("degraded", node, {loss.time, trip->time}) &&
@@ -196,7 +202,10 @@ void check_default_makeup(const Audit& audit, LossGroup group) {
     double unreported_mw = 0;
     for (const Loss& loss : group) {
       due_mw += bound_supply_mw(limits, loss).second;
-      if (!loss.is_reported && limits.supplies.contains(loss.contingency)) {
+      if (!loss.is_reported && limits.supplies.contains(loss.contingency) &&
+          std::ranges::any_of(makeup_times, [&](TimePoint time) {
+            return Interval{loss.time, loss.returned_at}.contains(time);
+          })) {
         unreported_mw += std::max(0.0, loss.power_kw / 1000.0);
       }
     }
@@ -204,7 +213,7 @@ void check_default_makeup(const Audit& audit, LossGroup group) {
     max_mw = std::max(max_mw, compute_max_shed_mw(limits, opened, group) + unreported_mw);
     is_short |= opened.commanded_mw - makeup_mw < (1 - shed_tolerance) * due_mw;
   }
-  audit.findings.check(rule, is_short || find_shortfall_excuse(audit, group) != nullptr,
+  audit.findings.check(rule, {is_short, [&] { return find_shortfall_excuse(audit, group); }},
                        "event {} got {:.1f} MW of make-up, but the default's whole shed had opened",
                        group.front().name, makeup_mw);
   audit.findings.check(

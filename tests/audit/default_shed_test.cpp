@@ -70,6 +70,21 @@ TEST_F(DefaultShedTest, MakeupNeedsAnIncompleteShedAndKeepsItsBound) {
   EXPECT_EQ(count_violations("P6 default make-up"), 1);
 }
 
+TEST_F(DefaultShedTest, MakeupBoundCountsTableTripsAndOnlyAnEarlierUnreportedLoss) {
+  add_trip(5084, 4, "1-1", {{"cause", "default"}, {"version", 0}, {"operated", false}});
+  add_trip(5700, 5, "1-1", {{"cause", "makeup"}, {"version", 0}});
+  change_records("breakers", json::object(), {{"load_mw", 100}});
+  for (const int feeder : {1, 3}) {
+    change_records("breakers", {{"feeder", feeder}}, {{"cause", "table"}, {"version", 7}});
+  }
+  set_lost_power(10);
+  EXPECT_EQ(count_violations("P6 default make-up"), 1);
+  add_record("detections", 5500, {{"event_id", "2-1"}, {"contingency", 2}, {"power_mw", 200}});
+  EXPECT_EQ(count_violations("P6 default make-up"), 0);
+  change_records("detections", {{"contingency", 2}}, {{"time_us", 6'000'000}});
+  EXPECT_EQ(count_violations("P6 default make-up"), 1);
+}
+
 TEST_F(DefaultShedTest, FeederMustBeListedInSomeDefaultThatWasCommitted) {
   EXPECT_EQ(count_violations("P6 default feeder"), 0);
   const json replaced = tables_["0"];

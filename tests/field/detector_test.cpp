@@ -1,7 +1,10 @@
 #include "field/detector/detector.hpp"
 
+#include "field/substation/default_engine.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
+#include "scheme/table/default_codec.hpp"
 #include "tests/field/field_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -126,6 +129,23 @@ TEST_F(DetectorTest, AFaultBeforeTheOpeningDoesNotReduceALinesFlowOnTheDefault) 
   EXPECT_EQ(trip(0).power_kw, 300'000);
   advance_to(now + 500ms);
   EXPECT_EQ(trip(1).power_kw, -300'000);
+}
+
+TEST_F(DetectorTest, AFaultDoesNotReduceTheQuotaOfASubstationThatLacksTheTable) {
+  const BreakerBank breakers{std::array{FeederConfig{0}, FeederConfig{1}}};
+  DefaultEngine engine(0, 0, breakers);
+  DefaultCommon common{2, 1, 10'000, 500'000, 700, 1100, 50'000, 30'000, 60'000};
+  common.contingencies = {
+      {.max_power_kw = 900'000, .light_power_kw = 200'000, .peak_power_kw = 300'000}};
+  const DefaultSubstation substation{.feeders = {{0, 2'000}, {1, 2'000}},
+                                     .quotas = {{0, {1'000, 3'000}}}};
+  ASSERT_TRUE(engine.adopt({.common = encode_default_common(common),
+                            .zones = {encode_default_zone({0, {substation}})}}));
+  report_relay(0, 1, 75);
+  advance_to(now + 200ms);
+  const std::size_t feeder_count = engine.select_feeders(trip(0), TimePoint(now)).size();
+  ASSERT_GT(feeder_count, 0);
+  EXPECT_KNOWN_BUG(feeder_count == 2);
 }
 
 TEST_F(DetectorTest, SettledTableIsSentAtOnceAndRepeatedWithBitmap) {

@@ -69,6 +69,11 @@ def check_durable_versions(run):
             yield Violation("P1", "trip from a version without a majority", str(trips[0]))
 
 
+def get_shed_cause(trip):
+    """A make-up on version 0 is a part of the local default's shed."""
+    return "default" if (trip["cause"], trip["version"]) == ("makeup", 0) else trip["cause"]
+
+
 def check_single_version(run):
     def is_excused(start_us, end_us):
         """The controllers can raise the alarm only after a partition has healed."""
@@ -79,7 +84,7 @@ def check_single_version(run):
         versions = {
             trip["version"]
             for trip in episode.commands
-            if trip["cause"] in ("table", "makeup")
+            if get_shed_cause(trip) in ("table", "makeup")
             and episode.version not in trip.get("alternative_versions", ())
         }
         if versions - {episode.version} and not is_excused(
@@ -142,8 +147,8 @@ def check_total_shed(run):
         entry_mw = sum(loads_mw.values()) - open_mw
         shed_mw = sum(trip["load_mw"] for trip in episode.operations)
         tolerance_mw = max([0.05 * entry_mw, *loads_mw.values()])
-        default_mw = sum(t["load_mw"] for t in episode.operations if t["cause"] == "default")
-        makeup_mw = sum(t["load_mw"] for t in episode.operations if t["cause"] == "makeup")
+        default_mw = sum(t["load_mw"] for t in episode.operations if get_shed_cause(t) == "default")
+        makeup_mw = sum(t["load_mw"] for t in episode.operations if get_shed_cause(t) == "makeup")
         deferred_mw = min(makeup_mw, episode.compute_withheld_mw())
         detail = f"{episode.name}: {shed_mw:.1f} MW of {entry_mw:.1f} MW"
         staged_mw = sum(trip["load_mw"] for trip in find_underfrequency_trips(run, episode))

@@ -26,6 +26,17 @@ replacement once the frequency had called for anything left 48.88 Hz. It now goe
 Adding the extension to the summed loss was rejected by argument. A substation that returns does not know it, and would shed the next
 loss a second time from another part of the stack.
 
+**Regressions,** found in a reading by an independent tester (a model), and fixed after the table was measured. A filtered transducer still showed the slope
+from before a shed. An armed event lifted the block that a disarmed loss had set. A share was replaced at a high frequency, or behind a stuck contact.
+
+A slowing fall is now extrapolated. These are the lowest and highest frequency in Hz of 18 faulted runs on 20 substations:
+
+| extrapolation | no filter | 300 ms filter | 500 ms filter |
+| --- | --- | --- | --- |
+| none | 49.01, 50.11 | 48.94, 51.18 | 48.83, 51.50 |
+| **200 ms** | 48.94, 50.00 | 48.94, 50.44 | 48.83, 50.84 |
+| 400 ms | 48.83, 50.00 | 48.87, 50.08 | 48.83, 50.12 |
+
 **Cost.** The default has three appended members. The audit bounds these trips by the lost supply, since they have no table's entry.
 
 **Open.** A dead substation's branch relief does not show in the frequency. An event on the last table gets no such make-up, because P6

@@ -18,7 +18,7 @@ class DefaultMakeupTest : public SubstationTest {
     deliver_sample({{PointKind::frequency, 0}, 50});
     EventRecord event = make_event(contingency, default_version);
     event.power_kw = power_kw;
-    deliver(detector_a, EventNotice{event});
+    deliver({Role::detector, 2 * layout.contingency_sites[contingency]}, EventNotice{event});
   }
 
   /// Reports one value every 200 ms, and returns the commands.
@@ -59,6 +59,30 @@ TEST_F(DefaultMakeupTest, FallingFrequencyOpensTheNextShareAndNoFeederTwice) {
   report_feeder(0, true);
   EXPECT_THAT(report_frequencies(falling_hz),
               ElementsAre("1 makeup 0 0-1", "2 makeup 0 0-1", "3 makeup 0 0-1"));
+}
+
+// A complete shed has stopped the fall at 49.15 Hz, and the transducer's time constant is 500 ms.
+TEST_F(DefaultMakeupTest, FilteredTransducerOpensNothingAfterACompleteShed) {
+  lose_power(0, 29'000);
+  EXPECT_THAT(report_frequencies({49.72F, 49.532F, 49.406F, 49.322F, 49.265F}), IsEmpty());
+}
+
+TEST_F(DefaultMakeupTest, DisarmedLossIsNotMadeUpAfterAnArmedOne) {
+  lose_power(2, 90'000);
+  advance_to(now + 200ms);
+  lose_power(0, 29'000);
+  EXPECT_THAT(report_frequencies(falling_hz), IsEmpty());
+}
+
+TEST_F(DefaultMakeupTest, ShareIsReplacedOnlyWithLoadAndWithoutASurplus) {
+  lose_power(0, 32'000);
+  ASSERT_THAT(report_frequencies({50}), ElementsAre("0 default 0 0-1"));
+  report_feeder(0, true);
+  EXPECT_THAT(report_frequencies(std::vector<float>(6, 50.3F)), IsEmpty());
+  report_feeder(0, true, 0);
+  EXPECT_THAT(report_frequencies(nominal_hz), IsEmpty());
+  report_feeder(0, true);
+  EXPECT_THAT(report_frequencies(nominal_hz), ElementsAre("1 makeup 0 0-1"));
 }
 
 TEST_F(DefaultMakeupTest, WrongOrStuckSampleOpensNothing) {

@@ -19,6 +19,12 @@ Duration get_min_interval() {
 }
 /// Within this time the same value is a retransmission, which says nothing of the slope.
 constexpr Duration max_repeat_interval = 1100ms;
+/// Suits transducers whose filters have time constants from 0 to 500 ms.
+constexpr double assumed_filter_time_s = 0.2;
+/// Above this, a replacement could take the frequency over its limit.
+constexpr double max_relief_frequency_pu = 1.015;
+/// A feeder with less of its load has opened, whatever its contact reads.
+constexpr float min_remaining_share = 0.1F;
 
 }  // namespace
 
@@ -48,7 +54,8 @@ void DefaultMakeup::start_makeup(const EventRecord& event, TimePoint now) {
   has_shares_ |= coverage.has_shares;
   is_limited_ |= coverage.is_limited;
   first_detected_at_ = std::min(first_detected_at_, event.detected_at);
-  if (coverage.is_armed && (!event_ || event.detected_at > event_->detected_at)) {
+  if (!event_ || (coverage.is_armed && (event.detected_at > event_->detected_at ||
+                                        !local_default_.get_loss_coverage(*event_).is_armed))) {
     event_ = event;
     detected_at_ = context_.clock.get_monotonic(event.detected_at);
   }
@@ -73,7 +80,15 @@ void DefaultMakeup::replace_failed_trips(TimePoint now) {
   if (time < check_at_ || time - std::exchange(check_at_, time + check_interval) > check_interval) {
     return;
   }
-  const bool is_made_up = has_extended_ && (!previous_ || previous_->fall_hz_per_s <= 0);
+  const double frequency_pu = previous_
+                                  ? 1000 * previous_->frequency_hz /
+                                        std::max(1, local_default_.get_common().nominal_millihertz)
+                                  : 1;
+  if (frequency_pu > max_relief_frequency_pu) {
+    return;
+  }
+  const bool is_made_up =
+      frequency_pu > 1 || (has_extended_ && (!previous_ || previous_->fall_hz_per_s <= 0));
   const BreakerBank& breakers = context_.breakers;
   for (std::size_t index = 0; index < replaced_commands_.size(); ++index) {
     const FeederId feeder = breakers.get_feeders()[index];
@@ -88,7 +103,8 @@ void DefaultMakeup::replace_failed_trips(TimePoint now) {
     const bool has_quota = local_default_.has_quota(trip->event->id.contingency);
     const Duration delay = (has_quota ? 1 : 2) * (timing::event_life + timing::breaker_time);
     if ((has_quota || !is_made_up) && now >= trip->record.commanded_at + delay &&
-        breakers.has_failed_to_open(feeder)) {
+        breakers.has_failed_to_open(feeder) &&
+        breakers.get_load_mw(feeder) >= min_remaining_share * trip->record.load_mw) {
       replaced_commands_[index] = trip->record.commanded_at;
       trip_feeders(local_default_.select_replacements(*trip, first_detected_at_), now);
     }
@@ -123,8 +139,11 @@ void DefaultMakeup::observe_frequency(const PointSample& frequency, TimePoint re
   const double fall_hz_per_s = std::min(previous_->fall_hz_per_s, earlier->fall_hz_per_s);
   const double margin_hz =
       earlier->frequency_hz - fall_hz_per_s * interval_s - common.min_nadir_millihertz / 1000.0;
-  const double excess_hz_per_s =
-      fall_hz_per_s - std::max(0.0, margin_hz) / (common.reclose_lead_ms / 1000.0);
+  // A fall that is slowing will slow further, as the filter catches up with the last shed.
+  const double filter_lag_hz_per_s =
+      (earlier->fall_hz_per_s - fall_hz_per_s) * assumed_filter_time_s / interval_s;
+  const double excess_hz_per_s = fall_hz_per_s - filter_lag_hz_per_s -
+                                 std::max(0.0, margin_hz) / (common.reclose_lead_ms / 1000.0);
   if (excess_hz_per_s > 0) {
     const std::int32_t deficit_kw =
         convert_to_default_kw(excess_hz_per_s * common.inertia_kw_s_per_hz / 1000);

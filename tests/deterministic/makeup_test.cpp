@@ -1,4 +1,4 @@
-// The make-up when the controllers' view of a complete shed is delayed.
+// The make-up when the controllers' view of a shed is delayed.
 
 #include <gmock/gmock.h>
 
@@ -25,6 +25,23 @@ step = [
   {at_s = 5.572, action = "trip", contingencies = [8]},
   {at_s = 5.772, action = "heal"},
 ])");
+}
+
+TEST(LeaderChange, DeadTargetsOfACascadeAreReplacedBeforeTheRestoration) {
+  SimulatedRun run = simulate_scenario(parse_scenario(R"(
+grid = {substations = 60, zones = 6, feeders = 300, contingencies = 24}
+system = {controllers = 5, telemetry_per_s = 3000}
+seed = 26
+duration_s = 18
+step = [
+  {at_s = 5.4946, action = "trip", select = "random", count = 3, offsets_ms = [0, 25, 184]},
+  {at_s = 4.6101, action = "kill", nodes = "leader"},
+  {at_s = 4.8957, action = "kill", nodes = "substations:15%"},
+  {at_s = 7.9946, action = "restart", nodes = "down"},
+  {at_s = 10.4946, action = "restore"}])"));
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  EXPECT_GT(run.findings.rules["P8 needed make-up"].checked, 0);
+  EXPECT_LE(run.records["physics"].at(0).at("max_loading_percent").get<double>(), 100);
 }
 
 TEST(PausedNodes, CauseNoMakeupOrDefaultTripForACompleteShed) {

@@ -116,12 +116,12 @@ TEST_F(CommandOutcomes, ManualShedDoesNotFailWhileItsReplacementIsBeingCommitted
   const TimePoint decided_at =
       get_history().find_command(result.command_id)->field_command->decided_at;
   silent_substations = unreachable_substations = list_zone_substations(2);
-  execute_orders_for(decided_at + 4850ms - get_now());
+  execute_orders_for(decided_at + 4550ms - get_now());
   silent_substations = unreachable_substations = {};
   for (const SubstationId substation : list_zone_substations(2)) {
     send_telemetry(substation);
   }
-  execute_orders_for(980ms);
+  execute_orders_for(1100ms);
   cut_links = {{0, 1}, {0, 2}, {1, 2}};
   execute_orders_for(450ms);
   cut_links.clear();

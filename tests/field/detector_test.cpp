@@ -56,6 +56,80 @@ class DetectorTest : public FieldFixture {
   }
 };
 
+/// Contingency 0 is a supply of 300 MW, whose relay has a loss signal and no power element.
+class PartialLossTest : public DetectorTest {
+ protected:
+  /// Ends at 11.7 s, after an event at 11.5 s.
+  PartialLossTest() {
+    constexpr RelayInputSet inputs{{true, true, false, true}};
+    node = std::make_unique<Detector>(detector_a, layout,
+                                      std::vector<MonitoredElement>{{{0}, {inputs}}}, TableId{},
+                                      ClockReading{now, TimePoint(now)});
+    report_relay(0, 1, 300);
+    report_loss_signal(0);
+    push_supply_table(5);
+    push_supply_table(6);
+    advance_to(11'500ms);
+    confirm_time();
+    report_loss_signal(1);
+    advance_to(now + 200ms);
+    report_loss_signal(0);
+    EXPECT_EQ(take_messages<EventNotice>().at(0).event.power_kw, 300'000);
+  }
+
+  void push_supply_table(Version version) {
+    ArmingTable table = make_table(version);
+    table.common.storm.assured_count = 3;
+    table.common.contingencies[0] = {.power_kw = 300'000, .min_power_kw = 285'000};
+    advance_to(std::max<Duration>(now, 2s * version - 1s));
+    deliver_image(make_image(version, table));
+  }
+
+  void report_loss_signal(double level) {
+    const RelayReading reading{0, 0, RelayInput::loss_signal, level};
+    node->handle_relay_message({{&reading, 1}, 1h}, {}, now);
+  }
+
+  void report_power_for(double power_mw, Duration duration) {
+    for (const Duration end = now + duration; now < end; advance_to(now + 250ms)) {
+      report_relay(0, 1, power_mw);
+    }
+  }
+};
+
+TEST_F(PartialLossTest, TheRestAddsNoPowerOnATableFromBeforeTheFirstEvent) {
+  report_power_for(180, 2s);
+  EXPECT_EQ(trip().power_kw, 1);
+}
+
+TEST_F(PartialLossTest, TheRestHasItsPowerOnALaterTable) {
+  report_power_for(180, 2s);
+  push_supply_table(7);
+  report_power_for(180, 1s);
+  EXPECT_EQ(trip().power_kw, 180'000);
+}
+
+TEST_F(PartialLossTest, ASupplyThatHasRisenAgainIsANewLoss) {
+  report_power_for(180, 1s);
+  report_power_for(250, 1s);
+  EXPECT_EQ(trip().power_kw, 250'000);
+}
+
+TEST_F(PartialLossTest, ASupplyThatRestartedBetweenTwoScansIsANewLoss) {
+  report_power_for(300, 2s);
+  EXPECT_EQ(trip().power_kw, 300'000);
+}
+
+TEST_F(PartialLossTest, TheRestAddsNoPowerOnTheLocalDefault) {
+  report_power_for(300, 20s);
+  report_loss_signal(1);
+  report_loss_signal(0);
+  report_power_for(180, 2s);
+  const EventRecord event = trip();
+  ASSERT_EQ(event.table.version, default_version);
+  EXPECT_KNOWN_BUG(event.power_kw == 1);
+}
+
 TEST_F(DetectorTest, FetchesTheDefaultAgainAfterAKeyRotationAndNamesItInAnEvent) {
   TableImage local_default = make_image(0, make_table(0));
   local_default.id.snapshot_time = TimePoint(1s);

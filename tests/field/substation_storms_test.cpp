@@ -109,6 +109,65 @@ TEST_F(SubstationStormTest, RemoteEndsReportAfterASwitchShedsNothingMore) {
   EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
 }
 
+/// A supply of 20 MW was lost 1 s ago, and its feeders 0 and 1 are open. 2 and 3 are the next.
+class RepeatedLossTest : public SubstationStormTest {
+ protected:
+  RepeatedLossTest() {
+    restart_on_default({}, 2, 20'000);
+    for (const FeederId feeder : {0, 1, 2, 3}) {
+      report_feeder(feeder, true);
+    }
+    ArmingTable table = make_table(7);
+    table.common.storm.assured_count = 3;
+    table.common.segment_sizes = {40};
+    table.common.contingencies[0] = {
+        .loss = 20, .supply = 20, .power_kw = 20'000, .min_power_kw = 19'000};
+    table.zones[0] = {.feeders = {0, 1, 2, 3},
+                      .balance_feeders = {{0, 0}, {1, 10}, {2, 20}, {3, 30}}};
+    advance_to(14'500ms);
+    deliver_image(make_image(7, table));
+    deliver_loss(0, 7);
+    EXPECT_THAT(take_commands(), ElementsAre("0 table 7 0-1", "1 table 7 0-1"));
+    report_feeder(0, false);
+    report_feeder(1, false);
+    advance_to(now + 1s);
+  }
+};
+
+TEST_F(RepeatedLossTest, TheRestOfACountedLossOpensOnlyTheReclosedFeeders) {
+  reclose_by_hand(1);
+  EventRecord event = make_event(0, 7);
+  event.id.sequence = 2;
+  event.power_kw = 1;
+  deliver(detector_a, EventNotice{event});
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 0-2"));
+}
+
+TEST_F(RepeatedLossTest, TheRestOfACountedLossUndoesTheOverfrequencyReclose) {
+  for (const float frequency_hz : {51.0F, 51.8F, 52.6F, 53.4F, 54.2F}) {
+    deliver_sample({{PointKind::frequency, 0}, frequency_hz});
+    advance_to(now + 200ms);
+  }
+  ASSERT_THAT(take_commands(), ElementsAre("0 close", "1 close"));
+  report_feeder(0, true);
+  report_feeder(1, true);
+  EventRecord event = make_event(0, 7);
+  event.id.sequence = 2;
+  event.power_kw = 1;
+  deliver(detector_a, EventNotice{event});
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 7 0-2", "1 table 7 0-2"));
+}
+
+TEST_F(RepeatedLossTest, ASupplyThatTripsAgainIntoItsOwnSurplusShedsNoMore) {
+  for (const float frequency_hz : {50.4F, 50.45F, 50.5F}) {
+    deliver_sample({{PointKind::frequency, 0}, frequency_hz});
+    advance_to(now + 200ms);
+  }
+  ASSERT_THAT(take_commands(), testing::IsEmpty());
+  deliver_loss(0, 7, 2);
+  EXPECT_KNOWN_BUG(take_commands().empty());
+}
+
 TEST_F(SubstationStormTest, SupplyWithLessThanItsMinimumPowerShedsOnlyItsShare) {
   ArmingTable table = make_table(7);
   table.common.storm.assured_count = 3;

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/time_units.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -79,6 +80,88 @@ TEST(UnderfrequencyRelay, StagesPickUpInTurnOnlyAtTheFirstMeasurement) {
               ElementsAre(Pair(0, 200ms), Pair(1, 400ms)));
   EXPECT_THAT(record_trip_times([](double time_s) { return time_s > 0 ? 48.0 : 50.0; }),
               ElementsAre(Pair(0, 240ms), Pair(1, 240ms)));
+}
+
+/// Four stages, and a meter that retransmits each scan every 10 ms.
+class SlowMeterTest : public testing::Test {
+ protected:
+  /// Starts with ten scans at the nominal frequency.
+  void start_meter(Duration scan_interval) {
+    scan_interval_ = scan_interval;
+    relay_ = UnderfrequencyRelay(feeders_);
+    trip_delays.clear();
+    for (int index = 0; index < 10; ++index) {
+      publish_scan(50 + 0.001 * (index % 2));
+    }
+  }
+
+  void publish_scan(double frequency_hz) {
+    const Duration scanned_at = now_;
+    const PointSample sample{.point = {PointKind::frequency, 0},
+                             .value = static_cast<float>(frequency_hz),
+                             .measured_at = TimePoint(scanned_at)};
+    for (; now_ < scanned_at + scan_interval_; now_ += 10ms) {
+      relay_.observe(sample, now_);
+      for (const FeederId feeder : relay_.take_due_feeders(now_)) {
+        trip_delays[feeder] = now_ - scanned_at;
+      }
+    }
+  }
+
+  /// Since the latest scan before each trip.
+  std::map<FeederId, Duration> trip_delays;
+
+ private:
+  std::vector<FeederConfig> feeders_{{0, UnderfrequencyStage{48.8F, 200ms}},
+                                     {1, UnderfrequencyStage{48.6F, 200ms}},
+                                     {2, UnderfrequencyStage{48.4F, 200ms}},
+                                     {3, UnderfrequencyStage{48.2F, 200ms}}};
+  UnderfrequencyRelay relay_{feeders_};
+  Duration scan_interval_{};
+  Duration now_ = 1s;
+};
+
+TEST_F(SlowMeterTest, OneImpossibleScanTripsNothing) {
+  for (const auto& [interval, frequency_hz] :
+       {std::pair(300ms, 48.7), {500ms, 48.7}, {500ms, 47.9}, {1000ms, 47.9}}) {
+    start_meter(interval);
+    publish_scan(frequency_hz);
+    publish_scan(50);
+    EXPECT_THAT(trip_delays, testing::IsEmpty()) << interval.count();
+  }
+}
+
+TEST_F(SlowMeterTest, TheNextScanConfirmsAnImpossibleStep) {
+  start_meter(500ms);
+  publish_scan(48.7);
+  publish_scan(48.69);
+  EXPECT_THAT(trip_delays, ElementsAre(Pair(0, 0ms)));
+}
+
+TEST_F(SlowMeterTest, APossibleOrContinuedFallDoesNotWaitForTheNextScan) {
+  start_meter(1s);
+  publish_scan(48.7);
+  EXPECT_THAT(trip_delays, ElementsAre(Pair(0, Le(280ms))));
+  start_meter(500ms);
+  publish_scan(49.9);
+  publish_scan(48.7);
+  EXPECT_THAT(trip_delays, ElementsAre(Pair(0, Le(280ms))));
+}
+
+TEST_F(SlowMeterTest, AWrongScanThatARealFallCouldGiveTripsNothing) {
+  start_meter(1s);
+  publish_scan(48.7);
+  publish_scan(50);
+  EXPECT_KNOWN_BUG(trip_delays.empty());
+}
+
+TEST_F(SlowMeterTest, StagesThatOneScanCrossesStopOnceTheDeficitIsCovered) {
+  start_meter(1s);
+  // A fall of 0.9 Hz/s, which each stage reduces by 0.5 Hz/s: two are needed.
+  publish_scan(49.05);
+  publish_scan(48.15);
+  ASSERT_FALSE(trip_delays.empty());
+  EXPECT_KNOWN_BUG(trip_delays.size() <= 2);
 }
 
 }  // namespace

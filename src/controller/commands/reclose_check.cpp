@@ -12,6 +12,26 @@ namespace {
 
 /// A share of the rating. A smaller rise of an overloaded branch's flow blocks no reclose.
 constexpr double min_flow_increase = 0.005;
+/// Shares of the power that a supply carried before its loss.
+constexpr double max_idle_share = 0.1;
+constexpr double min_returned_share = 0.95;
+
+/// By generator: the most that it has lost in a stored event, or 0.
+std::vector<double> list_lost_powers_mw(const GridModel& model, const History& history) {
+  std::vector<double> lost_mw(model.generators.size());
+  for (const EventPointer& event : history.events) {
+    const EventRecord& record = event->record;
+    const Contingency& contingency = model.contingencies[record.id.contingency];
+    if (!record.id.is_test && !contingency.is_retired &&
+        contingency.kind != ContingencyKind::line) {
+      const double reported_mw = record.power_kw.value_or(0) / 1000.0;
+      const std::uint32_t unit = contingency.element;
+      lost_mw[unit] = std::max(lost_mw[unit],
+                               reported_mw != 0 ? reported_mw : model.generators[unit].output_mw);
+    }
+  }
+  return lost_mw;
+}
 
 double compute_reserve_mw(const GridModel& model, const OperatingPoint& point) {
   double reserve_mw = 0;
@@ -37,14 +57,42 @@ bool has_outage(const std::vector<bool>& is_in_service, const std::vector<Elemen
   return false;
 }
 
+bool has_uncovered_partial_loss(const GridModel& model, const History& history,
+                                const GridSnapshot& snapshot) {
+  double open_mw = 0;
+  for (const PointState& feeder : snapshot.feeders) {
+    open_mw += feeder.is_closed ? 0 : feeder.max_mw;
+  }
+  const std::vector<double> lost_mw = list_lost_powers_mw(model, history);
+  for (std::size_t unit = 0; unit < lost_mw.size(); ++unit) {
+    if (model.generators[unit].participation == 0 && lost_mw[unit] > 0 &&
+        snapshot.generators[unit].mw < min_returned_share * lost_mw[unit]) {
+      return open_mw > compute_reserve_mw(model, make_operating_point(model, snapshot));
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+GridSnapshot open_idle_supplies(const GridModel& model, const History& history,
+                                GridSnapshot snapshot) {
+  const std::vector<double> lost_mw = list_lost_powers_mw(model, history);
+  for (std::size_t unit = 0; unit < lost_mw.size(); ++unit) {
+    if (lost_mw[unit] > 0 && snapshot.generators[unit].mw < max_idle_share * lost_mw[unit]) {
+      snapshot.generators[unit] = {.is_closed = false};
+    }
+  }
+  return snapshot;
+}
 
 bool has_lost_element(const GridModel& model, const History& history,
                       const GridSnapshot& snapshot) {
   const Topology topology = make_operating_point(model, snapshot).topology;
   const GridModel& first = *history.models.front()->grid;
   if (has_outage(topology.branches, model.branches, first.branches) ||
-      has_outage(topology.generators, model.generators, first.generators)) {
+      has_outage(topology.generators, model.generators, first.generators) ||
+      has_uncovered_partial_loss(model, history, snapshot)) {
     return true;
   }
   return std::ranges::any_of(history.events, [&](const EventPointer& event) {

@@ -5,8 +5,14 @@
 
 namespace ras {
 
+/// Returns the snapshot with each supply open that has had a loss and carries almost nothing. Its
+/// breaker can be closed while its far end is open or its converter is blocked.
+GridSnapshot open_idle_supplies(const GridModel& model, const History& history,
+                                GridSnapshot snapshot);
+
 /// Whether the snapshot lacks a branch or unit that has been in service, even one that is retired
-/// or has no contingency.
+/// or has no contingency. A lost import that has returned only in part counts while the reserve
+/// is less than the open feeders' load.
 bool has_lost_element(const GridModel& model, const History& history, const GridSnapshot& snapshot);
 
 /// The branch or the reserve that cannot carry the load that `after` adds to `before`, if any.

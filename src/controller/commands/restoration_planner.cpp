@@ -132,7 +132,8 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   if (restorations.empty() || !are_earlier_tables_unused(snapshot.time)) {
     return;
   }
-  is_grid_intact_ = !has_lost_element(model, context_.get_history(), snapshot);
+  const GridSnapshot before = open_idle_supplies(model, context_.get_history(), snapshot);
+  is_grid_intact_ = !has_lost_element(model, context_.get_history(), before);
   for (const auto& [issued_at, feeders] : restorations) {
     std::vector<FeederId> selected = unite_feeders(snapshot.reclosing_feeders, feeders);
     if (is_held_by_manual_shed(issued_at)) {
@@ -142,7 +143,7 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
     if (!is_grid_intact_) {
       GridSnapshot restored = snapshot;
       estimator_.apply_reclose(selected, restored);
-      if (auto violation = find_reclose_violation(model, snapshot, restored)) {
+      if (auto violation = find_reclose_violation(model, before, restored)) {
         violations_[issued_at] = "a lost element is still out, and " + *violation;
         continue;
       }

@@ -20,6 +20,12 @@ constexpr double max_residual_share = 0.05;
 constexpr double significant_power_pickups = 5;
 /// The response time of a power measurement, during which a scan can catch any value.
 constexpr Duration power_decay_time = 100ms;
+/// A power element can be set as high as this many pickups, so that a ramp crosses its setting.
+constexpr double max_power_element_pickups = 20;
+/// The slowest analogue scan that docs/commissioning.md allows.
+constexpr Duration max_scan_interval = 500ms;
+/// No vote for vanished power starts an event later than this after the drop.
+constexpr Duration max_power_drop_age = 900ms;
 /// A fault depresses the power until it is cleared, which takes backup protection up to this long.
 /// With power_decay_time and one scan, a reported value is at most 1 s old.
 constexpr Duration max_fault_time = 650ms;
@@ -104,6 +110,7 @@ void RelayChannel::add_reading(const RelayReading& reading, Duration received_at
   switch (reading.input) {
     case value:
       add_value(reading.value, received_at, time_to_live);
+      update_power_drop(received_at);
       return;
     case position:
       add_position(level, received_at, time_to_live);
@@ -124,6 +131,7 @@ void RelayChannel::add_reading(const RelayReading& reading, Duration received_at
       break;
   }
   histories_[reading.input].add_reading(level, received_at, time_to_live);
+  update_power_drop(received_at);
 }
 
 void RelayChannel::add_value(std::optional<double> power_mw, Duration received_at,
@@ -134,6 +142,9 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
   }
   const double latest_mw = power_mw.value_or(0);
   power_.add_value(latest_mw, received_at);
+  if (latest_mw != previous_mw) {
+    scans_.add_scan(received_at);
+  }
   const double magnitude_mw = std::abs(latest_mw);
   const bool is_residual =
       histories_[position].is_low(received_at) &&
@@ -213,8 +224,11 @@ Vote RelayChannel::get_vote(Duration now) const {
     return Vote::confirmed;
   }
   // The analogue value lags, so only the power element can deny a loss.
-  if (!had_power(now) || binary.is_high(now)) {
+  if (binary.is_high(now)) {
     return Vote::none;
+  }
+  if (!had_power(now)) {
+    return get_power_loss_vote(now);
   }
   if (histories_[loss_signal].has_dropped(now) ||
       (histories_[position].has_dropped(now) && binary.is_low(now) &&
@@ -227,10 +241,20 @@ Vote RelayChannel::get_vote(Duration now) const {
     }
     return counted_at_ && now - *counted_at_ <= coincidence_window ? Vote::confirmed : Vote::none;
   }
-  if (const auto lost_at = find_power_loss_time(now); lost_at && now >= *lost_at) {
-    return is_sole_relay_ ? Vote::confirmed : Vote::unconfirmed;
+  return get_power_loss_vote(now);
+}
+
+Vote RelayChannel::get_power_loss_vote(Duration now) const {
+  const auto vote_at = find_power_loss_time(now);
+  if (!vote_at || now < *vote_at) {
+    return Vote::none;
   }
-  return Vote::none;
+  const Duration dropped_at = get_power_history(now).get_change_time();
+  const bool has_awaited_scan = *vote_at - dropped_at > settings_.power_loss_delay;
+  if (has_awaited_scan ? now - dropped_at > max_power_drop_age : !has_power_vanished(now)) {
+    return Vote::supporting;
+  }
+  return is_sole_relay_ ? Vote::confirmed : Vote::unconfirmed;
 }
 
 bool RelayChannel::is_running_down(Duration now) const {
@@ -250,6 +274,7 @@ void RelayChannel::suspend_voting(Duration now) {
     was_supplying_ = signalled_mw_ > 0;
   }
   signalled_mw_ = 0;
+  power_drop_.reset();
 }
 
 bool RelayChannel::had_power(Duration now) const {
@@ -276,18 +301,63 @@ Duration RelayChannel::get_unseen_opening_age(Duration now) const {
   return {};
 }
 
+const InputHistory& RelayChannel::get_power_history(Duration now) const {
+  return histories_[histories_[power_element].is_valid(now) ? power_element : value];
+}
+
+bool RelayChannel::has_power_vanished(Duration now) const {
+  return settings_.power_loss_delay && get_power_history(now).has_dropped(now) &&
+         (!is_mapped_[value] || std::abs(find_power_before_mw(now).value_or(0)) >=
+                                    significant_power_pickups * settings_.pickup_mw);
+}
+
+void RelayChannel::update_power_drop(Duration now) {
+  if (find_power_drop(now) == nullptr) {
+    power_drop_.reset();
+    // A late vote for the value that follows a reported loss would be a second event.
+    if (has_power_vanished(now) && (!lost_at_ || now - *lost_at_ > run_down_settling_time)) {
+      power_drop_ = {get_power_history(now).get_change_time(), find_power_before_mw(now)};
+    }
+  }
+  if (!power_drop_ || power_drop_->vote_at) {
+    return;
+  }
+  const double before_mw = std::abs(power_drop_->before_mw.value_or(0));
+  if (before_mw < max_power_element_pickups * settings_.pickup_mw &&
+      histories_[value].is_valid(now) && std::abs(power_.get_latest_mw()) > before_mw / 2) {
+    return;
+  }
+  Duration delay = settings_.power_loss_delay.value_or(Duration{});
+  // One scan can catch a brief dip, and its value is held until the next. A line does not wait,
+  // since its vote must stay within timing::loss_window of an event that explains it.
+  if (const auto interval = scans_.find_interval();
+      interval && *interval <= compute_scan_timeout(max_scan_interval) && is_supply_ &&
+      delay > Duration{} && !histories_[power_element].is_valid(now)) {
+    delay = std::max(delay, compute_scan_timeout(*interval));
+  }
+  power_drop_->vote_at = std::max(now, power_drop_->dropped_at + delay);
+}
+
+const RelayChannel::PowerDrop* RelayChannel::find_power_drop(Duration now) const {
+  const InputHistory& power = get_power_history(now);
+  if (!power_drop_ || !power.is_low(now) || power.get_change_time() != power_drop_->dropped_at ||
+      is_switched_off(now)) {
+    return nullptr;
+  }
+  const Duration ends_at = power_drop_->vote_at
+                               ? *power_drop_->vote_at + max_scan_interval + power_decay_time
+                               : power_drop_->dropped_at + max_power_drop_age;
+  return now <= ends_at ? &*power_drop_ : nullptr;
+}
+
 std::optional<Duration> RelayChannel::find_power_loss_time(Duration now) const {
-  const InputHistory& power =
-      histories_[power_element].is_valid(now) ? histories_[power_element] : histories_[value];
-  if (!settings_.power_loss_delay || !power.has_dropped(now)) {
+  if (const PowerDrop* const drop = find_power_drop(now)) {
+    return drop->vote_at;
+  }
+  if (!has_power_vanished(now)) {
     return std::nullopt;
   }
-  const auto before_mw = find_power_before_mw(now);
-  if (is_mapped_[value] &&
-      std::abs(before_mw.value_or(0)) < significant_power_pickups * settings_.pickup_mw) {
-    return std::nullopt;
-  }
-  return power.get_change_time() + *settings_.power_loss_delay;
+  return get_power_history(now).get_change_time() + settings_.power_loss_delay.value_or(Duration{});
 }
 
 Duration RelayChannel::get_settled_time(Duration now) const {
@@ -339,7 +409,8 @@ std::optional<double> RelayChannel::find_unqualified_power_mw(Duration now) cons
 
 std::optional<double> RelayChannel::find_carried_mw(Duration now) const {
   if (!histories_[value].was_high(now)) {
-    return std::nullopt;
+    const PowerDrop* const drop = find_power_drop(now);
+    return drop != nullptr ? drop->before_mw : std::nullopt;
   }
   const Duration settled_at = get_settled_time(now);
   const auto& [older, newer] = carried_;

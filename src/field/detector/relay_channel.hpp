@@ -2,6 +2,7 @@
 
 #include "field/detector/input_history.hpp"
 #include "field/detector/power_history.hpp"
+#include "field/scan_estimator.hpp"
 #include "net/goose/relay_inputs.hpp"
 #include "scheme/protocol/element_status.hpp"
 
@@ -9,6 +10,8 @@ namespace ras {
 
 enum class Vote : std::uint8_t {
   none,
+  /// The power vanished up to a scan before another relay's. It counts only with a stronger vote.
+  supporting,
   /// One input shows the loss, and no fast input denies it. It needs a second relay's vote.
   unconfirmed,
   /// Two inputs show the loss, or the only one that can.
@@ -72,6 +75,14 @@ class RelayChannel {
     Duration received_at{};
   };
 
+  /// Power that has vanished behind a closed breaker.
+  struct PowerDrop {
+    Duration dropped_at{};
+    std::optional<double> before_mw;
+    /// When the vote begins. Absent while the analogue value contradicts the power element.
+    std::optional<Duration> vote_at;
+  };
+
   void add_value(std::optional<double> power_mw, Duration received_at, Duration time_to_live);
   void add_position(InputHistory::Level level, Duration received_at, Duration time_to_live);
   void add_loss_signal(InputHistory::Level level, Duration received_at, Duration time_to_live);
@@ -83,6 +94,14 @@ class RelayChannel {
   bool is_running_down(Duration now) const;
   bool has_run_down(Duration now) const;
   bool had_power(Duration now) const;
+  /// The power element if it is valid, and otherwise the value.
+  const InputHistory& get_power_history(Duration now) const;
+  /// Whether the power loss delay is set, and significant power ended in the coincidence window.
+  bool has_power_vanished(Duration now) const;
+  void update_power_drop(Duration now);
+  /// Null once the power has returned, the element is switched off, or the vote has ended.
+  const PowerDrop* find_power_drop(Duration now) const;
+  Vote get_power_loss_vote(Duration now) const;
   bool has_power_input() const;
   bool is_usable(RelayInput input, Duration now) const;
   bool is_inconsistent(Duration now) const;
@@ -95,6 +114,8 @@ class RelayChannel {
   Duration startup_ends_at_;
   PerRelayInput<InputHistory> histories_;
   PowerHistory power_;
+  ScanEstimator scans_;
+  std::optional<PowerDrop> power_drop_;
   Duration changing_until_{};
   /// The last two readings above the pickup that are some time apart, the older one first.
   std::array<PowerReading, 2> carried_{};

@@ -83,6 +83,7 @@ void RelayVoter::add_reading(const RelayReading& reading, Duration received_at,
 std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
   int available_count = 0;
   int vote_count = 0;
+  bool has_current_vote = false;
   bool is_confirmed = false;
   bool is_inferred = true;
   Duration age = coincidence_window;
@@ -98,6 +99,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
         !relay.is_outvoted && (vote != Vote::none || relay.channel.is_available(now)) ? 1 : 0;
     if (vote != Vote::none) {
       ++vote_count;
+      has_current_vote |= vote != Vote::supporting;
       is_confirmed |= vote == Vote::confirmed && !relay.is_outvoted;
       age = std::min(age, relay.channel.get_unseen_opening_age(now));
       is_inferred &= !relay.channel.is_switched_off(now);
@@ -109,7 +111,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
       unqualified_powers_mw.add_value(relay.channel.find_unqualified_power_mw(now));
     }
   }
-  if (vote_count >= 2 || (is_confirmed && available_count == 1)) {
+  if ((vote_count >= 2 && has_current_vote) || (is_confirmed && available_count == 1)) {
     // The value sizes the shed, so one relay must not decide it against another.
     if (powers_mw.is_ambiguous()) {
       return VotedLoss{std::nullopt, is_inferred, age, max_age, powers_mw.get_max_value()};

@@ -4,7 +4,7 @@
 //
 // A loss needs two votes as long as two relays are available, and a relay can make only itself
 // unavailable: by falling silent, by bad quality, or by being outvoted by two that agree. A vote
-// ends with the coincidence window and changes no state but its own relay's, so a false one leaves
+// ends within about a second and changes no state but its own relay's, so a false one leaves
 // the other two relays able to report the next loss.
 
 #include <vector>
@@ -36,7 +36,7 @@ class RelayVoter {
 
   void add_reading(const RelayReading& reading, Duration received_at, Duration time_to_live);
   void set_supply(bool is_supply);
-  /// Present while enough relays vote, which lasts for up to the coincidence window.
+  /// Present while enough relays vote.
   std::optional<VotedLoss> find_loss(Duration now) const;
   /// Call when a loss has been found: see RelayChannel::suspend_voting.
   void suspend_voting(Duration now);

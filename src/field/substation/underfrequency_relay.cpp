@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/time_units.hpp"
+
 namespace ras {
 namespace {
 
@@ -12,15 +14,16 @@ constexpr float min_rise_hz = 0.01F;
 /// A relay that has had no measurement finds several stages crossed at once. They pick up in turn,
 /// as if the frequency fell at this rate, so that each sees the effect of the one before.
 constexpr float assumed_fall_hz_per_s = 1;
-/// A fall of 2 Hz/s, the most that generators withstand, over a scan of 250 ms.
-constexpr float max_plausible_step_hz = 0.5F;
+/// The most that generators withstand.
+constexpr double max_plausible_fall_hz_per_s = 2;
+/// A fall of this much in one scan is a disturbance, which makes a larger one in the next credible.
+constexpr float min_disturbance_step_hz = 0.05F;
 /// No grid falls this far below the first stage so soon after crossing it. A transducer that fails
 /// to the end of its range does.
 constexpr float failure_depth_hz = 2;
 constexpr Duration max_failure_time = 200ms;
-/// A meter with that scan that has sent no other value for this long has measured the same one
-/// again.
-constexpr Duration max_scan_interval = 275ms;
+/// Of a meter that shows no slower scan.
+constexpr Duration assumed_scan_interval = 250ms;
 
 bool is_retransmission(const PointSample& sample, const PointSample& previous) {
   return sample.value == previous.value && sample.measured_at == previous.measured_at &&
@@ -38,9 +41,29 @@ UnderfrequencyRelay::UnderfrequencyRelay(std::span<const FeederConfig> feeders) 
   }
 }
 
+// A meter that has sent no other value by its scan's timeout has measured the same one again.
+std::optional<Duration> UnderfrequencyRelay::find_blocking_time(float step_hz) const {
+  const Duration measured_interval = previous_step_hz_ < min_disturbance_step_hz
+                                         ? scans_.find_interval().value_or(Duration{})
+                                         : Duration{};
+  for (const Duration interval :
+       {std::max(measured_interval, assumed_scan_interval), assumed_scan_interval}) {
+    if (step_hz > max_plausible_fall_hz_per_s * to_seconds(interval)) {
+      return compute_scan_timeout(interval);
+    }
+  }
+  return std::nullopt;
+}
+
 void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
   const PointSample previous = std::exchange(previous_, frequency);
   const bool had_measurement = previous.is_valid;
+  const float step_hz = had_measurement ? previous.value - frequency.value : 0;
+  const auto blocking_time = find_blocking_time(step_hz);
+  if (!is_retransmission(frequency, previous)) {
+    scans_.add_scan(now);
+    previous_step_hz_ = step_hz;
+  }
   if (frequency.is_valid) {
     crossed_at_ =
         frequency.value < first_stage_hz_ ? std::optional(crossed_at_.value_or(now)) : std::nullopt;
@@ -61,8 +84,8 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
           had_measurement ? 0
                           : (first_stage_hz_ - element.stage.frequency_hz) / assumed_fall_hz_per_s);
       element.below_since = now + std::chrono::round<std::chrono::milliseconds>(fall_time);
-      if (had_measurement && previous.value - frequency.value > max_plausible_step_hz) {
-        element.blocked_until = now + max_scan_interval;
+      if (blocking_time) {
+        element.blocked_until = now + *blocking_time;
       }
       element.reference_hz = frequency.value;
     } else if (frequency.value >= element.reference_hz + min_rise_hz) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/config/node_config.hpp"
+#include "field/scan_estimator.hpp"
 
 namespace ras {
 
@@ -44,9 +45,15 @@ class UnderfrequencyRelay {
     Duration blocked_until = Duration::min();
   };
 
+  /// How long a fall of step_hz since the previous sample needs another measurement, if at all.
+  std::optional<Duration> find_blocking_time(float step_hz) const;
+
   std::vector<Element> elements_;
   float first_stage_hz_ = 0;
   PointSample previous_{.is_valid = false};
+  ScanEstimator scans_;
+  /// The fall from the measurement before previous_ to that one.
+  float previous_step_hz_ = 0;
   /// Since when the frequency has been below the first stage.
   std::optional<Duration> crossed_at_;
   bool has_failed_transducer_ = false;

@@ -576,5 +576,38 @@ TEST_P(RestorationModes, ManualShedHoldsTheRemainderOfASteppedRestoration) {
   EXPECT_EQ(grid.is_feeder_closed(feeder), is_pickup_dispatched);
 }
 
+TEST_F(Restorations, FollowerThatHasJustLostItsLeaderClosesNoInhibitedFeeder) {
+  const std::vector<FeederId> feeders = shed_manually();
+  execute(get_leader(), RestoreFeeders{});
+  run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
+  run_for(get_history().find_newest_table()->image.header.activation_time - 300ms - get_now());
+  nodes[get_follower()].is_cut_from_peers = true;
+  change_settings([&](Settings& settings) { settings.inhibited_feeders = feeders; });
+  execute_orders_for(8s);
+  ASSERT_THAT(nodes[get_leader()].record.get_messages<BreakerOrder>(),
+              Each(Field(&BreakerOrder::action, BreakerAction::trip)));
+  EXPECT_KNOWN_BUG(!grid.is_feeder_closed(feeders.front()));
+}
+
+TEST_F(Restorations, FrozenFrequencyMetersDoNotHideEarlierSteps) {
+  is_pickup_dispatched = false;
+  restart_controllers_after(0s);
+  const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{100, 0}).feeders;
+  execute_orders_for(9s);
+  edit_sample = [](PointSample& sample) {
+    sample.value = sample.point.kind == PointKind::frequency ? 49.3F : sample.value;
+  };
+  run_for(8s);
+  execute(get_leader(), RestoreFeeders{});
+  const auto count_closed_feeders = [&] {
+    return std::ranges::count_if(feeders, [&](FeederId id) { return grid.is_feeder_closed(id); });
+  };
+  execute_orders_for(6s);
+  const auto first_step_count = count_closed_feeders();
+  // The first step has used the whole margin to the security limit.
+  execute_orders_for(8s);
+  EXPECT_KNOWN_BUG(count_closed_feeders() == first_step_count);
+}
+
 }  // namespace
 }  // namespace ras

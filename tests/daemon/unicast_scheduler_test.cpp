@@ -5,6 +5,8 @@
 #include <numeric>
 #include <set>
 
+#include "tests/support/known_bugs.hpp"
+
 namespace ras {
 namespace {
 
@@ -140,6 +142,20 @@ TEST(UnicastScheduler, DropsTheCopiesOfAnExpiredEvent) {
   sender.config.wan.unicast_rate_mbit_s = 0.1;
   sender.add_round(0, true);
   EXPECT_THAT(sender.send_copies(0), SizeIs(41));
+}
+
+// At 1 Mbit/s, 40 targets take as long as 400 at 10 Mbit/s. A path of 80 ms leaves 20 ms for the
+// copy that replaces those which the other paths have lost.
+TEST(KnownBug, EachUnicastPathReachesEveryTargetInTime) {
+  Sender sender(0);
+  sender.add_round(0, true);
+  std::vector<SentCopy> copies = sender.send_copies(0);
+  std::erase_if(copies, [](const SentCopy& copy) {
+    return copy.node.role != Role::substation || copy.node.index >= target_count;
+  });
+  ASSERT_THAT(collect_nodes(copies), SizeIs(target_count));
+  std::erase_if(copies, [](const SentCopy& copy) { return copy.time > start + 20ms; });
+  EXPECT_KNOWN_BUG(collect_nodes(copies).size() == target_count);
 }
 
 }  // namespace

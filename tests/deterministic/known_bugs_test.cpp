@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "sim/deterministic/scenario_generator.hpp"
 #include "tests/deterministic/small_scenario.hpp"
 
 namespace ras::sim::deterministic {
@@ -183,6 +184,19 @@ step = [
   {at_s = 14.0889, action = "trip", contingencies = [8]},
   {at_s = 14.0895, action = "trip", contingencies = [6], mode = "blocked"},
 ])") == 0);
+}
+
+// These two are not diagnosed. A change of the schedule can hide them without fixing them.
+TEST(KnownBug, MakeupOfSeed91000104StaysWithinTheEntry) {
+  SimulatedRun run =
+      simulate_scenario(parse_scenario(generate_scenario(91'000'104, FaultMix::focused)));
+  EXPECT_KNOWN_BUG(run.findings.rules["P5 upper bound"].violated == 0);
+}
+
+TEST(KnownBug, MakeupOfSeed91000298IsNeeded) {
+  SimulatedRun run =
+      simulate_scenario(parse_scenario(generate_scenario(91'000'298, FaultMix::focused)));
+  EXPECT_KNOWN_BUG(run.findings.rules["P8 needed make-up"].violated == 0);
 }
 
 }  // namespace

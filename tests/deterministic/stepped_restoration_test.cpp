@@ -5,6 +5,7 @@
 
 #include "sim/deterministic/scenario_generator.hpp"
 #include "sim/deterministic/simulation.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -91,6 +92,22 @@ TEST_P(SteppedRestorationSeeds, KeepEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Simulation, SteppedRestorationSeeds,
                          testing::Combine(testing::Values(FaultMix::broad, FaultMix::focused),
                                           testing::Range<std::uint64_t>(1, 6)));
+
+TEST(KnownBug, FeederThatIsLargerThanAStepTripsNoStage) {
+  SimulatedRun run = simulate_scenario(parse_scenario(R"(
+duration_s = 20
+grid = {substations = 8, zones = 2, feeders = 8, contingencies = 4, dispatched_pickup = false}
+system = {controllers = 3, telemetry_per_s = 500}
+step = [
+  {at_s = 1, action = "trip", contingencies = [0]},
+  {at_s = 5, action = "restore", repeat = false},
+])"));
+  const std::int64_t restored_at_us = run.records["steps"].at(1).at("time_us");
+  for (const auto& command : run.records["breakers"]) {
+    ASSERT_TRUE(command.at("time_us") > restored_at_us || command.at("cause") == "table");
+  }
+  EXPECT_KNOWN_BUG(count_operations(run, "cause", "underfrequency") == 0);
+}
 
 }  // namespace
 }  // namespace ras::sim::deterministic

@@ -37,6 +37,9 @@ A slowing fall is now extrapolated. These are the lowest and highest frequency i
 | **200 ms** | 48.94, 50.00 | 48.94, 50.44 | 48.83, 50.84 |
 | 400 ms | 48.83, 50.00 | 48.87, 50.08 | 48.83, 50.12 |
 
+The same tester then showed both rules replacing one load: 473 MW for a loss of 395. The local replacement of shares now ends once the
+extension exceeds the headroom.
+
 **Cost.** The default has three appended members. The audit bounds these trips by the lost supply, since they have no table's entry.
 
 **Open.** A dead substation's branch relief does not show in the frequency. An event on the last table gets no such make-up, because P6

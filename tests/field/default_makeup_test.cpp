@@ -85,6 +85,13 @@ TEST_F(DefaultMakeupTest, ShareIsReplacedOnlyWithLoadAndWithoutASurplus) {
   EXPECT_THAT(report_frequencies(nominal_hz), ElementsAre("1 makeup 0 0-1"));
 }
 
+TEST_F(DefaultMakeupTest, ShareThatTheNextSharesHaveReplacedIsNotReplacedAgain) {
+  lose_power(0, 50'000);
+  ASSERT_EQ(report_frequencies({49.75F}).size(), 4);
+  report_feeder(0, true);
+  EXPECT_THAT(report_frequencies({49.5F, 49.25F, 49.2F, 49.19F, 49.18F}), IsEmpty());
+}
+
 TEST_F(DefaultMakeupTest, WrongOrStuckSampleOpensNothing) {
   lose_power(0, 29'000);
   EXPECT_THAT(report_frequencies({49.95F, 49.9F, 49.01F, 49.8F, 49.75F, 49.01F, 49.01F, 49.01F,

@@ -47,7 +47,8 @@ void DefaultMakeup::start_makeup(const EventRecord& event, TimePoint now) {
   if (!is_active(now)) {
     event_.reset();
     first_detected_at_ = event.detected_at;
-    has_shares_ = is_limited_ = has_extended_ = false;
+    has_shares_ = is_limited_ = false;
+    extended_kw_ = 0;
     check_at_ = context_.clock.get_monotonic(now) + timing::event_life + timing::breaker_time;
   }
   const DefaultEngine::LossCoverage coverage = local_default_.get_loss_coverage(event);
@@ -87,8 +88,10 @@ void DefaultMakeup::replace_failed_trips(TimePoint now) {
   if (frequency_pu > max_relief_frequency_pu) {
     return;
   }
-  const bool is_made_up =
-      frequency_pu > 1 || (has_extended_ && (!previous_ || previous_->fall_hz_per_s <= 0));
+  // On top of an extension beyond the headroom, complete shares would exceed the lost supply.
+  const bool is_made_up = frequency_pu > 1 ||
+                          extended_kw_ > local_default_.get_common().headroom_kw ||
+                          (extended_kw_ > 0 && (!previous_ || previous_->fall_hz_per_s <= 0));
   const BreakerBank& breakers = context_.breakers;
   for (std::size_t index = 0; index < replaced_commands_.size(); ++index) {
     const FeederId feeder = breakers.get_feeders()[index];
@@ -149,7 +152,7 @@ void DefaultMakeup::observe_frequency(const PointSample& frequency, TimePoint re
         convert_to_default_kw(excess_hz_per_s * common.inertia_kw_s_per_hz / 1000);
     const auto feeders = local_default_.select_next_shares(deficit_kw, first_detected_at_);
     trip_feeders(feeders, now);
-    has_extended_ = true;
+    extended_kw_ += deficit_kw;
     // If these trips fail, the frequency shows it.
     for (std::size_t index = 0; index < replaced_commands_.size(); ++index) {
       if (std::ranges::count(feeders, context_.breakers.get_feeders()[index]) > 0) {

@@ -46,8 +46,8 @@ class DefaultMakeup {
   /// Whether one of those has reached the shares, and whether the settings limit the shed of one.
   bool has_shares_ = false;
   bool is_limited_ = false;
-  /// Whether the frequency has called for more of the stack since then.
-  bool has_extended_ = false;
+  /// How much more of the stack the frequency has called for since then.
+  std::int64_t extended_kw_ = 0;
   /// Indexed as BreakerBank::get_feeders: the time of the last command that needs no replacement.
   std::vector<TimePoint> replaced_commands_;
 

@@ -55,13 +55,16 @@ TEST_F(ShedBounds, SupplyThatIsStillRunningDownLeavesNoHeadroom) {
            .table = get_history().find_active_table(get_now())->image.id,
            .power_kw = static_cast<std::int32_t>(1000 * output_mw)};
   send_to_controllers(get_detector(event.id), EventNotice{event});
-  float output_share = 0.75F;
+  float output_share = 1;
   edit_sample = [&](PointSample& sample) {
     sample.value *= sample.point == meter ? output_share : 1;
   };
-  run_for(5s);
+  for (const float share : {0.95F, 0.9F, 0.85F, 0.8F, 0.75F}) {
+    output_share = share;
+    run_for(1s);
+  }
   EXPECT_LT(get_headroom_mw(), 0.1 * headroom_mw);
-  output_share = 1;
+  output_share = 0.85F;
   run_for(3s);
   EXPECT_GT(get_headroom_mw(), 0.9 * headroom_mw);
 }

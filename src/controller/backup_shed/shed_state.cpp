@@ -68,8 +68,11 @@ void add_run_down_imbalances(const ControllerContext& context, const EventLog& l
     const PointRecord& meter =
         *context.telemetry.find_point({PointKind::generator, contingency.element});
     const double output_mw = snapshot.generators[contingency.element].mw;
-    if (meter.opened_at < event.detected_at - timing::settling_time && output_mw > 0 &&
-        1000 * output_mw < max_output_share * event.power_kw.value_or(0)) {
+    // A supply that has returned at a lower output does not fall.
+    const bool is_falling =
+        !meter.has_stepped_up && meter.stepped_at >= snapshot.time - 2 * get_max_report_gap();
+    if (is_falling && meter.opened_at < event.detected_at - timing::settling_time &&
+        output_mw > 0 && 1000 * output_mw < max_output_share * event.power_kw.value_or(0)) {
       snapshot.has_recent_loss = true;
       snapshot.recent_imbalances.push_back({snapshot.time, -output_mw});
     }

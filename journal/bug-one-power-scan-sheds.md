@@ -6,10 +6,7 @@
 
 **Cause.** The held value outlasted the delay of 300 ms.
 
-**Fix.** `ScanEstimator` measures the scan from the value's changes, and a supply's delay outlasts the next one.
+**Failed attempt.** A supply's vote waited for the relay's next scan. An independent tester (a model) then showed that a breaker which opened late in
+that wait gave no event at all: 48.3 Hz. A missed trip is worse, so the wait was undone.
 
-**Cost.** With such relays, a real loss is detected up to 250 ms later.
-
-**Limit.** A steady value behind a deadband shows no scan. A line does not wait, since the event that explains its drop would be over 1 s old.
-
-**Test.** `VanishedPowerTest.ADipInOneSlowScanIsNoLoss`.
+**Test.** `VanishedPowerTest.ADipInOneSlowScanIsNoLoss`, which is expected to fail.

@@ -18,3 +18,9 @@ The second run had 69 losses, 38 faults and 413 writes. None of its 3,651 reacha
 The first run's records were not kept, and a seed does not fix the interleaving of the script's threads. So its five wrong amounts are not diagnosed.
 
 The checker does not compute the local default's targets, or the total of a storm.
+
+## The testers' scripts
+
+On f1a6e5f, 149 of the 160 scripts that reproduce the first testers' finds passed on an overloaded host. Some had been ported to the new
+formats. Six more passed on a later build and a quieter host, one of them after a port to restorations in steps. Two show open bugs: a
+line without a position, and two restarts before an exclusion. Three cannot run: one input is now refused, one refusal no longer occurs, and one needs a 0.1 build.

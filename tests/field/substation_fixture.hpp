@@ -37,11 +37,9 @@ class SubstationTest : public FieldFixture {
 
   /// With no table, and a stored default. Its share is the summed loss from 30 to 38 MW.
   /// Contingency 0 is a unit of 34 MW at nominal load, and 1 is a line with a quota of 1 to 3 MW.
-  void restart_on_default(const TableHeader& header = {}, float load_mw = 2,
-                          int reclose_window_ms = 0) {
+  void restart_on_default(const TableHeader& header = {}, float load_mw = 2) {
     DefaultCommon common{
         layout.feeder_count, 1, 10'000, 500'000, 700, 1100, 50'000, 30'000, 60'000};
-    common.reclose_window_ms = reclose_window_ms;
     common.contingencies = {{.loss_permille = 1000,
                              .min_power_kw = -10'000,
                              .max_power_kw = 100'000,

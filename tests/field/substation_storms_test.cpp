@@ -113,7 +113,7 @@ TEST_F(SubstationStormTest, RemoteEndsReportAfterASwitchShedsNothingMore) {
 class RepeatedLossTest : public SubstationStormTest {
  protected:
   RepeatedLossTest() {
-    restart_on_default({}, 2, 20'000);
+    restart_on_default();
     for (const FeederId feeder : {0, 1, 2, 3}) {
       report_feeder(feeder, true);
     }
@@ -133,30 +133,6 @@ class RepeatedLossTest : public SubstationStormTest {
     advance_to(now + 1s);
   }
 };
-
-TEST_F(RepeatedLossTest, TheRestOfACountedLossOpensOnlyTheReclosedFeeders) {
-  reclose_by_hand(1);
-  EventRecord event = make_event(0, 7);
-  event.id.sequence = 2;
-  event.power_kw = 1;
-  deliver(detector_a, EventNotice{event});
-  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 0-2"));
-}
-
-TEST_F(RepeatedLossTest, TheRestOfACountedLossUndoesTheOverfrequencyReclose) {
-  for (const float frequency_hz : {51.0F, 51.8F, 52.6F, 53.4F, 54.2F}) {
-    deliver_sample({{PointKind::frequency, 0}, frequency_hz});
-    advance_to(now + 200ms);
-  }
-  ASSERT_THAT(take_commands(), ElementsAre("0 close", "1 close"));
-  report_feeder(0, true);
-  report_feeder(1, true);
-  EventRecord event = make_event(0, 7);
-  event.id.sequence = 2;
-  event.power_kw = 1;
-  deliver(detector_a, EventNotice{event});
-  EXPECT_THAT(take_commands(), ElementsAre("0 table 7 0-2", "1 table 7 0-2"));
-}
 
 TEST_F(RepeatedLossTest, ASupplyThatTripsAgainIntoItsOwnSurplusShedsNoMore) {
   for (const float frequency_hz : {50.4F, 50.45F, 50.5F}) {

@@ -179,7 +179,8 @@ def check_degraded_operation(run):
         interval_us = (episode.times_us[0], episode.times_us[-1] + TRIP_DEADLINE_US)
         degraded = run.find_alarmed_nodes("degraded", *interval_us)
         for trip in episode.operations:
-            if trip["cause"] == "default" and f"substation:{trip['substation']}" not in degraded:
+            node = f"substation:{trip['substation']}"
+            if get_shed_cause(trip) == "default" and node not in degraded:
                 yield Violation("P6", "default trip without the degraded flag", str(trip))
 
 

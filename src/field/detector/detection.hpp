@@ -14,9 +14,6 @@ struct Detection {
   std::optional<std::int32_t> max_power_kw;
   /// See VotedLoss::pre_fault_mw.
   std::optional<std::int32_t> pre_fault_kw;
-  /// If this is the rest of a partial loss: the detection time of that loss, which has reported the
-  /// supply's whole power.
-  std::optional<TimePoint> counted_at;
 };
 
 }  // namespace ras

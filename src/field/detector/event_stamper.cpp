@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "field/counted_loss.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -76,10 +75,6 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   if (table->header.recloses_feeders &&
       event.detected_at < table->header.activation_time + timing::breaker_time + max_analogue_lag) {
     event.power_kw.reset();
-  }
-  // A later table has measured the remaining power, and the surplus from the first shed.
-  if (detection.counted_at && table->id.snapshot_time < *detection.counted_at) {
-    event.power_kw = counted_loss_kw;
   }
   event.is_disarmed =
       get_contingency_state(table->content.common, event.id.contingency) != ContingencyState::armed;

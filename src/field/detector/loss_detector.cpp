@@ -1,7 +1,6 @@
 #include "field/detector/loss_detector.hpp"
 
 #include <cmath>
-#include <utility>
 
 #include "scheme/protocol/timing.hpp"
 
@@ -14,10 +13,6 @@ constexpr Duration sample_interval = 900ms;
 /// Reports whose dates differ by over timing::loss_window would be two events.
 constexpr Duration old_loss_delay = 200ms;
 constexpr Duration disagreement_alarm_duration = 5s;
-/// A share of the power before a loss. A smaller fall or rise can be a difference between relays.
-constexpr double min_power_change = 0.05;
-/// After this time the generation control has taken up much of the surplus from a partial loss.
-constexpr Duration max_partial_loss_age = 10s;
 
 std::optional<std::int32_t> to_kilowatts(std::optional<double> power_mw) {
   constexpr double max_power_mw = 1e6;
@@ -115,39 +110,6 @@ void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessa
                    to_kilowatts(loss->max_power_mw),
                    to_kilowatts(loss->pre_fault_mw)},
                   now.time);
-    detections_.back().counted_at = replace_partial_loss(element, loss->power_mw.value_or(0), now);
-  }
-}
-
-std::optional<TimePoint> LossDetector::replace_partial_loss(Element& element, double before_mw,
-                                                            Instant now) {
-  const auto earlier = std::exchange(element.partial_loss, std::nullopt);
-  if (element.is_supply && before_mw > 0) {
-    element.partial_loss = {now.monotonic, std::nullopt, before_mw, before_mw};
-  }
-  // A more recent fall belongs to the new loss.
-  if (earlier && earlier->fallen_at && now.monotonic - *earlier->fallen_at > coincidence_window &&
-      now.monotonic - earlier->lost_at <= max_partial_loss_age) {
-    return now.to_time(earlier->lost_at);
-  }
-  return std::nullopt;
-}
-
-void LossDetector::update_partial_loss(Element& element, const RelayView& view, Duration now) {
-  if (!element.partial_loss) {
-    return;
-  }
-  PartialLoss& loss = *element.partial_loss;
-  // The power element shows a restart before the next scan does.
-  const bool had_power = std::exchange(loss.has_power, view.has_power.value_or(loss.has_power));
-  if ((loss.has_power && !had_power) || !view.power_mw ||
-      *view.power_mw > loss.min_power_mw + min_power_change * loss.before_mw) {
-    element.partial_loss.reset();
-    return;
-  }
-  loss.min_power_mw = std::min(loss.min_power_mw, *view.power_mw);
-  if (loss.min_power_mw < (1 - min_power_change) * loss.before_mw) {
-    loss.fallen_at = loss.fallen_at.value_or(now);
   }
 }
 
@@ -183,7 +145,6 @@ void LossDetector::set_supply(ContingencyId contingency, bool is_supply) {
 
 void LossDetector::update_service_state(Element& element, Duration now) {
   const RelayView view = element.voter.get_view(now);
-  update_partial_loss(element, view, now);
   const bool has_power = view.has_power.value_or(false);
   const bool is_open = !view.is_closed.value_or(true);
   // After a loss the analogue values lag, and an automatic reclose may yet fail.

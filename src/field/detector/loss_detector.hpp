@@ -51,16 +51,6 @@ class LossDetector {
     std::optional<std::int32_t> power_kw;
   };
 
-  /// A supply's latest loss, until its power rises or returns.
-  struct PartialLoss {
-    /// Both on the monotonic clock. fallen_at is when the value first showed the loss.
-    Duration lost_at{};
-    std::optional<Duration> fallen_at;
-    double before_mw = 0;
-    double min_power_mw = 0;
-    bool has_power = true;
-  };
-
   struct Element {
     RelayVoter voter;
     ElementStatus status;
@@ -74,7 +64,6 @@ class LossDetector {
     Duration sample_due_at{};
     bool is_supply = false;
     std::optional<OldLoss> old_loss;
-    std::optional<PartialLoss> partial_loss;
   };
 
   void evaluate_vote(Element& element, Instant now, const RelayMessage& message);
@@ -82,10 +71,6 @@ class LossDetector {
   void add_detection(const Detection& detection, TimePoint now);
   void supervise_element(Element& element, Duration now);
   static void update_service_state(Element& element, Duration now);
-  /// Starts to follow a new loss, and returns its Detection::counted_at.
-  static std::optional<TimePoint> replace_partial_loss(Element& element, double before_mw,
-                                                       Instant now);
-  static void update_partial_loss(Element& element, const RelayView& view, Duration now);
   static void set_in_service(Element& element, bool is_in_service, Duration now);
 
   std::map<ContingencyId, Element> elements_;

@@ -142,9 +142,6 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
   }
   const double latest_mw = power_mw.value_or(0);
   power_.add_value(latest_mw, received_at);
-  if (latest_mw != previous_mw) {
-    scans_.add_scan(received_at);
-  }
   const double magnitude_mw = std::abs(latest_mw);
   const bool is_residual =
       histories_[position].is_low(received_at) &&
@@ -327,14 +324,7 @@ void RelayChannel::update_power_drop(Duration now) {
       histories_[value].is_valid(now) && std::abs(power_.get_latest_mw()) > before_mw / 2) {
     return;
   }
-  Duration delay = settings_.power_loss_delay.value_or(Duration{});
-  // One scan can catch a brief dip, and its value is held until the next. A line does not wait,
-  // since its vote must stay within timing::loss_window of an event that explains it.
-  if (const auto interval = scans_.find_interval();
-      interval && *interval <= compute_scan_timeout(max_scan_interval) && is_supply_ &&
-      delay > Duration{} && !histories_[power_element].is_valid(now)) {
-    delay = std::max(delay, compute_scan_timeout(*interval));
-  }
+  const Duration delay = settings_.power_loss_delay.value_or(Duration{});
   power_drop_->vote_at = std::max(now, power_drop_->dropped_at + delay);
 }
 

@@ -2,7 +2,6 @@
 
 #include "field/detector/input_history.hpp"
 #include "field/detector/power_history.hpp"
-#include "field/scan_estimator.hpp"
 #include "net/goose/relay_inputs.hpp"
 #include "scheme/protocol/element_status.hpp"
 
@@ -114,7 +113,6 @@ class RelayChannel {
   Duration startup_ends_at_;
   PerRelayInput<InputHistory> histories_;
   PowerHistory power_;
-  ScanEstimator scans_;
   std::optional<PowerDrop> power_drop_;
   Duration changing_until_{};
   /// The last two readings above the pickup that are some time apart, the older one first.

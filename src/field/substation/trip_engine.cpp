@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "field/counted_loss.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
@@ -154,7 +153,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     std::ranges::set_intersection(selector_.select_targets(context_.events, prefix, table->content,
                                                            context_.tables.make_table_finder()),
                                   context_.breakers.get_feeders(), std::back_inserter(selection_));
-    append_reclosed_feeders(*table, event);
+    append_reclosed_feeders(*table, event.id.contingency);
     live.used_version = prefix.table.version;
   }
   for (const auto& [version, feeder] : live.bitmap_feeders) {
@@ -228,31 +227,23 @@ bool TripEngine::is_held(const EventPrefix& prefix, TimePoint now) {
 }
 
 // A table that is older than a reclose by hand takes the earlier sheds to be still in place, and so
-// omits a line's relief. A loss of supply adds its full amount from other feeders, unless an
-// earlier event has counted it. Part of that event's shed may have been reclosed as a surplus.
-void TripEngine::append_reclosed_feeders(const CachedTable& table, const EventRecord& event) {
-  const ContingencyId contingency = event.id.contingency;
-  const bool is_counted = event.power_kw == counted_loss_kw;
+// omits a line's relief. A loss of supply always adds its full amount from other feeders.
+void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId contingency) {
   const CommonSection& common = table.content.common;
   if (get_contingency_state(common, contingency) != ContingencyState::armed ||
-      (common.contingencies[contingency].loss > 0 && !is_counted)) {
+      common.contingencies[contingency].loss > 0) {
     return;
   }
   for (const FeederId feeder : context_.breakers.get_feeders()) {
     const auto& last_trip = context_.breakers.get_last_trip(feeder);
-    const bool is_closed_by_hand = last_trip && last_trip->event &&
-                                   context_.breakers.get_reclose_time(feeder) >
-                                       std::max(last_trip->record.commanded_at,
-                                                table.id.snapshot_time - timing::arrival_bound);
-    const bool is_closed_as_surplus =
-        is_counted && !last_trip &&
-        context_.breakers.get_last_command_time(feeder) > table.id.snapshot_time;
-    if ((!is_closed_by_hand && !is_closed_as_surplus) || local_default_.is_protected(feeder)) {
+    if (!last_trip || !last_trip->event || local_default_.is_protected(feeder) ||
+        context_.breakers.get_reclose_time(feeder) <=
+            std::max(last_trip->record.commanded_at,
+                     table.id.snapshot_time - timing::arrival_bound)) {
       continue;
     }
     select_feeders(common, table.content.zones.front(), {&contingency, 1}, single_entry_);
-    if ((is_closed_by_hand && last_trip->event->id.contingency == contingency &&
-         local_default_.is_sheddable(feeder)) ||
+    if ((last_trip->event->id.contingency == contingency && local_default_.is_sheddable(feeder)) ||
         std::ranges::binary_search(single_entry_, feeder)) {
       selection_.push_back(feeder);
     }

@@ -59,7 +59,7 @@ class TripEngine {
   /// Schedules the release if it returns true.
   bool is_held(const EventPrefix& prefix, TimePoint now);
 
-  void append_reclosed_feeders(const CachedTable& table, const EventRecord& event);
+  void append_reclosed_feeders(const CachedTable& table, ContingencyId contingency);
   void command_selection(const EventRecord& event, Version version, TimePoint now);
 
   const SubstationContext& context_;

@@ -15,4 +15,4 @@ timing, and a start replays the log since the last snapshot.
 **Cost.** Three appended numbers in each table's log entry and in the snapshot. Entries that an earlier build wrote are still replayed with
 the configured timing, until the log is compacted. The ledger's window for a late confirmation also still follows the configuration.
 
-**Test.** `StoredHistory.ShorterTableLifeRewritesNoStoredEvent`.
+**Test.** `EventOnAnOldTable.ShorterTableLifeRewritesNoStoredEvent`.

@@ -66,6 +66,7 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       started_at_(monotonic),
       clock_(Role::controller, controller_count_, {monotonic, wall}),
       raft_(setup.consensus, std::move(stored), TimePoint(monotonic)),
+      does_replay_depend_on_files_(setup.may_provisioning_change),
       state_(*model_, std::move(setup.initial_settings), std::move(setup.provisioned_default),
              setup.retention),
       telemetry_(*model_),

@@ -54,6 +54,9 @@ struct ControllerSetup {
   /// A restoration then needs one table instead of minutes. Only the test bed's grid does
   /// that; see journal/bug-restoration-trips-stages.md.
   bool is_pickup_dispatched = false;
+  /// Whether initial_settings and provisioned_default can differ at a later start. The first
+  /// version is then followed by a snapshot, which stores them.
+  bool may_provisioning_change = false;
 };
 
 /// A version is durable in this controller's log. It may yet fail to commit.
@@ -178,6 +181,8 @@ class Controller {
   /// The newest snapshot to install, until it has been decoded.
   std::optional<raft::Snapshot> uninstalled_snapshot_;
   bool is_encoding_snapshot_ = false;
+  /// Whether a replay of the stored log would give another state if the node's files changed.
+  bool does_replay_depend_on_files_;
   /// A FeedGap is due once the controller has caught up.
   bool has_unpublished_changes_ = false;
   /// Committed. Empty between calls, except behind a snapshot, or while the log is replayed.

@@ -28,6 +28,7 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
     if (auto* const commit = std::get_if<CommitTable>(&command)) {
       commit->history_id =
           consensus_.may_name_history ? proposed_history_id_ : consensus_.history_id;
+      commit->episode_timing.emplace();
       for (const NodeHealth& detector : field_monitor_.get_health().detectors) {
         if (detector.is_silent && !detector.is_retired) {
           commit->silent_detectors.push_back(detector.node.index);
@@ -129,6 +130,7 @@ void Controller::handle_decoded_snapshot(ComputationResult result, TimePoint now
     throw InputError("the snapshot at index {} has an unknown format", result.snapshot_index);
   }
   uninstalled_snapshot_.reset();
+  does_replay_depend_on_files_ = false;
   has_unpublished_changes_ = true;
   archive_queue_.add_batches(std::move(result.decoded_snapshot->unarchived_records));
   state_.install_snapshot(std::move(*result.decoded_snapshot));
@@ -148,10 +150,18 @@ void Controller::apply_entries(TimePoint now) {
 }
 
 void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
-  const StateChanges changes = state_.apply_command(decode_log_command(*entry.payload));
+  const LogCommand command = decode_log_command(*entry.payload);
+  const StateChanges changes = state_.apply_command(command);
   if (!changes.expired_records.is_empty()) {
     archive_queue_.add_batches(
         {{entry.position.index, std::make_shared<const ExpiredRecords>(changes.expired_records)}});
+  }
+  if (const auto* const commit = std::get_if<CommitTable>(&command)) {
+    if (!commit->episode_timing) {
+      does_replay_depend_on_files_ = true;
+    } else if (!is_encoding_snapshot_ && std::exchange(does_replay_depend_on_files_, false)) {
+      start_snapshot_encoding(entry.position.index);
+    }
   }
   adopt_model();
   for (const EventRecord& event : changes.events) {

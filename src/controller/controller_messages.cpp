@@ -236,7 +236,7 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
   } else if (const auto* const rollback = std::get_if<RollBackSettings>(&request.command)) {
     const History& history = state_.get_history();
     if (const auto target = history.find_settings(rollback->target_revision);
-        target && precedes_stored_models(history, *target)) {
+        target && precedes_removed_model(history, *target)) {
       request.command =
           ChangeSettings{rollback->expected_revision, restore_settings(history, *target)};
     }

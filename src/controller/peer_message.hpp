@@ -48,8 +48,10 @@ struct AccountReport {
   std::uint64_t revision = 0;
   /// In reply to a report of an earlier revision.
   std::optional<AccountList> accounts;
+  /// See AccountList::file_id.
+  std::string file_id;
 
-  RAS_FIELDS(revision, accounts)
+  RAS_FIELDS(revision, accounts, file_id)
 };
 
 /// A follower forwards OperatorRequests, and the RecordTrips that the leader seems not to have

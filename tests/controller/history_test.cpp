@@ -1,5 +1,6 @@
 // What the controllers have acknowledged stays as it is.
 
+#include "base/codec.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -42,17 +43,48 @@ TEST_F(StoredHistory, OverrideIsRecordedAfterARestartAndAnsweredAgain) {
   EXPECT_THAT(get_history().actions, SizeIs(1));
 }
 
-TEST_F(StoredHistory, ShorterTableLifeRewritesNoStoredEvent) {
-  const TableId table = get_history().find_active_table(get_now())->image.id;
-  run_for(table.snapshot_time + 9s - get_now());
+class EventOnAnOldTable : public StoredHistory {
+ protected:
+  void SetUp() override {
+    const TableId table = get_history().find_active_table(get_now())->image.id;
+    run_for(table.snapshot_time + 9s - get_now());
+    send_to_controllers(get_detector(event), EventNotice{{event, get_now(), table}});
+    run_for(12s);
+    expected = get_history().find_event(event)->entry;
+    ASSERT_EQ(expected.table, table);
+  }
+
+  void restart_with_shorter_table_life() {
+    timing::configure({.table_life = 7s});
+    restart_controllers();
+    timing::configure({});
+  }
+
   const EventId event{find_large_contingency(), 1};
-  send_to_controllers(get_detector(event), EventNotice{{event, get_now(), table}});
-  run_for(12s);
-  const PrefixEntry expected = get_history().find_event(event)->entry;
-  ASSERT_EQ(expected.table, table);
-  timing::configure({.table_life = 7s});
+  PrefixEntry expected;
+};
+
+TEST_F(EventOnAnOldTable, ShorterTableLifeRewritesNoStoredEvent) {
+  restart_with_shorter_table_life();
+  EXPECT_EQ(get_history().find_event(event)->entry, expected);
+}
+
+TEST_F(EventOnAnOldTable, ShorterTableLifeRewritesNoEventOfAnEarlierBuild) {
+  for (Node& node : nodes) {
+    for (raft::Entry& entry : node.disk.entries) {
+      const LogCommand command =
+          entry.payload->empty() ? RecordTrips{} : decode_log_command(*entry.payload);
+      if (const auto* const commit = std::get_if<CommitTable>(&command)) {
+        Bytes payload{entry.payload->front()};
+        append_encoded(payload,
+                       std::tuple(command.index(), std::tuple(commit->table, commit->history_id)));
+        entry.payload = std::make_shared<const Bytes>(std::move(payload));
+      }
+    }
+  }
   restart_controllers();
-  timing::configure({});
+  run_for(4s);
+  restart_with_shorter_table_life();
   EXPECT_EQ(get_history().find_event(event)->entry, expected);
 }
 

@@ -1,6 +1,7 @@
 """A users file that reaches one controller revokes credentials on all of them."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -127,3 +128,27 @@ def test_deployment_from_a_backup_can_add_a_user(cluster, authority, tmp_path):
     wait_for_role(cluster, token, "none")
     token = change_user(cluster, backup, CONTROLLERS, "add", "i", "viewer")
     assert {get_role(cluster, token, index) for index in CONTROLLERS} == {"viewer"}
+
+
+def test_file_of_another_deployment_revokes_and_reinstates_nobody(cluster, authority, tmp_path):
+    def wait_for_two_tables():
+        def read_version():
+            return cluster.read_api("/status", controller=0)["active_table"]["version"]
+
+        version = read_version()
+        wait_until(lambda: read_version() > version + 1)
+
+    removed_token = change_user(cluster, authority, CONTROLLERS, "add", "k", "viewer")
+    old_text = get_users_path(authority, 0).read_text()
+    change_user(cluster, authority, CONTROLLERS, "remove", "k")
+    other = shutil.copytree(authority, tmp_path / "other")
+    path = other / "authority/users.toml"
+    path.write_text(re.sub("session_key.*", f'session_key = "{"0" * 64}"', path.read_text()))
+    other_token = change_user(cluster, other, [2], "reset", "admin")
+    wait_for_two_tables()
+    wait_for_role(cluster, cluster.description["token"], "engineer", [0, 1, 3, 4])
+
+    install_users(cluster, old_text, [2])
+    wait_for_role(cluster, cluster.description["token"], "engineer")
+    wait_for_role(cluster, other_token, "none")
+    wait_for_role(cluster, removed_token, "none")

@@ -173,6 +173,19 @@ def test_revision_number_of_the_files_is_not_used_for_another_model(scheme):
     assert scheme.read_document("/status")["model_revision"] == 4
 
 
+def test_recovery_of_a_much_later_model_keeps_the_revisions_of_the_backup(scheme):
+    commit_rating(scheme, 700)
+    back_up_first_controller(scheme)
+    for rating_mw in range(701, 735):
+        commit_rating(scheme, rating_mw)
+    install_deployed_model(scheme)
+    restore_all_controllers(scheme)
+    wait_until(lambda: scheme.read_document("/status")["model_revision"] == 35)
+    assert read_rating_mw(scheme) == 734
+    scheme.change_model("rollback", "1")
+    assert read_rating_mw(scheme) == 700
+
+
 def test_deployed_model_does_not_revert_a_later_revision_of_the_backup(scheme):
     commit_rating(scheme, 700)
     install_deployed_model(scheme)

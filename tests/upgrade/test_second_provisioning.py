@@ -4,12 +4,13 @@ import json
 import re
 import shutil
 import subprocess
+import time
 
 import pytest
 from cluster_support import wait_until
 from known_bugs import check_known_bug, known_bug
 from scheme_in_service import SchemeInService
-from upgrade_deployment import CONTROLLERS
+from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S
 from upgrade_grid import make_grid
 
 ID_PATTERN = re.compile("deployment_id.*")
@@ -25,18 +26,19 @@ def scheme(namespace, tmp_path):
     return stopped
 
 
-def provision_again(scheme, grid):
+def provision_again(scheme, grid, *options):
     previous_root = scheme.root.rename(scheme.directory / "previous")
     (scheme.directory / "grid.json").write_text(json.dumps(grid))
-    inputs = ["--grid", "grid.json", "--inventory", "inventory.toml"]
+    inputs = ["--grid", "grid.json", "--inventory", "inventory.toml", *options]
     command = [scheme.bin_directory / "rasctl", "init", *inputs, "-o", scheme.root]
     subprocess.run(command, cwd=scheme.directory, check=True, stdout=subprocess.DEVNULL)
-    for node in CONTROLLERS:
+    for node in CONTROLLERS + FIELD_NODES:
         source, target = previous_root / "nodes" / node, scheme.root / "nodes" / node
         id_line = ID_PATTERN.search((source / "scheme.toml").read_text())[0]
         path = target / "scheme.toml"
         path.write_text(ID_PATTERN.sub(id_line, path.read_text()))
-        (source / "data").rename(target / "data")
+        if (source / "data").exists():
+            (source / "data").rename(target / "data")
     shutil.rmtree(previous_root)
 
 
@@ -76,6 +78,31 @@ def test_other_loads_and_names_keep_the_data(scheme):
     provision_again(scheme, grid)
     scheme.start_controllers()
     assert scheme.read_document("/settings")["settings"]["protected_feeders"] == [0]
+
+
+def test_inhibits_of_the_first_register_outlast_a_provisioning_without_it(namespace, tmp_path):
+    scheme = SchemeInService(namespace, tmp_path)
+    header, *rows = scheme.run_rasctl("export", "feeders", "--grid", "grid.json").splitlines()
+    rows[::2] = [re.sub(",no$", ",yes", row) for row in rows[::2]]
+    inhibited = list(range(0, len(rows), 2))
+    (tmp_path / "feeders.csv").write_text("\n".join([header, *rows]))
+    provision_again(scheme, make_grid(), "--feeders", "feeders.csv")
+    with scheme.run_with_plant():
+        scheme.wait_for_current_table()
+        scheme.stop_nodes(CONTROLLERS + FIELD_NODES)
+        provision_again(scheme, make_grid())
+        scheme.start_nodes(CONTROLLERS + FIELD_NODES)
+        scheme.wait_until_healthy()
+        scheme.wait_for_current_table()
+        assert scheme.read_document("/settings")["settings"]["inhibited_feeders"] == inhibited
+
+        wait_until(lambda: scheme.read_document("/settings")["pending_substation_count"] == 0)
+        scheme.stop_nodes(CONTROLLERS)
+        time.sleep(TABLE_EXPIRY_S)
+        scheme.plant.trip_element(0)
+        wait_until(lambda: scheme.plant.trips)
+        time.sleep(1)
+        assert not scheme.plant.trips.keys() & inhibited
 
 
 def test_torn_copy_of_the_first_model_is_replaced(scheme):

@@ -12,7 +12,8 @@ class AccountExchange {
   AccountExchange(ControllerContext& context, std::uint32_t controller_count)
       : context_(context), controller_count_(controller_count) {}
 
-  /// No effect unless accounts has a later revision than every list so far.
+  /// accounts must be of this controller's users file. No effect unless it has a later revision, or
+  /// another file_id, than the current list.
   void add_list(AccountList accounts);
   void handle_report(raft::PeerId peer, AccountReport report);
   void advance(TimePoint now);

@@ -72,7 +72,7 @@ ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
                 "worker {} is full", kind);
     }
   }
-  controller_.add_accounts(load_stored_accounts(config_.data_directory));
+  controller_.add_accounts(load_accounts(config));
   gateway_.publish_view(read_monotonic_clock());
   account_watcher_ = start_account_watcher(config, gateway_, log_, [this](AccountList accounts) {
     mailbox_.post([this, accounts = std::move(accounts)] { controller_.add_accounts(accounts); });

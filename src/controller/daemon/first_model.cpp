@@ -61,8 +61,8 @@ void bind_data_to_first_model(const ControllerConfig& config, const GridModel& m
   if (!has_same_ids(stored, model)) {
     throw InputError(
         "{0}: its elements or their order differ from those of {1}, which the stored data refers "
-        "to; provision every node with `rasctl init --grid {1}` and no register, or else move "
-        "every node's data directory away",
+        "to; provision every node with `rasctl init --grid {1}`, no register, and an inventory "
+        "without the nodes that were added since, or else move every node's data directory away",
         config.grid_path.string(), path.string());
   }
 }

@@ -16,8 +16,10 @@ struct Credential {
   std::string digest;
   /// A UserRole.
   std::uint8_t role = 0;
+  /// See AccountList::file_id.
+  std::string file_id;
 
-  RAS_FIELDS(revision, digest, role)
+  RAS_FIELDS(revision, digest, role, file_id)
 };
 
 /// The accounts of one revision of the users file. It restricts the earlier revisions, and grants
@@ -26,10 +28,17 @@ struct AccountList {
   std::uint64_t revision = 0;
   /// By Credential::digest.
   std::map<std::string, std::uint8_t> roles;
+  /// The same for all revisions of one deployment's users file. Empty from an earlier build.
+  std::string file_id;
+
+  bool matches_file(const std::string& other_file_id) const {
+    return other_file_id.empty() || other_file_id == file_id;
+  }
 
   /// At most credential.role; absent if the credential is revoked.
   std::optional<std::uint8_t> find_role(const Credential& credential) const {
-    if (credential.revision >= revision || credential.digest.empty()) {
+    if (credential.revision >= revision || credential.digest.empty() ||
+        !matches_file(credential.file_id)) {
       return credential.role;
     }
     const auto account = roles.find(credential.digest);
@@ -37,7 +46,7 @@ struct AccountList {
                                   : std::optional(std::min(account->second, credential.role));
   }
 
-  RAS_FIELDS(revision, roles)
+  RAS_FIELDS(revision, roles, file_id)
 };
 
 }  // namespace ras

@@ -14,8 +14,8 @@ struct CommitTable {
   std::uint64_t history_id = 0;
   /// The detectors that the leader does not hear.
   std::vector<std::uint32_t> silent_detectors;
-  /// Becomes History::episode_timing.
-  EpisodeTiming episode_timing;
+  /// Becomes History::episode_timing. Absent from an earlier build: the configured one applies.
+  std::optional<EpisodeTiming> episode_timing;
 
   RAS_FIELDS(table, history_id, silent_detectors, episode_timing)
 };

@@ -82,6 +82,13 @@ bool precedes_stored_models(const History& history, const SettingsRevision& sett
          settings.revision < models[1]->settings_revision;
 }
 
+bool precedes_removed_model(const History& history, const SettingsRevision& settings) {
+  const auto is_later_gap = [&](const ModelPointer& model, const ModelPointer& next) {
+    return next->revision > model->revision + 1 && settings.revision < next->settings_revision;
+  };
+  return std::ranges::adjacent_find(history.models, is_later_gap) != history.models.end();
+}
+
 Settings restore_settings(const History& history, const SettingsRevision& target) {
   const ModelPointer model = *std::prev(std::ranges::upper_bound(
       history.models, target.revision, {}, &ModelRevision::settings_revision));

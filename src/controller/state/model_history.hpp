@@ -26,8 +26,11 @@ std::pair<std::shared_ptr<const GridModel>, TablePointer> bind_to_own_model(
 bool decode_models(History& history);
 
 /// An earlier build drops such a revision, so the log refuses a rollback to it on every replica.
-/// The accepting controller submits that rollback as a change.
 bool precedes_stored_models(const History& history, const SettingsRevision& settings);
+
+/// Whether its model or a later one is no longer stored. precedes_stored_models can then hold on
+/// some replica, so the accepting controller submits a rollback to it as a change.
+bool precedes_removed_model(const History& history, const SettingsRevision& settings);
 
 /// A stored revision, with the current settings of the elements that have been added since.
 Settings restore_settings(const History& history, const SettingsRevision& target);

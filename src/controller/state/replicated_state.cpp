@@ -49,7 +49,7 @@ void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
   } else {
     history_.tables[id] = changes.table;
     history_.id = history_.id != 0 ? history_.id : command.history_id;
-    history_.episode_timing = command.episode_timing;
+    history_.episode_timing = command.episode_timing.value_or(EpisodeTiming{});
     record_silences(history_, command.silent_detectors);
     if (previous && id.snapshot_time <
                         previous->image.id.snapshot_time - history_.episode_timing.table_period) {

@@ -51,10 +51,26 @@ std::vector<EventPointer> prune_events(History& history, const RetentionLimits& 
   return keep_last(history.events, event_count);
 }
 
+/// The first revision that equals both of its neighbours, as after a ModelRecovery. No record needs
+/// it: its successor serves for its tables, and its predecessor for its names and settings.
+auto find_repeated_model(const std::deque<ModelPointer>& models) {
+  for (auto model = models.begin() + 1; model + 1 != models.end(); ++model) {
+    if (model[-1]->content == model[0]->content && model[0]->content == model[1]->content) {
+      return model;
+    }
+  }
+  return models.end();
+}
+
 std::vector<ModelPointer> prune_models(History& history, const RetentionLimits& limits) {
   std::vector<ModelPointer> removed;
   auto& models = history.models;
   while (models.size() > limits.model_revision_count + 1) {
+    if (const auto repeated = find_repeated_model(models); repeated != models.end()) {
+      removed.push_back(*repeated);
+      models.erase(repeated);
+      continue;
+    }
     history.expired_models.push_back(
         std::make_shared<const ExpiredModel>(make_expired_model(*models[1], *models[2]->grid)));
     removed.push_back(models[1]);

@@ -13,6 +13,6 @@ are harmless, and would have left no way to recover the order.
 
 **Cost.** One more file, which is read at each start.
 
-**Still open.** Data without the copy is adopted, so that earlier builds' data opens. Field nodes have no model to compare.
+**Still open.** Data without the copy is adopted, so that earlier builds' data opens. Its log has IDs and no names, so two swapped names leave nothing to detect.
 
-**Tests.** `tests/upgrade/test_second_provisioning.py`, and `Provisioning.SubstationWithACopiedIdRefusesTheDataOfRenumberedFeeders` (expected to fail).
+**Tests.** `tests/upgrade/test_second_provisioning.py`.

@@ -86,15 +86,25 @@ TEST_F(Provisioning, SubstationWithACopiedIdRefusesTheDataOfRenumberedFeeders) {
   NodeConfig config = load_node_config(get_file(substation));
   config.data_directory = directory.get_path();
   claim_data_directory(config);
-  deployment += "2";
+  const auto claim_after_provisioning = [&] {
+    deployment += "2";
+    plan = load_plan(format_inventory_template(grid));
+    provision();
+    NodeConfig second = load_node_config(get_file(substation));
+    second.data_directory = config.data_directory;
+    second.layout.deployment_id = config.layout.deployment_id;
+    claim_data_directory(second);
+  };
   std::ranges::reverse(grid.feeders);
-  plan = load_plan(format_inventory_template(grid));
-  provision();
-  NodeConfig renumbered = load_node_config(get_file(substation));
-  renumbered.data_directory = config.data_directory;
-  renumbered.layout.deployment_id = config.layout.deployment_id;
-  EXPECT_KNOWN_BUG(
-      testing::Value([&] { claim_data_directory(renumbered); }, testing::Throws<InputError>()));
+  EXPECT_THROW(claim_after_provisioning(), InputError);
+  std::ranges::reverse(grid.feeders);
+  std::string& first_name = grid.feeders[config.feeders.at(0).feeder].name;
+  first_name = "Mill";
+  EXPECT_NO_THROW(claim_after_provisioning());
+  std::swap(first_name, grid.feeders[config.feeders.at(1).feeder].name);
+  EXPECT_THROW(claim_after_provisioning(), InputError);
+  fs::resize_file(config.data_directory / "first_feeders.bin", 3);
+  EXPECT_NO_THROW(claim_after_provisioning());
 }
 
 TEST_F(Provisioning, EveryNodeLoadsWhatWasPlanned) {

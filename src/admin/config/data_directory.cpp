@@ -3,11 +3,13 @@
 #include <fstream>
 
 #include "admin/config/file_names.hpp"
+#include "admin/config/first_feeders.hpp"
 #include "base/errors.hpp"
 
 namespace ras {
+namespace {
 
-bool claim_data_directory(const NodeConfig& config) {
+bool mark_data_directory(const NodeConfig& config) {
   const std::filesystem::path path = config.data_directory / "deployment_id";
   std::uint32_t stored_id = 0;
   // The mark is not synced, so that no start waits for the disk. A torn one lacks its line end.
@@ -25,6 +27,16 @@ bool claim_data_directory(const NodeConfig& config) {
   std::filesystem::create_directories(config.data_directory, ignored_error);
   std::ofstream(path) << config.layout.deployment_id << '\n';
   return false;
+}
+
+}  // namespace
+
+bool claim_data_directory(const NodeConfig& config) {
+  const bool was_marked = mark_data_directory(config);
+  if (config.node.role == Role::substation) {
+    bind_data_to_first_feeders(config.default_table_path.parent_path(), config.data_directory);
+  }
+  return was_marked;
 }
 
 }  // namespace ras

@@ -5,12 +5,14 @@
 #include "admin/accounts/secrets.hpp"
 #include "admin/config/client_profile.hpp"
 #include "admin/config/file_names.hpp"
+#include "admin/config/first_feeders.hpp"
 #include "admin/provisioning/certificates.hpp"
 #include "admin/provisioning/deployment_users.hpp"
 #include "admin/provisioning/file_writer.hpp"
 #include "admin/provisioning/key_rotation.hpp"
 #include "admin/provisioning/node_files.hpp"
 #include "admin/provisioning/node_setup.hpp"
+#include "base/csv/csv_table.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
 #include "grid/grid_file.hpp"
@@ -42,6 +44,20 @@ void write_controller_files(const GridModel& grid, const Settings& settings,
     FileWriter::write(directory / file_names::certificate, server.certificate);
     FileWriter::write(directory / file_names::private_key, server.private_key,
                       FileAccess::owner_only);
+  }
+}
+
+void write_first_feeders(const GridModel& grid, const DeploymentPlan& plan,
+                         const fs::path& deployment) {
+  std::vector<ElementNumbering> numberings(grid.substations.size());
+  for (FeederId id = 0; id < grid.feeders.size(); ++id) {
+    numberings[grid.get_feeder_substation(id)].emplace_back(id, fold_name(grid.feeders[id].name));
+  }
+  for (const NodePlan& node : plan.nodes) {
+    if (node.node.role == Role::substation) {
+      FileWriter::write(get_node_directory(deployment, node.node) / first_feeders_file_name,
+                        as_text(encode_numbering(numberings.at(node.node.index))));
+    }
   }
 }
 
@@ -83,6 +99,7 @@ InitialCredentials provision_deployment(const GridModel& grid, const Settings& s
     const ComputedTable local_default = compute_provisioned_default(grid, settings);
     write_node_files(list_node_files(grid, plan), layout, local_default, output_directory);
     write_controller_files(grid, settings, local_default.details, plan, output_directory);
+    write_first_feeders(grid, plan, output_directory);
     create_keys(output_directory, master_secret);
     return create_initial_user(plan, output_directory);
   } catch (const std::exception&) {

@@ -1,8 +1,8 @@
 #include "controller/daemon/first_model.hpp"
 
 #include <fstream>
-#include <set>
 
+#include "admin/config/first_feeders.hpp"
 #include "base/csv/csv_table.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
@@ -12,32 +12,27 @@
 namespace ras {
 namespace {
 
-/// Whether the two lists differ in size, or have one name at different IDs. A rename does neither.
 template <typename Element>
-bool is_renumbered(const GridModel& stored, const GridModel& model,
-                   std::vector<Element> GridModel::*list) {
-  const auto list_keys = [&](const GridModel& grid) {
-    std::vector<std::pair<SubstationId, std::string>> keys((grid.*list).size());
-    for (std::uint32_t id = 0; id < keys.size(); ++id) {
-      keys[id] = {std::is_same_v<Element, Feeder> ? grid.get_feeder_substation(id) : 0,
-                  fold_name((grid.*list)[id].name)};
+bool is_list_renumbered(const GridModel& stored, const GridModel& model,
+                        std::vector<Element> GridModel::*list) {
+  const auto get_numbering = [&](const GridModel& grid) {
+    ElementNumbering numbering;
+    for (std::uint32_t id = 0; id < (grid.*list).size(); ++id) {
+      const SubstationId scope =
+          std::is_same_v<Element, Feeder> ? grid.get_feeder_substation(id) : 0;
+      numbering.emplace_back(id, fmt::format("{}/{}", scope, fold_name((grid.*list)[id].name)));
     }
-    return keys;
+    return numbering;
   };
-  const auto stored_keys = list_keys(stored);
-  const std::set known_keys(stored_keys.begin(), stored_keys.end());
-  return !std::ranges::equal(stored_keys, list_keys(model),
-                             [&](const auto& stored_key, const auto& key) {
-                               return key == stored_key || !known_keys.contains(key);
-                             });
+  return is_renumbered(get_numbering(stored), get_numbering(model));
 }
 
 bool has_same_ids(const GridModel& stored, const GridModel& model) {
   return keeps_ids(stored, model) && keeps_ids(model, stored) &&
-         !is_renumbered(stored, model, &GridModel::zones) &&
-         !is_renumbered(stored, model, &GridModel::substations) &&
-         !is_renumbered(stored, model, &GridModel::feeders) &&
-         !is_renumbered(stored, model, &GridModel::contingencies);
+         !is_list_renumbered(stored, model, &GridModel::zones) &&
+         !is_list_renumbered(stored, model, &GridModel::substations) &&
+         !is_list_renumbered(stored, model, &GridModel::feeders) &&
+         !is_list_renumbered(stored, model, &GridModel::contingencies);
 }
 
 }  // namespace

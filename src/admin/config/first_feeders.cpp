@@ -1,0 +1,54 @@
+#include "admin/config/first_feeders.hpp"
+
+#include <fstream>
+#include <set>
+
+#include "base/codec.hpp"
+#include "base/errors.hpp"
+#include "base/files.hpp"
+
+namespace ras {
+namespace {
+
+std::optional<ElementNumbering> load_numbering(const std::filesystem::path& directory) {
+  try {
+    return decode<ElementNumbering>(as_byte_view(read_file(directory / first_feeders_file_name)));
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+bool is_renumbered(const ElementNumbering& stored, const ElementNumbering& provisioned) {
+  std::set<std::string_view> stored_names;
+  for (const auto& [id, name] : stored) {
+    stored_names.insert(name);
+  }
+  return !std::ranges::equal(stored, provisioned, [&](const auto& before, const auto& after) {
+    return before == after || (before.first == after.first && !stored_names.contains(after.second));
+  });
+}
+
+Bytes encode_numbering(const ElementNumbering& numbering) {
+  return encode(numbering);
+}
+
+void bind_data_to_first_feeders(const std::filesystem::path& node_directory,
+                                const std::filesystem::path& data_directory) {
+  const auto provisioned = load_numbering(node_directory);
+  if (!provisioned) {
+    return;
+  }
+  if (const auto stored = load_numbering(data_directory); !stored) {
+    // Not synced or checked, so that a faulty disk prevents no start. A torn copy does not decode.
+    std::ofstream(data_directory / first_feeders_file_name) << as_text(encode(*provisioned));
+  } else if (is_renumbered(*stored, *provisioned)) {
+    throw InputError(
+        "{}: the feeders or their order differ from those that the data in {} refers to; provision "
+        "every node from a controller's first_grid.json, or else move the data directory away",
+        (node_directory / first_feeders_file_name).string(), data_directory.string());
+  }
+}
+
+}  // namespace ras

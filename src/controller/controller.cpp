@@ -238,7 +238,7 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   }
   tracker_.scan_log(raft_);
   registry_.advance(now);
-  coverage_.advance(now);
+  coverage_.advance(monotonic - telemetry_complete_until_.value_or(monotonic), now);
   account_exchange_.advance(now);
   if (coverage_.should_resign_leadership(now) ||
       (controller_count_ > 1 && scheduler_.is_computation_stalled(now))) {

@@ -100,6 +100,8 @@ class Controller {
   void handle_message(const ReceivedMessage& received, std::size_t plane, Duration monotonic);
   /// The same for the samples of one Telemetry datagram.
   void handle_samples(NodeId sender, std::span<const PointSample> samples, Duration monotonic);
+  /// For a caller that queues telemetry: it has passed on all that reached it before this time.
+  void set_telemetry_complete_until(Duration monotonic) { telemetry_complete_until_ = monotonic; }
   void count_drops(DropCause cause, std::uint32_t count = 1);
   void set_send_failure_count(std::uint64_t count) { view_.status.send_failure_count = count; }
   void handle_write_result(bool is_durable, Duration monotonic);
@@ -222,6 +224,7 @@ class Controller {
   KeyRing keys_;
   std::uint64_t provisioned_revision_ = 0;
 
+  std::optional<Duration> telemetry_complete_until_;
   Duration report_tick_at_{};
   Duration fast_tick_at_{};
   Duration slow_tick_at_{};

@@ -63,6 +63,19 @@ TEST_F(Balance, CoversAnEventAtTheNadirOfARecentLoss) {
   expect_secure_or_alarmed(model.frequency.security_limit_hz);
 }
 
+// As when restored load has used up a surplus: the frequency passes through nominal, and no
+// switching is recent.
+TEST_F(Balance, CoversAnEventAtTheNadirOfAFallThatOnlyTheTrendShows) {
+  snapshot.frequency_trend = FrequencyTrend{.drop_rate_hz_per_s = 0.6};
+  expect_secure_or_alarmed(model.frequency.nominal_hz - 0.5);
+}
+
+TEST_F(Balance, NoiseInTheTrendTakesNoHeadroom) {
+  const double headroom_mw = compute().details.balance_headroom_mw;
+  snapshot.frequency_trend = FrequencyTrend{.drop_rate_hz_per_s = 0.02};
+  EXPECT_EQ(compute().details.balance_headroom_mw, headroom_mw);
+}
+
 TEST_F(Balance, ExtraShedOfTwoLinesDoesNotCountTowardsALaterLoss) {
   model = sim::generate_grid({60, 6, 300, 20}, 5);
   settings = make_default_settings(model);

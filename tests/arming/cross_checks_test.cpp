@@ -158,6 +158,15 @@ TEST_F(CrossChecks, WhatLowRelaysReadBeforeALossIsNoSmallerLoss) {
   }
 }
 
+TEST_F(CrossChecks, ReversedSignOfASupplysRelaysIsNoSmallerLoss) {
+  run_for(4s, [&](PointSample& sample) {
+    sample.value *= sample.point == PointId{PointKind::contingency, 0} ? -1.0F : 1.0F;
+    return true;
+  });
+  expect_true_output(link);
+  EXPECT_EQ(compute().table.common.contingencies[0].min_power_kw, 0);
+}
+
 TEST_F(CrossChecks, PowerAtBothEndsOverrulesOneOpenContact) {
   run_for(3s, [&](PointSample& sample) {
     sample.is_closed &= sample.point != PointId{PointKind::branch_to, branch};
@@ -262,6 +271,61 @@ TEST_F(CrossChecks, BranchWhoseOpenEndIsNoLongerMeasuredStaysOpenUntilItCarriesP
   simulation.restore_element(line);
   run_for(500ms, open_from_end);
   EXPECT_TRUE(snapshot.branches[branch].is_closed);
+}
+
+TEST_F(CrossChecks, ReturnedLineStaysClosedWhenItsLastMeasuredEndFails) {
+  simulation.trip_element(line);
+  run_for(3s);
+  simulation.restore_element(line);
+  run_for(8s, [&](PointSample& sample) {
+    return sample.point.kind != PointKind::contingency &&
+           sample.point != PointId{PointKind::branch_from, branch};
+  });
+  ASSERT_TRUE(snapshot.branches[branch].is_closed);
+  run_for(10s, [&](PointSample& sample) {
+    return sample.point.kind != PointKind::contingency && !is_branch_end(sample, branch);
+  });
+  EXPECT_TRUE(snapshot.branches[branch].is_closed);
+}
+
+TEST_F(CrossChecks, RelaysDecideThePositionOfAnElementWhoseMetersFailedWhileItWasOpen) {
+  const Fault drop_meters = [&](PointSample& sample) {
+    return !is_branch_end(sample, branch) && sample.point != PointId{PointKind::generator, link};
+  };
+  simulation.trip_element(line);
+  simulation.trip_element(0);
+  run_for(3s);
+  run_for(5s, drop_meters);
+  ASSERT_FALSE(snapshot.branches[branch].is_closed);
+  ASSERT_FALSE(snapshot.generators[link].is_closed);
+
+  simulation.restore_element(line);
+  simulation.restore_element(0);
+  run_for(5s, drop_meters);
+  EXPECT_TRUE(snapshot.branches[branch].is_closed);
+  expect_true_output(link);
+
+  simulation.trip_element(line);
+  simulation.trip_element(0);
+  run_for(250ms, drop_meters);
+  EXPECT_FALSE(snapshot.branches[branch].is_closed);
+  EXPECT_FALSE(snapshot.generators[link].is_closed);
+}
+
+TEST_F(CrossChecks, RelaysThatFrozeBeforeAnOpeningDoNotCloseTheElement) {
+  run_for(1s);
+  bool is_meter_heard = true;
+  const Fault freeze_relays = [&, output_mw = snapshot.generators[link].mw](PointSample& sample) {
+    if (sample.point == PointId{PointKind::contingency, 0}) {
+      sample = {sample.point, output_mw, true, true, now};
+    }
+    return is_meter_heard || sample.point != PointId{PointKind::generator, link};
+  };
+  simulation.trip_element(0);
+  run_for(3s, freeze_relays);
+  is_meter_heard = false;
+  run_for(10s, freeze_relays);
+  EXPECT_FALSE(snapshot.generators[link].is_closed);
 }
 
 // Each substation reports once a second, at one of four phases.

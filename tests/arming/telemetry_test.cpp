@@ -52,6 +52,26 @@ TEST_F(Telemetry, FlowsShowWhetherASilentSubstationHasBeenReclosed) {
   expect_first_feeder_substituted();
 }
 
+TEST_F(Telemetry, OneBranchThatReadsZeroDoesNotDecideASilentReclose) {
+  const auto switch_feeders = [&](bool is_closed) {
+    for (FeederId feeder = 0; model.get_feeder_substation(feeder) == 0; ++feeder) {
+      simulation.set_feeder_closed(feeder, is_closed);
+    }
+  };
+  switch_feeders(false);
+  run_for(1s);
+  for (const bool is_closed : {false, true}) {
+    switch_feeders(is_closed);
+    run_for(4s, silence(0));
+    for (std::size_t branch = 0; branch < model.branches.size(); ++branch) {
+      GridSnapshot faulty = snapshot;
+      faulty.branches[branch].mw = 0;
+      infer_silent_recloses(model, faulty);
+      EXPECT_EQ(faulty.feeders[0].is_closed, is_closed) << branch;
+    }
+  }
+}
+
 TEST_F(Telemetry, SwitchingStaysInThePastWhenTheTimeIsSetBack) {
   simulation.set_feeder_closed(0, false);
   run_for(2s);

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "tests/arming/arming_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -178,6 +179,18 @@ TEST_F(AssuranceTest, OverdueTableKeepsItsSinglesAndAlarmsWhatItHasNotVerified) 
     EXPECT_TRUE(explanation.assurance == Assurance::alarmed || explanation.is_secure)
         << testing::PrintToString(ids);
   }
+}
+
+// A tightly coupled grid on a host with few cores is overdue at every table.
+TEST_F(AssuranceTest, OverdueTableSecuresTheSetsThatACompleteOneDoes) {
+  const std::stop_source overdue;
+  overdue.request_stop();
+  const ComputedTable complete = compute();
+  const ComputedTable computed = compute({.overdue_token = overdue.get_token()});
+  EXPECT_KNOWN_BUG(std::ranges::all_of(list_all_cases(), [&](const Contingencies& ids) {
+    return explain_entry(model, computed, ids).is_secure ||
+           !explain_entry(model, complete, ids).is_secure;
+  }));
 }
 
 TEST_F(AssuranceTest, AlarmsEveryCascadeThatReachesTheFirstUnderfrequencyStage) {

@@ -122,6 +122,7 @@ void ControllerCluster::send_detector_heartbeats(const TableId& table,
 
 void ControllerCluster::run_controller(std::uint32_t index) {
   Node& node = nodes.at(index);
+  node.controller->set_telemetry_complete_until(monotonic_ - node.telemetry_queue_delay);
   ControllerOutput output = node.controller->take_output(monotonic_);
   for (const FeedContent& content : output.feed) {
     if (const auto* const reports = std::get_if<ReportBatch>(&content)) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "arming/compute_table.hpp"
+#include "controller/alarms/protection_state.hpp"
 #include "controller/alarms/what_if.hpp"
 #include "grid/detector_sites.hpp"
 #include "sim/physics/grid_generator.hpp"
@@ -55,6 +56,36 @@ class DetectionHealthTest : public testing::Test {
   FieldHealth health;
   TimePoint now{100s};
 };
+
+TEST_F(DetectionHealthTest, SupplyWithReversedRelaysIsUnprotectedUnlessItsTableIgnoresTheirValue) {
+  for (SubstationId id = 0; id < model.substations.size(); ++id) {
+    health.substations.push_back({.node = {Role::substation, id}, .is_silent = false});
+  }
+  ComputedTable computed =
+      compute_table(model, make_nominal_snapshot(model), make_default_settings(model), {});
+  const auto assess_supply = [&](float relay_mw, bool is_armed) {
+    for (int count = 0; count < 7; ++count) {
+      now += 1s;
+      telemetry.add_sample({.point = {PointKind::generator, model.contingencies[0].element},
+                            .value = 200,
+                            .measured_at = now},
+                           now);
+      report_status(model.contingencies[0].detector_site, {0, 3, 3, 2, {}, true, relay_mw});
+    }
+    ControllerView view;
+    view.field = std::make_shared<const FieldHealth>(health);
+    view.status.is_armed = is_armed;
+    ArmingMatrix matrix;
+    matrix.rows.resize(1);
+    return assess_protection(model, view, computed, matrix).front().state;
+  };
+  EXPECT_EQ(assess_supply(200, true), ProtectionState::on_table);
+  EXPECT_EQ(assess_supply(200, false), ProtectionState::on_default);
+  EXPECT_EQ(assess_supply(-200, true), ProtectionState::unprotected);
+  computed.table.common.contingencies[0].min_power_kw = 0;
+  EXPECT_EQ(assess_supply(-200, true), ProtectionState::on_table);
+  EXPECT_EQ(assess_supply(-200, false), ProtectionState::unprotected);
+}
 
 TEST_F(DetectionHealthTest, FollowsTheRelaysAndDetectorsOfBothEnds) {
   EXPECT_EQ(get_state(), DetectionState::normal);

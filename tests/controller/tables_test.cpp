@@ -1,3 +1,4 @@
+#include "base/time_units.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
 #include "tests/support/known_bugs.hpp"
@@ -21,6 +22,30 @@ class Tables : public ControllerCluster {
       }
     }
     return false;
+  }
+
+  /// Silences a supply's site 100 ms before a snapshot, and lets the frequency fall from then on.
+  /// Returns the headroom of that slot's table over that of the previous one; 0 if it is skipped.
+  double measure_headroom_share_after_hidden_loss(double start_offset_hz, double rate_hz_per_s) {
+    TimePoint lost_at = no_deadline;
+    edit_sample = [&](PointSample& sample) {
+      if (sample.point.kind == PointKind::frequency) {
+        const double elapsed_s = get_now() > lost_at ? to_seconds(get_now() - lost_at) : 0;
+        sample.value += static_cast<float>(start_offset_hz - rate_hz_per_s * elapsed_s);
+      }
+    };
+    run_until_armed();
+    run_for(2s);
+    run_until([&] { return get_now().time_since_epoch() % timing::table_period / 20ms == 25; });
+    const TablePointer previous = get_history().find_newest_table();
+    lost_at = get_now();
+    silent_substations = {model.detector_sites[model.contingencies[0].detector_site]};
+    run_for(timing::snapshot_lead);
+    edit_sample = [](PointSample& /*sample*/) {};
+    const TablePointer table = get_history().find_newest_table();
+    return table == previous ? 0
+                             : decode_stored_details(*table).balance_headroom_mw /
+                                   decode_stored_details(*previous).balance_headroom_mw;
   }
 };
 
@@ -69,6 +94,19 @@ TEST_F(Tables, LeaderThatIsIsolatedAtItsSnapshotProposesNoTable) {
   EXPECT_GT(get_newest_id().snapshot_time, isolated_at + 1s);
 }
 
+TEST_F(Tables, SilentSupplyKeepsTheHeadroomWhileTheFrequencyIsSteady) {
+  EXPECT_NEAR(measure_headroom_share_after_hidden_loss(0.3, 0), 1, 0.02);
+}
+
+TEST_F(Tables, HiddenLossAboveTheNominalFrequencyGetsNoSecondHeadroom) {
+  EXPECT_LT(measure_headroom_share_after_hidden_loss(0.3, 0.4), 0.5);
+}
+
+// Such a fall ends about 0.07 Hz lower, which is 9% of the band to the security limit.
+TEST_F(Tables, SmallHiddenLossGetsNoSecondHeadroom) {
+  EXPECT_KNOWN_BUG(measure_headroom_share_after_hidden_loss(0, 0.03) < 0.96);
+}
+
 TEST_F(Tables, FirstTableWaitsForLateSubstations) {
   silent_substations = {3, 4};
   run_for(3s);
@@ -111,6 +149,33 @@ TEST_F(Tables, LeaderThatHearsNoTelemetryYields) {
   for (const auto& [id, table] : get_history().tables) {
     EXPECT_LT(decode_stored_details(*table).unavailable_feeders.size(), model.feeders.size() / 2);
   }
+  EXPECT_LT(get_now() - get_newest_id().snapshot_time, timing::table_period + 100ms);
+}
+
+TEST_F(Tables, NoTableIsComputedFromABacklogOfTelemetry) {
+  run_until_armed();
+  const TimePoint delayed_at = get_now();
+  for (Node& node : nodes) {
+    node.telemetry_queue_delay = 2s;
+  }
+  run_for(5s);
+  EXPECT_LE(get_newest_id().snapshot_time, delayed_at);
+
+  const TableId earlier = get_newest_id();
+  const TimePoint drained_at = get_now();
+  for (Node& node : nodes) {
+    node.telemetry_queue_delay = {};
+  }
+  run_until([&] { return get_newest_id() != earlier; }, 4s);
+  EXPECT_GE(get_newest_id().snapshot_time, drained_at + 900ms);
+}
+
+TEST_F(Tables, LeaderWithABacklogOfTelemetryYields) {
+  run_until_armed();
+  const std::uint32_t delayed_leader = get_leader();
+  nodes[delayed_leader].telemetry_queue_delay = 2s;
+  run_for(8s);
+  EXPECT_NE(get_leader(), delayed_leader);
   EXPECT_LT(get_now() - get_newest_id().snapshot_time, timing::table_period + 100ms);
 }
 

@@ -76,6 +76,21 @@ bool has_power_while_open(const PointRecord& record, const PointState& state) {
          std::isfinite(record.open_value) && is_carrying_power(record, record.open_value);
 }
 
+/// Whether `other` has measured power through the element since `record` last showed it open.
+bool has_returned(const PointRecord& record, const PointRecord& other, bool is_relay,
+                  TimePoint now) {
+  // A relay's samples are not dated.
+  const TimePoint measured_at = !is_relay     ? other.value_at
+                                : other.fault ? other.changed_at
+                                              : other.received_at;
+  // A position that was never measured is the model's, which only a current measurement overrules.
+  const TimePoint open_at =
+      record.position_at == TimePoint{} ? now - get_max_value_age() : record.position_at;
+  // Meters lag a real opening, and a frozen one never follows it.
+  return other.is_closed && is_carrying_power(other, other.value) &&
+         other.changed_at > record.closed_at + get_max_report_gap() && measured_at > open_at;
+}
+
 /// Whether both the bus of an open unit and the whole grid lack about output_mw.
 bool is_output_missing(const GridModel& model, std::span<const PointState> from_ends,
                        std::span<const PointState> to_ends, const GridSnapshot& snapshot,
@@ -157,6 +172,33 @@ void overrule_false_contacts(const GridModel& model, const TelemetryStore& store
         is_output_missing(model, from_ends, to_ends, snapshot, index, meter.open_value)) {
       overrule_contact(meter, {ElementKind::generator, index}, snapshot.generators[index]);
     }
+  }
+}
+
+void close_returned_elements(const GridModel& model, const TelemetryStore& store,
+                             std::span<PointState> from_ends, std::span<PointState> to_ends,
+                             GridSnapshot& snapshot) {
+  const auto close_if_returned = [&](const PointRecord& record, const PointRecord* far_end,
+                                     const PointRecord* relay, PointState& state) {
+    for (const PointRecord* const other : {far_end, relay}) {
+      if (!state.is_trusted && !state.is_closed && other != nullptr &&
+          has_returned(record, *other, other == relay, snapshot.time)) {
+        state.is_closed = true;
+        state.mw = other->value;
+      }
+    }
+  };
+  const auto line_relays = list_relays(model, store, true);
+  for (std::uint32_t index = 0; index < model.branches.size(); ++index) {
+    const PointRecord* const from_end = store.find_point({PointKind::branch_from, index});
+    const PointRecord* const to_end = store.find_point({PointKind::branch_to, index});
+    close_if_returned(*from_end, to_end, line_relays[index], from_ends[index]);
+    close_if_returned(*to_end, from_end, line_relays[index], to_ends[index]);
+  }
+  const auto supply_relays = list_relays(model, store, false);
+  for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
+    close_if_returned(*store.find_point({PointKind::generator, index}), nullptr,
+                      supply_relays[index], snapshot.generators[index]);
   }
 }
 

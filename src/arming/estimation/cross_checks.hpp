@@ -17,6 +17,12 @@ void overrule_false_contacts(const GridModel& model, const TelemetryStore& store
                              std::span<PointState> from_ends, std::span<PointState> to_ends,
                              GridSnapshot& snapshot);
 
+/// Closes each branch end and supply that was open when it was last measured and is no longer
+/// trusted, if the far end or the relays have measured power since. It stays untrusted.
+void close_returned_elements(const GridModel& model, const TelemetryStore& store,
+                             std::span<PointState> from_ends, std::span<PointState> to_ends,
+                             GridSnapshot& snapshot);
+
 /// Clears is_bay_silent of each feeder that reads closed with a bad Quality, if the flows into its
 /// bus lack less than half of its load. The feeders of snapshot have been substituted.
 void confirm_doubtful_bays(const GridModel& model, const TelemetryStore& store,

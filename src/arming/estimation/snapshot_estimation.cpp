@@ -20,6 +20,9 @@ namespace {
 constexpr double min_step_share = 0.25;
 /// A smaller change of the flows, as the norm of its shares of their ratings, is model error.
 constexpr double min_flow_change = 0.03;
+/// A flow that differs from every candidate state's by more than this share of its rating is an
+/// outlier.
+constexpr double max_flow_error = 0.15;
 /// Two measurements of a supply agree within this share of its capacity.
 constexpr double max_supply_error = 0.05;
 /// The other meters of a bus do not show that a supply is further above its capacity than this.
@@ -203,7 +206,7 @@ void record_low_relays(std::span<const SupplyEvidence> evidence, double surplus_
     PointState& state = generators[index];
     const auto& [relay_mw, bus_mw, is_constant] = evidence[index];
     const float output_mw = std::max(state.mw, state.max_mw);
-    if (state.is_closed && relay_mw && *relay_mw > 0 && *relay_mw < output_mw) {
+    if (state.is_closed && relay_mw && output_mw > 0 && *relay_mw < output_mw) {
       const double balanced_mw = bus_mw.value_or(state.mw - surplus_mw);
       const bool is_refuted = (bus_mw || state.is_trusted) &&
                               std::abs(balanced_mw - output_mw) < std::abs(balanced_mw - *relay_mw);
@@ -312,7 +315,18 @@ void infer_silent_recloses(const GridModel& model, GridSnapshot& snapshot) {
     return power_flow->solve(point.feeder_mw, point.generator_mw).branch_flow_mw;
   };
   std::vector<double> open_mw = compute_flows_mw(snapshot);
+  const auto sum_load_mw = [&](const std::vector<FeederId>& feeders) {
+    return std::transform_reduce(
+        feeders.begin(), feeders.end(), 0.0, std::plus{},
+        [&](FeederId feeder) { return std::abs(load_ratio.scale(model.feeders[feeder].load_mw)); });
+  };
+  // The load of the zones that are decided later, which can add to any flow.
+  double undecided_mw = 0;
   for (const auto& [zone, feeders] : suspects) {
+    undecided_mw += sum_load_mw(feeders);
+  }
+  for (const auto& [zone, feeders] : suspects) {
+    undecided_mw -= sum_load_mw(feeders);
     GridSnapshot reclosed = snapshot;
     for (const FeederId feeder : feeders) {
       PointState& state = reclosed.feeders[feeder];
@@ -329,8 +343,12 @@ void infer_silent_recloses(const GridModel& model, GridSnapshot& snapshot) {
       const double rating_mw = model.branches[branch].emergency_rating_mw;
       if (snapshot.branches[branch].is_trusted && rating_mw > 0) {
         const double change = (closed_mw[branch] - open_mw[branch]) / rating_mw;
-        projection += change * (snapshot.branches[branch].mw - open_mw[branch]) / rating_mw;
-        norm += change * change;
+        const double residual = (snapshot.branches[branch].mw - open_mw[branch]) / rating_mw;
+        if (std::abs(residual - change / 2) <=
+            std::abs(change) / 2 + undecided_mw / rating_mw + max_flow_error) {
+          projection += change * residual;
+          norm += change * change;
+        }
       }
     }
     if (norm > min_flow_change * min_flow_change && projection > norm / 2) {

@@ -509,6 +509,7 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   // With no measurement the frequency counts as nominal, which must not give the headroom back.
   const bool is_frequency_unknown = std::ranges::none_of(frequencies, &PointState::is_trusted);
   overrule_false_contacts(*model_, *this, from_ends, to_ends, snapshot);
+  close_returned_elements(*model_, *this, from_ends, to_ends, snapshot);
   for (std::uint32_t branch = 0; branch < from_ends.size(); ++branch) {
     const PointRecord& from_end = *find_point({PointKind::branch_from, branch});
     const PointRecord& to_end = *find_point({PointKind::branch_to, branch});

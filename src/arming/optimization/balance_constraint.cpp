@@ -14,6 +14,8 @@ namespace {
 constexpr double full_headroom_drop_hz = 0.02;
 constexpr double no_headroom_drop_hz = 0.1;
 constexpr double stage_margin_hz = 0.03;
+/// A smaller predicted fall can be noise in the trend, and is within a single entry's margin.
+constexpr double min_predicted_fall_hz = 2 * stage_margin_hz;
 /// A shed that is sized for the security limit can end this far below it, because of its delay.
 constexpr double limit_error_hz = 0.1;
 constexpr int bisection_step_count = 8;
@@ -24,17 +26,27 @@ constexpr double max_unreserved_gap_share = 0.3;
 /// A relay's value can differ from the table's by this share through metering and drift.
 constexpr double max_power_error = 0.05;
 
+/// The share of the band down to the security limit that the frequency will use without another
+/// event. It is 0 unless a loss is recent or the trend predicts a further fall.
+double predict_used_band_share(const GridModel& model, const GridSnapshot& snapshot) {
+  const double band_hz = model.frequency.nominal_hz - model.frequency.security_limit_hz;
+  const std::optional<double> max_drop_hz = predict_max_drop_hz(model, snapshot);
+  const bool is_falling =
+      max_drop_hz &&
+      *max_drop_hz > std::max(0.0, snapshot.frequency_trend->drop_hz) + min_predicted_fall_hz;
+  // An unknown deficit uses the whole band.
+  return snapshot.has_recent_loss || is_falling
+             ? std::clamp(max_drop_hz.value_or(band_hz) / band_hz, 0.0, 1.0)
+             : 0;
+}
+
 /// The share of the headroom that no earlier loss is using.
 double compute_free_headroom_share(const GridModel& model, const GridSnapshot& snapshot) {
   const FrequencyModel& frequency = model.frequency;
   const double drop_hz = frequency.nominal_hz - snapshot.frequency_hz;
-  double share = (no_headroom_drop_hz - drop_hz) / (no_headroom_drop_hz - full_headroom_drop_hz);
-  if (snapshot.has_recent_loss) {
-    // frequency_hz does not show the nadir yet. An unknown deficit uses the whole band.
-    const double band_hz = frequency.nominal_hz - frequency.security_limit_hz;
-    share = std::min(share, 1 - predict_max_drop_hz(model, snapshot).value_or(band_hz) / band_hz);
-  }
-  return std::clamp(share, 0.0, 1.0);
+  const double share =
+      (no_headroom_drop_hz - drop_hz) / (no_headroom_drop_hz - full_headroom_drop_hz);
+  return std::clamp(share, 0.0, 1 - predict_used_band_share(model, snapshot));
 }
 
 double compute_allowed_drop_hz(const GridModel& model, const GridSnapshot& snapshot) {
@@ -42,8 +54,9 @@ double compute_allowed_drop_hz(const GridModel& model, const GridSnapshot& snaps
   const auto& stages_hz = frequency.underfrequency_stages_hz;
   const double floor_hz = stages_hz.empty() ? 0 : stages_hz.front() + stage_margin_hz;
   // After a recent loss the frequency is still falling, and the next event can come at its nadir.
-  const double used_share =
-      snapshot.has_recent_loss ? 1 - compute_free_headroom_share(model, snapshot) : 0;
+  const double used_share = snapshot.has_recent_loss
+                                ? 1 - compute_free_headroom_share(model, snapshot)
+                                : predict_used_band_share(model, snapshot);
   const double max_start_hz =
       std::lerp(frequency.nominal_hz, frequency.security_limit_hz - limit_error_hz, used_share);
   return std::min(snapshot.frequency_hz, max_start_hz) - floor_hz;

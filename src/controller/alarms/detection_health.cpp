@@ -77,6 +77,9 @@ DetectionHealth assess_detection(const GridModel& model, const FieldHealth& heal
       if (const ElementHealth* const element = find_element(detector, contingency)) {
         watching_detector_count += can_detect(*element) ? 1 : 0;
         add_input_faults(model, detector.node, *element, result.input_faults);
+        result.has_false_negative_power |= element->contradicting_mw.value_or(0) > 0 &&
+                                           element->status.has_power &&
+                                           element->status.power_mw.value_or(0) < 0;
       }
     }
     watching_site_count += watching_detector_count > count_before ? 1 : 0;
@@ -121,7 +124,7 @@ void update_element_health(const GridModel& model, const TelemetryStore& telemet
 void add_detection_alarms(const GridModel& model, const FieldHealth& health,
                           std::vector<Alarm>& alarms) {
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-    const auto [state, faults] = assess_detection(model, health, id);
+    const auto [state, faults, has_false_negative_power] = assess_detection(model, health, id);
     if (!faults.empty() && !model.contingencies[id].is_retired) {
       add_alarm(alarms,
                 state == DetectionState::degraded ? alarm_names::detection_degraded

@@ -20,6 +20,8 @@ struct DetectionHealth {
   DetectionState state = DetectionState::normal;
   /// One sentence for each failed relay input, such as "detector:4 relay 1: silent".
   std::vector<std::string> input_faults;
+  /// Some detector's relays read negative power while the substation measures positive power.
+  bool has_false_negative_power = false;
 };
 
 DetectionHealth assess_detection(const GridModel& model, const FieldHealth& health,

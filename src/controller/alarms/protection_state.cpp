@@ -55,6 +55,14 @@ Protection assess_contingency(const GridModel& model, const ControllerView& view
             "no working detector and relays are heard at one of its sites"};
   }
   Protection delivery = assess_targets(model, *view.field, contingency, targets);
+  // The local default always sheds by the reported power, and a table does below min_power_kw.
+  const bool uses_reported_power =
+      !view.status.is_armed || delivery.state == ProtectionState::on_default ||
+      computed.table.common.contingencies[contingency].min_power_kw > 0;
+  if (model.contingencies[contingency].kind != ContingencyKind::line && uses_reported_power &&
+      assess_detection(model, *view.field, contingency).has_false_negative_power) {
+    return {ProtectionState::unprotected, "its relays read the wrong sign, so it sheds nothing"};
+  }
   if (!view.status.is_armed) {
     return delivery.state == ProtectionState::unprotected
                ? delivery

@@ -14,7 +14,8 @@ Json convert_detection(const GridModel& grid, const FieldHealth& health,
                      {"ready_relay_count", ready_count},
                      {"tolerance", describe_relay_tolerance(ready_count)}});
   }
-  const auto [state, input_faults] = assess_detection(grid, health, contingency);
+  const auto [state, input_faults, has_false_negative_power] =
+      assess_detection(grid, health, contingency);
   return {{"state", detection_state_names.at(static_cast<std::size_t>(state))},
           {"input_faults", input_faults},
           {"sites", std::move(sites)}};

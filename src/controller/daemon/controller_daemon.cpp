@@ -166,6 +166,7 @@ void ControllerDaemon::handle_write_completion(const std::optional<std::string>&
 
 void ControllerDaemon::store_telemetry(Duration monotonic) {
   ingest_.take_batch(telemetry_);
+  controller_.set_telemetry_complete_until(telemetry_.complete_until);
   std::span<const PointSample> samples = telemetry_.samples;
   for (const auto& [sender, sample_count] : telemetry_.origins) {
     controller_.get_telemetry().prefetch_record(samples);

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+
 namespace ras {
 namespace {
 
@@ -32,9 +34,11 @@ void TelemetryIngest::receive_plane(const std::stop_token& stop, Planes plane) {
   pthread_setname_np(pthread_self(), "telemetry");
   ReceiveBatch buffers = Wan::make_batch(TrafficClass::telemetry);
   TelemetryBatch received;
-  std::shared_ptr<const KeyRing> keys = exchange_batch(received);
+  std::shared_ptr<const KeyRing> keys = exchange_batch(received, plane);
   Authenticator authenticator(self_, *keys);
+  TimePoint first_received_at{};
   const Wan::DatagramHandler open_datagram = [&](const Datagram& datagram) {
+    first_received_at = std::min(first_received_at, datagram.received_at);
     const auto result = authenticator.open(datagram.payload);
     const auto* const opened = std::get_if<ReceivedMessage>(&result);
     const auto* const telemetry = opened ? std::get_if<Telemetry>(&opened->message) : nullptr;
@@ -51,10 +55,15 @@ void TelemetryIngest::receive_plane(const std::stop_token& stop, Planes plane) {
     std::size_t datagram_count = 0;
     std::size_t polled_count = 0;
     do {
+      const Duration monotonic = read_monotonic_clock();
+      const TimePoint wall = read_wall_clock();
+      first_received_at = wall;
       polled_count = wan_.poll(TrafficClass::telemetry, buffers, open_datagram, plane);
+      received.complete_until =
+          std::max(received.complete_until, monotonic - (wall - first_received_at));
       datagram_count += polled_count;
     } while (polled_count > 0 && datagram_count < max_datagrams_per_exchange);
-    if (auto current_keys = exchange_batch(received); current_keys != keys) {
+    if (auto current_keys = exchange_batch(received, plane); current_keys != keys) {
       keys = std::move(current_keys);
       authenticator = Authenticator(self_, *keys);
     }
@@ -64,13 +73,15 @@ void TelemetryIngest::receive_plane(const std::stop_token& stop, Planes plane) {
   }
 }
 
-std::shared_ptr<const KeyRing> TelemetryIngest::exchange_batch(TelemetryBatch& received) {
+std::shared_ptr<const KeyRing> TelemetryIngest::exchange_batch(TelemetryBatch& received,
+                                                               Planes plane) {
   const std::scoped_lock lock(mutex_);
   if (std::max(pending_.samples.size(), pending_.origins.size()) < max_pending_sample_count) {
     pending_.origins.insert(pending_.origins.end(), received.origins.begin(),
                             received.origins.end());
     pending_.samples.insert(pending_.samples.end(), received.samples.begin(),
                             received.samples.end());
+    complete_until_[plane == Planes::a ? 0 : 1] = received.complete_until;
   } else {
     overflow_count_ += received.origins.size();
   }
@@ -85,6 +96,7 @@ void TelemetryIngest::take_batch(TelemetryBatch& batch) {
   batch.clear();
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
     std::swap(batch, pending_);
+    batch.complete_until = std::ranges::min(complete_until_);
   }
 }
 

@@ -19,6 +19,9 @@ struct TelemetryBatch {
   std::vector<Origin> origins;
   std::vector<PointSample> samples;
   DropCounts drop_counts{};
+  /// Monotonic. No datagram that reached the host before this time is still queued behind this
+  /// batch. clear keeps it.
+  Duration complete_until{};
 
   void clear();
 };
@@ -40,12 +43,14 @@ class TelemetryIngest {
  private:
   void receive_plane(const std::stop_token& stop, Planes plane);
   /// Returns the current keys.
-  std::shared_ptr<const KeyRing> exchange_batch(TelemetryBatch& received);
+  std::shared_ptr<const KeyRing> exchange_batch(TelemetryBatch& received, Planes plane);
 
   const Wan& wan_;
   const NodeId self_;
   std::mutex mutex_;
   TelemetryBatch pending_;
+  /// TelemetryBatch::complete_until of pending_, for planes A and B.
+  std::array<Duration, plane_count> complete_until_{};
   std::shared_ptr<const KeyRing> keys_;
   std::atomic<std::uint64_t> overflow_count_ = 0;
   /// Last, so that they are joined before the other members are destroyed.

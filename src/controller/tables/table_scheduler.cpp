@@ -1,5 +1,6 @@
 #include "controller/tables/table_scheduler.hpp"
 
+#include "arming/analysis/surplus_limit.hpp"
 #include "arming/compute_table.hpp"
 #include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/table_deviation.hpp"
@@ -7,6 +8,7 @@
 #include "arming/local_default/default_entry.hpp"
 #include "arming/model_conversion.hpp"
 #include "arming/reporting/explain.hpp"
+#include "base/time_units.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
@@ -76,8 +78,15 @@ bool has_frequency_fallen(const ControllerContext& context, const GridSnapshot& 
   const FrequencyModel& model = context.model.frequency;
   const auto trend =
       context.telemetry.get_frequency_meter().compute_trend(model, now, get_max_report_gap());
-  return trend && trend->drop_hz >
-                      std::max(0.0, model.nominal_hz - snapshot.frequency_hz) + min_loss_drop_hz;
+  double expected_drop_hz = std::max(0.0, model.nominal_hz - snapshot.frequency_hz);
+  // A high frequency can continue to fall towards nominal without a loss, and its rate changes.
+  if (expected_drop_hz == 0) {
+    const FrequencyTrend earlier = estimate_frequency_trend(context.model, snapshot);
+    expected_drop_hz = std::min(
+        0.0, earlier.drop_hz + min_loss_drop_hz +
+                 std::max(0.0, earlier.drop_rate_hz_per_s) * to_seconds(now - snapshot.time));
+  }
+  return trend && trend->drop_hz > expected_drop_hz + min_loss_drop_hz;
 }
 
 /// Nothing announces an element's return to service, so each of these stays armed.

@@ -20,14 +20,16 @@ constexpr Duration resignation_delay = 1500ms;
 
 }  // namespace
 
-void TelemetryCoverage::advance(TimePoint now) {
+void TelemetryCoverage::advance(Duration queue_delay, TimePoint now) {
+  // The samples of a backlog are stored now, but describe an earlier state of the grid.
+  const bool has_backlog = queue_delay > get_max_telemetry_gap();
   const std::size_t substation_count = context_.model.substations.size();
   heard_substation_count_ = 0;
   for (SubstationId substation = 0; substation < substation_count; ++substation) {
-    heard_substation_count_ +=
-        context_.is_silent(substation, now) || context_.model.substations[substation].is_retired
-            ? 0
-            : 1;
+    heard_substation_count_ += has_backlog || context_.is_silent(substation, now) ||
+                                       context_.model.substations[substation].is_retired
+                                   ? 0
+                                   : 1;
   }
   if (!is_warm_) {
     update_warmup(now);

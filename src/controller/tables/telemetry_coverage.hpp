@@ -12,7 +12,8 @@ class TelemetryCoverage {
  public:
   explicit TelemetryCoverage(const ControllerContext& context) : context_(context) {}
 
-  void advance(TimePoint now);
+  /// queue_delay is for how long the oldest telemetry that is not yet stored can have been queued.
+  void advance(Duration queue_delay, TimePoint now);
   void handle_report(raft::PeerId peer, const CoverageReport& report, TimePoint now);
 
   bool is_sufficient() const {

@@ -32,7 +32,7 @@ class Wan {
                      ByteView datagram);
 
   /// Has the loop pass each datagram of the class to the handler, in bounded batches. The loop
-  /// priority is the class's value, so protection comes first. Protection datagrams have
+  /// priority is the class's value, so protection comes first. All but control datagrams have
   /// Datagram::received_at. The Wan must outlive the loop's last run_once.
   void watch(EventLoop& loop, TrafficClass traffic_class, const DatagramHandler& handler,
              Planes planes = Planes::both) const;

@@ -1,0 +1,13 @@
+# A table granted its whole headroom while the frequency fell
+
+**Found by** an independent tester of the core (a model), after a restoration.
+
+**How it showed.** A snapshot saw 50.0 Hz, falling at 0.25 Hz/s. A `verified` single shed 21 of 73 MW, and the frequency reached 48.78 Hz.
+
+**Cause.** The table predicted the nadir only after a known loss or close. A fall with any other cause counted only as far as it had already gone.
+
+**Fix.** It also does so whenever the trend predicts a further fall of over 0.06 Hz. With this change alone, the rerun shed 64 MW and held 49.37 Hz.
+
+**Cost.** An event during such a fall sheds more.
+
+**Tests.** `Balance.CoversAnEventAtTheNadirOfAFallThatOnlyTheTrendShows`, which failed without the fix, and `NoiseInTheTrendTakesNoHeadroom`.

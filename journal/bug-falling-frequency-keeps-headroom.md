@@ -6,8 +6,12 @@
 
 **Cause.** The table predicted the nadir only after a known loss or close. A fall with any other cause counted only as far as it had already gone.
 
-**Fix.** It also does so whenever the trend predicts a further fall of over 0.06 Hz. With this change alone, the rerun shed 64 MW and held 49.37 Hz.
+**Fix.** It also does so whenever the frequency is 0.06 Hz below its recent mean, and the trend predicts as much again.
+With this change alone, the rerun shed 64 MW and held 49.37 Hz.
+
+**Failed attempt.** The first version went by the slope alone, which 10 mHz of noise in the meters could trigger.
 
 **Cost.** An event during such a fall sheds more.
 
-**Tests.** `Balance.CoversAnEventAtTheNadirOfAFallThatOnlyTheTrendShows`, which failed without the fix, and `NoiseInTheTrendTakesNoHeadroom`.
+**Tests.** `Balance.CoversAnEventAtTheNadirOfAFallThatOnlyTheTrendShows`, which failed without the fix, `NoiseInTheTrendTakesNoHeadroom`
+and `NoisyFrequencyMetersTakeNoHeadroom`.

@@ -1,5 +1,7 @@
 #include <numeric>
+#include <random>
 
+#include "arming/estimation/frequency_meter.hpp"
 #include "arming/estimation/operating_point.hpp"
 #include "grid/frequency_response.hpp"
 #include "tests/arming/arming_fixture.hpp"
@@ -66,7 +68,7 @@ TEST_F(Balance, CoversAnEventAtTheNadirOfARecentLoss) {
 // As when restored load has used up a surplus: the frequency passes through nominal, and no
 // switching is recent.
 TEST_F(Balance, CoversAnEventAtTheNadirOfAFallThatOnlyTheTrendShows) {
-  snapshot.frequency_trend = FrequencyTrend{.drop_rate_hz_per_s = 0.6};
+  snapshot.frequency_trend = FrequencyTrend{.lagged_drop_hz = -0.1, .drop_rate_hz_per_s = 0.6};
   expect_secure_or_alarmed(model.frequency.nominal_hz - 0.5);
 }
 
@@ -74,6 +76,23 @@ TEST_F(Balance, NoiseInTheTrendTakesNoHeadroom) {
   const double headroom_mw = compute().details.balance_headroom_mw;
   snapshot.frequency_trend = FrequencyTrend{.drop_rate_hz_per_s = 0.02};
   EXPECT_EQ(compute().details.balance_headroom_mw, headroom_mw);
+}
+
+TEST_F(Balance, NoisyFrequencyMetersTakeNoHeadroom) {
+  const double headroom_mw = compute().details.balance_headroom_mw;
+  std::mt19937 random(1);
+  std::normal_distribution<float> frequency_hz(50, 0.01F);
+  FrequencyMeter meter;
+  TimePoint now{1'800'000'000s};
+  for (const Duration interval : {10ms, 100ms, 250ms}) {
+    for (int table_index = 0; table_index < 30; ++table_index) {
+      for (const TimePoint end = now + 2s; now < end; now += interval) {
+        meter.add_sample(frequency_hz(random), now);
+      }
+      snapshot.frequency_trend = meter.compute_trend(model.frequency, now, 1s).value();
+      EXPECT_EQ(compute({.includes_combinations = false}).details.balance_headroom_mw, headroom_mw);
+    }
+  }
 }
 
 TEST_F(Balance, ExtraShedOfTwoLinesDoesNotCountTowardsALaterLoss) {

@@ -14,8 +14,8 @@ namespace {
 constexpr double full_headroom_drop_hz = 0.02;
 constexpr double no_headroom_drop_hz = 0.1;
 constexpr double stage_margin_hz = 0.03;
-/// A smaller predicted fall can be noise in the trend, and is within a single entry's margin.
-constexpr double min_predicted_fall_hz = 2 * stage_margin_hz;
+/// A smaller fall can be noise in the trend, and is within a single entry's margin.
+constexpr double min_fall_hz = 2 * stage_margin_hz;
 /// A shed that is sized for the security limit can end this far below it, because of its delay.
 constexpr double limit_error_hz = 0.1;
 constexpr int bisection_step_count = 8;
@@ -31,9 +31,11 @@ constexpr double max_power_error = 0.05;
 double predict_used_band_share(const GridModel& model, const GridSnapshot& snapshot) {
   const double band_hz = model.frequency.nominal_hz - model.frequency.security_limit_hz;
   const std::optional<double> max_drop_hz = predict_max_drop_hz(model, snapshot);
-  const bool is_falling =
-      max_drop_hz &&
-      *max_drop_hz > std::max(0.0, snapshot.frequency_trend->drop_hz) + min_predicted_fall_hz;
+  const std::optional<FrequencyTrend>& trend = snapshot.frequency_trend;
+  // The rate alone is too noisy, so the frequency must also be below its mean of the last seconds.
+  const bool is_falling = trend && max_drop_hz &&
+                          trend->drop_hz > trend->lagged_drop_hz + min_fall_hz &&
+                          *max_drop_hz > std::max(0.0, trend->drop_hz) + min_fall_hz;
   // An unknown deficit uses the whole band.
   return snapshot.has_recent_loss || is_falling
              ? std::clamp(max_drop_hz.value_or(band_hz) / band_hz, 0.0, 1.0)

@@ -10,4 +10,4 @@ unit out and the targets closed, and shed for that in the name of the first even
 **Failed attempt.** Ending the demand once the element had been closed for 1 s satisfied the audit. But 67 MW of make-up became
 113 MW of under-frequency trips, so it was undone. The shed is right, and the audit is not.
 
-**Test.** `AuditAcceptsAMakeupForAnUnreportedSecondLoss` requires that no stage trips, and is expected to fail on the audit's verdict.
+**Test.** `AuditAcceptsAMakeupForAnUnreportedSecondLoss` requires that no stage trips, and that [the audit](bug-audit-rejects-needed-makeups.md) accepts the shed.

@@ -117,6 +117,7 @@ void remove_order_dependent_targets(const RunRecords& run, ExpectedShed& shed) {
     const FeederSet entry = compute_entry(*shed.table, order);
     for (const FeederId feeder : FeederSet(shed.targets)) {
       if (!entry.contains(feeder)) {
+        shed.order_dependent_feeders.insert(feeder);
         shed.alternative_feeders.insert(shed.targets.extract(feeder));
       }
     }
@@ -211,6 +212,18 @@ FeederSet compute_entry(const Table& table, std::span<const Loss* const> losses)
 
 FeederSet compute_full_entry(const Table& table, std::span<const Loss* const> losses) {
   return table.rule.compute_full_entry(list_rule_events(losses));
+}
+
+FeederSet compute_smaller_loss_relief(const Table& table, std::span<const Loss* const> losses) {
+  std::vector<RuleEvent> events;
+  for (const Loss* const loss : losses) {
+    events.push_back({loss->contingency});
+  }
+  FeederSet relief;
+  std::ranges::set_difference(table.rule.compute_full_entry(events),
+                              compute_full_entry(table, losses),
+                              std::inserter(relief, relief.end()));
+  return relief;
 }
 
 FeederSet compute_alternative_feeders(const Table& table, const Losses& losses, Interval interval) {

@@ -28,6 +28,8 @@ struct ExpectedShed {
   FeederSet withheld_feeders;
   /// What the budget selects instead, at a node that has the losses in flight in another order.
   FeederSet alternative_feeders;
+  /// The feeders that this order of the losses selects and another does not. They are no targets.
+  FeederSet order_dependent_feeders;
   /// At a change of version whose corrections did not open: what the new version sheds for the
   /// earlier losses beyond their own targets, and the part of this loss's share that they had
   /// opened.
@@ -46,6 +48,8 @@ std::vector<ExpectedShed> compute_expected_sheds(const RunRecords& run);
 FeederSet compute_entry(const Table& table, std::span<const Loss* const> losses);
 /// The same with no storm budget.
 FeederSet compute_full_entry(const Table& table, std::span<const Loss* const> losses);
+/// What the losses would add to that entry if each had the power that the table assumes.
+FeederSet compute_smaller_loss_relief(const Table& table, std::span<const Loss* const> losses);
 /// What a node can select that lacks some losses of the interval, or has them in another order.
 /// Empty unless the interval has two.
 FeederSet compute_alternative_feeders(const Table& table, const Losses& losses, Interval interval);

@@ -1,5 +1,7 @@
 // P5 and P8: a make-up needs a shortfall, and restores no more than the combined entry.
 
+#include <ranges>
+
 #include "sim/audit/promise_checks.hpp"
 
 namespace ras::sim::audit {
@@ -18,7 +20,7 @@ struct Makeup {
 Makeup find_makeup(const Audit& audit, const ExpectedShed& named) {
   Makeup makeup{named.loss};
   for (const Command* const trip : audit.run.trips[named.loss->index]) {
-    if (trip->cause == "makeup" && trip->has_operated && !trip->is_default_makeup()) {
+    if (trip->is_ordered_makeup_opening()) {
       makeup.commands = {std::min(makeup.commands.from, trip->time),
                          std::max(makeup.commands.to, trip->time)};
       makeup.shed_mw += trip->load_mw;
@@ -44,6 +46,45 @@ bool has_missed_target(const RunRecords& run, const Makeup& makeup, const Expect
            return opened_at == shed.loss->time || opened_at > due_at || trip->cause != "table" ||
                   trip->loss == nullptr || trip->loss->index > makeup.sheds.back().loss->index;
          });
+}
+
+double compute_unshed_mw(const RunRecords& run, const ExpectedShed& shed) {
+  double unshed_mw = shed.table->sum_load_mw(shed.targets) + shed.reused_mw;
+  for (const Command* const trip : run.trips[shed.loss->index]) {
+    unshed_mw -= trip->has_operated ? trip->load_mw : 0;
+  }
+  return unshed_mw;
+}
+
+/// The make-up of sheds that was commanded while the element of other was out, up to the unshed
+/// entry of other. It is 0 if a detector has reported that loss.
+double sum_makeup_for_unreported_mw(const RunRecords& run, std::span<const ExpectedShed> sheds,
+                                    const ExpectedShed& other) {
+  const Loss& loss = *other.loss;
+  if (loss.is_reported || other.table == nullptr) {
+    return 0;
+  }
+  double makeup_mw = 0;
+  for (const ExpectedShed& shed : sheds) {
+    for (const Command* const trip : run.trips[shed.loss->index]) {
+      if (trip->is_ordered_makeup_opening() && loss.time < trip->time &&
+          trip->time - measurement_age <= loss.returned_at) {
+        makeup_mw += trip->load_mw;
+      }
+    }
+  }
+  return std::max(std::min(makeup_mw, compute_unshed_mw(run, other)), 0.0);
+}
+
+Excuse find_unneeded_makeup_excuse(const Audit& audit, const Makeup& makeup) {
+  const auto is_cause = [&](const ExpectedShed& other) {
+    return other.loss->time < makeup.commands.from &&
+           sum_makeup_for_unreported_mw(audit.run, {&audit.sheds[makeup.loss->index], 1}, other) >
+               0;
+  };
+  return excuse_if(
+      std::ranges::any_of(audit.sheds | std::views::drop(makeup.loss->index), is_cause),
+      "the make-up followed an unreported loss");
 }
 
 void check_makeup(const Audit& audit, const Makeup& makeup) {
@@ -72,12 +113,12 @@ void check_makeup(const Audit& audit, const Makeup& makeup) {
   const bool has_overload =
       run.find_extremes({makeup.commands.from - measurement_age, makeup.commands.to})
           .max_loading_percent > 100;
+  const bool is_needed = has_overload || load_error_mw < -shed_tolerance / 5 * entry_mw ||
+                         std::ranges::any_of(makeup.sheds, [&](const ExpectedShed& shed) {
+                           return has_missed_target(run, makeup, shed);
+                         });
   audit.findings.check("P8 needed make-up",
-                       has_overload || load_error_mw < -shed_tolerance / 5 * entry_mw ||
-                           std::ranges::any_of(makeup.sheds,
-                                               [&](const ExpectedShed& shed) {
-                                                 return has_missed_target(run, makeup, shed);
-                                               }),
+                       {is_needed, [&] { return find_unneeded_makeup_excuse(audit, makeup); }},
                        "event {} got a make-up, but its whole entry had opened", makeup.loss->name);
 
   double tolerance_mw = std::max(shed_tolerance * entry_mw, makeup.max_feeder_mw);
@@ -107,15 +148,12 @@ double sum_owed_mw(const Audit& audit, std::span<const ExpectedShed> sheds) {
   double owed_mw = 0;
   for (const ExpectedShed& shed : audit.sheds) {
     const Loss& loss = *shed.loss;
-    if (shed.table == nullptr || loss.returned_at < first.time ||
-        !Interval{first.time - run.table_life, sheds.back().loss->time + measurement_age}.contains(
-            loss.time) ||
-        (loss.index >= first.index && loss.is_reported)) {
-      continue;
-    }
-    owed_mw += shed.table->sum_load_mw(shed.targets) + shed.reused_mw;
-    for (const Command* const trip : run.trips[loss.index]) {
-      owed_mw -= trip->has_operated ? trip->load_mw : 0;
+    if (loss.time > sheds.back().loss->time + measurement_age) {
+      owed_mw += sum_makeup_for_unreported_mw(run, sheds, shed);
+    } else if (shed.table != nullptr && loss.returned_at >= first.time &&
+               loss.time >= first.time - run.table_life &&
+               (loss.index < first.index || !loss.is_reported)) {
+      owed_mw += compute_unshed_mw(run, shed);
     }
   }
   return std::max(owed_mw, 0.0);

@@ -41,7 +41,8 @@ bool has_unmeasured_load_step(const RunRecords& run, std::span<const ExpectedShe
 /// The parts of P5 and P8 that limit a make-up.
 void check_makeups(const Audit& audit);
 /// The load of the missed targets, less their make-up, of the recent losses before the sheds and of
-/// the unreported ones among them. A measurement cannot tell whose shortfall it shows.
+/// the unreported ones among them or before their make-up. A measurement cannot tell whose
+/// shortfall it shows.
 double sum_owed_mw(const Audit& audit, std::span<const ExpectedShed> sheds);
 inline constexpr Excuse owed_excuse = "the shed for another loss was short by as much";
 /// P6.

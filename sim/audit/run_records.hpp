@@ -101,6 +101,10 @@ struct Command {
 
   /// A substation's own make-up, which has no table's entry as its bound.
   bool is_default_makeup() const { return cause == "makeup" && version == 0; }
+  /// Whether a make-up order of the leader opened the breaker.
+  bool is_ordered_makeup_opening() const {
+    return has_operated && cause == "makeup" && !is_default_makeup();
+  }
 };
 
 struct Report {

@@ -1,5 +1,6 @@
 // P5: the MW that each episode shed.
 
+#include <numeric>
 #include <ranges>
 
 #include "sim/audit/promise_checks.hpp"
@@ -73,16 +74,38 @@ ShedTotals compute_totals(const RunRecords& run, Episode episode) {
   return totals;
 }
 
-/// The table trips that are no targets, and that the storm budget selects in another order.
-double sum_alternative_mw(const RunRecords& run, Episode episode) {
-  double total_mw = 0;
+double sum_load_mw(const std::map<FeederId, double>& loads_mw) {
+  const auto values = loads_mw | std::views::values;
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+bool is_target(Episode episode, FeederId feeder) {
+  return std::ranges::any_of(
+      episode, [&](const ExpectedShed& shed) { return shed.targets.contains(feeder); });
+}
+
+/// The table's load of the order-dependent feeders that stayed closed.
+double sum_missed_order_dependent_mw(const RunRecords& run, Episode episode) {
+  std::map<FeederId, double> missed_mw;
+  for (const ExpectedShed& shed : episode) {
+    for (const FeederId feeder : shed.order_dependent_feeders) {
+      if (!is_target(episode, feeder) &&
+          run.find_open_time(feeder, shed.loss->time) > shed.loss->time + makeup_time) {
+        missed_mw[feeder] = shed.table->rule.get_feeder_mw(feeder);
+      }
+    }
+  }
+  return sum_load_mw(missed_mw);
+}
+
+/// The table trips that are no targets, and that the storm budget selects in another order, and the
+/// part of makeup_mw that replaces such feeders.
+double sum_alternative_mw(const RunRecords& run, Episode episode, double makeup_mw) {
+  double total_mw = std::min(makeup_mw, sum_missed_order_dependent_mw(run, episode));
   for (const ExpectedShed& shed : episode) {
     for (const Command* const trip : run.trips[shed.loss->index]) {
       if (trip->has_operated && trip->cause == "table" &&
-          shed.alternative_feeders.contains(trip->feeder) &&
-          std::ranges::none_of(episode, [&](const ExpectedShed& other) {
-            return other.targets.contains(trip->feeder);
-          })) {
+          shed.alternative_feeders.contains(trip->feeder) && !is_target(episode, trip->feeder)) {
         total_mw += trip->load_mw;
       }
     }
@@ -90,18 +113,25 @@ double sum_alternative_mw(const RunRecords& run, Episode episode) {
   return total_mw;
 }
 
-/// The nominal load of the feeders that the episode's table had open, and that were closed later.
+/// The nominal load of the feeders that a table had open, and that were closed at its loss. The
+/// tables are those of the last loss, and of each loss that a make-up names.
 double sum_reclosed_mw(const RunRecords& run, Episode episode) {
-  const ExpectedShed& shed = episode.back();
-  double total_mw = 0;
-  for (FeederId feeder = 0; shed.table != nullptr && feeder < run.grid.feeders.size(); ++feeder) {
-    if (run.find_open_time(feeder, shed.table->snapshot.from) <= shed.table->snapshot.to &&
-        shed.table->rule.get_feeder_mw(feeder) == 0 &&
-        !run.is_open(feeder, shed.loss->time + run.trip_deadline + 50ms)) {
-      total_mw += run.grid.feeders[feeder].load_mw;
+  std::map<FeederId, double> reclosed_mw;
+  for (const ExpectedShed& shed : episode) {
+    if (shed.table == nullptr ||
+        (&shed != &episode.back() &&
+         std::ranges::none_of(run.trips[shed.loss->index], &Command::is_ordered_makeup_opening))) {
+      continue;
+    }
+    for (FeederId feeder = 0; feeder < run.grid.feeders.size(); ++feeder) {
+      if (run.find_open_time(feeder, shed.table->snapshot.from) <= shed.table->snapshot.to &&
+          shed.table->rule.get_feeder_mw(feeder) == 0 &&
+          !run.is_open(feeder, shed.loss->time + run.trip_deadline + 50ms)) {
+        reclosed_mw[feeder] = run.grid.feeders[feeder].load_mw;
+      }
     }
   }
-  return total_mw;
+  return sum_load_mw(reclosed_mw);
 }
 
 /// The load of the make-up trips just before which a branch was overloaded.
@@ -118,6 +148,37 @@ double sum_overload_makeup_mw(const RunRecords& run, Episode episode) {
   return total_mw;
 }
 
+/// The table's load of the feeders that are withheld for two sheds with no open loss in common.
+double sum_repeated_withheld_mw(Episode episode) {
+  std::map<FeederId, double> repeated_mw;
+  for (const ExpectedShed& shed : episode) {
+    for (const ExpectedShed& earlier : Episode(episode.data(), &shed)) {
+      if (std::ranges::find_first_of(shed.open_losses, earlier.open_losses) !=
+          shed.open_losses.end()) {
+        continue;
+      }
+      for (const FeederId feeder : shed.withheld_feeders) {
+        if (earlier.withheld_feeders.contains(feeder)) {
+          repeated_mw[feeder] = shed.table->rule.get_feeder_mw(feeder);
+        }
+      }
+    }
+  }
+  return sum_load_mw(repeated_mw);
+}
+
+double sum_smaller_loss_relief_mw(Episode episode) {
+  std::map<FeederId, double> relief_mw;
+  for (const ExpectedShed& shed : episode) {
+    if (shed.table != nullptr) {
+      for (const FeederId feeder : compute_smaller_loss_relief(*shed.table, shed.open_losses)) {
+        relief_mw[feeder] = shed.table->rule.get_feeder_mw(feeder);
+      }
+    }
+  }
+  return sum_load_mw(relief_mw);
+}
+
 Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& totals,
                           double excess_mw) {
   const RunRecords& run = audit.run;
@@ -129,10 +190,17 @@ Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& total
   if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_owed_mw(audit, episode))) {
     return owed_excuse;
   }
-  if (excess_mw <= std::min(sum_overload_makeup_mw(run, episode), sum_reclosed_mw(run, episode))) {
+  const double overload_makeup_mw = sum_overload_makeup_mw(run, episode);
+  if (excess_mw <= std::min(overload_makeup_mw, sum_reclosed_mw(run, episode))) {
     return "a make-up offset load that had closed since the table's snapshot";
   }
-  if (excess_mw <= sum_alternative_mw(run, episode)) {
+  if (excess_mw <= std::min(overload_makeup_mw, sum_repeated_withheld_mw(episode))) {
+    return "two versions withheld the same feeders for different losses";
+  }
+  if (excess_mw <= std::min(overload_makeup_mw, sum_smaller_loss_relief_mw(episode))) {
+    return "a make-up shed the relief of a loss that was smaller than its table's";
+  }
+  if (excess_mw <= sum_alternative_mw(run, episode, totals.shed_mw["makeup"])) {
     return "another event was simultaneous or still in flight";
   }
   Excuse excuse = nullptr;
@@ -231,11 +299,8 @@ void check_episode(const Audit& audit, Episode episode) {
   const double own_mw = shed_mw["table"] + shed_mw["makeup"];
   audit.findings.losses[first.index].episode_mw = {totals.due_mw, own_mw + shed_mw["default"]};
 
-  double withheld_mw = 0;
-  for (const double load_mw : totals.withheld_mw | std::views::values) {
-    withheld_mw += load_mw;
-  }
-  const double excess_mw = own_mw - totals.entry_mw - withheld_mw - totals.get_tolerance_mw();
+  const double excess_mw =
+      own_mw - totals.entry_mw - sum_load_mw(totals.withheld_mw) - totals.get_tolerance_mw();
   audit.findings.check(
       "P5 upper bound",
       {excess_mw <= 0, [&] { return find_excess_excuse(audit, episode, totals, excess_mw); }},

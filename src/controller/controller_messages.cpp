@@ -121,7 +121,7 @@ Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirm
   }
   for (const EventRecord& event : confirmation.events) {
     if (sender.role == Role::detector) {
-      registry_.add_report(event, now);
+      registry_.add_confirmed_report(event, now);
     } else {
       registry_.add_witness(sender.index, event, now);
     }

@@ -1,13 +1,39 @@
 // A failure is excused only by the ground truth, and never by an alarm that follows it.
 
 #include "tests/audit/recorded_run.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim {
 namespace {
 
 using testing::ElementsAre;
 
-class ExcuseTest : public RecordedRunTest {};
+class ExcuseTest : public RecordedRunTest {
+ protected:
+  int count_violations(const std::string& rule) {
+    list_violated_promises();
+    return summary_.at("rules").at(rule).at("violated");
+  }
+
+  /// Adds an operated make-up trip of load_mw for each of the feeders.
+  void add_makeup(double time_ms, std::initializer_list<int> feeders, double load_mw,
+                  const std::string& event_id = "1-1") {
+    for (const int feeder : feeders) {
+      add_trip(time_ms, feeder, event_id, {{"cause", "makeup"}, {"load_mw", load_mw}});
+    }
+  }
+
+  /// Gives the version a storm budget under which only assured_count losses shed anything.
+  void set_empty_budget(const std::string& version, int assured_count) {
+    json& common = tables_.at(version)["common"];
+    common["storm"] =
+        json::parse(R"({"budget": 0, "shared_relief": 99, "terms": [], "overlaps": []})");
+    common["storm"]["assured_count"] = assured_count;
+    for (json& contingency : common["contingencies"]) {
+      contingency["supply"] = 0;
+    }
+  }
+};
 
 TEST_F(ExcuseTest, UnreachableTargetIsCountedAndMustBeReported) {
   cut_off_from_detectors(3);
@@ -88,6 +114,89 @@ TEST_F(ExcuseTest, RecloseExcusesOnlyTheMakeupThatFollowsAnOverload) {
   }
 }
 
+TEST_F(ExcuseTest, RecloseIsJudgedByTheTableOfTheLossThatTheMakeupNames) {
+  add_trip(2000, 5, "", {{"event_id", nullptr}, {"cause", "manual"}});
+  add_step(4000, "close_by_hand");
+  add_makeup(7000, {2, 4, 5}, 9);
+  change_records("frequency", json::object(), {{"max_loading_percent", 105}});
+  add_version(6800, 8, "bb");
+  add_record("detections", 7500, {{"event_id", "2-1"}, {"contingency", 2}});
+  EXPECT_EQ(count_violations("P5 upper bound"), 1);
+  tables_["7"]["details"]["feeder_kw"][5] = 0;
+  EXPECT_EQ(count_violations("P5 upper bound"), 0);
+}
+
+TEST_F(ExcuseTest, LaterLossExcusesAMakeupOnlyWhileItIsUnreportedAndItsElementIsOut) {
+  const auto list_counts = [&] {
+    return std::vector{count_violations("P5 upper bound"), count_violations("P5 make-up bound"),
+                       count_violations("P8 needed make-up")};
+  };
+  add_step(6000, "close_by_hand");
+  add_version(7000, 8, "bb");
+  add_record("detections", 8100, {{"event_id", "0-2"}, {"contingency", 0}});
+  add_makeup(8700, {0, 4}, 15);
+  EXPECT_THAT(list_counts(), ElementsAre(0, 0, 0));
+  const auto excused_records = records_;
+  for (const json& change : {json{{"time_us", 8'800'000}}, json{{"reported_ids", {"0-2"}}}}) {
+    change_records("detections", {{"event_id", "0-2"}}, change);
+    EXPECT_THAT(list_counts(), ElementsAre(1, 1, 1)) << change;
+    records_ = excused_records;
+  }
+  add_step(8200, "close_by_hand");
+  EXPECT_THAT(list_counts(), ElementsAre(1, 1, 1));
+  records_ = excused_records;
+  // The unreported loss's entry is 20 MW.
+  add_makeup(8700, {5}, 15);
+  EXPECT_THAT(list_counts(), ElementsAre(1, 1, 0));
+}
+
+// Feeder 0 is selected only if contingency 0 is the first.
+TEST_F(ExcuseTest, OrderDependentFeederExcusesAMakeupOnlyIfItStayedClosed) {
+  set_empty_budget("7", 1);
+  records_["detections"][1]["time_us"] = 5'005'000;
+  records_["breakers"].clear();
+  add_makeup(5700, {1, 3, 4, 5}, 10);
+  EXPECT_EQ(count_violations("P5 upper bound"), 0);
+  add_underfrequency_trip(6000, 0, 20);
+  EXPECT_EQ(count_violations("P5 upper bound"), 1);
+  records_["breakers"].back()["time_us"] = 4'000'000;
+  EXPECT_EQ(count_violations("P5 upper bound"), 1);
+}
+
+// Each version withholds feeder 3, of 40 MW, for a loss of its own.
+TEST_F(ExcuseTest, AuditAcceptsTheReliefThatTwoVersionsWithholdFromOneFeeder) {
+  add_version(6000, 8, "bb");
+  tables_["8"]["zones"][1]["constraints"][1]["feeders"][0] = {{"feeder", 3}, {"threshold", 0}};
+  for (const auto& [version, assured_count] : {std::pair{"7", 1}, {"8", 0}}) {
+    set_empty_budget(version, assured_count);
+    tables_[version]["details"]["feeder_kw"][3] = 40'000;
+  }
+  erase_records("breakers", {{"event_id", "1-1"}});
+  add_record("detections", 7000, {{"event_id", "2-1"}, {"contingency", 2}});
+  add_makeup(6500, {1, 4}, 20);
+  add_makeup(8000, {2, 5}, 20, "2-1");
+  EXPECT_EQ(count_violations("P5 upper bound"), 1);
+  change_records("frequency", json::object(), {{"max_loading_percent", 110}});
+  EXPECT_EQ(count_violations("P5 upper bound"), 0);
+  add_makeup(8500, {1, 3}, 20);
+  EXPECT_EQ(count_violations("P5 upper bound"), 1);
+}
+
+// At the table's 20 MW, contingency 1 would select feeder 3, of 40 MW.
+TEST_F(ExcuseTest, AuditAcceptsTheReliefOfASmallerLoss) {
+  tables_["7"]["common"]["contingencies"][1].update(
+      {{"power_kw", 20'000}, {"min_power_kw", 19'000}});
+  tables_["7"]["details"]["feeder_kw"][3] = 40'000;
+  records_["episodes"][0]["event_powers_kw"] = {25'000, 4000};
+  erase_records("breakers", {{"event_id", "1-1"}});
+  add_makeup(6500, {4, 5}, 20);
+  EXPECT_EQ(count_violations("P5 upper bound"), 1);
+  change_records("frequency", json::object(), {{"max_loading_percent", 110}});
+  EXPECT_EQ(count_violations("P5 upper bound"), 0);
+  add_makeup(8500, {1, 3}, 20);
+  EXPECT_EQ(count_violations("P5 upper bound"), 1);
+}
+
 TEST_F(ExcuseTest, JammedBreakerWasCommandedOnTime) {
   fail_target(3, "breaker_failed");
   add_trip(5084, 3, "1-1", {{"operated", false}});
@@ -125,6 +234,15 @@ TEST_F(ExcuseTest, EventWithNoLossNeedsAnElementThatOpenedThen) {
   add_recorded_trip(5340, 5, {{"event_id", "2-1"}});
   add_reports(5400, 5, "2-1", "tripped");
   EXPECT_THAT(list_violated_promises(), ElementsAre());
+}
+
+// The element carried just under its pickup, so it has no detection. Its relays read more.
+TEST_F(ExcuseTest, AuditAcceptsTheEventOfAnElementThatOpensJustBelowItsPickup) {
+  add_step(6200, "trip", {{"contingencies", {2}}});
+  json& episode = records_["episodes"][0];
+  episode["event_ids"].push_back("2-1");
+  episode["prefix_feeders"].push_back({0, 1, 3, 5});
+  EXPECT_KNOWN_BUG(count_violations("P4 one event") == 0);
 }
 
 TEST_F(ExcuseTest, TripBeforeACloseByHandDoesNotCount) {

@@ -3,6 +3,7 @@
 #include "base/errors.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -107,12 +108,19 @@ TEST(ReplicatedState, LateEventOnAnotherVersionDoesNotSplitAnEpisode) {
 }
 
 // With the late event the storm budget withholds relief, so the last event's entry would shrink.
-TEST(ReplicatedState, LateEventRevisesAFinalEpisodeWholeOrNotAtAll) {
+/// A table that withholds the relief of every event after the second.
+ComputedTable compute_table_without_budget() {
   const GridModel& model = *get_test_model();
   ComputedTable computed =
       compute_table(model, make_nominal_snapshot(model), make_default_settings(model));
   computed.table.common.storm.assured_count = 2;
   computed.table.common.storm.budget = 0;
+  return computed;
+}
+
+TEST(ReplicatedState, LateEventRevisesAFinalEpisodeWholeOrNotAtAll) {
+  const GridModel& model = *get_test_model();
+  const ComputedTable computed = compute_table_without_budget();
   const CommitTable table{make_stored_table(computed, {start_time + 2s, 1}, {}, 0)};
   for (ContingencyId last = 2; last < model.contingencies.size(); ++last) {
     for (const Duration late_offset : {1490ms, 1510ms}) {
@@ -131,6 +139,25 @@ TEST(ReplicatedState, LateEventRevisesAFinalEpisodeWholeOrNotAtAll) {
       EXPECT_THAT(records, IsSupersetOf(events)) << last;
     }
   }
+}
+
+// The late event makes the storm budget withhold the last one's relief, which is final.
+TEST(ReplicatedState, LateEventJoinsTheFinalEpisodeThatItOverlaps) {
+  const GridModel& model = *get_test_model();
+  const CommitTable table{
+      make_stored_table(compute_table_without_budget(), {start_time + 2s, 1}, {}, 0)};
+  std::size_t split_count = 0;
+  for (ContingencyId last = 2; last < model.contingencies.size(); ++last) {
+    ReplicatedState state = make_state();
+    state.apply_command(table);
+    state.apply_command(
+        RecordTrips{{make_event(1, table, 1500ms), make_event(last, table, 1520ms)}});
+    commit_tables(state, 2, 6);
+    state.apply_command(RecordTrips{{make_event(0, table, 1510ms)}});
+    ASSERT_THAT(state.get_history().events, SizeIs(3));
+    split_count += state.get_history().get_episodes(3).size() - 1;
+  }
+  EXPECT_KNOWN_BUG(split_count == 0);
 }
 
 TEST(ReplicatedState, EventAfterAKeptEpisodeCarriesTheLateEventThatItLacks) {

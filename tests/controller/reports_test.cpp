@@ -329,22 +329,47 @@ TEST_F(Reports, OneSubstationAndALateDetectorSupplyAPreferredReport) {
   EXPECT_EQ(get_history().find_event(event.id)->entry.table, event.table);
 }
 
-// If the preferred report's entry is empty, no substation says that it has used that one.
-TEST_F(Reports, HistoryTakesThePreferredOfTwoLateReportsWithoutATrip) {
-  run_for(2s);
-  const ContingencyId contingency = find_large_contingency();
-  const TableId active = get_history().find_active_table(get_now())->image.id;
-  const EventRecord other{{contingency, 1}, get_now(), {}, timing::arrival_bound};
-  EventRecord preferred = other;
-  preferred.table = get_history().find_version(active.version - 1)->image.id;
-  run_for(900ms);
-  for (const EventRecord& report : {other, preferred}) {
+/// The controllers first hear of a loss after its expiry, from the detector with the lower rank.
+class LateReports : public Reports {
+ protected:
+  void confirm_other_report() {
+    run_for(2s);
+    const Version active = get_history().find_active_table(get_now())->image.id.version;
+    preferred_ = other_ = {{find_large_contingency(), 1}, get_now(), {}, timing::arrival_bound};
+    preferred_.table = get_history().find_version(active - 1)->image.id;
+    run_for(900ms);
+    confirm_report(other_);
+  }
+
+  /// Returns the table of the stored entry afterwards.
+  TableId confirm_report(const EventRecord& report) {
     send_to_controllers(get_detector(report.id), Confirmation{{report}, {}, get_now()});
     run_for(300ms);
+    return get_history().events.at(0)->entry.table;
   }
-  const EventPointer stored = get_history().find_event(other.id);
-  ASSERT_NE(stored, nullptr);
-  EXPECT_KNOWN_BUG(stored->entry.table == preferred.table);
+
+  EventRecord other_;
+  EventRecord preferred_;
+};
+
+// If the preferred report's entry is empty, no substation says that it has used that one.
+TEST_F(LateReports, HistoryTakesThePreferredOfTwoLateReportsWithoutATrip) {
+  confirm_other_report();
+  EXPECT_EQ(confirm_report(preferred_), preferred_.table);
+  EXPECT_EQ(confirm_report(other_), preferred_.table);
+}
+
+// The controllers get the same messages if a partition kept that report from every substation.
+TEST_F(LateReports, PreferredReportThatNoSubstationHeardIsNotStored) {
+  confirm_other_report();
+  EXPECT_KNOWN_BUG(confirm_report(preferred_) != preferred_.table);
+}
+
+TEST_F(LateReports, ReportThatASubstationUsedIsKept) {
+  confirm_other_report();
+  confirm_trip(other_, 0);
+  run_for(300ms);
+  EXPECT_NE(confirm_report(preferred_), preferred_.table);
 }
 
 TEST_F(Reports, DegradedSubstationsDoNotOutvoteANewerTable) {

@@ -4,7 +4,6 @@
 
 #include <fmt/format.h>
 
-#include "sim/deterministic/scenario_generator.hpp"
 #include "tests/deterministic/small_scenario.hpp"
 
 namespace ras::sim::deterministic {
@@ -132,10 +131,10 @@ step = [
 ])") == 0);
 }
 
-// The unit returns with its feeders, and trips again while no detector runs. The make-up rightly
-// sheds for that, but in the name of the first event, which the audit takes for a second shed.
-TEST(KnownBug, AuditAcceptsAMakeupForAnUnreportedSecondLoss) {
-  SimulatedRun run = simulate_small_scenario(R"(
+/// The unit returns with its feeders, and trips again while no detector runs. The make-up sheds for
+/// that, in the name of the first event.
+SimulatedRun simulate_unreported_second_loss() {
+  return simulate_small_scenario(R"(
 duration_s = 10
 step = [
   {at_s = 3.07, action = "trip", contingencies = [1]},
@@ -143,16 +142,28 @@ step = [
   {at_s = 6.4, action = "kill", nodes = "detectors"},
   {at_s = 6.5, action = "trip", contingencies = [1]},
 ])");
+}
+
+TEST(NeededMakeup, AuditAcceptsAMakeupForAnUnreportedSecondLoss) {
+  SimulatedRun run = simulate_unreported_second_loss();
   for (const auto& command : run.records["breakers"]) {
     ASSERT_NE(command.value("cause", ""), "underfrequency");
   }
-  EXPECT_KNOWN_BUG(run.findings.rules["P5 make-up bound"].violated == 0);
+  for (const auto* const rule : {"P5 make-up bound", "P5 upper bound", "P8 needed make-up"}) {
+    EXPECT_GT(run.findings.rules[rule].checked, 0) << rule;
+    EXPECT_EQ(run.findings.rules[rule].violated, 0) << rule;
+  }
 }
 
-// A make-up may offset load that closed after the table's snapshot. The audit looks for that load
-// only in the table of the last event.
-TEST(KnownBug, AuditAcceptsAMakeupForLoadThatClosedBeforeALaterTable) {
-  EXPECT_KNOWN_BUG(count_violations("P5 upper bound", R"(
+TEST(KnownBug, MakeupForAnUnreportedSecondLossIsNotStoredUnderTheFirst) {
+  SimulatedRun run = simulate_unreported_second_loss();
+  EXPECT_KNOWN_BUG(run.records["episodes"].at(0).at("makeup_feeders").empty());
+}
+
+// A make-up may offset load that closed after the table's snapshot. The last event has a later
+// table.
+TEST(NeededMakeup, AuditAcceptsAMakeupForLoadThatClosedBeforeALaterTable) {
+  EXPECT_EQ(count_violations("P5 upper bound", R"(
 duration_s = 24
 seed = 16
 network = {loss_percent = 1, delay_ms = [80, 80]}
@@ -161,13 +172,14 @@ step = [
   {at_s = 11.1584, action = "restore"},
   {at_s = 13.9678, action = "trip", contingencies = [9]},
   {at_s = 16.5808, action = "trip", contingencies = [8]},
-])") == 0);
+])"),
+            0);
 }
 
 // With a storm budget, the audit leaves targets that depend on the events' order out of the entry.
-// It excuses their trips, but not the make-up that replaces those at a dead substation.
-TEST(KnownBug, AuditAcceptsAMakeupForTargetsThatDependOnTheOrder) {
-  EXPECT_KNOWN_BUG(count_violations("P5 upper bound", R"(
+// A make-up replaces those at a dead substation.
+TEST(NeededMakeup, AuditAcceptsAMakeupForTargetsThatDependOnTheOrder) {
+  EXPECT_EQ(count_violations("P5 upper bound", R"(
 duration_s = 19
 seed = 6
 network = {loss_burst_ms = 10, extreme_delay_percent = 100}
@@ -183,19 +195,35 @@ step = [
   {at_s = 14.0880, action = "trip", contingencies = [2], mode = "blocked"},
   {at_s = 14.0889, action = "trip", contingencies = [8]},
   {at_s = 14.0895, action = "trip", contingencies = [6], mode = "blocked"},
-])") == 0);
+])"),
+            0);
 }
 
-// These two are not diagnosed. A change of the schedule can hide them without fixing them.
-TEST(KnownBug, MakeupOfSeed91000104StaysWithinTheEntry) {
-  SimulatedRun run =
-      simulate_scenario(parse_scenario(generate_scenario(91'000'104, FaultMix::focused)));
-  EXPECT_KNOWN_BUG(run.findings.rules["P5 upper bound"].violated == 0);
-}
-
-TEST(KnownBug, MakeupOfSeed91000298IsNeeded) {
-  SimulatedRun run =
-      simulate_scenario(parse_scenario(generate_scenario(91'000'298, FaultMix::focused)));
+// The loss coincides with a reclose, which leaves an overload. The first run gives the time of the
+// make-up. In the second, a load step ends the overload 500 ms before that.
+TEST(KnownBug, OverloadThatEndsJustBeforeTheOrderGetsNoMakeup) {
+  const auto simulate_with_step = [](std::string_view step) {
+    return simulate_small_scenario(fmt::format(R"(
+duration_s = 20
+seed = 16
+network = {{delay_ms = [80, 80]}}
+step = [
+  {{at_s = 7.9932, action = "trip", contingencies = [0, 2, 8, 5], offsets_ms = [0, 20, 26, 32]}},
+  {{at_s = 11.1584, action = "restore"}},
+  {{at_s = 13.9678, action = "trip", contingencies = [9]}},
+  {}
+])",
+                                               step));
+  };
+  SimulatedRun run = simulate_with_step("");
+  const auto& commands = run.records["breakers"];
+  const auto makeup = std::ranges::find_if(
+      commands, [](const auto& command) { return command.value("cause", "") == "makeup"; });
+  ASSERT_NE(makeup, commands.end());
+  const double delay_us = makeup->at("time_us").get<double>() -
+                          run.records["detections"].back().at("time_us").get<double>();
+  run = simulate_with_step(fmt::format(R"({{at_s = {}, action = "step_load", percent = -8}})",
+                                       13.9678 + delay_us / 1e6 - 0.5));
   EXPECT_KNOWN_BUG(run.findings.rules["P8 needed make-up"].violated == 0);
 }
 

@@ -30,7 +30,7 @@ step = [
   EXPECT_KNOWN_BUG(missing_count == 0);
 }
 
-// The controllers run, but infer a trip only from a feeder that stays open for 2.5 s.
+// The controllers run, and see the feeders open for only about 2 s.
 TEST(OldJournal, TripOnAnOldJournalIsStoredIfACrewClosesTheFeederAtOnce) {
   std::size_t missing_count = 0;
   for (const double time_s : {11.1, 11.2, 11.3, 11.4, 11.5}) {
@@ -48,7 +48,7 @@ step = [
     ASSERT_GT(run.findings.rules["P7 complete history"].checked, 0);
     missing_count += run.findings.rules["P7 complete history"].violated;
   }
-  EXPECT_KNOWN_BUG(missing_count == 0);
+  EXPECT_EQ(missing_count, 0);
 }
 
 }  // namespace

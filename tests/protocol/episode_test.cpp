@@ -155,22 +155,38 @@ TEST(Handover, TopsUpWhatTheNewVersionNeedsMore) {
   EXPECT_EQ(list_targets_after_handover(current), (TargetLists{{3, 4}, {5}, {}}));
 }
 
+TargetLists list_targets_of_reports(const std::map<Version, ArmingTable>& tables,
+                                    const std::vector<EventRecord>& reports) {
+  const auto find_table = [&](const TableId& id) { return &tables.at(id.version); };
+  EventLog log = make_log();
+  TargetLists targets;
+  for (const EventRecord& report : reports) {
+    log.replace_report(report);
+    const EventPrefix prefix = log.find_prefix(log.get_events().back());
+    targets.push_back(list_targets(log, prefix, *find_table(prefix.table), find_table).feeders);
+  }
+  return targets;
+}
+
 // Version 6 selects feeder 3 for the first event, which has opened feeder 0 instead.
 TEST(Handover, DoesNotCountAClosedFeederAsOpenedAfterThreeHandovers) {
   const std::map<Version, ArmingTable> tables{{5, make_balance_table({0, 1, 2, 3, 4, 5})},
                                               {6, make_balance_table({3, 1, 0, 2, 4, 5})},
                                               {10, make_balance_table({1, 2, 3, 4, 5, 0})},
                                               {11, make_balance_table({2, 3, 4, 5, 0, 1})}};
-  const auto find_table = [&](const TableId& id) { return &tables.at(id.version); };
-  EventLog log = make_log();
-  TargetLists targets;
-  for (const EventRecord& report : {make_report(1, 11s, 5), make_report(2, 19s, 6),
-                                    make_report(3, 21s, 10), make_report(1, 23s, 11)}) {
-    log.replace_report(report);
-    const EventPrefix prefix = log.find_prefix(log.get_events().back());
-    targets.push_back(list_targets(log, prefix, *find_table(prefix.table), find_table).feeders);
-  }
-  EXPECT_EQ(targets, (TargetLists{{0}, {1}, {2}, {3}}));
+  EXPECT_EQ(list_targets_of_reports(tables, {make_report(1, 11s, 5), make_report(2, 19s, 6),
+                                             make_report(3, 21s, 10), make_report(1, 23s, 11)}),
+            (TargetLists{{0}, {1}, {2}, {3}}));
+}
+
+// Feeder 0 closes again before the snapshot of version 7, which selects it for the third event.
+TEST(Handover, CountsAFeederThatACoveredEventHadOpenedBefore) {
+  const std::map<Version, ArmingTable> tables{{5, make_balance_table({0, 1, 2, 3, 4, 5})},
+                                              {7, make_balance_table({1, 0, 2, 3, 4, 5})},
+                                              {8, make_balance_table({2, 3, 0, 4, 5})}};
+  EXPECT_EQ(list_targets_of_reports(tables, {make_report(1, 11s, 5), make_report(2, 13s, 5),
+                                             make_report(3, 15s, 7), make_report(1, 17s, 8)}),
+            (TargetLists{{0}, {1}, {0}, {3}}));
 }
 
 }  // namespace

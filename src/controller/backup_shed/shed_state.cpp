@@ -115,6 +115,21 @@ void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDe
   }
 }
 
+/// Opens the feeders of the current demands whose trips are confirmed and whose telemetry is from
+/// before that. Their load would show an overload that the trips have relieved.
+void apply_confirmed_trips(const ControllerContext& context, GridSnapshot& snapshot) {
+  for (const ShedDemand& demand : list_shed_demands(context, snapshot.time)) {
+    for (const auto& [feeder, command] : demand.commands) {
+      const PointRecord& point = context.get_feeder_point(feeder);
+      if (PointState& state = snapshot.feeders[feeder];
+          state.is_closed && command.has_outcome(TripOutcome::tripped) &&
+          !has_opened_since(point, command.issued_at) && point.position_at <= command.expires_at) {
+        state = {.is_closed = false, .max_mw = state.mw, .is_sheddable = false};
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
@@ -170,6 +185,7 @@ GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventReg
   for (const UnsettledLoss& loss : list_unsettled_losses(context, registry.get_log(), now)) {
     apply_loss(context.model, loss, snapshot);
   }
+  apply_confirmed_trips(context, snapshot);
   add_shed_state(context, registry, snapshot);
   snapshot.reserved_surplus_mw = 0;
   for (FeederId feeder = 0; feeder < snapshot.feeders.size(); ++feeder) {

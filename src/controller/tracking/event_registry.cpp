@@ -43,6 +43,28 @@ void EventRegistry::add_report(const EventRecord& report, TimePoint now) {
   }
 }
 
+void EventRegistry::add_confirmed_report(const EventRecord& report, TimePoint now) {
+  const bool is_new = !find_known_id(report);
+  add_report(report, now);
+  const auto known = events_.find(resolve_id(report));
+  if (known == events_.end() || report.id.is_test) {
+    return;
+  }
+  if (is_new) {
+    known->second.has_only_late_confirmations = now > report.detected_at + timing::event_life;
+  }
+  const EventPointer stored = context_.get_history().find_event(known->first);
+  const auto is_substation_claim = [&](const Claim& claim) {
+    return is_same_loss(claim.record, report) && *claim.witnesses.begin() != detector_witness;
+  };
+  if ((stored && !stored->trips.empty()) || std::ranges::any_of(claims_, is_substation_claim)) {
+    known->second.has_only_late_confirmations = false;
+  }
+  if (known->second.has_only_late_confirmations) {
+    accept_report(report, log_.is_preferred(report), now);
+  }
+}
+
 void EventRegistry::add_field_table(const TableId& table) {
   highest_field_version_ = std::max(highest_field_version_, table.version);
   if (context_.get_history().tables.contains(table) && field_tables_.insert(table).second &&

@@ -27,12 +27,18 @@ class EventRegistry {
     std::uint32_t highest_sequence = 0;
     /// See StoredEvent::is_unverified.
     bool is_unverified = false;
+    /// Only detectors' confirmations after its expiry have named the loss, so nothing shows which
+    /// report the substations used.
+    bool has_only_late_confirmations = false;
   };
 
   explicit EventRegistry(const ControllerContext& context) : context_(context) {}
 
   /// From a detector, or one that a peer believes.
   void add_report(const EventRecord& report, TimePoint now);
+  /// From a detector's confirmation. Late ones arrive in any order, so their rank decides among
+  /// them, as it did at the substations.
+  void add_confirmed_report(const EventRecord& report, TimePoint now);
   /// The report on which a substation acted. It counts however late it arrives, since this
   /// controller may have missed it.
   void add_witness(SubstationId substation, const EventRecord& report, TimePoint now);

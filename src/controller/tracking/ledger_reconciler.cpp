@@ -84,6 +84,7 @@ void LedgerReconciler::advance(TimePoint now) {
     // The substation may have stopped before the command, and a crew may have opened the feeder.
     corrections.unproven_feeders.push_back(trip.feeder);
   }
+  std::ranges::copy(infer_reclosed_trips(), std::back_inserter(inferred.trips));
   if (!corrections.closed_at.empty() || !corrections.opened_at.empty() ||
       !corrections.unproven_feeders.empty()) {
     context_.outbox.proposals.emplace_back(std::move(corrections));
@@ -199,33 +200,48 @@ void LedgerReconciler::update_closed_feeders(TimePoint now) {
   }
 }
 
+bool LedgerReconciler::may_have_other_cause(const TripRecord& trip) const {
+  // When this controller first saw it open, which says nothing if it had only just started.
+  const TimePoint opened_at = context_.get_feeder_point(trip.feeder).opened_at;
+  if (opened_at < trip.commanded_at ||
+      context_.clock.get_start_time() + timing::telemetry_period > trip.commanded_at) {
+    return true;
+  }
+  // A substation that has just started can command a breaker before its first telemetry.
+  if (find_outage_remainder(trip) > get_max_telemetry_gap()) {
+    return true;
+  }
+  // A controller that learned of the event late may have missed other events.
+  const TimePoint expired_at = trip.commanded_at + timing::event_life;
+  const auto known = registry_.get_events().find(*trip.event);
+  return opened_at > expired_at &&
+         (registry_.has_event_between(expired_at, opened_at) ||
+          (known != registry_.get_events().end() && known->second.heard_at > expired_at));
+}
+
+std::vector<StoredTrip> LedgerReconciler::infer_reclosed_trips() const {
+  std::vector<StoredTrip> trips;
+  for (const FeederId feeder : closed_.closed_at | std::views::keys) {
+    const auto& trip = context_.state.get_ledger().get_entries().at(feeder).expected_trip;
+    if (trip && trip->event &&
+        context_.get_feeder_point(feeder).opened_at <= trip->commanded_at + timing::settling_time &&
+        !may_have_other_cause(*trip)) {
+      trips.push_back({*trip, true});
+    }
+  }
+  return trips;
+}
+
 std::vector<StoredTrip> LedgerReconciler::infer_trips(TimePoint now) const {
   std::vector<StoredTrip> trips;
   // The latest event may have opened an earlier one's target, and its confirmation will say so.
   if (registry_.has_event_within(inference_delay, now)) {
     return trips;
   }
-  const auto may_have_other_cause = [&](const TripRecord& trip) {
-    // When this controller first saw it open, which says nothing if it had only just started.
-    const TimePoint opened_at = context_.get_feeder_point(trip.feeder).opened_at;
-    if (opened_at < trip.commanded_at || now < opened_at + confirmation_delay ||
-        context_.clock.get_start_time() + timing::telemetry_period > trip.commanded_at) {
-      return true;
-    }
-    // A substation that has just started can command a breaker before its first telemetry.
-    if (find_outage_remainder(trip) > get_max_telemetry_gap()) {
-      return true;
-    }
-    // A controller that learned of the event late may have missed other events.
-    const TimePoint expired_at = trip.commanded_at + timing::event_life;
-    const auto known = registry_.get_events().find(*trip.event);
-    return opened_at > expired_at &&
-           (registry_.has_event_between(expired_at, opened_at) ||
-            (known != registry_.get_events().end() && known->second.heard_at > expired_at));
-  };
   for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
     if (entry.is_shed() && entry.expected_trip && now >= entry.opened_at + inference_delay &&
         !closed_.closed_at.contains(feeder) && context_.is_shown_open(feeder, entry.opened_at) &&
+        now >= context_.get_feeder_point(feeder).opened_at + confirmation_delay &&
         entry.expected_trip->event &&
         may_have_tripped(context_.get_history(), *entry.expected_trip) &&
         !may_have_other_cause(*entry.expected_trip)) {

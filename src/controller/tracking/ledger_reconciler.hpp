@@ -33,6 +33,11 @@ class LedgerReconciler {
                             RecordClosedFeeders& corrections) const;
   /// The targets that have been reported as tripped, and whose events do not show that.
   std::map<EventId, std::vector<FeederId>> list_unstored_targets(TimePoint now) const;
+  /// Whether the feeder's latest opening need not be the expected trip.
+  bool may_have_other_cause(const TripRecord& trip) const;
+  /// The expected trips of closed_ whose breakers opened with their commands. The ledger drops an
+  /// expected trip when it records the close, so these cannot wait for infer_trips.
+  std::vector<StoredTrip> infer_reclosed_trips() const;
   std::vector<StoredTrip> infer_trips(TimePoint now) const;
 
   const ControllerContext& context_;

@@ -40,6 +40,11 @@ FeederLoads subtract_loads(FeederLoads loads, const FeederLoads& removed) {
   return loads;
 }
 
+/// The prefix of the event that precedes the last count events of prefix.
+EventPrefix find_prefix_before(const EventLog& log, const EventPrefix& prefix, std::size_t count) {
+  return log.find_prefix(prefix.events[prefix.events.size() - count - 1]);
+}
+
 /// What the events of one prefix have opened.
 class OpenedFeeders {
  public:
@@ -54,8 +59,15 @@ class OpenedFeeders {
       std::optional<FeederLoads> opened = find_opened(earlier);
       // For the events that it covers, the table has measured what is open.
       if (opened && earlier.events.size() > count) {
-        const EventPrefix last = log.find_prefix(earlier.events[earlier.events.size() - count - 1]);
-        const auto covered = last.table == earlier.table ? find_opened(last) : find_carried(last);
+        const std::size_t covered_count = earlier.events.size() - count;
+        const EventPrefix last = find_prefix_before(log, earlier, count);
+        auto covered = last.table == earlier.table ? find_opened(last) : find_carried(last);
+        // earlier.table can have selected a feeder of the events that it covers again.
+        if (covered && last.events.size() > covered_count) {
+          covered = subtract_loads(
+              *covered,
+              find_carried(find_prefix_before(log, last, covered_count)).value_or(FeederLoads{}));
+        }
         opened = covered ? std::optional(subtract_loads(*opened, *covered)) : std::nullopt;
       }
       carried_.merge(opened ? *opened : list_entry_loads(count));

@@ -7,6 +7,8 @@
 **Cause.** A line reported its flow of 100 ms before the opening. A longer look back had been rejected, since a flow that has stepped down is the real flow.
 
 **Fix.** The relays cannot tell the two apart, so the voter gives both values. An event that names no table reports the larger: too much
-relief is within the default's budget, and nothing corrects too little. Any other event keeps the latest flow for the history.
+relief is within the default's budget, and nothing corrects too little. Any other event keeps the latest flow for the history, and its
+notice carries the larger one in an appended member, for degraded substations. A copy that another node relays does not have it.
 
-**Test.** `DetectorTest.AFaultBeforeTheOpeningDoesNotReduceALinesFlowOnTheDefault`.
+**Tests.** `DetectorTest.AFaultBeforeTheOpeningDoesNotReduceALinesFlowOnTheDefault`, `AFaultDoesNotReduceTheQuotaOfASubstationThatLacksTheTable`
+and `DefaultEngineTest.QuotaFollowsThePreFaultFlowIfTheEventNamesAMissingTable`.

@@ -110,6 +110,34 @@ TEST(LocalDefault, PassesOverTheSharesOfSubstationsThatWereDownAtTheLastTable) {
   {at_s = 20, action = "trip", contingencies = [0]})");
 }
 
+TEST(LocalDefault, ReturnedSubstationsShedWhatTheRemainingSharesCannot) {
+  // With restarted detectors, no node can serve the last table.
+  for (const std::string_view step :
+       {"", R"({at_s = 9, action = "restart", nodes = "detectors"},)"}) {
+    SCOPED_TRACE(step);
+    expect_frequency_within(48.8, 50.7, 30,
+                            fmt::format(R"(
+  {{at_s = 1, action = "kill", nodes = "substations:80%"}},
+  {{at_s = 8, action = "kill", nodes = "controllers"}},
+  {}
+  {{at_s = 12, action = "restart", nodes = "substations:80%"}},
+  {{at_s = 24, action = "trip", contingencies = [0, 1]}})",
+                                        step));
+  }
+}
+
+TEST(LocalDefault, ReturnedSubstationsAddNothingWhileLossesRotateThroughTheRemainingShares) {
+  expect_frequency_within(48.8, 50.7, 48, R"(
+  {at_s = 1, action = "kill", nodes = "substations:50%"},
+  {at_s = 8, action = "kill", nodes = "controllers"},
+  {at_s = 12, action = "restart", nodes = "substations:50%"},
+  {at_s = 22, action = "trip", contingencies = [0]},
+  {at_s = 26, action = "close_by_hand"},
+  {at_s = 32, action = "trip", contingencies = [0]},
+  {at_s = 36, action = "close_by_hand"},
+  {at_s = 42, action = "trip", contingencies = [0]})");
+}
+
 TEST(LocalDefault, PassesOverAStandingShedAfterARestartOfTheWholeField) {
   expect_frequency_within(48.9, 51.5, 64, R"(
   {at_s = 1, action = "trip", contingencies = [0]},

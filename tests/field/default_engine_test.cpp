@@ -45,6 +45,29 @@ TEST_F(DefaultEngineTest, ShedsItsPartOfTheSummedLossesOnce) {
   EXPECT_THAT(lose_power(0, 90'000), ElementsAre(2, 3));
 }
 
+TEST_F(DefaultEngineTest, QuotaFollowsThePreFaultFlowIfTheEventNamesAMissingTable) {
+  advance_to(now + 12s);
+  event = make_event(1, now / 2s);
+  event.power_kw = 5'000;
+  deliver(detector_a, EventNotice{.event = event, .pre_fault_kw = 20'000});
+  EXPECT_THAT(take_commands(), ElementsAre("0 default 0 1-1", "1 default 0 1-1"));
+}
+
+TEST_F(DefaultEngineTest, RemovedShareIsAReserveUnlessACapMayHaveRemovedIt) {
+  StackRange range{{TimePoint(1s)}, TimePoint(2s), 20'000, 28'000};
+  deliver(detector_a, LossHistory{{}, range});
+  EXPECT_THAT(lose_power(0, 90'000), IsEmpty());
+
+  // The remaining 21 MW of shares stand for 30 MW of load.
+  range.interval = {20'000, 0, 21'000};
+  deliver(detector_a, LossHistory{{}, range});
+  advance_to(now + 6s);
+  EXPECT_THAT(lose_power(0, 30'000), IsEmpty());
+  EXPECT_THAT(lose_power(0, 4'000), ElementsAre(0, 1));
+  advance_to(now + 6s);
+  EXPECT_THAT(lose_power(0, 30'000), IsEmpty());
+}
+
 TEST_F(DefaultEngineTest, NewFilesProtectAFeederThatTheStoredDefaultDoesNot) {
   const auto make_default = [&](std::vector<FeederId> feeders) {
     return TableImage{.id = {.digest_prefix = 1 + feeders.size()},

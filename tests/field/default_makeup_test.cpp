@@ -74,6 +74,27 @@ TEST_F(DefaultMakeupTest, DisarmedLossIsNotMadeUpAfterAnArmedOne) {
   EXPECT_THAT(report_frequencies(falling_hz), IsEmpty());
 }
 
+TEST_F(DefaultMakeupTest, FallThatADisarmedLossCannotExplainIsMadeUp) {
+  lose_power(2, 2'000);
+  advance_to(now + 200ms);
+  lose_power(0, 29'000);
+  EXPECT_THAT(report_frequencies(falling_hz), testing::Contains("0 makeup 0 0-1"));
+}
+
+TEST_F(DefaultMakeupTest, DisarmedLossAndTheHeadroomTogetherAreNotMadeUp) {
+  lose_power(0, 29'000);
+  lose_power(2, 10'000);
+  EXPECT_THAT(report_frequencies(falling_hz), IsEmpty());
+}
+
+TEST_F(DefaultMakeupTest, DisarmedLossWhoseFallHasEndedLimitsNoMakeup) {
+  lose_power(2, 10'000);
+  ASSERT_THAT(report_frequencies({49.9F, 49.85F, 49.82F, 49.81F, 49.82F, 49.85F, 49.9F, 49.95F}),
+              IsEmpty());
+  lose_power(0, 29'000);
+  EXPECT_THAT(report_frequencies(falling_hz), testing::Contains("0 makeup 0 0-1"));
+}
+
 TEST_F(DefaultMakeupTest, ShareIsReplacedOnlyWithLoadAndWithoutASurplus) {
   lose_power(0, 32'000);
   ASSERT_THAT(report_frequencies({50}), ElementsAre("0 default 0 0-1"));

@@ -196,6 +196,57 @@ TEST_F(DetectorTest, AFaultBeforeTheOpeningDoesNotReduceALinesFlowOnTheDefault) 
   EXPECT_EQ(trip(1).power_kw, -300'000);
 }
 
+/// Has no table. Element 1 is a line that opens after the loss of element 0.
+class DefaultCascadeTest : public DetectorTest {
+ protected:
+  DefaultCascadeTest() {
+    advance_to(30s);
+    confirm_time();
+  }
+
+  void hold_flow(double flow_mw, Duration duration) {
+    report_relay(1, 1, flow_mw);
+    advance_to(now + duration);
+  }
+};
+
+TEST_F(DefaultCascadeTest, ALineReportsTheFlowThatAnEarlierShedHasLeft) {
+  trip(0);
+  hold_flow(300, 200ms);
+  hold_flow(75, 400ms);
+  EXPECT_EQ(trip(1).power_kw, 75'000);
+}
+
+TEST_F(DefaultCascadeTest, AFaultAfterAnEarlierShedDoesNotReduceTheFlow) {
+  trip(0);
+  hold_flow(300, 200ms);
+  hold_flow(200, 400ms);
+  hold_flow(75, 200ms);
+  EXPECT_EQ(trip(1).power_kw, 200'000);
+}
+
+TEST_F(DefaultCascadeTest, AFaultThatPrecedesAnEarlierEventDoesNotReduceTheFlow) {
+  hold_flow(75, 80ms);
+  trip(0);
+  hold_flow(75, 600ms);
+  EXPECT_EQ(trip(1).power_kw, 300'000);
+}
+
+TEST_F(DefaultCascadeTest, AFaultThatIsScannedAfterAnEarlierEventDoesNotReduceTheFlow) {
+  trip(0);
+  hold_flow(300, 100ms);
+  hold_flow(75, 250ms);
+  EXPECT_EQ(trip(1).power_kw, 300'000);
+}
+
+TEST_F(DefaultCascadeTest, ALineReportsTheFlowThatAShedHasJustLeft) {
+  trip(0);
+  hold_flow(300, 200ms);
+  hold_flow(75, 200ms);
+  const EventRecord event = trip(1);
+  EXPECT_KNOWN_BUG(event.power_kw == 75'000);
+}
+
 TEST_F(DetectorTest, AFaultDoesNotReduceTheQuotaOfASubstationThatLacksTheTable) {
   const BreakerBank breakers{std::array{FeederConfig{0}, FeederConfig{1}}};
   DefaultEngine engine(0, 0, breakers);
@@ -208,9 +259,11 @@ TEST_F(DetectorTest, AFaultDoesNotReduceTheQuotaOfASubstationThatLacksTheTable) 
                             .zones = {encode_default_zone({0, {substation}})}}));
   report_relay(0, 1, 75);
   advance_to(now + 200ms);
-  const std::size_t feeder_count = engine.select_feeders(trip(0), TimePoint(now)).size();
-  ASSERT_GT(feeder_count, 0);
-  EXPECT_KNOWN_BUG(feeder_count == 2);
+  open_breaker(0);
+  const EventNotice notice = take_messages<EventNotice>().at(0);
+  EXPECT_EQ(engine.select_feeders(notice.event, TimePoint(now), notice.pre_fault_kw).size(), 2);
+  advance_to(now + 200ms);
+  EXPECT_EQ(take_messages<EventNotice>().back().pre_fault_kw, 300'000);
 }
 
 TEST_F(DetectorTest, SettledTableIsSentAtOnceAndRepeatedWithBitmap) {

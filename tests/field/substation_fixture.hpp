@@ -51,7 +51,8 @@ class SubstationTest : public FieldFixture {
                              .peak_power_kw = 20'000,
                              .relief_kw = 10'000,
                              .allowance_kw = 15'000}};
-    common.contingencies.push_back({.state = ContingencyState::disarmed, .loss_permille = 1000});
+    common.contingencies.push_back(
+        {.state = ContingencyState::disarmed, .loss_permille = 1000, .max_power_kw = 100'000});
     common.reclose_lead_ms = 1000;
     common.inertia_kw_s_per_hz = 20'000;
     common.min_nadir_millihertz = 49'000;

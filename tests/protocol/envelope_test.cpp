@@ -178,11 +178,11 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   const TableImage image = make_image(table, 6'000'000);
   auto fragments = split_into_fragments(image);
   for (const Message& message : std::vector<Message>{
-           EventNotice{event, {4, event}, {table.version, UINT32_MAX, Bytes(750, 255)}},
-           EventNotice{event, {16, event}}, Confirmation{{6, corrected}, {16, trip}, time},
-           Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
-           fragments[1000], heartbeat, substation_heartbeat,
-           LossHistory{{LossHistory::max_full_size, corrected}}}) {
+           EventNotice{event, {4, event}, {table.version, UINT32_MAX, Bytes(750, 255)}, INT32_MIN},
+           EventNotice{event, {16, event}, {}, INT32_MIN},
+           Confirmation{{6, corrected}, {16, trip}, time}, Telemetry{{36, sample}},
+           PeerPacket{Bytes(PeerPacket::max_payload_size)}, fragments[1000], heartbeat,
+           substation_heartbeat, LossHistory{{LossHistory::max_full_size, corrected}}}) {
     EXPECT_LE(seal(make_authenticator(detector), {}, message).size(), max_datagram_size);
   }
 }

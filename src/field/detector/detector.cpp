@@ -84,7 +84,7 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
     event.clock_correction = 0us;
   }
   events_.add_report(event, now);
-  broadcaster_.add_event(event, now);
+  broadcaster_.add_event(event, now, detection.pre_fault_kw);
   actions_.losses.push_back(event.id);
   // The controllers hear the broadcast too, so the acknowledged copy can follow the trips.
   confirmations_.add_event(event, now + timing::trip_deadline);

@@ -53,8 +53,12 @@ std::span<const EventRecord> find_relayed_events(const EventLog& log, const Even
 }
 
 /// The last of the events, with the earliest and the latest of the others.
-EventNotice make_notice(std::span<const EventRecord> events, const TargetBitmap& bitmap = {}) {
-  EventNotice notice{events.back(), {}, bitmap};
+EventNotice make_notice(std::span<const EventRecord> events,
+                        std::optional<std::int32_t> pre_fault_kw, const TargetBitmap& bitmap = {}) {
+  EventNotice notice{events.back(),
+                     {},
+                     bitmap,
+                     pre_fault_kw != events.back().power_kw ? pre_fault_kw : std::nullopt};
   const std::size_t record_count =
       EventNotice::max_episode_size - (bitmap.bits.size() + max_record_size - 1) / max_record_size;
   auto others = events.first(events.size() - 1);
@@ -77,7 +81,7 @@ void EventBroadcaster::update_targets(Broadcast& broadcast, const EventLog& even
   if (std::ranges::equal(prefix.events, broadcast.target_prefix)) {
     return;
   }
-  broadcast = {broadcast.event, broadcast.start_at, broadcast.round};
+  broadcast = {broadcast.event, broadcast.start_at, broadcast.pre_fault_kw, broadcast.round};
   const CachedTable* const table = tables.find(prefix.table);
   if (table == nullptr) {
     return;
@@ -94,8 +98,9 @@ void EventBroadcaster::update_targets(Broadcast& broadcast, const EventLog& even
   }
 }
 
-void EventBroadcaster::add_event(const EventRecord& event, TimePoint start_at) {
-  broadcasts_.push_back({event, start_at});
+void EventBroadcaster::add_event(const EventRecord& event, TimePoint start_at,
+                                 std::optional<std::int32_t> pre_fault_kw) {
+  broadcasts_.push_back({event, start_at, pre_fault_kw});
 }
 
 void EventBroadcaster::review_targets(TimePoint now) {
@@ -155,18 +160,19 @@ void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
     update_targets(broadcast, events, prefix, tables);
   }
   if (selection == BitmapPlanes::none || broadcast.bitmaps.empty()) {
-    messages.push_back({Destination::to_everyone(), make_notice(relayed)});
+    messages.push_back({Destination::to_everyone(), make_notice(relayed, broadcast.pre_fault_kw)});
     return;
   }
   Planes bitmap_planes = Planes::both;
   if (selection != BitmapPlanes::both) {
     const bool is_bitmap_on_a = (self_.index % 2 == 0) == (selection == BitmapPlanes::own);
     bitmap_planes = is_bitmap_on_a ? Planes::a : Planes::b;
-    messages.push_back(
-        {Destination::to_everyone(), make_notice(relayed), is_bitmap_on_a ? Planes::b : Planes::a});
+    messages.push_back({Destination::to_everyone(), make_notice(relayed, broadcast.pre_fault_kw),
+                        is_bitmap_on_a ? Planes::b : Planes::a});
   }
   for (const TargetBitmap& bitmap : broadcast.bitmaps) {
-    messages.push_back({Destination::to_everyone(), make_notice(relayed, bitmap), bitmap_planes});
+    messages.push_back({Destination::to_everyone(),
+                        make_notice(relayed, broadcast.pre_fault_kw, bitmap), bitmap_planes});
   }
 }
 
@@ -185,8 +191,8 @@ void EventBroadcaster::send_changed_targets(Broadcast& broadcast, const EventLog
     return;
   }
   for (const TargetBitmap& bitmap : broadcast.bitmaps) {
-    messages.push_back(
-        {Destination::to_everyone(), make_notice(find_relayed_events(events, prefix), bitmap)});
+    messages.push_back({Destination::to_everyone(), make_notice(find_relayed_events(events, prefix),
+                                                                broadcast.pre_fault_kw, bitmap)});
     if (!has_multicast_) {
       messages.back().unicast_round = {static_cast<int>(broadcast.round), false,
                                        broadcast.unicast_targets};

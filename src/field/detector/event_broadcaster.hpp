@@ -15,7 +15,8 @@ class EventBroadcaster {
   void disable_multicast() { has_multicast_ = false; }
 
   /// The first round is due at start_at. A real event must be in the log by then.
-  void add_event(const EventRecord& event, TimePoint start_at);
+  void add_event(const EventRecord& event, TimePoint start_at,
+                 std::optional<std::int32_t> pre_fault_kw = std::nullopt);
   /// Call after an event or a table has arrived. An event whose targets that changes is repeated
   /// at once, because its next round can be too late for the deadline.
   void review_targets(TimePoint now);
@@ -31,6 +32,7 @@ class EventBroadcaster {
   struct Broadcast {
     EventRecord event;
     TimePoint start_at{};
+    std::optional<std::int32_t> pre_fault_kw;
     std::size_t round = 0;
     /// The targets are computed once for each prefix that the detector learns.
     std::vector<EventRecord> target_prefix;

@@ -60,6 +60,15 @@ bool EventNumbering::has_event_since(ContingencyId contingency, TimePoint time) 
   return histories_.at(contingency).last_detected_at >= time;
 }
 
+std::optional<Duration> EventNumbering::find_other_event_age(ContingencyId contingency,
+                                                             TimePoint now) const {
+  TimePoint latest{};
+  for (std::size_t id = 0; id < histories_.size(); ++id) {
+    latest = id == contingency ? latest : std::max(latest, histories_[id].last_detected_at);
+  }
+  return latest != TimePoint{} && latest < now ? std::optional(now - latest) : std::nullopt;
+}
+
 bool EventNumbering::has_other_event_near(ContingencyId contingency, TimePoint time) const {
   return std::ranges::any_of(histories_, [&](const History& history) {
     return &history != &histories_.at(contingency) &&

@@ -30,6 +30,8 @@ class EventNumbering {
                                                TimePoint detected_at) const;
   /// Whether an event of another contingency was detected within the loss window of the time.
   bool has_other_event_near(ContingencyId contingency, TimePoint time) const;
+  /// The time since the latest event of another contingency, if that is positive.
+  std::optional<Duration> find_other_event_age(ContingencyId contingency, TimePoint now) const;
   bool has_event_since(ContingencyId contingency, TimePoint time) const;
 
  private:

@@ -78,7 +78,9 @@ std::span<const Detection> LossDetector::handle_timer(Instant now) {
 
 void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessage& message) {
   const ContingencyId contingency = element.status.contingency;
-  const auto loss = element.voter.find_loss(now.monotonic);
+  const auto other_age = numbering_.find_other_event_age(contingency, now.time);
+  const auto loss = element.voter.find_loss(
+      now.monotonic, other_age ? std::optional(now.monotonic - *other_age) : std::nullopt);
   if (!loss) {
     vote_deadline_ = std::min(vote_deadline_, element.voter.get_deadline(now.monotonic));
     return;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "scheme/protocol/timing.hpp"
+
 namespace ras {
 namespace {
 
@@ -371,12 +373,23 @@ std::optional<double> RelayChannel::find_power_before_mw(Duration now) const {
              : carried_mw;
 }
 
-std::optional<double> RelayChannel::find_pre_fault_mw(Duration now) const {
+std::optional<double> RelayChannel::find_pre_fault_mw(Duration now,
+                                                      std::optional<Duration> other_loss_at) const {
   const auto before_mw = find_power_before_mw(now);
   if (!before_mw || (is_supply_ && *before_mw > 0)) {
     return before_mw;
   }
-  const double earlier_mw = power_.get_value_mw(get_settled_time(now) - max_fault_time);
+  const Duration settled_at = get_settled_time(now);
+  const auto get_flow_mw = [&](Duration time) {
+    return power_.get_value_mw(std::max(time, settled_at - max_fault_time));
+  };
+  double earlier_mw = get_flow_mw(Duration::min());
+  // A relay that scans every 250 ms shows the other loss's shed by then. If that loss is more
+  // recent, one fault has probably caused both.
+  const Duration shed_lag = timing::shed_delay + 250ms;
+  if (other_loss_at && *other_loss_at + shed_lag <= settled_at) {
+    earlier_mw += get_flow_mw(*other_loss_at + shed_lag) - get_flow_mw(*other_loss_at);
+  }
   return std::abs(earlier_mw) > std::abs(*before_mw) ? earlier_mw : *before_mw;
 }
 

@@ -61,8 +61,10 @@ class RelayChannel {
   RelayView get_view(Duration now) const;
   /// The analogue value from before a loss that is detected now.
   std::optional<double> find_power_before_mw(Duration now) const;
-  /// The same, or the larger flow from before a fault that may have depressed it.
-  std::optional<double> find_pre_fault_mw(Duration now) const;
+  /// The same, or the larger flow from before a fault that may have depressed it. The change
+  /// that follows another element's loss at other_loss_at is not taken for a fault.
+  std::optional<double> find_pre_fault_mw(Duration now,
+                                          std::optional<Duration> other_loss_at) const;
   /// The same, if the value was below the pickup or above it only briefly.
   std::optional<double> find_unqualified_power_mw(Duration now) const;
   /// False if even the first value, after the start or a gap, can be from the decay of that loss.

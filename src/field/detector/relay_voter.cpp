@@ -80,7 +80,8 @@ void RelayVoter::add_reading(const RelayReading& reading, Duration received_at,
   }
 }
 
-std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
+std::optional<VotedLoss> RelayVoter::find_loss(Duration now,
+                                               std::optional<Duration> other_loss_at) const {
   int available_count = 0;
   int vote_count = 0;
   bool has_current_vote = false;
@@ -107,7 +108,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now) const {
     // The first values after a start can be from the decay of the power, or its residual.
     if ((!relay.is_outvoted || vote != Vote::none) && relay.channel.had_value_before_decay(now)) {
       powers_mw.add_value(relay.channel.find_power_before_mw(now));
-      pre_fault_mw.add_value(relay.channel.find_pre_fault_mw(now));
+      pre_fault_mw.add_value(relay.channel.find_pre_fault_mw(now, other_loss_at));
       unqualified_powers_mw.add_value(relay.channel.find_unqualified_power_mw(now));
     }
   }

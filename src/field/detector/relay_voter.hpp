@@ -36,8 +36,9 @@ class RelayVoter {
 
   void add_reading(const RelayReading& reading, Duration received_at, Duration time_to_live);
   void set_supply(bool is_supply);
-  /// Present while enough relays vote.
-  std::optional<VotedLoss> find_loss(Duration now) const;
+  /// Present while enough relays vote. See RelayChannel::find_pre_fault_mw for other_loss_at.
+  std::optional<VotedLoss> find_loss(Duration now,
+                                     std::optional<Duration> other_loss_at = std::nullopt) const;
   /// Call when a loss has been found: see RelayChannel::suspend_voting.
   void suspend_voting(Duration now);
   /// The next time after now at which a vote can begin without a reading.

@@ -90,7 +90,7 @@ void DefaultEngine::rebase(const TableId& table, const TableHeader& header) {
     return;
   }
   history_.base_time = relief_time_ = table.snapshot_time;
-  makeup_end_kw_ = 0;
+  makeup_end_kw_ = recent_depth_kw_ = 0;
   gaps_ = header.default_gaps;
   gaps_default_id_ = header.default_table;
   update_newest_protection();
@@ -114,12 +114,16 @@ LossCount DefaultEngine::get_loss_count() const {
 
 StackRange DefaultEngine::get_removed_shares() const {
   StackRange range{default_id_, history_.base_time, original_interval_.start_kw,
-                   original_interval_.start_kw};
+                   original_interval_.start_kw,
+                   StackInterval{substation_.start_kw, 0, common_.stack_kw}};
   for (std::size_t index = gaps_default_id_ == default_id_ ? gaps_.size() : 0; index-- > 0;) {
     if (gaps_[index].end_kw == range.start_kw) {
       const std::int64_t earlier_kw = index == 0 ? 0 : gaps_[index - 1].total_kw;
       range.start_kw -= static_cast<std::int32_t>(
           std::clamp<std::int64_t>(gaps_[index].total_kw - earlier_kw, 0, range.start_kw));
+      if (gaps_[index].is_capped) {
+        range.interval.reset();
+      }
     }
   }
   return range;
@@ -129,8 +133,10 @@ void DefaultEngine::remove_own_share(const StackRange& range) {
   if (range.default_table == default_id_ && range.snapshot_time > history_.base_time &&
       range.start_kw <= original_interval_.start_kw &&
       original_interval_.start_kw + original_interval_.share_kw <= range.end_kw) {
-    StackInterval interval = history_.interval.value_or(original_interval_);
+    // No loss exceeds a stack of max_default_kw, so the share is then no reserve either.
+    StackInterval interval = range.interval.value_or(StackInterval{.stack_kw = max_default_kw});
     interval.share_kw = 0;
+    interval.is_capped = !range.interval && history_.interval && history_.interval->is_capped;
     history_.interval = interval;
     gaps_default_id_.reset();
     update_interval();
@@ -194,10 +200,32 @@ void DefaultEngine::measure_loads() {
 DefaultDemand DefaultEngine::count_loss(const EventRecord& event, TimePoint now) {
   // The generators have taken up the rounding error of a much earlier shed.
   if (std::chrono::abs(now - std::exchange(counted_at_, now)) > frequency_rise_time) {
-    carry_kw_ = 0;
+    carry_kw_ = recent_depth_kw_ = 0;
   }
   decay_relief(now);
-  return apply_loss(event);
+  const std::int64_t start_kw = std::max<std::int64_t>(state_.loss_kw, common_.headroom_kw);
+  DefaultDemand demand = apply_loss(event);
+  demand.share_kw += cover_reserve_kw(std::max<std::int64_t>(0, state_.loss_kw - start_kw));
+  return demand;
+}
+
+// The removed shares form a reserve, in their order, for the depth beyond all load of the remaining
+// ones. Only recent losses count, since a crew may have closed the feeders of earlier ones.
+std::int64_t DefaultEngine::cover_reserve_kw(std::int64_t depth_kw) {
+  recent_depth_kw_ += depth_kw;
+  if (substation_.share_kw > 0 || !history_.interval || history_.interval->is_capped) {
+    return 0;
+  }
+  // Shares are sized for light load.
+  const double load_ratio = static_cast<double>(compute_load_permille(substation_, load_kw_)) /
+                            std::max(1, common_.light_load_permille);
+  const std::int64_t start_kw =
+      std::int64_t{convert_to_default_kw(std::max(1.0, load_ratio) * common_.stack_kw / 1000)} +
+      std::max(0, original_interval_.start_kw - substation_.start_kw);
+  const auto compute_covered_kw = [&](std::int64_t end_kw) {
+    return std::clamp<std::int64_t>(end_kw - start_kw, 0, original_interval_.share_kw);
+  };
+  return compute_covered_kw(recent_depth_kw_) - compute_covered_kw(recent_depth_kw_ - depth_kw);
 }
 
 DefaultDemand DefaultEngine::apply_loss(const EventRecord& event) {
@@ -233,8 +261,14 @@ void DefaultEngine::record_missed_loss(const EventRecord& event, TimePoint now) 
   }
 }
 
-std::span<const FeederId> DefaultEngine::select_feeders(const EventRecord& event, TimePoint now) {
+std::span<const FeederId> DefaultEngine::select_feeders(EventRecord event, TimePoint now,
+                                                        std::optional<std::int32_t> pre_fault_kw) {
   selection_.clear();
+  // A supply keeps the event's power, so that all substations have the same summed loss.
+  if (pre_fault_kw && event.id.contingency < common_.contingencies.size() &&
+      common_.contingencies[event.id.contingency].loss_permille == 0) {
+    event.power_kw = pre_fault_kw;
+  }
   if (event.id.is_test) {
     measure_loads();
     DefaultState state;
@@ -296,7 +330,8 @@ std::span<const FeederId> DefaultEngine::select_next_shares(std::int32_t deficit
       std::max<std::int64_t>({makeup_end_kw_, state_.loss_kw, common_.headroom_kw});
   makeup_end_kw_ = start_kw + std::max(0, deficit_kw);
   return select_makeup({compute_covered_share_kw(common_, substation_, makeup_end_kw_) -
-                        compute_covered_share_kw(common_, substation_, start_kw)},
+                        compute_covered_share_kw(common_, substation_, start_kw) +
+                        cover_reserve_kw(makeup_end_kw_ - start_kw)},
                        since);
 }
 
@@ -307,9 +342,21 @@ DefaultEngine::LossCoverage DefaultEngine::get_loss_coverage(const EventRecord& 
   }
   const DefaultContingency& rule = common_.contingencies[event.id.contingency];
   const bool is_armed = rule.state == ContingencyState::armed;
-  return {is_armed, loss->added.loss_kw > 0 && state_.loss_kw > common_.headroom_kw,
-          rule.loss_permille > 0 &&
-              (!is_armed || rule.loss_permille < 1000 || loss->added.loss_kw >= rule.max_loss_kw)};
+  LossCoverage coverage{is_armed, loss->added.loss_kw > 0 && state_.loss_kw > common_.headroom_kw};
+  if (rule.loss_permille > 0 && is_armed && loss->added.loss_kw >= rule.max_loss_kw) {
+    // The slope of the frequency is too coarse a measure to keep a cap.
+    coverage.excluded_kw = max_default_kw;
+  } else if (rule.loss_permille > 0 && (!is_armed || rule.loss_permille < 1000)) {
+    const std::int64_t unshed_kw = std::max<std::int64_t>(
+        0, compute_lost_power_kw(common_, substation_, {event.id.contingency, event.power_kw},
+                                 load_kw_) -
+               loss->added.loss_kw);
+    // To shed the headroom instead would defeat the setting too.
+    coverage.excluded_kw =
+        unshed_kw +
+        std::min<std::int64_t>(common_.headroom_kw, is_armed ? max_default_kw : unshed_kw);
+  }
+  return coverage;
 }
 
 void DefaultEngine::select_table_feeders(const ArmingTable& table, const EventRecord& event) {

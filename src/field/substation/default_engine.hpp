@@ -15,8 +15,8 @@ class DefaultEngine {
     bool is_armed = false;
     /// It is a loss of supply, and the summed loss exceeds the headroom.
     bool has_shares = false;
-    /// It is a loss of supply, and its mode, gain or cap leaves a part of it unshed.
-    bool is_limited = false;
+    /// The deficit that the make-up must leave because of the supply's mode, gain or cap.
+    std::int64_t excluded_kw = 0;
   };
 
   /// breakers must outlive this.
@@ -46,8 +46,10 @@ class DefaultEngine {
   /// Counts an event that arrived too late to act on, as the substations that acted on it did.
   void record_missed_loss(const EventRecord& event, TimePoint now);
   /// Counts the event, and returns the feeders to open for it: none if it was counted before. A
-  /// test is not counted. The result is valid until the next call.
-  std::span<const FeederId> select_feeders(const EventRecord& event, TimePoint now);
+  /// test is not counted. The result is valid until the next call. See EventNotice for
+  /// pre_fault_kw.
+  std::span<const FeederId> select_feeders(EventRecord event, TimePoint now,
+                                           std::optional<std::int32_t> pre_fault_kw = std::nullopt);
   /// The feeders that replace one whose trip has failed. This and select_next_shares pass over the
   /// feeders that were commanded for the events from the time since.
   std::span<const FeederId> select_replacements(const CommandedTrip& failed, TimePoint since);
@@ -74,6 +76,8 @@ class DefaultEngine {
   void decay_relief(TimePoint now);
   DefaultDemand apply_loss(const EventRecord& event);
   DefaultDemand count_loss(const EventRecord& event, TimePoint now);
+  /// Adds depth_kw to recent_depth_kw_. Returns the part that falls on a share that was removed.
+  std::int64_t cover_reserve_kw(std::int64_t depth_kw);
   void select_table_feeders(const ArmingTable& table, const EventRecord& event);
 
   const SubstationId substation_id_;
@@ -97,6 +101,8 @@ class DefaultEngine {
   std::optional<TableId> gaps_default_id_;
   DefaultState state_;
   std::int64_t carry_kw_ = 0;
+  /// How much of the stack the losses and their make-up have covered since carry_kw_ was reset.
+  std::int64_t recent_depth_kw_ = 0;
   /// The summed loss whose shares select_next_shares has reached.
   std::int64_t makeup_end_kw_ = 0;
   DefaultHistory history_;

@@ -21,6 +21,8 @@ Duration get_min_interval() {
 constexpr Duration max_repeat_interval = 1100ms;
 /// Suits transducers whose filters have time constants from 0 to 500 ms.
 constexpr double assumed_filter_time_s = 0.2;
+/// This long after a loss, the slowest of those shows most of its slope.
+constexpr Duration filter_settling_time = 1s;
 /// Above this, a replacement could take the frequency over its limit.
 constexpr double max_relief_frequency_pu = 1.015;
 /// A feeder with less of its load has opened, whatever its contact reads.
@@ -47,18 +49,37 @@ void DefaultMakeup::start_makeup(const EventRecord& event, TimePoint now) {
   if (!is_active(now)) {
     event_.reset();
     first_detected_at_ = event.detected_at;
-    has_shares_ = is_limited_ = false;
+    has_shares_ = false;
     extended_kw_ = 0;
     check_at_ = context_.clock.get_monotonic(now) + timing::event_life + timing::breaker_time;
   }
   const DefaultEngine::LossCoverage coverage = local_default_.get_loss_coverage(event);
   has_shares_ |= coverage.has_shares;
-  is_limited_ |= coverage.is_limited;
+  update_excluded_deficit(coverage, context_.clock.get_monotonic(now));
   first_detected_at_ = std::min(first_detected_at_, event.detected_at);
   if (!event_ || (coverage.is_armed && (event.detected_at > event_->detected_at ||
                                         !local_default_.get_loss_coverage(*event_).is_armed))) {
     event_ = event;
     detected_at_ = context_.clock.get_monotonic(event.detected_at);
+  }
+}
+
+void DefaultMakeup::update_excluded_deficit(const DefaultEngine::LossCoverage& coverage,
+                                            Duration time) {
+  if (time >= excluded_at_ + makeup_window) {
+    excluded_kw_ = 0;
+  } else if (coverage.has_shares && previous_ &&
+             previous_->interval_start >= excluded_at_ + filter_settling_time) {
+    // The slope before this event shows how much of the earlier ones the governors have left.
+    constexpr double safety_factor = 2;
+    const double remaining_mw = std::max(0.0, previous_->fall_hz_per_s) *
+                                local_default_.get_common().inertia_kw_s_per_hz / 1000;
+    excluded_kw_ =
+        std::min<std::int64_t>(excluded_kw_, convert_to_default_kw(safety_factor * remaining_mw));
+  }
+  if (coverage.excluded_kw > 0) {
+    excluded_kw_ += coverage.excluded_kw;
+    excluded_at_ = time;
   }
 }
 
@@ -131,9 +152,10 @@ void DefaultMakeup::observe_frequency(const PointSample& frequency, TimePoint re
   }
   const double interval_s = to_seconds(time - earlier->time);
   previous_->fall_hz_per_s = (earlier->frequency_hz - frequency.value) / interval_s;
+  previous_->interval_start = earlier->time;
   const DefaultCommon& common = local_default_.get_common();
   // Until the shed, the slope is that of the whole loss. Below the first stage, the stages act.
-  if (!is_active(now) || !has_shares_ || is_limited_ || common.reclose_lead_ms <= 0 ||
+  if (!is_active(now) || !has_shares_ || common.reclose_lead_ms <= 0 ||
       earlier->time < detected_at_ + timing::shed_delay ||
       frequency.value < common.first_stage_millihertz / 1000.0) {
     return;
@@ -145,8 +167,10 @@ void DefaultMakeup::observe_frequency(const PointSample& frequency, TimePoint re
   // A fall that is slowing will slow further, as the filter catches up with the last shed.
   const double filter_lag_hz_per_s =
       (earlier->fall_hz_per_s - fall_hz_per_s) * assumed_filter_time_s / interval_s;
-  const double excess_hz_per_s = fall_hz_per_s - filter_lag_hz_per_s -
-                                 std::max(0.0, margin_hz) / (common.reclose_lead_ms / 1000.0);
+  const double allowed_hz_per_s =
+      std::max(margin_hz / (common.reclose_lead_ms / 1000.0),
+               static_cast<double>(excluded_kw_) / std::max(1, common.inertia_kw_s_per_hz));
+  const double excess_hz_per_s = fall_hz_per_s - filter_lag_hz_per_s - allowed_hz_per_s;
   if (excess_hz_per_s > 0) {
     const std::int32_t deficit_kw =
         convert_to_default_kw(excess_hz_per_s * common.inertia_kw_s_per_hz / 1000);

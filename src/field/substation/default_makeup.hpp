@@ -32,9 +32,12 @@ class DefaultMakeup {
     double frequency_hz = 0;
     /// Since the measurement before.
     double fall_hz_per_s = 0;
+    /// The time of that measurement; 0 if there is none.
+    Duration interval_start{};
   };
 
   bool is_active(TimePoint now) const;
+  void update_excluded_deficit(const DefaultEngine::LossCoverage& coverage, Duration time);
   void trip_feeders(std::span<const FeederId> feeders, TimePoint now);
 
   const SubstationContext& context_;
@@ -43,17 +46,20 @@ class DefaultMakeup {
   std::optional<EventRecord> event_;
   /// When the first of the events was detected whose make-up times overlap.
   TimePoint first_detected_at_{};
-  /// Whether one of those has reached the shares, and whether the settings limit the shed of one.
+  /// Whether one of those has reached the shares.
   bool has_shares_ = false;
-  bool is_limited_ = false;
   /// How much more of the stack the frequency has called for since then.
   std::int64_t extended_kw_ = 0;
+  /// The summed LossCoverage::excluded_kw of the events that can still be lowering the frequency.
+  std::int64_t excluded_kw_ = 0;
   /// Indexed as BreakerBank::get_feeders: the time of the last command that needs no replacement.
   std::vector<TimePoint> replaced_commands_;
 
   // These times are monotonic.
   Duration detected_at_{};
   Duration check_at_{};
+  /// When excluded_kw_ last grew.
+  Duration excluded_at_{};
   std::optional<Measurement> previous_;
 };
 

@@ -72,6 +72,9 @@ void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
   if (notice.event.id.is_test && outranks_report(notice.event, live.report)) {
     live.report = notice.event;
   }
+  if (notice.pre_fault_kw) {
+    live.pre_fault_kw = notice.pre_fault_kw;
+  }
   if (!needs_bitmap(live, notice.targets)) {
     return;
   }
@@ -133,7 +136,8 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
       local_default_.record_loss(event, now);
       return false;
     }
-    const std::span<const FeederId> feeders = local_default_.select_feeders(event, now);
+    const std::span<const FeederId> feeders =
+        local_default_.select_feeders(event, now, live.pre_fault_kw);
     selection_.assign(feeders.begin(), feeders.end());
     command_selection(event, default_version, now);
     if (prefix.table.version == default_version) {

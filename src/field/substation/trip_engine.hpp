@@ -43,6 +43,8 @@ class TripEngine {
     Version used_version = default_version;
     /// When a degraded substation stops waiting for a bitmap.
     TimePoint decide_at = no_deadline;
+    /// See EventNotice.
+    std::optional<std::int32_t> pre_fault_kw;
   };
 
   bool is_live(const EventRecord& event, TimePoint now) const;

@@ -10,6 +10,7 @@
 #include "scheme/protocol/breaker_opening.hpp"
 #include "scheme/protocol/element_status.hpp"
 #include "scheme/protocol/timing.hpp"
+#include "scheme/table/default_state.hpp"
 
 namespace ras {
 
@@ -90,8 +91,11 @@ struct EventNotice {
   /// earliest, then the latest that fit.
   std::vector<EventRecord> episode;
   TargetBitmap targets;
+  /// The element's power before a possible fault, if it differs from event.power_kw. A degraded
+  /// substation sizes a line's relief by it.
+  std::optional<std::int32_t> pre_fault_kw;
 
-  RAS_FIELDS(event, episode, targets)
+  RAS_FIELDS(event, episode, targets, pre_fault_kw)
 };
 
 /// Substation or detector to the controllers: the samples of one station LAN message.
@@ -330,8 +334,10 @@ struct StackRange {
   TimePoint snapshot_time{};
   std::int32_t start_kw = 0;
   std::int32_t end_kw = 0;
+  /// The empty interval that each of them has now. Absent if a zone's cap has removed one.
+  std::optional<StackInterval> interval;
 
-  RAS_FIELDS(default_table, snapshot_time, start_kw, end_kw)
+  RAS_FIELDS(default_table, snapshot_time, start_kw, end_kw, interval)
 };
 
 /// Substation or detector to a controller or detector.

@@ -30,15 +30,7 @@ std::int64_t interpolate_values(std::span<const std::int32_t> values, std::int64
 std::int64_t estimate_power_kw(const DefaultCommon& common, const DefaultContingency& contingency,
                                const DefaultSubstation& substation,
                                std::span<const std::int32_t> load_kw) {
-  std::int64_t measured_kw = 0;
-  std::int64_t nominal_kw = 0;
-  for (std::size_t index = 0; index < load_kw.size(); ++index) {
-    if (load_kw[index] > 0) {
-      measured_kw += load_kw[index];
-      nominal_kw += substation.feeders[index].nominal_kw;
-    }
-  }
-  const std::int64_t level = nominal_kw > 0 ? measured_kw * permille / nominal_kw : permille;
+  const std::int64_t level = compute_load_permille(substation, load_kw);
   return interpolate_values(
       std::array{contingency.light_power_kw, contingency.peak_power_kw},
       locate_permille(level, common.light_load_permille, common.peak_load_permille));
@@ -111,6 +103,29 @@ std::int64_t compute_covered_share_kw(const DefaultCommon& common,
                                   substation.share_kw);
 }
 
+std::int64_t compute_load_permille(const DefaultSubstation& substation,
+                                   std::span<const std::int32_t> load_kw) {
+  std::int64_t measured_kw = 0;
+  std::int64_t nominal_kw = 0;
+  for (std::size_t index = 0; index < load_kw.size(); ++index) {
+    if (load_kw[index] > 0) {
+      measured_kw += load_kw[index];
+      nominal_kw += substation.feeders[index].nominal_kw;
+    }
+  }
+  return nominal_kw > 0 ? measured_kw * permille / nominal_kw : permille;
+}
+
+std::int64_t compute_lost_power_kw(const DefaultCommon& common, const DefaultSubstation& substation,
+                                   const DefaultLoss& loss, std::span<const std::int32_t> load_kw) {
+  const DefaultContingency& contingency = common.contingencies[loss.contingency];
+  const std::int64_t power_kw = loss.power_kw && is_plausible(contingency, *loss.power_kw)
+                                    ? *loss.power_kw
+                                    : estimate_power_kw(common, contingency, substation, load_kw);
+  // The two ends of a line report opposite signs. A supply that was exporting needs no shed.
+  return std::max<std::int64_t>(power_kw, contingency.loss_permille == 0 ? -power_kw : 0);
+}
+
 std::int64_t compute_counted_loss_kw(const DefaultContingency& contingency, std::int64_t power_kw) {
   return std::min<std::int64_t>(power_kw * contingency.loss_permille / permille,
                                 contingency.max_loss_kw);
@@ -132,12 +147,7 @@ DefaultDemand apply_default_loss(const DefaultCommon& common, const DefaultSubst
                    : contingency.state != ContingencyState::armed) {
     return {};
   }
-  std::int64_t power_kw = loss.power_kw && is_plausible(contingency, *loss.power_kw)
-                              ? *loss.power_kw
-                              : estimate_power_kw(common, contingency, substation, load_kw);
-  // The two ends of a line report opposite signs. A supply that was exporting needs no shed.
-  power_kw = std::max<std::int64_t>(power_kw, contingency.loss_permille == 0 ? -power_kw : 0);
-
+  const std::int64_t power_kw = compute_lost_power_kw(common, substation, loss, load_kw);
   DefaultDemand demand{-compute_covered_share_kw(common, substation, state.loss_kw)};
   state.loss_kw += compute_counted_loss_kw(contingency, power_kw);
   demand.share_kw += compute_covered_share_kw(common, substation, state.loss_kw);

@@ -43,6 +43,15 @@ LocalDefault remove_stack_gaps(LocalDefault local_default, std::span<const Stack
 std::int64_t compute_covered_share_kw(const DefaultCommon& common,
                                       const DefaultSubstation& substation, std::int64_t loss_kw);
 
+/// The load of the usable feeders relative to their nominal load; 1,000 if there is none.
+std::int64_t compute_load_permille(const DefaultSubstation& substation,
+                                   std::span<const std::int32_t> load_kw);
+
+/// The event's power, or an estimate if that is implausible; never negative. loss.contingency must
+/// be in common. See apply_default_loss for load_kw.
+std::int64_t compute_lost_power_kw(const DefaultCommon& common, const DefaultSubstation& substation,
+                                   const DefaultLoss& loss, std::span<const std::int32_t> load_kw);
+
 /// What an event with this power adds to the summed loss.
 std::int64_t compute_counted_loss_kw(const DefaultContingency& contingency, std::int64_t power_kw);
 

@@ -28,17 +28,29 @@ Duration get_max_baseline_age() {
 /// hide a shed.
 bool may_have_reclosed(const ControllerContext& context, const AreaBalance& area, TimePoint since,
                        TimePoint now) {
-  const auto& restorations = context.state.get_orders().restorations;
-  return std::ranges::any_of(context.state.get_ledger().get_entries(), [&](const auto& item) {
-    const auto& [feeder, entry] = item;
-    const auto restoration = restorations.find(context.model.get_feeder_zone(feeder));
-    return entry.is_shed() &&
-           area.substations.contains(context.model.get_feeder_substation(feeder)) &&
-           restoration != restorations.end() && !context.get_feeder_point(feeder).is_closed &&
-           context.get_feeder_point(feeder).opened_at < restoration->second &&
-           since < restoration->second + restoration_life &&
-           context.is_unmeasured(context.model.get_feeder_substation(feeder), now);
-  });
+  std::vector<FeederId> unseen_feeders;
+  for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
+    const PointRecord& point = context.get_feeder_point(feeder);
+    if (entry.is_shed() && !point.is_closed && area.substations.contains(point.substation) &&
+        context.is_unmeasured(point.substation, now)) {
+      unseen_feeders.push_back(feeder);
+    }
+  }
+  for (const auto& [id, table] : context.get_history().tables) {
+    // A feeder closes only if a table lists it, and its close commands end within table_life.
+    const TableHeader& header = table->image.header;
+    if (unseen_feeders.empty() || !header.recloses_feeders || header.activation_time > now ||
+        header.activation_time + timing::table_life < since) {
+      continue;
+    }
+    for (const FeederId feeder :
+         intersect_feeders(unseen_feeders, decode_stored_details(*table).reclosing_feeders)) {
+      if (context.get_feeder_point(feeder).opened_at < header.activation_time) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 /// See ReadingComparison::lost_generators.

@@ -1,9 +1,11 @@
 // A restoration while a lost supply's breaker is closed, but its power has not returned.
 
 #include "arming/estimation/grid_snapshot.hpp"
+#include "arming/estimation/reclose_estimator.hpp"
 #include "controller/commands/reclose_check.hpp"
 #include "grid/measurement_points.hpp"
 #include "tests/controller/shed_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -57,6 +59,48 @@ TEST_F(IdleSupplyTest, PartlyReturnedImportIsLostWhileTheReserveCannotCarryTheSh
   EXPECT_TRUE(has_lost_element(model, get_history(), snapshot));
   snapshot.feeders[0].max_mw = 1;
   EXPECT_FALSE(has_lost_element(model, get_history(), snapshot));
+}
+
+TEST_F(IdleSupplyTest, IdleSupplyCountsAsLostIfTheHistoryLacksAnEvent) {
+  GridSnapshot snapshot = make_nominal_snapshot(model);
+  const auto is_element_lost = [&](bool has_unstored_loss) {
+    return has_lost_element(model, get_history(),
+                            open_idle_supplies(model, get_history(), snapshot, has_unstored_loss),
+                            has_unstored_loss);
+  };
+  EXPECT_FALSE(is_element_lost(true));
+  snapshot.generators[model.contingencies[0].element].mw = 0;
+  EXPECT_FALSE(is_element_lost(false));
+  EXPECT_TRUE(is_element_lost(true));
+}
+
+// The targets carried more than their nominal load. After a restore from a backup that precedes
+// their trips, the controllers see only that they are open.
+TEST_F(IdleSupplyTest, RecloseCheckKnowsTheLoadOfAShedThatTheBackupLacks) {
+  const TableDetails details = decode_stored_details(*get_history().find_newest_table());
+  ContingencyId line = 0;
+  while (model.contingencies.at(line).kind != ContingencyKind::line ||
+         details.contingencies.at(line).feeder_count < 2) {
+    ++line;
+  }
+  const std::vector<FeederId> feeders = list_targets(line);
+  const auto is_held = [&](bool is_load_stored) {
+    GridModel understated = model;
+    GridSnapshot before = make_nominal_snapshot(model);
+    before.branches[model.contingencies[line].element].is_closed = false;
+    for (const FeederId feeder : feeders) {
+      understated.feeders[feeder].load_mw /= 20;
+      before.feeders[feeder] = {.is_closed = false,
+                                .max_mw = is_load_stored ? before.feeders[feeder].mw : 0};
+    }
+    RecloseEstimator estimator(understated);
+    estimator.record_loads(before);
+    GridSnapshot after = before;
+    estimator.apply_reclose(feeders, after);
+    return find_reclose_violation(understated, before, after).has_value();
+  };
+  ASSERT_TRUE(is_held(true));
+  EXPECT_KNOWN_BUG(is_held(false));
 }
 
 }  // namespace

@@ -16,9 +16,15 @@ constexpr double min_flow_increase = 0.005;
 constexpr double max_idle_share = 0.1;
 constexpr double min_returned_share = 0.95;
 
-/// By generator: the most that it has lost in a stored event, or 0.
-std::vector<double> list_lost_powers_mw(const GridModel& model, const History& history) {
+/// By generator: the most that it has lost in a stored event or can have in an unstored one, or 0.
+std::vector<double> list_lost_powers_mw(const GridModel& model, const History& history,
+                                        bool has_unstored_loss) {
   std::vector<double> lost_mw(model.generators.size());
+  for (const Contingency& contingency : model.contingencies) {
+    if (has_unstored_loss && !contingency.is_retired && contingency.kind != ContingencyKind::line) {
+      lost_mw[contingency.element] = model.generators[contingency.element].output_mw;
+    }
+  }
   for (const EventPointer& event : history.events) {
     const EventRecord& record = event->record;
     const Contingency& contingency = model.contingencies[record.id.contingency];
@@ -58,12 +64,12 @@ bool has_outage(const std::vector<bool>& is_in_service, const std::vector<Elemen
 }
 
 bool has_uncovered_partial_loss(const GridModel& model, const History& history,
-                                const GridSnapshot& snapshot) {
+                                const GridSnapshot& snapshot, bool has_unstored_loss) {
   double open_mw = 0;
   for (const PointState& feeder : snapshot.feeders) {
     open_mw += feeder.is_closed ? 0 : feeder.max_mw;
   }
-  const std::vector<double> lost_mw = list_lost_powers_mw(model, history);
+  const std::vector<double> lost_mw = list_lost_powers_mw(model, history, has_unstored_loss);
   for (std::size_t unit = 0; unit < lost_mw.size(); ++unit) {
     if (model.generators[unit].participation == 0 && lost_mw[unit] > 0 &&
         snapshot.generators[unit].mw < min_returned_share * lost_mw[unit]) {
@@ -76,8 +82,8 @@ bool has_uncovered_partial_loss(const GridModel& model, const History& history,
 }  // namespace
 
 GridSnapshot open_idle_supplies(const GridModel& model, const History& history,
-                                GridSnapshot snapshot) {
-  const std::vector<double> lost_mw = list_lost_powers_mw(model, history);
+                                GridSnapshot snapshot, bool has_unstored_loss) {
+  const std::vector<double> lost_mw = list_lost_powers_mw(model, history, has_unstored_loss);
   for (std::size_t unit = 0; unit < lost_mw.size(); ++unit) {
     if (lost_mw[unit] > 0 && snapshot.generators[unit].mw < max_idle_share * lost_mw[unit]) {
       snapshot.generators[unit] = {.is_closed = false};
@@ -86,19 +92,23 @@ GridSnapshot open_idle_supplies(const GridModel& model, const History& history,
   return snapshot;
 }
 
-bool has_lost_element(const GridModel& model, const History& history,
-                      const GridSnapshot& snapshot) {
+bool has_lost_element(const GridModel& model, const History& history, const GridSnapshot& snapshot,
+                      bool has_unstored_loss) {
   const Topology topology = make_operating_point(model, snapshot).topology;
   const GridModel& first = *history.models.front()->grid;
   if (has_outage(topology.branches, model.branches, first.branches) ||
       has_outage(topology.generators, model.generators, first.generators) ||
-      has_uncovered_partial_loss(model, history, snapshot)) {
+      has_uncovered_partial_loss(model, history, snapshot, has_unstored_loss)) {
     return true;
   }
+  const auto is_out = [&](const Contingency& contingency) {
+    return !contingency.is_retired && !topology.is_in_service(contingency);
+  };
+  if (has_unstored_loss) {
+    return std::ranges::any_of(model.contingencies, is_out);
+  }
   return std::ranges::any_of(history.events, [&](const EventPointer& event) {
-    const Contingency& contingency = model.contingencies[event->record.id.contingency];
-    return !event->record.id.is_test && !contingency.is_retired &&
-           !topology.is_in_service(contingency);
+    return !event->record.id.is_test && is_out(model.contingencies[event->record.id.contingency]);
   });
 }
 

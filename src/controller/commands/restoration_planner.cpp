@@ -132,8 +132,14 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   if (restorations.empty() || !are_earlier_tables_unused(snapshot.time)) {
     return;
   }
-  const GridSnapshot before = open_idle_supplies(model, context_.get_history(), snapshot);
-  is_grid_intact_ = !has_lost_element(model, context_.get_history(), before);
+  // After a restore from backup, the history can lack the event and the load of a shed feeder.
+  const bool has_unstored_loss = std::ranges::any_of(
+      restorations | std::views::values | std::views::join, [&](FeederId feeder) {
+        return !snapshot.feeders[feeder].is_closed && snapshot.feeders[feeder].max_mw == 0;
+      });
+  const GridSnapshot before =
+      open_idle_supplies(model, context_.get_history(), snapshot, has_unstored_loss);
+  is_grid_intact_ = !has_lost_element(model, context_.get_history(), before, has_unstored_loss);
   for (const auto& [issued_at, feeders] : restorations) {
     std::vector<FeederId> selected = unite_feeders(snapshot.reclosing_feeders, feeders);
     if (is_held_by_manual_shed(issued_at)) {

@@ -114,6 +114,22 @@ step = [
             0);
 }
 
+// The zone's feeders are open before the partition and after it. Only the stored trips show that
+// they closed and tripped again.
+TEST(LateEvent, MakeupCountsStagesThatClosedAndTrippedDuringAPartition) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 17
+step = [
+  {at_s = 1, action = "trip", contingencies = [0, 1]},
+  {at_s = 5.3, action = "partition", nodes = ["detectors", "zone:0"], from = ["all"]},
+  {at_s = 5.4, action = "close_by_hand"},
+  {at_s = 10, action = "trip", contingencies = [0]},
+  {at_s = 13.4, action = "heal"},
+])");
+  ASSERT_EQ(run.records["episodes"].size(), 2);
+  EXPECT_EQ(run.findings.violations, std::vector<std::string>());
+}
+
 // Two of the first three events never reach the history, so it has other targets for the fourth
 // than the substations. A crew has closed those, and the make-up replaces them.
 TEST(KnownBug, MakeupStaysWithinTheEntryIfTheHistoryLacksAnEarlierEvent) {
@@ -199,11 +215,9 @@ step = [
             0);
 }
 
-// The loss coincides with a reclose, which leaves an overload. The first run gives the time of the
-// make-up. In the second, a load step ends the overload 500 ms before that.
-TEST(KnownBug, OverloadThatEndsJustBeforeTheOrderGetsNoMakeup) {
-  const auto simulate_with_step = [](std::string_view step) {
-    return simulate_small_scenario(fmt::format(R"(
+/// The last loss coincides with a reclose, which leaves an overload. step is one more TOML step.
+SimulatedRun simulate_reclose_overload(std::string_view step) {
+  return simulate_small_scenario(fmt::format(R"(
 duration_s = 20
 seed = 16
 network = {{delay_ms = [80, 80]}}
@@ -213,17 +227,29 @@ step = [
   {{at_s = 13.9678, action = "trip", contingencies = [9]}},
   {}
 ])",
-                                               step));
-  };
-  SimulatedRun run = simulate_with_step("");
+                                             step));
+}
+
+// The lost line's breaker closes for 1 s with no power.
+TEST(KnownBug, BreakerTestDoesNotDelayTheReliefOfAnOverload) {
+  SimulatedRun run =
+      simulate_reclose_overload(R"({at_s = 15.3, action = "test_breaker", contingencies = [9]})");
+  ASSERT_GT(run.findings.rules["P8 needed make-up"].checked, 0);
+  EXPECT_KNOWN_BUG(run.findings.rules["P8 secure grid"].violated == 0);
+}
+
+// The first run gives the time of the make-up. In the second, a load step ends the overload 500 ms
+// before that.
+TEST(KnownBug, OverloadThatEndsJustBeforeTheOrderGetsNoMakeup) {
+  SimulatedRun run = simulate_reclose_overload("");
   const auto& commands = run.records["breakers"];
   const auto makeup = std::ranges::find_if(
       commands, [](const auto& command) { return command.value("cause", "") == "makeup"; });
   ASSERT_NE(makeup, commands.end());
   const double delay_us = makeup->at("time_us").get<double>() -
                           run.records["detections"].back().at("time_us").get<double>();
-  run = simulate_with_step(fmt::format(R"({{at_s = {}, action = "step_load", percent = -8}})",
-                                       13.9678 + delay_us / 1e6 - 0.5));
+  run = simulate_reclose_overload(fmt::format(
+      R"({{at_s = {}, action = "step_load", percent = -8}})", 13.9678 + delay_us / 1e6 - 0.5));
   EXPECT_KNOWN_BUG(run.findings.rules["P8 needed make-up"].violated == 0);
 }
 

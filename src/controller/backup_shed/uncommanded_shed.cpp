@@ -1,5 +1,8 @@
 #include "controller/backup_shed/uncommanded_shed.hpp"
 
+#include <ranges>
+#include <set>
+
 namespace ras {
 namespace {
 
@@ -67,6 +70,19 @@ UncommandedShed::UncommandedShed(const ControllerContext& context,
         openings_mw_.emplace(now,
                              connected == connected_mw.end() ? point.value : connected->second);
       }
+    }
+  }
+  // Telemetry shows no opening of a feeder that closed and tripped while it was not heard.
+  std::set<FeederId> counted_feeders;
+  for (const TripRecord& trip : *context.get_history().other_trips | std::views::reverse) {
+    if (trip.commanded_at < since) {
+      break;
+    }
+    if (const PointRecord& point = context.get_feeder_point(trip.feeder);
+        trip.cause == TripCause::underfrequency && trip.outcome == TripOutcome::tripped &&
+        trip.commanded_at <= now && !point.is_closed && !has_opened_since(point, since) &&
+        counted_feeders.insert(trip.feeder).second) {
+      openings_mw_.emplace(trip.commanded_at, trip.load_mw);
     }
   }
 }

@@ -46,6 +46,15 @@ TEST(CsvTable, SkipsATitleWithQuotationMarks) {
               throws_input_error("a quotation mark on line 2"));
 }
 
+TEST(CsvTable, RefusesAMalformedHeaderThatIsRepeatedOnALaterPage) {
+  for (const std::string header :
+       {"feeder\";load_mw", "\"feeder;load_mw", "feeder;\"load_mw", R"("feeder";Load [MW]")"}) {
+    EXPECT_THAT([&] { read_rows("19\" rack\n" + header + "\nMill;1\nfeeder;load_mw\nDock;2"); },
+                throws_input_error("a.csv:2: a quotation mark is unbalanced"))
+        << header;
+  }
+}
+
 TEST(CsvTable, NamesTheLineAndTheCause) {
   const std::vector<std::pair<std::string_view, std::string>> cases = {
       {"", "a.csv: no row is a header"},

@@ -86,6 +86,7 @@ CsvRows split_rows(std::string_view text, char delimiter, std::size_t first_line
   csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   csv_set_delim(&parser, delimiter);
   RowCollector collector{.row = {first_line, {}}, .next_line = first_line};
+  std::string_view row_first_line;
   std::string_view remaining_text;
   bool is_valid = true;
   // libcsv counts no lines, so it is given one at a time.
@@ -93,6 +94,7 @@ CsvRows split_rows(std::string_view text, char delimiter, std::size_t first_line
     const std::string_view line = get_first_line(text);
     text.remove_prefix(line.size());
     if (collector.next_line++ == collector.row.line) {
+      row_first_line = line;
       remaining_text = text;
     }
     is_valid = csv_parse(&parser, line.data(), line.size(), RowCollector::add_cell,
@@ -101,6 +103,7 @@ CsvRows split_rows(std::string_view text, char delimiter, std::size_t first_line
   if (!is_valid ||
       csv_fini(&parser, RowCollector::add_cell, RowCollector::end_row, &collector) != 0) {
     collector.result.malformed_line = collector.row.line;
+    collector.result.malformed_text = row_first_line;
     collector.result.remaining_text = remaining_text;
   }
   csv_free(&parser);

@@ -13,6 +13,8 @@ struct CsvRows {
   std::vector<CsvRow> rows;
   /// The line of the first row whose quotes are unbalanced; rows ends before it.
   std::optional<std::size_t> malformed_line;
+  /// The text of malformed_line.
+  std::string_view malformed_text;
   /// The part of the text that follows malformed_line.
   std::string_view remaining_text;
 };

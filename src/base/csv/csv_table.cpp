@@ -73,6 +73,13 @@ bool is_header(const CsvRow& row, std::span<const CsvColumn> columns) {
   return static_cast<std::size_t>(count) >= min_matched_column_count;
 }
 
+bool is_header_without_quotes(std::string line, char delimiter,
+                              std::span<const CsvColumn> columns) {
+  std::erase(line, '"');
+  return std::ranges::any_of(split_rows(line, delimiter).rows,
+                             [&](const CsvRow& row) { return is_header(row, columns); });
+}
+
 /// "1,234" may be 1234 or 1.234; "0,234", "1,23" and "1234,567" may not.
 bool may_be_thousands(std::string_view text, char separator) {
   text.remove_prefix(text.starts_with('-') || text.starts_with('+') ? 1 : 0);
@@ -151,17 +158,23 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const
   for (const char delimiter : {',', ';', '\t', '|'}) {
     CsvRows split = split_rows(text, delimiter);
     malformed_line = std::max(malformed_line, split.malformed_line.value_or(SIZE_MAX));
+    // If a later page repeats this header, the rows in between would be taken for titles.
+    std::optional<std::size_t> malformed_header_line;
     // A title above the header is free text, with any quotation marks.
     while (split.malformed_line && *split.malformed_line <= max_title_line_count &&
            std::ranges::none_of(split.rows, is_header_row)) {
+      if (!malformed_header_line &&
+          is_header_without_quotes(std::string(split.malformed_text), delimiter, columns)) {
+        malformed_header_line = split.malformed_line;
+      }
       split = split_rows(split.remaining_text, delimiter, *split.malformed_line + 1);
     }
     const auto header = std::ranges::find_if(split.rows, is_header_row);
     if (header == split.rows.end()) {
       continue;
     }
-    if (split.malformed_line) {
-      throw InputError("{}:{}: a quotation mark is unbalanced", file_name_, *split.malformed_line);
+    if (const auto line = malformed_header_line ? malformed_header_line : split.malformed_line) {
+      throw InputError("{}:{}: a quotation mark is unbalanced", file_name_, *line);
     }
     delimiter_ = delimiter;
     read_header(*header, columns);

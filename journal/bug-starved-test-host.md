@@ -34,3 +34,6 @@ not select, which is in the README's known issues.
 
 **A hang that it hid.** Eight tests waited 150 s for a restoration that a bug prevented, and were skipped for 0.4 s of steal. The steal must now
 also total a tenth of a wait that timed out.
+
+**Lateness that it could hide.** A run whose only violations were late trips or reports could be skipped for steal at any time in the test. It now
+fails unless the stalls on each result's own path cover it: `test_lateness_that_no_stall_covers_cannot_be_skipped`.

@@ -134,6 +134,8 @@ def run_and_audit(directory, *arguments, check_safety=None, **options):
     if check_safety:
         check_safety(records)
     if result.returncode not in (0, TEST_BED_FAILED):
+        # The audit has compared each late result with the stalls on its own path.
+        assert not records.summary["has_only_timing_violations"], output
         raise DeadlineError(output)
     causes = "; ".join(line for line in output.splitlines() if line.startswith("test bed:"))
     if not records.summary["passed"]:

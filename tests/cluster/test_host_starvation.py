@@ -1,10 +1,13 @@
 """Which failures the host_starvation plugin reports as skipped."""
 
+import json
 import subprocess
 import sys
 
+import cluster_support
 import pytest
 from cluster_support import REPOSITORY
+from host_starvation import DeadlineError
 
 SAMPLE_TEST = """
 from host_starvation import DeadlineError
@@ -38,3 +41,20 @@ def test_only_a_timeout_on_a_starved_core_is_skipped(tmp_path, error, steal_s, e
         text=True,
     )
     assert expected in result.stdout.splitlines()[-1], result.stdout
+
+
+@pytest.mark.parametrize(
+    ("rule", "is_only_late", "expected_error"),
+    [("P2 trip deadline", True, AssertionError), ("P6 tables flow", False, DeadlineError)],
+)
+def test_lateness_that_no_stall_covers_cannot_be_skipped(
+    tmp_path, monkeypatch, rule, is_only_late, expected_error
+):
+    summary = {"rules": {rule: {"violated": 1}}, "has_only_timing_violations": is_only_late}
+    (tmp_path / "summary.json").write_text(json.dumps(summary))
+    (tmp_path / "stalls.jsonl").touch()
+    result = subprocess.CompletedProcess([], 1, "", "")
+    monkeypatch.setattr(cluster_support, "run_ras_sim", lambda: result)
+    with pytest.raises(AssertionError, match="0 stalls") as error:
+        cluster_support.run_and_audit(tmp_path)
+    assert error.type is expected_error

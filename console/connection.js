@@ -2,6 +2,7 @@
 // connections to a host, and each tab's event stream would occupy one permanently.
 
 import { ApiError, makeFailoverAddress, openSession, readApi } from "./api.js";
+import { hasPendingCommand } from "./widgets.js";
 
 const pollIntervalMs = 500;
 const ticketRenewalIntervalMs = 60000;
@@ -20,7 +21,7 @@ async function probeController(url) {
 
 /** @param {unknown} error */
 function reloadIfLoggedOut(error) {
-  if (error instanceof ApiError && error.status === 401) {
+  if (error instanceof ApiError && error.status === 401 && !hasPendingCommand()) {
     location.reload();
   }
 }
@@ -60,6 +61,7 @@ export function watchController(initialStatus, listener) {
   const hasFailed = () => performance.now() - requestedAt > staleAfterMs;
   let caughtUpAt = receivedAt + (status.is_caught_up ? 0 : initialQuorumTimeoutMs);
   const isCutOff = () => !status.is_caught_up && receivedAt - caughtUpAt > staleAfterMs;
+  const shouldFailOver = () => (hasFailed() || isCutOff()) && !hasPendingCommand();
 
   async function pollStatus() {
     requestedAt = Math.min(requestedAt, performance.now());
@@ -72,13 +74,13 @@ export function watchController(initialStatus, listener) {
   }
 
   async function failOver() {
-    if (hasFailed() || isCutOff()) {
+    if (shouldFailOver()) {
       // The peers that a controller without a quorum reaches have none either.
       const peers = status.controllers.filter(
         (peer) => peer.controller !== status.controller && (hasFailed() || !peer.is_reachable),
       );
       const url = await Promise.any(peers.map((peer) => probeController(peer.url)));
-      (hasFailed() || isCutOff()) && location.replace(makeFailoverAddress(url));
+      shouldFailOver() && location.replace(makeFailoverAddress(url));
     }
   }
 

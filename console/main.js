@@ -15,7 +15,7 @@ import { createOverviewPage } from "./pages/overview.js";
 import { createSettingsPage } from "./pages/settings.js";
 import { createWhatIfPage } from "./pages/what_if.js";
 import { renderStatusBar } from "./status_bar.js";
-import { createButton } from "./widgets.js";
+import { createButton, hasPendingCommand } from "./widgets.js";
 
 /** @type {{name: string, label?: string, create(context: Context, parameter: string): Page}[]} */
 const routes = [
@@ -138,7 +138,8 @@ async function startConsole() {
   watchController(status, {
     onStatus(newStatus) {
       // Every page has names and lists from the grid model.
-      if (newStatus.is_caught_up && newStatus.model_revision !== status.model_revision) {
+      const hasModelChanged = newStatus.model_revision !== status.model_revision;
+      if (newStatus.is_caught_up && hasModelChanged && !hasPendingCommand()) {
         location.reload();
       }
       context.status = newStatus;

@@ -127,6 +127,7 @@ export function confirmAction(title, description, execute) {
     // With another comment, a repeat would be another command.
     comment.readOnly = isSent;
     sentText.hidden = !isSent;
+    dialog.toggleAttribute("data-sent", isSent);
     cancelButton.textContent = isSent ? "Close" : "Cancel";
   }
   const confirmButton = createButton("Confirm", async () => {
@@ -161,6 +162,12 @@ export function confirmAction(title, description, execute) {
   );
   document.body.append(dialog);
   dialog.showModal();
+}
+
+/** Whether a dialog has a sent command with no result. Loading a page would close the dialog,
+ * which looks like success. */
+export function hasPendingCommand() {
+  return document.querySelector("dialog[data-sent]") !== null;
 }
 
 /** @param {string} page @param {string} cursor @param {List<unknown>} list */

@@ -1,5 +1,7 @@
 """What the console shows while parts of the scheme fail."""
 
+import time
+
 from cluster_support import wait_until
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
@@ -79,3 +81,23 @@ def test_a_shed_whose_answer_is_lost_is_one_command_also_after_a_second_login(cl
     console.click("Confirm")
     console.retry_until(lambda: not console.driver.find_elements(By.CSS_SELECTOR, "dialog"))
     assert len(cluster.read_api("/actions")["items"]) == 1
+
+
+def test_failover_waits_until_the_dialog_of_a_sent_command_is_closed(cluster, console):
+    console.open_page("operations")
+    console.fill("load_mw", 10)
+    console.click("Shed load")
+    console.wait_for_text("Confirm", "dialog")
+    console.driver.execute_script(
+        """const send = window.fetch;
+        window.fetch = (path, options) =>
+          path.endsWith("/manual-sheds") ? new Promise(() => {}) : send(path, options);"""
+    )
+    console.click("Confirm")
+    cluster.run_step("kill", "nodes=controller:0")
+    console.wait_for_text("STALE DATA", "#stale")
+    time.sleep(3)
+    assert console.driver.current_url.startswith(cluster.urls[0])
+    console.wait_for_text("has been sent", "dialog")
+    console.click("Close")
+    console.retry_until(lambda: not console.driver.current_url.startswith(cluster.urls[0]))

@@ -125,6 +125,9 @@ void RequestForwarder::decide_next_request(TimePoint now) {
                              ? refusal->second
                              : decide_request(context_, registry_, request, now);
   if (result.status == CommandStatus::committed) {
+    if (auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&request.command)) {
+      acknowledgement->requested_at = request.attribution.time;
+    }
     // Until now the time is a lower bound, which after a pause can precede the request.
     if (!has_taken_effect) {
       request.attribution.time = now;

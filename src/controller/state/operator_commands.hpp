@@ -67,8 +67,11 @@ struct AcknowledgeAlarm {
   /// The alarm's recent ones, in ascending order. Filled in by the accepting controller, unless it
   /// is of an earlier build.
   std::optional<std::vector<ElementId>> elements;
+  /// Filled in by the leader, unless it is of an earlier build. A later change of the alarm is not
+  /// acknowledged, even if it precedes the decision.
+  std::optional<TimePoint> requested_at;
 
-  RAS_FIELDS(alarm_key, elements)
+  RAS_FIELDS(alarm_key, elements, requested_at)
 };
 
 /// Ends the recovery of the controller that receives it, without the usual number of peers. It is

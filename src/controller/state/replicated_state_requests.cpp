@@ -187,7 +187,8 @@ void ReplicatedState::apply(const RemoveAcknowledgement& command, StateChanges& 
 void ReplicatedState::acknowledge_alarm(const AcknowledgeAlarm& command,
                                         const Attribution& attribution) {
   auto& acknowledgements = orders_.alarm_acknowledgements;
-  acknowledgements[command.alarm_key] = attribution;
+  Attribution& stored = acknowledgements[command.alarm_key] = attribution;
+  stored.time = command.requested_at.value_or(attribution.time);
   orders_.acknowledged_elements.erase(command.alarm_key);
   if (command.elements) {
     orders_.acknowledged_elements.emplace(command.alarm_key, *command.elements);

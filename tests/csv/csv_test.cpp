@@ -46,6 +46,13 @@ TEST(CsvTable, SkipsATitleWithQuotationMarks) {
               throws_input_error("a quotation mark on line 2"));
 }
 
+TEST(CsvTable, SkipsATitleWhoseLabelsAreColumnNames) {
+  for (const std::string header : {"feeder,load_mw", "Feeder:,Load (MW):,Note:"}) {
+    EXPECT_EQ(read_rows("Feeder:,All,Load (MW):,0 to 50\n" + header + "\nMill,2"),
+              (std::vector<Row>{{"Mill", 2, false}}));
+  }
+}
+
 TEST(CsvTable, RefusesAMalformedHeaderThatIsRepeatedOnALaterPage) {
   for (const std::string header :
        {"feeder\";load_mw", "\"feeder;load_mw", "feeder;\"load_mw", R"("feeder";Load [MW]")"}) {

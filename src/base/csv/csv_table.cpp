@@ -66,11 +66,18 @@ bool has_other_unit(std::string_view header) {
 }
 
 bool is_header(const CsvRow& row, std::span<const CsvColumn> columns) {
-  const auto count = std::ranges::count_if(row.cells, [&](const std::string& cell) {
+  const auto is_column_name = [&](const std::string& cell) {
     return match_header(cell, columns) != nullptr ||
            match_header(remove_annotation(cell), columns) != nullptr;
-  });
-  return static_cast<std::size_t>(count) >= min_matched_column_count;
+  };
+  std::size_t count = 0;
+  for (auto cell = row.cells.begin(); cell != row.cells.end(); ++cell) {
+    // A report's title can have labels with values, such as "Zone:" and "All".
+    const bool is_label = cell->ends_with(':') && cell + 1 != row.cells.end() &&
+                          !cell[1].ends_with(':') && !is_column_name(cell[1]);
+    count += is_column_name(*cell) && !is_label ? 1 : 0;
+  }
+  return count >= min_matched_column_count;
 }
 
 bool is_header_without_quotes(std::string line, char delimiter,

@@ -27,11 +27,13 @@ class CommandOutcomes : public ShedFixture {
 
   /// Plays the detector and the substations, until the test has an outcome.
   void run_functional_test(ContingencyId contingency,
-                           std::optional<FeederId> unconfirmed_feeder = {}) {
+                           std::optional<FeederId> unconfirmed_feeder = {},
+                           Duration report_delay = {}) {
     start_command(StartFunctionalTest{contingency});
     run_for(nodes[get_leader()].record.get_messages<TestOrder>().back().detected_at - get_now());
     const EventRecord test{*result.test_event, get_now(),
                            get_history().find_active_table(get_now())->image.id};
+    run_for(report_delay);
     send_to_controllers(get_detector(test.id), EventNotice{test});
     for (const FeederId feeder : list_targets(contingency)) {
       if (feeder != unconfirmed_feeder) {
@@ -321,6 +323,14 @@ TEST_F(CommandOutcomes, FunctionalTestIsUnconfirmedUntilASilentSubstationReports
   confirm_trip(get_history().find_event(*result.test_event)->record, feeder);
   run_for(1s);
   EXPECT_EQ(get_outcome().state, CommandState::completed);
+}
+
+TEST_F(CommandOutcomes, FunctionalTestCompletesIfOnlyItsReportsAreLate) {
+  run_functional_test(find_large_contingency(), {}, 14s);
+  run_for(2s);
+  ASSERT_THAT(get_outcome().operated_feeders, Not(IsEmpty()));
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_THAT(get_outcome().message, IsEmpty());
 }
 
 TEST_F(CommandOutcomes, FunctionalTestFailsIfASubstationThatIsHeardConfirmsNothing) {

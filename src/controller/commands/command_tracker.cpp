@@ -20,6 +20,17 @@ namespace {
 constexpr double min_completed_share = 0.95;
 /// Twice a substation's longest interval between repeats of a confirmation.
 constexpr Duration confirmation_timeout = 4s;
+constexpr std::string_view missing_test_event_fault = "no detector sent the test event";
+
+/// For a functional test whose event has arrived late. Its other faults stay.
+CommandOutcome remove_missing_event_fault(CommandOutcome outcome) {
+  if (outcome.message.starts_with(missing_test_event_fault)) {
+    outcome.message.erase(0,
+                          outcome.message.find_first_not_of("; ", missing_test_event_fault.size()));
+    outcome.state = outcome.message.empty() ? CommandState::in_progress : outcome.state;
+  }
+  return outcome;
+}
 
 auto view_recent_commands(const History& history) {
   return history.actions | std::views::reverse |
@@ -272,7 +283,8 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
   const EventPointer event = history.find_event(*action.result.test_event);
   CommandOutcome outcome;
   std::vector<std::string> faults;
-  const CommandOutcome& recorded = action.field_command->outcome;
+  CommandOutcome recorded = event ? remove_missing_event_fault(action.field_command->outcome)
+                                  : action.field_command->outcome;
   std::map<FeederId, StoredTrip> trips;
   if (event) {
     trips = collect_episode_trips({&event, 1});
@@ -307,7 +319,7 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
     return recorded;
   }
   if (!event) {
-    faults.emplace_back("no detector sent the test event");
+    faults.emplace_back(missing_test_event_fault);
   } else if (!outcome.failed_feeders.empty()) {
     faults.push_back(fmt::format("{} targets were not commanded within the deadline",
                                  outcome.failed_feeders.size()));

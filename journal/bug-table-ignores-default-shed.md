@@ -10,4 +10,7 @@ combined entry of 46 MW. The frequency peaks at 50.70 Hz.
 **Options not built.** The table is committed before the first event, so the leader cannot correct it. A detector could subtract the
 default's predicted shed, but it does not know which substations were degraded. Where most held a table, that would shed too little.
 
-**Test.** `Handover.TableCountsWhatTheLocalDefaultShedAfterItsSnapshot`, expected to fail.
+Subtracting MW would also be wrong in this run. The 20 MW relieve two branches, which stay at 103.9% with them and at 109.1% without. The table
+counts on two more feeders that the default did not open. On the next table, the same lines open 42 MW and leave 98.5%. A fix needs the location of the default's shed.
+
+**Tests.** `Handover.TableCountsWhatTheLocalDefaultShedAfterItsSnapshot` and `LinesGetTheReliefThatTheLocalDefaultDidNotOpen`, expected to fail.

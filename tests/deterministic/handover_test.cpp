@@ -103,8 +103,8 @@ step = [
 
 // The first table after a partition has its snapshot before the loss at 17.03 s, for which the
 // local default sheds 73 MW. The table takes that loss to have shed only its own, smaller entry.
-TEST(Handover, TableCountsWhatTheLocalDefaultShedAfterItsSnapshot) {
-  SimulatedRun run = simulate_small_scenario(R"(
+SimulatedRun simulate_handover_from_default() {
+  return simulate_small_scenario(R"(
 duration_s = 24
 seed = 3
 step = [
@@ -115,6 +115,16 @@ step = [
   {at_s = 17.3, action = "heal"},
   {at_s = 19.4, action = "trip", contingencies = [7, 8]},
 ])");
+}
+
+TEST(Handover, LinesGetTheReliefThatTheLocalDefaultDidNotOpen) {
+  SimulatedRun run = simulate_handover_from_default();
+  const double loading_percent = run.records["physics"].at(1).at("max_loading_percent");
+  EXPECT_KNOWN_BUG(loading_percent <= 100);
+}
+
+TEST(Handover, TableCountsWhatTheLocalDefaultShedAfterItsSnapshot) {
+  SimulatedRun run = simulate_handover_from_default();
   const auto& episodes = run.records["episodes"];
   ASSERT_EQ(episodes.back().at("event_ids").size(), 3);
   const double entry_mw = episodes.back().at("entry_mw");

@@ -98,9 +98,13 @@ function createRestorationSection(context, { zones, shed_revision: shedRevision 
     zone.shed_feeders.length,
     createRestoreButton("Restore zone", zone.zone, zone.shed_feeders.length),
   ]);
+  const unconfirmedCount = zones.flatMap((zone) => zone.unconfirmed_feeders).length;
+  const emptyText = unconfirmedCount > 0 ? "No shed is confirmed." : "No feeder is shed.";
   return createSection(
     "Restoration",
-    createTable(["Zone", "Priority", "Feeders shed", ""], rows, "No feeder is shed."),
+    createTable(["Zone", "Priority", "Feeders shed", ""], rows, emptyText),
+    unconfirmedCount > 0 &&
+      createParagraph(`${unconfirmedCount} feeders at silent substations may be shed.`, "warning"),
     createRow(
       shedZones.length > 0 &&
         createRestoreButton(

@@ -1,5 +1,7 @@
 // Controller: the replicated log.
 
+#include <bit>
+
 #include "base/errors.hpp"
 #include "controller/controller.hpp"
 
@@ -11,6 +13,16 @@ constexpr std::size_t max_replayed_entries_per_call = 4;
 /// The targets of an event that is learned late are reported within this time, if it is still
 /// tracked.
 constexpr Duration late_report_time = 5s;
+
+bool are_most_detectors_silent(const FieldHealth& health) {
+  int balance = 0;
+  for (const NodeHealth& detector : health.detectors) {
+    if (!detector.is_retired) {
+      balance += detector.is_silent ? 1 : -1;
+    }
+  }
+  return balance > 0;
+}
 
 }  // namespace
 
@@ -45,6 +57,14 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
   // Consensus runs on the monotonic clock, so that a correction of the time costs no election.
   handle_consensus_output(raft_.take_output(TimePoint(monotonic)), get_time(monotonic), output);
   const raft::Status before = std::exchange(consensus_, raft_.get_status());
+  // After an outage of its own network, as after a pause, the field's silence means nothing.
+  if (std::has_single_bit(before.reachable_mask) &&
+      !std::has_single_bit(consensus_.reachable_mask) &&
+      monotonic >= started_at_ + FieldMonitor::silence_time &&
+      are_most_detectors_silent(field_monitor_.get_health())) {
+    resumed_at_ = monotonic;
+    alarm_updates_.reset();
+  }
   if (!unapplied_entries_.empty() || uninstalled_snapshot_) {
     consensus_.is_caught_up = false;
     consensus_.is_ready_leader = false;

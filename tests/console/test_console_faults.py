@@ -101,3 +101,12 @@ def test_failover_waits_until_the_dialog_of_a_sent_command_is_closed(cluster, co
     console.wait_for_text("has been sent", "dialog")
     console.click("Close")
     console.retry_until(lambda: not console.driver.current_url.startswith(cluster.urls[0]))
+
+
+def test_operations_page_shows_unconfirmed_targets(cluster, console):
+    console.open_page("operations")
+    console.wait_for_text("No feeder is shed.")
+    cluster.run_step("partition", "nodes=substations", "from=controllers", "one_way=true")
+    cluster.run_step("trip", "select=largest")
+    console.wait_for_text("at silent substations may be shed")
+    assert "No feeder is shed." not in console.get_text()

@@ -56,6 +56,19 @@ TEST_F(Alarms, DelayedAcknowledgementDoesNotCoverALaterElement) {
   }
 }
 
+TEST_F(Alarms, ReconnectedControllerDoesNotTakeTheFieldForSilent) {
+  const std::uint32_t follower = get_follower();
+  nodes[follower].is_cut_from_peers = nodes[follower].is_cut_from_field = true;
+  run_for(6s);
+  nodes[follower].is_cut_from_peers = false;
+  run_until([&] { return get_view(follower)->status.is_current(); });
+  EXPECT_TRUE(get_view(follower)->status.is_field_unknown);
+  EXPECT_TRUE(get_view(follower)->status.is_starting);
+  run_for(5s);
+  EXPECT_FALSE(get_view(follower)->status.is_field_unknown);
+  EXPECT_TRUE(has_alarm(follower, alarm_names::detector_site_lost));
+}
+
 TEST_F(Alarms, PauseOfAControllerNeitherRaisesNorClearsAnAlarm) {
   const std::uint32_t follower = get_follower();
   const auto list_alarm_keys = [&] {

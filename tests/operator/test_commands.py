@@ -160,6 +160,7 @@ def test_a_restoration_does_not_succeed_while_unheard_targets_may_be_open(cluste
     cluster.run_step("partition", "nodes=substations", "from=controllers", "one_way=true")
     cluster.run_step("trip", "select=largest")
     wait_until(lambda: any(z["unconfirmed_feeders"] for z in cluster.read_api("/zones")["zones"]))
+    assert "unconfirmed" in cluster.check_rasctl("zones")
     assert "may be open" in cluster.check_rasctl("restore", "--all", status=3)
     cluster.run_step("heal")
     opened_count = len(wait_until(lambda: shed.list_feeders("trip")))

@@ -151,9 +151,13 @@ void print_zones(const GridModel& grid, const Json& document) {
   TextTable table({"ID", "ZONE", "PRIORITY", "LOAD MW", "SHEDDABLE MW", "ARMED MW", "SHED FEEDERS",
                    "SUBSTATIONS"});
   for (const Json& zone : document.at("zones")) {
+    const std::size_t unconfirmed_count = zone.value("unconfirmed_feeders", Json::array()).size();
+    const std::string shed_count = fmt::format(
+        "{}{}", zone.at("shed_feeders").size(),
+        unconfirmed_count == 0 ? "" : fmt::format(", {} unconfirmed", unconfirmed_count));
     table.add_row({zone.at("zone"), grid.zones.at(zone.at("zone")).name, zone.at("priority"),
                    format_decimal(zone.at("load_mw")), format_decimal(zone.at("sheddable_mw")),
-                   format_decimal(zone.at("armed_mw")), zone.at("shed_feeders").size(),
+                   format_decimal(zone.at("armed_mw")), shed_count,
                    format_node_counts(zone.at("substations"))});
   }
   table.print();

@@ -10,7 +10,7 @@
 that its table does not grant the same headroom to an event. Close orders leave 85 ms after the activation, since an event just before it has the previous table's headroom.
 A restoration lasts while it makes progress, and `rasctl` waits for it.
 
-While an element is out, each step is checked against the ratings as well as the whole, and one that fails holds the restoration. That came from reading, and has no test.
+While an element is out, each step is checked against the ratings as well as the whole, and one that fails holds the restoration. `StepThatOverloadsABranchIsHeldAlthoughTheWholeWouldRelieveIt` tests that.
 
 **Measured** on real daemons with the mock plant: a shed of 215 MW closed 52 MW first and then 3 to 14 MW at a time, with a nadir of 49.26 Hz.
 

@@ -4,8 +4,9 @@
 
 **Cause.** Followers repeat close orders from their own state, however old. The substation accepted an order for any table that it still held.
 
-**Fix.** A controller sends close orders only while it knows a leader. A substation refuses one whose table has been replaced.
+**Fix.** A controller sends close orders only while it knows a leader. That left 600 ms after a follower's isolation, so a follower now confirms each round with a linearizable read. A substation refuses one whose table has been replaced.
 
-**Cost.** A restoration pauses during an election. An inhibit that is committed within 600 ms of a follower's isolation can still meet its order.
+**Cost.** A restoration pauses during an election. A follower's orders leave a round trip later.
 
-**Tests.** `RestorationModes.FollowerWithoutALeaderClosesNoFeederThatMayBeInhibited` and `RestorationTest.OrderForAReplacedTableClosesNothing`.
+**Tests.** `Restorations.FollowerThatHasJustLostItsLeaderClosesNoInhibitedFeeder`, `RestorationModes.FollowerWithoutALeaderClosesNoFeederThatMayBeInhibited` and `RestorationTest.OrderForAReplacedTableClosesNothing`.
+The first one's earlier form also failed on orders from before the inhibit. It now runs in steps, as a deployment does, and asserts that there are none.

@@ -204,7 +204,7 @@ class Controller {
   FieldMonitor field_monitor_;
   LedgerReconciler reconciler_{context_, registry_, field_monitor_, tracker_};
   RestorationPlanner restorations_;
-  OrderDispatcher dispatcher_{context_, registry_, restorations_};
+  OrderDispatcher dispatcher_{context_, registry_, restorations_, raft_};
   TelemetryCoverage coverage_{context_};
   TableScheduler scheduler_{context_, registry_, restorations_, details_cache_};
   TableMonitor table_monitor_{context_, registry_, details_cache_};

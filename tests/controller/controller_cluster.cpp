@@ -247,11 +247,12 @@ ContingencyId ControllerCluster::find_large_contingency(std::size_t rank) const 
   return sizes.at(rank).second;
 }
 
-EventRecord ControllerCluster::trip_contingency(ContingencyId contingency, Duration hold) {
+EventRecord ControllerCluster::trip_contingency(ContingencyId contingency, Duration hold,
+                                                std::optional<std::int32_t> power_kw) {
   const TablePointer active = get_history().find_active_table(get_now());
   grid.trip_element(contingency);
-  const EventRecord event{
-      {contingency, ++sequences_[contingency]}, get_now(), active->image.id, hold};
+  EventRecord event{{contingency, ++sequences_[contingency]}, get_now(), active->image.id, hold};
+  event.power_kw = power_kw;
   events_.add_report(event, get_now());
   const EventPrefix prefix = events_.find_prefix(*events_.find_loss(event));
   const ArmingTable table = decode_stored_table(*get_history().find_table(prefix.table)).table;

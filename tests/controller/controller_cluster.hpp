@@ -89,7 +89,8 @@ class ControllerCluster : public testing::Test {
   /// The contingency whose entry in the active version has the most feeders, or the next ones.
   ContingencyId find_large_contingency(std::size_t rank = 0) const;
   /// Trips the element, and sends its detector's notice. Sets targets to the episode's entry.
-  EventRecord trip_contingency(ContingencyId contingency, Duration hold = {});
+  EventRecord trip_contingency(ContingencyId contingency, Duration hold = {},
+                               std::optional<std::int32_t> power_kw = {});
   NodeId get_detector(const EventId& event) const;
   NodeId get_substation(FeederId feeder) const;
   void confirm_trip(const EventRecord& event, FeederId feeder,

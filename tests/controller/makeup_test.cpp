@@ -27,6 +27,17 @@ class Makeup : public ShedFixture {
   void split_controllers() { cut_links = {{0, 1}, {0, 2}, {1, 2}}; }
   void expect_entry_shed() const { EXPECT_NEAR(shed_mw, entry_mw, 0.05 * entry_mw); }
 
+  void reclose_on_overfrequency(std::span<const FeederId> feeders) {
+    for (const FeederId feeder : feeders) {
+      grid.set_feeder_closed(feeder, true);
+      shed_mw -= grid.get_feeder_load_mw(feeder);
+      send_to_controllers(
+          get_substation(feeder),
+          Heartbeat{.sent_at = get_now(),
+                    .alarm_mask = 1U << static_cast<unsigned>(FieldAlarm::overfrequency_reclose)});
+    }
+  }
+
   /// The lines that have an entry, the largest first.
   std::vector<ContingencyId> list_armed_lines() const {
     std::vector<ContingencyId> lines;
@@ -466,16 +477,52 @@ TEST_F(Makeup, SupplyThatReclosesWithinTheEventsLifeEndsIt) {
 TEST_F(Makeup, LoadThatTheOverfrequencyRecloseHasClosedIsShedWhenTheSupplyHasGone) {
   shed_for(largest);
   execute_orders_for(3s);
-  for (const FeederId feeder : std::span(entry).first(entry.size() / 3)) {
-    grid.set_feeder_closed(feeder, true);
-    shed_mw -= grid.get_feeder_load_mw(feeder);
-    send_to_controllers(
-        get_substation(feeder),
-        Heartbeat{.sent_at = get_now(),
-                  .alarm_mask = 1U << static_cast<unsigned>(FieldAlarm::overfrequency_reclose)});
-  }
+  reclose_on_overfrequency(std::span(entry).first(entry.size() / 3));
   execute_orders_for(4s);
-  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
+  expect_entry_shed();
+}
+
+TEST_F(Makeup, ReclosedLoadIsReplacedAtTheEndOfALongRunDown) {
+  const PointId meter{PointKind::generator, model.contingencies[largest].element};
+  const float initial_mw = grid.measure_point(meter).value;
+  float output_share = 0.8F;
+  float frequency_hz = 50.8F;
+  edit_sample = [&](PointSample& sample) {
+    if (sample.point == meter) {
+      sample.is_closed = true;
+      sample.value = output_share * initial_mw;
+    } else if (sample.point.kind == PointKind::frequency) {
+      sample.value = frequency_hz;
+    }
+  };
+  shed_for(largest, static_cast<std::int32_t>(1000 * initial_mw));
+  const auto run_down_to = [&](float share) {
+    while (output_share > share) {
+      output_share -= 0.01F;
+      execute_orders_for(250ms);
+    }
+  };
+  run_down_to(0.7F);
+  reclose_on_overfrequency(std::span(entry).first(entry.size() / 3));
+  run_down_to(0.6F);
+  frequency_hz = 49.9F;
+  run_down_to(0.45F);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+  run_down_to(0.005F);
+  execute_orders_for(2s);
+  expect_entry_shed();
+  EXPECT_FALSE(has_alarm(0, alarm_names::breaker_failed));
+}
+
+TEST_F(Makeup, ReclosedLoadIsNotReplacedWhileTheFrequencyIsHigh) {
+  shed_for(largest);
+  edit_sample = [](PointSample& sample) {
+    sample.value = sample.point.kind == PointKind::frequency ? 50.1F : sample.value;
+  };
+  execute_orders_for(3s);
+  reclose_on_overfrequency(std::span(entry).first(entry.size() / 3));
+  execute_orders_for(4s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
 }
 
 TEST_F(Makeup, RestorationOfAnUnrelatedZoneDoesNotEndIt) {

@@ -54,6 +54,29 @@ class Restorations : public ShedFixture {
     run_for(8s);
   }
 
+  double get_flow_mw(std::size_t branch) const {
+    return std::abs(grid.get_flows().branch_flow_mw[branch]);
+  }
+
+  /// What each feeder with a positive load adds to the branch's flow.
+  std::multimap<double, FeederId> measure_flow_effects_mw(std::size_t branch) {
+    std::multimap<double, FeederId> feeders;
+    const double closed_mw = get_flow_mw(branch);
+    for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+      if (grid.get_feeder_load_mw(feeder) > 0) {
+        grid.set_feeder_closed(feeder, false);
+        feeders.emplace(closed_mw - get_flow_mw(branch), feeder);
+        grid.set_feeder_closed(feeder, true);
+      }
+    }
+    return feeders;
+  }
+
+  void enable_steps() {
+    is_pickup_dispatched = false;
+    restart_controllers_after(0s);
+  }
+
   CommandOutcome get_outcome() const {
     return get_history().actions.back()->field_command->outcome;
   }
@@ -577,21 +600,92 @@ TEST_P(RestorationModes, ManualShedHoldsTheRemainderOfASteppedRestoration) {
 }
 
 TEST_F(Restorations, FollowerThatHasJustLostItsLeaderClosesNoInhibitedFeeder) {
+  enable_steps();
   const std::vector<FeederId> feeders = shed_manually();
   execute(get_leader(), RestoreFeeders{});
   run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
-  run_for(get_history().find_newest_table()->image.header.activation_time - 300ms - get_now());
+  run_for(get_history().find_newest_table()->image.header.activation_time - get_now());
   nodes[get_follower()].is_cut_from_peers = true;
   change_settings([&](Settings& settings) { settings.inhibited_feeders = feeders; });
+  ASSERT_THAT(get_ordered_feeders(BreakerAction::close), IsEmpty());
   execute_orders_for(8s);
-  ASSERT_THAT(nodes[get_leader()].record.get_messages<BreakerOrder>(),
-              Each(Field(&BreakerOrder::action, BreakerAction::trip)));
-  EXPECT_KNOWN_BUG(!grid.is_feeder_closed(feeders.front()));
+  EXPECT_THAT(feeders, Each(is_open()));
+}
+
+TEST_P(RestorationModes, FollowerRepeatsACloseOrderThatHasHadNoEffect) {
+  shed_manually();
+  execute(get_leader(), RestoreFeeders{});
+  run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
+  run_for(get_history().find_newest_table()->image.header.activation_time + 1s - get_now());
+  EXPECT_THAT(nodes[get_follower()].record.get_messages<BreakerOrder>(),
+              Contains(Field(&BreakerOrder::action, BreakerAction::close)));
+}
+
+TEST_F(Restorations, StepThatOverloadsABranchIsHeldAlthoughTheWholeWouldRelieveIt) {
+  enable_steps();
+  grid.trip_element(model.contingencies.size() - 1);
+  std::size_t branch = 0;
+  auto effects_mw = measure_flow_effects_mw(branch);
+  while (effects_mw.begin()->first > -3 || effects_mw.rbegin()->first < 3) {
+    ASSERT_LT(++branch, model.branches.size());
+    effects_mw = measure_flow_effects_mw(branch);
+  }
+  const FeederId loading_feeder = effects_mw.rbegin()->second;
+  const double closed_mw = get_flow_mw(branch);
+  // The first step starts with this zone, and the low frequency keeps that step small.
+  change_settings([&](Settings& settings) {
+    settings.zone_priorities[model.get_feeder_zone(loading_feeder)] =
+        std::ranges::max(settings.zone_priorities) + 1;
+  });
+  edit_sample = [](PointSample& sample) {
+    sample.value = sample.point.kind == PointKind::frequency ? 49.6F : sample.value;
+  };
+  send_confirmation(trip_on_underfrequency(loading_feeder));
+  for (const auto& [effect_mw, feeder] : effects_mw) {
+    if (effect_mw < 0 && (shed_mw < 100 || get_flow_mw(branch) < closed_mw) &&
+        model.get_feeder_zone(feeder) != model.get_feeder_zone(loading_feeder)) {
+      send_confirmation(trip_on_underfrequency(feeder));
+    }
+  }
+  ASSERT_GE(get_flow_mw(branch), closed_mw);
+  GridModel rated = model;
+  for (std::size_t index = 0; index < rated.branches.size(); ++index) {
+    rated.branches[index].emergency_rating_mw = index == branch ? 0.9 * closed_mw : 10'000;
+  }
+  const SettingsRevision settings = *get_history().settings.back();
+  const ChangeModel change{0, encode_model(rated), "test", {settings.revision, settings.settings}};
+  ASSERT_EQ(execute(get_leader(), change).status, CommandStatus::committed);
+  run_for(8s);
+  restore_feeders(17s);
+  EXPECT_THAT(loading_feeder, is_open());
+  EXPECT_THAT(get_outcome().message, HasSubstr("its next step is held"));
+}
+
+TEST_F(Restorations, TableReducesItsHeadroomWhileClosedLoadStillLowersTheFrequency) {
+  enable_steps();
+  const auto get_headroom_mw = [&] {
+    return decode_stored_details(*get_history().find_newest_table()).balance_headroom_mw;
+  };
+  const float quiet_headroom_mw = get_headroom_mw();
+  const FeederId feeder = shed_manually().front();
+  // The frequency falls through nominal at this snapshot, 4 s after the close.
+  const TimePoint snapshot_time = get_history().find_newest_table()->image.id.snapshot_time + 10s;
+  edit_sample = [&](PointSample& sample) {
+    if (sample.point.kind == PointKind::frequency) {
+      const std::chrono::duration<float> remaining = snapshot_time - get_now();
+      sample.value = 50 + 0.25F * std::min(remaining.count(), 4.0F);
+    }
+  };
+  run_for(snapshot_time - 4s - get_now());
+  grid.set_feeder_closed(feeder, true);
+  run_until([&] {
+    return get_history().find_newest_table()->image.id.snapshot_time > snapshot_time - 1s;
+  });
+  EXPECT_LT(get_headroom_mw(), 0.5 * quiet_headroom_mw);
 }
 
 TEST_F(Restorations, FrozenFrequencyMetersDoNotHideEarlierSteps) {
-  is_pickup_dispatched = false;
-  restart_controllers_after(0s);
+  enable_steps();
   const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{100, 0}).feeders;
   execute_orders_for(9s);
   edit_sample = [](PointSample& sample) {
@@ -606,7 +700,7 @@ TEST_F(Restorations, FrozenFrequencyMetersDoNotHideEarlierSteps) {
   const auto first_step_count = count_closed_feeders();
   // The first step has used the whole margin to the security limit.
   execute_orders_for(8s);
-  EXPECT_KNOWN_BUG(count_closed_feeders() == first_step_count);
+  EXPECT_EQ(count_closed_feeders(), first_step_count);
 }
 
 }  // namespace

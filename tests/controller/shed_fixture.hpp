@@ -13,9 +13,9 @@ class ShedFixture : public ControllerCluster {
   void SetUp() override { run_until_armed(); }
 
   /// Trips the element, and commands the feeders that it adds to the entry.
-  void shed_for(ContingencyId contingency) {
+  void shed_for(ContingencyId contingency, std::optional<std::int32_t> power_kw = {}) {
     const std::vector<FeederId> earlier = targets;
-    event = trip_contingency(contingency);
+    event = trip_contingency(contingency, {}, power_kw);
     const std::vector<FeederId> added = subtract_feeders(targets, earlier);
     entry_mw += get_total_mw(decode_stored_details(*get_history().find_table(event.table)), added);
     for (const FeederId feeder : added) {

@@ -160,8 +160,38 @@ TEST_F(SlowMeterTest, StagesThatOneScanCrossesStopOnceTheDeficitIsCovered) {
   // A fall of 0.9 Hz/s, which each stage reduces by 0.5 Hz/s: two are needed.
   publish_scan(49.05);
   publish_scan(48.15);
-  ASSERT_FALSE(trip_delays.empty());
-  EXPECT_KNOWN_BUG(trip_delays.size() <= 2);
+  EXPECT_THAT(trip_delays, ElementsAre(Pair(0, Le(280ms)), Pair(1, Le(280ms))));
+  for (const double frequency_hz : {47.95, 48.05, 48.15, 48.25, 48.35, 48.45}) {
+    publish_scan(frequency_hz);
+  }
+  EXPECT_THAT(trip_delays, testing::SizeIs(2));
+}
+
+TEST_F(SlowMeterTest, WaitingStagesTripInTurnWhileTheFrequencyDoesNotRise) {
+  start_meter(1s);
+  publish_scan(49.05);
+  for (const std::size_t trip_count : {2, 2, 3, 3, 4}) {
+    publish_scan(48.15);
+    EXPECT_THAT(trip_delays, testing::SizeIs(trip_count));
+  }
+}
+
+TEST_F(SlowMeterTest, NoStageWaitsNearTheGeneratorsLimit) {
+  start_meter(1s);
+  for (const double frequency_hz : {49.05, 48.15, 47.45}) {
+    publish_scan(frequency_hz);
+  }
+  EXPECT_THAT(trip_delays, testing::SizeIs(4));
+}
+
+TEST(UnderfrequencyRelay, SlowMeterWaitsForTheStagesOfOtherSubstations) {
+  const std::vector<FeederConfig> feeders{{0, UnderfrequencyStage{48.4F, 200ms}}};
+  UnderfrequencyRelay relay(feeders);
+  relay.set_grid_first_stage(48.8F);
+  relay.observe({{PointKind::frequency, 0}, 49.05F}, 1s);
+  relay.observe({{PointKind::frequency, 0}, 48.15F}, 2s);
+  relay.observe({{PointKind::frequency, 0}, 48.15F}, 2010ms);
+  EXPECT_EQ(relay.find_deadline(), 4100ms);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "arming/estimation/frequency_meter.hpp"
@@ -95,6 +96,14 @@ class TelemetryStore {
   void advance_switching_times(Duration step);
   /// From the substation's heartbeat.
   void set_degraded(SubstationId substation, bool is_degraded);
+  /// Call for each heartbeat that has FieldAlarm::overfrequency_reclose.
+  void record_reclose_alarm(SubstationId substation, TimePoint now) {
+    reclose_alarm_times_[substation] = now;
+  }
+  /// By substation: the time of the latest such heartbeat.
+  const std::map<SubstationId, TimePoint>& get_reclose_alarm_times() const {
+    return reclose_alarm_times_;
+  }
   void set_equipment_state(SubstationId substation, EquipmentState state) {
     equipment_states_.at(substation) = state;
   }
@@ -130,6 +139,7 @@ class TelemetryStore {
   std::vector<TimePoint> updated_at_;
   std::vector<TimePoint> resumed_at_;
   std::vector<bool> is_degraded_;
+  std::map<SubstationId, TimePoint> reclose_alarm_times_;
   std::vector<EquipmentState> equipment_states_;
   TimePoint switched_at_{};
   /// When a branch end that reads closed last lost its power, or was first heard without any.

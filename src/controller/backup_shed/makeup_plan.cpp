@@ -103,16 +103,13 @@ class MakeupPlan {
     const double max_excess_mw =
         std::min(tolerance_mw + (1 + max_shed_error) * latest.entry.withheld_mw + relief_mw,
                  sum_caps_mw(settings, demand.episode) - demand.required_mw);
-    const auto is_supply = [&](const EventPointer& event) {
-      return model_.contingencies[event->record.id.contingency].kind != ContingencyKind::line;
-    };
     MakeupSelection selection = select_makeup(
         model_, point_, std::move(candidates),
         {.planned_flows_mw = compute_planned_flows(model_, shortfall),
          .missing_mw = missing_mw,
          .tolerance_mw = tolerance_mw,
          .max_mw = missing_mw + shortfall.uncommanded_mw + max_excess_mw,
-         .has_lost_supply = std::ranges::any_of(demand.episode, is_supply),
+         .has_lost_supply = demand.has_lost_supply(model_),
          .min_relief = settings.min_relief_percent / 100,
          .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty()});
     // The entry's own MW were in its table's budget.

@@ -61,6 +61,11 @@ bool is_reclosed_automatically(const ControllerContext& context, const ShedDeman
              max_replacement_frequency_pu * context.model.frequency.nominal_hz;
 }
 
+bool is_frequency_low(const ControllerContext& context, SubstationId substation) {
+  const PointRecord& meter = *context.telemetry.find_point({PointKind::frequency, substation});
+  return !meter.fault && meter.value < context.model.frequency.nominal_hz;
+}
+
 /// Whether a breaker has closed again at a time that a crew or an operator can have chosen.
 bool is_restored(const ControllerContext& context, const ShedDemand& demand, FeederId feeder,
                  const FeederCommand& command) {
@@ -90,12 +95,18 @@ ShedAccount compute_shed_account(const ControllerContext& context, const ShedDem
       return found != nullptr && found->has_outcome(TripOutcome::tripped);
     };
     const bool has_opened = has_opened_since(point, command.issued_at);
+    const bool was_surplus = is_reclosed_on_overfrequency(context, feeder, command.issued_at) &&
+                             !demand.has_telemetry_gap && demand.has_lost_supply(context.model);
+    // It counts as shed only until that surplus has gone.
+    if (was_surplus && is_frequency_low(context, point.substation)) {
+      continue;
+    }
     if (is_reclosed_automatically(context, demand, point, command)) {
       (now < command.expires_at ? account.pending_feeders : account.failed_feeders)
           .push_back(feeder);
       continue;
     }
-    restored_count += is_restored(context, demand, feeder, command) ? 1 : 0;
+    restored_count += !was_surplus && is_restored(context, demand, feeder, command) ? 1 : 0;
     // After a gap, a position is evidence only once the rest of the state has been reported too.
     const TimePoint resumed_at = context.get_resumption_time(point.substation);
     const bool is_catching_up =

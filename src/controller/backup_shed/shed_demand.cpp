@@ -15,6 +15,8 @@ namespace {
 constexpr Duration episode_window = 8s;
 /// Withheld relief that is not needed yet stays available until the flows have settled.
 constexpr Duration withheld_window = 90s;
+/// A supply has run down by then.
+constexpr Duration run_down_window = 90s;
 /// An operator who waits for the result does not expect breakers to open later than this.
 constexpr Duration manual_window = 6s;
 constexpr std::size_t max_episode_count = 128;
@@ -101,20 +103,55 @@ bool has_telemetry_gap(const ControllerContext& context, const EventRecord& even
   });
 }
 
-/// Whether the element has returned to service since the event.
-bool has_returned(const ControllerContext& context, const EventRecord& event) {
-  const TimePoint settled_at = event.detected_at + timing::loss_window;
+bool is_supply(const GridModel& model, const EventRecord& event) {
+  return model.contingencies[event.id.contingency].kind != ContingencyKind::line;
+}
+
+bool has_later_loss(const ControllerContext& context, const EventRecord& event) {
   for (const EventPointer& later : context.get_history().events | std::views::reverse) {
-    if (later->get_comparable_time() <= settled_at) {
+    if (later->get_comparable_time() <= event.detected_at + timing::loss_window) {
       break;
     }
     if (later->record.id.contingency == event.id.contingency && !later->record.id.is_test) {
       return true;
     }
   }
+  return false;
+}
+
+/// While a supply runs down its shed is a surplus, of which the substations can close a part. If
+/// they have, returns what the event's supply still delivers.
+std::optional<double> find_run_down_output_mw(const ControllerContext& context,
+                                              std::span<const EventPointer> episode,
+                                              const EventRecord& event) {
+  constexpr double max_output_share = 0.9;
+  const auto is_reclosed = [&](FeederId feeder) {
+    return is_reclosed_on_overfrequency(context, feeder, event.detected_at);
+  };
+  if (!is_supply(context.model, event) || context.telemetry.get_reclose_alarm_times().empty()) {
+    return std::nullopt;
+  }
+  const PointRecord& meter = *get_element_points(context, event).front();
+  const TimePoint settled_at = event.detected_at + timing::loss_window;
+  const bool has_run_down =
+      meter.is_closed
+          ? !has_opened_since(meter, event.detected_at) && meter.stepped_at > settled_at &&
+                1000 * meter.value < max_output_share * event.power_kw.value_or(0)
+          : meter.opened_at > settled_at;
+  return has_run_down && std::ranges::any_of(episode.back()->entry.feeders, is_reclosed) &&
+                 !has_later_loss(context, event)
+             ? std::optional(std::max<double>(meter.value, 0))
+             : std::nullopt;
+}
+
+/// Whether the element has returned to service since the event.
+bool has_returned(const ControllerContext& context, const EventRecord& event) {
+  if (has_later_loss(context, event)) {
+    return true;
+  }
+  const TimePoint settled_at = event.detected_at + timing::loss_window;
   const auto points = get_element_points(context, event);
-  const bool is_line =
-      context.model.contingencies[event.id.contingency].kind == ContingencyKind::line;
+  const bool is_line = !is_supply(context.model, event);
   const auto shows_return = [&](const PointRecord* point) {
     const bool has_reclosed = point->reclosed_at > event.detected_at + timing::event_life;
     if (std::abs(point->value) > max_idle_power * point->scale) {
@@ -223,15 +260,36 @@ const FeederCommand* ShedDemand::find_command(FeederId feeder, const PointRecord
   return is_live ? &command->second : nullptr;
 }
 
+bool ShedDemand::has_lost_supply(const GridModel& model) const {
+  return std::ranges::any_of(
+      episode, [&](const EventPointer& event) { return is_supply(model, event->record); });
+}
+
+bool is_reclosed_on_overfrequency(const ControllerContext& context, FeederId feeder,
+                                  TimePoint since) {
+  const PointRecord& point = context.get_feeder_point(feeder);
+  const std::chrono::duration<double> window(
+      context.get_history().settings.back()->settings.overfrequency_reclose_s);
+  if (!point.is_closed || point.reclosed_at <= since ||
+      point.reclosed_at - point.opened_at > window) {
+    return false;
+  }
+  const auto& alarm_times = context.telemetry.get_reclose_alarm_times();
+  const auto alarm = alarm_times.find(point.substation);
+  return alarm != alarm_times.end() && alarm->second > since;
+}
+
 std::optional<double> compute_required_mw(const ControllerContext& context,
                                           std::span<const EventPointer> episode) {
   const Settings& settings = context.get_history().settings.back()->settings;
   std::optional<double> required_mw;
   double earlier_mw = 0;
   for (const EventPointer& event : episode) {
+    const auto output_mw = find_run_down_output_mw(context, episode, event->record);
+    const double event_mw = event->entry.load_mw - earlier_mw - output_mw.value_or(0);
     if (settings.modes[event->record.id.contingency] == ContingencyMode::armed &&
-        !has_returned(context, event->record)) {
-      required_mw = required_mw.value_or(0) + event->entry.load_mw - earlier_mw;
+        (output_mw ? event_mw > 0 : !has_returned(context, event->record))) {
+      required_mw = required_mw.value_or(0) + event_mw;
     }
     earlier_mw = event->entry.load_mw;
   }
@@ -276,6 +334,12 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
     demand.ends_at =
         latest.record.detected_at +
         (latest.deferred_mw > 0 ? relief_window : timing::scale_to_telemetry(episode_window));
+    if (const TimePoint run_down_end = latest.record.detected_at + run_down_window;
+        now < run_down_end && std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
+          return find_run_down_output_mw(context, demand.episode, event->record).has_value();
+        })) {
+      demand.ends_at = std::max(demand.ends_at, run_down_end);
+    }
     if (now >= demand.ends_at && latest.entry.withheld_mw > 0) {
       demand.is_relief_only = true;
       demand.ends_at = latest.record.detected_at + withheld_window;

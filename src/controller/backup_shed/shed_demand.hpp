@@ -43,6 +43,7 @@ struct ShedDemand {
   /// reclose; otherwise null.
   const FeederCommand* find_command(FeederId feeder, const PointRecord& point,
                                     TimePoint since) const;
+  bool has_lost_supply(const GridModel& model) const;
   bool has_deferred_load() const { return !action && episode.back()->deferred_mw > 0; }
 };
 
@@ -50,6 +51,11 @@ struct ShedDemand {
 inline bool has_opened_since(const PointRecord& point, TimePoint time) {
   return point.opened_at >= time - timing::trip_deadline;
 }
+
+/// Whether the feeder has closed after the time since, at a substation that has then reported an
+/// over-frequency reclose.
+bool is_reclosed_on_overfrequency(const ControllerContext& context, FeederId feeder,
+                                  TimePoint since);
 
 /// The demands that have not ended, those that overlapped them, and any with deferred load; oldest
 /// first.
@@ -60,7 +66,8 @@ ShedDemand make_manual_demand(const ControllerContext& context,
                               std::shared_ptr<const OperatorAction> action);
 
 /// The entry's MW, without those of an element that has returned or has been disarmed since.
-/// Absent if that leaves no event.
+/// Absent if that leaves no event. After an over-frequency reclose, a supply that is running down
+/// counts, less what it still delivers.
 std::optional<double> compute_required_mw(const ControllerContext& context,
                                           std::span<const EventPointer> episode);
 

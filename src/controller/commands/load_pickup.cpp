@@ -11,13 +11,27 @@ namespace {
 
 /// A frequency transducer's filter has passed a change of the slope by then.
 constexpr Duration max_transducer_lag = 700ms;
+/// Closed load has taken the frequency to its nadir by then, even from the peak of a surplus.
+constexpr Duration max_fall_time = 20s;
 /// Earlier steps and losses no longer matter once the frequency stays within this drop.
 constexpr double max_settled_drop_hz = 0.1;
 
-bool is_frequency_measured(const ControllerContext& context, TimePoint now) {
+/// When the value of any working frequency meter last changed. Absent if none works.
+std::optional<TimePoint> find_frequency_change_time(const ControllerContext& context,
+                                                    TimePoint now) {
+  std::optional<TimePoint> changed_at;
   for (SubstationId id = 0; id < context.model.substations.size(); ++id) {
     const PointRecord& point = *context.telemetry.find_point({PointKind::frequency, id});
     if (!point.fault && point.value_at >= now - get_max_value_age()) {
+      changed_at = std::max(changed_at.value_or(TimePoint{}), point.changed_at);
+    }
+  }
+  return changed_at;
+}
+
+bool has_recent_reclose(const ControllerContext& context, TimePoint now) {
+  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
+    if (context.get_feeder_point(feeder).reclosed_at > now - max_fall_time) {
       return true;
     }
   }
@@ -40,8 +54,9 @@ void add_pickup(TimePoint time, double load_mw, const GridModel& model, GridSnap
 
 void add_recent_pickup(const ControllerContext& context,
                        const std::map<FeederId, TimePoint>& possible_closes,
-                       std::span<const double> load_mw, GridSnapshot& snapshot) {
-  const bool is_measured = is_frequency_measured(context, snapshot.time);
+                       std::span<const double> load_mw, bool is_step_pending,
+                       GridSnapshot& snapshot) {
+  const auto changed_at = find_frequency_change_time(context, snapshot.time);
   const TimePoint measured_from = snapshot.frequency_trend
                                       ? snapshot.frequency_trend->rate_measured_from
                                       : snapshot.time - get_max_report_gap();
@@ -55,11 +70,18 @@ void add_recent_pickup(const ControllerContext& context,
     const double relative_age = std::max(0.0, to_seconds(snapshot.time - closed_at)) /
                                 context.model.frequency.agc_time_constant_s;
     if (relative_age < max_relative_age &&
-        (!is_measured || closed_at + max_transducer_lag > measured_from)) {
+        (!changed_at || (is_step_pending && *changed_at < closed_at) ||
+         closed_at + max_transducer_lag > measured_from)) {
       unseen_mw += load_mw[feeder] * std::exp(-relative_age);
     }
   }
   add_pickup(snapshot.time, unseen_mw, context.model, snapshot);
+  // A close that the slope shows still uses headroom until the frequency has stopped falling.
+  if (!snapshot.has_recent_loss && snapshot.frequency_trend &&
+      has_recent_reclose(context, snapshot.time)) {
+    const auto max_drop_hz = predict_max_drop_hz(context.model, snapshot);
+    snapshot.has_recent_loss = !max_drop_hz || *max_drop_hz > max_settled_drop_hz;
+  }
 }
 
 std::vector<FeederId> select_pickup_step(const ControllerContext& context,

@@ -7,12 +7,14 @@
 
 namespace ras {
 
-/// Adds to the snapshot, as a recent loss, the reclosed load that its frequency cannot show yet.
+/// Adds to the snapshot, as a recent loss, the reclosed load whose nadir is yet to come.
 /// possible_closes has the latest time at which each of its feeders can have closed unseen, and
-/// load_mw is by feeder.
+/// load_mw is by feeder. With is_step_pending, meters that have not moved since a close may be
+/// frozen, and do not show it.
 void add_recent_pickup(const ControllerContext& context,
                        const std::map<FeederId, TimePoint>& possible_closes,
-                       std::span<const double> load_mw, GridSnapshot& snapshot);
+                       std::span<const double> load_mw, bool is_step_pending,
+                       GridSnapshot& snapshot);
 
 /// Returns those candidates that can close together, in ascending order, and adds their load to
 /// the snapshot as a recent loss.

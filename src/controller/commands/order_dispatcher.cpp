@@ -51,6 +51,21 @@ void OrderDispatcher::advance(TimePoint now) {
   }
 }
 
+bool OrderDispatcher::confirm_current_state(TimePoint now) {
+  if (context_.consensus.is_ready_leader) {
+    return true;
+  }
+  if (!read_ ||
+      std::chrono::abs(now - read_->requested_at) > 2 * (timing::round_trip + ticks::slow)) {
+    read_ = PendingRead{raft_.request_read(), now};
+  }
+  const bool is_confirmed = context_.consensus.confirmed_read >= read_->id;
+  if (is_confirmed) {
+    read_.reset();
+  }
+  return is_confirmed;
+}
+
 bool OrderDispatcher::has_started(TimePoint issued_at, Duration follower_delay,
                                   TimePoint now) const {
   return context_.consensus.is_ready_leader || now >= issued_at + follower_delay;
@@ -99,7 +114,8 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
   };
   // This runs on every tick until a table is due, and listing the feeders takes milliseconds.
   const History& history = context_.get_history();
-  if (!is_due(history.find_active_table(now)) && !is_due(history.find_newest_table())) {
+  if ((!is_due(history.find_active_table(now)) && !is_due(history.find_newest_table())) ||
+      !confirm_current_state(now)) {
     return;
   }
   for (const auto& [table, issued_at, feeders] : restorations_.list_armed_recloses(now)) {

@@ -12,8 +12,8 @@ namespace ras {
 class OrderDispatcher {
  public:
   OrderDispatcher(const ControllerContext& context, const EventRegistry& registry,
-                  const RestorationPlanner& restorations)
-      : context_(context), registry_(registry), restorations_(restorations) {}
+                  const RestorationPlanner& restorations, raft::Node& raft)
+      : context_(context), registry_(registry), restorations_(restorations), raft_(raft) {}
 
   /// Makes the next advance send a new order without waiting for the repeat interval.
   void expedite();
@@ -21,6 +21,14 @@ class OrderDispatcher {
   bool is_busy() const { return is_expedited_ || !queue_.empty(); }
 
  private:
+  struct PendingRead {
+    raft::ReadId id = 0;
+    TimePoint requested_at{};
+  };
+
+  /// Whether this controller leads, or a quorum has just confirmed that its state is current.
+  /// Otherwise it asks for that, since it can have missed an inhibit.
+  bool confirm_current_state(TimePoint now);
   bool has_started(TimePoint issued_at, Duration follower_delay, TimePoint now) const;
   void queue_trip_orders(TimePoint now);
   void queue_close_orders(TimePoint now);
@@ -33,6 +41,8 @@ class OrderDispatcher {
   const ControllerContext& context_;
   const EventRegistry& registry_;
   const RestorationPlanner& restorations_;
+  raft::Node& raft_;
+  std::optional<PendingRead> read_;
   std::deque<OutgoingMessage> queue_;
   /// The latest close order for each substation, without its feeders, until its table activates.
   std::map<SubstationId, BreakerOrder> close_orders_;

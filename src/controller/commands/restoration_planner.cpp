@@ -175,7 +175,8 @@ void RestorationPlanner::limit_to_pickup_step(const std::vector<FeederId>* plann
   for (const auto& [feeder, listing] : unconfirmed_) {
     possible_closes[feeder] = listing.activation_time + timing::table_period;
   }
-  add_recent_pickup(context_, possible_closes, load_mw, snapshot);
+  add_recent_pickup(context_, possible_closes, load_mw, !snapshot.reclosing_feeders.empty(),
+                    snapshot);
   // Their load is counted already, so listing them again adds none.
   for (const FeederId feeder : std::views::keys(unconfirmed_)) {
     load_mw[feeder] = possible_closes[feeder] >= snapshot.time ? 0 : load_mw[feeder];

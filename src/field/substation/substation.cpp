@@ -54,6 +54,8 @@ bool SubstationNode::adopt_default_table(const TableImage& image) {
   if (is_valid) {
     set_default_table(image.id);
     overfrequency_relay_.set_default_time(image.id.snapshot_time);
+    underfrequency_relay_.set_grid_first_stage(
+        static_cast<float>(local_default_.get_common().first_stage_millihertz) / 1000);
     adopt_event_sources(image.header);
   }
   return is_valid;

@@ -1,5 +1,6 @@
 #include "field/substation/underfrequency_relay.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "base/time_units.hpp"
@@ -24,6 +25,13 @@ constexpr float failure_depth_hz = 2;
 constexpr Duration max_failure_time = 200ms;
 /// Of a meter that shows no slower scan.
 constexpr Duration assumed_scan_interval = 250ms;
+/// The mean delay of a stage. With any meter, stages that are crossed within it trip together.
+constexpr Duration typical_stage_delay = 300ms;
+constexpr double typical_stage_spacing_hz = 0.2;
+/// A longer time between two values is taken for a deadband.
+constexpr Duration max_scan_interval = 1s;
+/// No stage waits this far below the first, since generators are about to disconnect.
+constexpr float max_waiting_depth_hz = 1.3F;
 
 bool is_retransmission(const PointSample& sample, const PointSample& previous) {
   return sample.value == previous.value && sample.measured_at == previous.measured_at &&
@@ -55,6 +63,46 @@ std::optional<Duration> UnderfrequencyRelay::find_blocking_time(float step_hz) c
   return std::nullopt;
 }
 
+void UnderfrequencyRelay::update_excursion(const PointSample& frequency,
+                                           const PointSample& previous, Duration now) {
+  if (!frequency.is_valid || frequency.value >= get_grid_first_stage_hz()) {
+    excursion_.reset();
+  } else if (!excursion_) {
+    excursion_ = Excursion{now};
+  }
+  if (previous.is_valid && frequency.value == previous.value) {
+    return;
+  }
+  const Duration interval =
+      std::min(now - std::exchange(value_changed_at_, now), max_scan_interval);
+  if (excursion_ && previous.is_valid && interval > 0us) {
+    excursion_->max_scan_interval = std::max(excursion_->max_scan_interval, interval);
+    excursion_->max_fall_hz_per_s = std::max(
+        excursion_->max_fall_hz_per_s, (previous.value - frequency.value) / to_seconds(interval));
+  }
+}
+
+std::optional<Duration> UnderfrequencyRelay::find_slow_scan_interval() const {
+  return excursion_ && excursion_->max_scan_interval > typical_stage_delay
+             ? std::optional(excursion_->max_scan_interval)
+             : std::nullopt;
+}
+
+Duration UnderfrequencyRelay::compute_release_time(float stage_hz) const {
+  const auto interval = find_slow_scan_interval();
+  if (!interval || previous_.value < get_grid_first_stage_hz() - max_waiting_depth_hz) {
+    return Duration::min();
+  }
+  const double immediate_hz =
+      get_grid_first_stage_hz() - excursion_->max_fall_hz_per_s * to_seconds(typical_stage_delay);
+  const auto rank =
+      static_cast<int>(std::ceil((immediate_hz - stage_hz) / typical_stage_spacing_hz));
+  // The first scan after a trip includes the fall before it, so only the second shows a rise.
+  return rank > 0
+             ? excursion_->started_at + (2 * rank - 1) * *interval + compute_scan_timeout(*interval)
+             : Duration::min();
+}
+
 void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
   const PointSample previous = std::exchange(previous_, frequency);
   const bool had_measurement = previous.is_valid;
@@ -64,6 +112,7 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
     scans_.add_scan(now);
     previous_step_hz_ = step_hz;
   }
+  update_excursion(frequency, previous, now);
   if (frequency.is_valid) {
     crossed_at_ =
         frequency.value < first_stage_hz_ ? std::optional(crossed_at_.value_or(now)) : std::nullopt;
@@ -93,12 +142,16 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
       element.due_at.reset();
       element.reference_hz = frequency.value;
       element.has_restarted = true;
+      if (const auto interval = find_slow_scan_interval()) {
+        element.blocked_until = now + compute_scan_timeout(*interval);
+      }
     } else if (!element.has_operated) {
       if (!element.has_restarted) {
         element.reference_hz = std::min(element.reference_hz, frequency.value);
       }
       element.due_at =
-          std::max({now, *element.below_since + element.stage.delay, element.blocked_until});
+          std::max({now, *element.below_since + element.stage.delay, element.blocked_until,
+                    compute_release_time(element.stage.frequency_hz)});
     }
   }
 }

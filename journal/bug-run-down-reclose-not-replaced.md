@@ -1,0 +1,19 @@
+# Load that closed during a run-down was not shed again
+
+**Found by** an independent tester of the core (a model), with mock equipment.
+
+**How it showed.** A 261 MW supply ran down over 15 or 25 s. Its entry opened at 80% of the power, and the over-frequency reclose closed 45 or 95 MW.
+The frequency then fell to 48.70 or 48.76 Hz, and a stage opened 120 MW.
+
+**Cause.** The make-up counted the closed feeders as shed, took the falling supply for one that had returned, and ended after 8 s.
+
+**Fix.** A supply's target that has closed at a substation with the reclose alarm is missing load while the frequency is below nominal. If that supply
+runs down, the make-up lasts for 90 s, and needs the entry less the remaining output. Without such a reclose nothing changes.
+
+**Rejected.** A temporary under-frequency stage on each reclosed feeder needs no leader, but would trip feeders that have no stage, above the first one.
+
+**Measured.** The same runs replaced 53 and 96 MW, with nadirs of 49.00 and 49.39 Hz and no stage.
+
+**Cost.** Other feeders replace the closed ones, so the event's trips add up to more than its entry. It needs a leader that has seen the reclose.
+
+**Tests.** In `Makeup`: `LoadThatTheOverfrequencyRecloseHasClosedIsShedWhenTheSupplyHasGone` and `ReclosedLoadIsReplacedAtTheEndOfALongRunDown`.

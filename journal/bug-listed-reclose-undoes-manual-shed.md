@@ -7,5 +7,6 @@
 **Fix.** Each round of close orders checks too, and withdraws a held order, as for an inhibit.
 
 A second tester (a model) read that only a controller that had seen a step would stop the steps. Any manual shed over two table periods after the request now does.
+A third (a model) showed that a restart still resumed steps that an earlier shed had stopped: 76 MW closed. Every table from after those two periods now counts that shed too.
 
-**Tests.** `RestorationModes.ManualShedHoldsTheRemainderOfASteppedRestoration` and `RestorationModes.ManualShedWithdrawsARecloseThatATableHasListed`.
+**Tests.** `Restorations.RestartResumesNoStepsThatAnEarlyManualShedHasStopped`, `RestorationModes.ManualShedHoldsTheRemainderOfASteppedRestoration` and `RestorationModes.ManualShedWithdrawsARecloseThatATableHasListed`.

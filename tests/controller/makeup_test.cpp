@@ -730,6 +730,25 @@ TEST_F(Makeup, WithheldReliefIsReportedAtOnceAndShedAsTheFrequencyAllows) {
   EXPECT_LE(shed_mw, 1.05 * (entry_mw + get_history().events.back()->entry.withheld_mw));
 }
 
+TEST_F(Makeup, HeldRestorationDoesNotCancelWithheldRelief) {
+  for (const ContingencyId line : list_armed_lines()) {
+    shed_for(line);
+    execute_orders_for(30ms);
+  }
+  execute_orders_for(4s);
+  // A restoration is refused while a trip order is live.
+  while (execute(get_leader(), RestoreFeeders{}).status != CommandStatus::committed) {
+    ASSERT_GT(grid.get_max_loading_percent(), 100);
+    execute_orders_for(500ms);
+  }
+  ASSERT_GT(grid.get_max_loading_percent(), 100);
+  for (int second = 0; second < 120 && has_alarm(0, alarm_names::relief_withheld); ++second) {
+    execute_orders_for(1s);
+  }
+  execute_orders_for(500ms);
+  EXPECT_LE(grid.get_max_loading_percent(), 100);
+}
+
 TEST_F(Makeup, WithheldReliefIsCompleteAlthoughItsLoadHasDrifted) {
   const ContingencyId line = list_armed_lines().front();
   const auto details = std::make_shared<const TableDetails>(

@@ -77,6 +77,23 @@ class Restorations : public ShedFixture {
     restart_controllers_after(0s);
   }
 
+  void report_frequency(float frequency_hz) {
+    edit_sample = [frequency_hz](PointSample& sample) {
+      sample.value = sample.point.kind == PointKind::frequency ? frequency_hz : sample.value;
+    };
+  }
+
+  /// Returns the feeders of a restoration for whose first step the frequency is too low.
+  std::vector<FeederId> start_waiting_restoration() {
+    enable_steps();
+    const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{100, 0}).feeders;
+    execute_orders_for(9s);
+    report_frequency(49);
+    run_for(8s);
+    EXPECT_EQ(execute(get_leader(), RestoreFeeders{}).feeders, feeders);
+    return feeders;
+  }
+
   CommandOutcome get_outcome() const {
     return get_history().actions.back()->field_command->outcome;
   }
@@ -637,9 +654,7 @@ TEST_F(Restorations, StepThatOverloadsABranchIsHeldAlthoughTheWholeWouldRelieveI
     settings.zone_priorities[model.get_feeder_zone(loading_feeder)] =
         std::ranges::max(settings.zone_priorities) + 1;
   });
-  edit_sample = [](PointSample& sample) {
-    sample.value = sample.point.kind == PointKind::frequency ? 49.6F : sample.value;
-  };
+  report_frequency(49.6F);
   send_confirmation(trip_on_underfrequency(loading_feeder));
   for (const auto& [effect_mw, feeder] : effects_mw) {
     if (effect_mw < 0 && (shed_mw < 100 || get_flow_mw(branch) < closed_mw) &&
@@ -656,7 +671,7 @@ TEST_F(Restorations, StepThatOverloadsABranchIsHeldAlthoughTheWholeWouldRelieveI
   const ChangeModel change{0, encode_model(rated), "test", {settings.revision, settings.settings}};
   ASSERT_EQ(execute(get_leader(), change).status, CommandStatus::committed);
   run_for(8s);
-  restore_feeders(17s);
+  restore_feeders(30s);
   EXPECT_THAT(loading_feeder, is_open());
   EXPECT_THAT(get_outcome().message, HasSubstr("its next step is held"));
 }
@@ -684,13 +699,81 @@ TEST_F(Restorations, TableReducesItsHeadroomWhileClosedLoadStillLowersTheFrequen
   EXPECT_LT(get_headroom_mw(), 0.5 * quiet_headroom_mw);
 }
 
+TEST_F(Restorations, StepWaitsAfterALossThatEndsNoRestoration) {
+  enable_steps();
+  for (const bool is_reported : {true, false}) {
+    const std::vector<FeederId> feeders = shed_manually();
+    ASSERT_THAT(execute(get_leader(), RestoreFeeders{}).feeders, Not(IsEmpty()));
+    run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
+    const TimePoint activation_time =
+        get_history().find_newest_table()->image.header.activation_time;
+    if (is_reported) {
+      event = {.id = {0, 1},
+               .detected_at = get_now(),
+               .table = get_history().find_active_table(get_now())->image.id};
+      event.is_disarmed = true;
+      send_to_controllers(get_detector(event.id), EventNotice{event});
+    } else {
+      grid.trip_element(0);
+    }
+    execute_orders_for(activation_time + 1s - get_now());
+    EXPECT_THAT(feeders, Each(is_open())) << is_reported;
+    if (is_reported) {
+      execute_orders_for(12s);
+      EXPECT_EQ(get_outcome().state, CommandState::completed);
+    }
+  }
+}
+
+TEST_F(Restorations, RestartResumesNoStepsThatAnEarlyManualShedHasStopped) {
+  const std::vector<FeederId> feeders = start_waiting_restoration();
+  execute_orders_for(3s);
+  ASSERT_THAT(shed_manually(), Not(IsEmpty()));
+  report_frequency(50);
+  restart_controllers_after(0s);
+  execute_orders_for(8s);
+  EXPECT_THAT(feeders, Each(is_open()));
+}
+
+TEST_F(Restorations, StepsStayInProgressAcrossARestart) {
+  start_waiting_restoration();
+  execute_orders_for(18s);
+  for (int restart_index = 0; restart_index < 4; ++restart_index) {
+    restart_controllers_after(500ms);
+    ASSERT_EQ(get_outcome().state, CommandState::in_progress);
+  }
+}
+
+TEST_F(Restorations, StepsOutlastABriefSilenceOfTheirSubstations) {
+  const std::vector<FeederId> feeders = start_waiting_restoration();
+  silent_substations = list_zone_substations(0);
+  silent_substations.erase(get_substation(feeders.front()).index);
+  execute_orders_for(6s);
+  silent_substations.clear();
+  execute_orders_for(30s);
+  grid.set_feeder_closed(feeders.front(), true);
+  execute_orders_for(restoration_life - 30s);
+  report_frequency(50);
+  execute_orders_for(15s);
+  EXPECT_THAT(feeders, Each(Not(is_open())));
+}
+
+TEST_F(Restorations, FeederThatClosesLateStaysAvailable) {
+  enable_steps();
+  const FeederId feeder = shed_manually().front();
+  execute(get_leader(), RestoreFeeders{});
+  run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
+  run_for(timing::table_period + 200ms);
+  const auto details = decode_stored_details(*get_history().find_newest_table());
+  ASSERT_THAT(details.reclosing_feeders, Contains(feeder));
+  EXPECT_THAT(details.unavailable_feeders, Not(Contains(feeder)));
+}
+
 TEST_F(Restorations, FrozenFrequencyMetersDoNotHideEarlierSteps) {
   enable_steps();
   const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{100, 0}).feeders;
   execute_orders_for(9s);
-  edit_sample = [](PointSample& sample) {
-    sample.value = sample.point.kind == PointKind::frequency ? 49.3F : sample.value;
-  };
+  report_frequency(49.3F);
   run_for(8s);
   execute(get_leader(), RestoreFeeders{});
   const auto count_closed_feeders = [&] {

@@ -226,13 +226,26 @@ bool is_undone_by_zone(const ControllerContext& context, const ShedDemand& deman
          });
 }
 
+bool has_reclosed_feeder(const ControllerContext& context, const ShedDemand& demand,
+                         TimePoint since) {
+  const auto has_reclosed = [&](FeederId feeder) {
+    return context.get_feeder_point(feeder).reclosed_at >= since;
+  };
+  return std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
+    return std::ranges::any_of(event->entry.feeders, has_reclosed) ||
+           std::ranges::any_of(event->makeup_feeders, has_reclosed);
+  });
+}
+
 void end_at_restoration(const ControllerContext& context, ShedDemand& demand) {
   for (const auto& [zone, restored_at] : context.state.get_orders().restorations) {
     const bool is_later =
         demand.action
             ? restored_at > demand.started_at
             : is_restoration_after(restored_at, demand.episode.back()->record.detected_at);
-    if (is_later && restored_at < demand.ends_at && is_undone_by_zone(context, demand, zone)) {
+    // The overload that deferred load is to relieve can hold the restoration.
+    if (is_later && restored_at < demand.ends_at && is_undone_by_zone(context, demand, zone) &&
+        (!demand.has_deferred_load() || has_reclosed_feeder(context, demand, restored_at))) {
       demand.ends_at = restored_at;
     }
   }

@@ -205,10 +205,13 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
       is_restoration_void(context_, command, registry_.get_latest_loss_time(now), now);
   // Feeders close once the tables from before the latest loss are out of use.
   const std::optional<TimePoint> deferred_at = restorations_.find_deferral_time(command.decided_at);
+  // A controller that has just started does not know yet whether steps remain.
+  const TimePoint started_at =
+      restorations_.is_stepped() ? context_.clock.get_start_time() : TimePoint{};
   const bool is_overdue =
       command.outcome.state != CommandState::in_progress ||
       now >= std::max(command.decided_at + timing::table_life,
-                      deferred_at.value_or(TimePoint{}) + 2 * timing::table_period) +
+                      deferred_at.value_or(started_at) + 2 * timing::table_period) +
                  3 * timing::table_period;
   CommandOutcome outcome{.actual_mw = command.outcome.actual_mw,
                          .operated_feeders = command.outcome.operated_feeders};

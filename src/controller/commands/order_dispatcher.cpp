@@ -16,6 +16,8 @@ constexpr Duration trip_follower_delay = 600ms;
 /// ended, and there is time for three rounds.
 constexpr Duration close_order_lead = 850ms;
 constexpr Duration close_follower_delay = 450ms;
+/// A step must have closed by the next snapshot, even without the leader.
+constexpr Duration step_follower_delay = 150ms;
 /// A close order that is delayed or replayed beyond this time is void.
 constexpr Duration close_order_life = 1s;
 
@@ -110,7 +112,10 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
         table->image.header.activation_time +
         (restorations_.is_stepped() ? timing::arrival_bound : -close_order_lead);
     is_expedited_ = is_expedited_ || (now < due_at && due_at < now + ticks::slow);
-    return now >= due_at && has_started(due_at, close_follower_delay, now);
+    return now >= due_at &&
+           has_started(due_at,
+                       restorations_.is_stepped() ? step_follower_delay : close_follower_delay,
+                       now);
   };
   // This runs on every tick until a table is due, and listing the feeders takes milliseconds.
   const History& history = context_.get_history();

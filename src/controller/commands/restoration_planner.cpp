@@ -105,12 +105,29 @@ void RestorationPlanner::update_unconfirmed_feeders() {
   });
 }
 
-bool RestorationPlanner::is_held_by_manual_shed(TimePoint issued_at) const {
+bool RestorationPlanner::is_held_by_manual_shed(TimePoint issued_at,
+                                                TimePoint snapshot_time) const {
   const bool is_limited = !is_grid_intact_ || deferrals_.contains(issued_at);
   // A restart loses deferrals_. A restoration of one step has closed within two periods.
-  const TimePoint since = is_limited ? issued_at : issued_at + 2 * timing::table_period;
+  const TimePoint first_step_end = issued_at + 2 * timing::table_period;
+  const TimePoint since = is_limited || snapshot_time > first_step_end ? issued_at : first_step_end;
   return (is_limited || is_stepped()) &&
          has_manual_shed_since(context_.get_history(), since, get_end_time(issued_at));
+}
+
+bool RestorationPlanner::has_unarmed_loss_since(const TableId& table) const {
+  for (std::uint32_t unit = 0; unit < context_.model.generators.size(); ++unit) {
+    const PointRecord& point = *context_.telemetry.find_point({PointKind::generator, unit});
+    if (!point.is_closed && point.opened_at > table.snapshot_time &&
+        point.opened_at < table.snapshot_time + timing::table_life) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(
+      registry_.get_log().find_events_since(table.snapshot_time - timing::settling_time),
+      [&](const EventRecord& event) {
+        return event.is_disarmed && event.detected_at < table.snapshot_time + timing::table_life;
+      });
 }
 
 void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
@@ -142,7 +159,7 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   is_grid_intact_ = !has_lost_element(model, context_.get_history(), before, has_unstored_loss);
   for (const auto& [issued_at, feeders] : restorations) {
     std::vector<FeederId> selected = unite_feeders(snapshot.reclosing_feeders, feeders);
-    if (is_held_by_manual_shed(issued_at)) {
+    if (is_held_by_manual_shed(issued_at, snapshot.time)) {
       violations_[issued_at] = "it would undo the relief of a later manual shed";
       continue;
     }
@@ -202,14 +219,18 @@ void RestorationPlanner::limit_to_pickup_step(const std::vector<FeederId>* plann
   std::erase_if(deferrals_, [&](const auto& item) {
     return std::chrono::abs(snapshot.time - item.second.deferred_at) > restoration_life;
   });
-  std::map<TimePoint, std::size_t> deferred_counts;
-  for (const FeederId feeder : subtract_feeders(candidates, snapshot.reclosing_feeders)) {
-    ++deferred_counts[*context_.state.get_ledger().get_entries().at(feeder).restoration_at];
+  std::map<TimePoint, std::size_t> pending_counts;
+  const auto pending = list_pending_feeders(snapshot.time);
+  for (const TimePoint issued_at : std::views::values(pending)) {
+    ++pending_counts[issued_at];
   }
-  for (const auto& [issued_at, count] : deferred_counts) {
+  for (const FeederId feeder : subtract_feeders(candidates, snapshot.reclosing_feeders)) {
+    const TimePoint issued_at =
+        *context_.state.get_ledger().get_entries().at(feeder).restoration_at;
     Deferral& deferral = deferrals_[issued_at];
-    if (count < deferral.min_feeder_count) {
-      deferral = {count, snapshot.time};
+    if (const std::size_t count = pending_counts[issued_at];
+        std::exchange(deferral.pending_count, count) > count) {
+      deferral.progressed_at = snapshot.time;
     }
     deferral.deferred_at = snapshot.time;
   }
@@ -224,7 +245,7 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
   add_shed_state(context_, registry_, snapshot);
   select_reclosing_feeders(snapshot);
   // A feeder that was due to close may have closed unseen, and may close at any time or never. So
-  // its load is counted, and it is not armed.
+  // its load is counted, and it is not armed unless a step lists it again.
   update_unconfirmed_feeders();
   // After the time has been set back, no measurement can be later than an earlier listing.
   std::erase_if(unconfirmed_, [&](const auto& entry) {
@@ -241,7 +262,8 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
     snapshot.feeders[feeder].is_trusted = false;
   }
   for (const FeederId feeder : unconfirmed) {
-    snapshot.feeders[feeder].is_sheddable = false;
+    snapshot.feeders[feeder].is_sheddable &=
+        is_stepped() && std::ranges::binary_search(snapshot.reclosing_feeders, feeder);
   }
   for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
     PointState& state = snapshot.feeders[feeder];
@@ -260,7 +282,8 @@ std::vector<RestorationPlanner::Reclose> RestorationPlanner::list_armed_recloses
   }
   const History& history = context_.get_history();
   for (const TablePointer& table : {history.find_active_table(now), history.find_newest_table()}) {
-    if (!table || table->image.id.snapshot_time <= registry_.get_latest_loss_time(now)) {
+    if (!table || table->image.id.snapshot_time <= registry_.get_latest_loss_time(now) ||
+        (is_stepped() && has_unarmed_loss_since(table->image.id))) {
       continue;
     }
     std::map<TimePoint, std::vector<FeederId>> feeders_by_restoration;
@@ -271,7 +294,7 @@ std::vector<RestorationPlanner::Reclose> RestorationPlanner::list_armed_recloses
       }
     }
     for (auto& [issued_at, feeders] : feeders_by_restoration) {
-      if (!is_held_by_manual_shed(issued_at)) {
+      if (!is_held_by_manual_shed(issued_at, table->image.id.snapshot_time)) {
         recloses.push_back({table, issued_at, std::move(feeders)});
       }
     }

@@ -66,8 +66,9 @@ class RestorationPlanner {
  private:
   /// The feeders of a restoration that wait for a later step.
   struct Deferral {
-    std::size_t min_feeder_count = SIZE_MAX;
-    /// When min_feeder_count last fell.
+    /// Includes those that cannot close at present.
+    std::size_t pending_count = SIZE_MAX;
+    /// When pending_count last fell.
     TimePoint progressed_at{};
     TimePoint deferred_at{};
   };
@@ -75,7 +76,9 @@ class RestorationPlanner {
   /// The feeders that are ordered to close and do not show closed, with the time of that order.
   std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
   bool are_earlier_tables_unused(TimePoint now) const;
-  bool is_held_by_manual_shed(TimePoint issued_at) const;
+  bool is_held_by_manual_shed(TimePoint issued_at, TimePoint snapshot_time) const;
+  /// Whether a loss that ends no restoration can have used the margin of the table's step.
+  bool has_unarmed_loss_since(const TableId& table) const;
   void select_reclosing_feeders(GridSnapshot& snapshot);
   void limit_to_pickup_step(const std::vector<FeederId>* planned_step, GridSnapshot& snapshot);
   /// Brings unconfirmed_ up to date with the committed tables and the telemetry.

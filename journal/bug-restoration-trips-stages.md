@@ -11,6 +11,7 @@ that its table does not grant the same headroom to an event. Close orders leave 
 A restoration lasts while it makes progress, and `rasctl` waits for it.
 
 While an element is out, each step is checked against the ratings as well as the whole, and one that fails holds the restoration. `StepThatOverloadsABranchIsHeldAlthoughTheWholeWouldRelieveIt` tests that.
+It showed that the command stayed in progress with no reason: the review of the table took the held step for a deferred one. A review now defers nothing.
 
 **Measured** on real daemons with the mock plant: a shed of 215 MW closed 52 MW first and then 3 to 14 MW at a time, with a nadir of 49.26 Hz.
 

@@ -671,7 +671,7 @@ TEST_F(Restorations, StepThatOverloadsABranchIsHeldAlthoughTheWholeWouldRelieveI
   const ChangeModel change{0, encode_model(rated), "test", {settings.revision, settings.settings}};
   ASSERT_EQ(execute(get_leader(), change).status, CommandStatus::committed);
   run_for(8s);
-  restore_feeders(30s);
+  restore_feeders(17s);
   EXPECT_THAT(loading_feeder, is_open());
   EXPECT_THAT(get_outcome().message, HasSubstr("its next step is held"));
 }

@@ -144,7 +144,6 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
       restorations[issued_at].push_back(feeder);
     }
   }
-  violations_.clear();
   is_grid_intact_ = false;
   if (restorations.empty() || !are_earlier_tables_unused(snapshot.time)) {
     return;
@@ -216,6 +215,9 @@ void RestorationPlanner::limit_to_pickup_step(const std::vector<FeederId>* plann
       return;
     }
   }
+  if (planned_step != nullptr) {
+    return;
+  }
   std::erase_if(deferrals_, [&](const auto& item) {
     return std::chrono::abs(snapshot.time - item.second.deferred_at) > restoration_life;
   });
@@ -243,6 +245,10 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
   estimator_.record_loads(snapshot);
   infer_silent_recloses(context_.model, snapshot);
   add_shed_state(context_, registry_, snapshot);
+  // A review does not select a held step again, so it keeps the reason.
+  if (planned_step == nullptr) {
+    violations_.clear();
+  }
   select_reclosing_feeders(snapshot);
   // A feeder that was due to close may have closed unseen, and may close at any time or never. So
   // its load is counted, and it is not armed unless a step lists it again.

@@ -219,6 +219,13 @@ TEST(ReplicatedState, EventOnTheLocalDefaultKeepsTheOneThatTheFieldHeld) {
   }
 }
 
+TEST(ReplicatedState, EventOnALocalDefaultThatIsNotStoredGetsNoTargetsOfAnother) {
+  ReplicatedState state = make_state();
+  state.apply_command(RecordTrips{{{{0, 1}, start_time + 9s, make_default(5s).table.image.id}}});
+  EXPECT_FALSE(state.get_history().events.at(0)->entry.is_known);
+  EXPECT_THAT(state.get_history().events.at(0)->entry.feeders, IsEmpty());
+}
+
 TEST(ReplicatedState, ReplacedDefaultsEvictNoVersion) {
   ReplicatedState state = make_state({.recent_table_count = 4, .recent_table_bytes = 0});
   commit_tables(state, 1, 4);

@@ -4,7 +4,9 @@
 
 #include <fstream>
 
+#include "admin/provisioning/inventory.hpp"
 #include "grid/change/model_merge.hpp"
+#include "grid/detector_sites.hpp"
 #include "grid/grid_file.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -133,6 +135,33 @@ TEST_F(ModelRequestTest, ACaseAloneDiscardsNoSingleContingency) {
   model = derived;
   write_changed_case("100 1 100 0", "100 0 100 0");
   EXPECT_THAT([&] { make_request(); }, ThrowsMessage<InputError>(HasSubstr("--contingencies")));
+}
+
+TEST_F(ModelRequestTest, ARegisterKeepsTheWatchedEndsOfLines) {
+  bool keeps_far_end = false;
+  for (Contingency& contingency : model.contingencies) {
+    if (const auto far_site = std::exchange(contingency.remote_detector_site, std::nullopt)) {
+      keeps_far_end = !keeps_far_end;
+      contingency.detector_site = keeps_far_end ? *far_site : contingency.detector_site;
+    }
+  }
+  model = merge_model(model, model);
+  files.contingencies_file = write_file(
+      "list.csv", get_contingency_register().export_csv(model, make_default_settings(model)));
+  EXPECT_EQ(format_grid(make_request().successor), format_grid(model));
+}
+
+TEST_F(ModelRequestTest, OnlyAnInventoryAddsASiteAtTheOtherEndOfALine) {
+  const std::string inventory = format_inventory_template(model);
+  std::uint32_t site = 0;
+  while (!try_remove_detector_site(model, site)) {
+    ASSERT_LT(++site, model.detector_sites.size());
+  }
+  files.contingencies_file = write_file(
+      "list.csv", get_contingency_register().export_csv(model, make_default_settings(model)));
+  EXPECT_EQ(make_request().successor.detector_sites, model.detector_sites);
+  files.inventory_file = write_file("inventory.toml", inventory);
+  EXPECT_GT(list_remote_sites(make_request().successor).size(), list_remote_sites(model).size());
 }
 
 TEST_F(ModelRequestTest, ACaseKeepsRenamedZones) {

@@ -136,6 +136,19 @@ TEST_F(Registers, AcceptsOneBayNameAtTwoSubstations) {
   EXPECT_EQ(NameIndex::index_feeders(grid).resolve_argument("north end/F1"), 0);
 }
 
+TEST_F(Registers, RefusesDigitsThatAreOneElementsIdAndAnothersName) {
+  grid.feeders[0].name = "21";
+  grid.feeders[1].name = "1";
+  grid.feeders[2].name = "500";
+  const NameIndex feeders = NameIndex::index_feeders(grid);
+  EXPECT_THAT([&] { feeders.resolve_argument("21"); }, throws_input_error("'id:21' or 'name:21'"));
+  EXPECT_THAT([&] { feeders.resolve_argument("id:500"); }, throws_input_error("does not exist"));
+  EXPECT_EQ(feeders.resolve_argument("id:21"), 21);
+  EXPECT_EQ(feeders.resolve_argument("name:21"), 0);
+  EXPECT_EQ(feeders.resolve_argument("1"), 1);
+  EXPECT_EQ(feeders.resolve_argument("500"), 2);
+}
+
 TEST_F(Registers, FindsANameThatTheCasePadsWithSpaces) {
   grid.substations[1].name = " South   ";
   EXPECT_THAT(NameIndex("substation", grid.substations).find_ids("south"), testing::ElementsAre(1));

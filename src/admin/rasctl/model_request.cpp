@@ -4,6 +4,7 @@
 #include "admin/rasctl/grid_replacement.hpp"
 #include "arming/model_conversion.hpp"
 #include "grid/change/model_merge.hpp"
+#include "grid/detector_sites.hpp"
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/retirement.hpp"
@@ -75,6 +76,40 @@ void apply_listed_exemptions(const GridModel& successor, const IdMap& ids, const
   }
 }
 
+/// A register or a case gives each line a site at both ends, whether or not relays are wired there.
+/// A line of wired keeps its ends instead. With has_inventory, it may gain a new site that no added
+/// contingency has, since the inventory can list such a site for no other purpose.
+void keep_watched_ends(const GridModel& wired, bool has_inventory, GridModel& proposed) {
+  const IdMaps ids = match_models(wired, proposed);
+  const auto is_wired = [&](ContingencyId index) {
+    const ContingencyId id = ids.contingencies[index];
+    return id < wired.contingencies.size() && !wired.contingencies[id].is_retired;
+  };
+  for (ContingencyId index = 0; index < proposed.contingencies.size(); ++index) {
+    Contingency& line = proposed.contingencies[index];
+    if (!line.remote_detector_site || !is_wired(index)) {
+      continue;
+    }
+    const Contingency& wired_line = wired.contingencies[ids.contingencies[index]];
+    std::uint32_t& remote_site = *line.remote_detector_site;
+    if (ids.substations[proposed.detector_sites[remote_site]] ==
+        wired.detector_sites[wired_line.detector_site]) {
+      std::swap(line.detector_site, remote_site);
+    }
+    const bool may_gain_site =
+        has_inventory && ids.detector_sites[remote_site] >= wired.detector_sites.size() &&
+        std::ranges::all_of(list_site_contingencies(proposed, remote_site), is_wired);
+    if (!wired_line.remote_detector_site && !may_gain_site) {
+      line.remote_detector_site.reset();
+    }
+  }
+  for (auto site = static_cast<std::uint32_t>(proposed.detector_sites.size()); site-- > 0;) {
+    if (list_site_contingencies(proposed, site).empty()) {
+      try_remove_detector_site(proposed, site);
+    }
+  }
+}
+
 void refuse_added_nodes(const GridModel& current, const GridModel& successor) {
   const std::vector<NodeId> known = list_active_field_nodes(current);
   for (const NodeId node : list_active_field_nodes(successor)) {
@@ -98,9 +133,14 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
   }
   // The groups refer to IDs, which a contingency list has only after the merge.
   const std::vector<ContingencyGroup> groups = std::exchange(current.groups, {});
-  const auto [proposed, listed_settings] = load_scheme(files, current);
+  auto [proposed, listed_settings] = load_scheme(files, current);
   if (!files.grid_file.empty()) {
     check_grid_replacement(current, proposed, files);
+  }
+  const bool is_json = is_json_grid(files.grid_file);
+  if (!files.contingencies_file.empty() || (!files.grid_file.empty() && !is_json)) {
+    keep_watched_ends(is_json ? load_grid(files.grid_file) : current, !files.inventory_file.empty(),
+                      proposed);
   }
   GridModel successor = merge_model(current, proposed);
   // A MATPOWER case has no groups of its own.

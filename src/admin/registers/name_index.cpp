@@ -30,15 +30,29 @@ std::vector<std::uint32_t> NameIndex::find_ids(std::string_view name) const {
 }
 
 std::uint32_t NameIndex::resolve_argument(std::string_view text) const {
+  const auto remove_prefix = [&](std::string_view prefix) {
+    const bool has_prefix = text.starts_with(prefix) && find_ids(text).empty();
+    text.remove_prefix(has_prefix ? prefix.size() : 0);
+    return has_prefix;
+  };
+  const bool is_name = remove_prefix("name:");
+  const bool is_id = !is_name && remove_prefix("id:");
+  const std::vector<std::uint32_t> ids = is_id ? std::vector<std::uint32_t>{} : find_ids(text);
   std::uint32_t id = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
-  if (!text.empty() && end == text.end()) {
-    if (error != std::errc{} || id >= size_) {
+  if (!is_name && !text.empty() && end == text.end()) {
+    if (error == std::errc{} && id < size_) {
+      if (!ids.empty() && ids != std::vector{id}) {
+        throw InputError(
+            "{0} is the ID of one {1} and the name of another; write 'id:{0}' or 'name:{0}'", text,
+            kind_);
+      }
+      return id;
+    }
+    if (ids.empty()) {
       throw InputError("{} {} does not exist; the IDs are 0 to {}", kind_, text, size_ - 1);
     }
-    return id;
   }
-  const std::vector<std::uint32_t> ids = find_ids(text);
   if (ids.size() > 1 && !scope_column_.empty()) {
     throw InputError("more than one {0} has the name '{1}'; write its {2} first, as in 'NAME/{1}'",
                      kind_, text, scope_column_);

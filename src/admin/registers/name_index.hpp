@@ -32,7 +32,8 @@ class NameIndex {
   /// A retired element is found only if no other has its name.
   std::vector<std::uint32_t> find_ids(std::string_view name) const;
 
-  /// For a command's argument: digits are an ID, and anything else a name. Throws InputError.
+  /// For a command's argument: an ID or a name. Digits that could be either need the prefix "id:"
+  /// or "name:". Throws InputError.
   std::uint32_t resolve_argument(std::string_view text) const;
   /// The element that a cell names. Throws InputError.
   std::uint32_t resolve_cell(const CsvTable& table, const CsvRow& row,

@@ -118,9 +118,8 @@ Version History::get_newest_version() const {
 }
 
 TablePointer History::find_default_table(const EventRecord& report) const {
-  if (TablePointer named =
-          report.table.version == default_version ? find_table(report.table) : nullptr) {
-    return named;
+  if (report.table.version == default_version && report.table != TableId{}) {
+    return find_table(report.table);
   }
   const auto is_earlier_default = [&](const StoredTable& table) {
     return table.image.id.version == default_version &&

@@ -52,8 +52,7 @@ struct History {
   /// Version 0 is the current local default.
   TablePointer find_version(Version version) const;
   TablePointer find_newest_table() const;
-  /// The local default that the report names, or else the one in force at its detection. Never
-  /// null.
+  /// The local default that the report names. If it names none, the one in force at its detection.
   TablePointer find_default_table(const EventRecord& report) const;
   /// The newest table whose activation time has passed. It may have outlived timing::table_life.
   TablePointer find_active_table(TimePoint now) const;

@@ -61,7 +61,7 @@ class MatpowerImportTest : public testing::Test {
 };
 
 TEST_F(MatpowerImportTest, ReadsTheNetwork) {
-  const auto [model, notes] = import_text(sample_case);
+  const auto [model, notes, has_derived_zones] = import_text(sample_case);
   ASSERT_EQ(model.substations.size(), 4);
   EXPECT_EQ(model.substations[0].name, "Bus 10 North; 1");
   EXPECT_EQ(model.substations[1].name, "Bus 200 O'Neill 100%");
@@ -88,7 +88,7 @@ TEST_F(MatpowerImportTest, KeepsEachBusLoadAndBalancesTheDispatch) {
 }
 
 TEST_F(MatpowerImportTest, LeavesOutBranchesThatSplitTheGrid) {
-  const auto [model, notes] = import_text(sample_case);
+  const auto [model, notes, has_derived_zones] = import_text(sample_case);
   EXPECT_THAT(notes, Contains(HasSubstr("only 5 elements")));
   std::set<std::uint32_t> lines;
   for (const Contingency& contingency : model.contingencies) {
@@ -100,7 +100,7 @@ TEST_F(MatpowerImportTest, LeavesOutBranchesThatSplitTheGrid) {
 }
 
 TEST_F(MatpowerImportTest, KeepsRatingsAndUnitsByDefault) {
-  const auto [model, notes] = import_text(sample_case);
+  const auto [model, notes, has_derived_zones] = import_text(sample_case);
   EXPECT_EQ(model.branches[0].emergency_rating_mw, 20);
   EXPECT_EQ(model.branches[2].emergency_rating_mw, 0);
   EXPECT_EQ(std::ranges::count(model.generators, true, &Generator::is_interconnector), 0);
@@ -110,7 +110,8 @@ TEST_F(MatpowerImportTest, KeepsRatingsAndUnitsByDefault) {
 }
 
 TEST_F(MatpowerImportTest, AppliesAndListsTheOverrides) {
-  const auto [model, notes] = import_text(sample_case, {.overrides = {60, {2}, true}});
+  const auto [model, notes, has_derived_zones] =
+      import_text(sample_case, {.overrides = {60, {2}, true}});
   EXPECT_GT(model.branches[0].emergency_rating_mw, 20);
   EXPECT_THAT(notes, Contains(HasSubstr("O'Neill 100%): 20 becomes ")));
   EXPECT_EQ(model.contingencies[0].kind, ContingencyKind::interconnector);
@@ -137,7 +138,7 @@ TEST_F(MatpowerImportTest, IgnoresPlaceholderRatings) {
 }
 
 TEST_F(MatpowerImportTest, BalancesADeficitWithinTheUnitsCapacities) {
-  const auto [model, notes] = import_text(edit_sample("  200  45", "  200  5"));
+  const auto [model, notes, has_derived_zones] = import_text(edit_sample("  200  45", "  200  5"));
   EXPECT_NEAR(model.generators[0].output_mw, 80, 1e-9);
   EXPECT_NEAR(model.generators[1].output_mw, 40, 1e-9);
   EXPECT_THAT(notes, Contains(HasSubstr("O'Neill 100%): 5.0 MW becomes 40.0")));

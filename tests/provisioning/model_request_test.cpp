@@ -172,6 +172,22 @@ TEST_F(ModelRequestTest, ACaseKeepsRenamedZones) {
   EXPECT_EQ(convert_grid_to_json(make_request().successor), convert_grid_to_json(model));
 }
 
+TEST_F(ModelRequestTest, ACaseWithoutZonesKeepsThoseInService) {
+  commission_from_case();
+  std::swap(model.substations[0].zone, model.substations[1].zone);
+  EXPECT_EQ(convert_grid_to_json(make_request().successor), convert_grid_to_json(model));
+
+  std::string text(triangle_case);
+  text.insert(text.rfind(']'), "; 3 4 0 0.1 0 200 0 0 0 0 1");
+  text.insert(text.find(']'), "; 4 1 1 0 0 0 1 1 0 220 1 1.1 0.9");
+  write_file("case.m", text);
+  files.contingencies_file = write_file(
+      "list.csv", get_contingency_register().export_csv(model, make_default_settings(model)));
+  const GridModel successor = make_request().successor;
+  EXPECT_EQ(successor.zones.size(), model.zones.size());
+  EXPECT_EQ(successor.substations.at(3).zone, model.substations[model.buses[2].substation].zone);
+}
+
 TEST_F(ModelRequestTest, ARegisterKeepsTheValuesOfTheColumnsThatItOmits) {
   commission_from_case();
   model.feeders = {{"Mill", model.feeders.front().bus, 90, false, 2},

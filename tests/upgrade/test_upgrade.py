@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import tarfile
 import time
 from pathlib import Path
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 from cluster_support import BIN_DIRECTORY, wait_until
 from field_equipment import FEEDER_MW, IMPORT_MW
+from known_bugs import check_known_bug, known_bug
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S, Deployment
 from upgrade_grid import CONTROLLER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, PROTECTED_FEEDER
 
@@ -151,6 +153,45 @@ def test_shed_feeders_are_restored_and_new_losses_are_shed_for(deployment, expec
         deployment.stop_nodes(CONTROLLERS)
         time.sleep(TABLE_EXPIRY_S)
         shed_for_loss(equipment, 0, CAUSE_DEFAULT)
+
+
+def is_local_opening_kept(deployment, expected, reverted_nodes):
+    """A crew closes and opens a shed feeder. The nodes then get the release's data again."""
+    feeder, substation = 0, "substation-1"
+    nodes_directory = deployment.root / "nodes"
+    backup = shutil.copytree(nodes_directory, deployment.directory / "backup")
+    state = {key: expected[key] for key in ("operation_counts", "open_feeders")}
+    with deployment.create_equipment(**state) as equipment:
+        wait_for_journal_trips(deployment, expected)
+        with equipment.lock:
+            equipment.trips.clear()
+        wait_for_new_table(deployment)
+        with equipment.lock:
+            equipment.trips[feeder] = None
+        wait_for_new_table(deployment)
+
+        stopped_nodes = sorted({*reverted_nodes, substation})
+        deployment.stop_nodes(stopped_nodes)
+        for node in stopped_nodes:
+            shutil.rmtree(nodes_directory / node / "data")
+            if node in reverted_nodes and (backup / node / "data").exists():
+                shutil.copytree(backup / node / "data", nodes_directory / node / "data")
+        deployment.start_nodes(stopped_nodes)
+        deployment.wait_until_armed()
+        wait_for_new_table(deployment)
+        command = [BIN_DIRECTORY / "rasctl", "--profile", deployment.profile_path, "restore"]
+        process = deployment.namespace.start_process([*command, "--all", "--interval-s", "0"])
+        assert process.wait() in (0, 1)
+        return feeder in equipment.trips
+
+
+def test_released_backup_closes_no_local_opening_at_a_replaced_substation(deployment, expected):
+    assert is_local_opening_kept(deployment, expected, CONTROLLERS)
+
+
+@known_bug("a rollback leaves no record of the time since the first upgrade")
+def test_second_upgrade_after_a_rollback_closes_no_local_opening(deployment, expected):
+    check_known_bug(is_local_opening_kept(deployment, expected, CONTROLLERS + FIELD_NODES))
 
 
 def test_a_loss_just_after_another_is_shed_for_within_one_feeder(deployment, expected):

@@ -188,6 +188,30 @@ void keep_feeder_values(const GridModel& current, const CsvTable* table, GridMod
   }
 }
 
+void keep_zones(const GridModel& current, GridModel& imported) {
+  const IdMap ids = match_models(current, imported).substations;
+  std::vector<std::optional<ZoneId>> zones(ids.size());
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    if (ids[index] < current.substations.size()) {
+      zones[index] = current.substations[ids[index]].zone;
+    }
+  }
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (const Branch& branch : imported.branches) {
+      auto& from_zone = zones[imported.buses[branch.from_bus].substation];
+      auto& to_zone = zones[imported.buses[branch.to_bus].substation];
+      if (from_zone.has_value() != to_zone.has_value()) {
+        from_zone = to_zone = from_zone ? from_zone : to_zone;
+        has_changed = true;
+      }
+    }
+  }
+  imported.zones = current.zones;
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    imported.substations[index].zone = zones[index].value_or(0);
+  }
+}
+
 void keep_commissioned_values(const GridModel& current, const std::string& case_file,
                               GridModel& imported) {
   // merge_model refuses another nominal frequency.

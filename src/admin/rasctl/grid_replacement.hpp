@@ -25,6 +25,9 @@ std::optional<std::uint64_t> find_deployed_revision(const std::string& grid_file
 /// column. table is the feeder register of proposed, or null.
 void keep_feeder_values(const GridModel& current, const CsvTable* table, GridModel& proposed);
 
+/// Gives imported the zones of current. A new substation joins the zone of a neighbour.
+void keep_zones(const GridModel& current, GridModel& imported);
+
 /// Replaces the values that the import of case_file has assumed with those of current, for the
 /// elements that both have. Throws InputError if the case contradicts one.
 void keep_commissioned_values(const GridModel& current, const std::string& case_file,

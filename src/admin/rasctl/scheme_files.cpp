@@ -97,6 +97,9 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
                                                               !files.contingencies_file.empty());
   GridModel grid = imported.model;
   if (!base.buses.empty() && !files.grid_file.empty() && !is_json_grid(files.grid_file)) {
+    if (imported.has_derived_zones) {
+      keep_zones(base, grid);
+    }
     keep_commissioned_values(base, files.grid_file, grid);
   }
   const double case_load_mw = get_total_load_mw(grid);

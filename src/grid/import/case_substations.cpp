@@ -100,6 +100,7 @@ std::vector<ZoneId> derive_zones(ImportedGrid& grid, const MatpowerCase& source,
       adjacency[groups.bus_islands[branch.to_bus]].push_back(groups.bus_islands[branch.from_bus]);
     }
     zones = partition_graph(adjacency, zone_count);
+    grid.has_derived_zones = true;
     for (ZoneId zone = 0; zone <= std::ranges::max(zones); ++zone) {
       model.zones.push_back({fmt::format("Z{}", zone)});
     }

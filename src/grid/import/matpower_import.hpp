@@ -41,6 +41,8 @@ struct ImportedGrid {
   GridModel model;
   /// Each kind of item that was changed, derived or ignored. Further lines list the items.
   std::vector<std::string> notes;
+  /// Whether the case has no zones, so that the model's are a partition of its topology.
+  bool has_derived_zones = false;
 };
 
 /// Throws InputError naming the file and line.

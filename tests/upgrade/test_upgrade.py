@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import subprocess
 import tarfile
 import time
 from pathlib import Path
@@ -180,8 +181,10 @@ def is_local_opening_kept(deployment, expected, reverted_nodes):
         deployment.wait_until_armed()
         wait_for_new_table(deployment)
         command = [BIN_DIRECTORY / "rasctl", "--profile", deployment.profile_path, "restore"]
-        process = deployment.namespace.start_process([*command, "--all", "--interval-s", "0"])
-        assert process.wait() in (0, 1)
+        process = deployment.namespace.start_process(
+            [*command, "--all", "--interval-s", "0"], stdout=subprocess.PIPE, text=True
+        )
+        assert re.search(r"Command \d+ (completed|failed)", process.communicate()[0])
         return feeder in equipment.trips
 
 

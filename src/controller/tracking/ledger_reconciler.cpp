@@ -25,14 +25,20 @@ bool may_have_tripped(const History& history, const TripRecord& trip) {
 }
 
 /// Whether the log ends long before started_at, as a backup does. The upgrade from release 0.1 does
-/// not count: its journals have no openings, so the ledger is the only record.
-bool has_gap_before(const History& history, TimePoint started_at) {
+/// not count: its journals have no openings, so the ledger is the only record. A backup of 0.1
+/// does, and shows by the versions that the next table skips because the field has had them. The
+/// result is absent until that table is committed.
+std::optional<bool> has_gap_before(const History& history, TimePoint started_at) {
+  std::optional<Version> next_version;
   for (const auto& [id, table] : history.tables | std::views::reverse) {
     if (id.version != default_version && id.snapshot_time <= started_at) {
       // Only the tables of release 0.1 have no storm budget.
-      return started_at - id.snapshot_time > timing::table_period + max_position_gap &&
-             decode_common_section(table->image.common).value().storm != StormBudget{};
+      if (decode_common_section(table->image.common).value().storm == StormBudget{}) {
+        return next_version ? std::optional(*next_version > id.version + 1) : std::nullopt;
+      }
+      return started_at - id.snapshot_time > timing::table_period + max_position_gap;
     }
+    next_version = id.version;
   }
   return false;
 }
@@ -43,11 +49,11 @@ void LedgerReconciler::advance(TimePoint now) {
   if (outage_checks_.try_acquire(now)) {
     update_outages(now);
   }
-  if (!has_log_gap_ && context_.consensus.is_caught_up && context_.clock.is_confirmed()) {
-    has_log_gap_ = has_gap_before(context_.get_history(), context_.clock.get_start_time());
-  }
   if (!scans_.try_acquire(now)) {
     return;
+  }
+  if (!has_log_gap_ && context_.consensus.is_caught_up && context_.clock.is_confirmed()) {
+    has_log_gap_ = has_gap_before(context_.get_history(), context_.clock.get_start_time());
   }
   update_missed_commands();
   update_closed_feeders(now);

@@ -12,5 +12,6 @@ default's predicted shed, but it does not know which substations were degraded. 
 
 Subtracting MW would also be wrong in this run. The 20 MW relieve two branches, which stay at 103.9% with them and at 109.1% without. The table
 counts on two more feeders that the default did not open. On the next table, the same lines open 42 MW and leave 98.5%. A fix needs the location of the default's shed.
+The test of the excess therefore trips a unit instead, which overloads nothing: 114 MW open for an entry of 81.
 
 **Tests.** `Handover.TableCountsWhatTheLocalDefaultShedAfterItsSnapshot` and `LinesGetTheReliefThatTheLocalDefaultDidNotOpen`, expected to fail.

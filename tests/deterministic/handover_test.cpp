@@ -103,30 +103,31 @@ step = [
 
 // The first table after a partition has its snapshot before the loss at 17.03 s, for which the
 // local default sheds 73 MW. The table takes that loss to have shed only its own, smaller entry.
-SimulatedRun simulate_handover_from_default() {
-  return simulate_small_scenario(R"(
+SimulatedRun simulate_handover_from_default(std::string_view next_contingencies) {
+  return simulate_small_scenario(fmt::format(R"(
 duration_s = 24
 seed = 3
 step = [
-  {at_s = 0.5, action = "partition", nodes = ["controllers"], from = ["substations", "detectors"], one_way = true},
-  {at_s = 1, action = "trip", contingencies = [5]},
-  {at_s = 4, action = "close_by_hand"},
-  {at_s = 17.03, action = "trip", contingencies = [4]},
-  {at_s = 17.3, action = "heal"},
-  {at_s = 19.4, action = "trip", contingencies = [7, 8]},
-])");
+  {{at_s = 0.5, action = "partition", nodes = ["controllers"], from = ["substations", "detectors"], one_way = true}},
+  {{at_s = 1, action = "trip", contingencies = [5]}},
+  {{at_s = 4, action = "close_by_hand"}},
+  {{at_s = 17.03, action = "trip", contingencies = [4]}},
+  {{at_s = 17.3, action = "heal"}},
+  {{at_s = 19.4, action = "trip", contingencies = [{}]}},
+])",
+                                             next_contingencies));
 }
 
 TEST(Handover, LinesGetTheReliefThatTheLocalDefaultDidNotOpen) {
-  SimulatedRun run = simulate_handover_from_default();
+  SimulatedRun run = simulate_handover_from_default("7, 8");
   const double loading_percent = run.records["physics"].at(1).at("max_loading_percent");
   EXPECT_KNOWN_BUG(loading_percent <= 100);
 }
 
 TEST(Handover, TableCountsWhatTheLocalDefaultShedAfterItsSnapshot) {
-  SimulatedRun run = simulate_handover_from_default();
+  SimulatedRun run = simulate_handover_from_default("3");
   const auto& episodes = run.records["episodes"];
-  ASSERT_EQ(episodes.back().at("event_ids").size(), 3);
+  ASSERT_EQ(episodes.back().at("event_ids").size(), 2);
   const double entry_mw = episodes.back().at("entry_mw");
   const double table_mw = sum_shed_mw(run, "table") - episodes[0].at("tripped_mw").get<double>();
   constexpr double max_feeder_mw = 30;

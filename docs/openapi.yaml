@@ -86,7 +86,7 @@ paths:
         | `reset` | `{reason}`: events were missed, so read the state again |
 
         A client that resumes gets every event after its ID, or a `reset`. The reason is `gap` if
-        this controller no longer holds them or has caught up without them, and `other_stream` if the ID is from another
+        this controller no longer holds them, has caught up without them or has replaced an announced event's ID, and `other_stream` if the ID is from another
         controller or from before a restart. Functional tests appear too; their IDs contain `test`.
       parameters:
         - {name: Last-Event-ID, in: header, schema: {type: string}}

@@ -20,5 +20,7 @@ Each is now a counted excuse with a bound in MW. `ExcuseTest` has a case for eac
 | broad 285 | Jammed targets opened on a stage's repeated command, about 30 ms before the leader planned their replacement. | `BreakerThatOpensAfterOneSecondAddsNothingToTheShed` |
 | focused 97000048 | A breaker test restarted the leader's wait for steady flows. | `BreakerTestDoesNotDelayTheReliefOfAnOverload` |
 | focused 97000101 | The local default had opened most of the next event's targets, and no controller ran. | `TableCountsWhatTheLocalDefaultShedAfterItsSnapshot` |
+| broad 139 | A needed make-up for a second loss, whose report a partition delayed by 2 s. | `AuditAcceptsAMakeupForASecondLossThatIsReportedLate` |
+| focused 89 | A substation got the report with the newer table only after its hold. | `VersionIsTheSameIfEveryCopyOfThePreferredReportIsLost` |
 | broad 95000093 | An event arrived after the entries around it were [final](bug-late-event-splits-episode.md). | `LateEventJoinsTheFinalEpisodeThatItOverlaps` |
 | focused 85 | A line opened with too little power to count as a loss, and its relays reported 2.9 MW. Nothing tripped. The audit accepts that only within 1 s of another loss. | `AuditAcceptsTheEventOfAnElementThatOpensJustBelowItsPickup` |

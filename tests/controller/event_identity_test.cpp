@@ -43,6 +43,26 @@ TEST_P(MisdatedReport, IsStoredOnceWithItsCorrectedTime) {
 
 INSTANTIATE_TEST_SUITE_P(ClockErrors, MisdatedReport, Values<Duration>(-37s, 1s, 1h));
 
+TEST_F(EventIdentity, StreamIsResetOnlyIfAnAnnouncedIdIsReplaced) {
+  run_for(2s);
+  for (Node& node : nodes) {
+    node.record.feed_gap_count = 0;
+  }
+  const EventRecord stored{{0, 1}, get_now(), get_history().find_active_table(get_now())->image.id};
+  EventRecord replaced = stored;
+  replaced.id.sequence = 7;
+  for (const EventRecord& report : {replaced, stored}) {
+    for (Node& node : nodes) {
+      node.is_cut_from_field = report == replaced && &node == &nodes[get_leader()];
+    }
+    send_to_controllers(get_detector(report.id), EventNotice{report});
+  }
+  run_for(EventRegistry::horizon + 2s);
+  ASSERT_NE(get_history().find_event(stored.id), nullptr);
+  EXPECT_EQ(nodes[get_follower()].record.feed_gap_count, 1);
+  EXPECT_EQ(nodes[get_leader()].record.feed_gap_count, 0);
+}
+
 TEST_F(EventIdentity, ContingencyThatIsAddedAfterARestoreHasItsLostEventsCovered) {
   send_detector_heartbeats({get_now(), get_history().get_newest_version() + 100});
   run_for(6s);

@@ -176,6 +176,19 @@ TEST(KnownBug, MakeupForAnUnreportedSecondLossIsNotStoredUnderTheFirst) {
   EXPECT_KNOWN_BUG(run.records["episodes"].at(0).at("makeup_feeders").empty());
 }
 
+// The same, but the report of the second loss arrives after the make-up.
+TEST(KnownBug, AuditAcceptsAMakeupForASecondLossThatIsReportedLate) {
+  EXPECT_KNOWN_BUG(count_violations("P5 upper bound", R"(
+duration_s = 14
+step = [
+  {at_s = 3.07, action = "trip", contingencies = [1]},
+  {at_s = 4, action = "close_by_hand"},
+  {at_s = 8.4, action = "partition", nodes = "detectors"},
+  {at_s = 8.5, action = "trip", contingencies = [1]},
+  {at_s = 12, action = "heal"},
+])") == 0);
+}
+
 // A make-up may offset load that closed after the table's snapshot. The last event has a later
 // table.
 TEST(NeededMakeup, AuditAcceptsAMakeupForLoadThatClosedBeforeALaterTable) {

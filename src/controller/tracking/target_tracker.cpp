@@ -109,12 +109,20 @@ void TargetTracker::synchronize_events(TimePoint now) {
   }
   has_unknown_entry_ = false;
   const auto& known_events = registry_.get_events();
+  bool has_replaced_id = false;
   std::erase_if(events_, [&](const auto& event) {
     // The log can give an uncommitted event's ID to another loss.
     const auto known = known_events.find(event.first);
-    return known == known_events.end() ||
-           !is_same_loss(known->second.record, event.second.progress.record);
+    const EventRecord& record = event.second.progress.record;
+    if (known != known_events.end() && is_same_loss(known->second.record, record)) {
+      return false;
+    }
+    has_replaced_id |= registry_.resolve_id(record) != event.first;
+    return true;
   });
+  if (has_replaced_id) {
+    context_.outbox.feed.emplace_back(FeedGap{});
+  }
   const EventLog& log = registry_.get_log();
   const auto track_event = [&](const EventRecord& record) {
     // Beyond the horizon the registry forgets the events that decide the entry.

@@ -7,7 +7,10 @@ that the first model had out of service, it left 118%.
 
 **Cause.** The reserve and the ratings are checked only while an element is out, and only a stored event showed these two kinds of outage.
 
-**Fix.** If a feeder to restore has no known load, its event can be missing too, so every contingency counts as having had one. In both reruns the feeders stayed open.
+**Fix.** If a shed feeder has no stored trip, its event can be missing too, so every contingency counts as having had one. In both reruns the feeders stayed open.
+
+**Regression.** The first version took a load of 0 MW for a missing trip, as an independent tester of the fixes (a model) found.
+`StoredTripOfAnUnloadedFeederMakesNoIdleSupplyLost` keeps that case.
 
 **Cost.** Such a restoration is also checked if a monitored unit is idle for another reason.
 

@@ -74,6 +74,25 @@ TEST_F(IdleSupplyTest, IdleSupplyCountsAsLostIfTheHistoryLacksAnEvent) {
   EXPECT_TRUE(is_element_lost(true));
 }
 
+TEST_F(IdleSupplyTest, StoredTripOfAnUnloadedFeederMakesNoIdleSupplyLost) {
+  edit_sample = [](PointSample& sample) {
+    if (sample.point.kind == PointKind::generator ||
+        sample.point == PointId{PointKind::feeder, 0}) {
+      sample.value = 0;
+    }
+  };
+  run_for(3s);
+  grid.set_feeder_closed(0, false);
+  const TripRecord trip{
+      0, std::nullopt, default_version, TripCause::underfrequency, TripOutcome::tripped, get_now(),
+      0};
+  send_to_controllers(get_substation(0), Confirmation{{}, {trip}, get_now()});
+  execute_orders_for(5s);
+  ASSERT_EQ(execute(get_leader(), RestoreFeeders{}).status, CommandStatus::committed);
+  execute_orders_for(17s);
+  EXPECT_TRUE(grid.is_feeder_closed(0));
+}
+
 // The targets carried more than their nominal load. After a restore from a backup that precedes
 // their trips, the controllers see only that they are open.
 TEST_F(IdleSupplyTest, RecloseCheckKnowsTheLoadOfAShedThatTheBackupLacks) {

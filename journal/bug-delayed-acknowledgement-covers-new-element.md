@@ -10,6 +10,8 @@ acknowledgement covers.
 
 **Fix.** The acknowledgement keeps the time of its request. The action still has that of the decision.
 
+**Regression.** A tester of the fix (a model) saw that the delayed acknowledgement then replaced a later, valid one. The later one now stays.
+
 **Cost.** One appended member of a log entry. An alarm that is raised and acknowledged just after a controller's pause can need a second acknowledgement.
 
-**Test.** `Alarms.DelayedAcknowledgementDoesNotCoverALaterElement`.
+**Tests.** `DelayedAcknowledgement.*`.

@@ -37,23 +37,43 @@ TEST_F(Alarms, AcknowledgementSurvivesARollingRestart) {
   }
 }
 
-TEST_F(Alarms, DelayedAcknowledgementDoesNotCoverALaterElement) {
-  const std::uint32_t follower = get_follower();
-  silent_substations = {1, 2};
-  run_until([&] { return !get_alarm(follower).acknowledgement; });
-  silent_substations = {1, 2, 3};
-  run_for(1s);
-  ASSERT_EQ(get_alarm(follower).elements.size(), 2);
-  nodes[follower].is_cut_from_peers = true;
-  nodes[follower].controller->submit_request({"delayed", {"operator"}, AcknowledgeAlarm{key}},
-                                             get_now() - nodes[follower].controller->get_time(0s));
-  run_until([&] { return get_alarm(get_leader()).elements.size() == 3; });
-  nodes[follower].is_cut_from_peers = false;
-  run_for(5s);
-  ASSERT_EQ(nodes[follower].record.answers.at("delayed").status, CommandStatus::committed);
-  for (std::uint32_t index = 0; index < controller_count; ++index) {
-    EXPECT_FALSE(get_alarm(index).acknowledgement) << index;
+/// An acknowledgement waits at a follower that is cut off, while the alarm gains an element.
+class DelayedAcknowledgement : public Alarms {
+ protected:
+  void SetUp() override {
+    Alarms::SetUp();
+    follower = get_follower();
+    silent_substations = {1, 2};
+    run_until([&] { return !get_alarm(follower).acknowledgement; });
+    silent_substations = {1, 2, 3};
+    run_for(1s);
+    ASSERT_EQ(get_alarm(follower).elements.size(), 2);
+    nodes[follower].is_cut_from_peers = true;
+    nodes[follower].controller->submit_request(
+        {"delayed", {"operator"}, AcknowledgeAlarm{key}},
+        get_now() - nodes[follower].controller->get_time(0s));
+    run_until([&] { return get_alarm(get_leader()).elements.size() == 3; });
   }
+
+  void commit_and_expect(bool is_acknowledged) {
+    nodes[follower].is_cut_from_peers = false;
+    run_for(5s);
+    ASSERT_EQ(nodes[follower].record.answers.at("delayed").status, CommandStatus::committed);
+    for (std::uint32_t index = 0; index < controller_count; ++index) {
+      EXPECT_EQ(get_alarm(index).acknowledgement.has_value(), is_acknowledged) << index;
+    }
+  }
+
+  std::uint32_t follower = 0;
+};
+
+TEST_F(DelayedAcknowledgement, DoesNotCoverALaterElement) {
+  commit_and_expect(/*is_acknowledged=*/false);
+}
+
+TEST_F(DelayedAcknowledgement, DoesNotReplaceALaterOne) {
+  ASSERT_EQ(execute(get_leader(), AcknowledgeAlarm{key}).status, CommandStatus::committed);
+  commit_and_expect(/*is_acknowledged=*/true);
 }
 
 TEST_F(Alarms, ReconnectedControllerDoesNotTakeTheFieldForSilent) {

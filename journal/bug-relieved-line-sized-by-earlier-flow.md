@@ -8,6 +8,9 @@
 
 **Fix.** The change in the 400 ms after another element's event counts as real. A fall before or after that interval is still taken for a fault.
 
+**Regression,** found by another independent tester (a model). The recovery from the other element's fault was added to the flow from before
+that fault: 64 MW for 36.5. The result now lies between the flows before and after the interval.
+
 **Limit.** Within 500 ms of the other event, the earlier flow is kept. A fault that trips one element at once, and the line by backup
 protection, gives the same readings, and too little relief is the worse error.
 

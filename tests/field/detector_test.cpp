@@ -239,6 +239,14 @@ TEST_F(DefaultCascadeTest, AFaultThatIsScannedAfterAnEarlierEventDoesNotReduceTh
   EXPECT_EQ(trip(1).power_kw, 300'000);
 }
 
+TEST_F(DefaultCascadeTest, AFaultThatAnEarlierEventHasClearedDoesNotRaiseTheFlow) {
+  hold_flow(75, 100ms);
+  trip(0);
+  hold_flow(75, 100ms);
+  hold_flow(300, 460ms);
+  EXPECT_EQ(trip(1).power_kw, 300'000);
+}
+
 TEST_F(DefaultCascadeTest, ALineReportsTheFlowThatAShedHasJustLeft) {
   trip(0);
   hold_flow(300, 200ms);

@@ -388,7 +388,10 @@ std::optional<double> RelayChannel::find_pre_fault_mw(Duration now,
   // recent, one fault has probably caused both.
   const Duration shed_lag = timing::shed_delay + 250ms;
   if (other_loss_at && *other_loss_at + shed_lag <= settled_at) {
-    earlier_mw += get_flow_mw(*other_loss_at + shed_lag) - get_flow_mw(*other_loss_at);
+    // The change can include the recovery from a fault, which earlier_mw precedes.
+    const double later_mw = get_flow_mw(*other_loss_at + shed_lag);
+    earlier_mw = std::clamp(earlier_mw + later_mw - get_flow_mw(*other_loss_at),
+                            std::min(earlier_mw, later_mw), std::max(earlier_mw, later_mw));
   }
   return std::abs(earlier_mw) > std::abs(*before_mw) ? earlier_mw : *before_mw;
 }

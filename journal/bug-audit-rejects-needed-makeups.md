@@ -2,7 +2,9 @@
 
 **Found by** the deterministic simulator. A model that had not written the changes approved the form of each.
 
-Each is now a counted excuse with a bound in MW. `ExcuseTest` has a case for each, with and without its evidence.
+Each is now a counted excuse, and the sheds themselves are unchanged. `ExcuseTest` has a case for each, with and without its evidence.
+The excuses of P5 have bounds in MW; that of "P8 needed make-up" has none. For the last two rows the bound is all that the table left out, which can exceed
+what the overload needs. The last one would also hide a table that assumes too much power.
 
 | seeds | the make-up | what the audit missed |
 | --- | --- | --- |

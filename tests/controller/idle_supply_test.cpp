@@ -75,10 +75,16 @@ TEST_F(IdleSupplyTest, IdleSupplyCountsAsLostIfTheHistoryLacksAnEvent) {
 }
 
 TEST_F(IdleSupplyTest, StoredTripOfAnUnloadedFeederMakesNoIdleSupplyLost) {
-  edit_sample = [](PointSample& sample) {
-    if (sample.point.kind == PointKind::generator ||
-        sample.point == PointId{PointKind::feeder, 0}) {
+  // The monitored supplies are idle, and the other units have no reserve.
+  edit_sample = [&](PointSample& sample) {
+    if (sample.point == PointId{PointKind::feeder, 0}) {
       sample.value = 0;
+    } else if (sample.point.kind == PointKind::generator) {
+      const bool is_monitored = std::ranges::any_of(model.contingencies, [&](const auto& item) {
+        return item.kind != ContingencyKind::line && item.element == sample.point.index;
+      });
+      const double capacity_mw = model.generators[sample.point.index].capacity_mw;
+      sample.value = sample.value / 100 + static_cast<float>(is_monitored ? 0 : capacity_mw);
     }
   };
   run_for(3s);

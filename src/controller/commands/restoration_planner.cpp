@@ -148,11 +148,7 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   if (restorations.empty() || !are_earlier_tables_unused(snapshot.time)) {
     return;
   }
-  // After a restore from backup, the history can lack the event and the load of a shed feeder.
-  const bool has_unstored_loss = std::ranges::any_of(
-      restorations | std::views::values | std::views::join, [&](FeederId feeder) {
-        return !snapshot.feeders[feeder].is_closed && snapshot.feeders[feeder].max_mw == 0;
-      });
+  const bool has_unstored_loss = has_unstored_trip(context_.state, snapshot);
   const GridSnapshot before =
       open_idle_supplies(model, context_.get_history(), snapshot, has_unstored_loss);
   is_grid_intact_ = !has_lost_element(model, context_.get_history(), before, has_unstored_loss);

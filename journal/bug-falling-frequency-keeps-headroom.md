@@ -10,6 +10,7 @@
 With this change alone, the rerun shed 64 MW and held 49.37 Hz.
 
 **Failed attempt.** The first version went by the slope alone, which 10 mHz of noise in the meters could trigger.
+A fall from a steady frequency now counts only once it has reached 0.06 Hz, so the first test was given an earlier surplus.
 
 **Cost.** An event during such a fall sheds more.
 

@@ -7,6 +7,9 @@
 
 **Cause.** A least-squares fit of the flows decides whether such feeders have closed, and one gross error outweighed all other branches.
 
-**Fix.** The fit leaves out a flow that is over 15% of its rating away from anything that the silent feeders can explain. The rerun shed 16.5 MW and left 98%.
+**Fix.** The fit leaves out a flow that has moved against the direction of the reclose by over 15% of its rating. The rerun shed 16.5 MW and left 98%.
+
+**Regression.** The first version had that limit in both directions, and so ignored a reclose of 1.7 times the nominal load. An independent
+tester of the fixes (a model) found it, and `SilentRecloseOfMoreThanTheNominalLoadIsNoOutlier` keeps the case.
 
 **Test.** `Telemetry.OneBranchThatReadsZeroDoesNotDecideASilentReclose`, which failed for three branches without the fix.

@@ -72,6 +72,25 @@ TEST_F(Telemetry, OneBranchThatReadsZeroDoesNotDecideASilentReclose) {
   }
 }
 
+TEST_F(Telemetry, SilentRecloseOfMoreThanTheNominalLoadIsNoOutlier) {
+  run_for(4s);
+  const std::vector<PointState> closed_flows = snapshot.branches;
+  for (FeederId feeder = 0; model.get_feeder_substation(feeder) == 0; ++feeder) {
+    simulation.set_feeder_closed(feeder, false);
+  }
+  run_for(1s);
+  run_for(4s, silence(0));
+  // Only the branches that carry much of the load are measured, as around a load pocket.
+  for (std::size_t branch = 0; branch < model.branches.size(); ++branch) {
+    PointState& state = snapshot.branches[branch];
+    const float change_mw = closed_flows[branch].mw - state.mw;
+    state.is_trusted &= std::abs(change_mw) > 0.05 * model.branches[branch].emergency_rating_mw;
+    state.mw += 5 * change_mw;
+  }
+  infer_silent_recloses(model, snapshot);
+  EXPECT_TRUE(snapshot.feeders[0].is_closed);
+}
+
 TEST_F(Telemetry, SwitchingStaysInThePastWhenTheTimeIsSetBack) {
   simulation.set_feeder_closed(0, false);
   run_for(2s);

@@ -20,8 +20,8 @@ namespace {
 constexpr double min_step_share = 0.25;
 /// A smaller change of the flows, as the norm of its shares of their ratings, is model error.
 constexpr double min_flow_change = 0.03;
-/// A flow that differs from every candidate state's by more than this share of its rating is an
-/// outlier.
+/// A flow that has moved against the direction of a reclose by more than this share of its rating
+/// is an outlier. The other direction has no limit, since a cold load exceeds its nominal value.
 constexpr double max_flow_error = 0.15;
 /// Two measurements of a supply agree within this share of its capacity.
 constexpr double max_supply_error = 0.05;
@@ -344,8 +344,7 @@ void infer_silent_recloses(const GridModel& model, GridSnapshot& snapshot) {
       if (snapshot.branches[branch].is_trusted && rating_mw > 0) {
         const double change = (closed_mw[branch] - open_mw[branch]) / rating_mw;
         const double residual = (snapshot.branches[branch].mw - open_mw[branch]) / rating_mw;
-        if (std::abs(residual - change / 2) <=
-            std::abs(change) / 2 + undecided_mw / rating_mw + max_flow_error) {
+        if ((change < 0 ? residual : -residual) <= undecided_mw / rating_mw + max_flow_error) {
           projection += change * residual;
           norm += change * change;
         }

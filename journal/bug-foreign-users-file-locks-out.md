@@ -10,4 +10,6 @@ and stores one for each ID. The `deployment_id` would not do: the file does not 
 **Cost.** An appended member in two messages and in requests. An earlier build's list has no ID and still applies to any file.
 When a foreign file is replaced, the stored revocations apply again at the next poll, within about 100 ms.
 
+**Follow-up.** Another tester (a model) saw that credentials lacked the ID, so a leader with a foreign file refused all forwarded writes.
+
 **Test.** `test_file_of_another_deployment_revokes_and_reinstates_nobody` failed without the fix.

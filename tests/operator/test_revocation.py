@@ -131,9 +131,12 @@ def test_deployment_from_a_backup_can_add_a_user(cluster, authority, tmp_path):
 
 
 def test_file_of_another_deployment_revokes_and_reinstates_nobody(cluster, authority, tmp_path):
+    leader = cluster.read_api("/status")["leader"]
+    followers = [index for index in CONTROLLERS if index != leader]
+
     def wait_for_two_tables():
         def read_version():
-            return cluster.read_api("/status", controller=0)["active_table"]["version"]
+            return cluster.read_api("/status", followers[0])["active_table"]["version"]
 
         version = read_version()
         wait_until(lambda: read_version() > version + 1)
@@ -144,11 +147,12 @@ def test_file_of_another_deployment_revokes_and_reinstates_nobody(cluster, autho
     other = shutil.copytree(authority, tmp_path / "other")
     path = other / "authority/users.toml"
     path.write_text(re.sub("session_key.*", f'session_key = "{"0" * 64}"', path.read_text()))
-    other_token = change_user(cluster, other, [2], "reset", "admin")
+    other_token = change_user(cluster, other, [leader], "reset", "admin")
     wait_for_two_tables()
-    wait_for_role(cluster, cluster.description["token"], "engineer", [0, 1, 3, 4])
+    wait_for_role(cluster, cluster.description["token"], "engineer", followers)
+    cluster.check_rasctl("settings", "set", "gain_scale=1", "--controller", followers[0])
 
-    install_users(cluster, old_text, [2])
+    install_users(cluster, old_text, [leader])
     wait_for_role(cluster, cluster.description["token"], "engineer")
     wait_for_role(cluster, other_token, "none")
     wait_for_role(cluster, removed_token, "none")

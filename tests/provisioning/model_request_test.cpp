@@ -164,6 +164,22 @@ TEST_F(ModelRequestTest, OnlyAnInventoryAddsASiteAtTheOtherEndOfALine) {
   EXPECT_GT(list_remote_sites(make_request().successor).size(), list_remote_sites(model).size());
 }
 
+TEST_F(ModelRequestTest, AFeederThatAGridFileMovesKeepsItsExemptions) {
+  model.feeders[0].name = "Hospital";
+  model.feeders[0].is_protected = false;
+  Settings settings = make_default_settings(model);
+  set_membership(settings.protected_feeders, 0, true);
+  settings.inhibited_feeders = {0};
+  GridModel moved = model;
+  moved.feeders[0].bus = model.feeders.back().bus;
+  files.grid_file = write_file("grid.json", format_grid(moved));
+  const ModelRequest request = make_model_request(model, settings, files, false);
+  for (const char* const list : {"protected_feeders", "inhibited_feeders"}) {
+    EXPECT_THAT(request.body.at("settings").at(list).get<std::vector<std::size_t>>(),
+                Contains(model.feeders.size()));
+  }
+}
+
 TEST_F(ModelRequestTest, ACaseKeepsRenamedZones) {
   commission_from_case();
   for (Zone& zone : model.zones) {

@@ -6,8 +6,10 @@
 #include "admin/provisioning/deployment_users.hpp"
 #include "admin/provisioning/inventory.hpp"
 #include "admin/provisioning/key_rotation.hpp"
+#include "admin/provisioning/mapping_update.hpp"
 #include "base/files.hpp"
 #include "base/hex.hpp"
+#include "net/goose/standard_mapping.hpp"
 #include "net/goose/station_lan_file.hpp"
 #include "scheme/protocol/envelope.hpp"
 #include "scheme/protocol/table_fragments.hpp"
@@ -105,6 +107,20 @@ TEST_F(Provisioning, SubstationWithACopiedIdRefusesTheDataOfRenumberedFeeders) {
   EXPECT_THROW(claim_after_provisioning(), InputError);
   fs::resize_file(config.data_directory / "first_feeders.bin", 3);
   EXPECT_NO_THROW(claim_after_provisioning());
+}
+
+TEST_F(Provisioning, ReinstatedContingencyKeepsItsCommissionedMapping) {
+  const StationLanConfig standard = make_detector_lan_config(grid, 0, EthernetLink{"eth2"}, 3);
+  StationLanConfig mapping = standard;
+  RelayMapping& relay = mapping.subscriptions.front().relays.at(0);
+  relay.scale = -1;
+  grid.contingencies[relay.contingency].is_retired = true;
+  const StationLanConfig reduced = make_detector_lan_config(grid, 0, standard.link, 3);
+  mapping = update_detector_mapping(mapping, standard, reduced);
+  mapping = update_detector_mapping(mapping, reduced, standard);
+  EXPECT_KNOWN_BUG(std::ranges::any_of(mapping.subscriptions, [](const Subscription& block) {
+    return std::ranges::count(block.relays, -1, &RelayMapping::scale) > 0;
+  }));
 }
 
 TEST_F(Provisioning, EveryNodeLoadsWhatWasPlanned) {

@@ -70,6 +70,10 @@ std::string compute_credential_digest(const User& user) {
   return hash_token(fmt::format("{} {} {}", user.name, user.password_hash, user.token_hash));
 }
 
+std::string compute_file_id(const UsersFile& file) {
+  return compute_mac(file.session_key, "file_id").substr(0, 16);
+}
+
 void check_user_name(std::string_view name) {
   const auto is_allowed = [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '.' || character == '_' ||

@@ -43,6 +43,8 @@ struct UserSecrets {
 UserSecrets reset_secrets(User& user);
 /// Changes with the name, the password or the token, and reveals none of them.
 std::string compute_credential_digest(const User& user);
+/// The same for all revisions of one deployment's file. It reveals no secret.
+std::string compute_file_id(const UsersFile& file);
 /// Throws InputError unless the name has 1 to 64 letters, digits or characters of "._@-".
 void check_user_name(std::string_view name);
 

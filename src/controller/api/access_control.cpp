@@ -14,7 +14,8 @@ std::string make_cookie(const UsersFile& users, const User& user, const std::str
 }
 
 Credential make_credential(const UsersFile& users, const User& user) {
-  return {users.revision, compute_credential_digest(user), static_cast<std::uint8_t>(user.role)};
+  return {users.revision, compute_credential_digest(user), static_cast<std::uint8_t>(user.role),
+          compute_file_id(users)};
 }
 
 std::string remove_last_field(const std::string& text) {

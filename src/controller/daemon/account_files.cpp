@@ -3,7 +3,6 @@
 #include <condition_variable>
 #include <nlohmann/json.hpp>
 
-#include "admin/accounts/secrets.hpp"
 #include "admin/accounts/users_file.hpp"
 #include "base/codec.hpp"
 #include "base/errors.hpp"
@@ -20,7 +19,7 @@ constexpr Duration poll_interval = 100ms;
 AccountList load_configured_accounts(const std::filesystem::path& users_path) {
   try {
     const UsersFile file = load_users_file(users_path);
-    AccountList accounts{file.revision, {}, compute_mac(file.session_key, "file_id").substr(0, 16)};
+    AccountList accounts{file.revision, {}, compute_file_id(file)};
     for (const User& user : file.users) {
       accounts.roles[compute_credential_digest(user)] = static_cast<std::uint8_t>(user.role);
     }

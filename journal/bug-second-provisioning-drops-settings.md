@@ -11,3 +11,7 @@ A copy of the file in the data directory would have covered neither. The refusal
 **Cost.** One small snapshot.
 
 **Test.** `test_inhibits_of_the_first_register_outlast_a_provisioning_without_it` failed without the fix.
+
+**Regression.** Another tester (a model) saw that the snapshot then kept a default for the first provisioning's ratings. The leader now computes a new one
+if the stored default is a provisioned one other than its own. `LocalDefaults.OneOfAnEarlierProvisioningIsComputedAgainOnce` failed without that.
+A default that a leader has committed still needs a new settings revision, as before.

@@ -37,6 +37,26 @@ TEST_F(LocalDefaults, OneWithoutTheDataOfTheMakeupIsReplaced) {
   EXPECT_EQ(replacement.value_or(LocalDefault{}).common.inertia_kw_s_per_hz, inertia);
 }
 
+TEST_F(LocalDefaults, OneOfAnEarlierProvisioningIsComputedAgainOnce) {
+  const auto restart_and_get_default_id = [&] {
+    for (std::uint32_t index = 0; index < controller_count; ++index) {
+      start_controller(index);
+    }
+    run_until_armed();
+    run_for(5s);
+    return get_history().default_table->image.id;
+  };
+  snapshot_threshold_entries = 2;
+  const TableId first_id = restart_and_get_default_id();
+  ASSERT_EQ(first_id, provisioned_default->image.id);
+  StoredTable second = *provisioned_default;
+  ++second.image.id.digest_prefix;
+  provisioned_default = std::make_shared<const StoredTable>(second);
+  const TableId computed_id = restart_and_get_default_id();
+  EXPECT_GT(computed_id.snapshot_time, first_id.snapshot_time);
+  EXPECT_EQ(restart_and_get_default_id(), computed_id);
+}
+
 TEST_F(LocalDefaults, SubstationThatKeepsAnotherOneIsAlarmed) {
   run_until_armed();
   const auto report_default = [&](const TableId& held, int second_count) {

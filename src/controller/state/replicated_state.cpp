@@ -9,7 +9,9 @@ namespace ras {
 
 ReplicatedState::ReplicatedState(const GridModel& model, Settings initial_settings,
                                  TablePointer provisioned_default, const RetentionLimits& limits)
-    : model_(&model), limits_(limits) {
+    : model_(&model),
+      limits_(limits),
+      provisioned_default_id_(provisioned_default ? provisioned_default->image.id : TableId{}) {
   history_.default_table = std::move(provisioned_default);
   history_.settings.push_back(std::make_shared<const SettingsRevision>(
       SettingsRevision{.settings = std::move(initial_settings)}));

@@ -80,6 +80,8 @@ class ReplicatedState {
   const RetentionLimits& get_limits() const { return limits_; }
   const ShedLedger& get_ledger() const { return ledger_; }
   const StandingOrders& get_orders() const { return orders_; }
+  /// Of this controller's files, and no part of the state.
+  const TableId& get_provisioned_default_id() const { return provisioned_default_id_; }
   /// Increases with every change.
   std::uint64_t get_revision() const { return revision_; }
   /// A cache, and no part of the state.
@@ -133,6 +135,7 @@ class ReplicatedState {
   /// The one in force.
   const GridModel* model_;
   RetentionLimits limits_;
+  TableId provisioned_default_id_;
   History history_;
   ShedLedger ledger_;
   StandingOrders orders_;

@@ -333,7 +333,10 @@ void TableScheduler::start_default_table(TimePoint now) {
            table.image.header.event_sources == event_sources_ &&
            std::ranges::includes(table.image.header.substation_zones, substation_zones_);
   };
-  if (is_current(*history.default_table) &&
+  // That provisioning can have had other loads and ratings.
+  const bool is_from_other_provisioning = image.id.snapshot_time == TimePoint{} &&
+                                          image.id != context_.state.get_provisioned_default_id();
+  if (is_current(*history.default_table) && !is_from_other_provisioning &&
       (accepted_default_ == image.id || has_current_format())) {
     accepted_default_ = image.id;
     computed_default_.reset();

@@ -16,4 +16,7 @@ runs down, the make-up lasts for 90 s, and needs the entry less the remaining ou
 
 **Cost.** Other feeders replace the closed ones, so the event's trips add up to more than its entry. It needs a leader that has seen the reclose.
 
+**Open.** A run-down of 50 s was not detected in time, and reached a stage. A loss signal counts for only 10 s, so that a stuck one cannot turn a
+scheduled ramp into a loss. `LostPowerTest.ARunDownOfAMinuteIsALoss` is expected to fail.
+
 **Tests.** In `Makeup`: `LoadThatTheOverfrequencyRecloseHasClosedIsShedWhenTheSupplyHasGone` and `ReclosedLoadIsReplacedAtTheEndOfALongRunDown`.

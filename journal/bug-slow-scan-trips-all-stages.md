@@ -25,3 +25,4 @@ So a steep fall can still pass 51.5 Hz. The model shows that with a fast meter t
 **Cost.** The measured nadirs were up to 0.22 Hz lower. In the model, with stages of 6% of the load, they were up to 0.3 Hz lower, and one fell from 47.6 to 47.4 Hz.
 
 **Tests.** In `SlowMeterTest`: `StagesThatOneScanCrossesStopOnceTheDeficitIsCovered`, `WaitingStagesTripInTurnWhileTheFrequencyDoesNotRise` and `NoStageWaitsNearTheGeneratorsLimit`.
+`ASteepFallTripsOnlyTheStagesThatItNeeds` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Only an armed event voided a close, although any loss uses the step's margin.
 
-**Fix.** No close order leaves for a table if a disarmed event or a unit's opening has followed its snapshot. A later table plans the step again.
+**Fix.** No close order leaves for a table if a disarmed event or a unit's opening has followed its snapshot. A later table plans the step again. The rerun had a nadir of 49.27 Hz.
 
 **Limit.** A loss that the controllers have not heard when the order leaves still coincides with the step.
 

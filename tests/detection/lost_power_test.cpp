@@ -1,6 +1,7 @@
 // The power that a loss reports.
 
 #include "tests/detection/site_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -68,6 +69,14 @@ TEST_F(LostPowerTest, ARunDownAfterAShortPulseIsALoss) {
   publish_for({{value, 0}, {position, 0}, {power_element, 0}}, 1s);
   ASSERT_THAT(events, SizeIs(1));
   EXPECT_EQ(events[0].power_kw, 150'000);
+}
+
+TEST_F(LostPowerTest, ARunDownOfAMinuteIsALoss) {
+  publish_for({{loss_signal, 1}}, 1s);
+  for (int second = 1; second <= 40; ++second) {
+    publish_for({{value, 150 - 2.5 * second}}, 1s);
+  }
+  EXPECT_KNOWN_BUG(!events.empty());
 }
 
 TEST_F(LostPowerTest, ARestartWithinTheRunDownTimeIsNoSecondLoss) {

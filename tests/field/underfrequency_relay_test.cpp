@@ -184,6 +184,15 @@ TEST_F(SlowMeterTest, NoStageWaitsNearTheGeneratorsLimit) {
   EXPECT_THAT(trip_delays, testing::SizeIs(4));
 }
 
+TEST_F(SlowMeterTest, ASteepFallTripsOnlyTheStagesThatItNeeds) {
+  start_meter(1s);
+  // A fall of 1.4 Hz/s, which each stage reduces by 0.5 Hz/s: three are needed.
+  publish_scan(48.85);
+  publish_scan(47.45);
+  ASSERT_GE(trip_delays.size(), 3);
+  EXPECT_KNOWN_BUG(trip_delays.size() == 3);
+}
+
 TEST(UnderfrequencyRelay, SlowMeterWaitsForTheStagesOfOtherSubstations) {
   const std::vector<FeederConfig> feeders{{0, UnderfrequencyStage{48.4F, 200ms}}};
   UnderfrequencyRelay relay(feeders);

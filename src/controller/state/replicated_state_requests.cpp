@@ -187,7 +187,13 @@ void ReplicatedState::apply(const RemoveAcknowledgement& command, StateChanges& 
 void ReplicatedState::acknowledge_alarm(const AcknowledgeAlarm& command,
                                         const Attribution& attribution) {
   auto& acknowledgements = orders_.alarm_acknowledgements;
-  Attribution& stored = acknowledgements[command.alarm_key] = attribution;
+  Attribution& stored = acknowledgements[command.alarm_key];
+  // Another acknowledgement was requested and committed while this one waited.
+  if (command.requested_at && *command.requested_at < stored.time &&
+      stored.time <= attribution.time) {
+    return;
+  }
+  stored = attribution;
   stored.time = command.requested_at.value_or(attribution.time);
   orders_.acknowledged_elements.erase(command.alarm_key);
   if (command.elements) {

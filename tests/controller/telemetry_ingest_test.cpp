@@ -6,6 +6,20 @@
 namespace ras {
 namespace {
 
+/// Linux enables receive timestamps asynchronously for the host's first socket that requests them.
+/// Until then, a datagram is dated when it is read.
+bool is_dated_on_arrival(const Wan& wan, const OutgoingDatagram& datagram) {
+  UdpSocket({datagram.destination.address, 0}).send({&datagram, 1});
+  std::this_thread::sleep_for(5ms);
+  const TimePoint read_at = read_wall_clock();
+  bool is_dated = false;
+  ReceiveBatch buffers = Wan::make_batch(TrafficClass::telemetry);
+  wan.poll(
+      TrafficClass::telemetry, buffers,
+      [&](const Datagram& received) { is_dated = received.received_at < read_at; }, Planes::a);
+  return is_dated;
+}
+
 TEST(TelemetryIngest, BatchIsNotCompleteWhileEarlierDatagramsAreQueued) {
   // The process ID gives concurrent test runs different loopback addresses.
   const std::uint32_t address = make_address(127, 128, 0, 0) + static_cast<std::uint32_t>(getpid());
@@ -15,6 +29,9 @@ TEST(TelemetryIngest, BatchIsNotCompleteWhileEarlierDatagramsAreQueued) {
   Endpoint destination = listen[0];
   destination.port += static_cast<std::uint16_t>(TrafficClass::telemetry);
   const Bytes payload(8);
+  for (int attempt = 0; !is_dated_on_arrival(wan, {destination, payload}); ++attempt) {
+    ASSERT_LT(attempt, 2000);
+  }
   const std::vector<OutgoingDatagram> datagrams(20'000, {destination, payload});
   const std::size_t sent_count = UdpSocket({address, 0}).send(datagrams);
   ASSERT_GT(sent_count, 0);

@@ -72,6 +72,10 @@ TEST_F(DelayedAcknowledgement, DoesNotCoverALaterElement) {
 }
 
 TEST_F(DelayedAcknowledgement, DoesNotReplaceALaterOne) {
+  // An acknowledgement covers an element only on the controllers that list it already.
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    run_until([&] { return get_alarm(index).elements.size() == 3; });
+  }
   ASSERT_EQ(execute(get_leader(), AcknowledgeAlarm{key}).status, CommandStatus::committed);
   commit_and_expect(/*is_acknowledged=*/true);
 }

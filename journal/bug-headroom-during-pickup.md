@@ -6,9 +6,9 @@
 
 **Cause.** The slope limits the headroom only after a recent loss, and a close counted as one only until the slope showed it.
 
-**Fix.** For 20 s after any feeder's reclose, a predicted drop of over 0.1 Hz counts as a recent loss. The rerun shed 60 MW, with a nadir of 49.31 Hz.
+**Fix.** [Any fall](bug-falling-frequency-keeps-headroom.md) now limits the headroom.
 
-**Cost.** A loss in that time sheds more, and the local default of such a table has no headroom.
+**Removed.** Counting a predicted drop as a loss for 20 s after any reclose also worked, with 60 MW and 49.31 Hz, but added nothing to that.
 
 **Not a bug.** Another tester saw a loss 3 s after a restoration shed in full, on a mock with a fixed frequency. A responding plant needs that:
 3 s after a step of 49 MW it was at 49.45 Hz, a loss of 261 MW shed 265 MW, and the nadir was 49.27 Hz.

@@ -7,6 +7,6 @@
 **Cause.** A listed feeder with no confirmed position was never armed, and the followers' orders left only 65 ms before that snapshot.
 
 **Fix.** A feeder that the step lists again is armed last, as at its first listing. If it stays open, its counted load is absent, which equals a shed.
-The followers join in after 150 ms instead of 450. The rerun with a dead leader shed 17.7 MW, and left 97%.
+The followers join in after 150 ms instead of 450, but need a leader to confirm their state, so a step waits for an election. The rerun with a dead leader shed 17.7 MW, and left 97%.
 
 **Test.** `Restorations.FeederThatClosesLateStaysAvailable`.

@@ -193,6 +193,46 @@ TEST_F(SlowMeterTest, ASteepFallTripsOnlyTheStagesThatItNeeds) {
   EXPECT_KNOWN_BUG(trip_delays.size() == 3);
 }
 
+/// Each of four stages reduces the rate of fall by stage_hz_per_s. The resolution is 10 mHz.
+double simulate_nadir_hz(double initial_hz, Duration scan_interval, double stage_hz_per_s,
+                         const std::function<double(Duration)>& get_fall_hz_per_s) {
+  const std::vector<FeederConfig> feeders{{0, UnderfrequencyStage{48.8F, 200ms}},
+                                          {1, UnderfrequencyStage{48.6F, 200ms}},
+                                          {2, UnderfrequencyStage{48.4F, 200ms}},
+                                          {3, UnderfrequencyStage{48.2F, 200ms}}};
+  UnderfrequencyRelay relay(feeders);
+  double frequency_hz = initial_hz;
+  double nadir_hz = initial_hz;
+  double relief_hz_per_s = 0;
+  PointSample sample{.point = {PointKind::frequency, 0}};
+  for (Duration now{}; now < 10s; now += 10ms) {
+    if (now % scan_interval == 0us) {
+      sample.value = static_cast<float>(std::round(100 * frequency_hz) / 100);
+      sample.measured_at = TimePoint(now + 1s);
+    }
+    relay.observe(sample, now);
+    relief_hz_per_s += stage_hz_per_s * static_cast<double>(relay.take_due_feeders(now).size());
+    frequency_hz -= 0.01 * (get_fall_hz_per_s(now) - relief_hz_per_s);
+    nadir_hz = std::min(nadir_hz, frequency_hz);
+  }
+  return nadir_hz;
+}
+
+TEST(UnderfrequencyRelay, WaitingStagesStopAContinuingFallAboveTheGeneratorsLimit) {
+  for (int phase_index = 0; phase_index < 9; ++phase_index) {
+    EXPECT_GT(
+        simulate_nadir_hz(50 + 0.1 * phase_index, 1s, 0.4, [](Duration /*now*/) { return 0.9; }),
+        47.5)
+        << phase_index;
+  }
+}
+
+TEST(UnderfrequencyRelay, FastMeterThatCrossesTheFirstStageSlowlyDelaysNoStage) {
+  EXPECT_GT(
+      simulate_nadir_hz(48.82, 200ms, 0.25, [](Duration now) { return now < 2700ms ? 0.01 : 0.9; }),
+      48.1);
+}
+
 TEST(UnderfrequencyRelay, SlowMeterWaitsForTheStagesOfOtherSubstations) {
   const std::vector<FeederConfig> feeders{{0, UnderfrequencyStage{48.4F, 200ms}}};
   UnderfrequencyRelay relay(feeders);

@@ -11,8 +11,6 @@ namespace {
 
 /// A frequency transducer's filter has passed a change of the slope by then.
 constexpr Duration max_transducer_lag = 700ms;
-/// Closed load has taken the frequency to its nadir by then, even from the peak of a surplus.
-constexpr Duration max_fall_time = 20s;
 /// Earlier steps and losses no longer matter once the frequency stays within this drop.
 constexpr double max_settled_drop_hz = 0.1;
 
@@ -27,15 +25,6 @@ std::optional<TimePoint> find_frequency_change_time(const ControllerContext& con
     }
   }
   return changed_at;
-}
-
-bool has_recent_reclose(const ControllerContext& context, TimePoint now) {
-  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
-    if (context.get_feeder_point(feeder).reclosed_at > now - max_fall_time) {
-      return true;
-    }
-  }
-  return false;
 }
 
 void add_pickup(TimePoint time, double load_mw, const GridModel& model, GridSnapshot& snapshot) {
@@ -76,12 +65,6 @@ void add_recent_pickup(const ControllerContext& context,
     }
   }
   add_pickup(snapshot.time, unseen_mw, context.model, snapshot);
-  // A close that the slope shows still uses headroom until the frequency has stopped falling.
-  if (!snapshot.has_recent_loss && snapshot.frequency_trend &&
-      has_recent_reclose(context, snapshot.time)) {
-    const auto max_drop_hz = predict_max_drop_hz(context.model, snapshot);
-    snapshot.has_recent_loss = !max_drop_hz || *max_drop_hz > max_settled_drop_hz;
-  }
 }
 
 std::vector<FeederId> select_pickup_step(const ControllerContext& context,

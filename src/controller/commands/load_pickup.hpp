@@ -7,7 +7,7 @@
 
 namespace ras {
 
-/// Adds to the snapshot, as a recent loss, the reclosed load whose nadir is yet to come.
+/// Adds to the snapshot, as a recent loss, the reclosed load that its frequency cannot show yet.
 /// possible_closes has the latest time at which each of its feeders can have closed unseen, and
 /// load_mw is by feeder. With is_step_pending, meters that have not moved since a close may be
 /// frozen, and do not show it.

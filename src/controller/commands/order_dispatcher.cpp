@@ -16,7 +16,7 @@ constexpr Duration trip_follower_delay = 600ms;
 /// ended, and there is time for three rounds.
 constexpr Duration close_order_lead = 850ms;
 constexpr Duration close_follower_delay = 450ms;
-/// A step must have closed by the next snapshot, even without the leader.
+/// A step must have closed by the next snapshot, even if the leader cannot reach its substation.
 constexpr Duration step_follower_delay = 150ms;
 /// A close order that is delayed or replayed beyond this time is void.
 constexpr Duration close_order_life = 1s;

@@ -30,8 +30,10 @@ constexpr Duration typical_stage_delay = 300ms;
 constexpr double typical_stage_spacing_hz = 0.2;
 /// A longer time between two values is taken for a deadband.
 constexpr Duration max_scan_interval = 1s;
-/// No stage waits this far below the first, since generators are about to disconnect.
+/// Generators disconnect this far below the first stage. No stage waits if the latest rate of fall
+/// reaches that within release_lead.
 constexpr float max_waiting_depth_hz = 1.3F;
+constexpr Duration release_lead = 500ms;
 
 bool is_retransmission(const PointSample& sample, const PointSample& previous) {
   return sample.value == previous.value && sample.measured_at == previous.measured_at &&
@@ -76,21 +78,25 @@ void UnderfrequencyRelay::update_excursion(const PointSample& frequency,
   const Duration interval =
       std::min(now - std::exchange(value_changed_at_, now), max_scan_interval);
   if (excursion_ && previous.is_valid && interval > 0us) {
-    excursion_->max_scan_interval = std::max(excursion_->max_scan_interval, interval);
-    excursion_->max_fall_hz_per_s = std::max(
-        excursion_->max_fall_hz_per_s, (previous.value - frequency.value) / to_seconds(interval));
+    excursion_->min_scan_interval =
+        std::min(excursion_->min_scan_interval.value_or(interval), interval);
+    excursion_->latest_fall_hz_per_s =
+        std::max(0.0, (previous.value - frequency.value) / to_seconds(interval));
+    excursion_->max_fall_hz_per_s =
+        std::max(excursion_->max_fall_hz_per_s, excursion_->latest_fall_hz_per_s);
   }
 }
 
 std::optional<Duration> UnderfrequencyRelay::find_slow_scan_interval() const {
-  return excursion_ && excursion_->max_scan_interval > typical_stage_delay
-             ? std::optional(excursion_->max_scan_interval)
+  return excursion_ && excursion_->min_scan_interval > typical_stage_delay
+             ? excursion_->min_scan_interval
              : std::nullopt;
 }
 
 Duration UnderfrequencyRelay::compute_release_time(float stage_hz) const {
   const auto interval = find_slow_scan_interval();
-  if (!interval || previous_.value < get_grid_first_stage_hz() - max_waiting_depth_hz) {
+  if (!interval || previous_.value - excursion_->latest_fall_hz_per_s * to_seconds(release_lead) <
+                       get_grid_first_stage_hz() - max_waiting_depth_hz) {
     return Duration::min();
   }
   const double immediate_hz =

@@ -54,7 +54,8 @@ class UnderfrequencyRelay {
   struct Excursion {
     Duration started_at{};
     /// Between two different values.
-    Duration max_scan_interval{};
+    std::optional<Duration> min_scan_interval;
+    double latest_fall_hz_per_s = 0;
     double max_fall_hz_per_s = 0;
   };
 

@@ -19,4 +19,6 @@ runs down, the make-up lasts for 90 s, and needs the entry less the remaining ou
 **Open.** A run-down of 50 s was not detected in time, and reached a stage. A loss signal counts for only 10 s, so that a stuck one cannot turn a
 scheduled ramp into a loss. `LostPowerTest.ARunDownOfAMinuteIsALoss` is expected to fail.
 
-**Tests.** In `Makeup`: `LoadThatTheOverfrequencyRecloseHasClosedIsShedWhenTheSupplyHasGone` and `ReclosedLoadIsReplacedAtTheEndOfALongRunDown`.
+A second tester (a model) showed that a further loss or a restoration request ends the replacement early. `RunDownMakeup` has an expected failure for each.
+
+**Tests.** `LoadThatTheOverfrequencyRecloseHasClosedIsShedWhenTheSupplyHasGone` and `ReclosedLoadIsReplacedAtTheEndOfALongRunDown`.

@@ -482,36 +482,67 @@ TEST_F(Makeup, LoadThatTheOverfrequencyRecloseHasClosedIsShedWhenTheSupplyHasGon
   expect_entry_shed();
 }
 
-TEST_F(Makeup, ReclosedLoadIsReplacedAtTheEndOfALongRunDown) {
-  const PointId meter{PointKind::generator, model.contingencies[largest].element};
-  const float initial_mw = grid.measure_point(meter).value;
-  float output_share = 0.8F;
-  float frequency_hz = 50.8F;
-  edit_sample = [&](PointSample& sample) {
-    if (sample.point == meter) {
-      sample.is_closed = true;
-      sample.value = output_share * initial_mw;
-    } else if (sample.point.kind == PointKind::frequency) {
-      sample.value = frequency_hz;
-    }
-  };
-  shed_for(largest, static_cast<std::int32_t>(1000 * initial_mw));
-  const auto run_down_to = [&](float share) {
-    while (output_share > share) {
-      output_share -= 0.01F;
+/// The supply has run down to 45%, and the over-frequency reclose has closed a third of its entry.
+class RunDownMakeup : public Makeup {
+ protected:
+  void SetUp() override {
+    Makeup::SetUp();
+    const PointId meter{PointKind::generator, model.contingencies[largest].element};
+    const float initial_mw = grid.measure_point(meter).value;
+    edit_sample = [this, meter, initial_mw](PointSample& sample) {
+      if (sample.point == meter) {
+        sample.is_closed = true;
+        sample.value = output_share_ * initial_mw;
+      } else if (sample.point.kind == PointKind::frequency) {
+        sample.value = frequency_hz_;
+      }
+    };
+    shed_for(largest, static_cast<std::int32_t>(1000 * initial_mw));
+    run_down_to(0.7F);
+    reclose_on_overfrequency(std::span(entry).first(entry.size() / 3));
+    run_down_to(0.6F);
+    frequency_hz_ = 49.9F;
+    run_down_to(0.45F);
+  }
+
+  void run_down_to(float share) {
+    while (output_share_ > share) {
+      output_share_ -= 0.01F;
       execute_orders_for(250ms);
     }
-  };
-  run_down_to(0.7F);
-  reclose_on_overfrequency(std::span(entry).first(entry.size() / 3));
-  run_down_to(0.6F);
-  frequency_hz = 49.9F;
-  run_down_to(0.45F);
+  }
+
+ private:
+  float output_share_ = 0.8F;
+  float frequency_hz_ = 50.8F;
+};
+
+TEST_F(RunDownMakeup, ReclosedLoadIsReplacedAtTheEndOfALongRunDown) {
   EXPECT_THAT(ordered_feeders, IsEmpty());
   run_down_to(0.005F);
   execute_orders_for(2s);
   expect_entry_shed();
   EXPECT_FALSE(has_alarm(0, alarm_names::breaker_failed));
+}
+
+TEST_F(RunDownMakeup, ReclosedLoadThatASecondLossOpensCountsOnce) {
+  targets.clear();
+  shed_for(find_large_contingency(1));
+  ASSERT_NE(event.id.contingency, largest);
+  ASSERT_THAT(targets, Contains(AnyOfArray(entry)));
+  run_down_to(0.005F);
+  execute_orders_for(2s);
+  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
+}
+
+TEST_F(RunDownMakeup, RestorationThatClosesNothingDoesNotEndIt) {
+  const double open_mw = shed_mw;
+  const CommandResult result = execute(get_leader(), RestoreFeeders{});
+  ASSERT_EQ(result.status, CommandStatus::committed);
+  jammed_feeders = {result.feeders.begin(), result.feeders.end()};
+  run_down_to(0.005F);
+  execute_orders_for(2s);
+  EXPECT_KNOWN_BUG(shed_mw > open_mw);
 }
 
 TEST_F(Makeup, ReclosedLoadIsNotReplacedWhileTheFrequencyIsHigh) {

@@ -769,6 +769,27 @@ TEST_F(Restorations, FeederThatClosesLateStaysAvailable) {
   EXPECT_THAT(details.unavailable_feeders, Not(Contains(feeder)));
 }
 
+TEST_F(Restorations, RestartWithFrozenFrequencyMetersForgetsNoStep) {
+  enable_steps();
+  const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{200, 0}).feeders;
+  execute_orders_for(9s);
+  report_frequency(49.8F);
+  run_for(8s);
+  const auto sum_closed_mw = [&] {
+    double closed_mw = 0;
+    for (const FeederId feeder : feeders) {
+      closed_mw += grid.get_feeder_load_mw(feeder);
+    }
+    return closed_mw;
+  };
+  ASSERT_EQ(restore_feeders(6s).state, CommandState::in_progress);
+  const double first_step_mw = sum_closed_mw();
+  ASSERT_GT(first_step_mw, 0);
+  restart_controllers_after(0s);
+  execute_orders_for(2s);
+  EXPECT_KNOWN_BUG(sum_closed_mw() < 1.5 * first_step_mw);
+}
+
 TEST_F(Restorations, FrozenFrequencyMetersDoNotHideEarlierSteps) {
   enable_steps();
   const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{100, 0}).feeders;

@@ -63,7 +63,9 @@ bool is_reclosed_automatically(const ControllerContext& context, const ShedDeman
 
 bool is_frequency_low(const ControllerContext& context, SubstationId substation) {
   const PointRecord& meter = *context.telemetry.find_point({PointKind::frequency, substation});
-  return !meter.fault && meter.value < context.model.frequency.nominal_hz;
+  // A smaller drop is within normal regulation, and shows no deficit.
+  constexpr double min_drop_hz = 0.05;
+  return !meter.fault && meter.value < context.model.frequency.nominal_hz - min_drop_hz;
 }
 
 /// Whether a breaker has closed again at a time that a crew or an operator can have chosen.
@@ -101,7 +103,7 @@ ShedAccount compute_shed_account(const ControllerContext& context, const ShedDem
     if (was_surplus && is_frequency_low(context, point.substation)) {
       continue;
     }
-    if (is_reclosed_automatically(context, demand, point, command)) {
+    if (!was_surplus && is_reclosed_automatically(context, demand, point, command)) {
       (now < command.expires_at ? account.pending_feeders : account.failed_feeders)
           .push_back(feeder);
       continue;

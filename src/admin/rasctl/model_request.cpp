@@ -100,7 +100,10 @@ void keep_moved_exemptions(const GridModel& current, const GridModel& successor,
 /// A register or a case gives each line a site at both ends, whether or not relays are wired there.
 /// A line of wired keeps its ends instead. With has_inventory, it may gain a new site that no added
 /// contingency has, since the inventory can list such a site for no other purpose.
-void keep_watched_ends(const GridModel& wired, bool has_inventory, GridModel& proposed) {
+/// No line loses an end that it has in current.
+void keep_watched_ends(const GridModel& wired, const GridModel& current, bool has_inventory,
+                       GridModel& proposed) {
+  const IdMap current_ids = match_models(current, proposed).contingencies;
   const IdMaps ids = match_models(wired, proposed);
   const auto is_wired = [&](ContingencyId index) {
     const ContingencyId id = ids.contingencies[index];
@@ -120,7 +123,10 @@ void keep_watched_ends(const GridModel& wired, bool has_inventory, GridModel& pr
     const bool may_gain_site =
         has_inventory && ids.detector_sites[remote_site] >= wired.detector_sites.size() &&
         std::ranges::all_of(list_site_contingencies(proposed, remote_site), is_wired);
-    if (!wired_line.remote_detector_site && !may_gain_site) {
+    const bool has_end_in_service =
+        current_ids[index] < current.contingencies.size() &&
+        current.contingencies[current_ids[index]].remote_detector_site.has_value();
+    if (!wired_line.remote_detector_site && !has_end_in_service && !may_gain_site) {
       line.remote_detector_site.reset();
     }
   }
@@ -160,8 +166,8 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
   }
   const bool is_json = is_json_grid(files.grid_file);
   if (!files.contingencies_file.empty() || (!files.grid_file.empty() && !is_json)) {
-    keep_watched_ends(is_json ? load_grid(files.grid_file) : current, !files.inventory_file.empty(),
-                      proposed);
+    keep_watched_ends(is_json ? load_grid(files.grid_file) : current, current,
+                      !files.inventory_file.empty(), proposed);
   }
   GridModel successor = merge_model(current, proposed);
   // A MATPOWER case has no groups of its own.

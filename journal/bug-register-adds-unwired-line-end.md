@@ -10,3 +10,6 @@ element. An opening at the far end shed nothing, and left the other circuit at 1
 **Cost.** To wire an end at an existing site, edit the exported model.
 
 **Tests.** `ModelRequestTest.ARegisterKeepsTheWatchedEndsOfLines` and `OnlyAnInventoryAddsASiteAtTheOtherEndOfALine` failed without the fix.
+
+**Regression.** A tester of the fix (a model) committed the grid file and register of the first provisioning again, and a line lost its far end, which the file
+lacked. An end in service now stays too: `ARegisterWithAGridFileKeepsTheEndsInService`.

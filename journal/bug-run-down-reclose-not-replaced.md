@@ -16,6 +16,9 @@ runs down, the make-up lasts for 90 s, and needs the entry less the remaining ou
 
 **Cost.** Other feeders replace the closed ones, so the event's trips add up to more than its entry. It needs a leader that has seen the reclose.
 
+**Regression.** A tester of the fix (a model) let other units replace the supply, and the make-up shed 64 MW at 50.12 Hz. A reclose within 2 s of the trip
+counted as a failed trip, and any value under nominal as a deficit. Neither does now, and the margin is 0.05 Hz: `SurplusMakeup.*`.
+
 **Open.** A run-down of 50 s was not detected in time, and reached a stage. A loss signal counts for only 10 s, so that a stuck one cannot turn a
 scheduled ramp into a loss. `LostPowerTest.ARunDownOfAMinuteIsALoss` is expected to fail.
 

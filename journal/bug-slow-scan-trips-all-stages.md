@@ -31,7 +31,7 @@ with a coarse resolution counted as slow. The shortest interval of an excursion 
 **Measured** on real daemons, once each: the four losses peaked at 51.51, 54.04, 52.59, 51.96 Hz, and the tester's case held 47.57 Hz.
 So a steep fall still passes 51.5 Hz. The model shows that with a fast meter too, since no stage knows the deficit.
 
-**Cost.** In the model, a nadir is up to 0.39 Hz lower.
+**Cost.** In the model, a nadir is up to 0.39 Hz lower. A stage also waits for upper ones that are open already: a third tester's case (a model) reaches 47.61 Hz, against 47.92 before.
 
 **Tests.** `WaitingStagesStopAContinuingFallAboveTheGeneratorsLimit`, `FastMeterThatCrossesTheFirstStageSlowlyDelaysNoStage`, and in `SlowMeterTest`: `StagesThatOneScanCrossesStopOnceTheDeficitIsCovered`, `WaitingStagesTripInTurnWhileTheFrequencyDoesNotRise` and `NoStageWaitsNearTheGeneratorsLimit`.
 `ASteepFallTripsOnlyTheStagesThatItNeeds` is expected to fail.

@@ -20,3 +20,6 @@ whose what-if describes the grid model. The substations passed over those feeder
 
 **Tests.** `Tables.NoTableIsComputedFromABacklogOfTelemetry`, `LeaderWithABacklogOfTelemetryYields` and
 `TelemetryIngest.BatchIsNotCompleteWhileEarlierDatagramsAreQueued`. Each failed with its part of the fix disabled.
+
+**Regression, open.** A tester of the fix (a model) paused all controllers for 0.7 s in every 1.7 s, and the tables stopped: `TablesFlowBetweenBriefBacklogsOfTelemetry`.
+The fix stays, since the local default kept that grid secure, and a table of open feeders does not.

@@ -5,6 +5,7 @@
 #include "arming/estimation/operating_point.hpp"
 #include "grid/frequency_response.hpp"
 #include "tests/arming/arming_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -67,6 +68,17 @@ TEST_F(Balance, CoversAnEventAtTheNadirOfARecentLoss) {
 
 // As when restored load has used up a surplus: the frequency passes through nominal, and no
 // switching is recent.
+TEST_F(Balance, CoversAnEventAtTheNadirOfAFallThatHasJustBegun) {
+  snapshot.frequency_trend = FrequencyTrend{.drop_rate_hz_per_s = 0.6};
+  const ComputedTable computed = compute();
+  const auto is_secure_or_alarmed = [&](const Contingencies& ids) {
+    return is_alarmed(computed.details, ids) ||
+           compute_nadir_hz(computed, ids, model.frequency.nominal_hz - 0.5) >
+               model.frequency.get_first_stage_hz();
+  };
+  EXPECT_KNOWN_BUG(std::ranges::all_of(list_all_cases(), is_secure_or_alarmed));
+}
+
 TEST_F(Balance, CoversAnEventAtTheNadirOfAFallThatOnlyTheTrendShows) {
   snapshot.frequency_trend = FrequencyTrend{.lagged_drop_hz = -0.1, .drop_rate_hz_per_s = 0.6};
   expect_secure_or_alarmed(model.frequency.nominal_hz - 0.5);

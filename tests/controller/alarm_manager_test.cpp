@@ -57,7 +57,8 @@ class DelayedAcknowledgement : public Alarms {
 
   void commit_and_expect(bool is_acknowledged) {
     nodes[follower].is_cut_from_peers = false;
-    run_for(5s);
+    // A follower that lists an element late accepts its acknowledgement after three versions.
+    run_for(12s);
     ASSERT_EQ(nodes[follower].record.answers.at("delayed").status, CommandStatus::committed);
     for (std::uint32_t index = 0; index < controller_count; ++index) {
       EXPECT_EQ(get_alarm(index).acknowledgement.has_value(), is_acknowledged) << index;
@@ -72,10 +73,6 @@ TEST_F(DelayedAcknowledgement, DoesNotCoverALaterElement) {
 }
 
 TEST_F(DelayedAcknowledgement, DoesNotReplaceALaterOne) {
-  // An acknowledgement covers an element only on the controllers that list it already.
-  for (std::uint32_t index = 0; index < controller_count; ++index) {
-    run_until([&] { return get_alarm(index).elements.size() == 3; });
-  }
   ASSERT_EQ(execute(get_leader(), AcknowledgeAlarm{key}).status, CommandStatus::committed);
   commit_and_expect(/*is_acknowledged=*/true);
 }

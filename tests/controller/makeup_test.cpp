@@ -545,15 +545,30 @@ TEST_F(RunDownMakeup, RestorationThatClosesNothingDoesNotEndIt) {
   EXPECT_KNOWN_BUG(shed_mw > open_mw);
 }
 
-TEST_F(Makeup, ReclosedLoadIsNotReplacedWhileTheFrequencyIsHigh) {
-  shed_for(largest);
-  edit_sample = [](PointSample& sample) {
-    sample.value = sample.point.kind == PointKind::frequency ? 50.1F : sample.value;
-  };
-  execute_orders_for(3s);
-  reclose_on_overfrequency(std::span(entry).first(entry.size() / 3));
-  execute_orders_for(4s);
-  EXPECT_THAT(ordered_feeders, IsEmpty());
+class SurplusMakeup : public Makeup {
+ protected:
+  void expect_no_replacement(float frequency_hz, Duration reclose_delay) {
+    shed_for(largest);
+    edit_sample = [frequency_hz](PointSample& sample) {
+      sample.value = sample.point.kind == PointKind::frequency ? frequency_hz : sample.value;
+    };
+    execute_orders_for(reclose_delay);
+    reclose_on_overfrequency(std::span(entry).first(entry.size() / 3));
+    execute_orders_for(4s);
+    EXPECT_THAT(ordered_feeders, IsEmpty());
+  }
+};
+
+TEST_F(SurplusMakeup, ReclosedLoadIsNotReplacedWhileTheFrequencyIsHigh) {
+  expect_no_replacement(50.1F, 3s);
+}
+
+TEST_F(SurplusMakeup, EarlyOverfrequencyRecloseIsNoFailedTrip) {
+  expect_no_replacement(50.1F, 1100ms);
+}
+
+TEST_F(SurplusMakeup, NormalFrequencyDeviationIsNoDeficit) {
+  expect_no_replacement(49.98F, 3s);
 }
 
 TEST_F(Makeup, RestorationOfAnUnrelatedZoneDoesNotEndIt) {

@@ -152,6 +152,18 @@ TEST_F(Tables, LeaderThatHearsNoTelemetryYields) {
   EXPECT_LT(get_now() - get_newest_id().snapshot_time, timing::table_period + 100ms);
 }
 
+TEST_F(Tables, TablesFlowBetweenBriefBacklogsOfTelemetry) {
+  run_until_armed();
+  const TimePoint started_at = get_now();
+  for (int step = 0; step < 120; ++step) {
+    for (Node& node : nodes) {
+      node.telemetry_queue_delay = step % 9 == 0 ? 700ms : 0ms;
+    }
+    run_for(100ms);
+  }
+  EXPECT_KNOWN_BUG(get_newest_id().snapshot_time > started_at + 2s);
+}
+
 TEST_F(Tables, NoTableIsComputedFromABacklogOfTelemetry) {
   run_until_armed();
   const TimePoint delayed_at = get_now();

@@ -151,6 +151,21 @@ TEST_F(ModelRequestTest, ARegisterKeepsTheWatchedEndsOfLines) {
   EXPECT_EQ(format_grid(make_request().successor), format_grid(model));
 }
 
+TEST_F(ModelRequestTest, ARegisterWithAGridFileKeepsTheEndsInService) {
+  GridModel one_ended = model;
+  for (Contingency& contingency : one_ended.contingencies) {
+    contingency.remote_detector_site.reset();
+  }
+  for (auto site = static_cast<std::uint32_t>(one_ended.detector_sites.size()); site-- > 0;) {
+    try_remove_detector_site(one_ended, site);
+  }
+  files.grid_file = write_file("first.json", format_grid(one_ended));
+  files.contingencies_file = write_file(
+      "list.csv", get_contingency_register().export_csv(model, make_default_settings(model)));
+  ASSERT_FALSE(list_remote_sites(model).empty());
+  EXPECT_EQ(list_remote_sites(make_request().successor), list_remote_sites(model));
+}
+
 TEST_F(ModelRequestTest, OnlyAnInventoryAddsASiteAtTheOtherEndOfALine) {
   const std::string inventory = format_inventory_template(model);
   std::uint32_t site = 0;

@@ -83,12 +83,17 @@ TEST_F(Provisioning, NodeAdoptsAnUnmarkedDataDirectoryAndRefusesAnotherDeploymen
   EXPECT_NO_THROW(claim_data_directory(config));
 }
 
-TEST_F(Provisioning, SubstationWithACopiedIdRefusesTheDataOfRenumberedFeeders) {
-  provision();
-  NodeConfig config = load_node_config(get_file(substation));
-  config.data_directory = directory.get_path();
-  claim_data_directory(config);
-  const auto claim_after_provisioning = [&] {
+class SecondProvisioning : public Provisioning {
+ protected:
+  void SetUp() override {
+    Provisioning::SetUp();
+    provision();
+    config = load_node_config(get_file(substation));
+    config.data_directory = directory.get_path();
+    claim_data_directory(config);
+  }
+
+  void claim_after_provisioning() {
     deployment += "2";
     plan = load_plan(format_inventory_template(grid));
     provision();
@@ -96,7 +101,27 @@ TEST_F(Provisioning, SubstationWithACopiedIdRefusesTheDataOfRenumberedFeeders) {
     second.data_directory = config.data_directory;
     second.layout.deployment_id = config.layout.deployment_id;
     claim_data_directory(second);
+  }
+
+  NodeConfig config;
+};
+
+TEST_F(SecondProvisioning, UpgradedSubstationAcceptsItsFirstOrderAfterAWrongOne) {
+  ASSERT_TRUE(fs::remove(config.data_directory / "first_feeders.bin"));
+  const auto is_reversed_order_accepted = [&] {
+    std::ranges::reverse(grid.feeders);
+    try {
+      claim_after_provisioning();
+    } catch (const InputError&) {
+      return false;
+    }
+    return true;
   };
+  is_reversed_order_accepted();
+  EXPECT_KNOWN_BUG(is_reversed_order_accepted());
+}
+
+TEST_F(SecondProvisioning, SubstationWithACopiedIdRefusesTheDataOfRenumberedFeeders) {
   std::ranges::reverse(grid.feeders);
   EXPECT_THROW(claim_after_provisioning(), InputError);
   std::ranges::reverse(grid.feeders);

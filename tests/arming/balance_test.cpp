@@ -66,8 +66,6 @@ TEST_F(Balance, CoversAnEventAtTheNadirOfARecentLoss) {
   expect_secure_or_alarmed(model.frequency.security_limit_hz);
 }
 
-// As when restored load has used up a surplus: the frequency passes through nominal, and no
-// switching is recent.
 TEST_F(Balance, CoversAnEventAtTheNadirOfAFallThatHasJustBegun) {
   snapshot.frequency_trend = FrequencyTrend{.drop_rate_hz_per_s = 0.6};
   const ComputedTable computed = compute();
@@ -79,6 +77,8 @@ TEST_F(Balance, CoversAnEventAtTheNadirOfAFallThatHasJustBegun) {
   EXPECT_KNOWN_BUG(std::ranges::all_of(list_all_cases(), is_secure_or_alarmed));
 }
 
+// As when restored load has used up a surplus: the frequency passes through nominal, and no
+// switching is recent.
 TEST_F(Balance, CoversAnEventAtTheNadirOfAFallThatOnlyTheTrendShows) {
   snapshot.frequency_trend = FrequencyTrend{.lagged_drop_hz = -0.1, .drop_rate_hz_per_s = 0.6};
   expect_secure_or_alarmed(model.frequency.nominal_hz - 0.5);

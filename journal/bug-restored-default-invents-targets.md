@@ -9,3 +9,5 @@
 **Cost.** It raises `unknown_event`. A detector that has restarted since its last table names no default, so the history's is still assumed.
 
 **Test.** `ReplicatedState.EventOnALocalDefaultThatIsNotStoredGetsNoTargetsOfAnother` failed without the fix.
+
+**Open.** `ReplicatedState.EventOfARestartedDetectorGetsNoTargetsOfABackupsDefault` is the expected failure for the remaining case.

@@ -9,3 +9,5 @@
 **Cost.** One snapshot for each upgrade. The timing must not change in the same restart as the build, because no stored data has the old values.
 
 **Test.** `EventOnAnOldTable.ShorterTableLifeRewritesNoEventOfAnEarlierBuild` failed without the fix.
+
+**Open.** `EventOnAnOldTable.ShorterTableLifeAtTheUpgradeRewritesNoEvent` is the expected failure for the remaining case.

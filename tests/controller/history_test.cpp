@@ -2,6 +2,7 @@
 
 #include "base/codec.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -54,6 +55,22 @@ class EventOnAnOldTable : public StoredHistory {
     ASSERT_EQ(expected.table, table);
   }
 
+  /// Encodes each stored table as an earlier build did.
+  void remove_timing_from_logs() {
+    for (Node& node : nodes) {
+      for (raft::Entry& entry : node.disk.entries) {
+        const LogCommand command =
+            entry.payload->empty() ? RecordTrips{} : decode_log_command(*entry.payload);
+        if (const auto* const commit = std::get_if<CommitTable>(&command)) {
+          Bytes payload{entry.payload->front()};
+          append_encoded(
+              payload, std::tuple(command.index(), std::tuple(commit->table, commit->history_id)));
+          entry.payload = std::make_shared<const Bytes>(std::move(payload));
+        }
+      }
+    }
+  }
+
   void restart_with_shorter_table_life() {
     timing::configure({.table_life = 7s});
     restart_controllers();
@@ -70,22 +87,19 @@ TEST_F(EventOnAnOldTable, ShorterTableLifeRewritesNoStoredEvent) {
 }
 
 TEST_F(EventOnAnOldTable, ShorterTableLifeRewritesNoEventOfAnEarlierBuild) {
-  for (Node& node : nodes) {
-    for (raft::Entry& entry : node.disk.entries) {
-      const LogCommand command =
-          entry.payload->empty() ? RecordTrips{} : decode_log_command(*entry.payload);
-      if (const auto* const commit = std::get_if<CommitTable>(&command)) {
-        Bytes payload{entry.payload->front()};
-        append_encoded(payload,
-                       std::tuple(command.index(), std::tuple(commit->table, commit->history_id)));
-        entry.payload = std::make_shared<const Bytes>(std::move(payload));
-      }
-    }
-  }
+  remove_timing_from_logs();
   restart_controllers();
   run_for(4s);
   restart_with_shorter_table_life();
   EXPECT_EQ(get_history().find_event(event)->entry, expected);
+}
+
+TEST_F(EventOnAnOldTable, ShorterTableLifeAtTheUpgradeRewritesNoEvent) {
+  remove_timing_from_logs();
+  restart_with_shorter_table_life();
+  const EventPointer stored = get_history().find_event(event);
+  ASSERT_NE(stored, nullptr);
+  EXPECT_KNOWN_BUG(stored->entry == expected);
 }
 
 TEST_F(StoredHistory, DiskOfAnotherHistoryChangesNothing) {

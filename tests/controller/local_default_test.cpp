@@ -1,13 +1,30 @@
 #include "arming/compute_table.hpp"
 #include "arming/local_default/load_range.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
 
 using namespace testing;
 
-using LocalDefaults = ControllerCluster;
+class LocalDefaults : public ControllerCluster {
+ protected:
+  TableId restart_and_get_default_id() {
+    for (std::uint32_t index = 0; index < controller_count; ++index) {
+      start_controller(index);
+    }
+    run_until_armed();
+    run_for(5s);
+    return get_history().default_table->image.id;
+  }
+
+  void provision_another_default() {
+    StoredTable second = *provisioned_default;
+    ++second.image.id.digest_prefix;
+    provisioned_default = std::make_shared<const StoredTable>(second);
+  }
+};
 
 TEST_F(LocalDefaults, OneThatWasStoredAsAnArmingTableIsReplacedOnce) {
   provisioned_default = std::make_shared<const StoredTable>(make_stored_table(
@@ -38,23 +55,26 @@ TEST_F(LocalDefaults, OneWithoutTheDataOfTheMakeupIsReplaced) {
 }
 
 TEST_F(LocalDefaults, OneOfAnEarlierProvisioningIsComputedAgainOnce) {
-  const auto restart_and_get_default_id = [&] {
-    for (std::uint32_t index = 0; index < controller_count; ++index) {
-      start_controller(index);
-    }
-    run_until_armed();
-    run_for(5s);
-    return get_history().default_table->image.id;
-  };
   snapshot_threshold_entries = 2;
   const TableId first_id = restart_and_get_default_id();
   ASSERT_EQ(first_id, provisioned_default->image.id);
-  StoredTable second = *provisioned_default;
-  ++second.image.id.digest_prefix;
-  provisioned_default = std::make_shared<const StoredTable>(second);
+  provision_another_default();
   const TableId computed_id = restart_and_get_default_id();
   EXPECT_GT(computed_id.snapshot_time, first_id.snapshot_time);
   EXPECT_EQ(restart_and_get_default_id(), computed_id);
+}
+
+TEST_F(LocalDefaults, CommittedOneIsComputedAgainAfterASecondProvisioning) {
+  run_until_armed();
+  Settings settings = make_default_settings(model);
+  settings.gain_scale = 1.1;
+  ASSERT_EQ(execute(get_leader(), ChangeSettings{0, settings}).status, CommandStatus::committed);
+  const TableId committed_id = restart_and_get_default_id();
+  ASSERT_EQ(get_history().default_table->settings_revision, 1);
+  ASSERT_EQ(restart_and_get_default_id(), committed_id);
+  provision_another_default();
+  const TableId current_id = restart_and_get_default_id();
+  EXPECT_KNOWN_BUG(current_id.snapshot_time > committed_id.snapshot_time);
 }
 
 TEST_F(LocalDefaults, SubstationThatKeepsAnotherOneIsAlarmed) {

@@ -219,11 +219,24 @@ TEST(ReplicatedState, EventOnTheLocalDefaultKeepsTheOneThatTheFieldHeld) {
   }
 }
 
-TEST(ReplicatedState, EventOnALocalDefaultThatIsNotStoredGetsNoTargetsOfAnother) {
+/// The entry of an event in a history that has only the provisioned default.
+PrefixEntry record_event_on_backup(const TableId& reported_default) {
   ReplicatedState state = make_state();
-  state.apply_command(RecordTrips{{{{0, 1}, start_time + 9s, make_default(5s).table.image.id}}});
-  EXPECT_FALSE(state.get_history().events.at(0)->entry.is_known);
-  EXPECT_THAT(state.get_history().events.at(0)->entry.feeders, IsEmpty());
+  state.apply_command(RecordTrips{{{{0, 1}, start_time + 9s, reported_default}}});
+  return state.get_history().events.at(0)->entry;
+}
+
+TEST(ReplicatedState, EventOnALocalDefaultThatIsNotStoredGetsNoTargetsOfAnother) {
+  const PrefixEntry entry = record_event_on_backup(make_default(5s).table.image.id);
+  EXPECT_FALSE(entry.is_known);
+  EXPECT_THAT(entry.feeders, IsEmpty());
+}
+
+// The field holds the default of 5 s, but the report of a restarted detector names none.
+TEST(ReplicatedState, EventOfARestartedDetectorGetsNoTargetsOfABackupsDefault) {
+  ASSERT_THAT(record_event_on_backup(make_default(5s).table.image.id).feeders, IsEmpty());
+  const PrefixEntry entry = record_event_on_backup(TableId{});
+  EXPECT_KNOWN_BUG(entry.feeders.empty());
 }
 
 TEST(ReplicatedState, ReplacedDefaultsEvictNoVersion) {

@@ -9,6 +9,9 @@
 
 **Fix.** So does the first contact with a peer after it had none, if most detectors are silent.
 
+That corrected `/zones`, but IEC 104 was still wrong after 2 of 4 outages, because it read a flag that changes only with the alarms. It now reads the API's flag too:
+`AnUnknownFieldIsInvalidBeforeTheAlarmsAreUpdated`.
+
 **Cost.** If the detectors really are silent then, its reads of the protection state wait for up to 4 s.
 
 **Test.** `Alarms.ReconnectedControllerDoesNotTakeTheFieldForSilent`.

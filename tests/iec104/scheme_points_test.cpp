@@ -207,6 +207,15 @@ TEST_F(SchemePointsTest, AStartingControllerVouchesForNothingThatItHasNotHeard) 
   }
 }
 
+TEST_F(SchemePointsTest, AnUnknownFieldIsInvalidBeforeTheAlarmsAreUpdated) {
+  add_table(1);
+  view.status.is_field_unknown = true;
+  field->detectors.front() = {};
+  for (const ObjectAddress address : {3, 300'000}) {
+    EXPECT_EQ(find_point(address).quality, Quality::invalid) << address;
+  }
+}
+
 TEST_F(SchemePointsTest, AnIsolatedControllerDeniesNoEventAndNoAlarm) {
   view.status.is_stale = true;
   *alarms = {{.name = "no_quorum"}};

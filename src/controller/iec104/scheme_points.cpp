@@ -43,7 +43,7 @@ void append_alarms(const ControllerView& view, ObjectAddress address, const std:
 
 /// Whether the controller has had no time yet to hear some field node.
 bool awaits_heartbeats(const ControllerView& view) {
-  return view.status.is_starting && view.field->has_silent_node();
+  return view.status.is_field_unknown || (view.status.is_starting && view.field->has_silent_node());
 }
 
 /// With no table, every value is 0.

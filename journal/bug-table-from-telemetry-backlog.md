@@ -23,3 +23,6 @@ whose what-if describes the grid model. The substations passed over those feeder
 
 **Regression, open.** A tester of the fix (a model) paused all controllers for 0.7 s in every 1.7 s, and the tables stopped: `TablesFlowBetweenBriefBacklogsOfTelemetry`.
 The fix stays, since the local default kept that grid secure, and a table of open feeders does not.
+
+**A wrong test.** `BatchIsNotCompleteWhileEarlierDatagramsAreQueued` failed in CI, and passed on a busy host. Linux enables receive timestamps asynchronously for the
+first socket that asks, and dates earlier datagrams when they are read. A probe on an idle host confirmed that. The test now waits for them; its assertions are unchanged.

@@ -7,6 +7,7 @@ each controller and the breakers, while nodes are killed, paused, cut off and re
 | --- | --- | --- | --- | --- | --- |
 | 2764152 | 7301 | 900 | 69 | 5, among them 8,834 MW for 5,980 | 2,318 default trips at substations that were not degraded, and others |
 | 8e98a0a | 90301 | 582 | 41 | 0 of the 39 that were checked | 3 in 1,828,430 checks |
+| a020ceb | 915827 | 450 | 36 | 0 of the 35 that were checked | 921 flags in 2,504,283 checks, of which 24 are real |
 
 The second run had 69 losses, 38 faults and 413 writes. None of its 3,651 reachable targets tripped late. Its three violations:
 
@@ -17,6 +18,18 @@ The second run had 69 losses, 38 faults and 413 writes. None of its 3,651 reacha
 
 The first run's records were not kept, and a seed does not fix the interleaving of the script's threads. So its five wrong amounts are not diagnosed.
 
+The third run was made by a tester (a model) who wrote none of the fixes. It had 63 losses, 31 faults and 323 writes. None of its 9,266 trips was late, and no acknowledged record was lost.
+
+| flags | cause |
+| --- | --- |
+| 3 | A table was skipped with no fault active, against none in the second run. Twice the leader heard "0 of 1200 substations", probably by the [rule for backlogs](bug-table-from-telemetry-backlog.md). The third was a change of leader that is not diagnosed. |
+| 21 | A substation restarted within 3 ms of five manual trips, which were not stored. Restorations left them open, and IEC 104 dated them 31 to 551 ms late. |
+| 883 | Three losses had [two IDs](bug-stream-announces-replaced-id.md), and the checker matches by ID. With the IDs merged, their reports and history are right. |
+| 13 | The checker's own errors: an event in the wrong episode, and an acknowledgement that ended rightly. |
+| 1 | A client received a timely status after a stall of the host. |
+
+It had no trip on the local default or a stage, and did not check security, the procedures, the console or most limits of the API.
+
 The checker does not compute the local default's targets, or the total of a storm.
 
 ## The testers' scripts
@@ -24,3 +37,14 @@ The checker does not compute the local default's targets, or the total of a stor
 On f1a6e5f, 149 of the 160 scripts that reproduce the first testers' finds passed on an overloaded host. Some had been ported to the new
 formats. Six more passed on a later build and a quieter host, one of them after a port to restorations in steps. Two show open bugs: a
 line without a position, and two restarts before an exclusion. Three cannot run: one input is now refused, one refusal no longer occurs, and one needs a 0.1 build.
+
+The developers then ported those three, with no independent review. On 96d546f, 158 of the 160 passed. One of the others shows the two restarts. The line without a position
+expects more than its small grid's safe surplus, so its control fails too; a copy on a larger grid passes.
+
+On a020ceb, at a load average over 200, 155 passed. These three also failed, and are not diagnosed:
+
+| script | result |
+| --- | --- |
+| `default_blocked_by_obsolete_calculation` | The local default was still that of the old settings after 30 s, and opened an inhibited feeder. It had failed on an overloaded host before. |
+| `reports_forget_earlier_event` | The last feeder of the what-if's entry was not reported. The measured power may not have selected it. |
+| `damaged_free_page_blocks_recovery` | Its setup timed out. |

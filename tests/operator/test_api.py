@@ -3,6 +3,7 @@
 import json
 import re
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import ANY
 
 import pytest
 from cluster_support import REPOSITORY, wait_until
@@ -15,6 +16,8 @@ OPERATIONS = [
     for method, operation in operations.items()
     if "x-role" in operation
 ]
+# These members of a settings revision advance with each table. The others never change.
+ANY_ROLLOUT = {"state": ANY, "pending_substation_count": ANY}
 
 
 def add_user(cluster, name, role):
@@ -120,7 +123,7 @@ def test_one_of_five_concurrent_edits_commits(cluster):
     assert sorted(response.status for response in responses) == [200, 409, 409, 409, 409]
     committed = next(response.json for response in responses if response.status == 200)
     assert committed["revision"] == revision + 1
-    wait_until(lambda: cluster.read_api("/settings") == committed)
+    assert cluster.read_api("/settings") == committed | ANY_ROLLOUT
 
 
 def test_a_repeated_write_commits_once(cluster):
@@ -130,7 +133,7 @@ def test_a_repeated_write_commits_once(cluster):
         change_settings(cluster, revision, {"gain_scale": 1.05}, headers=headers, controller=index)
         for index in (0, 2)
     )
-    assert first.status == 200 and first.json == second.json
+    assert first.status == 200 and second.json == first.json | ANY_ROLLOUT
     assert cluster.read_api("/settings")["revision"] == revision + 1
     preview = cluster.send_request("POST", "/settings/preview", {"target_revision": revision})
     assert preview.json["changes"] == [

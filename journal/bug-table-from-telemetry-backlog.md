@@ -21,8 +21,7 @@ whose what-if describes the grid model. The substations passed over those feeder
 **Tests.** `Tables.NoTableIsComputedFromABacklogOfTelemetry`, `LeaderWithABacklogOfTelemetryYields` and
 `TelemetryIngest.BatchIsNotCompleteWhileEarlierDatagramsAreQueued`. Each failed with its part of the fix disabled.
 
-**Regression, open.** A tester of the fix (a model) paused all controllers for 0.7 s in every 1.7 s, and the tables stopped: `TablesFlowBetweenBriefBacklogsOfTelemetry`.
-The fix stays, since the local default kept that grid secure, and a table of open feeders does not.
+**Regression.** The fix [took a brief backlog for silence](bug-brief-backlog-stops-tables.md).
 
 **A wrong test.** `BatchIsNotCompleteWhileEarlierDatagramsAreQueued` failed in CI, and passed on a busy host. Linux enables receive timestamps asynchronously for the
 first socket that asks, and dates earlier datagrams when they are read. A probe on an idle host confirmed that. The test now waits for them; its assertions are unchanged.

@@ -12,6 +12,12 @@ class Tables : public ControllerCluster {
  protected:
   const TableId& get_newest_id() const { return get_history().find_newest_table()->image.id; }
 
+  void set_telemetry_queue_delay(Duration delay) {
+    for (Node& node : nodes) {
+      node.telemetry_queue_delay = delay;
+    }
+  }
+
   bool is_armed_in_newest_table(SubstationId substation) const {
     const auto unavailable =
         decode_stored_details(*get_history().find_newest_table()).unavailable_feeders;
@@ -154,41 +160,57 @@ TEST_F(Tables, LeaderThatHearsNoTelemetryYields) {
 
 TEST_F(Tables, TablesFlowBetweenBriefBacklogsOfTelemetry) {
   run_until_armed();
-  const TimePoint started_at = get_now();
+  const TableId earlier = get_newest_id();
+  const std::uint32_t leader = get_leader();
   for (int step = 0; step < 120; ++step) {
-    for (Node& node : nodes) {
-      node.telemetry_queue_delay = step % 9 == 0 ? 700ms : 0ms;
-    }
+    set_telemetry_queue_delay(step % 9 == 0 ? 700ms : 0ms);
     run_for(100ms);
   }
-  EXPECT_KNOWN_BUG(get_newest_id().snapshot_time > started_at + 2s);
+  EXPECT_GE(get_newest_id().version, earlier.version + 5);
+  EXPECT_EQ(get_leader(), leader);
+}
+
+TEST_F(Tables, NoSnapshotIsTakenDuringABriefBacklogOfTelemetry) {
+  run_until_armed();
+  const auto snapshot_phase = timing::table_period - timing::snapshot_lead;
+  run_until([&] {
+    return get_now().time_since_epoch() % timing::table_period / 100ms + 1 ==
+           snapshot_phase / 100ms;
+  });
+  const TableId earlier = get_newest_id();
+  set_telemetry_queue_delay(700ms);
+  run_for(500ms);
+  const TimePoint drained_at = get_now();
+  set_telemetry_queue_delay({});
+  run_until([&] { return get_newest_id() != earlier; });
+  EXPECT_GE(get_newest_id().snapshot_time, drained_at);
+  EXPECT_LT(get_newest_id().snapshot_time, drained_at + 200ms);
 }
 
 TEST_F(Tables, NoTableIsComputedFromABacklogOfTelemetry) {
   run_until_armed();
   const TimePoint delayed_at = get_now();
-  for (Node& node : nodes) {
-    node.telemetry_queue_delay = 2s;
-  }
+  set_telemetry_queue_delay(2s);
   run_for(5s);
   EXPECT_LE(get_newest_id().snapshot_time, delayed_at);
 
   const TableId earlier = get_newest_id();
   const TimePoint drained_at = get_now();
-  for (Node& node : nodes) {
-    node.telemetry_queue_delay = {};
-  }
+  set_telemetry_queue_delay({});
   run_until([&] { return get_newest_id() != earlier; }, 4s);
   EXPECT_GE(get_newest_id().snapshot_time, drained_at + 900ms);
 }
 
 TEST_F(Tables, LeaderWithABacklogOfTelemetryYields) {
   run_until_armed();
-  const std::uint32_t delayed_leader = get_leader();
-  nodes[delayed_leader].telemetry_queue_delay = 2s;
-  run_for(8s);
-  EXPECT_NE(get_leader(), delayed_leader);
-  EXPECT_LT(get_now() - get_newest_id().snapshot_time, timing::table_period + 100ms);
+  for (const Duration queue_delay : {2000ms, 700ms}) {
+    const std::uint32_t delayed_leader = get_leader();
+    nodes[delayed_leader].telemetry_queue_delay = queue_delay;
+    run_for(8s);
+    EXPECT_NE(get_leader(), delayed_leader);
+    EXPECT_LT(get_now() - get_newest_id().snapshot_time, timing::table_period + 100ms);
+    set_telemetry_queue_delay({});
+  }
 }
 
 // At rated size the proof takes over 1 s in a storm. Events are then held until the table settles.

@@ -18,18 +18,28 @@ constexpr Duration report_life = 1500ms;
 /// Longer than a report is old, so that a partition that every controller sees deposes none.
 constexpr Duration resignation_delay = 1500ms;
 
+std::uint32_t count_heard_substations(const ControllerContext& context, TimePoint now) {
+  std::uint32_t count = 0;
+  for (SubstationId id = 0; id < context.model.substations.size(); ++id) {
+    count += context.is_silent(id, now) || context.model.substations[id].is_retired ? 0 : 1;
+  }
+  return count;
+}
+
 }  // namespace
 
 void TelemetryCoverage::advance(Duration queue_delay, TimePoint now) {
   // The samples of a backlog are stored now, but describe an earlier state of the grid.
-  const bool has_backlog = queue_delay > get_max_telemetry_gap();
-  const std::size_t substation_count = context_.model.substations.size();
-  heard_substation_count_ = 0;
-  for (SubstationId substation = 0; substation < substation_count; ++substation) {
-    heard_substation_count_ += has_backlog || context_.is_silent(substation, now) ||
-                                       context_.model.substations[substation].is_retired
-                                   ? 0
-                                   : 1;
+  backlog_since_ = queue_delay > get_max_telemetry_gap()
+                       ? std::optional(backlog_since_.value_or(now))
+                       : std::nullopt;
+  // A brief backlog does not show which substations are silent, so their count stays. A long one
+  // counts as a pause does, since the queue may have overflowed.
+  if (!backlog_since_) {
+    heard_substation_count_ = count_heard_substations(context_, now);
+  } else if (queue_delay >= timing::table_period ||
+             std::chrono::abs(now - *backlog_since_) >= timing::telemetry_period) {
+    heard_substation_count_ = 0;
   }
   if (!is_warm_) {
     update_warmup(now);

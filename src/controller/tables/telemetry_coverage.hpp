@@ -17,7 +17,7 @@ class TelemetryCoverage {
   void handle_report(raft::PeerId peer, const CoverageReport& report, TimePoint now);
 
   bool is_sufficient() const {
-    return is_warm_ && !gap_ended_at_ && !outdone_since_ && !is_mostly_silent();
+    return is_warm_ && !backlog_since_ && !gap_ended_at_ && !outdone_since_ && !is_mostly_silent();
   }
   /// Whether, after the start, too few substations are heard to compute a table.
   bool is_mostly_silent() const;
@@ -45,6 +45,8 @@ class TelemetryCoverage {
   std::size_t heard_point_count_ = 0;
   TimePoint grown_at_{};
   bool is_warm_ = false;
+  /// Present while telemetry is queued for longer than a substation may be silent.
+  std::optional<TimePoint> backlog_since_;
   /// Present after a pause or a general silence, until every point has had time to report.
   std::optional<TimePoint> gap_ended_at_;
   TimePoint advanced_at_ = no_deadline;

@@ -9,4 +9,4 @@ for 1.6 to 3.4 s in 11 edits, so the test passed unless its five requests and th
 **Reproduction.** CI's log does not have the two documents. With one controller paused for 2 s during the edits, they differed in 4 of 8 runs, in those members alone.
 With a pause of 0.8 s, or none, they differed in none of 50.
 
-**Fix.** Both tests compare every other member. The first no longer waits, since a read must show every answered write. `test_settings_effect.py` checks the rollout.
+**Fix.** Both tests compare every other member. The first no longer waits, since a read must show every answered write. `test_read_consistency.py` checks the rollout.

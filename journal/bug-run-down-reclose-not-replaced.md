@@ -24,4 +24,7 @@ scheduled ramp into a loss. `LostPowerTest.ARunDownOfAMinuteIsALoss` is expected
 
 A second tester (a model) showed that a further loss or a restoration request ends the replacement early. `RunDownMakeup` has an expected failure for each.
 
+A third (a model) showed the same on the local default, whose make-up ends 8 s after the event: 48.67 Hz, in 3 of 3 runs. A longer one would shed for any later fall of the
+frequency, and only the substations that reclosed know of the surplus. No fix was built: `DefaultMakeupTest.FallAtTheEndOfALongRunDownIsMadeUp`.
+
 **Tests.** `LoadThatTheOverfrequencyRecloseHasClosedIsShedWhenTheSupplyHasGone` and `ReclosedLoadIsReplacedAtTheEndOfALongRunDown`.

@@ -1,4 +1,5 @@
 #include "tests/field/substation_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -30,9 +31,41 @@ class DefaultMakeupTest : public SubstationTest {
     return take_commands();
   }
 
+  /// Reports that load for every feeder, with a scan of 50 ms.
+  void report_loads(float load_mw, Duration duration) {
+    for (const Duration end_time = now + duration; now < end_time; advance_to(now + 50ms)) {
+      for (FeederId feeder = 0; feeder < 9; ++feeder) {
+        report_feeder(feeder, true, load_mw);
+      }
+    }
+  }
+
   const std::vector<float> falling_hz = {49.8F, 49.6F, 49.4F, 49.2F};
   const std::vector<float> nominal_hz = std::vector<float>(6, 50);
 };
+
+TEST_F(DefaultMakeupTest, LoadThatTheFaultHasDepressedOpensNoMoreFeeders) {
+  report_loads(2, 2s);
+  report_loads(0.6F, 100ms);
+  lose_power(0, 32'000);
+  EXPECT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
+}
+
+TEST_F(DefaultMakeupTest, LoadThatHasFallenForGoodOpensMoreFeeders) {
+  report_loads(2, 2s);
+  report_loads(0.6F, 1600ms);
+  lose_power(0, 32'000);
+  EXPECT_THAT(take_commands(), testing::SizeIs(3));
+}
+
+TEST_F(DefaultMakeupTest, FallAtTheEndOfALongRunDownIsMadeUp) {
+  lose_power(0, 32'000);
+  ASSERT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
+  report_feeder(0, false);
+  report_frequencies(std::vector<float>(30, 50.3F));
+  report_frequencies(std::vector<float>(30, 50));
+  EXPECT_KNOWN_BUG(!report_frequencies(falling_hz).empty());
+}
 
 TEST_F(DefaultMakeupTest, BreakerThatStaysClosedIsReplacedOnce) {
   lose_power(1, 10'000);

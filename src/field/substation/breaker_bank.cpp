@@ -24,6 +24,10 @@ constexpr std::size_t max_pending_trip_count = 8;
 /// A load that rises by more than this factor is a meter's spike, unless it persists.
 constexpr float max_load_jump_factor = 3;
 constexpr Duration jump_confirmation_time = 400ms;
+/// The short circuit that causes an event depresses the voltage, and so the load, until it is
+/// cleared. A fall to under that share counts only once it has lasted one to two of these times.
+constexpr Duration max_dip_time = 750ms;
+constexpr float dip_share = 0.9F;
 /// A meter can lag the closing of its breaker by this long.
 constexpr Duration max_pickup_delay = 2s;
 /// A breaker that has failed to open may have been repaired after this time.
@@ -72,7 +76,7 @@ std::optional<float> BreakerBank::get_sheddable_mw(FeederId feeder) const {
       (is_commanded && breaker.measured_closed_at < breaker.commanded_at + failure_retry_delay)) {
     return 0;
   }
-  return breaker.is_load_measured ? std::optional(breaker.load_mw) : std::nullopt;
+  return breaker.is_load_measured ? std::optional(get_pre_fault_mw(breaker)) : std::nullopt;
 }
 
 bool BreakerBank::is_open_by_trip(FeederId feeder) const {
@@ -157,7 +161,17 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
   return true;
 }
 
+float BreakerBank::get_pre_fault_mw(const Breaker& breaker) {
+  const float earlier_mw = breaker.earlier_loads_mw[1];
+  const bool has_dipped = breaker.load_mw > 0 && breaker.load_mw < dip_share * earlier_mw;
+  return has_dipped ? earlier_mw : breaker.load_mw;
+}
+
 void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
+  if (std::chrono::abs(now - breaker.sampled_at) >= max_dip_time) {
+    breaker.earlier_loads_mw = {breaker.load_mw, breaker.earlier_loads_mw[0]};
+    breaker.sampled_at = now;
+  }
   if (breaker.load_mw != 0 && now - breaker.reclosed_at > max_pickup_delay &&
       std::abs(load_mw) > max_load_jump_factor * std::abs(breaker.load_mw)) {
     breaker.jumped_at = std::min(now, breaker.jumped_at.value_or(now));
@@ -204,7 +218,7 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   has_eventless_trip_ |= !event;
   breaker.commanded_at = now;
   breaker.last_trip = {{command.feeder, command.event, command.version, command.cause,
-                        TripOutcome::tripped, now, breaker.load_mw},
+                        TripOutcome::tripped, now, get_pre_fault_mw(breaker)},
                        event};
   // The oldest commands are the most likely to have opened the breaker.
   if (breaker.pending_trips.size() == max_pending_trip_count) {

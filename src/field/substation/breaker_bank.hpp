@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <utility>
 
 #include "admin/config/node_config.hpp"
@@ -28,8 +29,8 @@ class BreakerBank {
   /// Returns whether the position or its validity changed. Other points are ignored.
   bool observe(const PointSample& sample, TimePoint received_at, TimePoint now);
   float get_load_mw(FeederId feeder) const { return get_breaker(feeder).load_mw; }
-  /// The load that a trip would shed: 0 if the breaker is open or about to open, and nullopt if it
-  /// has no valid measurement.
+  /// The load that a trip would shed, ignoring a recent dip: 0 if the breaker is open or about to
+  /// open, and nullopt if it has no valid measurement.
   std::optional<float> get_sheddable_mw(FeederId feeder) const;
   /// Whether the breaker has had a trip command, and has not moved to closed since.
   bool is_trip_commanded(FeederId feeder) const;
@@ -97,6 +98,9 @@ class BreakerBank {
     float load_mw = 0;
     /// Present while the latest values are too far above load_mw to be believed yet.
     std::optional<TimePoint> jumped_at;
+    /// load_mw as it was before sampled_at, and one such sample earlier.
+    std::array<float, 2> earlier_loads_mw{};
+    TimePoint sampled_at{};
     /// When the kernel received that position. The device's clock can be wrong.
     TimePoint measured_closed_at{};
     TimePoint commanded_at{};
@@ -107,6 +111,7 @@ class BreakerBank {
     std::vector<PendingTrip> pending_trips;
   };
 
+  static float get_pre_fault_mw(const Breaker& breaker);
   static void update_load(Breaker& breaker, float load_mw, TimePoint now);
   static void discard_failed_trips(Breaker& breaker, TimePoint now);
   /// Returns the outcome if it is known, and schedules the next check.

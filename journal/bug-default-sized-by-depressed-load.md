@@ -1,0 +1,17 @@
+# The local default filled its shares with in-fault readings
+
+**Found by** an independent tester of the core (a model), with mock equipment.
+
+**How it showed.** With the controllers down, a 100 ms short circuit halved one zone's load and then tripped a supply of 266 MW. The default opened 358 MW, against 234 MW
+without the dip. Only the over-frequency reclose kept the frequency under 51.5 Hz.
+
+**Cause.** A substation screened only rises of a feeder's load. It counted each feeder at its reading in the fault, and so opened more of them.
+
+**Fix.** It samples each load every 750 ms. A reading that is over 10% below the last sample but one counts as that sample, in the selection and in the trip's record.
+A reading of 0 or less is believed at once, since opening such a feeder sheds nothing.
+
+**Option not built.** The peak of a window would bias every load upwards by the meter's noise.
+
+**Cost.** For up to 1.5 s after a real fall of a feeder's load, or three slow scans, the default overrates it. A table's loads are up to 3.4 s old.
+
+**Tests.** `DefaultMakeupTest.LoadThatTheFaultHasDepressedOpensNoMoreFeeders` failed without the fix. `LoadThatHasFallenForGoodOpensMoreFeeders` is the other side.

@@ -26,10 +26,14 @@ constexpr std::size_t field_time_request_count = 16;
 constexpr std::uint64_t node_stride = 104'729;
 
 /// Sets view.shed_feeders and view.unconfirmed_feeders.
-void update_shed_feeders(const ControllerContext& context, ControllerView& view) {
+void update_shed_feeders(const ControllerContext& context, const LedgerReconciler& reconciler,
+                         ControllerView& view) {
   std::set<FeederId> feeders;
   std::vector<FeederId> unconfirmed;
   for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
+    if (reconciler.has_unrecorded_close(feeder, view.status.time)) {
+      continue;
+    }
     // The ledger also has the targets whose breakers have not opened.
     const PointRecord& point = context.get_feeder_point(feeder);
     if (entry.is_shed() && (!entry.expected_trip || !point.is_closed)) {
@@ -304,12 +308,16 @@ void Controller::update_alarms(Duration monotonic) {
       resumed_at_ > started_at_ && monotonic < resumed_at_ + FieldMonitor::silence_time;
   view_.status.is_starting = monotonic < started_at_ + alarm_grace || is_resuming;
   std::vector<Alarm> alarms;
-  if (consensus_.leader) {
+  // Slow disks count as faulty too, but the log still advances on them.
+  const bool has_committed =
+      std::exchange(checked_commit_index_, consensus_.commit_index) != consensus_.commit_index;
+  if (consensus_.leader && (!consensus_.lacks_working_disks || has_committed)) {
     leader_known_at_ = monotonic;
   }
+  const bool is_leader_overdue = monotonic >= leader_known_at_ + election_grace;
+  view_.status.is_commit_blocked = consensus_.leader && is_leader_overdue;
   if (!view_.status.is_starting) {
-    add_consensus_alarms(consensus_, controller_count_,
-                         monotonic >= leader_known_at_ + election_grace, alarms);
+    add_consensus_alarms(consensus_, controller_count_, is_leader_overdue, alarms);
     add_field_alarms(*model_, field_monitor_.get_health(), now, alarms);
     meter_balance_.add_alarms(context_.model, telemetry_, now, alarms);
     if (!is_armed(now)) {
@@ -383,8 +391,9 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   const TimePoint now = get_time(monotonic);
   ControllerStatus& status = view_.status;
   status.time = now;
+  status.started_at = clock_.get_start_time();
   status.consensus = consensus_;
-  status.is_stale = !consensus_.leader;
+  status.is_stale = !consensus_.leader || status.is_commit_blocked;
   // The first table can be active before the view of the field has any heartbeat.
   if (const bool was_armed = std::exchange(status.is_armed, is_armed(now));
       status.is_armed != was_armed) {
@@ -403,7 +412,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   const auto previous_events = std::exchange(view_.tracked_events, tracker_.get_views());
   const bool is_field_due = field_views_.try_acquire(now) || status.is_field_unknown;
   if (has_state_changed || is_field_due || previous_events != view_.tracked_events) {
-    update_shed_feeders(context_, view_);
+    update_shed_feeders(context_, reconciler_, view_);
   }
   if (is_field_due) {
     view_.field = std::make_shared<const FieldHealth>(field_monitor_.get_health());

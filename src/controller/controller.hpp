@@ -230,8 +230,10 @@ class Controller {
   Duration slow_tick_at_{};
   /// Something has happened that the next fast tick must act on.
   bool is_tick_requested_ = false;
-  /// When a leader was last known, on the monotonic clock.
+  /// When a leader that can commit was last known, on the monotonic clock.
   Duration leader_known_at_;
+  /// As of the last update of the alarms.
+  raft::LogIndex checked_commit_index_ = 0;
   RateLimit time_requests_{1s};
   std::uint64_t time_request_count_ = 0;
   /// The nodes whose latest heartbeat had other timing settings.

@@ -19,10 +19,14 @@ struct ControllerStatus {
   std::uint32_t controller = 0;
   /// When the view was taken.
   TimePoint time{};
+  TimePoint started_at{};
   /// Until consensus.is_caught_up, the history may be incomplete and must not be served.
   raft::Status consensus;
-  /// The peers may have committed more: there is no leader, or a read was not confirmed.
+  /// The history may lack records: there is no leader, a read was not confirmed, or
+  /// is_commit_blocked is set.
   bool is_stale = false;
+  /// There is a leader, but for seconds too few disks have worked for it to commit.
+  bool is_commit_blocked = false;
   /// The alarms that rest on not hearing a node are still withheld.
   bool is_starting = false;
   /// Caught up, with an active table within its life.

@@ -162,6 +162,9 @@ Status Consensus::get_status() const {
       .is_host_state_durable = log_.is_hard_state_durable(),
       .history_id = log_.get_hard_state().history_id,
       .may_name_history = may_name_history()};
+  status.lacks_working_disks =
+      status.leader && !has_healthy_majority(!status.has_disk_fault) &&
+      (*status.leader == config_.self || !peers_[*status.leader].status.can_lead);
   for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
     if (peer == config_.self || is_heard(peers_[peer], reachability_grace)) {
       status.reachable_mask |= 1U << peer;

@@ -46,6 +46,8 @@ struct Status {
   ReadId confirmed_read = 0;
   /// This node's disk works, and it is connected to a majority whose disks work.
   bool can_lead = false;
+  /// There is a leader, but neither it nor this node is connected to a majority whose disks work.
+  bool lacks_working_disks = false;
   /// A majority's commits, or the log that an override has chosen, contradict this node's commits.
   /// The host must move its store aside, and start a node on an empty one.
   bool has_conflicting_log = false;

@@ -106,7 +106,8 @@ void ControllerCluster::send_telemetry(SubstationId substation) {
     edit_sample(telemetry.samples.emplace_back(grid.measure_point(point)));
   }
   for (const Node& node : nodes) {
-    if (node.controller && !node.is_cut_from_field && !silent_substations.contains(substation)) {
+    if (node.controller && !node.is_cut_from_field && !silent_substations.contains(substation) &&
+        !node.unheard_substations.contains(substation)) {
       node.controller->handle_samples({Role::substation, substation}, telemetry.samples,
                                       monotonic_);
     }

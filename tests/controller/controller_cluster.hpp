@@ -53,6 +53,8 @@ class ControllerCluster : public testing::Test {
     ControllerRecord record;
     bool is_cut_from_peers = false;
     bool is_cut_from_field = false;
+    /// Their telemetry does not reach this controller.
+    std::set<SubstationId> unheard_substations;
     /// The delay of its telemetry queue, as the daemon would report it.
     Duration telemetry_queue_delay{};
     bool is_disk_full = false;

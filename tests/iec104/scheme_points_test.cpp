@@ -24,7 +24,7 @@ Point make_untimed_change(bool is_on, Quality quality = Quality::good) {
 class SchemePointsTest : public testing::Test {
  protected:
   SchemePointsTest() {
-    view.status.time = start_time;
+    view.status.time = view.status.started_at = start_time;
     view.status.consensus.is_caught_up = true;
     history->models.push_back(
         std::make_shared<ModelRevision>(ModelRevision{.grid = std::make_shared<GridModel>(grid)}));
@@ -177,6 +177,17 @@ TEST_F(SchemePointsTest, ARestartSendsTheStateAndNoTrip) {
   *shed_feeders = {4};
   view.status.consensus.is_caught_up = true;
   EXPECT_THAT(take_feeder_changes(), ElementsAre(make_untimed_change(true)));
+}
+
+TEST_F(SchemePointsTest, ATripBetweenTheStartAndTheFirstQuorumIsSentOnce) {
+  view.status.consensus.is_caught_up = false;
+  take_feeder_changes();
+  store_trip(start_time - 60s);
+  const Point trip = store_trip(view.status.time);
+  *shed_feeders = {4};
+  view.status.consensus.is_caught_up = true;
+  EXPECT_THAT(take_feeder_changes(), ElementsAre(trip));
+  EXPECT_THAT(take_feeder_changes(), IsEmpty());
 }
 
 TEST_F(SchemePointsTest, ATargetOfASilentSubstationIsNeitherOnNorGood) {

@@ -105,8 +105,9 @@ void add_consensus_alarms(const raft::Status& consensus, std::uint32_t controlle
   }
   if (is_leader_overdue) {
     add_alarm(alarms, alarm_names::no_quorum, "",
-              fmt::format("no leader; {} of {} controllers are heard", reachable_count,
-                          controller_count));
+              fmt::format("{}; {} of {} controllers are heard",
+                          consensus.leader ? "too few disks work for a commit" : "no leader",
+                          reachable_count, controller_count));
   }
   for (std::uint32_t peer = 0; peer < controller_count; ++peer) {
     if ((consensus.reachable_mask >> peer & 1U) == 0) {

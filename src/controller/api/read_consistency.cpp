@@ -68,7 +68,8 @@ std::shared_ptr<const ControllerView> read_view(Context& context, const Route& r
   }
   const bool hears_majority =
       2 * std::popcount(view->status.consensus.reachable_mask) > std::ssize(context.endpoints);
-  if (!lacks_field() && (view->status.is_current() || (hears_majority && !allows_stale))) {
+  if (!lacks_field() && !view->status.is_commit_blocked &&
+      (view->status.is_current() || (hears_majority && !allows_stale))) {
     const BlockingSection blocking;
     if (context.service.confirm_view(
             timing::scale_to_network(allows_stale ? stale_read_timeout : read_timeout))) {
@@ -76,10 +77,13 @@ std::shared_ptr<const ControllerView> read_view(Context& context, const Route& r
     }
   }
   if (!allows_stale) {
-    throw HttpError(http_status::unavailable,
-                    "controller {} has not caught up with a majority; use another controller, or "
-                    "read its stale state with {}=true",
-                    view->status.controller, allow_stale_parameter);
+    throw HttpError(
+        http_status::unavailable,
+        "controller {} {}; use another controller, or read its stale state with {}=true",
+        view->status.controller,
+        view->status.is_commit_blocked ? "has no majority whose disks work"
+                                       : "has not caught up with a majority",
+        allow_stale_parameter);
   }
   auto stale_view = std::make_shared<ControllerView>(*context.service.get_view());
   stale_view->status.is_stale = true;

@@ -39,8 +39,12 @@ void FeederPoints::append_points(const ControllerView& view, Quality quality,
       apply_trip(trip, quality, now);
     }
   } else if (quality != Quality::invalid) {
-    // A master may have acknowledged these trips before this controller started.
     for (const Trip& trip : list_new_trips(view)) {
+      if (trip.commanded_at > view.status.started_at) {
+        apply_trip(trip, quality, now);
+        continue;
+      }
+      // A master may have acknowledged this trip before this controller started.
       feeders_.at(trip.feeder).commanded_at = feeders_[trip.feeder].point.time = trip.commanded_at;
       insert_trip_time(feeders_[trip.feeder].trip_times, trip.commanded_at);
     }

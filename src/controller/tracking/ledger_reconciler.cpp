@@ -206,6 +206,13 @@ void LedgerReconciler::update_closed_feeders(TimePoint now) {
   }
 }
 
+bool LedgerReconciler::has_unrecorded_close(FeederId feeder, TimePoint now) const {
+  const PointRecord& point = context_.get_feeder_point(feeder);
+  const TimePoint opened_at = context_.state.get_ledger().get_entries().at(feeder).opened_at;
+  return point.is_closed && context_.was_closed_since(feeder, opened_at + command_life) &&
+         now >= point.reclosed_at + confirmation_delay;
+}
+
 bool LedgerReconciler::may_have_other_cause(const TripRecord& trip) const {
   // When this controller first saw it open, which says nothing if it had only just started.
   const TimePoint opened_at = context_.get_feeder_point(trip.feeder).opened_at;

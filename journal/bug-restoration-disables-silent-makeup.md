@@ -9,6 +9,6 @@ request, although a feeder closes only if a table lists it.
 
 **Fix.** It ignores them only if a table of the 10 s before the event has listed the feeder. Four reruns replaced the targets within 0.85 s, and tripped no stage.
 
-**Still open.** Within those 10 s it still ignores them; see `SubstationThatDiesAtItsRecloseIsReplaced`.
+Within those 10 s, see [the later fix](bug-substation-dies-at-its-reclose.md).
 
 **Test.** `SilentAreaTest.RestorationThatHasListedNoFeederDoesNotDisableTheMakeup`, which failed without the fix.

@@ -1,7 +1,6 @@
 // The make-up for a silent substation that has a feeder which a restoration has not closed.
 
 #include "tests/controller/shed_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -26,19 +25,58 @@ TEST_F(SilentAreaTest, RestorationThatHasListedNoFeederDoesNotDisableTheMakeup) 
   EXPECT_NEAR(shed_mw, entry_mw, 0.05 * entry_mw);
 }
 
-TEST_F(SilentAreaTest, SubstationThatDiesAtItsRecloseIsReplaced) {
-  const FeederId feeder = execute(get_leader(), ShedManually{1, 0}).feeders.at(0);
-  execute_orders_for(8s);
-  ASSERT_EQ(execute(get_leader(), RestoreFeeders{}).status, CommandStatus::committed);
-  run_until(
-      [&] { return get_history().find_active_table(get_now())->image.header.recloses_feeders; });
+class SilentRecloseTest : public ShedFixture {
+ protected:
+  /// Sheds load_mw, waits until the active table lists its feeders for a reclose, and silences the
+  /// first one's substation.
+  void start_silent_reclose(double load_mw) {
+    feeders = execute(get_leader(), ShedManually{load_mw, 0}).feeders;
+    execute_orders_for(8s);
+    ASSERT_EQ(execute(get_leader(), RestoreFeeders{}).status, CommandStatus::committed);
+    run_until(
+        [&] { return get_history().find_active_table(get_now())->image.header.recloses_feeders; });
+    silent_substations = {model.get_feeder_substation(feeders.at(0))};
+    shed_mw = 0;
+    ordered_feeders.clear();
+  }
 
-  silent_substations = unreachable_substations = {model.get_feeder_substation(feeder)};
-  shed_mw = 0;
+  void close_feeders() {
+    for (const FeederId feeder : feeders) {
+      grid.set_feeder_closed(feeder, true);
+    }
+  }
+
+  std::vector<FeederId> feeders;
+};
+
+TEST_F(SilentRecloseTest, SubstationThatDiesAtItsRecloseIsReplaced) {
+  start_silent_reclose(1);
+  unreachable_substations = silent_substations;
   shed_for(find_large_contingency(2));
   ASSERT_LT(shed_mw, 0.7 * entry_mw);
   execute_orders_for(3s);
-  EXPECT_KNOWN_BUG(shed_mw > 0.8 * entry_mw);
+  EXPECT_GT(shed_mw, 0.8 * entry_mw);
+  EXPECT_LT(shed_mw, 1.05 * entry_mw);
+}
+
+TEST_F(SilentRecloseTest, SubstationThatDiesAfterItsRecloseIsReplaced) {
+  start_silent_reclose(1);
+  unreachable_substations = silent_substations;
+  close_feeders();
+  shed_for(find_large_contingency(2));
+  ASSERT_LT(shed_mw, 0.7 * entry_mw);
+  execute_orders_for(3s);
+  EXPECT_GT(shed_mw, 0.8 * entry_mw);
+  EXPECT_LT(shed_mw, 1.05 * entry_mw);
+}
+
+TEST_F(SilentRecloseTest, UnseenRecloseAtASubstationThatHasShedCausesNoMakeup) {
+  start_silent_reclose(20);
+  shed_for(find_large_contingency(2));
+  close_feeders();
+  unreachable_substations = silent_substations;
+  execute_orders_for(9s);
+  EXPECT_THAT(ordered_feeders, testing::IsEmpty());
 }
 
 }  // namespace

@@ -19,15 +19,17 @@ constexpr double load_error_per_s = 0.002;
 constexpr double pickup_error = 0.05;
 /// A smaller share can be the error of a unit that was lost or is at a limit inside the area.
 constexpr double min_connected_share = 0.15;
+/// A feeder that has just closed draws at most this multiple of its normal load.
+constexpr double max_cold_load_factor = 2;
 
 Duration get_max_baseline_age() {
   return timing::scale_to_telemetry(1500ms);
 }
 
-/// Whether a restoration may have closed a feeder of the area unseen since the time. Its load would
-/// hide a shed.
-bool may_have_reclosed(const ControllerContext& context, const AreaBalance& area, TimePoint since,
-                       TimePoint now) {
+/// The most load that a restoration can have closed in the area unseen since the time. It would
+/// hide as much of a shed.
+double compute_max_reclosed_mw(const ControllerContext& context, const AreaBalance& area,
+                               TimePoint since, TimePoint now) {
   std::vector<FeederId> unseen_feeders;
   for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
     const PointRecord& point = context.get_feeder_point(feeder);
@@ -36,6 +38,7 @@ bool may_have_reclosed(const ControllerContext& context, const AreaBalance& area
       unseen_feeders.push_back(feeder);
     }
   }
+  std::map<FeederId, double> listed_mw;
   for (const auto& [id, table] : context.get_history().tables) {
     // A feeder closes only if a table lists it, and its close commands end within table_life.
     const TableHeader& header = table->image.header;
@@ -43,14 +46,19 @@ bool may_have_reclosed(const ControllerContext& context, const AreaBalance& area
         header.activation_time + timing::table_life < since) {
       continue;
     }
-    for (const FeederId feeder :
-         intersect_feeders(unseen_feeders, decode_stored_details(*table).reclosing_feeders)) {
+    const TableDetails details = decode_stored_details(*table);
+    for (const FeederId feeder : intersect_feeders(unseen_feeders, details.reclosing_feeders)) {
       if (context.get_feeder_point(feeder).opened_at < header.activation_time) {
-        return true;
+        listed_mw[feeder] = std::max({listed_mw[feeder], get_total_mw(details, {&feeder, 1}),
+                                      context.model.feeders[feeder].load_mw});
       }
     }
   }
-  return false;
+  double total_mw = 0;
+  for (const double load_mw : std::views::values(listed_mw)) {
+    total_mw += load_mw;
+  }
+  return max_cold_load_factor * total_mw;
 }
 
 /// See ReadingComparison::lost_generators.
@@ -138,16 +146,17 @@ void InfeedMeter::measure_areas(const ReadingComparison& comparison,
     const double noise_mw =
         area.unmeasured_load_mw * drift_error + area.unmeasured_pickup_mw * pickup_error;
     const double error_mw = noise_mw + area.unmeasured_load_mw * step_error;
+    const double shed_mw =
+        area.unexplained_shed_mw +
+        compute_max_reclosed_mw(context_, area, comparison.before.taken_at - get_max_baseline_age(),
+                                comparison.after.taken_at);
     // A load that seems to have risen by much means that the balance is not to be trusted.
-    const bool is_conclusive = area.has_measured_tie && expected_mw > 3 * error_mw &&
-                               area.unexplained_shed_mw >= -expected_mw / 2;
-    if (!is_conclusive ||
-        may_have_reclosed(context_, area, comparison.before.taken_at - get_max_baseline_age(),
-                          comparison.after.taken_at)) {
+    const bool is_conclusive =
+        area.has_measured_tie && expected_mw > 3 * error_mw && shed_mw >= -expected_mw / 2;
+    if (!is_conclusive) {
       continue;
     }
-    const double max_shed_mw =
-        area.unexplained_shed_mw <= noise_mw ? 0 : area.unexplained_shed_mw + error_mw;
+    const double max_shed_mw = shed_mw <= noise_mw ? 0 : shed_mw + error_mw;
     const double share = 1 - max_shed_mw / expected_mw;
     for (const FeederId feeder : members) {
       shares_[feeder] = share < min_connected_share ? 0 : share;

@@ -22,6 +22,6 @@ counted as a failed trip, and any value under nominal as a deficit. Neither does
 **Open.** A run-down of 50 s was not detected in time, and reached a stage. A loss signal counts for only 10 s, so that a stuck one cannot turn a
 scheduled ramp into a loss. `LostPowerTest.ARunDownOfAMinuteIsALoss` is expected to fail.
 
-A second tester (a model) showed that a further loss or a restoration request ends the replacement early. `RunDownMakeup` has an expected failure for each.
+A second tester (a model) showed that [a further loss](bug-reclosed-load-counts-twice.md) or [a restoration request](bug-held-restoration-ends-run-down.md) ended the replacement early.
 
 **Tests.** `LoadThatTheOverfrequencyRecloseHasClosedIsShedWhenTheSupplyHasGone` and `ReclosedLoadIsReplacedAtTheEndOfALongRunDown`.

@@ -512,6 +512,29 @@ class RunDownMakeup : public Makeup {
     }
   }
 
+  void set_frequency(float frequency_hz) { frequency_hz_ = frequency_hz; }
+
+  /// The second loss opens feeders that the over-frequency reclose has closed.
+  void shed_for_second_loss() {
+    targets.clear();
+    shed_for(find_large_contingency(1));
+    ASSERT_NE(event.id.contingency, largest);
+    ASSERT_THAT(targets, Contains(AnyOfArray(entry)));
+  }
+
+  /// Returns the feeders of the restoration. None of them obeys a close order.
+  std::vector<FeederId> request_failing_restoration() {
+    const CommandResult result = execute(get_leader(), RestoreFeeders{});
+    EXPECT_EQ(result.status, CommandStatus::committed);
+    jammed_feeders = {result.feeders.begin(), result.feeders.end()};
+    return result.feeders;
+  }
+
+  void finish_run_down() {
+    run_down_to(0.005F);
+    execute_orders_for(2s);
+  }
+
  private:
   float output_share_ = 0.8F;
   float frequency_hz_ = 50.8F;
@@ -526,23 +549,69 @@ TEST_F(RunDownMakeup, ReclosedLoadIsReplacedAtTheEndOfALongRunDown) {
 }
 
 TEST_F(RunDownMakeup, ReclosedLoadThatASecondLossOpensCountsOnce) {
-  targets.clear();
-  shed_for(find_large_contingency(1));
-  ASSERT_NE(event.id.contingency, largest);
-  ASSERT_THAT(targets, Contains(AnyOfArray(entry)));
-  run_down_to(0.005F);
-  execute_orders_for(2s);
-  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
+  shed_for_second_loss();
+  finish_run_down();
+  expect_entry_shed();
+}
+
+TEST_F(RunDownMakeup, ReclosedLoadThatASecondLossOpensIsNotReplacedAtNominalFrequency) {
+  set_frequency(50);
+  shed_for_second_loss();
+  finish_run_down();
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(RunDownMakeup, ReclosedLoadThatACrewOpensIsNotReplaced) {
+  std::ranges::for_each(std::span(entry).first(entry.size() / 3),
+                        [&](FeederId feeder) { open_feeder(feeder); });
+  finish_run_down();
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(RunDownMakeup, ReclosedLoadThatACrewOpensInPartCountsOnce) {
+  std::ranges::for_each(std::span(entry).first(entry.size() / 6),
+                        [&](FeederId feeder) { open_feeder(feeder); });
+  finish_run_down();
+  expect_entry_shed();
 }
 
 TEST_F(RunDownMakeup, RestorationThatClosesNothingDoesNotEndIt) {
-  const double open_mw = shed_mw;
-  const CommandResult result = execute(get_leader(), RestoreFeeders{});
-  ASSERT_EQ(result.status, CommandStatus::committed);
-  jammed_feeders = {result.feeders.begin(), result.feeders.end()};
-  run_down_to(0.005F);
-  execute_orders_for(2s);
-  EXPECT_KNOWN_BUG(shed_mw > open_mw);
+  request_failing_restoration();
+  finish_run_down();
+  expect_entry_shed();
+}
+
+TEST_F(RunDownMakeup, OverfrequencyRecloseAfterARestorationRequestDoesNotEndIt) {
+  request_failing_restoration();
+  reclose_on_overfrequency(std::span(entry).last(1));
+  finish_run_down();
+  expect_entry_shed();
+}
+
+TEST_F(RunDownMakeup, RestorationThatClosesAFeederEndsItDespiteASecondRequest) {
+  grid.set_feeder_closed(request_failing_restoration().back(), true);
+  execute_orders_for(1s);
+  request_failing_restoration();
+  finish_run_down();
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(RunDownMakeup, RestorationAtASubstationWithTheRecloseAlarmEndsIt) {
+  set_frequency(50);
+  // The remaining reserve allows the restoration of one feeder.
+  const FeederId feeder = entry.back();
+  change_settings([&](Settings& settings) {
+    settings.inhibited_feeders = {entry.begin(), entry.end() - 1};
+  });
+  ASSERT_THAT(request_failing_restoration(), ElementsAre(feeder));
+  run_until(
+      [&] { return get_history().find_active_table(get_now())->image.header.recloses_feeders; });
+  reclose_on_overfrequency({&feeder, 1});
+  set_frequency(49.9F);
+  finish_run_down();
+  // The history drops the table that listed the feeder after 64 s.
+  execute_orders_for(65s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
 }
 
 class SurplusMakeup : public Makeup {

@@ -97,7 +97,9 @@ ShedAccount compute_shed_account(const ControllerContext& context, const ShedDem
       return found != nullptr && found->has_outcome(TripOutcome::tripped);
     };
     const bool has_opened = has_opened_since(point, command.issued_at);
+    // An opening after the command's expiry counts for its own demand, or as UncommandedShed.
     const bool was_surplus = is_reclosed_on_overfrequency(context, feeder, command.issued_at) &&
+                             (point.is_closed || point.reclosed_at >= command.expires_at) &&
                              !demand.has_telemetry_gap && demand.has_lost_supply(context.model);
     // It counts as shed only until that surplus has gone.
     if (was_surplus && is_frequency_low(context, point.substation)) {

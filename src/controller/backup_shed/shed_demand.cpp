@@ -237,6 +237,31 @@ bool has_reclosed_feeder(const ControllerContext& context, const ShedDemand& dem
   });
 }
 
+/// Whether a feeder of the episode has closed since its latest event, other than by an
+/// over-frequency reclose.
+bool has_restored_feeder(const ControllerContext& context, const ShedDemand& demand) {
+  const History& history = context.get_history();
+  const TimePoint detected_at = demand.episode.back()->record.detected_at;
+  const auto is_restored = [&](FeederId feeder) {
+    const TimePoint closed_at = context.get_feeder_point(feeder).reclosed_at;
+    // A substation's reclose alarm names no feeder, so only the tables rule out a restoration.
+    const auto has_listed_reclose = [&](const TablePointer& table) {
+      return table->image.header.recloses_feeders && table->image.id.snapshot_time > detected_at &&
+             table->image.header.activation_time <= closed_at;
+    };
+    const TablePointer active = history.find_active_table(closed_at);
+    const bool is_table_retained =
+        active && closed_at < active->image.header.activation_time + 2 * timing::table_period;
+    return closed_at > detected_at &&
+           (!is_reclosed_on_overfrequency(context, feeder, detected_at) || !is_table_retained ||
+            std::ranges::any_of(std::views::values(history.tables), has_listed_reclose));
+  };
+  return std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
+    return std::ranges::any_of(event->entry.feeders, is_restored) ||
+           std::ranges::any_of(event->makeup_feeders, is_restored);
+  });
+}
+
 void end_at_restoration(const ControllerContext& context, ShedDemand& demand) {
   for (const auto& [zone, restored_at] : context.state.get_orders().restorations) {
     const bool is_later =
@@ -283,8 +308,9 @@ bool is_reclosed_on_overfrequency(const ControllerContext& context, FeederId fee
   const PointRecord& point = context.get_feeder_point(feeder);
   const std::chrono::duration<double> window(
       context.get_history().settings.back()->settings.overfrequency_reclose_s);
-  if (!point.is_closed || point.reclosed_at <= since ||
-      point.reclosed_at - point.opened_at > window) {
+  // A second opening has overwritten the time of the first.
+  const TimePoint opened_at = point.is_closed ? point.opened_at : since;
+  if (point.reclosed_at <= since || point.reclosed_at - opened_at > window) {
     return false;
   }
   const auto& alarm_times = context.telemetry.get_reclose_alarm_times();
@@ -347,17 +373,22 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
     demand.ends_at =
         latest.record.detected_at +
         (latest.deferred_mw > 0 ? relief_window : timing::scale_to_telemetry(episode_window));
-    if (const TimePoint run_down_end = latest.record.detected_at + run_down_window;
+    const TimePoint run_down_end = latest.record.detected_at + run_down_window;
+    const bool has_run_down =
         now < run_down_end && std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
           return find_run_down_output_mw(context, demand.episode, event->record).has_value();
-        })) {
+        });
+    if (has_run_down) {
       demand.ends_at = std::max(demand.ends_at, run_down_end);
     }
     if (now >= demand.ends_at && latest.entry.withheld_mw > 0) {
       demand.is_relief_only = true;
       demand.ends_at = latest.record.detected_at + withheld_window;
     }
-    end_at_restoration(context, demand);
+    // The lost supply can hold a restoration, and the reclosed load must then still be replaced.
+    if (!has_run_down || has_restored_feeder(context, demand)) {
+      end_at_restoration(context, demand);
+    }
     if (now < demand.ends_at) {
       const auto required_mw = compute_required_mw(context, demand.episode);
       demand.required_mw = required_mw.value_or(0);

@@ -53,7 +53,7 @@ inline bool has_opened_since(const PointRecord& point, TimePoint time) {
 }
 
 /// Whether the feeder has closed after the time since, at a substation that has then reported an
-/// over-frequency reclose.
+/// over-frequency reclose. It may have opened again.
 bool is_reclosed_on_overfrequency(const ControllerContext& context, FeederId feeder,
                                   TimePoint since);
 

@@ -20,7 +20,7 @@ what the overload needs. The last one would also hide a table that assumes too m
 | --- | --- | --- |
 | focused 91000298, broad 97000297 | A load step, or the lines' return, ended the overload about 0.4 s before the trips, while the order was planned or on its way. | `OverloadThatEndsJustBeforeTheOrderGetsNoMakeup` |
 | broad 285 | Jammed targets opened on a stage's repeated command, about 30 ms before the leader planned their replacement. | `BreakerThatOpensAfterOneSecondAddsNothingToTheShed` |
-| focused 97000048 | A breaker test restarted the leader's wait for steady flows. | `BreakerTestDoesNotDelayTheReliefOfAnOverload` |
+| focused 97000048 | A breaker test restarted the leader's wait for steady flows. | none: [fixed](bug-breaker-test-delays-makeup.md) |
 | focused 97000101 | The local default had opened most of the next event's targets, and no controller ran. | `TableCountsWhatTheLocalDefaultShedAfterItsSnapshot` |
 | broad 139 | A needed make-up for a second loss, whose report a partition delayed by 2 s. | `AuditAcceptsAMakeupForASecondLossThatIsReportedLate` |
 | focused 89 | A substation got the report with the newer table only after its hold. | `VersionIsTheSameIfEveryCopyOfThePreferredReportIsLost` |

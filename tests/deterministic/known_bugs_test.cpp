@@ -3,6 +3,7 @@
 #include "tests/support/known_bugs.hpp"
 
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include "tests/deterministic/small_scenario.hpp"
 
@@ -244,11 +245,21 @@ step = [
 }
 
 // The lost line's breaker closes for 1 s with no power.
-TEST(KnownBug, BreakerTestDoesNotDelayTheReliefOfAnOverload) {
+TEST(OverloadMakeup, BreakerTestDoesNotDelayTheReliefOfAnOverload) {
   SimulatedRun run =
       simulate_reclose_overload(R"({at_s = 15.3, action = "test_breaker", contingencies = [9]})");
   ASSERT_GT(run.findings.rules["P8 needed make-up"].checked, 0);
-  EXPECT_KNOWN_BUG(run.findings.rules["P8 secure grid"].violated == 0);
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+}
+
+TEST(OverloadMakeup, LineThatReturnsAfterItsBreakerTestGetsNoMakeup) {
+  SimulatedRun run = simulate_reclose_overload(R"(
+  {at_s = 14.8, action = "test_breaker", contingencies = [9]},
+  {at_s = 15.4, action = "restore"})");
+  ASSERT_FALSE(run.records["breakers"].empty());
+  for (const auto& command : run.records["breakers"]) {
+    EXPECT_NE(command.value("cause", ""), "makeup");
+  }
 }
 
 // The first run gives the time of the make-up. In the second, a load step ends the overload 500 ms

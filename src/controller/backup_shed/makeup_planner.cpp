@@ -146,8 +146,7 @@ void MakeupPlanner::advance(TimePoint now) {
     }
   }
   count_uncommanded_shed(context_, demands, inputs, now);
-  const bool are_flows_steady = now > context_.telemetry.get_last_switching_time() +
-                                          timing::telemetry_period + timing::settling_time;
+  const bool are_flows_steady = are_flows_settled(context_, now);
   for (Shortfall& shortfall : inputs.shortfalls) {
     // While breakers move, a mix of old and new positions can show an overload that is none.
     if (are_flows_steady && !shortfall.demand.action && !shortfall.demand.is_relief_only) {

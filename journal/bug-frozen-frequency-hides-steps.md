@@ -13,4 +13,4 @@
 **Cost.** Where no meter moves, the steps are as slow as with no meter.
 
 **Test.** `Restorations.FrozenFrequencyMetersDoNotHideEarlierSteps`.
-A restart of all controllers loses the closes' times: `RestartWithFrozenFrequencyMetersForgetsNoStep` is expected to fail.
+A restart of all controllers needed [a second fix](bug-restart-forgets-steps.md).

@@ -769,25 +769,77 @@ TEST_F(Restorations, FeederThatClosesLateStaysAvailable) {
   EXPECT_THAT(details.unavailable_feeders, Not(Contains(feeder)));
 }
 
-TEST_F(Restorations, RestartWithFrozenFrequencyMetersForgetsNoStep) {
-  enable_steps();
-  const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{200, 0}).feeders;
-  execute_orders_for(9s);
-  report_frequency(49.8F);
-  run_for(8s);
-  const auto sum_closed_mw = [&] {
-    double closed_mw = 0;
-    for (const FeederId feeder : feeders) {
-      closed_mw += grid.get_feeder_load_mw(feeder);
-    }
-    return closed_mw;
-  };
-  ASSERT_EQ(restore_feeders(6s).state, CommandState::in_progress);
-  const double first_step_mw = sum_closed_mw();
-  ASSERT_GT(first_step_mw, 0);
-  restart_controllers_after(0s);
-  execute_orders_for(2s);
-  EXPECT_KNOWN_BUG(sum_closed_mw() < 1.5 * first_step_mw);
+class RestartDuringSteps : public Restorations {
+ protected:
+  /// Restarts all controllers after the first step. Returns the load that is closed 10 s later, as
+  /// a multiple of that step. The frequency alternates between 49.8 Hz and noise_hz above that.
+  double measure_closed_step_count(float noise_hz) {
+    enable_steps();
+    const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{200, 0}).feeders;
+    execute_orders_for(9s);
+    edit_sample = [this, noise_hz](PointSample& sample) {
+      if (sample.point.kind == PointKind::frequency) {
+        sample.value = 49.8F + (get_now().time_since_epoch() % 500ms < 250ms ? 0 : noise_hz);
+      }
+    };
+    run_for(8s);
+    const auto sum_closed_mw = [&] {
+      double closed_mw = 0;
+      for (const FeederId feeder : feeders) {
+        closed_mw += grid.get_feeder_load_mw(feeder);
+      }
+      return closed_mw;
+    };
+    EXPECT_EQ(restore_feeders(6s).state, CommandState::in_progress);
+    const double first_step_mw = sum_closed_mw();
+    EXPECT_GT(first_step_mw, 0);
+    restart_controllers_after(0s);
+    execute_orders_for(2s);
+    return sum_closed_mw() / first_step_mw;
+  }
+};
+
+TEST_F(RestartDuringSteps, RestartWithFrozenFrequencyMetersForgetsNoStep) {
+  EXPECT_LT(measure_closed_step_count(0), 1.5);
+}
+
+TEST_F(RestartDuringSteps, RestartWithLiveFrequencyMetersDelaysNoStep) {
+  EXPECT_GT(measure_closed_step_count(0.001F), 1.5);
+}
+
+class ColdLoad : public Restorations {
+ protected:
+  /// Restores 150 MW of shed load, which returns multiplied by cold_load_factor. Returns
+  /// the lowest frequency.
+  double measure_nadir_hz(float cold_load_factor) {
+    edit_sample = [this, cold_load_factor](PointSample& sample) {
+      if (sample.point.kind == PointKind::feeder &&
+          model.get_feeder_zone(sample.point.index) == 0) {
+        sample.value /= cold_load_factor;
+      }
+    };
+    enable_steps();
+    EXPECT_THAT(execute(get_leader(), ShedManually{150, 0}).feeders, Not(IsEmpty()));
+    execute_orders_for(3s);
+    edit_sample = [](PointSample& /*sample*/) {};
+    // Generation control takes up the shed.
+    run_for(120s);
+    grid.set_pickup_dispatched(false);
+    grid.reset_min_frequency();
+    restore_feeders(20s);
+    return grid.get_min_frequency_hz();
+  }
+};
+
+TEST_F(ColdLoad, UnchangedLoadTripsNoStage) {
+  const double nadir_hz = measure_nadir_hz(1);
+  EXPECT_GT(nadir_hz, model.frequency.get_first_stage_hz());
+  EXPECT_LT(nadir_hz, 49.5);
+}
+
+TEST_F(ColdLoad, ColdLoadPickupTripsNoStage) {
+  const double nadir_hz = measure_nadir_hz(2);
+  EXPECT_KNOWN_BUG(nadir_hz > model.frequency.get_first_stage_hz());
 }
 
 TEST_F(Restorations, FrozenFrequencyMetersDoNotHideEarlierSteps) {

@@ -14,17 +14,34 @@ constexpr Duration max_transducer_lag = 700ms;
 /// Earlier steps and losses no longer matter once the frequency stays within this drop.
 constexpr double max_settled_drop_hz = 0.1;
 
-/// When the value of any working frequency meter last changed. Absent if none works.
+/// When the value of any working frequency meter last changed. Absent if none works. A meter's
+/// first value after a restart or a gap counts as a change only with is_first_value_counted.
 std::optional<TimePoint> find_frequency_change_time(const ControllerContext& context,
-                                                    TimePoint now) {
+                                                    bool is_first_value_counted, TimePoint now) {
   std::optional<TimePoint> changed_at;
   for (SubstationId id = 0; id < context.model.substations.size(); ++id) {
     const PointRecord& point = *context.telemetry.find_point({PointKind::frequency, id});
     if (!point.fault && point.value_at >= now - get_max_value_age()) {
-      changed_at = std::max(changed_at.value_or(TimePoint{}), point.changed_at);
+      const bool is_counted =
+          is_first_value_counted ||
+          point.changed_at > context.get_resumption_time(id) + get_max_report_gap();
+      changed_at =
+          std::max(changed_at.value_or(TimePoint{}), is_counted ? point.changed_at : TimePoint{});
     }
   }
   return changed_at;
+}
+
+/// The latest time at which a shed feeder can have closed before this controller first heard it.
+/// Absent if it is open, or if the controller has seen it close.
+std::optional<TimePoint> find_missed_close_time(const ControllerContext& context, FeederId feeder,
+                                                const ShedLedger::Entry& entry) {
+  const PointRecord& point = context.get_feeder_point(feeder);
+  if (point.reclosed_at != TimePoint{} || entry.opened_at >= context.clock.get_start_time() ||
+      !context.is_shown_closed(feeder, entry.opened_at + timing::event_life)) {
+    return std::nullopt;
+  }
+  return entry.is_shed() ? point.position_at : entry.closed_at;
 }
 
 void add_pickup(TimePoint time, double load_mw, const GridModel& model, GridSnapshot& snapshot) {
@@ -45,7 +62,8 @@ void add_recent_pickup(const ControllerContext& context,
                        const std::map<FeederId, TimePoint>& possible_closes,
                        std::span<const double> load_mw, bool is_step_pending,
                        GridSnapshot& snapshot) {
-  const auto changed_at = find_frequency_change_time(context, snapshot.time);
+  const auto last_change_at = find_frequency_change_time(context, true, snapshot.time);
+  const auto observed_change_at = find_frequency_change_time(context, false, snapshot.time);
   const TimePoint measured_from = snapshot.frequency_trend
                                       ? snapshot.frequency_trend->rate_measured_from
                                       : snapshot.time - get_max_report_gap();
@@ -53,9 +71,13 @@ void add_recent_pickup(const ControllerContext& context,
   constexpr double max_relative_age = 4;
   double unseen_mw = 0;
   for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
-    const TimePoint closed_at = possible_closes.contains(feeder)
-                                    ? possible_closes.at(feeder)
-                                    : context.get_feeder_point(feeder).reclosed_at;
+    const auto missed_at =
+        is_step_pending ? find_missed_close_time(context, feeder, entry) : std::nullopt;
+    const TimePoint closed_at =
+        possible_closes.contains(feeder)
+            ? possible_closes.at(feeder)
+            : missed_at.value_or(context.get_feeder_point(feeder).reclosed_at);
+    const std::optional<TimePoint>& changed_at = missed_at ? observed_change_at : last_change_at;
     const double relative_age = std::max(0.0, to_seconds(snapshot.time - closed_at)) /
                                 context.model.frequency.agc_time_constant_s;
     if (relative_age < max_relative_age &&

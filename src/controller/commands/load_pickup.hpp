@@ -10,7 +10,7 @@ namespace ras {
 /// Adds to the snapshot, as a recent loss, the reclosed load that its frequency cannot show yet.
 /// possible_closes has the latest time at which each of its feeders can have closed unseen, and
 /// load_mw is by feeder. With is_step_pending, meters that have not moved since a close may be
-/// frozen, and do not show it.
+/// frozen, and do not show it; the ledger then also supplies the closes from before a restart.
 void add_recent_pickup(const ControllerContext& context,
                        const std::map<FeederId, TimePoint>& possible_closes,
                        std::span<const double> load_mw, bool is_step_pending,

@@ -26,15 +26,19 @@ void add_global_options(CLI::App& app, GlobalOptions& options) {
 
 ExitStatus report_error(const Session& session, ExitStatus status, const std::exception& error) {
   fmt::print(stderr, "rasctl: {}\n", error.what());
-  if (session.get_committed_count() == 0) {
+  if (session.get_committed_count() > 0) {
+    fmt::print(stderr,
+               "rasctl: {} of this command's requests had been committed, and may still take "
+               "effect: check `rasctl actions` before repeating it.\n",
+               session.get_committed_count());
+  } else if (session.may_have_changed_deployment) {
+    fmt::print(stderr,
+               "rasctl: the outcome is unknown. The deployment directory may have changed.\n");
+  } else {
     return status;
   }
-  fmt::print(stderr,
-             "rasctl: {} of this command's requests had been committed, and may still take effect: "
-             "check `rasctl actions` before repeating it.\n",
-             session.get_committed_count());
   // The other statuses say that nothing has changed.
-  return status == ExitStatus::failure ? status : ExitStatus::unavailable;
+  return ExitStatus::unavailable;
 }
 
 ExitStatus run_rasctl(int argument_count, char** arguments) {

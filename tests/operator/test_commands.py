@@ -91,7 +91,7 @@ def test_jammed_breakers_fail_a_manual_shed_and_raise_alarms(cluster, shed):
     cluster.run_step("jam_breakers", "percent=100")
     result = cluster.run_rasctl("shed", "20", "--yes", "--json")
     reply = json.loads(result.stdout)
-    assert (result.returncode, reply["feeders"], reply["load_mw"]) == (1, [], 0)
+    assert (result.returncode, reply["feeders"], reply["load_mw"]) == (3, [], 0)
     outcome = shed.check_outcome(reply["command"])
     assert outcome["state"] == "failed" and outcome["failed_feeders"]
     wait_for_alarm(cluster, "breaker_failed", outcome)
@@ -153,7 +153,7 @@ def test_a_restoration_of_several_zones_stops_at_a_new_event(cluster, shed):
         finally:
             restore.send_signal(signal.SIGCONT)
         assert b"stopped before Z0" in restore.stderr.read()
-    assert restore.returncode == 1
+    assert restore.returncode == 3
 
 
 def test_a_restoration_does_not_succeed_while_unheard_targets_may_be_open(cluster, shed):

@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import json
 import os
+import shutil
 import socket
 import ssl
 import threading
@@ -161,6 +162,7 @@ ERROR = {"error": "mock"}
         ([(500, ERROR), (400, ERROR)], 3, "outcome is unknown"),
         ([(202, {"command": COMMAND_IN_PROGRESS}), (404, ERROR)], 3, "rasctl command 7"),
         ([(502, {"command": COMMAND_IN_PROGRESS | {"state": "unconfirmed"}})], 3, "is committed"),
+        ([(502, {"command": COMMAND_IN_PROGRESS | {"state": "partial"}})], 3, "is committed"),
     ],
 )
 def test_rasctl_reports_a_refusal_only_if_it_is_final(cluster, responses, status, text):
@@ -176,6 +178,47 @@ def test_failed_restoration_is_not_reported_as_a_refusal(cluster):
     with serve_responses(cluster, responses) as url:
         output = cluster.check_rasctl("restore", "--all", "--json", "--url", url, status=3)
     assert "may still take effect" in output
+
+
+@pytest.mark.parametrize(
+    "arguments, kind, state",
+    [
+        (["restore", "--zone", 0], "restoration", "failed"),
+        (["shed", 20, "--yes", "--zone", 0], "manual_shed", "failed"),
+        (["test", 0], "functional_test", "unconfirmed"),
+    ],
+)
+def test_unknown_outcome_is_not_printed_as_a_failure(cluster, arguments, kind, state):
+    command = COMMAND_IN_PROGRESS | {"kind": kind, "state": state, "failed_feeders": [1]}
+    responses = [
+        (200, cluster.read_api("/model/history/0")["grid"]),
+        (200, {"feeders": [1], "event_id": "0-test1", "command": command}),
+        (404, ERROR),
+    ]
+    if kind == "restoration":
+        responses.insert(0, (200, {"shed_revision": 1, "zones": []}))
+    with serve_responses(cluster, responses) as url:
+        output = cluster.check_rasctl(*arguments, "--url", url, status=3)
+    assert "Command 7 outcome unknown" in output and "not operated: " in output
+    assert "failed" not in output.lower()
+
+
+def test_refusal_of_a_later_zone_is_not_a_refusal_of_the_restoration(cluster):
+    zones = [{"zone": zone, "priority": 0, "shed_feeders": [zone]} for zone in (0, 1)]
+    state = (200, {"shed_revision": 1, "zones": zones})
+    stage = (200, {"feeders": [0], "command": COMMAND_IN_PROGRESS | {"kind": "restoration"}})
+    with serve_responses(cluster, [state, stage, state, (409, ERROR)]) as url:
+        arguments = ["restore", "--all", "--interval-s", 0, "--json", "--url", url]
+        assert "had been committed" in cluster.check_rasctl(*arguments, status=3)
+
+
+def test_interrupted_user_change_is_not_reported_as_a_refusal(cluster, tmp_path):
+    deployment = Path(cluster.description["deployment_directory"])
+    shutil.copytree(deployment / "authority", tmp_path / "authority")
+    (tmp_path / "nodes/controller-0").mkdir(parents=True)
+    arguments = ["user", "add", "relief", "viewer", "--deployment", tmp_path]
+    assert "outcome is unknown" in cluster.check_rasctl(*arguments, status=3)
+    assert "relief" in (tmp_path / "nodes/controller-0/users.toml").read_text()
 
 
 def test_conflict_of_a_model_change_is_final_for_its_key(cluster):

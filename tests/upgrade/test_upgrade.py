@@ -184,7 +184,9 @@ def is_local_opening_kept(deployment, expected, reverted_nodes):
         process = deployment.namespace.start_process(
             [*command, "--all", "--interval-s", "0"], stdout=subprocess.PIPE, text=True
         )
-        assert re.search(r"Command \d+ (completed|failed)", process.communicate()[0])
+        assert re.search(
+            r"Command \d+ (completed|outcome unknown: 0 feeders operated)", process.communicate()[0]
+        )
         return feeder in equipment.trips
 
 

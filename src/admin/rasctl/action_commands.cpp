@@ -39,12 +39,11 @@ void confirm_action(const ActionArguments& arguments, const std::string& questio
   }
 }
 
-/// Whether more breakers than the command lists may operate. A restoration keeps trying after it
-/// has been reported as failed.
+/// A restoration keeps trying after it has been reported as failed, and late evidence can change
+/// any shed that has not completed. A test that has found a fault is a failed check.
 bool is_outcome_open(const Json& command) {
   const Json& state = command.at("state");
-  return state == "in_progress" || (command.at("kind") == "restoration" && state != "completed") ||
-         (command.at("kind") == "manual_shed" && state == "unconfirmed");
+  return state != "completed" && (command.at("kind") != "functional_test" || state != "failed");
 }
 
 /// Replaces the reply's command with its outcome, and fails the session unless it has completed.
@@ -67,36 +66,44 @@ void wait_for_outcome(Session& session, Json& reply) {
                "rasctl: the outcome is unknown. The command is committed, and may still take "
                "effect: check `rasctl command {}` before repeating it.\n",
                command.at("command_id").dump());
-  }
-  if (command.at("state") != "completed" && session.exit_status == ExitStatus::success) {
-    session.exit_status = is_outcome_open(command) ? ExitStatus::unavailable : ExitStatus::failure;
+    session.exit_status = ExitStatus::unavailable;
+  } else if (command.at("state") != "completed") {
+    session.exit_status = ExitStatus::failure;
   }
 }
 
-std::string summarize_command(const Json& command) {
+/// With is_provisional, it states what has operated so far, and no result.
+std::string summarize_command(const Json& command, bool is_provisional = false) {
   const std::string message = command.at("message");
-  return fmt::format("{}: {} feeders {}, {} MW{}{}", format_value(command.at("state")),
+  return fmt::format("{}: {} feeders {}{}, {} MW{}{}",
+                     is_provisional ? "outcome unknown" : format_value(command.at("state")),
                      command.at("operated_feeders").size(),
                      command.at("kind") == "functional_test" ? "on time" : "operated",
-                     format_decimal(command.at("actual_mw")), message.empty() ? "" : "; ", message);
+                     is_provisional ? " so far" : "", format_decimal(command.at("actual_mw")),
+                     message.empty() ? "" : "; ", message);
 }
 
-void print_command(Session& session, const Json& command) {
+void print_command(Session& session, const Json& command, bool is_provisional) {
   fmt::print("Command {} {}.\n", command.at("command_id").dump(),
-             format_value(summarize_command(command)));
+             format_value(summarize_command(command, is_provisional)));
   for (const std::string kind : {"failed", "unconfirmed"}) {
     for (const FeederId feeder : command.at(kind + "_feeders")) {
-      fmt::print("  {}: {} ({})\n", kind,
+      fmt::print("  {}: {} ({})\n", is_provisional && kind == "failed" ? "not operated" : kind,
                  format_value(get_element_name(session.get_grid(), {ElementKind::feeder, feeder})),
                  feeder);
     }
   }
 }
 
+/// For a reply that wait_for_outcome has updated.
+void print_outcome(Session& session, const Json& reply) {
+  print_command(session, reply.at("command"), is_outcome_open(reply.at("command")));
+}
+
 void show_command(Session& session, const ActionArguments& arguments) {
   session.print_result(
       session.get_connection().fetch_json(fmt::format("/commands/{}", arguments.command_id)),
-      [&](const Json& command) { print_command(session, command); });
+      [&](const Json& command) { print_command(session, command, false); });
 }
 
 void run_functional_test(Session& session, const ActionArguments& arguments) {
@@ -111,8 +118,10 @@ void run_functional_test(Session& session, const ActionArguments& arguments) {
     if (event) {
       print_event_report(*event, arguments.is_for_all);
     }
-    print_command(session, test.at("command"));
-    fmt::print("{}\n", session.exit_status == ExitStatus::success ? "PASSED" : "FAILED");
+    print_outcome(session, test);
+    if (!is_outcome_open(test.at("command"))) {
+      fmt::print("{}\n", session.exit_status == ExitStatus::success ? "PASSED" : "FAILED");
+    }
   });
 }
 
@@ -130,7 +139,7 @@ void shed_load(Session& session, const ActionArguments& arguments) {
   wait_for_outcome(session, shed);
   shed["feeders"] = shed.at("command").at("operated_feeders");
   shed["load_mw"] = shed.at("command").at("actual_mw");
-  session.print_result(shed, [&](const Json&) { print_command(session, shed.at("command")); });
+  session.print_result(shed, [&](const Json&) { print_outcome(session, shed); });
 }
 
 /// The zones that have shed feeders. Those that are shed last are restored first.
@@ -177,7 +186,8 @@ void restore_load(Session& session, const ActionArguments& arguments) {
       if (session.get_connection().fetch_json("/zones").at("shed_revision") != shed_revision) {
         fmt::print(stderr, "rasctl: stopped before {}: a new event or shed has occurred\n",
                    format_value(session.get_grid().zones[zone].name));
-        session.exit_status = ExitStatus::failure;
+        // The earlier zones are committed, so this is no refusal.
+        session.exit_status = ExitStatus::unavailable;
         break;
       }
     }
@@ -195,7 +205,7 @@ void restore_load(Session& session, const ActionArguments& arguments) {
   }
   for (Json& stage : stages) {
     wait_for_outcome(session, stage);
-    session.print_result(stage, [&](const Json&) { print_command(session, stage.at("command")); });
+    session.print_result(stage, [&](const Json&) { print_outcome(session, stage); });
   }
 }
 

@@ -48,6 +48,16 @@ Connection& Session::get_connection() {
   return *connection_;
 }
 
+void Session::change_deployment(const std::function<void()>& write_files) {
+  may_have_changed_deployment = true;
+  try {
+    write_files();
+  } catch (const InputError&) {
+    may_have_changed_deployment = false;
+    throw;
+  }
+}
+
 void Session::print_result(const Json& document,
                            const std::function<void(const Json&)>& print_text) const {
   if (options.is_json) {

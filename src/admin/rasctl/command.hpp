@@ -18,6 +18,11 @@ class Session {
   GlobalOptions options;
   /// For a command that prints its result and still fails.
   ExitStatus exit_status = ExitStatus::success;
+  /// Whether this process may have changed a deployment directory, so that an error is no refusal.
+  bool may_have_changed_deployment = false;
+
+  /// Calls write_files, which must throw InputError only before its first write.
+  void change_deployment(const std::function<void()>& write_files);
 
   /// Reads the profile at the first call, so that local commands need none.
   Connection& get_connection();

@@ -10,7 +10,7 @@ enum class ExitStatus : std::uint8_t {
   /// The request was refused in the present state, or a check found a fault.
   failure,
   invalid_input,
-  /// No controller gave an answer.
+  /// No controller gave an answer, or a write may have taken effect in whole or in part.
   unavailable,
   unauthorized,
 };

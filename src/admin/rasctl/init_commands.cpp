@@ -16,6 +16,7 @@ void initialize_deployment(Session& session, const InitArguments& arguments) {
   const DeploymentPlan plan = load_inventory(arguments.inventory_file, grid);
   const InitialCredentials credentials =
       provision_deployment(grid, settings, plan, arguments.output);
+  session.may_have_changed_deployment = true;
   sync_file_system(arguments.output);
   const std::vector<std::string> detection = summarize_detection(grid, plan);
   const Json result{{"node_count", plan.nodes.size()},

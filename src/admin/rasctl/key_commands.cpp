@@ -76,7 +76,9 @@ void rotate_keys(Session& session, const KeyArguments& arguments) {
                       status.at("pending_nodes").size()));
     }
   }
-  const Json epochs = list_key_epochs(apply_rotation_step(arguments.deployment, step));
+  Json epochs;
+  session.change_deployment(
+      [&] { epochs = list_key_epochs(apply_rotation_step(arguments.deployment, step)); });
   session.print_result({{"key_epochs", epochs}}, [&](const Json&) {
     fmt::print(
         "Nodes will send under epoch {} and accept {}.\n"

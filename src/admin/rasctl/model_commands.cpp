@@ -212,10 +212,12 @@ void provision_model(Session& session, const ModelArguments& arguments) {
     }
     return models;
   };
-  for (const std::string& note :
-       update_deployment(arguments.deployment, model, plan, fetch_models)) {
-    fmt::print(stderr, "note: {}\n", note);
-  }
+  session.change_deployment([&] {
+    for (const std::string& note :
+         update_deployment(arguments.deployment, model, plan, fetch_models)) {
+      fmt::print(stderr, "note: {}\n", note);
+    }
+  });
   session.print_result(fetch_model_status(session), [&](const Json& status) {
     fmt::print("Updated {}/nodes.\n", arguments.deployment);
     print_model_status(status);

@@ -29,7 +29,7 @@ void change_users(Session& session, const UserArguments& arguments) {
   if (std::ranges::count(file.users, UserRole::engineer, &User::role) == 0) {
     throw InputError("'{}' is the last engineer", arguments.name);
   }
-  save_deployment_users(arguments.deployment, file);
+  session.change_deployment([&] { save_deployment_users(arguments.deployment, file); });
   Json result{{"user", arguments.name}};
   if (secrets) {
     result.update({{"password", secrets->password}, {"token", secrets->token}});

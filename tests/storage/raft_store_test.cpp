@@ -144,6 +144,14 @@ TEST_F(RaftStoreTest, RefusesANewerFormat) {
   EXPECT_TRUE(fs::exists(database_path_));
 }
 
+TEST_F(RaftStoreTest, LeavesTheLastReservedFormatUnchanged) {
+  RaftStore(directory_).write_durably(make_append(1, 1));
+  Database(database_path_).execute("ALTER TABLE records RENAME TO log; PRAGMA user_version = 31");
+  const std::string expected = read_file(database_path_);
+  EXPECT_THROW(RaftStore(directory_).load_state(), InputError);
+  EXPECT_EQ(read_file(database_path_), expected);
+}
+
 TEST_F(RaftStoreTest, RefusesADirectoryThatIsInUse) {
   RaftStore store(directory_);
   store.write_durably(make_append(1, 1));
@@ -211,6 +219,24 @@ TEST_F(RaftStoreTest, DamageThatOnlyAWriteWouldMeetIsFoundByTheLoad) {
     store.load_state();
     EXPECT_NE(store.get_damage_description(), "") << offset;
     EXPECT_NO_THROW(store.write_durably(make_append(1, 50'000))) << offset;
+  }
+}
+
+TEST_F(RaftStoreTest, DamagedVersionInTheHeaderIsMovedAsideWhole) {
+  // SQLite's schema format number is at offsets 44 to 47, and user_version at 60 to 63.
+  const std::vector<std::pair<std::size_t, char>> changes = {
+      {47, 5}, {47, '\xFF'}, {60, '\x80'}, {61, 1}, {62, 1}, {63, 0}, {63, 1}, {63, 34}};
+  for (const auto& [offset, value] : changes) {
+    SCOPED_TRACE(fmt::format("offset {}, value {}", offset, int{value}));
+    fs::remove_all(directory_);
+    RaftStore(directory_).write_durably(make_append(1, 100));
+    std::string content = read_file(database_path_);
+    content[offset] = value;
+    std::ofstream(database_path_, std::ios::binary) << content;
+    RaftStore store(directory_);
+    EXPECT_NO_THROW(store.load_state());
+    EXPECT_NO_THROW(store.write_durably(make_append(1, 100)));
+    EXPECT_NO_THROW(EXPECT_EQ(read_file(directory_ / "raft.sqlite.damaged"), content));
   }
 }
 

@@ -14,6 +14,9 @@ namespace {
 
 constexpr std::streamoff write_version_offset = 18;
 constexpr int max_write_version = 2;
+/// The last byte of the schema format number, which is the only one that SQLite reads.
+constexpr std::streamoff schema_format_offset = 47;
+constexpr int max_schema_format = 4;
 constexpr std::size_t log_header_size = 32;
 constexpr std::size_t frame_header_size = 24;
 /// SQLite's default, which RaftStore keeps. The header's own value may be the damaged one.
@@ -41,9 +44,10 @@ Checksum extend_checksum(Checksum checksum, ByteView bytes) {
 
 }  // namespace
 
-bool has_invalid_write_version(const std::filesystem::path& database_path) {
+bool has_invalid_header_version(const std::filesystem::path& database_path) {
   std::ifstream file(database_path, std::ios::binary);
-  return file.seekg(write_version_offset).get() > max_write_version;
+  return file.seekg(write_version_offset).get() > max_write_version ||
+         file.seekg(schema_format_offset).get() > max_schema_format;
 }
 
 bool has_damaged_transaction(const std::filesystem::path& write_ahead_log_path) {

@@ -6,8 +6,9 @@
 
 namespace ras {
 
-/// Whether the header's write version is unknown, which makes SQLite refuse every write.
-bool has_invalid_write_version(const std::filesystem::path& database_path);
+/// Whether the header's write version or schema format number is unknown, which makes SQLite
+/// refuse every write or every statement.
+bool has_invalid_header_version(const std::filesystem::path& database_path);
 
 /// Whether a checksum is wrong in a transaction that another one follows. SQLite takes that for a
 /// torn write, and ignores the rest of the log. Damage to the last transaction looks like a torn

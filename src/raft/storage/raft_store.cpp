@@ -102,8 +102,8 @@ struct RaftStore::State {
       sync_path(log_path);
       sync_path(path.parent_path());
     }
-    if (has_invalid_write_version(path)) {
-      throw CorruptDatabaseError("the header has an unknown write version");
+    if (has_invalid_header_version(path)) {
+      throw CorruptDatabaseError("the header has an unknown write version or schema format");
     }
     const bool is_log_damaged = has_damaged_transaction(log_path);
     open_database();

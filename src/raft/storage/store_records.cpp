@@ -20,6 +20,9 @@ constexpr std::array migrations = {
     R"(ALTER TABLE records ADD COLUMN exclusion INTEGER DEFAULT 0;
        PRAGMA user_version = 2;)"};
 constexpr std::uint64_t format_version = migrations.size();
+/// Versions up to this one are reserved for later releases. A higher one is a damaged header.
+constexpr std::uint64_t max_format_version = 31;
+static_assert(format_version <= max_format_version);
 
 std::uint64_t encode_exclusion(raft::Exclusion exclusion) {
   return static_cast<std::uint64_t>(exclusion.phase) << 8U | exclusion.peer;
@@ -98,6 +101,11 @@ void check_structure(Database& database, std::uint64_t version) {
   if (version == 0 && Statement(database, "SELECT 1 FROM sqlite_schema").fetch_row()) {
     throw CorruptDatabaseError("format version is 0, but the database has a table");
   }
+  if (version == 1 &&
+      Statement(database, "SELECT 1 FROM pragma_table_info('records') WHERE name = 'exclusion'")
+          .fetch_row()) {
+    throw CorruptDatabaseError("format version is 1, but the table has the column exclusion");
+  }
 }
 
 void read_hard_state(raft::Term term, ByteView data, raft::StoredState& state) {
@@ -163,6 +171,9 @@ void write_records(Database& database, const raft::WriteRequest& request) {
 
 raft::StoredState read_stored_state(Database& database, std::uint32_t deployment_id) {
   const std::uint64_t version = read_header_field(database, "user_version");
+  if (version > max_format_version) {
+    throw CorruptDatabaseError(fmt::format("format version is {}, which no release uses", version));
+  }
   if (version > format_version) {
     throw InputError("format version is {}, but this program reads version {}", version,
                      format_version);

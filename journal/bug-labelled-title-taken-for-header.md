@@ -11,3 +11,5 @@
 **Cost.** None. Labels without colons are still refused.
 
 **Test.** `CsvTable.SkipsATitleWhoseLabelsAreColumnNames`.
+
+**A lead, dismissed.** Labels with empty values, such as `Substation:,,Zone:,`, are skipped too: `CsvTable.SkipsATitleWhoseLabelsHaveNoValues` passed with no change.

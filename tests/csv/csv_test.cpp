@@ -53,6 +53,14 @@ TEST(CsvTable, SkipsATitleWhoseLabelsAreColumnNames) {
   }
 }
 
+TEST(CsvTable, SkipsATitleWhoseLabelsHaveNoValues) {
+  for (const std::string title :
+       {"Feeder:,,Load (MW):,", "Feeder:,,Load (MW):,,Protected:,", "Feeder:,All,Load (MW):,"}) {
+    EXPECT_EQ(read_rows(title + "\nfeeder,load_mw\nMill,2"), (std::vector<Row>{{"Mill", 2, false}}))
+        << title;
+  }
+}
+
 TEST(CsvTable, RefusesAMalformedHeaderThatIsRepeatedOnALaterPage) {
   for (const std::string header :
        {"feeder\";load_mw", "\"feeder;load_mw", "feeder;\"load_mw", R"("feeder";Load [MW]")"}) {

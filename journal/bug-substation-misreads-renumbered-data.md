@@ -12,5 +12,4 @@ may change. The IDs in `node.toml` would not do: they change with the model, and
 
 **Test.** `Provisioning.SubstationWithACopiedIdRefusesTheDataOfRenumberedFeeders` was an expected failure before the fix.
 
-**Regression, open.** A tester of the fix (a model) started an upgraded substation once on reordered files. It adopted their order, and refused the right ones afterwards:
-`UpgradedSubstationAcceptsItsFirstOrderAfterAWrongOne`. The fix stays, since a refusal is safer than operating the wrong feeders.
+**Regression.** The fix made [an upgraded substation adopt a wrong order](bug-upgraded-substation-adopts-wrong-order.md).

@@ -89,7 +89,7 @@ class SecondProvisioning : public Provisioning {
     Provisioning::SetUp();
     provision();
     config = load_node_config(get_file(substation));
-    config.data_directory = directory.get_path();
+    config.data_directory = directory.get_path() / "data";
     claim_data_directory(config);
   }
 
@@ -118,7 +118,7 @@ TEST_F(SecondProvisioning, UpgradedSubstationAcceptsItsFirstOrderAfterAWrongOne)
     return true;
   };
   is_reversed_order_accepted();
-  EXPECT_KNOWN_BUG(is_reversed_order_accepted());
+  EXPECT_TRUE(is_reversed_order_accepted());
 }
 
 TEST_F(SecondProvisioning, SubstationWithACopiedIdRefusesTheDataOfRenumberedFeeders) {

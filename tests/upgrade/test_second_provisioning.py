@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import time
+import tomllib
 
 import pytest
 from cluster_support import wait_until
@@ -111,6 +112,18 @@ def test_torn_copy_of_the_first_model_is_replaced(scheme):
     scheme.stop_nodes(CONTROLLERS)
     provision_again(scheme, make_reordered_grid("feeders"))
     assert is_start_refused(scheme)
+
+
+def test_upgraded_substation_stores_its_feeder_order_with_its_first_table(namespace, tmp_path):
+    scheme = SchemeInService(namespace, tmp_path)
+    directory = scheme.root / "nodes/substation-2"
+    copy_path = directory / "data/first_feeders.bin"
+    deployment_id = tomllib.loads((directory / "scheme.toml").read_text())["deployment_id"]
+    copy_path.parent.mkdir()
+    (copy_path.parent / "deployment_id").write_text(f"{deployment_id}\n")
+    expected = (directory / "first_feeders.bin").read_bytes()
+    with scheme.run_with_plant():
+        wait_until(lambda: copy_path.exists() and copy_path.read_bytes() == expected)
 
 
 @known_bug("the data of an earlier build does not record its first model")

@@ -32,9 +32,14 @@ bool mark_data_directory(const NodeConfig& config) {
 }  // namespace
 
 bool claim_data_directory(const NodeConfig& config) {
+  std::error_code error;
+  const bool is_empty = std::filesystem::is_empty(config.data_directory, error) ||
+                        error == std::errc::no_such_file_or_directory;
   const bool was_marked = mark_data_directory(config);
-  if (config.node.role == Role::substation) {
-    bind_data_to_first_feeders(config.default_table_path.parent_path(), config.data_directory);
+  const FirstFeeders first_feeders(config);
+  first_feeders.check_stored_copy();
+  if (is_empty) {
+    first_feeders.store_copy();
   }
   return was_marked;
 }

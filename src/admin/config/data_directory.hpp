@@ -6,8 +6,8 @@ namespace ras {
 
 /// Marks the node's data directory with its deployment_id. Throws InputError, and changes nothing,
 /// if it has another deployment's mark. A directory without a mark is adopted. Returns whether it
-/// had the mark, so that the node has run before. A substation also calls
-/// bind_data_to_first_feeders.
+/// had the mark, so that the node has run before. A substation also checks its FirstFeeders, and
+/// stores them if the directory was empty.
 bool claim_data_directory(const NodeConfig& config);
 
 }  // namespace ras

@@ -34,20 +34,29 @@ Bytes encode_numbering(const ElementNumbering& numbering) {
   return encode(numbering);
 }
 
-void bind_data_to_first_feeders(const std::filesystem::path& node_directory,
-                                const std::filesystem::path& data_directory) {
-  const auto provisioned = load_numbering(node_directory);
-  if (!provisioned) {
+FirstFeeders::FirstFeeders(const NodeConfig& config)
+    : node_directory_(config.default_table_path.parent_path()),
+      data_directory_(config.data_directory),
+      numbering_(config.node.role == Role::substation ? load_numbering(node_directory_)
+                                                      : std::nullopt) {}
+
+void FirstFeeders::check_stored_copy() const {
+  if (!numbering_) {
     return;
   }
-  if (const auto stored = load_numbering(data_directory); !stored) {
-    // Not synced or checked, so that a faulty disk prevents no start. A torn copy does not decode.
-    std::ofstream(data_directory / first_feeders_file_name) << as_text(encode(*provisioned));
-  } else if (is_renumbered(*stored, *provisioned)) {
+  if (const auto stored = load_numbering(data_directory_);
+      stored && is_renumbered(*stored, *numbering_)) {
     throw InputError(
         "{}: the feeders or their order differ from those that the data in {} refers to; provision "
         "every node from a controller's first_grid.json, or else move the data directory away",
-        (node_directory / first_feeders_file_name).string(), data_directory.string());
+        (node_directory_ / first_feeders_file_name).string(), data_directory_.string());
+  }
+}
+
+void FirstFeeders::store_copy() const {
+  if (numbering_ && !load_numbering(data_directory_)) {
+    // Not synced or checked, so that a faulty disk prevents no start. A torn copy does not decode.
+    std::ofstream(data_directory_ / first_feeders_file_name) << as_text(encode(*numbering_));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/config/node_config.hpp"
 #include "base/bytes.hpp"
 
 namespace ras {
@@ -21,9 +22,23 @@ bool is_renumbered(const ElementNumbering& stored, const ElementNumbering& provi
 
 Bytes encode_numbering(const ElementNumbering& numbering);
 
-/// Keeps a copy of the file in data_directory. Throws InputError, and changes nothing, if the
-/// feeders have been renumbered since. No effect unless node_directory has a valid file.
-void bind_data_to_first_feeders(const std::filesystem::path& node_directory,
-                                const std::filesystem::path& data_directory);
+/// The file that a node was started with. Has no effect unless the node is a substation with a
+/// valid file.
+class FirstFeeders {
+ public:
+  explicit FirstFeeders(const NodeConfig& config);
+
+  /// Throws InputError if the data directory has a copy, and the feeders have been renumbered
+  /// since.
+  void check_stored_copy() const;
+  /// Writes the copy unless a valid one exists, and ignores a failure. Call it only if the data is
+  /// known to use these IDs: a wrong copy would make the node refuse the right files.
+  void store_copy() const;
+
+ private:
+  std::filesystem::path node_directory_;
+  std::filesystem::path data_directory_;
+  std::optional<ElementNumbering> numbering_;
+};
 
 }  // namespace ras

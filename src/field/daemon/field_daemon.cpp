@@ -14,7 +14,8 @@ namespace {
 constexpr Duration counters_interval = 5s;
 constexpr Duration path_check_interval = 1s;
 /// A state machine has at most one write of each file in progress, and adds one at its stop.
-constexpr std::size_t max_queued_writes = 3;
+/// The daemon adds the copy of FirstFeeders.
+constexpr std::size_t max_queued_writes = 4;
 constexpr std::size_t max_queued_decodings = 8;
 
 }  // namespace
@@ -281,15 +282,25 @@ void FieldDaemon::execute_actions() {
   }
   if (actions.has_become_armed) {
     log_.write("armed");
+    // A table confirms the feeder IDs: it needs the keys of the same provisioning, and its
+    // controllers have checked that provisioning against their own data.
+    if (config_.node.role == Role::substation) {
+      submit_disk_job([this] { first_feeders_.store_copy(); });
+    }
   }
   actions.clear();
 }
 
-void FieldDaemon::submit_write(FileWrite write) {
+void FieldDaemon::submit_disk_job(BackgroundWorker::Job job) {
   if (!disk_writer_) {
     disk_writer_.emplace(max_queued_writes);
   }
-  const bool is_queued = disk_writer_->try_submit([this, write = std::move(write)] {
+  const bool is_queued = disk_writer_->try_submit(std::move(job));
+  RAS_CHECK(is_queued, "more than {} writes in progress", max_queued_writes);
+}
+
+void FieldDaemon::submit_write(FileWrite write) {
+  submit_disk_job([this, write = std::move(write)] {
     bool is_durable = true;
     try {
       write_stored_file(config_.data_directory, write);
@@ -301,7 +312,6 @@ void FieldDaemon::submit_write(FileWrite write) {
       node_.handle_write_result(file, is_durable, read_monotonic_clock());
     });
   });
-  RAS_CHECK(is_queued, "more than {} writes in progress", max_queued_writes);
 }
 
 void FieldDaemon::submit_decoding(TableDecoding decoding) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "admin/config/first_feeders.hpp"
 #include "base/background_worker.hpp"
 #include "base/log.hpp"
 #include "field/daemon/daemon_program.hpp"
@@ -49,6 +50,7 @@ class FieldDaemon {
   /// Repeats the live commands until they expire, and withdraws them.
   void finish_commands();
   void submit_write(FileWrite write);
+  void submit_disk_job(BackgroundWorker::Job job);
   void submit_decoding(TableDecoding decoding);
   /// Passes a background job's result to the state machine's thread.
   void post_completion(Completion completion);
@@ -58,6 +60,7 @@ class FieldDaemon {
 
   const std::filesystem::path config_path_;
   NodeConfig config_;
+  const FirstFeeders first_feeders_{config_};
   FieldNode& node_;
   Log log_;
   EventLoop loop_;

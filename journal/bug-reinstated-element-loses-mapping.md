@@ -4,6 +4,10 @@
 
 **Cause.** Provisioning removes a retired element's points, and adds standard ones when it returns.
 
-**Still open.** The `.before-REVISION` copies have the edits, but the site may have given those signals to other equipment since. The manual says to fit the points again.
+**Fix.** A point or element that provisioning adds gets its mapping and pickup settings from the newest `.before-REVISION` copy that has it. The site may have
+given its signals to other equipment since. So it keeps the standard mapping if another point now reads one of them, or if the control block or the member count has changed.
+A note names each case. Keeping retired points in `station_lan.toml` would have changed that file's format.
 
-**Test.** `ReinstatedContingencyKeepsItsCommissionedMapping` is expected to fail.
+**Cost.** The copies must be kept. Rewiring that no mapping shows cannot be detected, as for a point in service. A reinstated feeder's under-frequency settings in `node.toml` are the standard ones.
+
+**Tests.** `Reinstatement.*`. `ReinstatedContingencyKeepsItsCommissionedMapping` was an expected failure on two calls of `update_detector_mapping`, which cannot know a removed point. It now provisions a deployment directory.

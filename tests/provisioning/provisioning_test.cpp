@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "admin/config/data_directory.hpp"
+#include "admin/provisioning/deployment_update.hpp"
 #include "admin/provisioning/deployment_users.hpp"
 #include "admin/provisioning/inventory.hpp"
 #include "admin/provisioning/key_rotation.hpp"
@@ -134,18 +135,98 @@ TEST_F(SecondProvisioning, SubstationWithACopiedIdRefusesTheDataOfRenumberedFeed
   EXPECT_NO_THROW(claim_after_provisioning());
 }
 
-TEST_F(Provisioning, ReinstatedContingencyKeepsItsCommissionedMapping) {
-  const StationLanConfig standard = make_detector_lan_config(grid, 0, EthernetLink{"eth2"}, 3);
-  StationLanConfig mapping = standard;
-  RelayMapping& relay = mapping.subscriptions.front().relays.at(0);
-  relay.scale = -1;
-  grid.contingencies[relay.contingency].is_retired = true;
-  const StationLanConfig reduced = make_detector_lan_config(grid, 0, standard.link, 3);
-  mapping = update_detector_mapping(mapping, standard, reduced);
-  mapping = update_detector_mapping(mapping, reduced, standard);
-  EXPECT_KNOWN_BUG(std::ranges::any_of(mapping.subscriptions, [](const Subscription& block) {
-    return std::ranges::count(block.relays, -1, &RelayMapping::scale) > 0;
-  }));
+class Reinstatement : public Provisioning {
+ protected:
+  void SetUp() override { provision(); }
+
+  StationLanConfig load_mapping(NodeId node) const {
+    return load_station_lan_config(get_file(node, "station_lan.toml"));
+  }
+
+  void save_mapping(NodeId node, const StationLanConfig& mapping) const {
+    std::ofstream(get_file(node, "station_lan.toml")) << format_station_lan_config(mapping);
+  }
+
+  /// Returns the notes.
+  std::vector<std::string> provision_retirement(bool& is_retired, bool value) {
+    is_retired = value;
+    return update_deployment(deployment, {++revision, {}, grid, make_default_settings(grid)},
+                             load_plan(format_inventory_template(grid)),
+                             [] { return std::vector<GridModel>{}; });
+  }
+
+  /// Moves the second feeder's point into the data set of the first. Returns that subscription.
+  Subscription commission_shared_data_set() const {
+    StationLanConfig mapping = load_mapping(substation);
+    Subscription& block = mapping.subscriptions.at(0);
+    block.member_count = 6;
+    block.points.push_back({mapping.subscriptions.at(1).points.at(0).point, 3, 0.001, 4, {2}});
+    mapping.subscriptions.erase(mapping.subscriptions.begin() + 1);
+    save_mapping(substation, mapping);
+    return mapping.subscriptions.at(0);
+  }
+
+  /// Revision 10 precedes revision 9 as text.
+  std::uint64_t revision = 8;
+};
+
+TEST_F(Reinstatement, ReinstatedContingencyKeepsItsCommissionedMapping) {
+  const auto site = std::ranges::find_if(
+      plan.nodes, [](const NodePlan& node) { return node.station_lan.elements.size() > 1; });
+  ASSERT_NE(site, plan.nodes.end());
+  const ContingencyId id = site->station_lan.elements.front().contingency;
+  for (const double scale : {-1.0, -2.0}) {
+    StationLanConfig expected = load_mapping(site->node);
+    for (Subscription& block : expected.subscriptions) {
+      if (RelayMapping& relay = block.relays.at(0);
+          relay.contingency == id && relay.members[RelayInput::value]) {
+        relay.scale = scale;
+      }
+    }
+    std::ranges::find(expected.elements, id, &ElementSettings::contingency)->pickup_mw += 1;
+    save_mapping(site->node, expected);
+    expected = load_mapping(site->node);
+    provision_retirement(grid.contingencies[id].is_retired, true);
+    ASSERT_FALSE(
+        list_mapped_points(load_mapping(site->node)).contains({PointKind::contingency, id}));
+    provision_retirement(grid.contingencies[id].is_retired, false);
+    const StationLanConfig mapping = load_node_config(get_file(site->node)).station_lan;
+    EXPECT_THAT(mapping.subscriptions, testing::UnorderedElementsAreArray(expected.subscriptions));
+    EXPECT_THAT(mapping.elements, testing::UnorderedElementsAreArray(expected.elements));
+  }
+}
+
+TEST_F(Reinstatement, ReinstatedFeederReturnsToASharedDataSet) {
+  const Subscription shared = commission_shared_data_set();
+  const StationLanConfig expected = load_mapping(substation);
+  bool& is_retired = grid.feeders[shared.points.at(1).point.index].is_retired;
+  provision_retirement(is_retired, true);
+  std::ofstream(get_file(substation, "station_lan.toml.before-99")) << "format";
+  EXPECT_THAT(provision_retirement(is_retired, false),
+              testing::Contains(testing::HasSubstr("its earlier mapping again")));
+  EXPECT_EQ(load_node_config(get_file(substation)).station_lan, expected);
+}
+
+TEST_F(Reinstatement, ReinstatedFeederTakesNoSignalOfAnotherOrOfAChangedDataSet) {
+  const StationLanConfig standard = load_mapping(substation);
+  for (const bool is_reassigned : {true, false}) {
+    save_mapping(substation, standard);
+    const PointId point = commission_shared_data_set().points.at(1).point;
+    provision_retirement(grid.feeders[point.index].is_retired, true);
+    StationLanConfig edited = load_mapping(substation);
+    Subscription& block = edited.subscriptions.at(0);
+    if (is_reassigned) {
+      block.points.at(0).value = 3;
+    } else {
+      ++block.block.revision;
+    }
+    save_mapping(substation, edited);
+    EXPECT_THAT(provision_retirement(grid.feeders[point.index].is_retired, false),
+                testing::Contains(testing::HasSubstr("has the standard mapping")));
+    const StationLanConfig mapping = load_node_config(get_file(substation)).station_lan;
+    EXPECT_EQ(mapping.subscriptions.at(0), block);
+    EXPECT_TRUE(list_mapped_points(mapping).contains(point));
+  }
 }
 
 TEST_F(Provisioning, EveryNodeLoadsWhatWasPlanned) {

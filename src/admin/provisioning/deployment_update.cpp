@@ -45,12 +45,34 @@ struct ModelEquipment {
   }
 };
 
-std::set<PointId> list_mapped_points(const StationLanConfig& mapping) {
-  std::set<PointId> points;
-  for (const Subscription& block : mapping.subscriptions) {
-    std::ranges::transform(block.points, std::inserter(points, points.end()), &PointMapping::point);
+/// Followed by the revision of the model for which the mapping was rewritten.
+std::string get_copy_prefix(const fs::path& mapping_path) {
+  return mapping_path.filename().string() + ".before-";
+}
+
+/// The earlier forms of a mapping file, newest first. A copy that cannot be read is skipped.
+std::vector<StationLanConfig> load_mapping_copies(const fs::path& path,
+                                                  std::vector<std::string>& notes) {
+  const std::string prefix = get_copy_prefix(path);
+  std::map<std::uint64_t, fs::path, std::greater<>> paths;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path.parent_path())) {
+    const std::string name = entry.path().filename().string();
+    if (name.starts_with(prefix)) {
+      const std::uint64_t revision = std::strtoull(&name[prefix.size()], nullptr, 10);
+      if (name == prefix + std::to_string(revision)) {
+        paths.emplace(revision, entry.path());
+      }
+    }
   }
-  return points;
+  std::vector<StationLanConfig> copies;
+  for (const auto& [revision, copy_path] : paths) {
+    try {
+      copies.push_back(load_station_lan_config(copy_path));
+    } catch (const InputError& error) {
+      notes.push_back(fmt::format("{}; the copy is not used", error.what()));
+    }
+  }
+  return copies;
 }
 
 /// Carries a site's edits over from the files for the earlier model to the standard files for the
@@ -87,10 +109,16 @@ class EditKeeper {
     const ModelEquipment& base = find_base_model(node, existing.equipment_digest);
     keep_feeder_settings(base, existing, files.node);
     if (files.station_lan) {
-      const StationLanConfig mapping = load_station_lan_config(directory / file_names::station_lan);
+      const fs::path path = directory / file_names::station_lan;
+      const StationLanConfig mapping = load_station_lan_config(path);
       files.station_lan = update_mapping(base, files.node, mapping, *files.station_lan);
+      const auto load_copies = [&] { return load_mapping_copies(path, notes_); };
+      for (const std::string& note :
+           restore_commissioned_mappings(mapping, load_copies, *files.station_lan)) {
+        notes_.push_back(fmt::format("{}: {}", path.string(), note));
+      }
       if (node.role == Role::substation) {
-        note_unmapped_points(directory / file_names::station_lan, node.index, *files.station_lan);
+        note_unmapped_points(path, node.index, *files.station_lan);
       }
       if (files.station_lan == mapping) {
         files.station_lan.reset();
@@ -145,7 +173,8 @@ class EditKeeper {
       return point.kind == PointKind::feeder || (point.kind == PointKind::frequency && has_stage);
     });
     for (const PointId point : list_mapped_points(mapping)) {
-      if (find_point_substation(current_.grid, point) == file.node.index &&
+      if (point.kind != PointKind::contingency &&
+          find_point_substation(current_.grid, point) == file.node.index &&
           is_retired(current_.grid, point)) {
         points.insert(point);
       }
@@ -268,7 +297,8 @@ std::vector<std::string> update_deployment(const fs::path& deployment, const Dep
 
   // A rewritten mapping loses its comments, and the points of retired equipment.
   for (const fs::path& path : replaced_mappings) {
-    if (const fs::path copy = fmt::format("{}.before-{}", path.string(), revision);
+    if (const fs::path copy =
+            path.parent_path() / (get_copy_prefix(path) + std::to_string(revision));
         !fs::exists(copy)) {
       FileWriter::write(copy, read_file(path), FileAccess::owner_only);
     }

@@ -16,7 +16,7 @@ using ModelFetcher = std::function<std::vector<GridModel>()>;
 /// Brings the nodes' directories up to a revision of the model, durably. Existing nodes keep their
 /// secrets and their own edits. Throws InputError before it writes anything. Repeating it is
 /// harmless, and completes it after an interruption. Returns a note for each mapping that lacks a
-/// point.
+/// point, and for each reinstated point.
 std::vector<std::string> update_deployment(const std::filesystem::path& deployment,
                                            const DeployedModel& model, const DeploymentPlan& plan,
                                            const ModelFetcher& fetch_models);

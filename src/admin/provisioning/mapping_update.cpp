@@ -1,9 +1,14 @@
 #include "admin/provisioning/mapping_update.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "net/goose/relay_mapping.hpp"
 #include "net/goose/standard_mapping.hpp"
+#include "net/goose/station_lan_file.hpp"
 
 namespace ras {
 namespace {
@@ -34,7 +39,91 @@ const ElementSettings* find_element(const StationLanConfig& mapping, Contingency
   return element == mapping.elements.end() ? nullptr : &*element;
 }
 
+/// An element's relays count as one point of the kind contingency.
+PointId get_point(const RelayMapping& relay) {
+  return {PointKind::contingency, relay.contingency};
+}
+
+void erase_points_if(StationLanConfig& mapping, const std::function<bool(PointId)>& is_erased) {
+  for (Subscription& block : mapping.subscriptions) {
+    std::erase_if(block.points, [&](const PointMapping& item) { return is_erased(item.point); });
+    std::erase_if(block.relays,
+                  [&](const RelayMapping& item) { return is_erased(get_point(item)); });
+  }
+  std::erase_if(mapping.elements, [&](const ElementSettings& settings) {
+    return is_erased({PointKind::contingency, settings.contingency});
+  });
+  erase_unused_subscriptions(mapping);
+}
+
+/// Each member of the block that carries a measurement or a status, with the point that reads it.
+std::set<std::pair<MemberIndex, PointId>> list_signals(const Subscription& block) {
+  std::set<std::pair<MemberIndex, PointId>> signals;
+  for (const PointMapping& item : block.points) {
+    signals.emplace(item.value, item.point);
+    signals.emplace(item.position.value_or(item.value), item.point);
+  }
+  for (const RelayMapping& relay : block.relays) {
+    for (const RelayInput input : all_relay_inputs) {
+      if (const auto member = relay.members[input]) {
+        signals.emplace(*member, get_point(relay));
+      }
+    }
+  }
+  return signals;
+}
+
+/// Whether added, which is a part of a block of copy, still fits the current form of that block.
+/// Points that shared a signal in copy may share it again.
+bool can_merge_block(const Subscription& added, const StationLanConfig& copy,
+                     const Subscription& current) {
+  const auto earlier_signals =
+      list_signals(*std::ranges::find(copy.subscriptions, added.block, &Subscription::block));
+  const auto added_signals = list_signals(added);
+  const auto is_reassigned = [&](const auto& signal) {
+    return !earlier_signals.contains(signal) &&
+           std::ranges::any_of(added_signals,
+                               [&](const auto& other) { return other.first == signal.first; });
+  };
+  const std::size_t item_count =
+      added.points.size() + added.relays.size() + current.points.size() + current.relays.size();
+  return added.block == current.block && added.member_count == current.member_count &&
+         item_count <= max_points_per_subscription &&
+         std::ranges::none_of(list_signals(current), is_reassigned);
+}
+
+/// Adds the point to mapping as copy has it. Returns false, leaving a part of it added, if that
+/// conflicts with another point.
+bool try_copy_point(PointId point, const StationLanConfig& copy, StationLanConfig& mapping) {
+  StationLanConfig commissioned = copy;
+  erase_points_if(commissioned, [&](PointId other) { return other != point; });
+  for (const Subscription& added : commissioned.subscriptions) {
+    const auto current = std::ranges::find_if(mapping.subscriptions, [&](const auto& other) {
+      return other.block.reference == added.block.reference;
+    });
+    if (current == mapping.subscriptions.end()) {
+      mapping.subscriptions.push_back(added);
+    } else if (can_merge_block(added, copy, *current)) {
+      std::ranges::copy(added.points, std::back_inserter(current->points));
+      std::ranges::copy(added.relays, std::back_inserter(current->relays));
+    } else {
+      return false;
+    }
+  }
+  std::ranges::copy(commissioned.elements, std::back_inserter(mapping.elements));
+  return true;
+}
+
 }  // namespace
+
+std::set<PointId> list_mapped_points(const StationLanConfig& mapping) {
+  std::set<PointId> points;
+  for (const Subscription& block : mapping.subscriptions) {
+    std::ranges::transform(block.points, std::inserter(points, points.end()), &PointMapping::point);
+    std::ranges::transform(block.relays, std::inserter(points, points.end()), get_point);
+  }
+  return points;
+}
 
 StationLanConfig update_substation_mapping(StationLanConfig mapping, SubstationId substation,
                                            std::span<const PointId> earlier_points,
@@ -87,6 +176,52 @@ StationLanConfig update_detector_mapping(StationLanConfig mapping,
     }
   }
   return mapping;
+}
+
+std::vector<std::string> restore_commissioned_mappings(
+    const StationLanConfig& previous,
+    const std::function<std::vector<StationLanConfig>()>& load_copies, StationLanConfig& updated) {
+  std::vector<PointId> added;
+  std::ranges::set_difference(list_mapped_points(updated), list_mapped_points(previous),
+                              std::back_inserter(added));
+  if (added.empty()) {
+    return {};
+  }
+  const std::vector<StationLanConfig> copies = load_copies();
+  std::map<PointId, const StationLanConfig*> sources;
+  for (const StationLanConfig& copy : copies) {
+    for (const PointId point : list_mapped_points(copy)) {
+      if (std::ranges::binary_search(added, point)) {
+        sources.emplace(point, &copy);
+      }
+    }
+  }
+  // A standard block for several of the points can have the name of their commissioned block. So
+  // all of them are removed first, and the attempt is repeated without a point that conflicts.
+  std::vector<std::string> notes;
+  const auto add_note = [&](PointId point, std::string_view text) {
+    notes.push_back(fmt::format("{} {} has {}",
+                                point_kind_names.at(static_cast<std::size_t>(point.kind)),
+                                point.index, text));
+  };
+  while (!sources.empty()) {
+    StationLanConfig restored = updated;
+    erase_points_if(restored, [&](PointId point) { return sources.contains(point); });
+    const auto conflict = std::ranges::find_if_not(sources, [&](const auto& source) {
+      return try_copy_point(source.first, *source.second, restored);
+    });
+    if (conflict == sources.end()) {
+      updated = std::move(restored);
+      break;
+    }
+    add_note(conflict->first,
+             "the standard mapping, since its earlier one conflicts with a subscription");
+    sources.erase(conflict);
+  }
+  for (const auto& [point, copy] : sources) {
+    add_note(point, "its earlier mapping again; check that the wiring has not changed");
+  }
+  return notes;
 }
 
 }  // namespace ras

@@ -14,6 +14,4 @@ A copy of the file in the data directory would have covered neither. The refusal
 
 **Regression.** Another tester (a model) saw that the snapshot then kept a default for the first provisioning's ratings. The leader now computes a new one
 if the stored default is a provisioned one other than its own. `LocalDefaults.OneOfAnEarlierProvisioningIsComputedAgainOnce` failed without that.
-A default that a leader has committed still needs a new settings revision, as before.
-
-**Open.** `LocalDefaults.CommittedOneIsComputedAgainAfterASecondProvisioning` is the expected failure for the remaining case.
+A default that a leader has committed needed [another fix](bug-committed-default-keeps-old-ratings.md).

@@ -82,6 +82,9 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       rate_measured_at_(monotonic) {
   view_.status.controller = context_.index;
   view_.status.is_starting = true;
+  if (setup.has_first_model_changed) {
+    scheduler_.request_default_check();
+  }
 }
 
 void Controller::count_drops(DropCause cause, std::uint32_t count) {

@@ -57,6 +57,8 @@ struct ControllerSetup {
   /// Whether initial_settings and provisioned_default can differ at a later start. The first
   /// version is then followed by a snapshot, which stores them.
   bool may_provisioning_change = false;
+  /// Whether the stored data has been used with other loads or ratings than those of model.
+  bool has_first_model_changed = false;
 };
 
 /// A version is durable in this controller's log. It may yet fail to commit.

@@ -43,12 +43,13 @@ void ControllerCluster::start_controller(std::uint32_t index, Duration clock_err
                                       .peer_count = controller_count,
                                       .seed = ++start_count_,
                                       .snapshot_threshold_entries = snapshot_threshold_entries},
-                        .model = get_test_model(),
+                        .model = second_model ? second_model : get_test_model(),
                         .initial_settings = make_default_settings(model),
                         .provisioned_default = provisioned_default,
                         .sign_fragments = [](std::span<TableFragment> /*fragments*/) {},
                         .retention = retention,
-                        .is_pickup_dispatched = is_pickup_dispatched};
+                        .is_pickup_dispatched = is_pickup_dispatched,
+                        .has_first_model_changed = second_model != nullptr};
   Node& node = nodes.at(index);
   node.record = {};
   node.controller = std::make_unique<Controller>(std::move(setup), node.disk, monotonic_,

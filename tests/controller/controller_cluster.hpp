@@ -114,6 +114,8 @@ class ControllerCluster : public testing::Test {
   RetentionLimits retention;
   bool is_pickup_dispatched = true;
   TablePointer provisioned_default = get_test_default_table();
+  /// If set, the controllers start with it, as after a second provisioning.
+  std::shared_ptr<const GridModel> second_model;
 
  private:
   struct PeerDatagram {

@@ -1,7 +1,7 @@
 #include "arming/compute_table.hpp"
+#include "arming/local_default/compute_default.hpp"
 #include "arming/local_default/load_range.hpp"
 #include "tests/controller/controller_cluster.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -73,8 +73,17 @@ TEST_F(LocalDefaults, CommittedOneIsComputedAgainAfterASecondProvisioning) {
   ASSERT_EQ(get_history().default_table->settings_revision, 1);
   ASSERT_EQ(restart_and_get_default_id(), committed_id);
   provision_another_default();
+  GridModel derated = model;
+  for (Branch& branch : derated.branches) {
+    branch.emergency_rating_mw *= 0.9;
+  }
+  second_model = std::make_shared<const GridModel>(derated);
   const TableId current_id = restart_and_get_default_id();
-  EXPECT_KNOWN_BUG(current_id.snapshot_time > committed_id.snapshot_time);
+  EXPECT_GT(current_id.snapshot_time, committed_id.snapshot_time);
+  const auto expected = compute_default_table(derated, settings, 1).local_default;
+  EXPECT_TRUE(expected != compute_default_table(model, settings, 1).local_default);
+  EXPECT_TRUE(decode_stored_table(*get_history().default_table).local_default == expected);
+  EXPECT_EQ(restart_and_get_default_id(), current_id);
 }
 
 TEST_F(LocalDefaults, SubstationThatKeepsAnotherOneIsAlarmed) {

@@ -81,6 +81,24 @@ def test_other_loads_and_names_keep_the_data(scheme):
     assert scheme.read_document("/settings")["settings"]["protected_feeders"] == [0]
 
 
+def test_committed_local_default_follows_each_provisioning(scheme):
+    def wait_for_default_load(expected_mw):
+        def read_load_mw():
+            zones = scheme.read_document("/zones?version=0")
+            is_committed = zones["table"]["settings_revision"] == 1
+            return is_committed and sum(zone["load_mw"] for zone in zones["zones"])
+
+        wait_until(lambda: read_load_mw() == pytest.approx(expected_mw, abs=0.1))
+
+    for added_mw in (0, 5, 0):
+        grid = make_grid()
+        grid["feeders"][2]["load_mw"] += added_mw
+        provision_again(scheme, grid)
+        scheme.start_controllers()
+        wait_for_default_load(sum(feeder["load_mw"] for feeder in grid["feeders"]))
+        scheme.stop_nodes(CONTROLLERS)
+
+
 def test_inhibits_of_the_first_register_outlast_a_provisioning_without_it(namespace, tmp_path):
     scheme = SchemeInService(namespace, tmp_path)
     header, *rows = scheme.run_rasctl("export", "feeders", "--grid", "grid.json").splitlines()

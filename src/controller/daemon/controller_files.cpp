@@ -65,7 +65,7 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
               : nullptr,
       .is_pickup_dispatched = config.is_pickup_dispatched,
       .may_provisioning_change = true};
-  bind_data_to_first_model(config, *model);
+  setup.has_first_model_changed = bind_data_to_first_model(config, *model);
   return setup;
 }
 

@@ -37,21 +37,25 @@ bool has_same_ids(const GridModel& stored, const GridModel& model) {
 
 }  // namespace
 
-void bind_data_to_first_model(const ControllerConfig& config, const GridModel& model) {
+bool bind_data_to_first_model(const ControllerConfig& config, const GridModel& model) {
   const std::filesystem::path path = config.node.data_directory / "first_grid.json";
+  // It also shows a change that a third provisioning has undone.
+  const std::filesystem::path mark_path = config.node.data_directory / "first_grid.changed";
+  std::error_code ignored_error;
+  const bool is_marked = std::filesystem::exists(mark_path, ignored_error);
   const std::string text = read_file(config.grid_path);
   GridModel stored;
   try {
     const std::string stored_text = read_file(path);
     if (stored_text == text) {
-      return;
+      return is_marked;
     }
     stored = parse_grid(stored_text, path.string());
   } catch (const std::exception&) {
     // The copy is not synced or checked, so that a slow or faulty disk prevents no start. A torn
     // copy does not parse.
     std::ofstream(path) << text;
-    return;
+    return is_marked;
   }
   if (!has_same_ids(stored, model)) {
     throw InputError(
@@ -60,6 +64,8 @@ void bind_data_to_first_model(const ControllerConfig& config, const GridModel& m
         "without the nodes that were added since, or else move every node's data directory away",
         config.grid_path.string(), path.string());
   }
+  std::ofstream(mark_path).close();
+  return true;
 }
 
 }  // namespace ras

@@ -38,6 +38,11 @@ constexpr double min_loss_drop_hz = 0.02;
 constexpr Version max_version_jump = Version{1} << 31;
 constexpr Version max_reserved_version = Version{1} << 52;
 
+bool has_same_content(const StoredTable& first, const StoredTable& second) {
+  return first.image.common == second.image.common && first.image.zones == second.image.zones &&
+         first.details == second.details;
+}
+
 TimePoint get_next_activation(TimePoint now) {
   return now - now.time_since_epoch() % timing::table_period + timing::table_period;
 }
@@ -333,9 +338,14 @@ void TableScheduler::start_default_table(TimePoint now) {
            table.image.header.event_sources == event_sources_ &&
            std::ranges::includes(table.image.header.substation_zones, substation_zones_);
   };
-  // That provisioning can have had other loads and ratings.
-  const bool is_from_other_provisioning = image.id.snapshot_time == TimePoint{} &&
-                                          image.id != context_.state.get_provisioned_default_id();
+  if (computed_default_ && has_same_content(computed_default_->table, *history.default_table)) {
+    is_default_check_due_ = false;
+  }
+  // That provisioning can have had other loads and ratings. Later models are in the log.
+  const bool is_from_other_provisioning =
+      image.id.snapshot_time == TimePoint{}
+          ? image.id != context_.state.get_provisioned_default_id()
+          : is_default_check_due_ && history.models.back()->revision == 0;
   if (is_current(*history.default_table) && !is_from_other_provisioning &&
       (accepted_default_ == image.id || has_current_format())) {
     accepted_default_ = image.id;

@@ -39,6 +39,8 @@ class TableScheduler {
   /// Sets or erases an item of TableHeader::substation_zones. A local default that lacks one is
   /// replaced.
   void set_substation_zone(SubstationId substation, std::optional<ZoneId> zone);
+  /// As the leader, computes the local default once, and replaces a committed one that differs.
+  void request_default_check() { is_default_check_due_ = true; }
   /// See TableHeader::unheard_detectors.
   void set_unheard_detectors(std::vector<std::uint32_t> indices) {
     unheard_detectors_ = std::move(indices);
@@ -105,6 +107,7 @@ class TableScheduler {
   bool is_computing_table_ = false;
   std::stop_source overdue_source_;
   bool is_computing_default_ = false;
+  bool is_default_check_due_ = false;
   /// The last local default that was found to be in the current format.
   std::optional<TableId> accepted_default_;
   /// The last local default that was computed, to propose again if the proposal is lost.

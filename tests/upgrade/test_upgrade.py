@@ -184,9 +184,8 @@ def is_local_opening_kept(deployment, expected, reverted_nodes):
         process = deployment.namespace.start_process(
             [*command, "--all", "--interval-s", "0"], stdout=subprocess.PIPE, text=True
         )
-        assert re.search(
-            r"Command \d+ (completed|outcome unknown: 0 feeders operated)", process.communicate()[0]
-        )
+        none_closed = r"outcome unknown: 0 feeders operated.*\n(  not operated: .*\n)+(?!  )"
+        assert re.search(rf"Command \d+ (completed|{none_closed})", process.communicate()[0])
         return feeder in equipment.trips
 
 

@@ -66,6 +66,8 @@ class CsvTable {
   };
 
   void read_header(const CsvRow& header, std::span<const CsvColumn> columns);
+  /// A sort in a spreadsheet can move the header among the rows.
+  void reject_data_above_header(std::span<const CsvRow> titles) const;
   void add_row(CsvRow row, const CsvRow& header);
   const MatchedColumn* find_column(std::string_view column) const;
 

@@ -4,7 +4,7 @@
 
 **Cause.** At another substation it is a new feeder, with default settings.
 
-**Fix.** Without a register, an added feeder takes the protection and the inhibit of one with its name that the same change retires.
+**Fix.** An added feeder takes the protection and the inhibit of one with its name that the same change retires.
 
 **Cost.** An unrelated bay with the same name is exempted too. The preview shows that as a change of the settings.
 

@@ -1,7 +1,10 @@
 #include "arming/model_conversion.hpp"
 
+#include <set>
+
 #include "arming/estimation/reclose_estimator.hpp"
 #include "arming/sort_unique.hpp"
+#include "base/csv/csv_table.hpp"
 
 namespace ras {
 namespace {
@@ -49,6 +52,28 @@ void extend_ac_details(const GridModel& successor, AcDetails& details) {
   for (std::size_t branch = 0; branch < limits_mw.size(); ++branch) {
     const auto rating_mw = static_cast<float>(successor.branches[branch].emergency_rating_mw);
     limits_mw[branch] = limits_mw[branch] == 0 ? rating_mw : std::min(limits_mw[branch], rating_mw);
+  }
+}
+
+/// A feeder that moves to another substation gets a new ID. So an added or reinstated feeder is
+/// exempt if one of its name was, and is retired by the same change.
+void keep_moved_exemptions(const GridModel& current, const GridModel& successor,
+                           const Settings& earlier, Settings& settings) {
+  for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
+    std::set<std::string> names;
+    for (const FeederId id : earlier.*list) {
+      if (!current.feeders[id].is_retired && successor.feeders[id].is_retired) {
+        names.insert(fold_name(current.feeders[id].name));
+      }
+    }
+    for (FeederId id = 0; id < successor.feeders.size(); ++id) {
+      const Feeder& feeder = successor.feeders[id];
+      if ((id >= current.feeders.size() || current.feeders[id].is_retired) && !feeder.is_retired &&
+          names.contains(fold_name(feeder.name))) {
+        (settings.*list).push_back(id);
+      }
+    }
+    sort_unique(settings.*list);
   }
 }
 
@@ -137,6 +162,7 @@ Settings convert_settings(const GridModel& model, const GridModel& successor,
     }
   }
   sort_unique(converted.protected_feeders);
+  keep_moved_exemptions(model, successor, settings, converted);
   return converted;
 }
 

@@ -22,7 +22,8 @@ GridSnapshot convert_snapshot(const GridModel& model, const GridModel& successor
 Settings extend_settings(std::size_t feeder_count, Settings settings, const Settings& later);
 
 /// Added elements get the default settings, and added zones are shed last. A feeder that the
-/// successor marks as protected becomes so, but none loses its protection.
+/// successor marks as protected becomes so, but none loses its protection or its inhibit, even
+/// if it moves.
 Settings convert_settings(const GridModel& model, const GridModel& successor,
                           const Settings& settings);
 

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "admin/provisioning/inventory.hpp"
+#include "arming/model_conversion.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/detector_sites.hpp"
 #include "grid/grid_file.hpp"
@@ -193,6 +194,36 @@ TEST_F(ModelRequestTest, AFeederThatAGridFileMovesKeepsItsExemptions) {
     EXPECT_THAT(request.body.at("settings").at(list).get<std::vector<std::size_t>>(),
                 Contains(model.feeders.size()));
   }
+}
+
+TEST_F(ModelRequestTest, AFeederThatARegisterMovesKeepsItsExemptions) {
+  model.feeders[0].name = "Hospital";
+  Settings settings = make_default_settings(model);
+  settings.protected_feeders = settings.inhibited_feeders = {0};
+  GridModel moved = model;
+  moved.feeders[0].bus = model.feeders.back().bus;
+  Settings listed = settings;
+  listed.protected_feeders = listed.inhibited_feeders = {};
+  files.feeders_file = write_file("feeders.csv", get_feeder_register().export_csv(moved, listed));
+  const ModelRequest request = make_model_request(model, settings, files, false);
+  for (const char* const list : {"protected_feeders", "inhibited_feeders"}) {
+    EXPECT_THAT(request.body.at("settings").at(list).get<std::vector<std::size_t>>(),
+                Contains(model.feeders.size()));
+  }
+}
+
+TEST_F(ModelRequestTest, AFeederThatARollbackMovesKeepsItsExemptions) {
+  model.feeders[0].name = "Hospital";
+  model.feeders[0].is_protected = false;
+  GridModel moved = model;
+  moved.feeders[0].bus = model.feeders.back().bus;
+  moved = merge_model(model, moved);
+  Settings settings = make_default_settings(moved);
+  const auto moved_id = static_cast<FeederId>(model.feeders.size());
+  settings.protected_feeders = settings.inhibited_feeders = {moved_id};
+  const Settings converted = convert_settings(moved, restore_model(moved, model), settings);
+  EXPECT_THAT(converted.protected_feeders, Contains(0));
+  EXPECT_THAT(converted.inhibited_feeders, Contains(0));
 }
 
 TEST_F(ModelRequestTest, ACaseKeepsRenamedZones) {

@@ -76,27 +76,6 @@ void apply_listed_exemptions(const GridModel& successor, const IdMap& ids, const
   }
 }
 
-/// A feeder that moves to another substation gets a new ID, and only a register lists its settings.
-/// So an added feeder is exempt if one of its name was, and is retired by the same change.
-void keep_moved_exemptions(const GridModel& current, const GridModel& successor,
-                           const Settings& earlier, Settings& settings) {
-  for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
-    std::set<std::string> names;
-    for (const FeederId id : earlier.*list) {
-      if (!current.feeders[id].is_retired && successor.feeders[id].is_retired) {
-        names.insert(fold_name(current.feeders[id].name));
-      }
-    }
-    for (FeederId id = 0; id < successor.feeders.size(); ++id) {
-      const Feeder& feeder = successor.feeders[id];
-      if ((id >= current.feeders.size() || current.feeders[id].is_retired) && !feeder.is_retired &&
-          names.contains(fold_name(feeder.name))) {
-        set_membership(settings.*list, id, true);
-      }
-    }
-  }
-}
-
 /// A register or a case gives each line a site at both ends, whether or not relays are wired there.
 /// A line of wired keeps its ends instead. With has_inventory, it may gain a new site that no added
 /// contingency has, since the inventory can list such a site for no other purpose.
@@ -179,8 +158,6 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
   copy_added_settings(current, proposed, ids, listed_settings, changed);
   if (!files.feeders_file.empty()) {
     apply_listed_exemptions(successor, ids.feeders, listed_settings, changed);
-  } else {
-    keep_moved_exemptions(current, successor, settings, changed);
   }
   if (!files.inventory_file.empty()) {
     load_inventory(files.inventory_file, successor);

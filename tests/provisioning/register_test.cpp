@@ -169,5 +169,23 @@ TEST_F(Registers, ARowNeverChangesAFeederOfAnotherSubstation) {
   }
 }
 
+TEST_F(Registers, AMovedFeederIsNotFoundAtItsEarlierSubstation) {
+  grid.substations[0].name = "Town";
+  grid.substations[1].name = "City";
+  const Register& kind = get_feeder_register();
+  kind.replace_elements(
+      {"feeder,substation,bus,load_mw\nQuarry,City,1,5\nQuarry,Town,1,5", "a.csv", kind.columns},
+      grid);
+  grid.feeders[0].is_retired = true;
+  for (const char* const text : {"feeder,substation,inhibited\nQuarry,City,yes",
+                                 "id,feeder,substation,inhibited\n0,Quarry,City,yes"}) {
+    EXPECT_THAT([&] { import_settings(kind, text); }, throws_input_error("a.csv:2")) << text;
+  }
+  EXPECT_THROW(NameIndex::index_feeders(grid).resolve_argument("City/Quarry"), InputError);
+  EXPECT_EQ(NameIndex::index_feeders(grid).resolve_argument("Town/Quarry"), 1);
+  grid.feeders[1].is_retired = true;
+  EXPECT_EQ(NameIndex::index_feeders(grid).resolve_argument("City/Quarry"), 0);
+}
+
 }  // namespace
 }  // namespace ras

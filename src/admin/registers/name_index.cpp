@@ -13,7 +13,11 @@ NameIndex NameIndex::index_feeders(const GridModel& grid) {
   for (FeederId id = 0; id < index.size_; ++id) {
     const std::string& substation = grid.substations[grid.get_feeder_substation(id)].name;
     index.scopes_.push_back(substation);
-    index.ids_.emplace(fold_name(substation + "/" + grid.feeders[id].name), id);
+    // A feeder that has moved must not be found at its earlier substation.
+    const std::string& name = grid.feeders[id].name;
+    if (!grid.feeders[id].is_retired || std::ranges::count(index.find_ids(name), id) > 0) {
+      index.ids_.emplace(fold_name(substation + "/" + name), id);
+    }
   }
   return index;
 }

@@ -24,6 +24,15 @@ def test_eight_tabs_stay_current_and_a_double_click_acknowledges_one_alarm(clust
     console.wait_for_text("Both detectors of a site are silent", "dialog")
     console.find_element("dialog button").click()
     button = console.driver.find_element(By.XPATH, "//button[. = 'Acknowledge']")
+    # The page measures 300 ms between the clicks, even if the host stalls between them.
+    console.driver.execute_script(
+        """let clickTimeMs = performance.now();
+        addEventListener("click", () => (performance.now = () => clickTimeMs), true);
+        addEventListener("click", () => {
+          delete performance.now;
+          clickTimeMs += 300;
+        });"""
+    )
     ActionChains(console.driver).click(button).pause(0.3).click().perform()
     console.wait_for_text(f"by {cluster.description['user']}")
     assert len(cluster.read_api("/actions")["items"]) == 1

@@ -7,7 +7,7 @@ from cluster_support import wait_until
 
 
 def list_operations(cluster, command):
-    lines = (cluster.output_directory / "breakers.jsonl").read_text().splitlines()
+    lines = (cluster.output_directory / "breakers.jsonl").read_text().split("\n")[:-1]
     records = map(json.loads, lines)
     return [record for record in records if record["operated"] and record["command"] == command]
 
@@ -40,9 +40,13 @@ def test_priority_trip_report_failover_and_restoration(cluster, console):
     console.click(f"{contingency}-1")
     console.wait_for_text("The record is committed")
     console.wait_for_text("Not tripped\n0")
-    trip_count = len(list_operations(cluster, "trip"))
-    assert trip_count > 0
-    console.wait_for_text(f"Targets\n{trip_count}")
+
+    def find_trip_count():
+        # A bay records an operation at its next tick, which can follow the commit.
+        count = len(list_operations(cluster, "trip"))
+        return count if f"Targets\n{count}\nNot tripped\n0" in console.get_text() else 0
+
+    trip_count = console.retry_until(find_trip_count)
     console.wait_for_text("deadline", ".timeline")
 
     cluster.run_step("kill", "nodes=controller:0")

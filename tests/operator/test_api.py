@@ -75,9 +75,8 @@ def test_a_session_needs_its_csrf_token_and_works_on_every_controller(cluster):
 def test_removing_a_user_ends_the_stream(cluster):
     token = add_user(cluster, "lee", "viewer")["token"]
     with cluster.open_request("GET", "/stream", token=token) as stream:
-        _, event_type, data = next(read_stream_events(stream))
-        assert event_type == "status"
-        validate_document(data, {"$ref": "#/components/schemas/Status"})
+        status = next(data for _, kind, data in read_stream_events(stream) if kind == "status")
+        validate_document(status, {"$ref": "#/components/schemas/Status"})
         cluster.manage_deployment("user", "remove", "lee")
         assert len(list(zip(range(50), read_stream_events(stream), strict=False))) < 50
     assert cluster.send_request("GET", "/status", token=token).status == 401

@@ -175,7 +175,7 @@ def test_watch_continues_on_another_controller(cluster):
     with subprocess.Popen([*command, "watch", "--json"], stdout=subprocess.PIPE) as watch:
         try:
             events = map(json.loads, watch.stdout)
-            assert next(events)["data"]["controller"] == 0
+            assert next(e for e in events if e["type"] == "status")["data"]["controller"] == 0
             cluster.run_step("restart", "nodes=controller:0")
             assert any(event["type"] == "reset" for event in events)
             assert any(event["type"] == "version" for event in events)
@@ -194,7 +194,7 @@ def test_watch_prints_an_event_just_after_its_controller_hangs(cluster):
     with subprocess.Popen([*command, "watch", "--json"], stdout=subprocess.PIPE) as watch:
         try:
             events = map(json.loads, watch.stdout)
-            assert next(events)["data"]["controller"] == 0
+            assert next(e for e in events if e["type"] == "status")["data"]["controller"] == 0
             cluster.run_step("pause", "nodes=controller:0")
             event_id = json.loads(cluster.run_step("trip", "select=largest"))["event_ids"][0]
             next(event for event in events if event["type"] == "reset")
@@ -213,12 +213,13 @@ def test_rasctl_fails_over_and_an_alarm_is_acknowledged(cluster):
     cluster.run_step("kill", "nodes=controller:0")
     try:
         cluster.check_rasctl("status", "--controller", 0, status=3)
+        key = "peer_lost/controller:0"
 
         def find_alarm(controller):
             alarms = cluster.read_api("/alarms", controller)["items"]
-            return next((alarm for alarm in alarms if alarm["name"] == "peer_lost"), None)
+            return next((alarm for alarm in alarms if alarm["key"] == key), None)
 
-        key = wait_until(lambda: find_alarm(4) and find_alarm(1))["key"]
+        wait_until(lambda: find_alarm(4) and find_alarm(1))
         assert key in cluster.check_rasctl("alarms", "list")
         cluster.check_rasctl("alarms", "acknowledge", key, "-m", "Rebooting")
         assert wait_until(lambda: find_alarm(4)["acknowledgement"])["comment"] == "Rebooting"

@@ -131,7 +131,11 @@ def test_deployment_from_a_backup_can_add_a_user(cluster, authority, tmp_path):
 
 
 def test_file_of_another_deployment_revokes_and_reinstates_nobody(cluster, authority, tmp_path):
-    leader = cluster.read_api("/status")["leader"]
+    def find_status_with_leader():
+        status = cluster.read_api("/status")
+        return None if status["leader"] is None else status
+
+    leader = wait_until(find_status_with_leader)["leader"]
     followers = [index for index in CONTROLLERS if index != leader]
 
     def wait_for_two_tables():

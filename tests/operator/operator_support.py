@@ -9,7 +9,10 @@ from urllib.parse import urlsplit
 import jsonschema
 import yaml
 from cluster_support import REPOSITORY, wait_until
+from host_starvation import DeadlineError
 from live_cluster import LiveCluster
+
+QUORUM_TIMEOUTS_S = {"has not caught up with a majority": 2, "decided the request in time": 5}
 
 
 def require_exact_members(schema):
@@ -55,6 +58,13 @@ class Response:
     def json(self):
         return json.loads(self.text)
 
+    def check_success(self):
+        """Status 503 fails as a timeout if a majority has not answered the controller in time."""
+        for message, timeout_s in QUORUM_TIMEOUTS_S.items():
+            if self.status == 503 and message in self.text:
+                raise DeadlineError(self.text, timeout_s)
+        assert self.status == 200, self.text
+
 
 class OperatorCluster(LiveCluster):
     def open_request(self, method, path, body=None, headers=None, controller=0, token=None):
@@ -79,7 +89,7 @@ class OperatorCluster(LiveCluster):
 
     def read_api(self, path, controller=0):
         response = self.send_request("GET", path, controller=controller)
-        assert response.status == 200, response.text
+        response.check_success()
         return response.json
 
     def check_rasctl(self, *arguments, status=0):

@@ -21,7 +21,7 @@ def test_settings_beyond_the_limit_reach_the_archive_despite_a_failed_write(clus
     for revision in range(SETTINGS_REVISION_LIMIT + 2):
         body = {"expected_revision": revision, "target_revision": revision}
         body["comment"] = f"change {revision + 1}"
-        assert cluster.send_request("POST", "/settings/rollback", body).status == 200
+        cluster.send_request("POST", "/settings/rollback", body).check_success()
     assert cluster.read_api("/settings/history?limit=1000")["items"][-1]["revision"] == 3
     wait_until(lambda: "of the archive failed" in cluster.send_request("GET", "/alarms").text)
 

@@ -12,7 +12,7 @@ def change_settings(cluster, changes):
     """Returns the first active table with the change, which must be at most two versions later."""
     body = {"expected_revision": cluster.read_api("/settings")["revision"], "changes": changes}
     response = cluster.send_request("PATCH", "/settings", body)
-    assert response.status == 200, response.text
+    response.check_success()
     cluster.wait_for_settings_in_table()
     # A version that was computed before the change can be committed after it. The next cannot be.
     stale_versions = [

@@ -1,15 +1,23 @@
 """The meters, relay and breakers of the test grid, on a thread, driven by station_lan.toml."""
 
+import math
 import random
 import select
 import threading
 import time
 
 import goose_wire
+from cluster_support import wait_until
 from goose_wire import encode_element
+from host_starvation import DeadlineError
 
 FEEDER_COUNT, FEEDER_MW, IMPORT_MW = 8, 50.0, 200.0
 MEMBERS_PER_COMMAND = 8
+CAUSE_MEMBER = 6
+CAUSE_TABLE, CAUSE_DEFAULT, CAUSE_MAKEUP = b"\x00", b"\x01", b"\x02"
+# A stall of 0.4 s expires an event, and steal time explains a timeout of ten times its length.
+TRIP_TIMEOUT_S = 4
+MAX_OPENING_DELAY_S = 0.15
 
 
 def encode_boolean(value):
@@ -28,6 +36,8 @@ class FieldEquipment:
             for block in config.get("publication", [])
         }
         self.trips = {}
+        # When each open feeder was first published as open.
+        self.opening_times = {}
         self.tripped_at = None
         self.state_number = 0
         self.lock = threading.Lock()
@@ -47,6 +57,19 @@ class FieldEquipment:
         with self.lock:
             self.tripped_at = time.time()
             self.publish_all()
+
+    def wait_for_trips(self):
+        wait_until(lambda: self.trips, TRIP_TIMEOUT_S)
+
+    def get_opening_time(self, feeder):
+        return self.opening_times.get(feeder, math.inf)
+
+    def check_shed_deadline(self, feeders, loss_time):
+        """Raises DeadlineError if feeders include a make-up, and none of them opened in time."""
+        causes = {self.trips[feeder][CAUSE_MEMBER] for feeder in feeders}
+        delay_s = min(map(self.get_opening_time, feeders)) - loss_time
+        if CAUSE_MAKEUP in causes and delay_s > MAX_OPENING_DELAY_S:
+            raise DeadlineError(f"a make-up followed a shed that was not open for {delay_s:.2f} s")
 
     def send_false_trip(self, quality=goose_wire.QUALITY_GOOD, is_simulated=False, **overrides):
         """Sends the relay's message for a trip once, with some fields of its block replaced."""
@@ -79,12 +102,16 @@ class FieldEquipment:
         return [(config, block) for config in self.configs for block in config["subscription"]]
 
     def publish_all(self):
+        open_feeders = list(self.trips)
         for config, block in self.list_blocks():
             points = block["points"]
             members = [
                 member for point in points for member in self.encode_point(point, self.tripped_at)
             ]
             self.send_state(config, block, members)
+        self.opening_times = {
+            feeder: self.opening_times.get(feeder, time.time()) for feeder in open_feeders
+        }
 
     def send_state(self, config, block, members, is_simulated=False):
         self.state_number += 1

@@ -26,7 +26,7 @@ def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, 
     capture = start_capture(namespace, link, tmp_path / "goose.pcapng")
     with site.run_with_equipment() as equipment:
         equipment.trip_interconnector()
-        wait_until(lambda: equipment.trips)
+        equipment.wait_for_trips()
         fields = ["stNum", "sqNum", "boolean", "integer", "unsigned", "numDatSetEntries", "confRev"]
         state, sequence, booleans, integers, unsigneds, entry_count, revision = (
             capture.wait_for_fields(
@@ -35,6 +35,7 @@ def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, 
         )
         (withdrawn,) = capture.wait_for_fields(f"{COMMANDS} and goose.stNum == 3", "goose.boolean")
 
+    equipment.check_shed_deadline(list(equipment.trips), equipment.tripped_at)
     tripped = [feeder for feeder in range(FEEDER_COUNT) if booleans[2 * feeder] == "1"]
     assert tripped == sorted(equipment.trips) and len(tripped) < FEEDER_COUNT
     assert (state, sequence, revision) == (["2"], ["0"], ["1"])
@@ -73,7 +74,7 @@ def test_simulated_test_quality_and_reconfigured_trips_open_nothing(namespace, t
         )
         assert equipment.trips == {}
         equipment.trip_interconnector()
-        wait_until(lambda: equipment.trips)
+        equipment.wait_for_trips()
 
     # With the equipment stopped, each time-to-live expires.
     wait_until(

@@ -65,7 +65,8 @@ def test_two_masters_read_the_arming_and_the_time_tagged_trips(namespace, site, 
     ] * FEEDER_COUNT
 
     equipment.trip_interconnector()
-    wait_until(lambda: equipment.trips)
+    equipment.wait_for_trips()
+    equipment.check_shed_deadline(list(equipment.trips), equipment.tripped_at)
     feeder_addresses = [FIRST_FEEDER + feeder for feeder in sorted(equipment.trips)]
     times, other_times = (
         wait_for_events(master, [FIRST_EVENT, *feeder_addresses]) for master in masters

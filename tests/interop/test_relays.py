@@ -89,7 +89,7 @@ def test_single_relays_shed_once_through_a_failed_reclose_and_a_breaker_test(
         time.sleep(0 if has_analogue_value else 5)
         equipment.trip_interconnector()
         equipment.set_inputs(is_closed=False, count=1)
-        wait_until(lambda: equipment.trips)
+        equipment.wait_for_trips()
         equipment.set_inputs(mw=RESIDUAL_MW)
         for count, open_s, closed_s in [(2, 0.5, 0.08), (3, 1.5, 1)]:
             time.sleep(open_s)
@@ -116,4 +116,4 @@ def test_one_relay_of_three_neither_causes_nor_prevents_the_shed_for_a_blocked_l
         )
         assert not equipment.trips and not site.list_reported_events()
         equipment.set_inputs(is_blocked=True)
-        wait_until(lambda: equipment.trips)
+        equipment.wait_for_trips()

@@ -2,14 +2,12 @@
 
 import collections
 import select
-import time
 
 import goose_wire
 import numpy
-from field_equipment import MEMBERS_PER_COMMAND
+from field_equipment import CAUSE_MEMBER, MEMBERS_PER_COMMAND
 from upgrade_grid import SwitchingEquipment
 
-CAUSE_MEMBER = 6
 CAUSES = ["table", "default", "makeup", "underfrequency", "manual"]
 
 
@@ -19,8 +17,6 @@ class ModelPlant(SwitchingEquipment):
     def __init__(self, wire, grid, configs):
         super().__init__(wire, configs, operation_counts=[])
         self.grid = grid
-        # When each open feeder was first published as open.
-        self.opening_times = {}
         self.operation_counts = collections.Counter()
 
     def replace_equipment(self, grid, configs):
@@ -89,9 +85,6 @@ class ModelPlant(SwitchingEquipment):
     def publish_all(self):
         self.power_mw = self.solve_power_flow()
         super().publish_all()
-        self.opening_times = {
-            feeder: self.opening_times.get(feeder, time.time()) for feeder in self.trips
-        }
 
     def read_point(self, point, _has_tripped):
         kind, index = point["kind"], point["index"]

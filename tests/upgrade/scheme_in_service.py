@@ -9,15 +9,13 @@ import time
 import tomllib
 
 from cluster_support import BIN_DIRECTORY, wait_until
-from field_equipment import FEEDER_MW, IMPORT_MW
+from field_equipment import FEEDER_MW, IMPORT_MW, MAX_OPENING_DELAY_S, TRIP_TIMEOUT_S
 from goose_wire import EthernetWire
 from host_starvation import DeadlineError
 from model_plant import ModelPlant
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, ApiConnection, Deployment
 from upgrade_grid import make_grid, make_inventory
 
-TRIP_TIMEOUT_S = 5
-MAX_OPENING_DELAY_S = 0.15
 MULTICAST_KEY = 'multicast_groups = ["239.10.0.1:7400", "239.20.0.1:7400"]\n'
 # An element is monitored again once it has carried power, and every meter has reported it.
 SETTLING_S = 1.5
@@ -182,10 +180,8 @@ class SchemeInService(Deployment):
         time.sleep(1)
         with self.plant.lock:
             trips = dict(self.plant.trips)
-            opened_at = max(
-                (self.plant.opening_times.get(feeder, 0) for feeder in expected), default=0
-            )
-        # The scheme is right to replace a mock breaker that the host has delayed.
+            opened_at = max(map(self.plant.get_opening_time, expected), default=0)
+        # The scheme is right to replace a trip that the host has delayed or prevented.
         if opened_at > self.plant.loss_times[contingency] + MAX_OPENING_DELAY_S:
             trips = {feeder: cause for feeder, cause in trips.items() if cause != "makeup"}
         if trips.items() < expected.items():

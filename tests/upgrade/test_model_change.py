@@ -222,13 +222,10 @@ def test_the_stored_default_protects_a_new_site_without_controllers(scheme):
         )
     )
 
-    def shed_for_loss():
-        scheme.plant.close_elements()
-        time.sleep(3)
-        scheme.plant.trip_element(PORT_CONTINGENCY)
-        return scheme.poll_plant(lambda: scheme.plant.trips, 5)
-
-    assert shed_for_loss()
+    scheme.plant.close_elements()
+    time.sleep(3)
+    scheme.plant.trip_element(PORT_CONTINGENCY)
+    scheme.plant.wait_for_trips()
     trips = dict(scheme.plant.trips)
     assert set(trips.values()) == {"default"} and min(trips) < FEEDER_COUNT
 

@@ -100,7 +100,7 @@ def test_inhibits_of_the_first_register_outlast_a_provisioning_without_it(namesp
         scheme.stop_nodes(CONTROLLERS)
         time.sleep(TABLE_EXPIRY_S)
         scheme.plant.trip_element(0)
-        wait_until(lambda: scheme.plant.trips)
+        scheme.plant.wait_for_trips()
         time.sleep(1)
         assert not scheme.plant.trips.keys() & inhibited
 

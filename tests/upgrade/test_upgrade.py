@@ -10,7 +10,15 @@ from pathlib import Path
 
 import pytest
 from cluster_support import BIN_DIRECTORY, wait_until
-from field_equipment import FEEDER_MW, IMPORT_MW
+from field_equipment import (
+    CAUSE_DEFAULT,
+    CAUSE_MEMBER,
+    CAUSE_TABLE,
+    FEEDER_MW,
+    IMPORT_MW,
+    TRIP_TIMEOUT_S,
+)
+from host_starvation import DeadlineError
 from known_bugs import check_known_bug, known_bug
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S, Deployment
 from upgrade_grid import CONTROLLER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, PROTECTED_FEEDER
@@ -21,8 +29,8 @@ COMPUTED_MEMBERS = re.compile(
     r" (/events/.* report_delay_ms|/matrix.* state"
     r"|/entry.* (is_secure|max_loading_percent|min_frequency_hz))"
 )
-CAUSE_MEMBER = 6
-CAUSE_TABLE, CAUSE_DEFAULT = b"\x00", b"\x01"
+# A substation reports a failure of a breaker that is still closed this long after its command.
+OPENING_TIMEOUT_S = 0.1
 # With no shed, an import's loss gives 48.4 Hz against 49.2, and the line's 800 MW against 680.
 IMPORT_SHED_MW, LINE_SHED_MW = 100, 120
 
@@ -63,10 +71,14 @@ def shed_for_loss(equipment, contingency, cause, max_shed_mw=IMPORT_MW):
     required_mw = LINE_SHED_MW if contingency == LINE_CONTINGENCY else IMPORT_SHED_MW
     earlier_feeders = set(equipment.trips)
     equipment.trip_element(contingency)
-    wait_until(lambda: (len(equipment.trips) - len(earlier_feeders)) * FEEDER_MW >= required_mw, 10)
+    wait_until(
+        lambda: (len(equipment.trips) - len(earlier_feeders)) * FEEDER_MW >= required_mw,
+        TRIP_TIMEOUT_S,
+    )
     # A second shed or a make-up would come within this time.
     time.sleep(1.5)
     feeders = sorted(set(equipment.trips) - earlier_feeders)
+    equipment.check_shed_deadline(feeders, equipment.loss_times[contingency])
     assert len(feeders) * FEEDER_MW <= max_shed_mw
     assert {equipment.trips[feeder][CAUSE_MEMBER] for feeder in feeders} == {cause}
     assert PROTECTED_FEEDER not in feeders
@@ -87,9 +99,27 @@ def wait_for_new_table(deployment):
     )
 
 
-def list_tripped_feeders(deployment, event_id):
-    trips = deployment.read_document("/trips?limit=1000")["items"]
-    return sorted(trip["feeder"] for trip in trips if trip["event_id"] == event_id)
+def list_tripped_feeders(deployment, event_id, late_feeders=()):
+    """Omits the breaker_failed records of late_feeders."""
+    return sorted(
+        trip["feeder"]
+        for trip in deployment.read_document("/trips?limit=1000")["items"]
+        if trip["event_id"] == event_id
+        and (trip["outcome"] == "tripped" or trip["feeder"] not in late_feeders)
+    )
+
+
+def check_loss_is_stored(deployment, equipment, contingency, feeders, earlier_event_count):
+    event, *others = deployment.read_document("/events")["items"]
+    if len(others) < earlier_event_count:
+        raise DeadlineError(f"the loss of contingency {contingency} is not stored yet")
+    assert (event["contingency"], len(others)) == (contingency, earlier_event_count)
+    timeout_at = equipment.loss_times[contingency] + OPENING_TIMEOUT_S
+    late_feeders = [feeder for feeder in feeders if equipment.get_opening_time(feeder) > timeout_at]
+    stored_feeders = list_tripped_feeders(deployment, event["event_id"], late_feeders)
+    if set(stored_feeders) < set(feeders):
+        raise DeadlineError(f"only the trips of {stored_feeders} of {feeders} are stored yet")
+    assert stored_feeders == feeders
 
 
 def wait_for_journal_trips(deployment, expected):
@@ -145,9 +175,7 @@ def test_shed_feeders_are_restored_and_new_losses_are_shed_for(deployment, expec
             wait_for_new_table(deployment)
             earlier_events = deployment.read_document("/events")["items"]
             feeders = shed_for_loss(equipment, contingency, CAUSE_TABLE)
-            event, *others = deployment.read_document("/events")["items"]
-            assert (event["contingency"], len(others)) == (contingency, len(earlier_events))
-            assert list_tripped_feeders(deployment, event["event_id"]) == feeders
+            check_loss_is_stored(deployment, equipment, contingency, feeders, len(earlier_events))
 
         wait_for_new_table(deployment)
         assert "local_default" in deployment.read_document("/tables/0")

@@ -11,6 +11,7 @@ from cluster_support import (
     run_small_scenario,
     simulate_small_scenario,
 )
+from host_starvation import DeadlineError
 
 FIRST_STAGE_HZ = 48.8
 
@@ -57,8 +58,19 @@ def get_two_episodes(records):
     return episodes
 
 
+def has_initial_settings(records, version):
+    """False for version 0, which does not identify a revision of the local default."""
+    return version != 0 and records.read_json(f"tables/{version}.json")["settings_revision"] == 0
+
+
+def check_settings_deadline(records, version):
+    if has_initial_settings(records, version):
+        raise DeadlineError(f"a loss used version {version}, which precedes the set_settings step")
+
+
 def check_gain_change(records):
     before, after = get_two_episodes(records)
+    check_settings_deadline(records, after["version"])
     assert after["entry_mw"] > 1.1 * before["entry_mw"]
 
 
@@ -94,7 +106,10 @@ def check_no_exporter_trips(records):
 
 def check_protected_feeders(records):
     protected = set(records.find_records("steps", action="set_settings")[0]["protected_feeders"])
-    assert not protected & {trip["feeder"] for trip in records.find_trips()}
+    versions = {trip["version"] for trip in records.find_trips() if trip["feeder"] in protected}
+    assert all(has_initial_settings(records, version) for version in versions), versions
+    for version in versions:
+        check_settings_deadline(records, version)
 
 
 def check_table_and_default_trips(records):
@@ -103,6 +118,7 @@ def check_table_and_default_trips(records):
 
 def check_settings_survive(records):
     before, after = get_two_episodes(records)
+    check_settings_deadline(records, before["version"])
     assert after["entry_mw"] == pytest.approx(before["entry_mw"], rel=0.05)
     assert len(get_entry(records, 0) & get_entry(records, 1)) > 0.8 * len(get_entry(records, 0))
 

@@ -4,6 +4,7 @@ import copy
 
 import pytest
 from cluster_support import run_small_scenario
+from host_starvation import DeadlineError
 from promise_checks import find_violations
 from run_records import read_files
 
@@ -22,9 +23,9 @@ SCENARIO = {
 PLANTED_VIOLATIONS = []
 
 
-@pytest.fixture(scope="module")
-def recorded_files(tmp_path_factory):
-    records = run_small_scenario(tmp_path_factory.mktemp("run"), SCENARIO)
+@pytest.fixture
+def recorded_files(tmp_path):
+    records = run_small_scenario(tmp_path, SCENARIO)
     files = read_files(records.directory)
     assert find_violations(files) == []
     return files
@@ -111,6 +112,9 @@ def leave_targets_unconfirmed(files):
 @expect_violation("P4", "repeated trip")
 def repeat_command_after_reclose(files):
     trip = get_first_trip(files)
+    closes = (r for r in files["breakers"] if r["command"] == "close" and r["operated"])
+    if trip["feeder"] not in {close["feeder"] for close in closes}:
+        raise DeadlineError(f"feeder {trip['feeder']} was not restored before the next loss")
     files["breakers"].append(trip | {"time_us": files["run"]["end_time_us"], "operated": False})
 
 

@@ -59,8 +59,10 @@ def get_two_episodes(records):
 
 
 def has_initial_settings(records, version):
-    """False for version 0, which does not identify a revision of the local default."""
-    return version != 0 and records.read_json(f"tables/{version}.json")["settings_revision"] == 0
+    """False for version 0, and in virtual time: neither record identifies a settings revision."""
+    if version == 0:
+        return False
+    return records.read_json(f"tables/{version}.json").get("settings_revision") == 0
 
 
 def check_settings_deadline(records, version):

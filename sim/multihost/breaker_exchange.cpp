@@ -4,6 +4,8 @@
 #include <functional>
 
 #include "base/codec.hpp"
+#include "base/scheduling.hpp"
+#include "sim/emulator/placement.hpp"
 
 namespace ras::sim {
 namespace {
@@ -48,6 +50,7 @@ Endpoint BreakerExchange::get_endpoint(std::uint32_t host) const {
 }
 
 void BreakerExchange::run(const std::stop_token& stop) {
+  request_realtime_priority(grid_priority);
   ReceiveBatch batch(64, max_udp_payload_size);
   std::vector<bool> sent_positions;
   for (TimePoint repeat_at; !stop.stop_requested(); std::this_thread::sleep_for(poll_interval)) {

@@ -1,7 +1,6 @@
 """Mock equipment for any grid file, which can be rebuilt and rewired while it runs."""
 
 import collections
-import select
 
 import goose_wire
 import numpy
@@ -26,16 +25,6 @@ class ModelPlant(SwitchingEquipment):
             for config in configs:
                 for block in config.get("publication", []):
                     self.publications[block["app_id"], block["reference"]] = block
-
-    def run_loop(self):
-        """Takes every waiting command before it publishes, so that a backlog delays no breaker."""
-        while self.is_running:
-            timeout_s = 0.1
-            while select.select([self.wire.socket], [], [], timeout_s)[0]:
-                self.handle_command(*self.wire.receive_pdu())
-                timeout_s = 0
-            with self.lock:
-                self.publish_all()
 
     def handle_command(self, app_id, pdu):
         reference, members = goose_wire.decode_pdu(pdu)

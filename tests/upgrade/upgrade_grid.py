@@ -1,5 +1,6 @@
 """The grid of the upgrade test, its inventory and its mock equipment."""
 
+import select
 import time
 
 import field_site
@@ -67,6 +68,16 @@ class SwitchingEquipment(FieldEquipment):
         self.loss_times = {}
         self.jammed_feeders = set()
         self.frequency_hz = 50
+
+    def run_loop(self):
+        """Takes every waiting command before it publishes, so that a backlog delays no breaker."""
+        while self.is_running:
+            timeout_s = 0.1
+            while select.select([self.wire.socket], [], [], timeout_s)[0]:
+                self.handle_command(*self.wire.receive_pdu())
+                timeout_s = 0
+            with self.lock:
+                self.publish_all()
 
     def trip_element(self, contingency):
         with self.lock:

@@ -1,15 +1,12 @@
 """Mock equipment for any grid file, which can be rebuilt and rewired while it runs."""
 
 import collections
-import select
-import time
 
 import goose_wire
 import numpy
-from field_equipment import MEMBERS_PER_COMMAND
+from field_equipment import CAUSE_MEMBER, MEMBERS_PER_COMMAND
 from upgrade_grid import SwitchingEquipment
 
-CAUSE_MEMBER = 6
 CAUSES = ["table", "default", "makeup", "underfrequency", "manual"]
 
 
@@ -19,8 +16,6 @@ class ModelPlant(SwitchingEquipment):
     def __init__(self, wire, grid, configs):
         super().__init__(wire, configs, operation_counts=[])
         self.grid = grid
-        # When each open feeder was first published as open.
-        self.opening_times = {}
         self.operation_counts = collections.Counter()
 
     def replace_equipment(self, grid, configs):
@@ -30,16 +25,6 @@ class ModelPlant(SwitchingEquipment):
             for config in configs:
                 for block in config.get("publication", []):
                     self.publications[block["app_id"], block["reference"]] = block
-
-    def run_loop(self):
-        """Takes every waiting command before it publishes, so that a backlog delays no breaker."""
-        while self.is_running:
-            timeout_s = 0.1
-            while select.select([self.wire.socket], [], [], timeout_s)[0]:
-                self.handle_command(*self.wire.receive_pdu())
-                timeout_s = 0
-            with self.lock:
-                self.publish_all()
 
     def handle_command(self, app_id, pdu):
         reference, members = goose_wire.decode_pdu(pdu)
@@ -89,9 +74,6 @@ class ModelPlant(SwitchingEquipment):
     def publish_all(self):
         self.power_mw = self.solve_power_flow()
         super().publish_all()
-        self.opening_times = {
-            feeder: self.opening_times.get(feeder, time.time()) for feeder in self.trips
-        }
 
     def read_point(self, point, _has_tripped):
         kind, index = point["kind"], point["index"]

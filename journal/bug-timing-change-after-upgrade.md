@@ -11,3 +11,5 @@
 **Test.** `EventOnAnOldTable.ShorterTableLifeRewritesNoEventOfAnEarlierBuild` failed without the fix.
 
 **Open.** `EventOnAnOldTable.ShorterTableLifeAtTheUpgradeRewritesNoEvent` is the expected failure for the remaining case.
+
+**Second attempt, given up.** Replaying those entries with the default timing would rewrite the events of a deployment that has always had other values.

@@ -16,7 +16,7 @@ NameIndex NameIndex::index_feeders(const GridModel& grid) {
     // A feeder that has moved must not be found at its earlier substation.
     const std::string& name = grid.feeders[id].name;
     if (!grid.feeders[id].is_retired || std::ranges::count(index.find_ids(name), id) > 0) {
-      index.ids_.emplace(fold_name(substation + "/" + name), id);
+      index.ids_.emplace(fold_name(fmt::format("{}/{}", substation, name)), id);
     }
   }
   return index;

@@ -6,7 +6,7 @@ for 0.2 s at the loss repeats it.
 
 **Cause.** A breaker that still reads closed 100 ms after its command gets a `breaker_failed` record, and a `tripped` record once it opens. That is correct.
 
-**Fix.** The mock notes when it published each opening. The test omits a `breaker_failed` record only if that was over 100 ms after the loss.
+**Fix.** The mock notes when it published each opening. The test omits one `breaker_failed` record of a feeder, and only if that was over 100 ms after the loss.
 It still needs exactly one `tripped` record for such a feeder.
 
 A first run with that pause failed on overloaded cores: the history had commands that the mock had not executed. The mock published all of its points

@@ -8,7 +8,7 @@ stale tables and overdue disk writes too.
 **Cause.** A controller answers 503 if no majority confirms a read within 2 s, or no leader decides a write within 5 s. The tests
 reported that as a wrong result, so the rule for [a starved host](bug-starved-test-host.md) did not apply to it.
 
-**Fix.** `Response.check_success` raises `DeadlineError` for these two answers. `read_api` and the writes of the tests of the archive
+**Fix.** `check_quorum_timeout` raises `DeadlineError` for these two answers. `read_api`, the upgrade tests' reads and the writes of the tests of the archive
 and of the settings' effect use it. Nothing is retried, and the test still fails unless the kernel has measured steal time.
 
 **Cost.** Under steal time, such a 503 is a visible skip even if it has another cause. Other requests still fail on any 503.

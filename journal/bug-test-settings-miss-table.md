@@ -8,4 +8,4 @@ loss. In the simulator, a pause of the controllers for 1 s at 2.2 s or 2.7 s ski
 tables for it had not come.
 
 **Fix.** A loss on a table that precedes the change, or a missing restoration, raises `DeadlineError`. It still fails the test unless the kernel has
-measured steal time. A protected feeder that a later table or the local default opens always fails it.
+measured steal time: between the change and the loss, or 0.9 s in all for the restoration, whose check runs last. A protected feeder that a later table or the local default opens always fails it.

@@ -17,6 +17,9 @@ BIN_DIRECTORY = Path(os.environ.get("RAS_BIN_DIRECTORY", REPOSITORY / "build/bin
 RAS_SIM = BIN_DIRECTORY / "ras-sim"
 RUN_TIMEOUT_S = 400
 TEST_BED_FAILED = 3
+QUORUM_TIMEOUTS_S = {"has not caught up with a majority": 2, "decided the request in time": 5}
+# A stall can affect a step or a loss from this long before it until this long after it.
+STALL_MARGIN_S = 0.5
 # The audit's rules that only something late or missing violates. All others hold on a starved host.
 TIME_DEPENDENT_RULES = {
     *("P2 trip deadline", "P2 default deadline", "P3 first report", "P3 final report"),
@@ -64,13 +67,22 @@ def run_ras_sim(*arguments, **options):
     )
 
 
-def wait_until(condition, timeout_s=150):
+def wait_until(condition, timeout_s=150, interval=None):
+    """interval is that of the DeadlineError."""
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
         if time.monotonic() >= deadline:
-            raise DeadlineError(f"the condition was still false after {timeout_s} s", timeout_s)
+            message = f"the condition was still false after {timeout_s} s"
+            raise DeadlineError(message, timeout_s, interval)
         time.sleep(0.05)
     return result
+
+
+def check_quorum_timeout(status, text):
+    """Raises DeadlineError if the response says that a majority has not answered in time."""
+    for message, timeout_s in QUORUM_TIMEOUTS_S.items():
+        if status == 503 and message in text:
+            raise DeadlineError(text, timeout_s)
 
 
 def list_processes(output_directory):
@@ -131,11 +143,12 @@ def run_and_audit(directory, *arguments, check_safety=None, **options):
     stalls_ms = [stall["duration_us"] // 1000 for stall in records.find_records("stalls")]
     output += f"{len(stalls_ms)} stalls; the longest in ms: {sorted(stalls_ms)[-10:]}"
     check_safety_rules(records.summary, output)
+    has_failed = result.returncode not in (0, TEST_BED_FAILED)
+    # The audit has compared each late result with the stalls on its own path.
+    assert not (has_failed and records.summary["has_only_timing_violations"]), output
     if check_safety:
         check_safety(records)
-    if result.returncode not in (0, TEST_BED_FAILED):
-        # The audit has compared each late result with the stalls on its own path.
-        assert not records.summary["has_only_timing_violations"], output
+    if has_failed:
         raise DeadlineError(output)
     causes = "; ".join(line for line in output.splitlines() if line.startswith("test bed:"))
     if not records.summary["passed"]:

@@ -18,6 +18,17 @@ def test_sample():
     STEAL_HISTORY.get_steal_times = lambda *_: [{steal_s}]
     raise {error}
 """
+# One core stalls from 10 s to 12 s, which its steal time shows only from 12 s.
+INTERVAL_TEST = """
+from host_starvation import DeadlineError
+from steal_time import STEAL_HISTORY
+
+def test_sample():
+    with STEAL_HISTORY.lock:
+        STEAL_HISTORY.add_sample = lambda: None
+        STEAL_HISTORY.samples = [(tick / 10, [0, 2 * (tick >= 120)]) for tick in range(200)]
+    raise DeadlineError(interval={interval})
+"""
 
 
 @pytest.mark.parametrize(
@@ -31,9 +42,26 @@ def test_sample():
     ],
 )
 def test_only_a_timeout_on_a_starved_core_is_skipped(tmp_path, error, steal_s, expected):
+    check_sample_outcome(tmp_path, SAMPLE_TEST.format(error=error, steal_s=steal_s), expected)
+
+
+@pytest.mark.parametrize(
+    ("interval", "expected"),
+    [
+        ((8.5, 9.5), "1 failed"),
+        ((9.5, 10.5), "1 skipped"),
+        ((11.5, 12.5), "1 skipped"),
+        ((12.5, 13.5), "1 failed"),
+    ],
+)
+def test_only_a_stall_in_the_interval_of_a_timeout_skips_it(tmp_path, interval, expected):
+    check_sample_outcome(tmp_path, INTERVAL_TEST.format(interval=interval), expected)
+
+
+def check_sample_outcome(tmp_path, source, expected):
     path = tmp_path / "cluster/test_sample.py"
     path.parent.mkdir()
-    path.write_text(SAMPLE_TEST.format(error=error, steal_s=steal_s))
+    path.write_text(source)
     result = subprocess.run(
         [sys.executable, "-m", "pytest", "-p", "host_starvation", tmp_path],
         cwd=REPOSITORY / "tests/support",

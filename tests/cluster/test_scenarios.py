@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from cluster_support import (
     SCENARIO_DIRECTORY,
+    STALL_MARGIN_S,
     load_scenario,
     run_small_scenario,
     simulate_small_scenario,
@@ -66,8 +67,14 @@ def has_initial_settings(records, version):
 
 
 def check_settings_deadline(records, version):
+    """Only a stall between the set_settings step and the next loss explains an earlier table."""
     if has_initial_settings(records, version):
-        raise DeadlineError(f"a loss used version {version}, which precedes the set_settings step")
+        change_us = records.find_records("steps", action="set_settings")[0]["time_us"]
+        loss_us = min(s["time_us"] for s in records.get_trip_steps() if s["time_us"] > change_us)
+        raise DeadlineError(
+            f"a loss used version {version}, which precedes the set_settings step",
+            interval=(change_us / 1e6 - STALL_MARGIN_S, loss_us / 1e6),
+        )
 
 
 def check_gain_change(records):
@@ -120,6 +127,7 @@ def check_table_and_default_trips(records):
 
 def check_settings_survive(records):
     before, after = get_two_episodes(records)
+    assert not has_initial_settings(records, after["version"])
     check_settings_deadline(records, before["version"])
     assert after["entry_mw"] == pytest.approx(before["entry_mw"], rel=0.05)
     assert len(get_entry(records, 0) & get_entry(records, 1)) > 0.8 * len(get_entry(records, 0))

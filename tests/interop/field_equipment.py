@@ -7,7 +7,7 @@ import threading
 import time
 
 import goose_wire
-from cluster_support import wait_until
+from cluster_support import STALL_MARGIN_S, wait_until
 from goose_wire import encode_element
 from host_starvation import DeadlineError
 
@@ -22,6 +22,15 @@ MAX_OPENING_DELAY_S = 0.15
 
 def encode_boolean(value):
     return encode_element(0x83, bytes([value]))
+
+
+def get_loss_interval(loss_time):
+    """Returns the interval in which a stall can delay or prevent the shed for a loss."""
+    return loss_time - STALL_MARGIN_S, loss_time + STALL_MARGIN_S
+
+
+def wait_for_shed(condition, loss_time):
+    wait_until(condition, TRIP_TIMEOUT_S, get_loss_interval(loss_time))
 
 
 class FieldEquipment:
@@ -58,18 +67,25 @@ class FieldEquipment:
             self.tripped_at = time.time()
             self.publish_all()
 
-    def wait_for_trips(self):
-        wait_until(lambda: self.trips, TRIP_TIMEOUT_S)
+    def wait_for_trips(self, loss_time):
+        wait_for_shed(lambda: self.trips, loss_time)
 
     def get_opening_time(self, feeder):
         return self.opening_times.get(feeder, math.inf)
 
-    def check_shed_deadline(self, feeders, loss_time):
-        """Raises DeadlineError if feeders include a make-up, and none of them opened in time."""
-        causes = {self.trips[feeder][CAUSE_MEMBER] for feeder in feeders}
-        delay_s = min(map(self.get_opening_time, feeders)) - loss_time
-        if CAUSE_MAKEUP in causes and delay_s > MAX_OPENING_DELAY_S:
-            raise DeadlineError(f"a make-up followed a shed that was not open for {delay_s:.2f} s")
+    def check_shed_deadline(self, feeders, loss_time, read_targets=tuple):
+        """Raises DeadlineError if feeders include a make-up, and a target was late or missing.
+        read_targets() returns the entry. With one substation, all targets open or none does."""
+        makeups = {feeder for feeder in feeders if self.trips[feeder][CAUSE_MEMBER] == CAUSE_MAKEUP}
+        if not makeups:
+            return
+        shed_feeders = set(feeders) - makeups
+        delay_s = math.inf
+        if shed_feeders and shed_feeders.issuperset(read_targets()):
+            delay_s = max(map(self.get_opening_time, shed_feeders)) - loss_time
+        if delay_s > MAX_OPENING_DELAY_S:
+            message = f"a make-up followed a target that was not open for {delay_s:.2f} s"
+            raise DeadlineError(message, interval=get_loss_interval(loss_time))
 
     def send_false_trip(self, quality=goose_wire.QUALITY_GOOD, is_simulated=False, **overrides):
         """Sends the relay's message for a trip once, with some fields of its block replaced."""

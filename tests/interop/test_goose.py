@@ -26,7 +26,7 @@ def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, 
     capture = start_capture(namespace, link, tmp_path / "goose.pcapng")
     with site.run_with_equipment() as equipment:
         equipment.trip_interconnector()
-        equipment.wait_for_trips()
+        equipment.wait_for_trips(equipment.tripped_at)
         fields = ["stNum", "sqNum", "boolean", "integer", "unsigned", "numDatSetEntries", "confRev"]
         state, sequence, booleans, integers, unsigneds, entry_count, revision = (
             capture.wait_for_fields(
@@ -74,7 +74,7 @@ def test_simulated_test_quality_and_reconfigured_trips_open_nothing(namespace, t
         )
         assert equipment.trips == {}
         equipment.trip_interconnector()
-        equipment.wait_for_trips()
+        equipment.wait_for_trips(equipment.tripped_at)
 
     # With the equipment stopped, each time-to-live expires.
     wait_until(

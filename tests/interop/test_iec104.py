@@ -65,15 +65,15 @@ def test_two_masters_read_the_arming_and_the_time_tagged_trips(namespace, site, 
     ] * FEEDER_COUNT
 
     equipment.trip_interconnector()
-    equipment.wait_for_trips()
+    equipment.wait_for_trips(equipment.tripped_at)
     equipment.check_shed_deadline(list(equipment.trips), equipment.tripped_at)
     feeder_addresses = [FIRST_FEEDER + feeder for feeder in sorted(equipment.trips)]
     times, other_times = (
         wait_for_events(master, [FIRST_EVENT, *feeder_addresses]) for master in masters
     )
-    assert points[ARMED_MW].scaled_value == pytest.approx(
-        FEEDER_MW * len(equipment.trips), rel=0.01
-    )
+    feeders = list(equipment.trips)
+    equipment.check_shed_deadline(feeders, equipment.tripped_at)
+    assert points[ARMED_MW].scaled_value == pytest.approx(FEEDER_MW * len(feeders), rel=0.01)
     assert times[FIRST_EVENT] == pytest.approx(equipment.tripped_at, abs=0.002)
     for address in feeder_addresses:
         assert (

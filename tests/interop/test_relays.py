@@ -6,7 +6,14 @@ import tomllib
 import goose_wire
 import pytest
 from cluster_support import wait_until
-from field_equipment import FEEDER_MW, IMPORT_MW, FieldEquipment, encode_boolean
+from field_equipment import (
+    FEEDER_MW,
+    IMPORT_MW,
+    TRIP_TIMEOUT_S,
+    FieldEquipment,
+    encode_boolean,
+    get_loss_interval,
+)
 from field_site import FieldSite
 from goose_wire import encode_element
 
@@ -85,11 +92,13 @@ def test_single_relays_shed_once_through_a_failed_reclose_and_a_breaker_test(
     site = FieldSite(namespace, tmp_path, "ethernet")
     use_mapping(site, SINGLE_RELAY_MAPPING.replace("value = 0", "value = 0" * has_analogue_value))
     with site.run_with_equipment(ImperfectRelays) as equipment:
-        # Without a power input, 5 s in service stand for power.
+        start_s, _ = get_loss_interval(time.time())
+        # Without a power input, 5 s in service stand for power. A stall can interrupt them.
         time.sleep(0 if has_analogue_value else 5)
         equipment.trip_interconnector()
         equipment.set_inputs(is_closed=False, count=1)
-        equipment.wait_for_trips()
+        _, end_s = get_loss_interval(equipment.tripped_at)
+        wait_until(lambda: equipment.trips, TRIP_TIMEOUT_S, (start_s, end_s))
         equipment.set_inputs(mw=RESIDUAL_MW)
         for count, open_s, closed_s in [(2, 0.5, 0.08), (3, 1.5, 1)]:
             time.sleep(open_s)
@@ -115,5 +124,6 @@ def test_one_relay_of_three_neither_causes_nor_prevents_the_shed_for_a_blocked_l
             )
         )
         assert not equipment.trips and not site.list_reported_events()
+        loss_time = time.time()
         equipment.set_inputs(is_blocked=True)
-        equipment.wait_for_trips()
+        equipment.wait_for_trips(loss_time)

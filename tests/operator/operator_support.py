@@ -1,6 +1,7 @@
 """An operator's view of a live cluster. Every API response is checked against docs/openapi.yaml."""
 
 import http.client
+import itertools
 import json
 import re
 from dataclasses import dataclass
@@ -8,11 +9,11 @@ from urllib.parse import urlsplit
 
 import jsonschema
 import yaml
-from cluster_support import REPOSITORY, wait_until
-from host_starvation import DeadlineError
+from cluster_support import REPOSITORY, check_quorum_timeout, wait_until
 from live_cluster import LiveCluster
 
-QUORUM_TIMEOUTS_S = {"has not caught up with a majority": 2, "decided the request in time": 5}
+# Events that are published while a stream opens precede its first status.
+MAX_EVENTS_BEFORE_STATUS = 20
 
 
 def require_exact_members(schema):
@@ -59,10 +60,7 @@ class Response:
         return json.loads(self.text)
 
     def check_success(self):
-        """Status 503 fails as a timeout if a majority has not answered the controller in time."""
-        for message, timeout_s in QUORUM_TIMEOUTS_S.items():
-            if self.status == 503 and message in self.text:
-                raise DeadlineError(self.text, timeout_s)
+        check_quorum_timeout(self.status, self.text)
         assert self.status == 200, self.text
 
 
@@ -140,6 +138,14 @@ class OperatorCluster(LiveCluster):
         wait_until(
             lambda: self.read_api("/status")["active_table"]["snapshot_time_us"] > restored_at_us
         )
+
+
+def read_first_status(events):
+    """Returns the data of the first status among events, which yields (type, data)."""
+    for event_type, data in itertools.islice(events, MAX_EVENTS_BEFORE_STATUS + 1):
+        if event_type == "status":
+            return data
+    raise AssertionError(f"no status among the first {MAX_EVENTS_BEFORE_STATUS + 1} events")
 
 
 def read_stream_events(stream):

@@ -2,12 +2,14 @@
 
 import json
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import ANY
 
 import pytest
-from cluster_support import REPOSITORY, wait_until
-from operator_support import OPENAPI, read_stream_events, validate_document
+from cluster_support import REPOSITORY
+from host_starvation import DeadlineError
+from operator_support import OPENAPI, read_first_status, read_stream_events, validate_document
 
 ROLES = ["viewer", "operator", "engineer"]
 OPERATIONS = [
@@ -18,6 +20,8 @@ OPERATIONS = [
 ]
 # These members of a settings revision advance with each table. The others never change.
 ANY_ROLLOUT = {"state": ANY, "pending_substation_count": ANY}
+# A stream sends a status at once, and the second after 1 s.
+FIRST_STATUS_TIMEOUT_S = 0.8
 
 
 def add_user(cluster, name, role):
@@ -78,8 +82,12 @@ def test_a_session_needs_its_csrf_token_and_works_on_every_controller(cluster):
 def test_removing_a_user_ends_the_stream(cluster):
     token = add_user(cluster, "lee", "viewer")["token"]
     with cluster.open_request("GET", "/stream", token=token) as stream:
-        status = next(data for _, kind, data in read_stream_events(stream) if kind == "status")
+        start_s = time.time()
+        status = read_first_status(event[1:] for event in read_stream_events(stream))
+        end_s = time.time()
         validate_document(status, {"$ref": "#/components/schemas/Status"})
+        if (delay_s := end_s - start_s) > FIRST_STATUS_TIMEOUT_S:
+            raise DeadlineError(f"the first status took {delay_s:.2f} s", delay_s, (start_s, end_s))
         cluster.manage_deployment("user", "remove", "lee")
         assert len(list(zip(range(50), read_stream_events(stream), strict=False))) < 50
     assert cluster.send_request("GET", "/status", token=token).status == 401

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from cluster_support import BIN_DIRECTORY, wait_until
+from operator_support import read_first_status
 
 
 @pytest.fixture
@@ -175,7 +176,7 @@ def test_watch_continues_on_another_controller(cluster):
     with subprocess.Popen([*command, "watch", "--json"], stdout=subprocess.PIPE) as watch:
         try:
             events = map(json.loads, watch.stdout)
-            assert next(e for e in events if e["type"] == "status")["data"]["controller"] == 0
+            assert read_first_status((e["type"], e["data"]) for e in events)["controller"] == 0
             cluster.run_step("restart", "nodes=controller:0")
             assert any(event["type"] == "reset" for event in events)
             assert any(event["type"] == "version" for event in events)
@@ -194,7 +195,7 @@ def test_watch_prints_an_event_just_after_its_controller_hangs(cluster):
     with subprocess.Popen([*command, "watch", "--json"], stdout=subprocess.PIPE) as watch:
         try:
             events = map(json.loads, watch.stdout)
-            assert next(e for e in events if e["type"] == "status")["data"]["controller"] == 0
+            assert read_first_status((e["type"], e["data"]) for e in events)["controller"] == 0
             cluster.run_step("pause", "nodes=controller:0")
             event_id = json.loads(cluster.run_step("trip", "select=largest"))["event_ids"][0]
             next(event for event in events if event["type"] == "reset")

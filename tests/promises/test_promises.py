@@ -109,15 +109,6 @@ def leave_targets_unconfirmed(files):
         record["status"] = "unconfirmed"
 
 
-@expect_violation("P4", "repeated trip")
-def repeat_command_after_reclose(files):
-    trip = get_first_trip(files)
-    closes = (r for r in files["breakers"] if r["command"] == "close" and r["operated"])
-    if trip["feeder"] not in {close["feeder"] for close in closes}:
-        raise DeadlineError(f"feeder {trip['feeder']} was not restored before the next loss")
-    files["breakers"].append(trip | {"time_us": files["run"]["end_time_us"], "operated": False})
-
-
 @expect_violation("P5", "shed above the entry")
 def raise_shed(files):
     get_first_trip(files)["load_mw"] += files["episodes"][0]["entry_mw"]
@@ -189,6 +180,17 @@ def raise_frequency(files):
 @expect_violation("summary", "wrong trip latency")
 def change_summary_latency(files):
     files["summary"]["trip_latency_ms"]["max"] += 1
+
+
+# Registered last, so that its DeadlineError prevents no other check.
+@expect_violation("P4", "repeated trip")
+def repeat_command_after_reclose(files):
+    trip = get_first_trip(files)
+    closes = (r for r in files["breakers"] if r["command"] == "close" and r["operated"])
+    if trip["feeder"] not in {close["feeder"] for close in closes}:
+        message = f"feeder {trip['feeder']} was not restored before the next loss"
+        raise DeadlineError(message, waited_s=9)
+    files["breakers"].append(trip | {"time_us": files["run"]["end_time_us"], "operated": False})
 
 
 # One test, so that parallel workers do not each run the cluster.

@@ -23,11 +23,14 @@ INTERRUPTED_TEST = pytest.StashKey[str]()
 
 
 class DeadlineError(AssertionError):
-    """A result did not come in time. waited_s is the length of a wait that timed out."""
+    """A result did not come in time. waited_s is the length of a wait that timed out. Only steal
+    time in interval, a (start, end) pair of wall times, explains it. The default is the whole test.
+    """
 
-    def __init__(self, message="", waited_s=0):
+    def __init__(self, message="", waited_s=0, interval=None):
         super().__init__(message)
         self.waited_s = waited_s
+        self.interval = interval
 
 
 def pytest_configure(config):
@@ -54,9 +57,11 @@ def pytest_runtest_makereport(item, call):
     if item.path.parent.name not in REAL_TIME_DIRECTORIES:
         return
     STEAL_HISTORY.add_sample()
-    steal_s = STEAL_HISTORY.find_peak_steal_time(item.stash[START_TIME], WINDOW_S)
-    total_steal_s = max(STEAL_HISTORY.get_steal_times(item.stash[START_TIME], time.time()))
     error = call.excinfo.value
+    start_s, end_s = getattr(error, "interval", None) or (item.stash[START_TIME], time.time())
+    end_s = STEAL_HISTORY.extend_to_stall_end(end_s)
+    steal_s = STEAL_HISTORY.find_peak_steal_time(start_s, end_s, WINDOW_S)
+    total_steal_s = max(STEAL_HISTORY.get_steal_times(start_s, end_s))
     waited_s = getattr(error, "waited_s", getattr(error, "timeout", 0))
     if steal_s >= MIN_STARVED_S and total_steal_s >= MIN_STARVED_FRACTION * waited_s:
         if "cluster" in item.fixturenames:

@@ -1,6 +1,7 @@
 """Measures the processor time that a hypervisor withholds from this process's cores."""
 
 import bisect
+import itertools
 import os
 import threading
 import time
@@ -46,10 +47,24 @@ class StealHistory:
         _, last = self.samples[min(self.find_index(end_s) + 1, len(self.samples) - 1)]
         return [after - before for before, after in zip(first, last, strict=True)]
 
-    def find_peak_steal_time(self, start_s, window_s):
-        """Returns the most that one core has lost in any window of window_s since start_s."""
-        samples = self.samples[self.find_index(start_s) :]
-        return max(max(self.get_steal_times(time_s, time_s + window_s)) for time_s, _ in samples)
+    def find_peak_steal_time(self, start_s, end_s, window_s):
+        """Returns the most that one core has lost in any window of window_s in the interval."""
+        samples = self.samples[self.find_index(start_s) : self.find_index(end_s) + 1]
+        return max(
+            max(self.get_steal_times(time_s, min(time_s + window_s, end_s)))
+            for time_s, _ in samples
+        )
+
+    def extend_to_stall_end(self, end_s):
+        """Returns the end of a stall in progress at end_s, or end_s. The kernel adds a stall to
+        the steal time only when its core runs again."""
+        samples = self.samples[self.find_index(end_s) :]
+        stall_ends = [
+            time_s
+            for (time_s, first), (_, last) in itertools.pairwise(samples)
+            if any(time_s - (b - a) <= end_s for a, b in zip(first, last, strict=True))
+        ]
+        return max([end_s, *stall_ends])
 
 
 STEAL_HISTORY = StealHistory()

@@ -9,7 +9,13 @@ import time
 import tomllib
 
 from cluster_support import BIN_DIRECTORY, wait_until
-from field_equipment import FEEDER_MW, IMPORT_MW, MAX_OPENING_DELAY_S, TRIP_TIMEOUT_S
+from field_equipment import (
+    FEEDER_MW,
+    IMPORT_MW,
+    MAX_OPENING_DELAY_S,
+    TRIP_TIMEOUT_S,
+    get_loss_interval,
+)
 from goose_wire import EthernetWire
 from host_starvation import DeadlineError
 from model_plant import ModelPlant
@@ -181,11 +187,13 @@ class SchemeInService(Deployment):
         with self.plant.lock:
             trips = dict(self.plant.trips)
             opened_at = max(map(self.plant.get_opening_time, expected), default=0)
+        loss_time = self.plant.loss_times[contingency]
         # The scheme is right to replace a trip that the host has delayed or prevented.
-        if opened_at > self.plant.loss_times[contingency] + MAX_OPENING_DELAY_S:
+        if opened_at > loss_time + MAX_OPENING_DELAY_S:
             trips = {feeder: cause for feeder, cause in trips.items() if cause != "makeup"}
         if trips.items() < expected.items():
-            raise DeadlineError(f"contingency {contingency} opened only {trips} of {expected}")
+            message = f"contingency {contingency} opened only {trips} of {expected}"
+            raise DeadlineError(message, interval=get_loss_interval(loss_time))
         self.restore_grid()
         assert trips == expected, f"contingency {contingency} is not protected"
         # Soon after another loss there is no headroom, and the shed is rounded up.

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from cluster_support import wait_until
-from field_equipment import TRIP_TIMEOUT_S
+from field_equipment import wait_for_shed
 from scheme_in_service import SchemeInService
 from test_model_change import PORT_CONTINGENCY, PORT_STEPS, write_grid_with_port
 from upgrade_deployment import CONTROLLERS, FIELD_NODES
@@ -70,7 +70,8 @@ def shed_for_loss(scheme, contingency):
     event = scheme.record_loss(contingency)
     feeders = set(event["episode"]["entry_feeders"])
     assert feeders
-    wait_until(lambda: feeders <= scheme.plant.trips.keys(), TRIP_TIMEOUT_S)
+    loss_time = scheme.plant.loss_times[contingency]
+    wait_for_shed(lambda: feeders <= scheme.plant.trips.keys(), loss_time)
     path = f"/events/{event['event_id']}"
     wait_until(lambda: feeders <= set(scheme.read_document(path)["episode"]["tripped_feeders"]))
     return event

@@ -225,7 +225,7 @@ def test_the_stored_default_protects_a_new_site_without_controllers(scheme):
     scheme.plant.close_elements()
     time.sleep(3)
     scheme.plant.trip_element(PORT_CONTINGENCY)
-    scheme.plant.wait_for_trips()
+    scheme.plant.wait_for_trips(scheme.plant.loss_times[PORT_CONTINGENCY])
     trips = dict(scheme.plant.trips)
     assert set(trips.values()) == {"default"} and min(trips) < FEEDER_COUNT
 

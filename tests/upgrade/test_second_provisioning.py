@@ -119,7 +119,7 @@ def test_inhibits_of_the_first_register_outlast_a_provisioning_without_it(namesp
         scheme.stop_nodes(CONTROLLERS)
         time.sleep(TABLE_EXPIRY_S)
         scheme.plant.trip_element(0)
-        scheme.plant.wait_for_trips()
+        scheme.plant.wait_for_trips(scheme.plant.loss_times[0])
         time.sleep(1)
         assert not scheme.plant.trips.keys() & inhibited
 

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import tarfile
 import time
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -16,9 +17,8 @@ from field_equipment import (
     CAUSE_TABLE,
     FEEDER_MW,
     IMPORT_MW,
-    TRIP_TIMEOUT_S,
+    wait_for_shed,
 )
-from host_starvation import DeadlineError
 from known_bugs import check_known_bug, known_bug
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S, Deployment
 from upgrade_grid import CONTROLLER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, PROTECTED_FEEDER
@@ -66,23 +66,40 @@ def expected(deployment):
     return json.loads((deployment.root / "expected.json").read_text())
 
 
-def shed_for_loss(equipment, contingency, cause, max_shed_mw=IMPORT_MW):
+def read_entry_feeders(deployment, contingency):
+    """Returns the entry of the latest event, once that is a committed loss of contingency."""
+
+    def find_event_id():
+        event = deployment.read_document("/events")["items"][0]
+        is_committed = event["contingency"] == contingency and event["is_acknowledged"]
+        return is_committed and event["event_id"]
+
+    event = deployment.read_document(f"/events/{wait_until(find_event_id)}")
+    return set(event["episode"]["entry_feeders"])
+
+
+def shed_for_loss(deployment, equipment, contingency, cause, max_shed_mw=IMPORT_MW):
     """Checks that the loss opens enough feeders and no more, and returns them."""
     required_mw = LINE_SHED_MW if contingency == LINE_CONTINGENCY else IMPORT_SHED_MW
     earlier_feeders = set(equipment.trips)
     equipment.trip_element(contingency)
-    wait_until(
-        lambda: (len(equipment.trips) - len(earlier_feeders)) * FEEDER_MW >= required_mw,
-        TRIP_TIMEOUT_S,
+    loss_time = equipment.loss_times[contingency]
+    wait_for_shed(
+        lambda: (len(equipment.trips) - len(earlier_feeders)) * FEEDER_MW >= required_mw, loss_time
     )
     # A second shed or a make-up would come within this time.
     time.sleep(1.5)
     feeders = sorted(set(equipment.trips) - earlier_feeders)
-    equipment.check_shed_deadline(feeders, equipment.loss_times[contingency])
-    assert len(feeders) * FEEDER_MW <= max_shed_mw
-    assert {equipment.trips[feeder][CAUSE_MEMBER] for feeder in feeders} == {cause}
     assert PROTECTED_FEEDER not in feeders
     assert contingency != LINE_CONTINGENCY or max(feeders) < FEEDERS_PER_BUS
+    if cause == CAUSE_TABLE:
+        equipment.check_shed_deadline(
+            feeders,
+            loss_time,
+            lambda: read_entry_feeders(deployment, contingency) - earlier_feeders,
+        )
+    assert len(feeders) * FEEDER_MW <= max_shed_mw
+    assert {equipment.trips[feeder][CAUSE_MEMBER] for feeder in feeders} == {cause}
     return feeders
 
 
@@ -100,26 +117,25 @@ def wait_for_new_table(deployment):
 
 
 def list_tripped_feeders(deployment, event_id, late_feeders=()):
-    """Omits the breaker_failed records of late_feeders."""
-    return sorted(
-        trip["feeder"]
-        for trip in deployment.read_document("/trips?limit=1000")["items"]
-        if trip["event_id"] == event_id
-        and (trip["outcome"] == "tripped" or trip["feeder"] not in late_feeders)
-    )
+    """Omits at most one breaker_failed record of each of late_feeders."""
+    trips = deployment.read_document("/trips?limit=1000")["items"]
+    records = Counter((t["feeder"], t["outcome"]) for t in trips if t["event_id"] == event_id)
+    records -= Counter((feeder, "breaker_failed") for feeder in late_feeders)
+    return sorted(feeder for feeder, _ in records.elements())
 
 
 def check_loss_is_stored(deployment, equipment, contingency, feeders, earlier_event_count):
+    wait_until(lambda: len(deployment.read_document("/events")["items"]) > earlier_event_count)
     event, *others = deployment.read_document("/events")["items"]
-    if len(others) < earlier_event_count:
-        raise DeadlineError(f"the loss of contingency {contingency} is not stored yet")
     assert (event["contingency"], len(others)) == (contingency, earlier_event_count)
     timeout_at = equipment.loss_times[contingency] + OPENING_TIMEOUT_S
     late_feeders = [feeder for feeder in feeders if equipment.get_opening_time(feeder) > timeout_at]
-    stored_feeders = list_tripped_feeders(deployment, event["event_id"], late_feeders)
-    if set(stored_feeders) < set(feeders):
-        raise DeadlineError(f"only the trips of {stored_feeders} of {feeders} are stored yet")
-    assert stored_feeders == feeders
+
+    def list_stored_feeders():
+        return list_tripped_feeders(deployment, event["event_id"], late_feeders)
+
+    wait_until(lambda: set(list_stored_feeders()) >= set(feeders))
+    assert list_stored_feeders() == feeders
 
 
 def wait_for_journal_trips(deployment, expected):
@@ -153,7 +169,7 @@ def test_field_nodes_shed_on_the_released_default(deployment, expected, continge
         deployment.start_nodes(FIELD_NODES)
         # With no controller, nothing reports that the detectors have heard their relays.
         time.sleep(5)
-        shed_for_loss(equipment, contingency, CAUSE_DEFAULT)
+        shed_for_loss(deployment, equipment, contingency, CAUSE_DEFAULT)
 
 
 @pytest.mark.parametrize("first_loss", [1, LINE_CONTINGENCY])
@@ -174,14 +190,14 @@ def test_shed_feeders_are_restored_and_new_losses_are_shed_for(deployment, expec
         for contingency in [first_loss, 2]:
             wait_for_new_table(deployment)
             earlier_events = deployment.read_document("/events")["items"]
-            feeders = shed_for_loss(equipment, contingency, CAUSE_TABLE)
+            feeders = shed_for_loss(deployment, equipment, contingency, CAUSE_TABLE)
             check_loss_is_stored(deployment, equipment, contingency, feeders, len(earlier_events))
 
         wait_for_new_table(deployment)
         assert "local_default" in deployment.read_document("/tables/0")
         deployment.stop_nodes(CONTROLLERS)
         time.sleep(TABLE_EXPIRY_S)
-        shed_for_loss(equipment, 0, CAUSE_DEFAULT)
+        shed_for_loss(deployment, equipment, 0, CAUSE_DEFAULT)
 
 
 def is_local_opening_kept(deployment, expected, reverted_nodes):
@@ -212,7 +228,9 @@ def is_local_opening_kept(deployment, expected, reverted_nodes):
         process = deployment.namespace.start_process(
             [*command, "--all", "--interval-s", "0"], stdout=subprocess.PIPE, text=True
         )
-        none_closed = r"outcome unknown: 0 feeders operated.*\n(  not operated: .*\n)+(?!  )"
+        none_closed = (
+            r"outcome unknown: 0 feeders operated.*\n(  (not operated|unconfirmed): .*\n)+(?!  )"
+        )
         assert re.search(rf"Command \d+ (completed|{none_closed})", process.communicate()[0])
         return feeder in equipment.trips
 
@@ -233,5 +251,5 @@ def test_a_loss_just_after_another_is_shed_for_within_one_feeder(deployment, exp
         # A detector watches an element once it has seen it carry power.
         time.sleep(5)
         wait_for_new_table(deployment)
-        shed_for_loss(equipment, 0, CAUSE_TABLE)
-        shed_for_loss(equipment, 2, CAUSE_TABLE, IMPORT_MW + FEEDER_MW)
+        shed_for_loss(deployment, equipment, 0, CAUSE_TABLE)
+        shed_for_loss(deployment, equipment, 2, CAUSE_TABLE, IMPORT_MW + FEEDER_MW)

@@ -39,8 +39,13 @@ TableReceiver::TableReceiver(NodeId self, std::uint32_t controller_count,
 
 bool TableReceiver::is_needed(const TableId& table) const {
   if (table.version == default_version) {
-    return required_default_table_ ? table == required_default_table_ && table != default_table_
-                                   : table > default_table_;
+    if (!required_default_table_) {
+      return table > default_table_;
+    }
+    // The leader offers a local default that no version has named, while versions are overdue.
+    const bool is_successor = table > *required_default_table_ &&
+                              table.snapshot_time > default_required_at_ - timing::table_life;
+    return table != default_table_ && (table == required_default_table_ || is_successor);
   }
   return complete_tables_.empty() ||
          (!complete_tables_.contains(table) && is_retained(table, *complete_tables_.rbegin()));
@@ -119,6 +124,9 @@ void TableReceiver::observe_sender(NodeId sender, const TableId& table) {
 void TableReceiver::record_completion(const TableId& table, TimePoint now) {
   if (table.version == default_version) {
     default_table_ = table;
+    if (required_default_table_) {
+      required_default_table_ = table;
+    }
   } else {
     complete_tables_.insert(table);
     const TableId newest = *complete_tables_.rbegin();
@@ -139,6 +147,7 @@ void TableReceiver::request_table(const TableId& table, TimePoint now) {
 
 void TableReceiver::require_default_table(const TableId& table, TimePoint now) {
   required_default_table_ = table;
+  default_required_at_ = now;
   std::erase_if(assemblies_, [&](const auto& assembly) { return !is_needed(assembly.first); });
   request_table(table, now);
 }

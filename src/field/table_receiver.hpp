@@ -29,8 +29,9 @@ class TableReceiver {
   void start_discovery(TimePoint now) { discover_at_ = now; }
   /// The local default that the node holds.
   void set_default_table(const TableId& table) { default_table_ = table; }
-  /// Fetches the local default that the newest version names, unless it is held. From then on no
-  /// other is accepted: a restore from backup can make an earlier one current again.
+  /// Fetches the local default that the newest version names, unless it is held. From then on only
+  /// a later one that is not much older than this call is accepted too: a restore from backup can
+  /// make an earlier one current again.
   void require_default_table(const TableId& table, TimePoint now);
 
   void handle_timer(TimePoint now, std::vector<OutgoingMessage>& messages);
@@ -67,6 +68,7 @@ class TableReceiver {
   std::set<TableId> complete_tables_;
   TableId default_table_;
   std::optional<TableId> required_default_table_;
+  TimePoint default_required_at_{};
   TimePoint discover_at_;
   std::uint32_t discovery_count_ = 0;
   std::uint32_t source_index_;

@@ -164,6 +164,32 @@ TEST_F(SubstationTest, EarlierDefaultIsAdoptedWhenTheNewestVersionNamesIt) {
   EXPECT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
 }
 
+TEST_F(SubstationTest, UnnamedDefaultIsAdoptedOnlyIfItIsLaterAndRecent) {
+  const auto make_default = [&](Duration age) {
+    TableImage local_default = make_image(0, make_table(6));
+    local_default.id.snapshot_time = TimePoint(now - age);
+    return local_default;
+  };
+  const auto offer_default = [&](const TableImage& local_default) {
+    deliver_image(local_default);
+    advance_to(now + 1s);
+    finish_writes();
+    return take_messages<Heartbeat>().back().default_table;
+  };
+  advance_to(60s);
+  const TableImage named = make_default(50s);
+  const TableImage lost_in_restore = make_default(30s);
+  const TableImage successor = make_default(1s);
+  TableImage table = make_image(30, make_table(6));
+  table.id.snapshot_time = TimePoint(now);
+  table.header.default_table = named.id;
+  deliver_image(table);
+  ASSERT_EQ(offer_default(named), named.id);
+  EXPECT_EQ(offer_default(lost_in_restore), named.id);
+  EXPECT_EQ(offer_default(successor), successor.id);
+  EXPECT_EQ(offer_default(named), successor.id);
+}
+
 TEST_F(SubstationTest, FetchesAndUsesTheSectionOfItsNewZone) {
   ArmingTable table = make_table(6);
   table.common.zone_count = 2;

@@ -18,14 +18,20 @@ StoredTable add_digest(StoredTable stored) {
 
 }  // namespace
 
+StoredTable assign_table_id(StoredTable stored, const TableId& id) {
+  stored.image.id = {id.snapshot_time, id.version};
+  stored.digest = {};
+  stored = add_digest(std::move(stored));
+  stored.image.id.digest_prefix = get_digest_prefix(stored.digest);
+  return stored;
+}
+
 StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
                               const TableHeader& header, std::uint64_t settings_revision) {
   TableImage image = make_table_image(computed);
-  image.id = {id.snapshot_time, id.version};
   image.header = header;
-  StoredTable stored =
-      add_digest({std::move(image), encode_table_details(computed.details), settings_revision});
-  stored.image.id.digest_prefix = get_digest_prefix(stored.digest);
+  StoredTable stored = assign_table_id(
+      {std::move(image), encode_table_details(computed.details), settings_revision}, id);
   if (!can_split_into_fragments(stored.image) || !decode_table_details(stored.details)) {
     throw InputError("version {} is too large to be distributed", id.version);
   }

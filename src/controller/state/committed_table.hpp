@@ -26,7 +26,9 @@ struct StoredTable {
 
 using TablePointer = std::shared_ptr<const StoredTable>;
 
-/// id gives the version and the snapshot time; its digest prefix is filled in.
+/// id gives the version and the snapshot time; the digest and its prefix are filled in.
+StoredTable assign_table_id(StoredTable stored, const TableId& id);
+/// id is as for assign_table_id.
 StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
                               const TableHeader& header, std::uint64_t settings_revision);
 

@@ -86,4 +86,20 @@ void TableDistributor::answer_request(NodeId requester, const TableRequest& requ
   server_.answer_request(requester, request, context_.outbox.messages);
 }
 
+void TableDistributor::offer_default_table(NodeId node, const TableId& held_default,
+                                           TimePoint now) const {
+  const History& history = context_.get_history();
+  const TableId& current = history.default_table->image.id;
+  if (!context_.consensus.is_ready_leader || held_default.snapshot_time >= current.snapshot_time) {
+    return;
+  }
+  // The other half of the newest version's life is left for the fetch.
+  const TablePointer newest = history.find_newest_table();
+  const auto* const fragments = server_.find_fragments(current);
+  if (fragments != nullptr &&
+      (!newest || now > newest->image.id.snapshot_time + timing::table_life / 2)) {
+    context_.outbox.messages.push_back({Destination::to_node(node), fragments->front()});
+  }
+}
+
 }  // namespace ras

@@ -30,6 +30,9 @@ class TableDistributor {
   std::optional<VersionPushed> advance(TimePoint now);
   bool is_busy() const { return !queue_.empty(); }
   void answer_request(NodeId requester, const TableRequest& request) const;
+  /// A node fetches the local default that a version names. While versions are overdue, the leader
+  /// instead sends the first fragment to a node whose held_default is older.
+  void offer_default_table(NodeId node, const TableId& held_default, TimePoint now) const;
   /// Makes the next advance sign every served table again, after a change of keys.
   void discard_signatures() { served_.clear(); }
 

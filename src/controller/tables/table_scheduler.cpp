@@ -9,6 +9,7 @@
 #include "arming/model_conversion.hpp"
 #include "arming/reporting/explain.hpp"
 #include "base/time_units.hpp"
+#include "controller/tables/interim_default.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
@@ -207,6 +208,9 @@ void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
       default_retries_.is_due(now)) {
     start_default_table(now);
   }
+  if (context_.consensus.is_ready_leader) {
+    propose_interim_default(now);
+  }
 }
 
 void TableScheduler::start_table(TimePoint now) {
@@ -343,14 +347,20 @@ void TableScheduler::start_default_table(TimePoint now) {
     return;
   }
   const TimePoint earliest_time = history.default_table->image.id.snapshot_time + 1us;
-  if (computed_default_ && is_current(computed_default_->table) &&
-      computed_default_->table.image.id.snapshot_time >= earliest_time) {
+  if (computed_default_ && is_current(computed_default_->table)) {
+    // An interim default may have been committed since the computation started.
+    if (StoredTable& table = computed_default_->table;
+        table.image.id.snapshot_time < earliest_time) {
+      table = assign_table_id(std::move(table), {earliest_time});
+      default_proposals_.reset();
+    }
     if (default_proposals_.try_acquire(now)) {
       context_.outbox.proposals.emplace_back(*computed_default_);
     }
     return;
   }
   is_computing_default_ = true;
+  computed_default_.reset();
   context_.outbox.computations.push_back(
       {ComputationKind::local_default,
        [&model = context_.model, settings,
@@ -362,6 +372,26 @@ void TableScheduler::start_default_table(TimePoint now) {
              ComputationKind::local_default,
              CommitTable{make_stored_table(computed, id, header, settings->revision)}};
        }});
+}
+
+void TableScheduler::propose_interim_default(TimePoint now) {
+  const StoredTable& committed = *context_.get_history().default_table;
+  const auto& settings = context_.get_history().settings.back();
+  if (committed.settings_revision == settings->revision ||
+      (computed_default_ && computed_default_->table.settings_revision == settings->revision)) {
+    return interim_delay_.restart(now);
+  }
+  if (const std::pair inputs(committed.image.id, settings->revision);
+      std::exchange(interim_inputs_, inputs) != inputs) {
+    interim_proposals_.reset();
+  }
+  if (!interim_delay_.is_due(now) || !interim_proposals_.try_acquire(now)) {
+    return;
+  }
+  if (auto interim = make_interim_default(committed, settings->settings,
+                                          std::max(now, committed.image.id.snapshot_time + 1us))) {
+    context_.outbox.proposals.emplace_back(CommitTable{std::move(*interim)});
+  }
 }
 
 void TableScheduler::handle_result(ComputationResult result, TimePoint now) {

@@ -86,6 +86,9 @@ class TableScheduler {
   TablePointer find_order_table() const;
   Computation make_proposal(const Slot& slot) const;
   void start_default_table(TimePoint now);
+  /// The computation of a local default has no deadline. Until it ends, the committed one must not
+  /// open the feeders that later settings protect or inhibit.
+  void propose_interim_default(TimePoint now);
   void compare_with_leader();
 
   const ControllerContext& context_;
@@ -111,6 +114,11 @@ class TableScheduler {
   std::optional<CommitTable> computed_default_;
   RateLimit default_proposals_{3s};
   RateLimit default_retries_{3s};
+  /// A computation that ends within this delay needs no interim default.
+  RateLimit interim_delay_{500ms};
+  RateLimit interim_proposals_{3s};
+  /// The local default and the settings revision that propose_interim_default has compared last.
+  std::pair<TableId, std::uint64_t> interim_inputs_;
   std::optional<EventSources> event_sources_;
   std::map<SubstationId, ZoneId> substation_zones_;
   std::vector<std::uint32_t> unheard_detectors_;

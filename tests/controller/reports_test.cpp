@@ -158,6 +158,30 @@ TEST_F(ReportsOnTheDefault, ControllerThatLacksTheDefaultSaysSoAndGuessesNoTarge
   EXPECT_TRUE(has_alarm(follower, alarm_names::unknown_event));
 }
 
+TEST_F(Reports, TargetsOnTheDefaultIgnoreAnUncommittedVersion) {
+  const auto run_to_phase = [&](Duration phase) {
+    run_for(timing::table_period - (get_now().time_since_epoch() - phase) % timing::table_period);
+  };
+  const std::uint32_t leader = get_leader();
+  const std::uint32_t follower = get_follower();
+  run_to_phase(1800ms);
+  open_targets(trip_contingency(0));
+  // Just after the first snapshot that covers the event.
+  run_to_phase(650ms);
+  const TableId field_table = get_history().find_newest_table()->image.id;
+  for (Node& node : nodes) {
+    node.is_cut_from_peers = true;
+  }
+  run_for(12s);
+  ASSERT_GT(nodes[leader].disk.entries.size(), nodes[follower].disk.entries.size());
+  send_detector_heartbeats(field_table);
+  const EventRecord event{{1, 1}, get_now(), provisioned_default->image.id};
+  send_to_controllers(get_detector(event.id), EventNotice{event});
+  run_for(150ms);
+  EXPECT_THAT(nodes[leader].record.get_statuses(event.id),
+              AllOf(Not(IsEmpty()), nodes[follower].record.get_statuses(event.id)));
+}
+
 TEST_F(Reports, ControllerReportsWhileItReplaysALongLog) {
   run_for(120s);
   const std::uint32_t index = get_follower();

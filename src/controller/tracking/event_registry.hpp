@@ -49,6 +49,8 @@ class EventRegistry {
   void add_field_table(const TableId& table);
   /// Whether a field node has reported a version that is active and within its life at the time.
   bool has_usable_field_table(TimePoint time) const;
+  /// default_version until a field node has reported a version.
+  Version get_highest_field_version() const { return highest_field_version_; }
   /// Call after a snapshot has replaced the history.
   void adopt_stored_ids(TimePoint now);
   /// Call when this controller's time has been confirmed, or has stepped. Forgets the

@@ -170,7 +170,15 @@ PrefixEntry TargetTracker::compute_targets(const EventPrefix& prefix) const {
       named.snapshot_time > history.default_table->image.id.snapshot_time) {
     return {prefix.table, false};
   }
-  PrefixEntry entry = compute_from(unapplied_tables_.extend_history(history));
+  History extended = unapplied_tables_.extend_history(history);
+  // The local default continues from the field's last version. A later one may be uncommitted.
+  if (const Version field_version = registry_.get_highest_field_version();
+      is_default && field_version != default_version) {
+    const Version max_version = std::max(field_version, history.get_newest_version());
+    std::erase_if(extended.tables,
+                  [&](const auto& table) { return table.first.version > max_version; });
+  }
+  PrefixEntry entry = compute_from(extended);
   // The table can be for a later grid model.
   std::erase_if(entry.feeders,
                 [&](FeederId feeder) { return feeder >= context_.model.feeders.size(); });

@@ -41,10 +41,10 @@ line without a position, and two restarts before an exclusion. Three cannot run:
 The developers then ported those three, with no independent review. On 96d546f, 158 of the 160 passed. One of the others shows the two restarts. The line without a position
 expects more than its small grid's safe surplus, so its control fails too; a copy on a larger grid passes.
 
-On a020ceb, at a load average over 200, 155 passed. These three also failed, and are not diagnosed:
+On a020ceb, at a load average over 200, 155 passed. These three also failed, and were diagnosed later:
 
-| script | result |
+| script | cause |
 | --- | --- |
-| `default_blocked_by_obsolete_calculation` | The local default was still that of the old settings after 30 s, and opened an inhibited feeder. It had failed on an overloaded host before. |
-| `reports_forget_earlier_event` | The last feeder of the what-if's entry was not reported. The measured power may not have selected it. |
-| `damaged_free_page_blocks_recovery` | Its setup timed out. |
+| `default_blocked_by_obsolete_calculation` | [The product](bug-slow-default-opens-inhibited-feeder.md). With eight busy loops on its four cores, it failed before the fix and passed after it, in one run each. |
+| `reports_forget_earlier_event` | Both. A late trip on a slow host twice showed [a wrong prediction](bug-default-targets-from-uncommitted-version.md), which fits the first failure; that run's records are lost. The script also relied on the entry's last feeder, whose selection depends on the load level. It passes with the fix and the substation before that one. |
+| `damaged_free_page_blocks_recovery` | The script. Its three clients could not commit 10,000 entries in 140 s on a busy host, so the file was never damaged. With eight clients and 300 s, the controller moved the damaged store aside and recovered. |

@@ -32,6 +32,22 @@ TEST_F(Reports, EveryControllerReportsEveryTargetBy117MsAndResolvesItWithinOneSe
   EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(lost), TargetStatus::tripped);
 }
 
+TEST_F(Reports, FailedTargetThatOpensMuchLaterStaysFailed) {
+  const EventRecord event = trip_contingency(find_large_contingency());
+  const FeederId jammed = targets.front();
+  open_targets(event, {jammed});
+  confirm_trip(event, jammed, TripOutcome::breaker_failed);
+  run_for(10s);
+  edit_sample = [&](PointSample& sample) {
+    sample.is_closed &= sample.point != PointId{PointKind::feeder, jammed};
+  };
+  run_for(3s);
+  for (const Node& node : nodes) {
+    EXPECT_EQ(node.record.get_statuses(event.id).at(jammed), TargetStatus::breaker_failed);
+  }
+  EXPECT_THAT(get_history().find_event(event.id)->open_targets, IsEmpty());
+}
+
 // A confirmation over two paths of 80 ms takes 160 ms, so at 150 ms the controllers have the same
 // inputs from a dead substation as from a distant one.
 TEST_F(Reports, TargetOfANewlyDeadSubstationIsUnreachableWithin150Ms) {

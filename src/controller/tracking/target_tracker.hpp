@@ -59,6 +59,8 @@ class TargetTracker {
     bool may_have_outcome = true;
     /// Another controller has seen it open.
     bool is_relayed = false;
+    /// It was shown closed after its command had ended, so a later opening has another cause.
+    bool has_stayed_closed = false;
   };
 
   struct Event {

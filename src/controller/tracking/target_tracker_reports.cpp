@@ -12,6 +12,8 @@ constexpr std::array<Duration, 2> repeat_delays = {200ms, 290ms};
 constexpr std::size_t max_repeats_per_tick = 128;
 /// No more could be sent before their event expires.
 constexpr std::size_t max_queued_repeat_count = 4096;
+/// After a target's final report. Only its substation can attribute a later opening to the event.
+constexpr Duration max_opening_delay = 1s;
 Duration get_report_deadline() {
   return timing::trip_deadline + 50ms;
 }
@@ -116,8 +118,11 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
     if (std::exchange(target.may_have_outcome, false)) {
       status = std::max(status, find_confirmed_status(siblings, feeder));
     }
+    target.has_stayed_closed |=
+        context_.is_shown_closed(feeder, target.deadlines.final_report_at + max_opening_delay);
     if (target.is_relayed || (stored && std::ranges::binary_search(stored->open_targets, feeder)) ||
-        (trusts_telemetry && context_.is_shown_open(feeder, open_since))) {
+        (trusts_telemetry && !target.has_stayed_closed &&
+         context_.is_shown_open(feeder, open_since))) {
       status = TargetStatus::tripped;
     } else if (status < TargetStatus::unreachable && now >= target.deadlines.first_report_at) {
       const bool is_unreachable =

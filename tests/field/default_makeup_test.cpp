@@ -51,6 +51,15 @@ TEST_F(DefaultMakeupTest, LoadThatTheFaultHasDepressedOpensNoMoreFeeders) {
   EXPECT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
 }
 
+TEST_F(DefaultMakeupTest, DipOfAFailedRecloseOpensNoMoreFeeders) {
+  report_loads(2, 2200ms);
+  report_loads(0.6F, 100ms);
+  report_loads(2, 1200ms);
+  report_loads(0.6F, 100ms);
+  lose_power(0, 32'000);
+  EXPECT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
+}
+
 TEST_F(DefaultMakeupTest, LoadThatHasFallenForGoodOpensMoreFeeders) {
   report_loads(2, 2s);
   report_loads(0.6F, 1600ms);

@@ -53,6 +53,21 @@ TEST(BreakerBankTest, LoadIgnoresASpikeAndFollowsALastingJump) {
   EXPECT_THAT(loads_mw, ElementsAre(5, 5, 6, 6, 6, 60, 7));
 }
 
+TEST(BreakerBankTest, OnlyAnEventsFirstTripRecordsTheLoadFromBeforeADip) {
+  for (const auto& [cause, expected_mw] :
+       {std::pair(TripCause::table, 10.0F), std::pair(TripCause::manual, 3.0F)}) {
+    BreakerBank bank{std::array{FeederConfig{0}}};
+    TimePoint now{1000s};
+    for (const float value : {10.0F, 10.0F, 10.0F, 3.0F}) {
+      now += 1s;
+      bank.observe({.value = value}, now, now);
+    }
+    std::vector<BreakerCommand> commands;
+    bank.trip({.action = BreakerAction::trip, .cause = cause}, {}, now, commands);
+    EXPECT_EQ(bank.get_last_trip(0)->record.load_mw, expected_mw);
+  }
+}
+
 TEST_F(TripOutcomesTest, LatePositionConfirmsACommandThatHasExpired) {
   command_trip(TripCause::table);
   EXPECT_THAT(run_for(1s), IsEmpty());

@@ -162,7 +162,8 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
 }
 
 float BreakerBank::get_pre_fault_mw(const Breaker& breaker) {
-  const float earlier_mw = breaker.earlier_loads_mw[1];
+  // Either sample can be from this dip, or from an earlier one before a failed reclose.
+  const float earlier_mw = std::ranges::max(breaker.earlier_loads_mw);
   const bool has_dipped = breaker.load_mw > 0 && breaker.load_mw < dip_share * earlier_mw;
   return has_dipped ? earlier_mw : breaker.load_mw;
 }
@@ -217,9 +218,12 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
       breaker.opening.record_trip_command(breaker.is_position_valid, command.expires_at, now);
   has_eventless_trip_ |= !event;
   breaker.commanded_at = now;
-  breaker.last_trip = {{command.feeder, command.event, command.version, command.cause,
-                        TripOutcome::tripped, now, get_pre_fault_mw(breaker)},
-                       event};
+  const bool follows_fault =
+      command.cause == TripCause::table || command.cause == TripCause::local_default;
+  breaker.last_trip = {
+      {command.feeder, command.event, command.version, command.cause, TripOutcome::tripped, now,
+       follows_fault ? get_pre_fault_mw(breaker) : breaker.load_mw},
+      event};
   // The oldest commands are the most likely to have opened the breaker.
   if (breaker.pending_trips.size() == max_pending_trip_count) {
     breaker.pending_trips.pop_back();

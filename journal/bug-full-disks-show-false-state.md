@@ -9,6 +9,7 @@
 **Fix.** A leader counts only if it, or this controller, is connected to a majority of working disks, or if the log still advances, as it does on slow disks. After 3 s without one,
 the controller raises `no_quorum`, answers 503 unless a stale read is allowed, and marks IEC 104 points as not topical.
 
-**Cost.** Clients must then ask for stale reads, as in any other loss of the quorum.
+**Cost.** Clients must then ask for stale reads, as in any other loss of the quorum. A tester of the fix (a model) got the same with syncs of 3.5 s on every disk, for 8 of 66 reads,
+although the log advanced. That stays, since it is then over 3 s behind the field. Syncs of 2 s had no effect.
 
 **Test.** `StaleState.FullDisksOfAMajorityAreALossOfTheQuorum` failed without the fix.

@@ -604,6 +604,28 @@ TEST_F(Restorations, CloseByASubstationThatMissedTheEventIsReported) {
   EXPECT_EQ(get_outcome().operated_feeders, feeders);
 }
 
+TEST_F(Restorations, FeederWhosePositionIsFromBeforeAnOutageHasNotFailed) {
+  const FeederId feeder = shed_manually().front();
+  execute(get_leader(), RestoreFeeders{});
+  run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
+  silent_substations = {get_substation(feeder).index};
+  grid.set_feeder_closed(feeder, true);
+  shed_for(find_large_contingency());
+  run_for(11s);
+  // The substation's other points report first.
+  edit_sample = [&](PointSample& sample) {
+    if (sample.point == PointId{PointKind::feeder, feeder}) {
+      sample = grid.measure_point({PointKind::frequency, 0});
+    }
+  };
+  silent_substations.clear();
+  run_for(1s);
+  EXPECT_THAT(get_outcome().unconfirmed_feeders, Contains(feeder));
+  edit_sample = [](PointSample& /*sample*/) {};
+  run_for(2s);
+  EXPECT_THAT(get_outcome().operated_feeders, Contains(feeder));
+}
+
 // No controller has seen a step of it, as after a restart.
 TEST_P(RestorationModes, ManualShedHoldsTheRemainderOfASteppedRestoration) {
   const FeederId feeder = shed_manually().front();

@@ -118,6 +118,13 @@ bool may_still_confirm(const ControllerContext& context, FeederId feeder, TimePo
          context.get_resumption_time(substation) > std::max(since, now - confirmation_timeout);
 }
 
+/// After an outage, a substation's other points can report before this one.
+bool has_current_position(const ControllerContext& context, const PointRecord& point,
+                          TimePoint now) {
+  return !context.is_unmeasured(point.substation, now) &&
+         point.received_at >= context.get_resumption_time(point.substation);
+}
+
 bool is_restoration_void(const ControllerContext& context, const FieldCommand& command,
                          TimePoint latest_loss_at, TimePoint now) {
   const StandingOrders& orders = context.state.get_orders();
@@ -230,7 +237,7 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
                                ? point.value
                                : point.value_before_opening.value_or(0);
     } else if (has_failed_finally || ((is_overdue || is_void) && !point.is_closed &&
-                                      !context_.is_unmeasured(point.substation, now))) {
+                                      has_current_position(context_, point, now))) {
       outcome.failed_feeders.push_back(feeder);
     } else {
       outcome.unconfirmed_feeders.push_back(feeder);

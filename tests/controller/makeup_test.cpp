@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include "arming/estimation/grid_snapshot.hpp"
 #include "controller/backup_shed/makeup_plan.hpp"
 #include "grid/measurement_points.hpp"
@@ -152,6 +154,83 @@ TEST_F(Makeup, FallOfTheLoadAfterTheSnapshotIsMadeUp) {
   ASSERT_LT(shed_mw, 0.93 * entry_mw);
   execute_orders_for(1s);
   EXPECT_NEAR(shed_mw, entry_mw, 0.03 * entry_mw);
+}
+
+class DepressedReadingMakeup : public Makeup {
+ protected:
+  /// The last closed sample of each target reads reading_share of its load.
+  void depress_target_readings(float reading_share) {
+    edit_sample = [this, reading_share](PointSample& sample) {
+      if (sample.point.kind == PointKind::feeder &&
+          std::ranges::binary_search(entry, sample.point.index)) {
+        sample.value *= reading_share;
+      }
+    };
+    run_for(1ms);
+    for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+      send_telemetry(substation);
+    }
+    run_for(1ms);
+  }
+};
+
+TEST_F(DepressedReadingMakeup, CompleteShedNeedsNone) {
+  depress_target_readings(0.8F);
+  shed_for(largest);
+  execute_orders_for(9s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(DepressedReadingMakeup, JammedBreakersAreReplacedByTheirLoadOnly) {
+  jam_targets(8);
+  depress_target_readings(0.8F);
+  shed_for(largest);
+  execute_orders_for(800ms);
+  expect_entry_shed();
+  execute_orders_for(4s);
+  expect_entry_shed();
+}
+
+TEST_F(DepressedReadingMakeup, LateConfirmationsCauseNone) {
+  depress_target_readings(0.8F);
+  Confirmation confirmation;
+  event = trip_contingency(largest);
+  for (const FeederId feeder : entry) {
+    confirmation.trips.push_back({feeder, event.id, event.table.version, TripCause::table,
+                                  TripOutcome::tripped, get_now(),
+                                  static_cast<float>(grid.get_feeder_load_mw(feeder))});
+    open_feeder(feeder);
+  }
+  execute_orders_for(550ms);
+  for (const TripRecord& trip : confirmation.trips) {
+    Confirmation single{.sent_at = get_now()};
+    single.trips = {trip};
+    single.events = {event};
+    send_to_controllers(get_substation(trip.feeder), single);
+  }
+  execute_orders_for(8s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(Makeup, FallOfTheLoadIsMadeUpWithoutConfirmations) {
+  grid.step_load(-8);
+  run_for(300ms);
+  event = trip_contingency(largest);
+  entry_mw = get_total_mw(decode_stored_details(*get_history().find_table(event.table)), targets);
+  std::ranges::for_each(targets, [&](FeederId feeder) { open_feeder(feeder); });
+  ASSERT_LT(shed_mw, 0.93 * entry_mw);
+  execute_orders_for(2s);
+  EXPECT_NEAR(shed_mw, entry_mw, 0.03 * entry_mw);
+}
+
+// A substation confirms a reading above 90% of the earlier load unchanged.
+TEST_F(Makeup, ShallowDipAtTheTripCausesNone) {
+  grid.step_load(-8);
+  run_for(300ms);
+  shed_for(largest);
+  grid.step_load(100 / 0.92 - 100);
+  execute_orders_for(3s);
+  EXPECT_KNOWN_BUG(ordered_feeders.empty());
 }
 
 TEST_F(Makeup, TargetsThatWereOpenAlreadyAreReplacedAndNeverRestored) {
@@ -612,6 +691,256 @@ TEST_F(RunDownMakeup, RestorationAtASubstationWithTheRecloseAlarmEndsIt) {
   // The history drops the table that listed the feeder after 64 s.
   execute_orders_for(65s);
   EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+/// The largest supply runs down. Its relays report its power unless are_relays_silent is set.
+class FaultedRunDownMakeup : public Makeup {
+ protected:
+  void SetUp() override {
+    Makeup::SetUp();
+    const PointId meter{PointKind::generator, model.contingencies[largest].element};
+    site = model.buses[model.generators[meter.index].bus].substation;
+    initial_mw_ = grid.measure_point(meter).value;
+    edit_sample = [this, meter](PointSample& sample) {
+      if (sample.point == meter) {
+        sample.is_closed = true;
+        sample.value = output_share * initial_mw_;
+      } else if (sample.point.kind == PointKind::frequency) {
+        // A live meter never repeats a value.
+        sample.value = frequency_hz + 0.0001F * static_cast<float>(++sample_count_ % 97);
+      }
+    };
+  }
+
+  void start_run_down() {
+    // This surplus allows no make-up. The jump to it is believed only once it has persisted.
+    frequency_hz = 51.5F;
+    run_for(1s);
+    output_share = 0.8F;
+    shed_for(largest, static_cast<std::int32_t>(1000 * initial_mw_));
+    run_down_to(0.7F);
+  }
+
+  void reclose_targets() {
+    std::vector<FeederId> feeders = entry;
+    std::erase_if(feeders,
+                  [&](FeederId feeder) { return model.get_feeder_substation(feeder) == site; });
+    reclose_on_overfrequency(std::span(feeders).first(entry.size() / 3));
+    run_down_to(0.6F);
+  }
+
+  void run_down_to(float share) {
+    while (output_share > share) {
+      output_share = std::max(share, output_share - 0.015F);
+      report_output_for(250ms);
+    }
+  }
+
+  void report_output_for(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
+      if (!are_relays_silent) {
+        Telemetry telemetry;
+        telemetry.samples.push_back({.point = {PointKind::contingency, largest},
+                                     .value = output_share * initial_mw_,
+                                     .is_closed = true,
+                                     .measured_at = event.detected_at + 1s});
+        if (get_now() >= telemetry.samples.back().measured_at) {
+          send_to_controllers(get_detector(event.id), telemetry);
+        }
+      }
+      execute_orders_for(250ms);
+    }
+  }
+
+  void finish_run_down(float final_frequency_hz) {
+    frequency_hz = final_frequency_hz;
+    run_down_to(0.005F);
+    report_output_for(2s);
+  }
+
+  SubstationId site = 0;
+  bool are_relays_silent = false;
+  float output_share = 1;
+  float frequency_hz = 50;
+
+ private:
+  float initial_mw_ = 0;
+  int sample_count_ = 0;
+};
+
+TEST_F(FaultedRunDownMakeup, ReclosedLoadIsReplacedWhileTheSiteIsSilent) {
+  silent_substations = {site};
+  start_run_down();
+  reclose_targets();
+  finish_run_down(49.8F);
+  expect_entry_shed();
+}
+
+TEST_F(FaultedRunDownMakeup, ReclosedLoadIsReplacedAfterTheSiteHasRestarted) {
+  are_relays_silent = true;
+  start_run_down();
+  reclose_targets();
+  silent_substations = {site};
+  run_down_to(0.48F);
+  silent_substations.clear();
+  finish_run_down(49.8F);
+  expect_entry_shed();
+}
+
+TEST_F(FaultedRunDownMakeup, SupplyThatRecoversWhileTheSiteIsSilentCausesNone) {
+  start_run_down();
+  reclose_targets();
+  run_down_to(0.4F);
+  silent_substations = {site};
+  output_share = 1;
+  report_output_for(2s);
+  frequency_hz = 49.8F;
+  report_output_for(5s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(FaultedRunDownMakeup, SupplyThatNoNodeMeasuresCausesNone) {
+  start_run_down();
+  reclose_targets();
+  run_down_to(0.1F);
+  silent_substations = {site};
+  are_relays_silent = true;
+  report_output_for(2s);
+  frequency_hz = 49.8F;
+  report_output_for(5s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(FaultedRunDownMakeup, JammedTargetsAreReplaced) {
+  jam_targets(std::ssize(entry) / 3);
+  start_run_down();
+  ASSERT_LT(shed_mw, 0.9 * entry_mw);
+  finish_run_down(49.8F);
+  expect_entry_shed();
+}
+
+TEST_F(FaultedRunDownMakeup, DeadTargetIsReplacedAfterALongRunDown) {
+  silent_substations = unreachable_substations = {model.get_feeder_substation(entry.front())};
+  ASSERT_FALSE(silent_substations.contains(site));
+  start_run_down();
+  ASSERT_LT(shed_mw, 0.9 * entry_mw);
+  frequency_hz = 49.8F;
+  run_down_to(0.5F);
+  report_output_for(15s);
+  finish_run_down(49.8F);
+  expect_entry_shed();
+}
+
+TEST_F(FaultedRunDownMakeup, SilentTargetThatHasShedCausesNone) {
+  silent_substations = {model.get_feeder_substation(entry.front())};
+  start_run_down();
+  finish_run_down(49.8F);
+  report_output_for(10s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(FaultedRunDownMakeup, JammedTargetsAreNotReplacedIfOtherUnitsReplaceTheSupply) {
+  jam_targets(std::ssize(entry) / 3);
+  start_run_down();
+  finish_run_down(50);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(FaultedRunDownMakeup, JammedTargetsAreNotReplacedIfTheRunDownStops) {
+  jam_targets(std::ssize(entry) / 3);
+  start_run_down();
+  frequency_hz = 49.8F;
+  report_output_for(10s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(FaultedRunDownMakeup, CompleteShedNeedsNone) {
+  start_run_down();
+  finish_run_down(49.8F);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+class FilteredMeterMakeup : public Makeup {
+ protected:
+  /// Gives every MW meter a first-order filter.
+  void filter_meters(double time_constant_s) {
+    edit_sample = [this, time_constant_s](PointSample& sample) {
+      if (sample.point.kind == PointKind::frequency) {
+        return;
+      }
+      PointSample& previous =
+          samples_.try_emplace({sample.point.kind, sample.point.index}, sample).first->second;
+      const std::chrono::duration<double> elapsed = sample.measured_at - previous.measured_at;
+      sample.value += (previous.value - sample.value) *
+                      static_cast<float>(std::exp(-elapsed.count() / time_constant_s));
+      previous = sample;
+    };
+    run_for(1s);
+  }
+
+  void shed_with_silent_target(double time_constant_s) {
+    filter_meters(time_constant_s);
+    silent_substations = {model.get_feeder_substation(entry.front())};
+    shed_for(largest);
+    execute_orders_for(8s);
+  }
+
+  /// The substation at the site of a supply that has targets there dies just before its loss.
+  void shed_with_dead_site(double time_constant_s) {
+    filter_meters(time_constant_s);
+    ContingencyId supply = largest;
+    double max_share = 0;
+    for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+      const std::vector<FeederId> feeders = list_targets(id);
+      if (model.contingencies[id].kind == ContingencyKind::line || feeders.empty()) {
+        continue;
+      }
+      const SubstationId site =
+          model.buses[model.generators[model.contingencies[id].element].bus].substation;
+      const double share =
+          static_cast<double>(std::ranges::count_if(
+              feeders,
+              [&](FeederId feeder) { return model.get_feeder_substation(feeder) == site; })) /
+          static_cast<double>(feeders.size());
+      if (share > max_share) {
+        max_share = share;
+        supply = id;
+        silent_substations = unreachable_substations = {site};
+      }
+    }
+    shed_for(supply);
+    ASSERT_LT(shed_mw, 0.93 * entry_mw);
+    Telemetry relays;
+    relays.samples.push_back(
+        {.point = {PointKind::contingency, supply}, .is_closed = false, .measured_at = get_now()});
+    for (Duration elapsed{}; elapsed < 8s; elapsed += 250ms) {
+      send_to_controllers(get_detector(event.id), relays);
+      execute_orders_for(250ms);
+    }
+  }
+
+ private:
+  std::map<std::pair<PointKind, std::uint32_t>, PointSample> samples_;
+};
+
+TEST_F(FilteredMeterMakeup, SilentTargetThatHasShedCausesNoneWithFastMeters) {
+  shed_with_silent_target(0.01);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(FilteredMeterMakeup, SilentTargetThatHasShedCausesNoneWithSlowMeters) {
+  shed_with_silent_target(0.6);
+  EXPECT_KNOWN_BUG(ordered_feeders.empty());
+}
+
+TEST_F(FilteredMeterMakeup, DeadSiteIsReplacedWithFastMeters) {
+  shed_with_dead_site(0.01);
+  expect_entry_shed();
+}
+
+TEST_F(FilteredMeterMakeup, DeadSiteIsReplacedWithSlowMeters) {
+  shed_with_dead_site(0.6);
+  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
 }
 
 class SurplusMakeup : public Makeup {

@@ -168,8 +168,20 @@ std::map<FeederId, double> InfeedMeter::measure_connected_shares(const ShedDeman
                                                                  std::span<const FeederId> suspects,
                                                                  TimePoint now) {
   const GridReadings* const baseline = find_baseline(demand.started_at);
-  if (suspects.empty() || baseline == nullptr) {
+  if (suspects.empty()) {
     return {};
+  }
+  std::map<FeederId, double> connected;
+  if (baseline == nullptr) {
+    // A run-down can outlast the baselines, so its make-up keeps the last verdicts.
+    for (const FeederId feeder : suspects) {
+      const Verdict& verdict = verdicts_[feeder];
+      if (!demand.is_relief_only && !demand.has_deferred_load() &&
+          verdict.reached_at >= demand.started_at) {
+        connected[feeder] = verdict.share;
+      }
+    }
+    return connected;
   }
   // The targets of a later event may be in the same area.
   const std::vector<EventPointer>& events = context_.get_history().events;
@@ -186,7 +198,6 @@ std::map<FeederId, double> InfeedMeter::measure_connected_shares(const ShedDeman
 
   // A flow that was measured after a switching can arrive before the breaker's position does. By
   // the next check the position has arrived too, so only what two checks agree on counts.
-  std::map<FeederId, double> connected;
   for (const FeederId feeder : suspects) {
     Verdict& verdict = verdicts_[feeder];
     // Once a feeder is shown to have shed, a rise of the infeed is other load.

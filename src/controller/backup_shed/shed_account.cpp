@@ -16,10 +16,17 @@ constexpr Duration min_restoration_time = 2s;
 /// Half of the rise at which the over-frequency reclose can start.
 constexpr double max_replacement_frequency_pu = 1.0055;
 
-/// The feeder's load just before it opened.
-double find_shed_mw(const PointRecord& point, const FeederCommand& command, double table_mw) {
+/// The feeder's load before it opened.
+double find_shed_mw(const PointRecord& point, const FeederCommand& command, double table_mw,
+                    TimePoint now) {
   if (has_opened_since(point, command.issued_at) && point.value_before_opening) {
-    return *point.value_before_opening;
+    if (command.confirmation) {
+      return select_opened_mw(*point.value_before_opening, command.confirmation->load_mw, table_mw);
+    }
+    // Until the confirmation is due, a low last sample is no evidence of a short shed.
+    return now < point.opened_at + timing::settling_time
+               ? std::max<double>(*point.value_before_opening, table_mw)
+               : *point.value_before_opening;
   }
   const bool is_confirmed =
       command.confirmation &&
@@ -63,9 +70,7 @@ bool is_reclosed_automatically(const ControllerContext& context, const ShedDeman
 
 bool is_frequency_low(const ControllerContext& context, SubstationId substation) {
   const PointRecord& meter = *context.telemetry.find_point({PointKind::frequency, substation});
-  // A smaller drop is within normal regulation, and shows no deficit.
-  constexpr double min_drop_hz = 0.05;
-  return !meter.fault && meter.value < context.model.frequency.nominal_hz - min_drop_hz;
+  return !meter.fault && meter.value < context.model.frequency.nominal_hz - min_deficit_drop_hz;
 }
 
 /// Whether a breaker has closed again at a time that a crew or an operator can have chosen.
@@ -81,6 +86,11 @@ bool is_restored(const ControllerContext& context, const ShedDemand& demand, Fee
 }
 
 }  // namespace
+
+double select_opened_mw(double last_sample_mw, double confirmed_mw, double table_mw) {
+  return confirmed_mw <= (1 + max_load_change) * table_mw ? std::max(last_sample_mw, confirmed_mw)
+                                                          : last_sample_mw;
+}
 
 ShedAccount compute_shed_account(const ControllerContext& context, const ShedDemand& demand,
                                  std::span<const ShedDemand> others, const TableDetails& details,
@@ -124,7 +134,7 @@ ShedAccount compute_shed_account(const ControllerContext& context, const ShedDem
     if (command.has_outcome(TripOutcome::tripped) ||
         (has_opened && std::ranges::none_of(others, has_tripped_it))) {
       account.opened_feeders.push_back(feeder);
-      account.opened_mw += find_shed_mw(point, command, get_total_mw(details, {&feeder, 1}));
+      account.opened_mw += find_shed_mw(point, command, get_total_mw(details, {&feeder, 1}), now);
     } else if (is_catching_up || now < command.expires_at ||
                (command.has_outcome(TripOutcome::breaker_failed) &&
                 !is_result_due(context, feeder, command, now))) {

@@ -4,6 +4,9 @@
 
 namespace ras {
 
+/// A smaller drop of the frequency is within normal regulation, and shows no deficit.
+inline constexpr double min_deficit_drop_hz = 0.05;
+
 /// What confirmations and breaker positions show of one demand. Each list is in ascending order.
 struct ShedAccount {
   std::vector<FeederId> opened_feeders;
@@ -20,6 +23,11 @@ struct ShedAccount {
   /// Someone has closed most of the opened feeders again. A few count as shed, and end nothing.
   bool is_being_restored = false;
 };
+
+/// The load that a trip has removed. The last closed sample can be too low: it can follow the
+/// interruption of the current, or fall within a short circuit. confirmed_mw, from the trip's
+/// record, precedes both, and counts unless it is implausibly far above table_mw.
+double select_opened_mw(double last_sample_mw, double confirmed_mw, double table_mw);
 
 /// others may include the demand itself. details give the load of a feeder that was not measured.
 ShedAccount compute_shed_account(const ControllerContext& context, const ShedDemand& demand,

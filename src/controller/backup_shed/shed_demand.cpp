@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "controller/backup_shed/shed_account.hpp"
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -119,8 +120,32 @@ bool has_later_loss(const ControllerContext& context, const EventRecord& event) 
   return false;
 }
 
-/// While a supply runs down its shed is a surplus, of which the substations can close a part. If
-/// they have, returns what the event's supply still delivers.
+/// The point that measures the event's supply: its substation's meter, or the relays while that
+/// meter is silent and has shown no opening.
+const PointRecord& select_supply_point(const ControllerContext& context, const EventRecord& event) {
+  const PointRecord& meter = *get_element_points(context, event).front();
+  const PointRecord& relays =
+      *context.telemetry.find_point({PointKind::contingency, event.id.contingency});
+  const bool is_meter_silent = relays.received_at > meter.received_at + get_max_report_gap();
+  return is_meter_silent && !relays.fault && !has_opened_since(meter, event.detected_at) ? relays
+                                                                                         : meter;
+}
+
+/// Whether a target of the episode has not opened, and the frequency was low at measured_at.
+bool has_uncovered_target(const ControllerContext& context, std::span<const EventPointer> episode,
+                          TimePoint measured_at) {
+  const FrequencyModel& frequency = context.model.frequency;
+  const auto has_opened = [&](FeederId feeder) {
+    return has_opened_since(context.get_feeder_point(feeder), episode.front()->record.detected_at);
+  };
+  return !std::ranges::all_of(episode.back()->entry.feeders, has_opened) &&
+         context.telemetry.get_frequency_meter().find_time_below(
+             frequency, frequency.nominal_hz - min_deficit_drop_hz,
+             measured_at - get_max_report_gap(), measured_at);
+}
+
+/// While a supply runs down its shed is a surplus. The substations can then close a part of it, and
+/// a failed target cannot be replaced yet. In both cases, returns what the supply still delivers.
 std::optional<double> find_run_down_output_mw(const ControllerContext& context,
                                               std::span<const EventPointer> episode,
                                               const EventRecord& event) {
@@ -128,20 +153,36 @@ std::optional<double> find_run_down_output_mw(const ControllerContext& context,
   const auto is_reclosed = [&](FeederId feeder) {
     return is_reclosed_on_overfrequency(context, feeder, event.detected_at);
   };
-  if (!is_supply(context.model, event) || context.telemetry.get_reclose_alarm_times().empty()) {
+  if (!is_supply(context.model, event)) {
     return std::nullopt;
   }
-  const PointRecord& meter = *get_element_points(context, event).front();
+  const PointRecord& point = select_supply_point(context, event);
   const TimePoint settled_at = event.detected_at + timing::loss_window;
+  // The relays report a lost supply as open for loss_window, and date its later samples by the end
+  // of that time.
+  const bool uses_relays = &point != get_element_points(context, event).front();
+  const bool has_stepped = point.stepped_at > (uses_relays ? event.detected_at : settled_at);
   const bool has_run_down =
-      meter.is_closed
-          ? !has_opened_since(meter, event.detected_at) && meter.stepped_at > settled_at &&
-                1000 * meter.value < max_output_share * event.power_kw.value_or(0)
-          : meter.opened_at > settled_at;
-  return has_run_down && std::ranges::any_of(episode.back()->entry.feeders, is_reclosed) &&
-                 !has_later_loss(context, event)
-             ? std::optional(std::max<double>(meter.value, 0))
+      point.is_closed
+          ? (uses_relays || !has_opened_since(point, event.detected_at)) && has_stepped &&
+                1000 * point.value < max_output_share * event.power_kw.value_or(0)
+          : point.opened_at > settled_at;
+  if (!has_run_down || has_later_loss(context, event)) {
+    return std::nullopt;
+  }
+  return std::ranges::any_of(episode.back()->entry.feeders, is_reclosed) ||
+                 (has_stepped && has_uncovered_target(context, episode, point.received_at))
+             ? std::optional(std::max<double>(point.value, 0))
              : std::nullopt;
+}
+
+/// Whether current telemetry shows the run-down of the episode's first element. That element has
+/// then not returned, whatever gap the telemetry has had.
+bool is_run_down_measured(const ControllerContext& context, std::span<const EventPointer> episode,
+                          TimePoint now) {
+  const EventRecord& event = episode.front()->record;
+  return find_run_down_output_mw(context, episode, event) &&
+         select_supply_point(context, event).received_at >= now - get_max_report_gap();
 }
 
 /// Whether the element has returned to service since the event.
@@ -393,7 +434,8 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
       const auto required_mw = compute_required_mw(context, demand.episode);
       demand.required_mw = required_mw.value_or(0);
       demand.carried_surplus_mw = compute_carried_surplus_mw(history, demand.episode);
-      demand.has_telemetry_gap = has_telemetry_gap(context, demand.episode.front()->record, now);
+      demand.has_telemetry_gap = has_telemetry_gap(context, demand.episode.front()->record, now) &&
+                                 !is_run_down_measured(context, demand.episode, now);
       demand.outage_measured_at = find_outage_measurement_time(context, demand.episode);
       if (!required_mw || !uses_real_version(demand.episode)) {
         demand.ends_at = now;

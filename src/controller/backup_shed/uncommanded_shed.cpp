@@ -3,6 +3,8 @@
 #include <ranges>
 #include <set>
 
+#include "controller/backup_shed/shed_account.hpp"
+
 namespace ras {
 namespace {
 
@@ -23,20 +25,29 @@ bool is_commanded(std::span<const ShedDemand> demands, FeederId feeder, const Po
   });
 }
 
-/// The load of a feeder that has opened since the time. A controller that has restarted has not
-/// measured it, and a table from before its last reclose has none.
-double find_opened_mw(const ControllerContext& context, const TableDetails& details,
-                      FeederId feeder, TimePoint since) {
-  if (const auto measured_mw = context.get_feeder_point(feeder).value_before_opening) {
-    return *measured_mw;
-  }
+/// By feeder: the load in the record of its first trip since the time, of those that have no event.
+std::map<FeederId, double> list_confirmed_loads(const ControllerContext& context, TimePoint since) {
+  std::map<FeederId, double> loads_mw;
   for (const TripRecord& trip : *context.get_history().other_trips) {
-    if (trip.feeder == feeder && trip.outcome == TripOutcome::tripped &&
-        trip.commanded_at >= since && trip.load_mw > 0) {
-      return trip.load_mw;
+    if (trip.outcome == TripOutcome::tripped && trip.commanded_at >= since && trip.load_mw > 0) {
+      loads_mw.try_emplace(trip.feeder, trip.load_mw);
     }
   }
-  return get_total_mw(details, {&feeder, 1});
+  return loads_mw;
+}
+
+/// The load of a feeder that has opened. A controller that has restarted has not measured it, and a
+/// table from before its last reclose has none.
+double find_opened_mw(const ControllerContext& context, const TableDetails& details,
+                      FeederId feeder, const std::map<FeederId, double>& confirmed_loads_mw) {
+  const auto measured_mw = context.get_feeder_point(feeder).value_before_opening;
+  const double table_mw = get_total_mw(details, {&feeder, 1});
+  const auto confirmed = confirmed_loads_mw.find(feeder);
+  if (confirmed == confirmed_loads_mw.end()) {
+    return measured_mw ? *measured_mw : table_mw;
+  }
+  return measured_mw ? select_opened_mw(*measured_mw, confirmed->second, table_mw)
+                     : confirmed->second;
 }
 
 }  // namespace
@@ -57,11 +68,13 @@ UncommandedShed::UncommandedShed(const ControllerContext& context,
       next_stage_hz_ = std::max(next_stage_hz_, static_cast<float>(stage_hz));
     }
   }
+  const std::map<FeederId, double> confirmed_loads_mw = list_confirmed_loads(context, since);
   for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
     const PointRecord& point = context.get_feeder_point(feeder);
     const auto stage = context.model.feeders[feeder].underfrequency_stage;
     if (has_opened_since(point, since) && !is_commanded(demands, feeder, point, since)) {
-      openings_mw_.emplace(point.opened_at, find_opened_mw(context, details, feeder, since));
+      openings_mw_.emplace(point.opened_at,
+                           find_opened_mw(context, details, feeder, confirmed_loads_mw));
     } else if (point.is_closed && stage && reached_at[*stage]) {
       const TimePoint picked_up_at = std::max(
           *reached_at[*stage], context.get_resumption_time(point.substation) + relay_start_time);

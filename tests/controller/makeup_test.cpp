@@ -811,6 +811,16 @@ TEST_F(FaultedRunDownMakeup, SupplyThatNoNodeMeasuresCausesNone) {
   EXPECT_THAT(ordered_feeders, IsEmpty());
 }
 
+TEST_F(FaultedRunDownMakeup, ReclosedLoadIsReplacedBeforeTheFirstStage) {
+  start_run_down();
+  reclose_targets();
+  frequency_hz = static_cast<float>(model.frequency.get_first_stage_hz() + 0.1);
+  run_down_to(0.15F);
+  report_output_for(1s);
+  ASSERT_FALSE(ordered_feeders.empty());
+  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
+}
+
 TEST_F(FaultedRunDownMakeup, JammedTargetsAreReplaced) {
   jam_targets(std::ssize(entry) / 3);
   start_run_down();

@@ -11,7 +11,9 @@ the short shed prevented.
 **Fix.** It also follows one while a target has not opened and the frequency is 0.05 Hz below nominal. What the flows have shown of a silent substation
 is kept when the run-down outlasts the 16 s of baselines.
 
-**Cost.** The replacements open in several steps, as the output falls.
+**Failed attempt.** With no further condition, a loss 45 s later revived an old event's make-up: focused seed 22 of the simulator showed 30 MW too much.
+
+**Cost.** The replacements open in several steps, as the output falls. They end after 30 s, or at a later episode.
 
 **Tests.** `FaultedRunDownMakeup.JammedTargetsAreReplaced` and `DeadTargetIsReplacedAfterALongRunDown`. Nothing may open in
 `JammedTargetsAreNotReplacedIfOtherUnitsReplaceTheSupply`, `JammedTargetsAreNotReplacedIfTheRunDownStops` and `CompleteShedNeedsNone`.

@@ -836,7 +836,7 @@ TEST_F(FaultedRunDownMakeup, DeadTargetIsReplacedAfterALongRunDown) {
   ASSERT_LT(shed_mw, 0.9 * entry_mw);
   frequency_hz = 49.8F;
   run_down_to(0.5F);
-  report_output_for(15s);
+  report_output_for(11s);
   finish_run_down(49.8F);
   expect_entry_shed();
 }

@@ -131,9 +131,20 @@ const PointRecord& select_supply_point(const ControllerContext& context, const E
                                                                                          : meter;
 }
 
-/// Whether a target of the episode has not opened, and the frequency was low at measured_at.
+/// Whether a target of the episode has not opened, and explains a low frequency at measured_at.
 bool has_uncovered_target(const ControllerContext& context, std::span<const EventPointer> episode,
                           TimePoint measured_at) {
+  // After this time, or after a later episode, the supply can have returned and been lost again.
+  constexpr Duration max_replacement_delay = 30s;
+  if (measured_at > episode.back()->record.detected_at + max_replacement_delay ||
+      std::ranges::any_of(context.get_history().events | std::views::reverse |
+                              std::views::take_while([&](const EventPointer& event) {
+                                return event->get_comparable_time() >
+                                       episode.back()->get_comparable_time();
+                              }),
+                          [](const EventPointer& event) { return !event->record.id.is_test; })) {
+    return false;
+  }
   const FrequencyModel& frequency = context.model.frequency;
   const auto has_opened = [&](FeederId feeder) {
     return has_opened_since(context.get_feeder_point(feeder), episode.front()->record.detected_at);
@@ -170,8 +181,12 @@ std::optional<double> find_run_down_output_mw(const ControllerContext& context,
   if (!has_run_down || has_later_loss(context, event)) {
     return std::nullopt;
   }
+  // A supply that opens at its full output had returned.
+  const bool has_fallen =
+      has_stepped && (point.is_closed || 1000 * point.value_before_opening.value_or(0) <
+                                             max_output_share * event.power_kw.value_or(0));
   return std::ranges::any_of(episode.back()->entry.feeders, is_reclosed) ||
-                 (has_stepped && has_uncovered_target(context, episode, point.received_at))
+                 (has_fallen && has_uncovered_target(context, episode, point.received_at))
              ? std::optional(std::max<double>(point.value, 0))
              : std::nullopt;
 }

@@ -62,7 +62,7 @@ TEST_F(DefaultMakeupTest, DipOfAFailedRecloseOpensNoMoreFeeders) {
 
 TEST_F(DefaultMakeupTest, LoadThatHasFallenForGoodOpensMoreFeeders) {
   report_loads(2, 2s);
-  report_loads(0.6F, 1600ms);
+  report_loads(0.6F, 850ms);
   lose_power(0, 32'000);
   EXPECT_THAT(take_commands(), testing::SizeIs(3));
 }

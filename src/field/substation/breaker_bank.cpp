@@ -25,7 +25,7 @@ constexpr std::size_t max_pending_trip_count = 8;
 constexpr float max_load_jump_factor = 3;
 constexpr Duration jump_confirmation_time = 400ms;
 /// The short circuit that causes an event depresses the voltage, and so the load, until it is
-/// cleared. A fall to under that share counts only once it has lasted one to two of these times.
+/// cleared. A fall to under that share counts only once it has lasted for this time.
 constexpr Duration max_dip_time = 750ms;
 constexpr float dip_share = 0.9F;
 /// A meter can lag the closing of its breaker by this long.
@@ -76,7 +76,7 @@ std::optional<float> BreakerBank::get_sheddable_mw(FeederId feeder) const {
       (is_commanded && breaker.measured_closed_at < breaker.commanded_at + failure_retry_delay)) {
     return 0;
   }
-  return breaker.is_load_measured ? std::optional(get_pre_fault_mw(breaker)) : std::nullopt;
+  return breaker.is_load_measured ? std::optional(breaker.pre_fault_mw) : std::nullopt;
 }
 
 bool BreakerBank::is_open_by_trip(FeederId feeder) const {
@@ -161,13 +161,6 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
   return true;
 }
 
-float BreakerBank::get_pre_fault_mw(const Breaker& breaker) {
-  // Either sample can be from this dip, or from an earlier one before a failed reclose.
-  const float earlier_mw = std::ranges::max(breaker.earlier_loads_mw);
-  const bool has_dipped = breaker.load_mw > 0 && breaker.load_mw < dip_share * earlier_mw;
-  return has_dipped ? earlier_mw : breaker.load_mw;
-}
-
 void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
   if (std::chrono::abs(now - breaker.sampled_at) >= max_dip_time) {
     breaker.earlier_loads_mw = {breaker.load_mw, breaker.earlier_loads_mw[0]};
@@ -183,6 +176,11 @@ void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
   breaker.load_mw = load_mw;
   breaker.is_load_measured = true;
   breaker.jumped_at.reset();
+  // Either sample can be from this dip, or from an earlier one before a failed reclose.
+  const float earlier_mw = std::ranges::max(breaker.earlier_loads_mw);
+  const bool has_fallen = load_mw > 0 && load_mw < dip_share * earlier_mw;
+  breaker.fell_at = has_fallen ? std::optional(breaker.fell_at.value_or(now)) : std::nullopt;
+  breaker.pre_fault_mw = has_fallen && now - *breaker.fell_at < max_dip_time ? earlier_mw : load_mw;
 }
 
 void BreakerBank::discard_failed_trips(Breaker& breaker, TimePoint now) {
@@ -222,7 +220,7 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
       command.cause == TripCause::table || command.cause == TripCause::local_default;
   breaker.last_trip = {
       {command.feeder, command.event, command.version, command.cause, TripOutcome::tripped, now,
-       follows_fault ? get_pre_fault_mw(breaker) : breaker.load_mw},
+       follows_fault ? breaker.pre_fault_mw : breaker.load_mw},
       event};
   // The oldest commands are the most likely to have opened the breaker.
   if (breaker.pending_trips.size() == max_pending_trip_count) {

@@ -101,6 +101,10 @@ class BreakerBank {
     /// load_mw as it was before sampled_at, and one such sample earlier.
     std::array<float, 2> earlier_loads_mw{};
     TimePoint sampled_at{};
+    /// Present while load_mw is well below those samples.
+    std::optional<TimePoint> fell_at;
+    /// load_mw, or its value from before a fall that can still be a dip.
+    float pre_fault_mw = 0;
     /// When the kernel received that position. The device's clock can be wrong.
     TimePoint measured_closed_at{};
     TimePoint commanded_at{};
@@ -111,7 +115,6 @@ class BreakerBank {
     std::vector<PendingTrip> pending_trips;
   };
 
-  static float get_pre_fault_mw(const Breaker& breaker);
   static void update_load(Breaker& breaker, float load_mw, TimePoint now);
   static void discard_failed_trips(Breaker& breaker, TimePoint now);
   /// Returns the outcome if it is known, and schedules the next check.

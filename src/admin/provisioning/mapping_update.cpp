@@ -211,6 +211,15 @@ std::vector<std::string> restore_commissioned_mappings(
       return try_copy_point(source.first, *source.second, restored);
     });
     if (conflict == sources.end()) {
+      // The copy can be from when the far end was watched, and only the delay shows its opening.
+      for (ElementSettings& settings : restored.elements) {
+        const ElementSettings* const standard = find_element(updated, settings.contingency);
+        if (standard != nullptr && standard->power_loss_delay && !settings.power_loss_delay) {
+          settings.power_loss_delay = standard->power_loss_delay;
+          add_note({PointKind::contingency, settings.contingency},
+                   "the standard power_loss_delay_ms, since its far end has no detectors");
+        }
+      }
       updated = std::move(restored);
       break;
     }

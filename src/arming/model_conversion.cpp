@@ -55,28 +55,6 @@ void extend_ac_details(const GridModel& successor, AcDetails& details) {
   }
 }
 
-/// A feeder that moves to another substation gets a new ID. So an added or reinstated feeder is
-/// exempt if one of its name was, and is retired by the same change.
-void keep_moved_exemptions(const GridModel& current, const GridModel& successor,
-                           const Settings& earlier, Settings& settings) {
-  for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
-    std::set<std::string> names;
-    for (const FeederId id : earlier.*list) {
-      if (!current.feeders[id].is_retired && successor.feeders[id].is_retired) {
-        names.insert(fold_name(current.feeders[id].name));
-      }
-    }
-    for (FeederId id = 0; id < successor.feeders.size(); ++id) {
-      const Feeder& feeder = successor.feeders[id];
-      if ((id >= current.feeders.size() || current.feeders[id].is_retired) && !feeder.is_retired &&
-          names.contains(fold_name(feeder.name))) {
-        (settings.*list).push_back(id);
-      }
-    }
-    sort_unique(settings.*list);
-  }
-}
-
 }  // namespace
 
 void extend_details(const GridModel& successor, TableDetails& details) {
@@ -150,6 +128,27 @@ Settings extend_settings(std::size_t feeder_count, Settings settings, const Sett
   return settings;
 }
 
+void keep_moved_exemptions(const GridModel& current, const GridModel& successor,
+                           const Settings& earlier, Settings& settings) {
+  for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
+    std::set<std::string> names;
+    for (const FeederId id : earlier.*list) {
+      if (id < current.feeders.size() && !current.feeders[id].is_retired &&
+          successor.feeders[id].is_retired) {
+        names.insert(fold_name(current.feeders[id].name));
+      }
+    }
+    for (FeederId id = 0; id < successor.feeders.size(); ++id) {
+      const Feeder& feeder = successor.feeders[id];
+      if ((id >= current.feeders.size() || current.feeders[id].is_retired) && !feeder.is_retired &&
+          names.contains(fold_name(feeder.name))) {
+        (settings.*list).push_back(id);
+      }
+    }
+    sort_unique(settings.*list);
+  }
+}
+
 Settings convert_settings(const GridModel& model, const GridModel& successor,
                           const Settings& settings) {
   Settings defaults = make_default_settings(successor);
@@ -164,6 +163,16 @@ Settings convert_settings(const GridModel& model, const GridModel& successor,
   sort_unique(converted.protected_feeders);
   keep_moved_exemptions(model, successor, settings, converted);
   return converted;
+}
+
+Settings recover_settings(const GridModel& model, const GridModel& successor,
+                          const Settings& settings, const Settings& later) {
+  Settings recovered = extend_settings(model.feeders.size(), settings, later);
+  std::ranges::copy(convert_settings(model, successor, settings).protected_feeders,
+                    std::back_inserter(recovered.protected_feeders));
+  sort_unique(recovered.protected_feeders);
+  keep_moved_exemptions(model, successor, settings, recovered);
+  return recovered;
 }
 
 }  // namespace ras

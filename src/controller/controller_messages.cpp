@@ -238,10 +238,12 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
     override_journal_.store_request(request);
   } else if (const auto* const rollback = std::get_if<RollBackSettings>(&request.command)) {
     const History& history = state_.get_history();
-    if (const auto target = history.find_settings(rollback->target_revision);
-        target && precedes_removed_model(history, *target)) {
-      request.command =
-          ChangeSettings{rollback->expected_revision, restore_settings(history, *target)};
+    if (const auto target = history.find_settings(rollback->target_revision)) {
+      Settings settings = make_rollback_settings(history, *target);
+      if (precedes_removed_model(history, *target) ||
+          settings != restore_settings(history, *target)) {
+        request.command = ChangeSettings{rollback->expected_revision, std::move(settings)};
+      }
     }
   }
   forwarder_.submit_request(std::move(request), now);

@@ -1,1 +1,1 @@
-ras_add_test(provisioning_test ras_physics ras_rasctl)
+ras_add_test(provisioning_test ras_history ras_physics ras_rasctl)

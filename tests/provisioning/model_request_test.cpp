@@ -6,6 +6,7 @@
 
 #include "admin/provisioning/inventory.hpp"
 #include "arming/model_conversion.hpp"
+#include "controller/state/model_history.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/detector_sites.hpp"
 #include "grid/grid_file.hpp"
@@ -224,6 +225,67 @@ TEST_F(ModelRequestTest, AFeederThatARollbackMovesKeepsItsExemptions) {
   const Settings converted = convert_settings(moved, restore_model(moved, model), settings);
   EXPECT_THAT(converted.protected_feeders, Contains(0));
   EXPECT_THAT(converted.inhibited_feeders, Contains(0));
+}
+
+/// Feeder 0 has moved, has become exempt under its new ID, and has moved back.
+class ReturnedFeederTest : public ModelRequestTest {
+ protected:
+  ReturnedFeederTest() {
+    model.feeders[0].name = "Hospital";
+    model.feeders[0].is_protected = false;
+    moved = model;
+    moved.feeders[0].bus = model.feeders.back().bus;
+    moved = merge_model(model, moved);
+    returned = restore_model(moved, model);
+    moved_settings = make_default_settings(moved);
+    moved_settings.protected_feeders =
+        moved_settings.inhibited_feeders = {static_cast<FeederId>(model.feeders.size())};
+    returned_settings = convert_settings(moved, returned, moved_settings);
+  }
+
+  GridModel moved;
+  GridModel returned;
+  Settings moved_settings;
+  Settings returned_settings;
+};
+
+TEST_F(ReturnedFeederTest, KeepsItsExemptionsAfterARestoredBackup) {
+  EXPECT_THAT(returned_settings.inhibited_feeders, Contains(0));
+  EXPECT_EQ(recover_settings(moved, returned, moved_settings, returned_settings),
+            returned_settings);
+}
+
+TEST_F(ReturnedFeederTest, KeepsItsExemptionsInASettingsRollback) {
+  History history;
+  history.models.clear();
+  history.settings.clear();
+  for (const std::uint64_t revision : {0, 1}) {
+    const auto stored_model = std::make_shared<ModelRevision>();
+    stored_model->revision = stored_model->settings_revision = revision;
+    stored_model->grid = std::make_shared<const GridModel>(revision == 0 ? moved : returned);
+    history.models.push_back(stored_model);
+    const auto stored_settings = std::make_shared<SettingsRevision>();
+    stored_settings->revision = revision;
+    stored_settings->settings = revision == 0 ? moved_settings : returned_settings;
+    history.settings.push_back(stored_settings);
+  }
+  EXPECT_EQ(make_rollback_settings(history, *history.settings.front()), returned_settings);
+  // The replay of a rollback that an earlier build has logged must not change.
+  EXPECT_EQ(restore_settings(history, *history.settings.front()), moved_settings);
+}
+
+TEST_F(ModelRequestTest, AnExemptionThatOnlyTheNameGivesIsReported) {
+  model.feeders[0].name = "Bay 17";
+  Settings settings = make_default_settings(model);
+  settings.inhibited_feeders = {0};
+  GridModel changed = model;
+  changed.feeders[0].bus = model.feeders.back().bus;
+  files.feeders_file = write_file(
+      "feeders.csv", get_feeder_register().export_csv(changed, make_default_settings(changed)));
+  testing::internal::CaptureStderr();
+  make_model_request(model, settings, files, false);
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::HasSubstr("is inhibited, like the one of its name"));
 }
 
 TEST_F(ModelRequestTest, ACaseKeepsRenamedZones) {

@@ -76,6 +76,22 @@ void apply_listed_exemptions(const GridModel& successor, const IdMap& ids, const
   }
 }
 
+/// Only the name shows that a feeder has moved, and an unrelated one can have the same.
+void note_moved_exemptions(const GridModel& current, const GridModel& successor,
+                           const Settings& settings) {
+  Settings moved;
+  keep_moved_exemptions(current, successor, settings, moved);
+  for (const auto& [ids, state] : {std::pair(&moved.protected_feeders, "protected"),
+                                   std::pair(&moved.inhibited_feeders, "inhibited")}) {
+    for (const FeederId id : *ids) {
+      fmt::print(stderr,
+                 "note: feeder {} is {}, like the one of its name that this change retires; "
+                 "`rasctl import feeders` changes that\n",
+                 get_element_name(successor, {ElementKind::feeder, id}), state);
+    }
+  }
+}
+
 /// A register or a case gives each line a site at both ends, whether or not relays are wired there.
 /// A line of wired keeps its ends instead. With has_inventory, it may gain a new site that no added
 /// contingency has, since the inventory can list such a site for no other purpose.
@@ -154,6 +170,7 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
     successor.groups = groups;
   }
   Settings changed = convert_settings(current, successor, settings);
+  note_moved_exemptions(current, successor, settings);
   const IdMaps ids = match_models(current, proposed);
   copy_added_settings(current, proposed, ids, listed_settings, changed);
   if (!files.feeders_file.empty()) {

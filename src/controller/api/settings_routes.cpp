@@ -132,8 +132,8 @@ Reply preview_settings(Context& context, const Request& request) {
   const Settings proposed =
       request.has_member("changes")
           ? apply_settings_patch(context.grid, current.settings, request.get_member("changes"))
-          : restore_settings(history,
-                             get_revision(history, request.get_integer_member("target_revision")));
+          : make_rollback_settings(
+                history, get_revision(history, request.get_integer_member("target_revision")));
 
   Json document = preview_entries(context, *request.view, context.model->grid, proposed);
   document["revision"] = current.revision;

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "arming/model_conversion.hpp"
-#include "arming/sort_unique.hpp"
 #include "grid/change/model_difference.hpp"
 #include "grid/change/model_merge.hpp"
 
@@ -34,12 +33,7 @@ std::optional<OperatorRequest> ModelRecovery::take_request(TimePoint now) {
   }
   const SettingsRevision& restored = *context_.get_history().settings.back();
   Settings settings =
-      extend_settings(latest.grid->feeders.size(), restored.settings, deployed_->settings);
-  for (const FeederId feeder :
-       convert_settings(*latest.grid, deployed_->grid, restored.settings).protected_feeders) {
-    settings.protected_feeders.push_back(feeder);
-  }
-  sort_unique(settings.protected_feeders);
+      recover_settings(*latest.grid, deployed_->grid, restored.settings, deployed_->settings);
   requested_at_ = now;
   return OperatorRequest{
       fmt::format("model-recovery-{}", now.time_since_epoch().count()),

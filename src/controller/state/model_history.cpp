@@ -15,6 +15,12 @@ void bind_all_tables(History& history) {
   }
 }
 
+/// The last stored model that is not later than the settings.
+ModelPointer find_settings_model(const History& history, const SettingsRevision& settings) {
+  return *std::prev(std::ranges::upper_bound(history.models, settings.revision, {},
+                                             &ModelRevision::settings_revision));
+}
+
 }  // namespace
 
 void revise_model(History& history, const ChangeModel& change, const Attribution& attribution,
@@ -90,8 +96,7 @@ bool precedes_removed_model(const History& history, const SettingsRevision& sett
 }
 
 Settings restore_settings(const History& history, const SettingsRevision& target) {
-  const ModelPointer model = *std::prev(std::ranges::upper_bound(
-      history.models, target.revision, {}, &ModelRevision::settings_revision));
+  const ModelPointer model = find_settings_model(history, target);
   std::size_t feeder_count = model->grid->feeders.size();
   for (const auto& expired : history.expired_models) {
     if (model->revision == 0 && expired->settings_revision <= target.revision) {
@@ -99,6 +104,13 @@ Settings restore_settings(const History& history, const SettingsRevision& target
     }
   }
   return extend_settings(feeder_count, target.settings, history.settings.back()->settings);
+}
+
+Settings make_rollback_settings(const History& history, const SettingsRevision& target) {
+  Settings settings = restore_settings(history, target);
+  keep_moved_exemptions(*find_settings_model(history, target)->grid, *history.models.back()->grid,
+                        target.settings, settings);
+  return settings;
 }
 
 }  // namespace ras

@@ -35,4 +35,9 @@ bool precedes_removed_model(const History& history, const SettingsRevision& sett
 /// A stored revision, with the current settings of the elements that have been added since.
 Settings restore_settings(const History& history, const SettingsRevision& target);
 
+/// restore_settings, with the exemptions of the feeders that have moved since target. Every build
+/// must replay a logged rollback alike, so the accepting controller submits a result that differs
+/// from that of restore_settings as a change.
+Settings make_rollback_settings(const History& history, const SettingsRevision& target);
+
 }  // namespace ras

@@ -6,9 +6,11 @@
 
 **Cause.** Every row above the header counted as a title.
 
-**Fix.** The file is refused if such a row fits the rows below: it fills at least two columns and all that they always fill, has no label, and has no text where they have only numbers or flags.
-Reading those rows as data was rejected, since one of them can be a title.
+**Fix.** The file is refused if such a row has the name or ID of a real element in its column, or a word such as `yes` under `protected` or `inhibited`.
+A note lists every other skipped row of several cells. Reading those rows as data was rejected, since one of them can be a title.
 
-**Cost.** A title that fits too, such as `Priorities,2027` above two columns, is refused with its line number.
+**Failed attempt.** Inferring each column's type from the rows below refused titles such as `Revision,4`, and still dropped `Hospital,yes` above feeders with numbers as names. A second tester found both.
 
-**Tests.** `CsvTable.RefusesDataAboveTheHeader` and `SkipsATitleOfSeveralCells`.
+**Cost.** A title that fits too, such as `Approved,yes` above `feeder,protected`, is refused with its line number, unless its first cell ends with a colon.
+
+**Tests.** `Registers.DataAboveTheHeaderIsRefused` and `ATitleOfSeveralCellsIsSkipped`.

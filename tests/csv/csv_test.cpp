@@ -61,18 +61,6 @@ TEST(CsvTable, SkipsATitleWhoseLabelsHaveNoValues) {
   }
 }
 
-TEST(CsvTable, RefusesDataAboveTheHeader) {
-  for (const std::string text : {"Mill,1,yes\nfeeder,load_mw,protected\nDock,2,no",
-                                 "Mill;1,5;x\nfeeder;load_mw;protected\nDock;2;",
-                                 "21,1\nfeeder,load_mw,protected\nDock,2,x\nQuay,3",
-                                 "Mill,yes\nfeeder,protected\nDock,no"}) {
-    EXPECT_THAT(
-        [&] { read_rows("Register\n" + text); },
-        throws_input_error("a.csv:2: the row looks like data, but is above the header on line 3"))
-        << text;
-  }
-}
-
 TEST(CsvTable, SkipsATitleOfSeveralCells) {
   for (const std::string title :
        {"Register,2027", "Exported,2027-01-09,10:00", "Page,1,of 2", "Rows:,1,1"}) {

@@ -4,6 +4,7 @@
 #include "grid/grid_file.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/input_errors.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -167,6 +168,62 @@ TEST_F(Registers, ARowNeverChangesAFeederOfAnotherSubstation) {
         "id,feeder,substation,protected\n1,Bay 7,Town,no", "id,substation,protected\n1,Town,no"}) {
     EXPECT_THAT([&] { import_settings(kind, text); }, throws_input_error("a.csv:2")) << text;
   }
+}
+
+TEST_F(Registers, DataAboveTheHeaderIsRefused) {
+  grid.feeders[0].name = "Mill";
+  grid.feeders[1].name = "21";
+  const Register& kind = get_feeder_register();
+  const auto refuses_row =
+      throws_input_error("a.csv:2: the row looks like data, but is above the header on line 3");
+  for (const std::string text :
+       {"Mill,1,yes\nfeeder,load_mw,protected\nDock,2,no",
+        "Mill;1,5;x\nfeeder;load_mw;protected\nDock;2;",
+        "21,1\nfeeder,load_mw,protected\nDock,2,x\nQuay,3", "Mill,yes\nfeeder,protected\nDock,no",
+        "Mill,1\nfeeder,protected\n21,0", "Mill,,1\nfeeder,substation,protected\n21,Town,0",
+        "Misspelled,yes\nfeeder,protected\n21,no", "0,1\nid,protected\n1,0"}) {
+    EXPECT_THAT([&] { import_settings(kind, "Register\n" + text); }, refuses_row) << text;
+  }
+  grid.substations[0].name = "Town";
+  const CsvTable table("Register\nNew,Town,1,5\nfeeder,substation,bus,load_mw\n7,Town,1,5", "a.csv",
+                       kind.columns);
+  EXPECT_THAT([&] { kind.replace_elements(table, grid); }, refuses_row);
+}
+
+TEST_F(Registers, ATitleOfSeveralCellsIsSkipped) {
+  grid.feeders[0].name = "Mill";
+  for (const std::string title : {"Protected feeders,January 2027", "Author,J Smith,", "Revision,1",
+                                  "Feeder register,Northern Grid,2027", "Approved:,yes"}) {
+    for (const char* const rows :
+         {"\nfeeder,substation,protected\nMill,,", "\nfeeder,protected\nMill,yes"}) {
+      EXPECT_NO_THROW(import_settings(get_feeder_register(), title + rows)) << title;
+    }
+  }
+}
+
+/// Feeder 0, at City, is retired. Feeder 1, at Town, has the same name.
+class RepeatedFeederName : public Registers {
+ protected:
+  RepeatedFeederName() {
+    grid.substations[0].name = "Town";
+    grid.substations[1].name = "City";
+    kind.replace_elements(
+        {"feeder,substation,bus,load_mw\nBay 5,City,1,5\nBay 5,Town,1,5", "a.csv", kind.columns},
+        grid);
+    grid.feeders[0].is_retired = true;
+  }
+
+  const Register& kind = get_feeder_register();
+};
+
+TEST_F(RepeatedFeederName, TheErrorSaysThatTheFeederIsRetired) {
+  EXPECT_THAT([&] { import_settings(kind, "feeder,substation,inhibited\nBay 5,City,no"); },
+              throws_input_error("the one of that name is retired"));
+}
+
+TEST_F(RepeatedFeederName, TheRetiredIdOfAMovedFeederIsRefused) {
+  EXPECT_KNOWN_BUG(testing::Value([&] { import_settings(kind, "id,inhibited\n0,yes"); },
+                                  throws_input_error("a.csv:2")));
 }
 
 TEST_F(Registers, AMovedFeederIsNotFoundAtItsEarlierSubstation) {

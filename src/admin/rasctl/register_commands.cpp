@@ -91,6 +91,13 @@ CsvTable load_register_file(const Register& kind, const std::string& path,
     fmt::print(stderr, "note: {}: these columns are ignored: {}\n", path,
                format_value(table.get_unknown_headers()));
   }
+  for (const CsvRow& row : table.get_title_rows()) {
+    if (std::ranges::count_if(row.cells, [](const std::string& cell) { return !cell.empty(); }) >
+        1) {
+      fmt::print(stderr, "note: {}:{}: this row above the header is skipped as a title: {}\n", path,
+                 row.line, format_value(row.cells));
+    }
+  }
   return table;
 }
 

@@ -17,10 +17,17 @@ std::vector<std::vector<BusIndex>> group_buses_by_substation(const GridModel& gr
   return buses;
 }
 
-/// Ignoring one of these columns would shed a feeder that the operator meant to exempt.
+/// Ignoring one of these columns or their rows would shed a feeder that the operator meant to
+/// exempt.
 void check_optional_headers(const CsvTable& table) {
   table.reject_similar_header("protected", "protect");
   table.reject_similar_header("inhibited", "inhibit");
+  // This also finds a row with a misspelled name. A title can have a number, as in "Revision,1".
+  for (const std::string_view column : {"protected", "inhibited"}) {
+    table.reject_data_above_header(column, [](std::string_view text) {
+      return parse_flag(text).has_value() && text != "0" && text != "1";
+    });
+  }
 }
 
 void replace_feeders(const CsvTable& table, GridModel& grid) {

@@ -6,6 +6,15 @@
 #include "base/errors.hpp"
 
 namespace ras {
+namespace {
+
+void reject_names_above_header(const NameIndex& index, const CsvTable& table,
+                               std::string_view column) {
+  table.reject_data_above_header(
+      column, [&](std::string_view text) { return !index.find_ids(text).empty(); });
+}
+
+}  // namespace
 
 NameIndex NameIndex::index_feeders(const GridModel& grid) {
   NameIndex index("feeder", grid.feeders);
@@ -78,6 +87,9 @@ std::vector<std::uint32_t> NameIndex::find_cell_ids(const CsvTable& table, const
 std::uint32_t NameIndex::resolve_cell(const CsvTable& table, const CsvRow& row,
                                       std::string_view column) const {
   table.require_column({column});
+  if (&row == &table.get_rows().front()) {
+    reject_names_above_header(*this, table, column);
+  }
   const std::vector<std::uint32_t> ids = find_cell_ids(table, row, column);
   if (ids.size() != 1) {
     table.throw_error(
@@ -90,6 +102,12 @@ std::uint32_t NameIndex::resolve_cell(const CsvTable& table, const CsvRow& row,
 std::vector<std::uint32_t> NameIndex::resolve_rows(const CsvTable& table,
                                                    std::string_view column) const {
   table.require_column({column, "id"});
+  reject_names_above_header(*this, table, column);
+  table.reject_data_above_header("id", [&](std::string_view text) {
+    std::uint32_t id = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
+    return error == std::errc{} && end == text.end() && id < size_;
+  });
   std::vector<std::uint32_t> ids;
   std::map<std::uint32_t, std::size_t> lines;
   for (const CsvRow& row : table.get_rows()) {
@@ -103,8 +121,19 @@ std::vector<std::uint32_t> NameIndex::resolve_rows(const CsvTable& table,
     }
     if (const std::string_view scope = table.get_text(row, scope_column_);
         !scope.empty() && fold_name(scope) != fold_name(scopes_[id])) {
-      table.throw_error(row, scope_column_,
-                        fmt::format("but {} {} is at '{}'", kind_, id, scopes_[id]));
+      const auto [begin, end] = ids_.equal_range(fold_name(name));
+      const bool is_retired = std::any_of(begin, end, [&](const auto& item) {
+        return retired_ids_.contains(item.second) &&
+               fold_name(scopes_[item.second]) == fold_name(scope);
+      });
+      table.throw_error(
+          row, scope_column_,
+          fmt::format(
+              "{} {} {} is at '{}'",
+              is_retired
+                  ? "where the one of that name is retired; delete the row unless it has moved:"
+                  : "but",
+              kind_, id, scopes_[id]));
     }
     if (const auto [earlier, is_new] = lines.emplace(id, row.line); !is_new) {
       table.throw_error(row, name.empty() ? "id" : column,

@@ -87,53 +87,6 @@ bool is_header_without_quotes(std::string line, char delimiter,
                              [&](const CsvRow& row) { return is_header(row, columns); });
 }
 
-bool is_number_or_flag(std::string text) {
-  std::ranges::replace(text, ',', '.');
-  double value = 0;
-  const char* const end = text.data() + text.size();
-  return parse_flag(text) ||
-         std::from_chars(text.data() + (text.starts_with('+') ? 1 : 0), end, value).ptr == end;
-}
-
-/// What the rows below the header have in one of the matched columns.
-struct ColumnContent {
-  std::size_t index = 0;
-  bool has_empty_cell = false;
-  bool has_number_or_flag = false;
-  bool has_text = false;
-};
-
-std::string get_cell(const CsvRow& row, std::size_t index) {
-  return index < row.cells.size() ? row.cells[index] : std::string();
-}
-
-ColumnContent summarize_column(std::span<const CsvRow> rows, std::size_t index) {
-  ColumnContent content{index};
-  for (const CsvRow& row : rows) {
-    if (const std::string cell = get_cell(row, index); cell.empty()) {
-      content.has_empty_cell = true;
-    } else if (!content.has_text) {
-      (is_number_or_flag(cell) ? content.has_number_or_flag : content.has_text) = true;
-    }
-  }
-  return content;
-}
-
-/// A title leaves out a column that every row fills, or has a label, or text in place of a value.
-bool resembles_data(const CsvRow& row, std::span<const ColumnContent> columns) {
-  std::size_t filled_count = 0;
-  for (const ColumnContent& column : columns) {
-    const std::string cell = get_cell(row, column.index);
-    const bool accepts_text = column.has_text || !column.has_number_or_flag;
-    if (cell.empty() ? !column.has_empty_cell
-                     : cell.ends_with(':') || !(accepts_text || is_number_or_flag(cell))) {
-      return false;
-    }
-    filled_count += cell.empty() ? 0 : 1;
-  }
-  return filled_count >= min_matched_column_count;
-}
-
 /// "1,234" may be 1234 or 1.234; "0,234", "1,23" and "1234,567" may not.
 bool may_be_thousands(std::string_view text, char separator) {
   text.remove_prefix(text.starts_with('-') || text.starts_with('+') ? 1 : 0);
@@ -238,7 +191,7 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const
     if (rows_.empty()) {
       throw InputError("{}:{}: there are no rows below the header", file_name_, header_line_);
     }
-    reject_data_above_header({split.rows.begin(), header});
+    title_rows_.assign(split.rows.begin(), header);
     return;
   }
   std::vector<std::string_view> names;
@@ -283,16 +236,12 @@ void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> colu
   }
 }
 
-void CsvTable::reject_data_above_header(std::span<const CsvRow> titles) const {
-  if (titles.empty()) {
-    return;
-  }
-  std::vector<ColumnContent> contents;
-  std::ranges::transform(columns_, std::back_inserter(contents), [&](const MatchedColumn& column) {
-    return summarize_column(rows_, column.index);
-  });
-  for (const CsvRow& row : titles) {
-    if (resembles_data(row, contents)) {
+void CsvTable::reject_data_above_header(
+    std::string_view column, const std::function<bool(std::string_view)>& is_value) const {
+  for (const CsvRow& row : title_rows_) {
+    const std::string_view text = get_text(row, column);
+    // A label, as in "Substation:,City", marks a title.
+    if (!text.empty() && !row.cells.front().ends_with(':') && is_value(text)) {
       throw InputError(
           "{}:{}: the row looks like data, but is above the header on line {}; move the header to "
           "the top, or delete the row if it is a title",

@@ -4,6 +4,7 @@
 // empty rows, any order and letter case of columns, and decimal commas.
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -33,6 +34,12 @@ class CsvTable {
 
   /// The rows below the header that are not empty; at least one.
   const std::vector<CsvRow>& get_rows() const { return rows_; }
+  /// The rows above the header, which are skipped.
+  const std::vector<CsvRow>& get_title_rows() const { return title_rows_; }
+  /// Throws if is_value accepts the text that a title row has in column. A sort in a spreadsheet
+  /// can move the header among the rows, and only the caller knows the valid values.
+  void reject_data_above_header(std::string_view column,
+                                const std::function<bool(std::string_view)>& is_value) const;
   /// The headers that match no column.
   const std::vector<std::string>& get_unknown_headers() const { return unknown_headers_; }
   bool has_column(std::string_view column) const;
@@ -66,8 +73,6 @@ class CsvTable {
   };
 
   void read_header(const CsvRow& header, std::span<const CsvColumn> columns);
-  /// A sort in a spreadsheet can move the header among the rows.
-  void reject_data_above_header(std::span<const CsvRow> titles) const;
   void add_row(CsvRow row, const CsvRow& header);
   const MatchedColumn* find_column(std::string_view column) const;
 
@@ -76,6 +81,7 @@ class CsvTable {
   std::size_t header_line_ = 0;
   std::vector<MatchedColumn> columns_;
   std::vector<std::string> unknown_headers_;
+  std::vector<CsvRow> title_rows_;
   std::vector<CsvRow> rows_;
 };
 

@@ -17,6 +17,7 @@ A reading of 0 or less is believed at once, since opening such a feeder sheds no
 **First attempt.** It used only the older sample, and changed every trip's record. A tester of the fix (a model) put a first dip into that sample, as a failed reclose does, and got up to 352 MW.
 The same tester had a trip stored with 15.2 MW for a load that had really fallen to 4.6 MW. Other causes than those two now record the last reading.
 A real fall also counted only after up to 1.5 s, or three slow scans, which left a line at 100.3%. The time now runs from the first low reading.
+A second tester (a model) saw that a dip just after such a fall was then believed at once. A lasting fall now replaces the samples: `DipAfterALastingFallOpensNoMoreFeeders`.
 
 **Tests.** `DefaultMakeupTest.LoadThatTheFaultHasDepressedOpensNoMoreFeeders`, `DipOfAFailedRecloseOpensNoMoreFeeders` and
 `BreakerBankTest.OnlyAnEventsFirstTripRecordsTheLoadFromBeforeADip` each failed without its part of the fix. `LoadThatHasFallenForGoodOpensMoreFeeders` is the other side, and failed on the first attempt.

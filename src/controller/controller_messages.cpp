@@ -156,7 +156,10 @@ Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat&
   registry_.add_field_table({.version = heartbeat.journal_version});
   registry_.add_field_table(heartbeat.newest_table);
   review_provisioning(sender);
-  distributor_.offer_default_table(sender, heartbeat.default_table, now);
+  // An offer to too few nodes for a version would split the field between two defaults.
+  if (coverage_.is_sufficient()) {
+    distributor_.offer_default_table(sender, heartbeat.default_table, now);
+  }
   if (sender.role == Role::substation) {
     const NodeHealth& health = field_monitor_.get_health().substations[sender.index];
     // One that is degraded only because no version has reached the field will get the next one.

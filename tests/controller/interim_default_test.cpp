@@ -147,6 +147,15 @@ TEST_F(InterimDefault, IsOfferedToTheFieldWhileVersionsAreOverdue) {
   run_for(6s);
   run_until([&] { return count_offers(provisioned_default->image.id) == 1; }, 2s);
   EXPECT_EQ(count_offers(get_history().default_table->image.id), 0);
+  // An offer to the few that are heard would split the field between two defaults.
+  for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+    silent_substations.insert(substation);
+  }
+  silent_substations.erase(3);
+  for (int step = 0; step < 4; ++step) {
+    run_for(2s);
+    EXPECT_EQ(count_offers(provisioned_default->image.id), 0);
+  }
 }
 
 TEST_F(InterimDefault, CompleteDefaultReplacesItWithoutASecondComputation) {

@@ -60,6 +60,14 @@ TEST_F(DefaultMakeupTest, DipOfAFailedRecloseOpensNoMoreFeeders) {
   EXPECT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
 }
 
+TEST_F(DefaultMakeupTest, DipAfterALastingFallOpensNoMoreFeeders) {
+  report_loads(2.4F, 2300ms);
+  report_loads(2, 900ms);
+  report_loads(0.6F, 100ms);
+  lose_power(0, 32'000);
+  EXPECT_THAT(take_commands(), ElementsAre("0 default 0 0-1"));
+}
+
 TEST_F(DefaultMakeupTest, LoadThatHasFallenForGoodOpensMoreFeeders) {
   report_loads(2, 2s);
   report_loads(0.6F, 850ms);

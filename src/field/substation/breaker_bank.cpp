@@ -176,11 +176,15 @@ void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
   breaker.load_mw = load_mw;
   breaker.is_load_measured = true;
   breaker.jumped_at.reset();
+  // After a lasting fall, a dip is measured from the new level.
+  if (breaker.fell_at && now - *breaker.fell_at >= max_dip_time) {
+    breaker.earlier_loads_mw.fill(load_mw);
+  }
   // Either sample can be from this dip, or from an earlier one before a failed reclose.
   const float earlier_mw = std::ranges::max(breaker.earlier_loads_mw);
   const bool has_fallen = load_mw > 0 && load_mw < dip_share * earlier_mw;
   breaker.fell_at = has_fallen ? std::optional(breaker.fell_at.value_or(now)) : std::nullopt;
-  breaker.pre_fault_mw = has_fallen && now - *breaker.fell_at < max_dip_time ? earlier_mw : load_mw;
+  breaker.pre_fault_mw = has_fallen ? earlier_mw : load_mw;
 }
 
 void BreakerBank::discard_failed_trips(Breaker& breaker, TimePoint now) {

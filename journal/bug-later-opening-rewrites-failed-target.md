@@ -10,6 +10,7 @@
 
 **Option not built.** A time limit on the telemetry would lose the trip of a substation that was cut off just after its command.
 
-**Limit.** A controller that starts after the other opening has not seen the target closed.
+**Open.** A controller that starts after the other opening has not seen the target closed. A tester of the fix (a model) restarted all of them within the minute, and the
+targets became `tripped`: `Restorations.FailedTargetThatOpensMuchLaterStaysFailedAcrossARestart`.
 
 **Test.** `Reports.FailedTargetThatOpensMuchLaterStaysFailed` failed without the fix.

@@ -17,7 +17,7 @@ and at most a table's life older than that naming, so a default that a restore f
 The interim default has the earlier quotas and verdicts. Other substations take over a removed share only through a version, or else through the make-up.
 
 **Regression.** A tester of the fix (a model) saw that a leader which hears too little of the grid for a version would give the few that it hears another stack than the rest.
-It now offers a default only while its telemetry would do for a version.
+That was read from the code; two runs did not reach the default. It now offers a default only while its telemetry would do for a version.
 
 **Not done.** An obsolete computation is not cancelled, so the other settings, such as a contingency's mode, still wait for it.
 

@@ -302,6 +302,17 @@ TEST_F(Restorations, StatusOfATargetThatWasOpenAlreadyOutlastsTheTracking) {
                              Field(&TargetTimeline::status, TargetStatus::tripped))));
 }
 
+TEST_F(Restorations, FailedTargetThatOpensMuchLaterStaysFailedAcrossARestart) {
+  event = trip_contingency(find_large_contingency());
+  open_targets(event, {targets.front()});
+  run_for(10s);
+  open_feeder(targets.front());
+  run_for(3s);
+  ASSERT_THAT(get_history().find_event(event.id)->open_targets, IsEmpty());
+  restart_controllers_after(0s);
+  EXPECT_KNOWN_BUG(get_history().find_event(event.id)->open_targets.empty());
+}
+
 TEST_F(Restorations, MakeupFeederIsNoTargetOfALaterEventOfItsEpisode) {
   const EventId first{0, 1};
   const EventId second{1, 1};

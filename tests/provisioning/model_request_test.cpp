@@ -11,6 +11,7 @@
 #include "grid/detector_sites.hpp"
 #include "grid/grid_file.hpp"
 #include "sim/physics/grid_generator.hpp"
+#include "tests/support/known_bugs.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace ras::rasctl {
@@ -225,6 +226,27 @@ TEST_F(ModelRequestTest, AFeederThatARollbackMovesKeepsItsExemptions) {
   const Settings converted = convert_settings(moved, restore_model(moved, model), settings);
   EXPECT_THAT(converted.protected_feeders, Contains(0));
   EXPECT_THAT(converted.inhibited_feeders, Contains(0));
+}
+
+TEST_F(ModelRequestTest, AFeederThatMovesInTwoCommitsKeepsItsExemptions) {
+  model.feeders[0].name = "Hospital";
+  model.feeders[0].is_protected = false;
+  Settings settings = make_default_settings(model);
+  settings.protected_feeders = settings.inhibited_feeders = {0};
+  GridModel retired = model;
+  retired.feeders[0].is_retired = true;
+  GridModel moved = model;
+  moved.feeders[0].bus = model.feeders.back().bus;
+  moved = merge_model(retired, moved);
+  const auto moved_id = static_cast<FeederId>(model.feeders.size());
+  ASSERT_EQ(moved.feeders.at(moved_id).name, "Hospital");
+  const Settings one_commit = convert_settings(model, moved, settings);
+  ASSERT_THAT(one_commit.protected_feeders, Contains(moved_id));
+  ASSERT_THAT(one_commit.inhibited_feeders, Contains(moved_id));
+  const Settings two_commits =
+      convert_settings(retired, moved, convert_settings(model, retired, settings));
+  EXPECT_KNOWN_BUG(two_commits.protected_feeders == one_commit.protected_feeders);
+  EXPECT_KNOWN_BUG(two_commits.inhibited_feeders == one_commit.inhibited_feeders);
 }
 
 /// Feeder 0 has moved, has become exempt under its new ID, and has moved back.

@@ -6,7 +6,7 @@
 
 **Cause.** The [restored mapping](bug-reinstated-element-loses-mapping.md) replaced the standard `power_loss_delay_ms`, which depends on the watched ends.
 
-**Fix.** A restored element without a delay gets the standard one, with a note.
+**Fix.** A restored element without a delay gets the standard one, with a note, [unless it has one relay](bug-reinstated-single-relay-gets-power-loss-delay.md).
 
 **Cost.** A delay that the site had removed on purpose returns too. A delay in the copy is kept even if both ends are now watched, since a relay without a contact needs it.
 

@@ -217,6 +217,29 @@ TEST_F(Reinstatement, LineReinstatedWithOneWatchedEndGetsThePowerLossDelay) {
   EXPECT_THAT(load_mapping(site->node).elements, testing::Contains(expected));
 }
 
+TEST_F(Reinstatement, ElementReinstatedWithOneRelayGetsNoPowerLossDelay) {
+  const auto has_delay = [](const ElementSettings& settings) {
+    return settings.power_loss_delay.has_value();
+  };
+  const auto site = std::ranges::find_if(plan.nodes, [&](const NodePlan& node) {
+    return node.station_lan.elements.size() > 1 &&
+           std::ranges::any_of(node.station_lan.elements, has_delay);
+  });
+  ASSERT_NE(site, plan.nodes.end());
+  StationLanConfig mapping = load_mapping(site->node);
+  ElementSettings& settings = *std::ranges::find_if(mapping.elements, has_delay);
+  settings.pickup_mw += 1;
+  settings.power_loss_delay.reset();
+  const ElementSettings expected = settings;
+  std::erase_if(mapping.subscriptions, [&](const Subscription& block) {
+    return block.relays.at(0).contingency == expected.contingency && block.relays.at(0).relay > 0;
+  });
+  save_mapping(site->node, mapping);
+  provision_retirement(grid.contingencies[expected.contingency].is_retired, true);
+  provision_retirement(grid.contingencies[expected.contingency].is_retired, false);
+  EXPECT_THAT(load_mapping(site->node).elements, testing::Contains(expected));
+}
+
 TEST_F(Reinstatement, ReinstatedFeederReturnsToASharedDataSet) {
   const Subscription shared = commission_shared_data_set();
   const StationLanConfig expected = load_mapping(substation);

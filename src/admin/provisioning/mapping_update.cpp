@@ -39,6 +39,13 @@ const ElementSettings* find_element(const StationLanConfig& mapping, Contingency
   return element == mapping.elements.end() ? nullptr : &*element;
 }
 
+bool has_redundant_relays(const StationLanConfig& mapping, ContingencyId contingency) {
+  return std::ranges::any_of(
+      list_monitored_elements(mapping), [&](const MonitoredElement& element) {
+        return element.settings.contingency == contingency && element.count_relays() > 1;
+      });
+}
+
 /// An element's relays count as one point of the kind contingency.
 PointId get_point(const RelayMapping& relay) {
   return {PointKind::contingency, relay.contingency};
@@ -212,9 +219,11 @@ std::vector<std::string> restore_commissioned_mappings(
     });
     if (conflict == sources.end()) {
       // The copy can be from when the far end was watched, and only the delay shows its opening.
+      // With one relay, the delay would report a loss for one failed power input.
       for (ElementSettings& settings : restored.elements) {
         const ElementSettings* const standard = find_element(updated, settings.contingency);
-        if (standard != nullptr && standard->power_loss_delay && !settings.power_loss_delay) {
+        if (standard != nullptr && standard->power_loss_delay && !settings.power_loss_delay &&
+            has_redundant_relays(restored, settings.contingency)) {
           settings.power_loss_delay = standard->power_loss_delay;
           add_note({PointKind::contingency, settings.contingency},
                    "the standard power_loss_delay_ms, since its far end has no detectors");

@@ -296,6 +296,84 @@ TEST_F(ReturnedFeederTest, KeepsItsExemptionsInASettingsRollback) {
   EXPECT_EQ(restore_settings(history, *history.settings.front()), moved_settings);
 }
 
+/// Model revision N has settings revision N.
+class MovedFeederRollbackTest : public ReturnedFeederTest {
+ protected:
+  MovedFeederRollbackTest() {
+    history.models.clear();
+    history.settings.clear();
+    add_revision(model, make_default_settings(model));
+  }
+
+  void add_revision(const GridModel& grid, const Settings& settings) {
+    const auto stored_model = std::make_shared<ModelRevision>();
+    stored_model->revision = stored_model->settings_revision = history.settings.size();
+    stored_model->grid = std::make_shared<const GridModel>(grid);
+    history.models.push_back(stored_model);
+    const auto stored_settings = std::make_shared<SettingsRevision>();
+    stored_settings->revision = stored_model->revision;
+    stored_settings->settings = settings;
+    history.settings.push_back(stored_settings);
+  }
+
+  void expire_first_change() {
+    const auto expired = std::make_shared<ExpiredModel>();
+    expired->settings_revision = 1;
+    expired->feeder_count = history.models.at(1)->grid->feeders.size();
+    history.expired_models.push_back(expired);
+    history.models.erase(history.models.begin() + 1);
+  }
+
+  Settings roll_back_to(std::size_t revision) const {
+    return make_rollback_settings(history, *history.settings.at(revision));
+  }
+
+  History history;
+};
+
+TEST_F(MovedFeederRollbackTest, RollbackToAnExpiredModelKeepsTheProtection) {
+  add_revision(moved, moved_settings);
+  add_revision(returned, returned_settings);
+  ASSERT_THAT(roll_back_to(1).protected_feeders, Contains(0));
+  expire_first_change();
+  EXPECT_KNOWN_BUG(testing::Value(roll_back_to(1).protected_feeders, Contains(0)));
+}
+
+TEST_F(MovedFeederRollbackTest, RollbackToAnExpiredModelAddsNoInhibit) {
+  Settings settings = make_default_settings(moved);
+  settings.inhibited_feeders = {0};
+  add_revision(moved, settings);
+  add_revision(moved, settings);
+  ASSERT_EQ(roll_back_to(1), settings);
+  expire_first_change();
+  EXPECT_KNOWN_BUG(roll_back_to(1).inhibited_feeders == settings.inhibited_feeders);
+}
+
+TEST_F(MovedFeederRollbackTest, RollbackKeepsTheProtectionOfARenamedFeeder) {
+  add_revision(moved, moved_settings);
+  add_revision(returned, returned_settings);
+  ASSERT_THAT(roll_back_to(1).protected_feeders, Contains(0));
+  returned.feeders[0].name = "General Hospital";
+  add_revision(returned, returned_settings);
+  EXPECT_KNOWN_BUG(testing::Value(roll_back_to(1).protected_feeders, Contains(0)));
+}
+
+TEST_F(MovedFeederRollbackTest, RollbackKeepsTheProtectionOfAReinstatedFeeder) {
+  GridModel retired = model;
+  retired.feeders[0].is_retired = true;
+  Settings settings = make_default_settings(model);
+  add_revision(retired, settings);
+  settings.protected_feeders = {0};
+  add_revision(model, settings);
+  EXPECT_KNOWN_BUG(testing::Value(roll_back_to(1).protected_feeders, Contains(0)));
+}
+
+TEST_F(MovedFeederRollbackTest, RollbackToBeforeAMoveLiftsALaterInhibit) {
+  ASSERT_TRUE(roll_back_to(0).inhibited_feeders.empty());
+  add_revision(moved, moved_settings);
+  EXPECT_KNOWN_BUG(roll_back_to(0).inhibited_feeders.empty());
+}
+
 TEST_F(ModelRequestTest, AnExemptionThatOnlyTheNameGivesIsReported) {
   model.feeders[0].name = "Bay 17";
   Settings settings = make_default_settings(model);

@@ -190,6 +190,22 @@ TEST_F(Registers, DataAboveTheHeaderIsRefused) {
   EXPECT_THAT([&] { kind.replace_elements(table, grid); }, refuses_row);
 }
 
+TEST_F(Registers, DataWithAnUnbalancedQuoteAboveTheHeaderIsRefused) {
+  grid.feeders[0].name = "Mill";
+  grid.feeders[1].name = "Dock";
+  const auto is_refused = [&](const std::string& note) {
+    try {
+      import_settings(get_feeder_register(),
+                      "Mill,yes," + note + "\nfeeder,protected,note\nDock,no,");
+    } catch (const InputError&) {
+      return true;
+    }
+    return false;
+  };
+  ASSERT_TRUE(is_refused("main"));
+  EXPECT_KNOWN_BUG(is_refused("6\" main"));
+}
+
 TEST_F(Registers, ATitleOfSeveralCellsIsSkipped) {
   grid.feeders[0].name = "Mill";
   for (const std::string title : {"Protected feeders,January 2027", "Author,J Smith,", "Revision,1",

@@ -11,5 +11,14 @@ returned.
 
 **Cost.** The relays report every 900 ms, so a make-up that follows them is later.
 
+**Regression.** A tester of the fix (a model) read that the relays' point was not checked for a return. With the substation silent, a ramp of a supply that
+had returned counted as a run-down, and reclosed load was shed again. The relays now show a run-down only if they date the closed position within 2.2 s of
+the event: `RampOfAReturnedSupplyCausesNoneWhileTheSiteIsSilent`. A detector that restarts dates it later, so that run-down gets no make-up.
+
+**Open.** An earlier return has the same date as a run-down: `RampAfterAFastReturnCausesNoneWhileTheSiteIsSilent` is expected to fail.
+
+The same tester found that the relays do not stand in for a meter that sends invalid samples. Using them there would extend that needless shed to such
+meters, so it is not fixed: `ReclosedLoadIsReplacedWhileTheMeterIsInvalid` is expected to fail.
+
 **Tests.** `ReclosedLoadIsReplacedWhileTheSiteIsSilent` and `ReclosedLoadIsReplacedAfterTheSiteHasRestarted` failed without the fix. Nothing may open in
 `SupplyThatRecoversWhileTheSiteIsSilentCausesNone` and `SupplyThatNoNodeMeasuresCausesNone`.

@@ -721,11 +721,34 @@ class FaultedRunDownMakeup : public Makeup {
     run_down_to(0.7F);
   }
 
-  void reclose_targets() {
+  /// With its site silent, the supply trips, returns after return_delay, and ramps down 15 s after
+  /// the trip.
+  void ramp_down_after_return(Duration return_delay) {
+    silent_substations = {site};
+    relay_close_delay_ = return_delay;
+    frequency_hz = 51.5F;
+    run_for(1s);
+    shed_for(largest, static_cast<std::int32_t>(1000 * initial_mw_));
+    Telemetry opening;
+    opening.samples.push_back(
+        {.point = {PointKind::contingency, largest}, .is_closed = false, .measured_at = get_now()});
+    send_to_controllers(get_detector(event.id), opening);
+    report_output_for(4s);
+    reclose_target_subset();
+    report_output_for(11s);
+    ASSERT_THAT(ordered_feeders, IsEmpty());
+    finish_run_down(49.8F);
+  }
+
+  void reclose_target_subset() {
     std::vector<FeederId> feeders = entry;
     std::erase_if(feeders,
                   [&](FeederId feeder) { return model.get_feeder_substation(feeder) == site; });
     reclose_on_overfrequency(std::span(feeders).first(entry.size() / 3));
+  }
+
+  void reclose_targets() {
+    reclose_target_subset();
     run_down_to(0.6F);
   }
 
@@ -743,7 +766,7 @@ class FaultedRunDownMakeup : public Makeup {
         telemetry.samples.push_back({.point = {PointKind::contingency, largest},
                                      .value = output_share * initial_mw_,
                                      .is_closed = true,
-                                     .measured_at = event.detected_at + 1s});
+                                     .measured_at = event.detected_at + relay_close_delay_});
         if (get_now() >= telemetry.samples.back().measured_at) {
           send_to_controllers(get_detector(event.id), telemetry);
         }
@@ -766,6 +789,8 @@ class FaultedRunDownMakeup : public Makeup {
  private:
   float initial_mw_ = 0;
   int sample_count_ = 0;
+  /// From the event to the time at which the relays report the supply as closed again.
+  Duration relay_close_delay_ = 1s;
 };
 
 TEST_F(FaultedRunDownMakeup, ReclosedLoadIsReplacedWhileTheSiteIsSilent) {
@@ -797,6 +822,32 @@ TEST_F(FaultedRunDownMakeup, SupplyThatRecoversWhileTheSiteIsSilentCausesNone) {
   frequency_hz = 49.8F;
   report_output_for(5s);
   EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(FaultedRunDownMakeup, RampOfAReturnedSupplyCausesNoneWhileTheSiteIsSilent) {
+  ramp_down_after_return(3s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(FaultedRunDownMakeup, RampAfterAFastReturnCausesNoneWhileTheSiteIsSilent) {
+  ramp_down_after_return(1500ms);
+  EXPECT_KNOWN_BUG(ordered_feeders.empty());
+}
+
+TEST_F(FaultedRunDownMakeup, ReclosedLoadIsReplacedWhileTheMeterIsInvalid) {
+  edit_sample = [this, edit_valid_sample = edit_sample](PointSample& sample) {
+    edit_valid_sample(sample);
+    if (sample.point == PointId{PointKind::generator, model.contingencies[largest].element}) {
+      sample.is_valid = false;
+    }
+  };
+  start_run_down();
+  reclose_targets();
+  // The frequency falls only after the 8 s of an episode with no run-down.
+  run_down_to(0.25F);
+  ASSERT_LT(shed_mw, 0.9 * entry_mw);
+  finish_run_down(49.8F);
+  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
 }
 
 TEST_F(FaultedRunDownMakeup, SupplyThatNoNodeMeasuresCausesNone) {

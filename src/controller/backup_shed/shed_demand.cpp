@@ -173,11 +173,14 @@ std::optional<double> find_run_down_output_mw(const ControllerContext& context,
   // of that time.
   const bool uses_relays = &point != get_element_points(context, event).front();
   const bool has_stepped = point.stepped_at > (uses_relays ? event.detected_at : settled_at);
+  // A later date on the relays' closed position is that of the supply's return.
+  const bool has_stayed_closed = uses_relays
+                                     ? point.position_at <= settled_at + get_max_report_gap()
+                                     : !has_opened_since(point, event.detected_at);
   const bool has_run_down =
-      point.is_closed
-          ? (uses_relays || !has_opened_since(point, event.detected_at)) && has_stepped &&
-                1000 * point.value < max_output_share * event.power_kw.value_or(0)
-          : point.opened_at > settled_at;
+      point.is_closed ? has_stayed_closed && has_stepped &&
+                            1000 * point.value < max_output_share * event.power_kw.value_or(0)
+                      : point.opened_at > settled_at;
   if (!has_run_down || has_later_loss(context, event)) {
     return std::nullopt;
   }

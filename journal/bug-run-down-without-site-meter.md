@@ -20,5 +20,9 @@ the event: `RampOfAReturnedSupplyCausesNoneWhileTheSiteIsSilent`. A detector tha
 The same tester found that the relays do not stand in for a meter that sends invalid samples. Using them there would extend that needless shed to such
 meters, so it is not fixed: `ReclosedLoadIsReplacedWhileTheMeterIsInvalid` is expected to fail.
 
+With mock equipment, that tester reached 48.67 Hz in two more cases, for which no fix was tried. Load that recloses at a substation with no uplink is not
+replaced: `LoadThatReclosesAtASilentSubstationIsReplaced` is expected to fail. Nor are the targets of a dead substation at the supply's own site:
+`TargetsAtTheDeadSiteAreReplaced` is expected to fail.
+
 **Tests.** `ReclosedLoadIsReplacedWhileTheSiteIsSilent` and `ReclosedLoadIsReplacedAfterTheSiteHasRestarted` failed without the fix. Nothing may open in
 `SupplyThatRecoversWhileTheSiteIsSilentCausesNone` and `SupplyThatNoNodeMeasuresCausesNone`.

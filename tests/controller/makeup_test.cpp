@@ -52,6 +52,32 @@ class Makeup : public ShedFixture {
     return lines;
   }
 
+  /// Cuts off the site of the supply with the largest share of its targets there. Returns that
+  /// supply.
+  ContingencyId cut_off_site_with_targets() {
+    ContingencyId supply = largest;
+    double max_share = 0;
+    for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+      const std::vector<FeederId> feeders = list_targets(id);
+      if (model.contingencies[id].kind == ContingencyKind::line || feeders.empty()) {
+        continue;
+      }
+      const SubstationId site =
+          model.buses[model.generators[model.contingencies[id].element].bus].substation;
+      const double share =
+          static_cast<double>(std::ranges::count_if(
+              feeders,
+              [&](FeederId feeder) { return model.get_feeder_substation(feeder) == site; })) /
+          static_cast<double>(feeders.size());
+      if (share > max_share) {
+        max_share = share;
+        supply = id;
+        silent_substations = unreachable_substations = {site};
+      }
+    }
+    return supply;
+  }
+
   ContingencyId largest = 0;
   std::vector<FeederId> entry;
   std::set<SubstationId> first_zone;
@@ -698,6 +724,12 @@ class FaultedRunDownMakeup : public Makeup {
  protected:
   void SetUp() override {
     Makeup::SetUp();
+    select_supply(largest);
+  }
+
+  void select_supply(ContingencyId supply) {
+    largest = supply;
+    entry = list_targets(supply);
     const PointId meter{PointKind::generator, model.contingencies[largest].element};
     site = model.buses[model.generators[meter.index].bus].substation;
     initial_mw_ = grid.measure_point(meter).value;
@@ -892,6 +924,30 @@ TEST_F(FaultedRunDownMakeup, DeadTargetIsReplacedAfterALongRunDown) {
   expect_entry_shed();
 }
 
+TEST_F(FaultedRunDownMakeup, TargetsAtTheDeadSiteAreReplaced) {
+  select_supply(cut_off_site_with_targets());
+  start_run_down();
+  ASSERT_LT(shed_mw, 0.93 * entry_mw);
+  run_down_to(0.25F);
+  finish_run_down(49.8F);
+  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
+}
+
+TEST_F(FaultedRunDownMakeup, LoadThatReclosesAtASilentSubstationIsReplaced) {
+  silent_substations = {model.get_feeder_substation(entry.front())};
+  start_run_down();
+  for (const FeederId feeder : entry) {
+    if (silent_substations.contains(model.get_feeder_substation(feeder))) {
+      grid.set_feeder_closed(feeder, true);
+      shed_mw -= grid.get_feeder_load_mw(feeder);
+    }
+  }
+  ASSERT_LT(shed_mw, 0.93 * entry_mw);
+  run_down_to(0.25F);
+  finish_run_down(49.8F);
+  EXPECT_KNOWN_BUG(shed_mw >= 0.95 * entry_mw);
+}
+
 TEST_F(FaultedRunDownMakeup, SilentTargetThatHasShedCausesNone) {
   silent_substations = {model.get_feeder_substation(entry.front())};
   start_run_down();
@@ -949,26 +1005,7 @@ class FilteredMeterMakeup : public Makeup {
   /// The substation at the site of a supply that has targets there dies just before its loss.
   void shed_with_dead_site(double time_constant_s) {
     filter_meters(time_constant_s);
-    ContingencyId supply = largest;
-    double max_share = 0;
-    for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-      const std::vector<FeederId> feeders = list_targets(id);
-      if (model.contingencies[id].kind == ContingencyKind::line || feeders.empty()) {
-        continue;
-      }
-      const SubstationId site =
-          model.buses[model.generators[model.contingencies[id].element].bus].substation;
-      const double share =
-          static_cast<double>(std::ranges::count_if(
-              feeders,
-              [&](FeederId feeder) { return model.get_feeder_substation(feeder) == site; })) /
-          static_cast<double>(feeders.size());
-      if (share > max_share) {
-        max_share = share;
-        supply = id;
-        silent_substations = unreachable_substations = {site};
-      }
-    }
+    const ContingencyId supply = cut_off_site_with_targets();
     shed_for(supply);
     ASSERT_LT(shed_mw, 0.93 * entry_mw);
     Telemetry relays;

@@ -9,9 +9,10 @@
 namespace ras::sim::deterministic {
 namespace {
 
-bool is_shed_bounded(std::uint64_t seed, FaultMix mix) {
+bool is_shed_bounded(std::uint64_t seed, FaultMix mix,
+                     std::string_view rule_name = "P5 upper bound") {
   SimulatedRun run = simulate_scenario(parse_scenario(generate_scenario(seed, mix)));
-  const auto& rule = run.findings.rules["P5 upper bound"];
+  const auto& rule = run.findings.rules[rule_name];
   EXPECT_GT(rule.checked, 0);
   return rule.violated == 0;
 }
@@ -26,6 +27,14 @@ TEST(KnownSeed, MakeupAfterACrewClosesALinesReliefStaysWithinTheEntry) {
 
 TEST(KnownSeed, EventsBeforeAndAfterAPartitionStayWithinTheirEntry) {
   EXPECT_KNOWN_BUG(is_shed_bounded(26028, FaultMix::broad));
+}
+
+TEST(KnownSeed, NoMakeupFollowsAnEntryThatOpenedAndThatACrewClosed) {
+  EXPECT_KNOWN_BUG(is_shed_bounded(151000062, FaultMix::broad));
+}
+
+TEST(KnownSeed, DefaultMakeupAfterACrewsCloseStaysWithinItsBound) {
+  EXPECT_KNOWN_BUG(is_shed_bounded(151000460, FaultMix::focused, "P6 default make-up"));
 }
 
 }  // namespace

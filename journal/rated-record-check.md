@@ -48,3 +48,16 @@ On a020ceb, at a load average over 200, 155 passed. These three also failed, and
 | `default_blocked_by_obsolete_calculation` | [The product](bug-slow-default-opens-inhibited-feeder.md). With eight busy loops on its four cores, it failed before the fix and passed after it, in one run each. |
 | `reports_forget_earlier_event` | Both. A late trip on a slow host twice showed [a wrong prediction](bug-default-targets-from-uncommitted-version.md), which fits the first failure; that run's records are lost. The script also relied on the entry's last feeder, whose selection depends on the load level. It passes with the fix and the substation before that one. |
 | `damaged_free_page_blocks_recovery` | The script. Its three clients could not commit 10,000 entries in 140 s on a busy host, so the file was never damaged. With eight clients and 300 s, the controller moved the damaged store aside and recovered. |
+
+The scripts were ported again for 324a349, since the earlier ports were not kept. There, 155 of 160 passed on a busy host, among them those three.
+
+| script | result |
+| --- | --- |
+| `known_h2_restart_with_one_controller_down` | Shows its open bug. |
+| `line_without_position_stays_in_service` | Fails as before: 75 MW shed, and 159%, alarmed beforehand. |
+| `embedded_dc_line` | Cannot run, since its input is refused with the cause. |
+| `shed_answered_400_opens_feeders` | Its shed was refused with 409, and nothing opened. The script counts any 4xx as its bug. |
+| `table_from_queued_telemetry` | No verdict: it asks for an entry while no table is active, and gets 503. |
+
+A tester (a model) read the ports. `upgrade_keeps_old_default` cannot show its bug any more, so its pass means nothing. Four others are weaker than their originals:
+two exercise only a restoration's last step, and two have lost a precondition. No port was run against 2764152.

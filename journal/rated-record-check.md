@@ -8,6 +8,7 @@ each controller and the breakers, while nodes are killed, paused, cut off and re
 | 2764152 | 7301 | 900 | 69 | 5, among them 8,834 MW for 5,980 | 2,318 default trips at substations that were not degraded, and others |
 | 8e98a0a | 90301 | 582 | 41 | 0 of the 39 that were checked | 3 in 1,828,430 checks |
 | a020ceb | 915827 | 450 | 36 | 0 of the 35 that were checked | 921 flags in 2,504,283 checks, of which 24 are real |
+| 311ac6d | 90417 | 300 | 22 | 0 | none confirmed in 1.45 million checks; see below |
 
 The second run had 69 losses, 38 faults and 413 writes. None of its 3,651 reachable targets tripped late. Its three violations:
 
@@ -31,6 +32,15 @@ The third run was made by a tester (a model) who wrote none of the fixes. It had
 It had no trip on the local default or a stage, and did not check security, the procedures, the console or most limits of the API.
 
 The checker does not compute the local default's targets, or the total of a storm.
+
+The fourth run used a new script and checker, and was made by a tester (a model) who wrote none of the fixes. It had 38 losses, 11 rounds of faults and 159 writes. None of its
+3,967 trips was late, and none of 4,360 acknowledged records was lost. These were seen once, and are not diagnosed:
+
+- A table was skipped with no fault active. The one before took 1.9 s to compute, after a stall of 2.85 s on one core.
+- Just after 66 s without a quorum, one controller's `/zones` answered 200 with no shed feeder, although nine were open. Another was right 1.4 s later.
+- Seven changes of IEC 104 event points were missing, which the checker excuses only by the faults of that time.
+
+That checker takes the entries from the controllers, and checks neither the reports' deadlines nor branch security. The run had no trip on the local default or a stage.
 
 ## The testers' scripts
 

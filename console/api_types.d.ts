@@ -95,6 +95,7 @@ type SingleEntry = {
   required_mw: number;
   armed_mw: number;
   shortfall_mw: number;
+  blocked_relief_mw: number;
   insecurity: string;
   feeder_count: number;
 };

@@ -866,6 +866,7 @@ components:
         required_mw: {type: number}
         armed_mw: {type: number}
         shortfall_mw: {type: number, description: The deficit plus the largest overload that remain.}
+        blocked_relief_mw: {type: number, description: The relief that allows_large_relief would arm for an insecure entry; otherwise 0.}
         insecurity: &insecurity {enum: [none, shortfall, margin, split, frequency, voltage, subset], description: Why the entry is not secure; see the shortfall alarm.}
         feeder_count: {type: integer}
 
@@ -1000,12 +1001,13 @@ components:
         overfrequency_reclose_s: {type: number}
         contingency_caps_mw: {type: array, items: {type: [number, "null"]}, description: By contingency; null for no cap.}
         zone_caps_mw: {type: array, items: {type: [number, "null"]}, description: By zone; null for no cap.}
+        allows_large_relief: {type: array, items: {type: boolean}, description: By contingency.}
 
     SettingsPatch:
       type: object
       description: >
-        Any members of Settings. zone_priorities, gains, modes and the caps also take an object of
-        single elements.
+        Any members of Settings. zone_priorities, gains, modes, allows_large_relief and the caps also take
+        an object of single elements.
       examples: [{gains: {"17": 1.2}, inhibited_feeders: [4, 9]}]
 
     Change:

@@ -61,9 +61,12 @@ function createMatrixRow(row) {
       createCell(formatInteger(value), "number"),
     ),
     createCell(
-      row.shortfall_mw > 0
+      (row.shortfall_mw > 0
         ? formatInteger(Math.ceil(row.shortfall_mw))
-        : row.insecurity.replace("none", ""),
+        : row.insecurity.replace("none", "")) +
+        (row.blocked_relief_mw > 0
+          ? ` (${formatInteger(row.blocked_relief_mw)} MW of relief not allowed)`
+          : ""),
       row.insecurity !== "none" && "number critical",
     ),
     createCell(row.feeder_count, "number"),

@@ -57,6 +57,18 @@ export function createSettingsForm(grid, settings) {
     });
   }
 
+  /** @param {string} field An array of booleans. @param {number} index */
+  function createFlagControl(field, index) {
+    const control = createSelect(
+      `${field}.${index}`,
+      ["no", "yes"].map((answer) => [answer, answer]),
+      settings[field][index] ? "yes" : "no",
+    );
+    return trackEdits(control, (changes) => {
+      changes[field] = { ...changes[field], [index]: control.value === "yes" };
+    });
+  }
+
   /** @param {string} title @param {string[]} headings @param {Child[][]} rows */
   const createList = (title, headings, rows) =>
     createSection(title, createElement("div", { class: "scroll" }, createTable(headings, rows)));
@@ -77,12 +89,13 @@ export function createSettingsForm(grid, settings) {
     ),
     createList(
       "Contingencies",
-      ["Contingency", "Gain", "Mode", "Cap (MW)"],
+      ["Contingency", "Gain", "Mode", "Cap (MW)", "Allow large relief"],
       grid.contingencies.map((_, id) => [
         formatName(grid.contingencies, id),
         createControl("gains", id),
         createControl("modes", id),
         createControl("contingency_caps_mw", id),
+        createFlagControl("allows_large_relief", id),
       ]),
     ),
     createElement(

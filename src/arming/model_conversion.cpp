@@ -123,6 +123,9 @@ Settings extend_settings(std::size_t feeder_count, Settings settings, const Sett
   }
   settings.contingency_caps_mw.insert(later.contingency_caps_mw.lower_bound(contingency_count),
                                       later.contingency_caps_mw.end());
+  settings.large_relief_contingencies.insert(
+      later.large_relief_contingencies.lower_bound(contingency_count),
+      later.large_relief_contingencies.end());
   settings.zone_caps_mw.insert(later.zone_caps_mw.lower_bound(zone_count),
                                later.zone_caps_mw.end());
   return settings;

@@ -113,6 +113,18 @@ void parse_value(std::string_view name, const Json& value, std::optional<double>
   out = value.is_null() ? std::nullopt : std::optional(value.get<double>());
 }
 
+/// The elements of a std::vector<bool> cannot be passed by reference.
+struct Flag {
+  bool is_set = false;
+};
+
+void parse_value(std::string_view name, const Json& value, Flag& out) {
+  if (!value.is_boolean()) {
+    throw_type_error(name, value, "true or false");
+  }
+  out.is_set = value.get<bool>();
+}
+
 template <typename Element>
 void parse_array(std::string_view name, const Json& value, std::vector<Element>& out) {
   if (!value.is_array()) {
@@ -155,6 +167,22 @@ void patch_caps(std::string_view name, const Json& value, std::size_t size, Caps
   }
 }
 
+void patch_flags(std::string_view name, const Json& value, std::size_t size,
+                 std::set<std::uint32_t>& indices) {
+  std::vector<Flag> flags(size);
+  for (const std::uint32_t index : indices) {
+    flags.at(index).is_set = true;
+  }
+  patch_array(name, value, flags);
+  check_size(name, flags.size(), size);
+  indices.clear();
+  for (std::uint32_t index = 0; index < size; ++index) {
+    if (flags[index].is_set) {
+      indices.insert(index);
+    }
+  }
+}
+
 void parse_feeder_set(std::string_view name, const Json& value, std::vector<FeederId>& out) {
   parse_array(name, value, out);
   sort_unique(out);
@@ -175,6 +203,8 @@ void patch_field(const GridModel& model, const std::string& name, const Json& va
     patch_caps(name, value, model.contingencies.size(), settings.contingency_caps_mw);
   } else if (name == "zone_caps_mw") {
     patch_caps(name, value, model.zones.size(), settings.zone_caps_mw);
+  } else if (name == "allows_large_relief") {
+    patch_flags(name, value, model.contingencies.size(), settings.large_relief_contingencies);
   } else if (name == "protected_feeders") {
     parse_feeder_set(name, value, settings.protected_feeders);
   } else if (name == "inhibited_feeders") {
@@ -215,6 +245,12 @@ void validate_settings(const GridModel& model, const Settings& settings) {
   }
   check_caps("contingency_caps_mw", settings.contingency_caps_mw, model.contingencies.size());
   check_caps("zone_caps_mw", settings.zone_caps_mw, model.zones.size());
+  for (const ContingencyId id : settings.large_relief_contingencies) {
+    if (id >= model.contingencies.size()) {
+      throw InputError("allows_large_relief: index {} is not below {}", id,
+                       model.contingencies.size());
+    }
+  }
   check_feeders(model, "protected_feeders", settings.protected_feeders);
   check_feeders(model, "inhibited_feeders", settings.inhibited_feeders);
 }
@@ -229,6 +265,10 @@ Json convert_settings_to_json(const Settings& settings) {
       convert_caps_to_json(settings.contingency_caps_mw, settings.gains.size());
   document["zone_caps_mw"] =
       convert_caps_to_json(settings.zone_caps_mw, settings.zone_priorities.size());
+  Json& allows_large_relief = document["allows_large_relief"] = Json::array();
+  for (ContingencyId id = 0; id < settings.gains.size(); ++id) {
+    allows_large_relief.push_back(settings.large_relief_contingencies.contains(id));
+  }
   for (const ContingencyMode mode : settings.modes) {
     document["modes"].push_back(contingency_mode_names.at(static_cast<std::size_t>(mode)));
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "grid/grid_model.hpp"
 
@@ -45,12 +46,14 @@ struct Settings {
   std::map<ZoneId, double> zone_caps_mw;
   /// For how long after its trip an over-frequency can reclose a feeder; 0 for never.
   double overfrequency_reclose_s = 20;
+  /// Those whose relief may exceed the ReliefBound. In JSON it is allows_large_relief.
+  std::set<ContingencyId> large_relief_contingencies;
 
   bool operator==(const Settings&) const = default;
   RAS_FIELDS(zone_priorities, gains, gain_scale, modes, protected_feeders, inhibited_feeders,
              branch_margin_percent, balance_margin_percent, priority_weight_percent,
              light_load_percent, peak_load_percent, min_relief_percent, contingency_caps_mw,
-             zone_caps_mw, overfrequency_reclose_s)
+             zone_caps_mw, overfrequency_reclose_s, large_relief_contingencies)
 };
 
 /// Zones in the order of their IDs, every gain 1, everything armed, and the model's protected
@@ -61,12 +64,12 @@ Settings make_default_settings(const GridModel& model);
 void validate_settings(const GridModel& model, const Settings& settings);
 
 /// An object with one member for each field; modes are "armed", "disarmed" or "test". Caps are
-/// arrays, with null for no cap.
+/// arrays, with null for no cap, and allows_large_relief is an array of booleans.
 nlohmann::json convert_settings_to_json(const Settings& settings);
 
 /// Returns settings with the members of patch replaced, and validated. zone_priorities, gains,
-/// modes and the caps take a whole array, or an object of single elements such as {"17": 1.2}.
-/// Throws InputError, naming the field, for an unknown member or an invalid value.
+/// modes, allows_large_relief and the caps take a whole array, or an object of single elements such
+/// as {"17": 1.2}. Throws InputError, naming the field, for an unknown member or an invalid value.
 Settings apply_settings_patch(const GridModel& model, Settings settings,
                               const nlohmann::json& patch);
 

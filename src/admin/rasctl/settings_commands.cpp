@@ -8,6 +8,7 @@ constexpr const char* set_examples = R"(Examples:
   rasctl settings set gain_scale=1.1 --preview
   rasctl settings set zone_priorities.4=0 gains.17=1.2 modes.3=test -m "Outage 2291"
   rasctl settings set contingency_caps_mw.17=400 zone_caps_mw.4=null
+  rasctl settings set allows_large_relief.78=yes --preview
   rasctl settings set protected_feeders.F120=yes inhibited_feeders.88=no)";
 
 struct ShowArguments {
@@ -28,7 +29,8 @@ void print_revision(const GridModel& grid, const Json& revision) {
   for (const auto& member : revision.at("settings").items()) {
     const std::string& field = member.key();
     const Json& value = member.value();
-    if (field == "gains" || field == "modes" || field.ends_with("_caps_mw")) {
+    if (field == "gains" || field == "modes" || field == "allows_large_relief" ||
+        field.ends_with("_caps_mw")) {
       for (std::size_t index = 0; index < value.size(); ++index) {
         if (value[index] != defaults.at(field).at(index)) {
           table.add_row({fmt::format("{}.{}", field, index), value[index]});
@@ -96,14 +98,19 @@ void add_assignment(Session& session, const std::string& assignment, Json& patch
     return;
   }
   const std::string element = assignment.substr(dot + 1, equals - dot - 1);
-  if (field == "protected_feeders" || field == "inhibited_feeders") {
-    const auto is_member = parse_flag(value);
-    if (!is_member) {
+  const auto require_flag = [&] {
+    const auto flag = parse_flag(value);
+    if (!flag) {
       throw InputError("{}.{} is '{}', but must be yes or no", field, element, value);
     }
+    return *flag;
+  };
+  if (field == "protected_feeders" || field == "inhibited_feeders") {
     set_membership(
         field == "protected_feeders" ? settings.protected_feeders : settings.inhibited_feeders,
-        session.resolve_feeder(element), *is_member);
+        session.resolve_feeder(element), require_flag());
+  } else if (field == "allows_large_relief") {
+    patch[field][std::to_string(session.resolve_contingency(element))] = require_flag();
   } else if (field == "zone_priorities" || field == "zone_caps_mw") {
     patch[field][std::to_string(session.resolve_zone(element))] = parse_value(value);
   } else if (field == "gains" || field == "modes" || field == "contingency_caps_mw") {

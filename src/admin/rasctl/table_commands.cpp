@@ -80,7 +80,9 @@ std::string describe_ac_result(const GridModel& grid, const Json& result) {
 
 std::string describe_shortfall(const Json& row) {
   const std::string insecurity = row.at("insecurity");
+  const double blocked_mw = row.value("blocked_relief_mw", 0.0);
   return format_decimal(row.at("shortfall_mw")) +
+         (blocked_mw > 0 ? fmt::format(" ({:.0f} MW of relief not allowed)", blocked_mw) : "") +
          (insecurity == "none" || insecurity == "shortfall" ? "" : " (" + insecurity + ")");
 }
 

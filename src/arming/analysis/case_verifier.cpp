@@ -112,7 +112,20 @@ bool CaseVerifier::secure_branches(const Outage& real_outage, const ContingencyS
   return amend_entry(real_outage, contingencies, contingencies.size() == 2, results);
 }
 
-bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
+double CaseVerifier::compute_max_relieved_mw(const ContingencySet& contingencies,
+                                             double load_mw) const {
+  const ReliefBound& bound = remedies_.relief_bound;
+  if (max_shed_mw_ <= load_mw + bound.get_min_mw()) {
+    return max_shed_mw_;
+  }
+  const double overload_mw = Outage(table_.get_outages(), contingencies, false)
+                                 .compute_max_overload_mw(entry_.shed.effect);
+  return std::min(
+      max_shed_mw_,
+      load_mw + bound.compute_max_mw({contingencies.begin(), contingencies.end()}, overload_mw));
+}
+
+bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload, double max_shed_mw,
                                        Amendment& amendment) {
   const ShedOrder& order = table_.get_order();
   for (int step = 0; step < max_list_step_count; ++step) {
@@ -142,7 +155,7 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload,
     const std::vector<BusInjection> added =
         entry_.shed.add_members(order, {list.ranks.data(), list.get_depth(level)});
     amendment.load_mw = order.compute_load_mw(entry_.shed.members);
-    if (amendment.load_mw > max_shed_mw_ ||
+    if (amendment.load_mw > max_shed_mw ||
         std::ranges::any_of(added, [&](const BusInjection& load) {
           return sensitivity.get_relief(load.bus) < order.min_relief;
         })) {
@@ -165,8 +178,10 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
   if (!overload || !remedies_.can_amend) {
     return !overload;
   }
+  const double load_mw = table_.get_order().compute_load_mw(entry_.shed.members);
+  const double max_shed_mw = compute_max_relieved_mw(contingencies, load_mw);
   Amendment amendment{contingencies};
-  if (deepen_relief_lists(outage, *overload, amendment)) {
+  if (deepen_relief_lists(outage, *overload, max_shed_mw, amendment)) {
     results.amendments.push_back(std::move(amendment));
     return true;
   }
@@ -175,11 +190,10 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
     return false;
   }
   ++results.optimization_count;
-  const double load_mw = table_.get_order().compute_load_mw(entry_.shed.members);
   const FlowVector limits = last_resort_target * table_.get_outages().get_limits();
   const auto optimize_entry = [&](ShedGoal goal, float max_fraction) {
     goal.nesting_weight = nesting_weight;
-    goal.max_added_mw = (goal.accepts_shortfall ? best_effort_share : 1) * (max_shed_mw_ - load_mw);
+    goal.max_added_mw = (goal.accepts_shortfall ? best_effort_share : 1) * (max_shed_mw - load_mw);
     Shed shed = entry_.shed;
     ShedPlan plan = optimize_shed(table_.get_outages(), table_.get_order(), outage, goal, shed);
     const auto remaining = search_.find_overload(outage, shed);

@@ -4,6 +4,7 @@
 
 #include "arming/analysis/overload_search.hpp"
 #include "arming/optimization/draft_table.hpp"
+#include "arming/optimization/relief_bound.hpp"
 
 namespace ras {
 
@@ -24,6 +25,8 @@ struct Remedies {
   bool is_balance_only = false;
   /// See ShedLimits.
   double max_miscounted_mw = 0;
+  /// Bounds what an amendment adds, against the overload that the entry leaves without it.
+  ReliefBound relief_bound;
 };
 
 /// Runs the power flow of one set's entry, and amends the entry if it falls short. Holds scratch
@@ -47,7 +50,10 @@ class CaseVerifier {
   bool amend_entry(const Outage& outage, const ContingencySet& contingencies,
                    bool keeps_partial_relief, VerificationResults& results);
   /// Returns whether the lists secure the case.
-  bool deepen_relief_lists(const Outage& outage, Loading overload, Amendment& amendment);
+  bool deepen_relief_lists(const Outage& outage, Loading overload, double max_shed_mw,
+                           Amendment& amendment);
+  /// The load up to which relief may take entry_, which has load_mw.
+  double compute_max_relieved_mw(const ContingencySet& contingencies, double load_mw) const;
 
   const DraftTable& table_;
   Remedies remedies_;

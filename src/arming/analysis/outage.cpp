@@ -74,6 +74,17 @@ void Outage::compute_flows(const FlowVector& shed_effect, FlowVector& flows) con
   }
 }
 
+double Outage::compute_max_overload_mw(const FlowVector& shed_effect) const {
+  FlowVector flows;
+  compute_flows(shed_effect, flows);
+  double overload_mw = 0;
+  for (Eigen::Index row = 0; row < flows.size(); ++row) {
+    overload_mw =
+        std::max(overload_mw, (std::abs(flows[row]) - 1) * model_->monitored_[row].limit_mw);
+  }
+  return overload_mw;
+}
+
 void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thresholds,
                                   FlowVector& excesses) const {
   const FlowVector& max_margins = model_->exposure_.get_max_margins();

@@ -168,6 +168,8 @@ class Outage {
 
   /// Replaces flows with the monitored flows after the outages and the shed.
   void compute_flows(const FlowVector& shed_effect, FlowVector& flows) const;
+  /// The most by which a flow exceeds its limit after the outages and the shed, with no margin.
+  double compute_max_overload_mw(const FlowVector& shed_effect) const;
   /// Replaces excesses with upper bounds on each flow's magnitude plus its margin, less its
   /// threshold. They hold for any shed.
   void compute_max_excesses(const FlowVector& flows, const FlowVector& thresholds,

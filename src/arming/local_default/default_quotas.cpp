@@ -6,6 +6,7 @@
 
 #include "arming/analysis/surplus_limit.hpp"
 #include "arming/compute_table.hpp"
+#include "arming/optimization/relief_bound.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
@@ -93,14 +94,58 @@ std::vector<double> list_sheds_mw(std::span<const StudiedLoad> levels,
   return sheds_mw;
 }
 
-/// The most that the contingency's quotas open by themselves.
-double compute_relief_mw(std::span<const StudiedLoad> levels, LocalDefault& local_default,
-                         ContingencyId id) {
+/// By level: what the contingency's quotas open by themselves.
+std::vector<double> list_reliefs_mw(std::span<const StudiedLoad> levels,
+                                    LocalDefault& local_default, ContingencyId id) {
   std::int32_t& max_loss_kw = local_default.common.contingencies[id].max_loss_kw;
   const std::int32_t original_kw = std::exchange(max_loss_kw, 0);
-  const double relief_mw = std::ranges::max(list_sheds_mw(levels, local_default, id));
+  std::vector<double> reliefs_mw = list_sheds_mw(levels, local_default, id);
   max_loss_kw = original_kw;
-  return relief_mw;
+  return reliefs_mw;
+}
+
+double compute_relief_mw(std::span<const StudiedLoad> levels, LocalDefault& local_default,
+                         ContingencyId id) {
+  return std::ranges::max(list_reliefs_mw(levels, local_default, id));
+}
+
+/// The most by which the outage, with no shed, takes a flow above its rating and its earlier value.
+double compute_added_overload_mw(const GridModel& model, const StudiedLoad& level,
+                                 ContingencyId id) {
+  Topology topology = level.point.topology;
+  topology.set_in_service(model.contingencies[id], false);
+  const FlowSolution after =
+      PowerFlow(model, std::move(topology))
+          .solve_disturbed(level.point.feeder_mw, level.solution.generator_output_mw);
+  double overload_mw = 0;
+  for (std::size_t branch = 0; branch < model.branches.size(); ++branch) {
+    if (const double rating_mw = model.branches[branch].emergency_rating_mw; rating_mw > 0) {
+      const double limit_mw = std::max(rating_mw, std::abs(level.solution.branch_flow_mw[branch]));
+      overload_mw = std::max(overload_mw, std::abs(after.branch_flow_mw[branch]) - limit_mw);
+    }
+  }
+  return overload_mw;
+}
+
+/// The quotas come from bounded entries, but they round up to feeders and apply at other loads too.
+/// Returns the result of compute_relief_mw.
+double apply_relief_bound(const GridModel& model, const Settings& settings,
+                          std::span<const StudiedLoad> levels, ContingencyId id,
+                          LocalDefault& local_default) {
+  std::vector<double> reliefs_mw = list_reliefs_mw(levels, local_default, id);
+  for (std::size_t index = 0; index < levels.size(); ++index) {
+    const ReliefBound bound(settings, levels[index].point.feeder_mw);
+    if (reliefs_mw[index] <= bound.get_min_mw()) {
+      continue;
+    }
+    const double max_mw =
+        bound.compute_max_mw({&id, 1}, compute_added_overload_mw(model, levels[index], id));
+    while (reliefs_mw[index] > max_mw) {
+      reduce_quotas(id, max_reduction_factor, local_default);
+      reliefs_mw = list_reliefs_mw(levels, local_default, id);
+    }
+  }
+  return std::ranges::max(reliefs_mw);
 }
 
 double compute_budget_mw(const GridModel& model, std::span<const StudiedLoad> levels) {
@@ -222,7 +267,7 @@ void bound_default_quotas(const GridModel& model, const Settings& settings,
   }
   std::vector<double> reliefs_mw(contingencies.size());
   for (ContingencyId id = 0; id < contingencies.size(); ++id) {
-    reliefs_mw[id] = compute_relief_mw(levels, local_default, id);
+    reliefs_mw[id] = apply_relief_bound(model, settings, levels, id, local_default);
   }
   const double limit_mw = compute_relief_limit_mw(list_largest(reliefs_mw), budget_mw);
   for (ContingencyId id = 0; id < contingencies.size(); ++id) {

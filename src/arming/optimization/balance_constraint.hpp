@@ -20,6 +20,7 @@ class BalanceConstraint {
                     const GridSnapshot& snapshot, const FlowSolution& solution,
                     const Settings& settings);
 
+  const OperatingPoint& get_main_island() const { return point_; }
   double get_headroom_mw() const { return headroom_mw_; }
   /// What the balance rule counts: with the gain, and at most the contingency's cap.
   double get_loss_mw(ContingencyId id) const { return losses_mw_[id]; }

@@ -160,7 +160,8 @@ class CombinationSearch {
           .can_optimize = optimization_count_ < get_budget(max_optimization_count),
           .overdue_token = overdue_token_,
           .is_balance_only = is_balance_only,
-          .max_miscounted_mw = limits_.max_miscounted_mw};
+          .max_miscounted_mw = limits_.max_miscounted_mw,
+          .relief_bound = limits_.relief_bound};
       std::vector<VerificationResults> tasks((batch.size() + cases_per_task - 1) / cases_per_task);
       run_parallel_chunks(batch.size(), cases_per_task, thread_count_,
                           [&, verifier = CaseVerifier(table_, remedies)](std::size_t begin,

@@ -46,6 +46,19 @@ class MakeupSearch {
     return selection_;
   }
 
+  double get_selected_mw() const { return selected_mw_; }
+
+  /// The most by which a flow exceeds its rating, among those that the search would relieve.
+  double compute_max_overload_mw() const {
+    double overload_mw = 0;
+    for (std::size_t branch = 0; branch < flows_mw_.size(); ++branch) {
+      if (const double flow_mw = std::abs(flows_mw_[branch]); flow_mw > allowances_mw_[branch]) {
+        overload_mw = std::max(overload_mw, flow_mw - model_.branches[branch].emergency_rating_mw);
+      }
+    }
+    return overload_mw;
+  }
+
  private:
   using Iterator = std::vector<FeederId>::iterator;
 
@@ -216,7 +229,18 @@ std::vector<FeederId> select_by_priority(std::span<const double> feeder_mw,
 
 MakeupSelection select_makeup(const GridModel& model, const OperatingPoint& point,
                               std::vector<FeederId> candidates, const MakeupTarget& target) {
-  return MakeupSearch(model, point, std::move(candidates), target).select_feeders();
+  MakeupSearch search(model, point, candidates, target);
+  const double max_relief_mw =
+      target.relief_bound.compute_max_mw(target.contingencies, search.compute_max_overload_mw());
+  MakeupSelection selection = search.select_feeders();
+  const double missing_mw = std::max(0.0, target.missing_mw);
+  if (search.get_selected_mw() <= missing_mw + target.tolerance_mw + max_relief_mw) {
+    return selection;
+  }
+  // A part of that relief would be followed by the next part in the next round.
+  MakeupTarget replacement = target;
+  replacement.max_mw = missing_mw > 0 ? missing_mw + target.tolerance_mw : 0;
+  return MakeupSearch(model, point, std::move(candidates), replacement).select_feeders();
 }
 
 }  // namespace ras

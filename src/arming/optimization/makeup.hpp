@@ -3,6 +3,7 @@
 // The choice of feeders for a make-up or a manual shed, on the measured grid.
 
 #include "arming/estimation/operating_point.hpp"
+#include "arming/optimization/relief_bound.hpp"
 #include "arming/settings.hpp"
 
 namespace ras {
@@ -33,6 +34,9 @@ struct MakeupTarget {
   double min_relief = 0;
   /// Relief starts only above a rating, and once started it continues to a margin below.
   bool has_relief_started = false;
+  /// Bounds the load beyond missing_mw. The contingencies are those of the episode.
+  ReliefBound relief_bound;
+  std::vector<ContingencyId> contingencies;
 };
 
 struct MakeupSelection {

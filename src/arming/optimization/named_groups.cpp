@@ -9,6 +9,7 @@
 
 #include "arming/analysis/entry_physics.hpp"
 #include "arming/optimization/balance_constraint.hpp"
+#include "arming/optimization/relief_bound.hpp"
 #include "arming/optimization/relief_program.hpp"
 #include "arming/parallel_for.hpp"
 #include "arming/reporting/explain.hpp"
@@ -75,10 +76,11 @@ class GroupStudy {
                                 assess_entry(model_, details_, members_, entry).deficit_mw == 0)) {
       return {};
     }
-    ReliefProblem problem{.flows_mw = physics_.solve_after_shed(entry).branch_flow_mw,
-                          .min_net_mw = physics_.get_deficit_mw() - entry_mw,
-                          .max_net_mw = compute_max_shed_mw() - entry_mw,
-                          .min_relief = settings_.min_relief_percent / 100};
+    ReliefProblem problem{
+        .flows_mw = physics_.solve_after_shed(entry).branch_flow_mw,
+        .min_net_mw = physics_.get_deficit_mw() - entry_mw,
+        .max_net_mw = std::min(compute_max_shed_mw() - entry_mw, compute_max_added_mw(entry)),
+        .min_relief = settings_.min_relief_percent / 100};
     const std::vector<FeederId> candidates = list_candidates(entry);
     for (const FeederId feeder : candidates) {
       problem.actions.push_back({model_.feeders[feeder].bus, 1,
@@ -142,6 +144,14 @@ class GroupStudy {
     }
     return std::min(cap_mw, physics_.get_deficit_mw() + details_.balance_headroom_mw +
                                 details_.safe_surplus_mw);
+  }
+
+  /// The deficit that entry leaves, and the relief that the ReliefBound allows for its overload.
+  double compute_max_added_mw(std::span<const FeederId> entry) const {
+    const std::vector<BranchOverload> overloads = list_overloads(entry);
+    const ReliefBound bound(settings_, make_operating_point(model_, details_).feeder_mw);
+    return std::max(0.0, physics_.get_deficit_mw() - get_total_mw(details_, entry)) +
+           bound.compute_max_mw(members_, overloads.empty() ? 0 : overloads.front().overload_mw);
   }
 
   std::vector<FeederId> list_candidates(std::span<const FeederId> entry) const {

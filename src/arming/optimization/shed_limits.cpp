@@ -37,6 +37,7 @@ ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot
                             std::span<const LoadCut> cuts) {
   ShedLimits limits{compute_quiet_surplus_mw(model, snapshot)};
   limits.max_miscounted_mw = balance.compute_max_unreserved_mw() / 2;
+  limits.relief_bound = {settings, balance.get_main_island().feeder_mw};
   const FrequencyModel& frequency = model.frequency;
   const double damping_share =
       frequency.load_damping_pu * get_max_rise_hz(frequency) / frequency.nominal_hz;

@@ -2,6 +2,7 @@
 
 #include "arming/analysis/load_cuts.hpp"
 #include "arming/optimization/balance_constraint.hpp"
+#include "arming/optimization/relief_bound.hpp"
 
 namespace ras {
 
@@ -25,6 +26,7 @@ struct ShedLimits {
   std::vector<double> exports_mw;
   /// The most of a pair's relief that may count towards a later loss of supply.
   double max_miscounted_mw = 0;
+  ReliefBound relief_bound;
 
   /// Leaves reserved_mw of the surplus unused.
   double compute_max_shed_mw(const ContingencySet& contingencies, double reserved_mw = 0) const;

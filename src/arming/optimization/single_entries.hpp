@@ -19,6 +19,8 @@ struct SingleEntry {
   bool is_secure = false;
   /// Whether it should be a reserve and is not, so that a later loss of supply can shed too little.
   bool lacks_reserves = false;
+  /// The relief that the entry would have without the ReliefBound, if that leaves it insecure.
+  double blocked_relief_mw = 0;
 };
 
 struct SingleGoal {

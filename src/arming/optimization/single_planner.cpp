@@ -79,9 +79,34 @@ void SinglePlanner::plan_single(ContingencyId id) {
   if (rule.state != ContingencyState::out_of_service) {
     const double own_loss = order.round_up_to_units(balance_.get_uncapped_loss_mw(id));
     goals_[id].deficit_mw = order.unit_mw * (own_loss - common.balance_headroom);
-    single = compute_single_entry(table_.get_outages(), order, id, base_plan_, goals_[id]);
+    single = compute_bounded_entry(id);
   }
   store_single(id, std::move(rule), std::move(single));
+}
+
+double SinglePlanner::compute_relief_bound_mw(ContingencyId id) const {
+  const OutageModel& outages = table_.get_outages();
+  return limits_.relief_bound.compute_max_mw(
+      {&id, 1}, Outage(outages, {id}, false).compute_max_overload_mw(outages.make_zero_vector()));
+}
+
+// The unbounded entry comes first, so that the engineer sees what allowing it would arm.
+SingleEntry SinglePlanner::compute_bounded_entry(ContingencyId id) const {
+  const auto compute_entry = [&](const SingleGoal& goal) {
+    return compute_single_entry(table_.get_outages(), table_.get_order(), id, base_plan_, goal);
+  };
+  SingleEntry unbounded = compute_entry(goals_[id]);
+  if (unbounded.relief_mw <= limits_.relief_bound.get_min_mw()) {
+    return unbounded;
+  }
+  SingleGoal goal = goals_[id];
+  goal.max_relief_mw = compute_relief_bound_mw(id);
+  if (unbounded.relief_mw <= goal.max_relief_mw) {
+    return unbounded;
+  }
+  SingleEntry bounded = compute_entry(goal);
+  bounded.blocked_relief_mw = bounded.is_secure ? 0 : unbounded.relief_mw;
+  return bounded;
 }
 
 void SinglePlanner::store_single(ContingencyId id, ContingencyRule rule, SingleEntry single) {
@@ -130,7 +155,9 @@ void SinglePlanner::extend_insecure_singles() {
     if (!single.is_secure &&
         table_.get_common().contingencies[id].state != ContingencyState::out_of_service) {
       originals.emplace(id, single);
-      extend_single(id, goals_[id].max_shed_mw - order.compute_load_mw(single.shed.members));
+      extend_single(id,
+                    std::min(goals_[id].max_shed_mw - order.compute_load_mw(single.shed.members),
+                             compute_relief_bound_mw(id) - single.relief_mw));
       total_added_mw += get_added_mw(id);
     }
   }

@@ -22,6 +22,8 @@ class SinglePlanner {
 
  private:
   void plan_single(ContingencyId id);
+  double compute_relief_bound_mw(ContingencyId id) const;
+  SingleEntry compute_bounded_entry(ContingencyId id) const;
   /// Computes the rule's credits.
   void store_single(ContingencyId id, ContingencyRule rule, SingleEntry single);
   void extend_insecure_singles();

@@ -222,6 +222,10 @@ void report_shortfalls(const GridModel& model, const ComputeOptions& options,
              (entry.get_insecurity() == Insecurity::shortfall
                   ? ""
                   : fmt::format(" for {}", entry.get_insecurity_name())) +
+             (entry.blocked_relief_mw > 0
+                  ? fmt::format(" (allows_large_relief would arm {:.0f} MW)",
+                                entry.blocked_relief_mw)
+                  : "") +
              (has_advice
                   ? " [" + describe_advice(model, entry.overloads, entry.generator_changes) + "]"
                   : "");

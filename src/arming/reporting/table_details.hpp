@@ -77,6 +77,8 @@ struct ContingencyDetails {
   std::vector<GeneratorChange> generator_changes;
   /// It may be none with a shortfall, as in the tables of release 0.1; read get_insecurity.
   Insecurity insecurity = Insecurity::none;
+  /// The relief that allows_large_relief would arm for an insecure entry; otherwise 0.
+  float blocked_relief_mw = 0;
 
   Insecurity get_insecurity() const {
     return shortfall_mw > 0 && insecurity != Insecurity::split ? Insecurity::shortfall : insecurity;
@@ -88,7 +90,7 @@ struct ContingencyDetails {
 
   bool operator==(const ContingencyDetails&) const = default;
   RAS_FIELDS(flow_mw, required_mw, armed_mw, shortfall_mw, feeder_count, overloads,
-             generator_changes, insecurity)
+             generator_changes, insecurity, blocked_relief_mw)
 };
 
 /// A named group is verified if its entry is secure, and alarmed otherwise.

@@ -28,6 +28,7 @@ void to_json(Json& json, const ContingencyDetails& entry) {
           {"armed_mw", entry.armed_mw},
           {"shortfall_mw", entry.shortfall_mw},
           {"insecurity", entry.get_insecurity_name()},
+          {"blocked_relief_mw", entry.blocked_relief_mw},
           {"feeder_count", entry.feeder_count},
           {"overloads", entry.overloads},
           {"generator_changes", entry.generator_changes}};

@@ -60,6 +60,7 @@ ContingencyDetails describe_contingency(const GridModel& model, const FlowSoluti
         float(std::max(0.0, deficit_mw - headroom_mw) + std::max(0.0, overload_mw));
     details.insecurity = details.overloads.empty() ? Insecurity::frequency : Insecurity::margin;
     details.required_mw = details.armed_mw + details.shortfall_mw;
+    details.blocked_relief_mw = float(single.blocked_relief_mw);
   }
   return details;
 }

@@ -34,6 +34,7 @@ Json convert_entry_amounts(const ContingencyDetails& details) {
   return {{"required_mw", round_mw(details.required_mw)},
           {"armed_mw", round_mw(details.armed_mw)},
           {"shortfall_mw", round_mw(details.shortfall_mw)},
+          {"blocked_relief_mw", round_mw(details.blocked_relief_mw)},
           {"insecurity", details.get_insecurity_name()},
           {"feeder_count", details.feeder_count}};
 }

@@ -16,22 +16,30 @@ constexpr double min_deferred_change = 0.1;
 constexpr double relief_margin = 0.1;
 constexpr std::size_t max_verified_count = 3;
 
+/// Those of the carried events, and then those of the episode's own.
+std::vector<ContingencyId> list_episode_contingencies(std::span<const EventPointer> episode) {
+  std::vector<ContingencyId> contingencies;
+  for (const CarriedEvent& carried : episode.front()->carried_events) {
+    contingencies.push_back(carried.id.contingency);
+  }
+  for (const EventPointer& event : episode) {
+    contingencies.push_back(event->record.id.contingency);
+  }
+  return contingencies;
+}
+
 /// The flows that the episode's table gives with its whole entry shed, withheld relief included.
 std::vector<double> compute_planned_flows(const GridModel& model, const Shortfall& shortfall) {
   const std::vector<EventPointer>& episode = shortfall.demand.episode;
   const PrefixEntry& entry = episode.back()->entry;
   std::vector<FeederId> feeders = unite_feeders(entry.feeders, entry.withheld_feeders);
-  std::vector<ContingencyId> contingencies;
   for (const CarriedEvent& carried : episode.front()->carried_events) {
-    contingencies.push_back(carried.id.contingency);
     feeders = unite_feeders(feeders, carried.feeders);
   }
-  for (const EventPointer& event : episode) {
-    contingencies.push_back(event->record.id.contingency);
-  }
-  std::vector<double> flows_mw = EntryPhysics(model, *shortfall.details, contingencies)
-                                     .solve_after_shed(feeders)
-                                     .branch_flow_mw;
+  std::vector<double> flows_mw =
+      EntryPhysics(model, *shortfall.details, list_episode_contingencies(episode))
+          .solve_after_shed(feeders)
+          .branch_flow_mw;
   // An entry that no table has verified can leave an overload that more load would relieve.
   if (!is_verified(shortfall)) {
     const std::vector<double> base_mw =
@@ -111,7 +119,9 @@ class MakeupPlan {
          .max_mw = missing_mw + shortfall.uncommanded_mw + max_excess_mw,
          .has_lost_supply = demand.has_lost_supply(model_),
          .min_relief = settings.min_relief_percent / 100,
-         .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty()});
+         .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty(),
+         .relief_bound = {settings, point_.feeder_mw},
+         .contingencies = list_episode_contingencies(demand.episode)});
     // The entry's own MW were in its table's budget.
     const double entry_mw =
         missing_mw + relief_mw > 0 && (is_short(shortfall) || shortfall.reclosed_mw > 0)

@@ -23,8 +23,7 @@ void ControllerProcess::start_program(DiskContent disk) {
                       .model = world_.shared_model,
                       .initial_settings = world_.initial_settings,
                       .provisioned_default = world_.provisioned_default,
-                      .sign_fragments = [](std::span<TableFragment>) {},
-                      .is_pickup_dispatched = world_.scenario.is_pickup_dispatched},
+                      .sign_fragments = [](std::span<TableFragment>) {}},
       disk_, clocks.monotonic, clocks.wall);
 }
 

@@ -5,6 +5,7 @@
 #include <numbers>
 #include <numeric>
 #include <random>
+#include <utility>
 
 #include "base/time_units.hpp"
 
@@ -17,6 +18,9 @@ constexpr Duration restoration_overlap = 500ms;
 /// A feeder that closes above this frequency is no planned restoration, so dispatch does not
 /// follow.
 constexpr double max_restoration_pu = 1.01;
+/// Dispatch takes up a restored load this long after its close. The frequency dips by a few mHz,
+/// as it must: a controller treats a meter that a close leaves exactly constant as frozen.
+constexpr Duration dispatch_lag = 5ms;
 constexpr Duration frequency_step = 20ms;
 /// The share of a feeder's drift that is common to its zone.
 constexpr double zone_drift_share = 0.6;
@@ -132,6 +136,10 @@ void GridSimulation::discard_solutions() {
 }
 
 void GridSimulation::advance_to(TimePoint now) {
+  if (now > now_ && pickup_energy_mw_s_ != 0) {
+    frequency_.drop_hz +=
+        std::exchange(pickup_energy_mw_s_, 0) / get_response().inertia_mw_s_per_hz;
+  }
   // With no disturbance the state is exactly nominal and stays so.
   const bool is_at_rest = deficit_mw_ == 0 && frequency_.drop_hz == 0;
   while (now_ < now) {
@@ -200,10 +208,12 @@ bool GridSimulation::set_feeder_closed(FeederId feeder, bool is_closed) {
                    get_frequency_hz() > max_restoration_pu * model_->frequency.nominal_hz) &&
                       is_feeder_dispatched_[feeder]
                 : now_ >= restored_at_ + restoration_overlap;
+  const double load_mw =
+      power_flow_.get_island(model_->feeders[feeder].bus) == 0 ? demand_mw_[feeder] : 0;
   if (is_disturbance || (is_closed && !is_pickup_dispatched_)) {
-    const double load_mw =
-        power_flow_.get_island(model_->feeders[feeder].bus) == 0 ? demand_mw_[feeder] : 0;
     deficit_mw_ += is_closed ? load_mw : -load_mw;
+  } else if (is_closed) {
+    pickup_energy_mw_s_ += load_mw * to_seconds(dispatch_lag);
   }
   if (!is_disturbance && is_feeder_dispatched_[feeder] != is_closed) {
     is_feeder_dispatched_[feeder] = is_closed;

@@ -113,6 +113,8 @@ class GridSimulation {
   FrequencyState frequency_;
   /// The deficit that automatic generation control has not yet replaced.
   double deficit_mw_ = 0;
+  /// What the closes since the last advance_to draw from the rotating masses.
+  double pickup_energy_mw_s_ = 0;
   FrequencyExtremes extremes_;
   mutable std::optional<FlowSolution> flows_;
   mutable std::optional<FrequencyResponse> response_;

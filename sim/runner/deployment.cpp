@@ -117,8 +117,7 @@ Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
 DeploymentPlan Deployment::make_deployment_plan() const {
   const auto unicast_rate = scenario_.find_unicast_rate_mbit_s();
   const auto substation_points = list_substation_points(grid_);
-  DeploymentPlan deployment{.timing = scenario_.timing,
-                            .is_pickup_dispatched = scenario_.is_pickup_dispatched};
+  DeploymentPlan deployment{.timing = scenario_.timing};
   for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
     const NodeId node = get_plan().get_node(number);
     deployment.nodes.push_back({node, get_plan().make_wan_config(node, !unicast_rate)});

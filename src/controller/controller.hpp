@@ -50,10 +50,6 @@ struct ControllerSetup {
   bool is_multicast = true;
   /// Null until `rasctl model provision` has written the files.
   std::shared_ptr<const DeployedModel> deployed_model;
-  /// Whether the supply takes up restored load as it closes, so that the frequency does not move.
-  /// A restoration then needs one table instead of minutes. Only the test bed's grid does
-  /// that; see journal/bug-restoration-trips-stages.md.
-  bool is_pickup_dispatched = false;
   /// Whether initial_settings and provisioned_default can differ at a later start. The first
   /// version is then followed by a snapshot, which stores them.
   bool may_provisioning_change = false;

@@ -48,7 +48,6 @@ void ControllerCluster::start_controller(std::uint32_t index, Duration clock_err
                         .provisioned_default = provisioned_default,
                         .sign_fragments = [](std::span<TableFragment> /*fragments*/) {},
                         .retention = retention,
-                        .is_pickup_dispatched = is_pickup_dispatched,
                         .has_first_model_changed = second_model != nullptr};
   Node& node = nodes.at(index);
   node.record = {};

@@ -114,7 +114,6 @@ class ControllerCluster : public testing::Test {
   bool do_detectors_acknowledge = false;
   std::size_t snapshot_threshold_entries = 10'000;
   RetentionLimits retention;
-  bool is_pickup_dispatched = true;
   TablePointer provisioned_default = get_test_default_table();
   /// If set, the controllers start with it, as after a second provisioning.
   std::shared_ptr<const GridModel> second_model;

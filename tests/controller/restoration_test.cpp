@@ -72,11 +72,6 @@ class Restorations : public ShedFixture {
     return feeders;
   }
 
-  void enable_steps() {
-    is_pickup_dispatched = false;
-    restart_controllers_after(0s);
-  }
-
   void report_frequency(float frequency_hz) {
     edit_sample = [frequency_hz](PointSample& sample) {
       sample.value = sample.point.kind == PointKind::frequency ? frequency_hz : sample.value;
@@ -85,7 +80,6 @@ class Restorations : public ShedFixture {
 
   /// Returns the feeders of a restoration for whose first step the frequency is too low.
   std::vector<FeederId> start_waiting_restoration() {
-    enable_steps();
     const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{100, 0}).feeders;
     execute_orders_for(9s);
     report_frequency(49);
@@ -102,19 +96,6 @@ class Restorations : public ShedFixture {
     return Truly([this](FeederId feeder) { return !grid.is_feeder_closed(feeder); });
   }
 };
-
-/// The parameter is is_pickup_dispatched.
-class RestorationModes : public Restorations, public WithParamInterface<bool> {
- protected:
-  RestorationModes() {
-    is_pickup_dispatched = GetParam();
-    for (std::uint32_t index = 0; index < controller_count; ++index) {
-      start_controller(index);
-    }
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(Pickup, RestorationModes, Bool());
 
 TEST_F(Restorations, EarlierEventThatIsLearnedLaterEndsTheRestoration) {
   const std::vector<FeederId> listed = shed_manually();
@@ -494,7 +475,7 @@ TEST_F(Restorations, OpeningThatItsSubstationDoubtsIsNotOrdered) {
   EXPECT_THAT(feeder, is_open());
 }
 
-TEST_P(RestorationModes, TablesStopCountingTheLoadOfBreakersThatDoNotClose) {
+TEST_F(Restorations, TablesStopCountingTheLoadOfBreakersThatDoNotClose) {
   const std::vector<FeederId> feeders = shed_manually();
   jammed_feeders = {feeders.begin(), feeders.end()};
   restore_feeders(10s);
@@ -515,7 +496,7 @@ TEST_P(RestorationModes, TablesStopCountingTheLoadOfBreakersThatDoNotClose) {
   EXPECT_EQ(restore_feeders().state, CommandState::completed);
 }
 
-TEST_P(RestorationModes, FollowerWithoutALeaderClosesNoFeederThatMayBeInhibited) {
+TEST_F(Restorations, FollowerWithoutALeaderClosesNoFeederThatMayBeInhibited) {
   const std::vector<FeederId> feeders = shed_manually();
   execute(get_leader(), RestoreFeeders{});
   run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
@@ -563,7 +544,7 @@ TEST_F(Restorations, LocalOpeningFromAnOutdatedJournalErasesNoLaterTrip) {
   EXPECT_THAT(restore_feeders().operated_feeders, Contains(feeder));
 }
 
-TEST_P(RestorationModes, ManualShedWithdrawsARecloseThatATableHasListed) {
+TEST_F(Restorations, ManualShedWithdrawsARecloseThatATableHasListed) {
   const std::vector<FeederId> feeders = shed_manually();
   ContingencyId line = 0;
   while (model.contingencies.at(line).kind != ContingencyKind::line ||
@@ -580,7 +561,7 @@ TEST_P(RestorationModes, ManualShedWithdrawsARecloseThatATableHasListed) {
   EXPECT_THAT(feeders, Each(is_open()));
 }
 
-TEST_P(RestorationModes, FeedersThatMayHaveStayedOpenKeepTheirShareOfTheZoneCap) {
+TEST_F(Restorations, FeedersThatMayHaveStayedOpenKeepTheirShareOfTheZoneCap) {
   constexpr double cap_mw = 70;
   const ContingencyId contingency = find_large_contingency();
   change_settings([](Settings& settings) { settings.zone_caps_mw[0] = cap_mw; });
@@ -638,7 +619,7 @@ TEST_F(Restorations, FeederWhosePositionIsFromBeforeAnOutageHasNotFailed) {
 }
 
 // No controller has seen a step of it, as after a restart.
-TEST_P(RestorationModes, ManualShedHoldsTheRemainderOfASteppedRestoration) {
+TEST_F(Restorations, ManualShedHoldsTheRemainderOfASteppedRestoration) {
   const FeederId feeder = shed_manually().front();
   silent_substations = {get_substation(feeder).index};
   run_for(2s);
@@ -646,11 +627,10 @@ TEST_P(RestorationModes, ManualShedHoldsTheRemainderOfASteppedRestoration) {
   ASSERT_EQ(execute(get_leader(), ShedManually{10, 0}).status, CommandStatus::committed);
   silent_substations.clear();
   execute_orders_for(10s);
-  EXPECT_EQ(grid.is_feeder_closed(feeder), is_pickup_dispatched);
+  EXPECT_FALSE(grid.is_feeder_closed(feeder));
 }
 
 TEST_F(Restorations, FollowerThatHasJustLostItsLeaderClosesNoInhibitedFeeder) {
-  enable_steps();
   const std::vector<FeederId> feeders = shed_manually();
   execute(get_leader(), RestoreFeeders{});
   run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
@@ -662,7 +642,7 @@ TEST_F(Restorations, FollowerThatHasJustLostItsLeaderClosesNoInhibitedFeeder) {
   EXPECT_THAT(feeders, Each(is_open()));
 }
 
-TEST_P(RestorationModes, FollowerRepeatsACloseOrderThatHasHadNoEffect) {
+TEST_F(Restorations, FollowerRepeatsACloseOrderThatHasHadNoEffect) {
   shed_manually();
   execute(get_leader(), RestoreFeeders{});
   run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
@@ -672,7 +652,6 @@ TEST_P(RestorationModes, FollowerRepeatsACloseOrderThatHasHadNoEffect) {
 }
 
 TEST_F(Restorations, StepThatOverloadsABranchIsHeldAlthoughTheWholeWouldRelieveIt) {
-  enable_steps();
   grid.trip_element(model.contingencies.size() - 1);
   std::size_t branch = 0;
   auto effects_mw = measure_flow_effects_mw(branch);
@@ -710,7 +689,6 @@ TEST_F(Restorations, StepThatOverloadsABranchIsHeldAlthoughTheWholeWouldRelieveI
 }
 
 TEST_F(Restorations, TableReducesItsHeadroomWhileClosedLoadStillLowersTheFrequency) {
-  enable_steps();
   const auto get_headroom_mw = [&] {
     return decode_stored_details(*get_history().find_newest_table()).balance_headroom_mw;
   };
@@ -733,7 +711,6 @@ TEST_F(Restorations, TableReducesItsHeadroomWhileClosedLoadStillLowersTheFrequen
 }
 
 TEST_F(Restorations, StepWaitsAfterALossThatEndsNoRestoration) {
-  enable_steps();
   for (const bool is_reported : {true, false}) {
     const std::vector<FeederId> feeders = shed_manually();
     ASSERT_THAT(execute(get_leader(), RestoreFeeders{}).feeders, Not(IsEmpty()));
@@ -792,7 +769,6 @@ TEST_F(Restorations, StepsOutlastABriefSilenceOfTheirSubstations) {
 }
 
 TEST_F(Restorations, FeederThatClosesLateStaysAvailable) {
-  enable_steps();
   const FeederId feeder = shed_manually().front();
   execute(get_leader(), RestoreFeeders{});
   run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
@@ -807,7 +783,6 @@ class RestartDuringSteps : public Restorations {
   /// Restarts all controllers after the first step. Returns the load that is closed 10 s later, as
   /// a multiple of that step. The frequency alternates between 49.8 Hz and noise_hz above that.
   double measure_closed_step_count(float noise_hz) {
-    enable_steps();
     const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{200, 0}).feeders;
     execute_orders_for(9s);
     edit_sample = [this, noise_hz](PointSample& sample) {
@@ -851,7 +826,6 @@ class ColdLoad : public Restorations {
         sample.value /= cold_load_factor;
       }
     };
-    enable_steps();
     EXPECT_THAT(execute(get_leader(), ShedManually{150, 0}).feeders, Not(IsEmpty()));
     execute_orders_for(3s);
     edit_sample = [](PointSample& /*sample*/) {};
@@ -876,7 +850,6 @@ TEST_F(ColdLoad, ColdLoadPickupTripsNoStage) {
 }
 
 TEST_F(Restorations, FrozenFrequencyMetersDoNotHideEarlierSteps) {
-  enable_steps();
   const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{100, 0}).feeders;
   execute_orders_for(9s);
   report_frequency(49.3F);

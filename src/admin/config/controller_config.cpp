@@ -23,7 +23,7 @@ ControllerConfig load_controller_config(const std::filesystem::path& path) {
                      api.endpoints.size(), node.layout.controller_count);
   }
   return {std::move(node), directory / file_names::grid, directory / file_names::initial_settings,
-          std::move(api), file.is_pickup_dispatched};
+          std::move(api)};
 }
 
 }  // namespace ras

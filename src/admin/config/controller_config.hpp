@@ -30,7 +30,6 @@ struct ControllerConfig {
   /// The settings file that applies until an operator commits a change.
   std::filesystem::path initial_settings_path;
   ApiConfig api;
-  bool is_pickup_dispatched = false;
 };
 
 /// Reads a controller's node.toml, and the files that load_node_config reads. Throws InputError.

@@ -33,11 +33,9 @@ std::string format_feeder(const FeederConfig& feeder) {
 void parse_role_keys(const TomlValue& root, NodeFile& file) {
   switch (file.node.role) {
     case Role::controller:
+      // dispatched_pickup has no effect. The previous release's test bed wrote it.
       root.check_keys(
           {"format", "node", "listen", "data_directory", "api_endpoints", "dispatched_pickup"});
-      if (const auto value = root.find("dispatched_pickup")) {
-        file.is_pickup_dispatched = value->as_bool();
-      }
       for (const TomlValue& endpoint : root.get("api_endpoints").as_array()) {
         file.api_endpoints.push_back(parse_api_endpoint(endpoint));
       }
@@ -106,7 +104,6 @@ std::string format_node_file(const NodeFile& file) {
       text += fmt::format("  \"{}:{}\",\n", endpoint.host, endpoint.port);
     }
     text += "]\n";
-    text += file.is_pickup_dispatched ? "dispatched_pickup = true\n" : "";
   } else if (file.node.role == Role::substation) {
     text += fmt::format("zone = {}\n", file.zone);
     for (const FeederConfig& feeder : file.feeders) {

@@ -18,8 +18,6 @@ struct NodeFile {
   std::vector<ApiEndpoint> api_endpoints;
   /// Detectors and substations; see ProvisionedModel.
   std::uint32_t equipment_digest = 0;
-  /// Controllers; see ControllerSetup.
-  bool is_pickup_dispatched = false;
 };
 
 /// Resolves data_directory against the directory of the file. Throws InputError.

@@ -105,7 +105,6 @@ class EditKeeper {
     files.node.data_directory =
         TomlFile(directory / file_names::node).get_root().get("data_directory").as_string();
     files.node.api_endpoints = existing.api_endpoints;
-    files.node.is_pickup_dispatched = existing.is_pickup_dispatched;
     const ModelEquipment& base = find_base_model(node, existing.equipment_digest);
     keep_feeder_settings(base, existing, files.node);
     if (files.station_lan) {

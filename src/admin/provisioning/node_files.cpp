@@ -53,7 +53,6 @@ std::vector<NodeFiles> list_node_files(const GridModel& grid, const DeploymentPl
   for (const NodePlan& node : plan.nodes) {
     NodeFiles files{{node.node, node.wan.listen, node.data_directory, 0, {}, plan.api_endpoints},
                     complete_wan_config(grid, node)};
-    files.node.is_pickup_dispatched = plan.is_pickup_dispatched;
     if (node.node.role == Role::substation) {
       files.node.zone = grid.substations[node.node.index].zone;
       files.node.feeders = feeders[node.node.index];

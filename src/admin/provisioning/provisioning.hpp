@@ -26,7 +26,6 @@ struct DeploymentPlan {
   /// Random if absent. The hosts of a test bed set it, so that each derives the same keys.
   std::optional<SecretKey> master_secret;
   timing::Settings timing;
-  bool is_pickup_dispatched = false;
 };
 
 /// The initial engineer account, which has random secrets.

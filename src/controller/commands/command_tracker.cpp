@@ -213,8 +213,7 @@ CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
   // Feeders close once the tables from before the latest loss are out of use.
   const std::optional<TimePoint> deferred_at = restorations_.find_deferral_time(command.decided_at);
   // A controller that has just started does not know yet whether steps remain.
-  const TimePoint started_at =
-      restorations_.is_stepped() ? context_.clock.get_start_time() : TimePoint{};
+  const TimePoint started_at = context_.clock.get_start_time();
   const bool is_overdue =
       command.outcome.state != CommandState::in_progress ||
       now >= std::max(command.decided_at + timing::table_life,

@@ -12,10 +12,6 @@ namespace {
 constexpr std::size_t max_orders_per_tick = 48;
 constexpr std::size_t max_feeders_per_order = 64;
 constexpr Duration trip_follower_delay = 600ms;
-/// A substation holds a close order until its table activates. By this long before, the push has
-/// ended, and there is time for three rounds.
-constexpr Duration close_order_lead = 850ms;
-constexpr Duration close_follower_delay = 450ms;
 /// A step must have closed by the next snapshot, even if the leader cannot reach its substation.
 constexpr Duration step_follower_delay = 150ms;
 /// A close order that is delayed or replayed beyond this time is void.
@@ -108,14 +104,9 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
     }
     // A step uses the headroom that the previous table grants to a loss. So it waits until every
     // substation has heard any event on that table.
-    const TimePoint due_at =
-        table->image.header.activation_time +
-        (restorations_.is_stepped() ? timing::arrival_bound : -close_order_lead);
+    const TimePoint due_at = table->image.header.activation_time + timing::arrival_bound;
     is_expedited_ = is_expedited_ || (now < due_at && due_at < now + ticks::slow);
-    return now >= due_at &&
-           has_started(due_at,
-                       restorations_.is_stepped() ? step_follower_delay : close_follower_delay,
-                       now);
+    return now >= due_at && has_started(due_at, step_follower_delay, now);
   };
   // This runs on every tick until a table is due, and listing the feeders takes milliseconds.
   const History& history = context_.get_history();

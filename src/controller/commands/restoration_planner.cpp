@@ -111,8 +111,7 @@ bool RestorationPlanner::is_held_by_manual_shed(TimePoint issued_at,
   // A restart loses deferrals_. A restoration of one step has closed within two periods.
   const TimePoint first_step_end = issued_at + 2 * timing::table_period;
   const TimePoint since = is_limited || snapshot_time > first_step_end ? issued_at : first_step_end;
-  return (is_limited || is_stepped()) &&
-         has_manual_shed_since(context_.get_history(), since, get_end_time(issued_at));
+  return has_manual_shed_since(context_.get_history(), since, get_end_time(issued_at));
 }
 
 bool RestorationPlanner::has_unarmed_loss_since(const TableId& table) const {
@@ -253,9 +252,7 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
   std::erase_if(unconfirmed_, [&](const auto& entry) {
     return entry.second.snapshot_time > now + timing::table_period;
   });
-  if (is_stepped()) {
-    limit_to_pickup_step(planned_step, snapshot);
-  }
+  limit_to_pickup_step(planned_step, snapshot);
   const auto keys = std::views::keys(unconfirmed_);
   const std::vector<FeederId> unconfirmed(keys.begin(), keys.end());
   estimator_.apply_reclose(unite_feeders(snapshot.reclosing_feeders, unconfirmed), snapshot);
@@ -265,7 +262,7 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
   }
   for (const FeederId feeder : unconfirmed) {
     snapshot.feeders[feeder].is_sheddable &=
-        is_stepped() && std::ranges::binary_search(snapshot.reclosing_feeders, feeder);
+        std::ranges::binary_search(snapshot.reclosing_feeders, feeder);
   }
   for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
     PointState& state = snapshot.feeders[feeder];
@@ -285,7 +282,7 @@ std::vector<RestorationPlanner::Reclose> RestorationPlanner::list_armed_recloses
   const History& history = context_.get_history();
   for (const TablePointer& table : {history.find_active_table(now), history.find_newest_table()}) {
     if (!table || table->image.id.snapshot_time <= registry_.get_latest_loss_time(now) ||
-        (is_stepped() && has_unarmed_loss_since(table->image.id))) {
+        has_unarmed_loss_since(table->image.id)) {
       continue;
     }
     std::map<TimePoint, std::vector<FeederId>> feeders_by_restoration;

@@ -33,21 +33,17 @@ class RestorationPlanner {
   };
 
   RestorationPlanner(const ControllerContext& context, const EventRegistry& registry,
-                     const FieldMonitor& field_monitor, DetailsCache& details_cache,
-                     bool is_pickup_dispatched)
+                     const FieldMonitor& field_monitor, DetailsCache& details_cache)
       : context_(context),
         registry_(registry),
         field_monitor_(field_monitor),
         details_cache_(details_cache),
-        estimator_(context.model),
-        is_pickup_dispatched_(is_pickup_dispatched) {}
+        estimator_(context.model) {}
 
   /// The grid that the next table must secure: the measured one, after the pending restorations.
   /// To review a computed table, planned_step is its reclosing feeders, and no step exceeds them.
   GridSnapshot take_planned_snapshot(TimePoint now,
                                      const std::vector<FeederId>* planned_step = nullptr);
-  /// Whether restorations close in steps; see load_pickup.hpp.
-  bool is_stepped() const { return !is_pickup_dispatched_; }
   /// When a table last left a part of the restoration for a later step.
   std::optional<TimePoint> find_deferral_time(TimePoint issued_at) const;
   /// When the restoration stops trying. One that closes in steps lasts while it makes progress.
@@ -89,7 +85,6 @@ class RestorationPlanner {
   const FieldMonitor& field_monitor_;
   DetailsCache& details_cache_;
   RecloseEstimator estimator_;
-  bool is_pickup_dispatched_;
   /// Whether the latest snapshot was found to have no lost element.
   bool is_grid_intact_ = false;
   /// By the time of a restoration's decision.

@@ -63,7 +63,6 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
           std::filesystem::exists(deployed_path)
               ? std::make_shared<const DeployedModel>(load_deployed_model(deployed_path))
               : nullptr,
-      .is_pickup_dispatched = config.is_pickup_dispatched,
       .may_provisioning_change = true};
   setup.has_first_model_changed = bind_data_to_first_model(config, *model);
   return setup;

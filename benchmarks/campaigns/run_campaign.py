@@ -95,12 +95,17 @@ def describe_run(result: Table) -> str:
     text = f"exit status {result['exit_status']}"
     if "promises" not in result:
         return f"{text}, no audit"
+    outcome = result["outcome"]
+    text += f", {outcome['insecure_episodes']} of {outcome['episodes']} episodes insecure"
     text += f", armed after {result['armed_after_s']:.1f} s, {result['detections']} events"
     text += f", {result['telemetry_received_per_s']:.0f} telemetry/s"
     return text + "".join(f", max {name} {result[name]['max']}" for name in LATENCIES)
 
 
-def print_totals(results: list[Table]) -> None:
+def print_totals(results: list[Table], directories: list[Path]) -> None:
+    """directories are those of the runs that reached their audit."""
+    if directories:
+        subprocess.run([BIN_DIRECTORY / "ras-sim", "outcome", *directories], check=True)
     checked: Counter[str] = Counter()
     violated: Counter[str] = Counter()
     excepted: defaultdict[str, Counter[str]] = defaultdict(Counter)
@@ -114,13 +119,18 @@ def print_totals(results: list[Table]) -> None:
         for reason, count in excepted[name].items():
             print(f"    {count} excused: {reason}")
     failed_count = sum(result["exit_status"] != 0 for result in results)
-    print(f"{len(results) - failed_count} of {len(results)} runs passed")
+    insecure_count = sum(
+        result["exit_status"] == 0 and result["verdict"] == "insecure" for result in results
+    )
+    passed_count = len(results) - failed_count - insecure_count
+    print(f"{passed_count} runs passed, {insecure_count} were INSECURE, and {failed_count} failed")
     for unit, key in (("event", "detections"), ("episode", "episodes")):
         count = sum(result.get(key, 0) for result in results)
         if failed_count == 0 and count > 0:
             # The exact one-sided binomial bound for no failure in `count` independent trials.
             bound = 1 - (1 - CONFIDENCE) ** (1 / count)
-            print(f"{count} {unit}s: under {bound:.2%} fail, at {CONFIDENCE:.0%} confidence")
+            text = f"under {bound:.2%} violate a promise, at {CONFIDENCE:.0%} confidence"
+            print(f"{count} {unit}s: {text}")
         else:
             print(f"{count} {unit}s")
 
@@ -128,6 +138,7 @@ def print_totals(results: list[Table]) -> None:
 def main() -> int:
     arguments = parse_arguments()
     results = []
+    audited_directories = []
     scenarios = list(make_scenarios(arguments).items())
     for name, scenario in scenarios[arguments.shard_index :: arguments.shard_count]:
         if arguments.only_seed and scenario["seed"] not in arguments.only_seed:
@@ -138,7 +149,9 @@ def main() -> int:
         else:
             results.append(run_scenario(scenario, directory))
         print(f"{name}: {describe_run(results[-1])}", flush=True)
-    print_totals(results)
+        if "outcome" in results[-1]:
+            audited_directories.append(directory)
+    print_totals(results, audited_directories)
     return int(not results or any(result["exit_status"] != 0 for result in results))
 
 

@@ -143,9 +143,11 @@ def run_case(case: Case, arguments: argparse.Namespace) -> bool:
         status = subprocess.call([BIN_DIRECTORY / program, *options], stdout=output, stderr=output)
     result: Table = {"status": status}
     if (directory / "run/summary.json").exists():
+        outcome = json.loads((directory / "run/summary.json").read_text())["outcome"]
+        result["insecure"] = outcome["insecure_episodes"] + outcome["excursions"]
         result |= measure_run(directory / "run")
     is_passed = has_passed(case, result)
-    verdict = "passed" if is_passed else "FAILED"
+    verdict = "FAILED" if not is_passed else "INSECURE" if result["insecure"] else "passed"
     print(f"{case.get_name()} {verdict} {json.dumps(result)}\n", end="", flush=True)
     return is_passed
 
@@ -156,6 +158,9 @@ def main() -> int:
     cases = [case for case in cases if not arguments.spacing or case.spacing_s in arguments.spacing]
     with ThreadPoolExecutor(arguments.jobs) as pool:
         results = list(pool.map(lambda case: run_case(case, arguments), cases))
+    directories = [arguments.output_directory / case.get_name() / "run" for case in cases]
+    if audited := [path for path in directories if (path / "summary.json").exists()]:
+        subprocess.run([BIN_DIRECTORY / "ras-sim", "outcome", *audited], check=True)
     return 0 if all(results) else 1
 
 

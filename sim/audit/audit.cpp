@@ -35,30 +35,6 @@ void check_completeness(const Audit& audit) {
   }
 }
 
-void check_expectations(const Audit& audit) {
-  std::size_t largest_count = 0;
-  std::size_t default_count = 0;
-  for (const std::vector<const Command*>& trips : audit.run.trips) {
-    largest_count = std::max<std::size_t>(largest_count,
-                                          std::ranges::count(trips, true, &Command::has_operated));
-    default_count += std::ranges::count_if(
-        trips, [](const Command* trip) { return trip->has_operated && trip->cause == "default"; });
-  }
-  const nlohmann::json limits = audit.run.description.value("expect", nlohmann::json::object());
-  for (const auto& [key, count] :
-       {std::pair{"min_events", static_cast<std::size_t>(std::ranges::count(audit.run.losses, false,
-                                                                            &Loss::is_unloaded))},
-        {"min_largest_event_trips", largest_count},
-        {"max_default_trips", default_count}}) {
-    if (const auto limit = read_optional<std::size_t>(limits, key)) {
-      audit.findings.check(
-          "expect limit",
-          std::string_view(key).starts_with("min") ? count >= *limit : count <= *limit,
-          "{} is {}, but the run had {}", key, *limit, count);
-    }
-  }
-}
-
 }  // namespace
 
 RunRecords read_run_records(const std::filesystem::path& directory) {
@@ -90,6 +66,7 @@ void Audit::count_miss(const Loss& loss, NodeId node, Duration deadline,
 
 Findings check_promises(const RunRecords& run) {
   Findings findings;
+  findings.physical_outcome = run.physical_outcome;
   const std::vector<ExpectedShed> sheds = compute_expected_sheds(run);
   for (const auto check :
        {check_versions, check_trip_deadlines, check_reports, check_commands, check_shed_totals,
@@ -108,11 +85,13 @@ AuditResult audit_run(const std::filesystem::path& directory) {
   const audit::Findings findings = audit::check_promises(run);
   const nlohmann::ordered_json summary = audit::make_summary(run, findings);
   write_file_durably(directory / "summary.json", as_byte_view(summary.dump(1) + "\n"));
-  write_file_durably(directory / "summary.txt", as_byte_view(audit::format_summary(
-                                                    summary, audit::Findings::max_message_count)));
-  return {.has_passed = findings.violation_count == 0,
-          .is_explained_by_stalls = findings.stalled_count == findings.violation_count,
-          .text = audit::format_summary(summary, max_printed_violation_count)};
+  write_file_durably(directory / "summary.txt",
+                     as_byte_view(audit::format_summary(summary, run.physical_outcome,
+                                                        audit::Findings::max_message_count)));
+  return {
+      .has_passed = findings.violation_count == 0,
+      .is_explained_by_stalls = findings.stalled_count == findings.violation_count,
+      .text = audit::format_summary(summary, run.physical_outcome, max_printed_violation_count)};
 }
 
 }  // namespace ras::sim

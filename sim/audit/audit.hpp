@@ -2,26 +2,25 @@
 
 // Checks the records of a run against the promises. See docs/testing.md.
 
-#include <cstdint>
 #include <filesystem>
-#include <optional>
+#include <map>
 #include <string>
+#include <vector>
 
 namespace ras::sim {
 
-/// The scenario's [expect] table.
-struct Expectations {
-  std::optional<std::uint64_t> min_events;
-  std::optional<std::uint64_t> min_largest_event_trips;
-  std::optional<std::uint64_t> max_default_trips;
-};
+/// The limits of the scenario's [expect] table, by key.
+using Expectations = std::map<std::string, double>;
+
+/// A key that ends in "_mw" limits a power, and any other a count.
+std::vector<std::string> list_expectation_keys();
 
 struct AuditResult {
+  /// Whether no promise or expectation was violated. The grid can still have been insecure.
   bool has_passed = false;
-
   /// Whether every violation is a missed deadline of a node whose processor was taken.
   bool is_explained_by_stalls = false;
-  /// For a terminal: the figures, each promise, and each violation.
+  /// For a terminal: the physical outcome, the figures, each promise, and each violation.
   std::string text;
 };
 

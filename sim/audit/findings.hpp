@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "sim/audit/physical_outcome.hpp"
 
 namespace ras::sim::audit {
 
@@ -64,6 +65,7 @@ struct LossFigures {
 struct Findings {
   static constexpr std::size_t max_message_count = 2000;
 
+  PhysicalOutcome physical_outcome;
   /// A rule's name starts with its promise, as in "P2 trip deadline".
   std::map<std::string_view, RuleCounts> rules;
   /// "RULE: MESSAGE", for the first max_message_count violations of each rule.

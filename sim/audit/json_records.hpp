@@ -11,6 +11,10 @@ namespace ras::sim {
 
 using RecordHandler = std::function<void(const nlohmann::json&)>;
 
+/// Calls the handler for each record of a kind: a file's name without ".jsonl", "run" for run.json,
+/// "tables" for the files in tables/, or "defaults" for the replaced local defaults among them.
+using RecordSource = std::function<void(const std::string& kind, const RecordHandler&)>;
+
 // Both throw InputError, naming the file and line, if the file is missing or is not JSON, or if
 // the handler fails on a member.
 

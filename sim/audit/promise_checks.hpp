@@ -55,6 +55,9 @@ void check_outcomes(const Audit& audit);
 /// P9, and the part of P8 that forbids a reclose without a cause.
 void check_overfrequency(const Audit& audit);
 
+/// The limits of the scenario.
+void check_expectations(const Audit& audit);
+
 /// The alarms that must precede a loss.
 void check_warnings(const Audit& audit);
 /// An overload that no table had foreseen must be alarmed once it has occurred.

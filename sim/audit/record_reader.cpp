@@ -43,6 +43,7 @@ class RecordReader {
     read_kind("frequency", &RecordReader::add_sample);
     read_kind("alarms", &RecordReader::add_alarm);
     read_kind("stalls", &RecordReader::add_stall);
+    run_.physical_outcome = read_physical_outcome(run_.grid.frequency, source);
     return std::move(run_);
   }
 

@@ -201,6 +201,7 @@ struct RunRecords {
   /// The trip commands, other than functional tests, that name each loss, by its index.
   std::vector<std::vector<const Command*>> trips;
   std::vector<Outcome> outcomes;
+  PhysicalOutcome physical_outcome;
   /// The losses of physics.jsonl that no relay recorded.
   std::vector<std::string> undetected_event_ids;
   std::map<TimePoint, GridSample> samples;
@@ -261,10 +262,6 @@ struct RunRecords {
   /// The extremes of the samples in the interval, and of the last one before it.
   Outcome find_extremes(Interval interval) const;
 };
-
-/// Calls the handler for each record of a kind: a file's name without ".jsonl", "run" for run.json,
-/// "tables" for the files in tables/, or "defaults" for the replaced local defaults among them.
-using RecordSource = std::function<void(const std::string& kind, const RecordHandler&)>;
 
 /// Adds the commits and the tables to a run that has its grid and its faults.
 void read_tables(const RecordSource& source, RunRecords& run);

@@ -143,6 +143,8 @@ Json make_summary(const RunRecords& run, const Findings& findings) {
   const std::size_t violation_count = findings.violation_count;
   Json summary = {
       {"format_version", 1},
+      {"outcome", convert_outcome(run.physical_outcome)},
+      {"verdict", choose_verdict(run.physical_outcome, violation_count > 0)},
       {"passed", violation_count == 0},
       {"has_only_timing_violations", violation_count > 0 && violation_count == findings.late_count},
       {"stalled_violation_count", findings.stalled_count}};
@@ -180,11 +182,13 @@ Json make_summary(const RunRecords& run, const Findings& findings) {
   return summary;
 }
 
-std::string format_summary(const Json& summary, std::size_t max_violation_count) {
-  std::string text =
-      fmt::format("{} events, {} processes, {} telemetry datagrams/s at the slowest controller\n\n",
-                  summary.at("events").size(), format_number(summary.at("process_count"), 0),
-                  format_number(summary.at("telemetry_received_per_s"), 0));
+std::string format_summary(const Json& summary, const PhysicalOutcome& outcome,
+                           std::size_t max_violation_count) {
+  std::string text = format_outcome(outcome);
+  text += fmt::format(
+      "\n{} events, {} processes, {} telemetry datagrams/s at the slowest controller\n\n",
+      summary.at("events").size(), format_number(summary.at("process_count"), 0),
+      format_number(summary.at("telemetry_received_per_s"), 0));
   text +=
       fmt::format("{:<18}{:>8}{:>8}{:>8}{:>8}{:>8}\n", "", "count", "p50", "p99", "p999", "max");
   for (const char* name : distribution_names) {
@@ -196,7 +200,7 @@ std::string format_summary(const Json& summary, std::size_t max_violation_count)
   }
   return fmt::format("{}\n{}\n{}{}\n", text, format_promises(summary),
                      format_violations(summary, max_violation_count),
-                     summary.at("passed") == true ? "PASSED" : "FAILED");
+                     format_verdict(outcome, summary.at("passed") == false));
 }
 
 }  // namespace ras::sim::audit

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/errors.hpp"
+#include "sim/audit/physical_outcome.hpp"
 #include "sim/cli/demo_scenario.hpp"
 #include "sim/emulator/emulator.hpp"
 #include "sim/equipment/equipment.hpp"
@@ -22,6 +23,8 @@ struct Arguments {
   std::string scenario;
   std::string output_directory = "ras-sim-output";
   std::optional<std::uint64_t> seed;
+  std::vector<std::filesystem::path> run_directories;
+  bool prints_json = false;
   std::string action;
   std::vector<std::string> assignments;
   std::string config_file;
@@ -115,7 +118,23 @@ class CommandLine {
     return static_cast<int>(choose_exit_status(audit, load));
   }
 
+  int print_total_outcome() const {
+    audit::PhysicalOutcome total;
+    for (const std::filesystem::path& directory : arguments_.run_directories) {
+      total.add_outcome(audit::read_physical_outcome(directory));
+    }
+    fmt::print("{}", arguments_.prints_json ? audit::convert_outcome(total).dump(1) + "\n"
+                                            : audit::format_outcome(total));
+    return 0;
+  }
+
   void add_record_commands() {
+    auto* const outcome =
+        add_command("outcome", "Total the physical outcome of finished runs, of any release",
+                    [this] { return print_total_outcome(); });
+    outcome->add_option("directories", arguments_.run_directories, "The runs' output directories")
+        ->required();
+    outcome->add_flag("--json", arguments_.prints_json, "Print the member `outcome` of a summary");
     add_command("audit", "Audit the records of a finished run again",
                 [this] { return audit_records(); })
         ->add_option("directory", arguments_.output_directory, "The run's output directory")

@@ -44,7 +44,7 @@ class Summary {
   void add_result(std::uint64_t seed, const SimulatedRun& result) {
     const std::lock_guard lock(mutex_);
     ++seed_count_;
-    episode_count_ += result.records.at("physics").size();
+    outcome_.add_outcome(result.findings.physical_outcome);
     event_count_ += result.records.at("detections").size();
     virtual_time_ += result.virtual_time;
     for (const auto& [rule, counts] : result.findings.rules) {
@@ -56,13 +56,17 @@ class Summary {
       for (const std::string& violation : result.findings.violations) {
         if (++printed_counts[violation.substr(0, violation.find(':'))] <=
             max_printed_violation_count) {
-          fmt::print("seed {}: {}\n", seed, violation);
+          violations_.emplace(seed, violation);
         }
       }
     }
   }
 
   void print_totals(Duration elapsed) const {
+    fmt::print("{}\n", audit::format_outcome(outcome_));
+    for (const auto& [seed, violation] : violations_) {
+      fmt::print("seed {}: {}\n", seed, violation);
+    }
     fmt::print("{:<24}{:>12}{:>10}{:>13}\n", "rule", "checked", "violated", "failed runs");
     for (const auto& [rule, counts] : rules_) {
       fmt::print("{:<24}{:>12}{:>10}{:>13}\n", rule, counts.checked, counts.violated,
@@ -72,17 +76,16 @@ class Summary {
       }
     }
     fmt::print("{} seeds, {} episodes, {} events, {:.0f} s of virtual time\n", seed_count_,
-               episode_count_, event_count_, to_seconds(virtual_time_));
+               outcome_.episode_count, event_count_, to_seconds(virtual_time_));
     fmt::print("{:.1f} s elapsed, {:.1f} s of CPU time\n", to_seconds(elapsed),
                static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
-    if (has_passed()) {
-      fmt::print("No violation.\n");
-    } else {
+    if (!has_passed()) {
       fmt::print(
           "{} seeds failed. Replay one with the same --mix and --seeds 1 --first-seed SEED "
           "--verbose.\n",
           failed_seed_count_);
     }
+    fmt::print("{}\n", audit::format_verdict(outcome_, !has_passed()));
   }
 
   bool has_passed() const { return failed_seed_count_ == 0; }
@@ -91,7 +94,9 @@ class Summary {
   std::mutex mutex_;
   std::map<std::string_view, audit::RuleCounts> rules_;
   std::map<std::string_view, std::uint64_t> failed_run_counts_;
-  std::uint64_t episode_count_ = 0;
+  audit::PhysicalOutcome outcome_;
+  /// By seed.
+  std::multimap<std::uint64_t, std::string> violations_;
   std::uint64_t event_count_ = 0;
   Duration virtual_time_{};
   std::uint64_t seed_count_ = 0;

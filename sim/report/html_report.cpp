@@ -70,6 +70,32 @@ std::string render_table(std::string_view title, const Row& header, const std::v
   return rows.empty() ? "" : markup + "</table>\n";
 }
 
+std::string render_outcome(const json& outcome) {
+  const auto format_count = [&](const std::string& key) {
+    return highlight(format_member(outcome, key.c_str()), outcome.at(key) != 0);
+  };
+  std::vector<Row> limits;
+  for (const auto& [title, kind, extreme, unit] :
+       {std::array{"under the first stage", "underfrequency", "min_frequency_hz", " Hz"},
+        {"over the upper limit", "overfrequency", "max_frequency_hz", " Hz"},
+        {"overloaded", "overloaded", "max_loading_percent", "%"}}) {
+    limits.push_back(
+        {title, format_count(fmt::format("{}_episodes", kind)),
+         format_count(fmt::format("{}_excursions", kind)),
+         outcome.at(extreme).is_null() ? "" : format_member(outcome, extreme, 2) + unit});
+  }
+  std::vector<Row> causes{{"all", format_member(outcome, "shed_mw")}};
+  const json& shed_mw = outcome.at("shed_mw_by_cause");
+  for (const auto& [cause, load_mw] : shed_mw.items()) {
+    causes.push_back({escape_html(cause), format_member(shed_mw, cause.c_str())});
+  }
+  return render_table(
+             fmt::format("Physical outcome, with nothing excused: {} of {} episodes insecure",
+                         format_count("insecure_episodes"), format_member(outcome, "episodes")),
+             {"", "episodes", "excursions", "extreme"}, limits) +
+         render_table("Load shed", {"cause", "MW"}, causes);
+}
+
 std::string render_promises(const json& summary) {
   std::vector<Row> promises;
   std::vector<Row> violations;
@@ -220,18 +246,19 @@ std::filesystem::path write_html_report(const std::filesystem::path& directory) 
                  [&](const json& run) { start = read_time(run, "start_time_us"); });
   json summary;
   read_json_file(directory / "summary.json", [&](const json& content) { summary = content; });
-  const bool has_passed = summary.at("passed");
+  const std::string verdict = format_member(summary, "verdict");
   const std::string scenario = format_member(summary, "scenario");
   std::string page = fmt::format(
       R"(<!DOCTYPE html><html lang="en"><meta charset="utf-8">)"
       R"(<meta name="viewport" content="width=device-width"><title>{0}</title><style>{1}</style>)"
       "<h1>{0}: {2}</h1><p>Seed {3}, {4} events, {5} processes, {6} telemetry datagrams/s at the "
       "slowest controller.</p>\n",
-      scenario, style_sheet, highlight(has_passed ? "passed" : "failed", !has_passed),
+      scenario, style_sheet, highlight(verdict, verdict != "passed"),
       format_member(summary, "seed"), summary.at("events").size(),
       format_member(summary, "process_count"),
       format_member(summary, "telemetry_received_per_s", 0));
-  page += render_promises(summary) + render_latencies(summary);
+  page +=
+      render_outcome(summary.at("outcome")) + render_promises(summary) + render_latencies(summary);
   page +=
       R"(<h2>Plots</h2><div class="charts">)" +
       render_histogram(summary.at("trip_latency_histogram"), "Trips by latency", 100) +

@@ -32,19 +32,6 @@ json describe_timing(const timing::Settings& settings) {
   return limits;
 }
 
-json describe_expectations(const Expectations& expectations) {
-  json limits = json::object();
-  for (const auto& [key, limit] :
-       {std::pair{"min_events", expectations.min_events},
-        {"min_largest_event_trips", expectations.min_largest_event_trips},
-        {"max_default_trips", expectations.max_default_trips}}) {
-    if (limit) {
-      limits[key] = *limit;
-    }
-  }
-  return limits;
-}
-
 json describe_traffic(const ClassStatistics& traffic) {
   return {{"received", traffic.received_count},
           {"delivered", traffic.delivered_count},
@@ -72,7 +59,7 @@ json describe_run(const Scenario& scenario, const LoadReport& load) {
           {"controllers", scenario.controller_count},
           {"network", describe_network(scenario.network)},
           {"timing", describe_timing(scenario.timing)},
-          {"expect", describe_expectations(scenario.expectations)},
+          {"expect", scenario.expectations},
           {"telemetry_received_per_s", load.telemetry_received_per_s},
           {"test_bed_faults", faults},
           {"emulator",

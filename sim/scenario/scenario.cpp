@@ -68,13 +68,16 @@ void parse_system_table(const TomlValue& table, Scenario& scenario) {
 }
 
 Expectations parse_expect_table(const TomlValue& table) {
-  table.check_keys({"min_events", "min_largest_event_trips", "max_default_trips"});
-  const auto find_limit = [&](std::string_view key) -> std::optional<std::uint64_t> {
-    const auto value = table.find(key);
-    return value ? std::optional(value->as_integer<std::uint64_t>()) : std::nullopt;
-  };
-  return {find_limit("min_events"), find_limit("min_largest_event_trips"),
-          find_limit("max_default_trips")};
+  const std::vector<std::string> keys = list_expectation_keys();
+  table.check_keys({keys.begin(), keys.end()});
+  Expectations limits;
+  for (const std::string& key : keys) {
+    if (const auto value = table.find(key)) {
+      limits[key] = key.ends_with("_mw") ? value->as_number(0, 1e9)
+                                         : static_cast<double>(value->as_integer<std::uint64_t>());
+    }
+  }
+  return limits;
 }
 
 /// Checks what a step requires of the steps before and after it.

@@ -231,11 +231,20 @@ TEST_F(CommandOutcomes, TripAndRestorationRaiseNoTelemetryAlarm) {
       }
     }
   };
+  // Units stay at their minimum output for several steps, and only noise shows that a meter works.
+  edit_sample = [this](PointSample& sample) {
+    if (sample.point.kind == PointKind::generator && get_now().time_since_epoch() % 500ms < 250ms) {
+      sample.value *= 1.0005F;
+    }
+  };
   shed_for(find_large_contingency());
   watch_alarms_for(3s);
   grid.restore_element(event.id.contingency);
   start_command(RestoreFeeders{});
-  watch_alarms_for(7s);
+  for (int elapsed_s = 0; elapsed_s < 120 && get_outcome().state == CommandState::in_progress;
+       ++elapsed_s) {
+    watch_alarms_for(1s);
+  }
   EXPECT_EQ(get_outcome().state, CommandState::completed);
 }
 

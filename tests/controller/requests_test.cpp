@@ -1,5 +1,6 @@
 #include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/controller/small_entry.hpp"
 
 namespace ras {
 namespace {
@@ -26,7 +27,7 @@ class Requests : public ControllerCluster {
   }
 
   void shed_and_wait_for_cover() {
-    open_targets(trip_contingency(find_large_contingency()));
+    open_targets(trip_contingency(find_one_step_contingency(model, get_history())));
     run_for(200ms);
     EXPECT_EQ(execute(get_follower(), RestoreFeeders{}).status, CommandStatus::refused);
     run_until([&] { return !get_view(get_leader())->status.is_episode_open; });
@@ -93,7 +94,7 @@ TEST_F(Requests, RestorationIsRepeatedUntilEachBreakerShowsClosed) {
   grid.restore_element(get_history().events.back()->record.id.contingency);
   run_for(2 * timing::table_period);
   EXPECT_EQ(execute(get_follower(), RestoreFeeders{}).feeders, targets);
-  run_for(2s);
+  run_for(2 * timing::table_period);
   EXPECT_THAT(get_ordered_feeders(BreakerAction::close), ElementsAreArray(targets));
   for (const FeederId feeder : std::span(targets).subspan(1)) {
     grid.set_feeder_closed(feeder, true);
@@ -125,7 +126,7 @@ TEST_F(Requests, RestorationOfOneZoneEndsAtTheNextEvent) {
   run_for(2 * timing::table_period);
   const ZoneId zone = model.get_feeder_zone(targets.front());
   execute(0, RestoreFeeders{zone});
-  run_for(2s);
+  run_for(2 * timing::table_period);
   EXPECT_THAT(
       get_ordered_feeders(BreakerAction::close),
       AllOf(Not(IsEmpty()),

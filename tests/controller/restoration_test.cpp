@@ -3,6 +3,7 @@
 #include "controller/commands/reclose_check.hpp"
 #include "grid/measurement_points.hpp"
 #include "tests/controller/shed_fixture.hpp"
+#include "tests/controller/small_entry.hpp"
 #include "tests/support/known_bugs.hpp"
 
 namespace ras {
@@ -137,7 +138,7 @@ TEST_F(Restorations, RequestForAnEarlierShedRevisionIsRefused) {
 }
 
 TEST_F(Restorations, TargetThatItsSubstationReportsAsLocallyOpenedIsNeitherStoredNorClosed) {
-  const ContingencyId contingency = find_large_contingency();
+  const ContingencyId contingency = find_one_step_contingency(model, get_history());
   const FeederId feeder = list_targets(contingency).front();
   open_feeder(feeder);
   shed_for(contingency);
@@ -151,7 +152,7 @@ TEST_F(Restorations, TargetThatItsSubstationReportsAsLocallyOpenedIsNeitherStore
 }
 
 TEST_F(Restorations, TargetThatIsFirstSeenOpenLongAfterItsEventStaysOpenAndIsReported) {
-  const ContingencyId contingency = find_large_contingency();
+  const ContingencyId contingency = find_one_step_contingency(model, get_history());
   const FeederId feeder = list_targets(contingency).front();
   silent_substations = {get_substation(feeder).index};
   shed_for(contingency);
@@ -232,13 +233,13 @@ TEST_F(Restorations, ShedForALineStaysOpenUntilTheLineReturns) {
   EXPECT_EQ(get_outcome().state, CommandState::completed);
 }
 
-TEST_F(Restorations, InhibitWithdrawsACloseOrderThatIsHeld) {
+TEST_F(Restorations, InhibitWithdrawsARecloseThatATableHasListed) {
   const std::vector<FeederId> feeders = shed_manually();
   execute(get_leader(), RestoreFeeders{});
-  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
   change_settings([&](Settings& settings) { settings.inhibited_feeders = feeders; });
-  run_for(300ms);
-  EXPECT_THAT(nodes[get_leader()].record.get_messages<BreakerOrder>().back().feeders, IsEmpty());
+  execute_orders_for(6s);
+  EXPECT_THAT(feeders, Each(is_open()));
 }
 
 TEST_F(Restorations, LaterRestorationDoesNotCompleteACancelledOne) {
@@ -826,6 +827,7 @@ class ColdLoad : public Restorations {
         sample.value /= cold_load_factor;
       }
     };
+    restart_controllers_after(0s);
     EXPECT_THAT(execute(get_leader(), ShedManually{150, 0}).feeders, Not(IsEmpty()));
     execute_orders_for(3s);
     edit_sample = [](PointSample& /*sample*/) {};

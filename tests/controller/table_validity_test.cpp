@@ -3,6 +3,7 @@
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/controller/small_entry.hpp"
 
 namespace ras {
 namespace {
@@ -26,21 +27,29 @@ class TableValidity : public ControllerCluster {
     return decode_stored_table(*get_history().find_active_table(get_now()));
   }
 
-  /// Sheds for the largest contingency, and runs until a table covers it.
-  ContingencyId shed_largest() {
-    const ContingencyId contingency = find_large_contingency();
+  /// Sheds for the contingency, and runs until a table covers it.
+  ContingencyId shed_and_cover(ContingencyId contingency) {
     open_targets(trip_contingency(contingency));
     run_for(200ms);
     run_until([&] { return !get_view(get_leader())->status.is_episode_open; });
     return contingency;
   }
 
-  /// The same, and then runs until a table has the element in service again.
+  ContingencyId shed_largest() { return shed_and_cover(find_large_contingency()); }
+  ContingencyId shed_one_step() {
+    return shed_and_cover(find_one_step_contingency(model, get_history()));
+  }
+
+  /// Sheds what one step restores, and runs until a table has the element in service again.
   ContingencyId shed_and_return_element() {
-    const ContingencyId contingency = shed_largest();
+    const ContingencyId contingency = shed_one_step();
     grid.restore_element(contingency);
     run_for(2 * timing::table_period);
     return contingency;
+  }
+
+  void run_until_reclose_is_listed() {
+    run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
   }
 
   void close_feeders(std::span<const FeederId> feeders) {
@@ -61,17 +70,16 @@ class TableValidity : public ControllerCluster {
 };
 
 TEST_F(TableValidity, CloseOrdersNameATableThatArmsTheRestoredGrid) {
-  const ContingencyId contingency = shed_largest();
+  const ContingencyId contingency = shed_one_step();
   grid.restore_element(contingency);
   grid.step_load(5);
   execute(0, RestoreFeeders{});
   run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
   const TablePointer next = get_history().find_newest_table();
-  EXPECT_GT(next->image.header.activation_time, get_now());
+  EXPECT_GE(get_now(), next->image.header.activation_time + timing::arrival_bound);
   EXPECT_THAT(nodes[get_leader()].record.get_messages<BreakerOrder>(),
               Each(Field(&BreakerOrder::table, next->image.id)));
 
-  run_for(next->image.header.activation_time - get_now());
   close_feeders(targets);
   const ComputedTable active = get_active_table();
   EXPECT_EQ(active.details.reclosing_feeders, targets);
@@ -87,7 +95,7 @@ TEST_F(TableValidity, CloseOrdersNameATableThatArmsTheRestoredGrid) {
 
 TEST_F(TableValidity, EarlyRestorationFollowsTheFirstCoveringTable) {
   run_until_lead(1900ms);
-  const ContingencyId contingency = find_large_contingency();
+  const ContingencyId contingency = find_one_step_contingency(model, get_history());
   open_targets(trip_contingency(contingency));
   run_for(1100ms);
   grid.restore_element(contingency);
@@ -108,10 +116,10 @@ TEST_F(TableValidity, RestorationWaitsUntilASilentDetectorsTableHasExpired) {
 }
 
 TEST_F(TableValidity, FeedersThatFailedToCloseAreAlarmedAndNoLongerArmed) {
-  const ContingencyId contingency = shed_largest();
-  grid.restore_element(contingency);
+  const ContingencyId contingency = shed_and_return_element();
   execute(0, RestoreFeeders{});
-  run_for(5s);
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  run_for(3s);
   EXPECT_TRUE(is_outdated());
   EXPECT_THAT(get_test_entry(get_active_table().table, contingency),
               AllOf(Not(IsEmpty()), Each(Not(AnyOfArray(targets)))));
@@ -147,6 +155,7 @@ TEST_F(TableValidity, RecloseOfATableThatCommitsLateIsInTheNextOne) {
     node.is_disk_full = false;
   }
   run_until_lead(0ms);
+  run_for(timing::arrival_bound + 100ms);
   ASSERT_THAT(get_ordered_feeders(BreakerAction::close), Contains(targets.front()));
   EXPECT_GT(get_active_table().details.feeder_kw[targets.front()], 0);
 }
@@ -156,10 +165,10 @@ TEST_F(TableValidity, PositionFromBeforeARecloseIsNotBelievedAfterAnEvent) {
   const FeederId unseen = targets.front();
   const SubstationId substation = get_substation(unseen).index;
   execute(0, RestoreFeeders{});
-  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  run_until_reclose_is_listed();
   run_until_lead(10ms);
   silent_substations = {substation};
-  run_for(30ms);
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
   close_feeders(targets);
   trip_contingency(find_large_contingency(model.contingencies.size() - 2));
   ASSERT_THAT(targets, Not(Contains(unseen)));
@@ -179,8 +188,10 @@ TEST_F(TableValidity, SilentSubstationIsRestoredOnceItIsHeard) {
   run_for(4s);
   EXPECT_THAT(get_ordered_feeders(BreakerAction::close),
               AllOf(Not(IsEmpty()), Not(Contains(targets.front()))));
+  const std::set<FeederId> ordered = get_ordered_feeders(BreakerAction::close);
+  close_feeders(std::vector(ordered.begin(), ordered.end()));
   silent_substations = {};
-  run_for(3s);
+  run_for(2 * timing::table_period);
   EXPECT_THAT(get_ordered_feeders(BreakerAction::close), Contains(targets.front()));
 }
 
@@ -217,7 +228,7 @@ TEST_F(TableValidity, LossJustAfterTheSnapshotIsNotInTheTable) {
   EXPECT_GT(details.feeder_kw[targets.front()], 0);
 }
 
-TEST_F(TableValidity, DisarmedEventsDoNotDelayARestoration) {
+TEST_F(TableValidity, DisarmedEventsDoNotEndARestoration) {
   const ContingencyId other = (shed_and_return_element() + 1) % model.contingencies.size();
   execute(0, RestoreFeeders{});
   for (std::uint32_t sequence = 1; sequence <= 3; ++sequence, run_for(1200ms)) {
@@ -227,6 +238,8 @@ TEST_F(TableValidity, DisarmedEventsDoNotDelayARestoration) {
                             .is_disarmed = true};
     send_to_controllers(get_detector(event.id), EventNotice{event});
   }
+  // A step needs a table from after the last of them.
+  run_for(2 * timing::table_period);
   EXPECT_THAT(get_ordered_feeders(BreakerAction::close), ElementsAreArray(targets));
 }
 
@@ -254,10 +267,11 @@ TEST_F(TableValidity, LoadStepIsAlarmedUntilATableHasIt) {
 TEST_F(TableValidity, AlarmPrecedesAReclose) {
   shed_and_return_element();
   execute(0, RestoreFeeders{});
-  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  run_until_reclose_is_listed();
   EXPECT_FALSE(is_outdated());
   run_until_lead(timing::arrival_bound + 5ms);
   EXPECT_TRUE(is_outdated());
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), IsEmpty());
 }
 
 TEST_F(TableValidity, ReturnOfAnElementIsAlarmed) {

@@ -8,7 +8,7 @@ namespace {
 /// The fault keeps every substation from executing a restoration from 5 s to 13 s.
 SimulatedRun simulate_blocked_restoration(std::string_view fault, std::string_view step) {
   return simulate_small_scenario(fmt::format(R"(
-duration_s = 20
+duration_s = 60
 step = [
   {{at_s = 1, action = "trip", contingencies = [0]}},
   {{at_s = 5, {}}},

@@ -199,7 +199,7 @@ seed = 16
 network = {loss_percent = 1, delay_ms = [80, 80]}
 step = [
   {at_s = 7.9932, action = "trip", contingencies = [0, 2, 8, 5], offsets_ms = [0, 20, 26, 32]},
-  {at_s = 11.1584, action = "restore"},
+  {at_s = 13.9, action = "close_by_hand"},
   {at_s = 13.9678, action = "trip", contingencies = [9]},
   {at_s = 16.5808, action = "trip", contingencies = [8]},
 ])"),
@@ -237,7 +237,7 @@ seed = 16
 network = {{delay_ms = [80, 80]}}
 step = [
   {{at_s = 7.9932, action = "trip", contingencies = [0, 2, 8, 5], offsets_ms = [0, 20, 26, 32]}},
-  {{at_s = 11.1584, action = "restore"}},
+  {{at_s = 13.9, action = "close_by_hand"}},
   {{at_s = 13.9678, action = "trip", contingencies = [9]}},
   {}
 ])",

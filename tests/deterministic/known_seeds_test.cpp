@@ -4,6 +4,7 @@
 
 #include "sim/deterministic/scenario_generator.hpp"
 #include "sim/deterministic/simulation.hpp"
+#include "tests/deterministic/small_scenario.hpp"
 #include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
@@ -17,12 +18,73 @@ bool is_shed_bounded(std::uint64_t seed, FaultMix mix,
   return rule.violated == 0;
 }
 
+/// For the steps of a seed that suffice for its violation.
+bool is_shed_bounded(std::string_view scenario) {
+  SimulatedRun run = simulate_small_scenario(scenario);
+  const auto& rule = run.findings.rules["P5 upper bound"];
+  EXPECT_GT(rule.checked, 0);
+  return rule.violated == 0;
+}
+
 TEST(KnownSeed, MakeupForTwoLateReportsUsesTheStoredVersion) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(26013, FaultMix::focused));
+  EXPECT_KNOWN_BUG(is_shed_bounded(R"(
+duration_s = 24
+seed = 26013
+step = [
+  {at_s = 0.106230, action = "set_settings", zone_priorities = "reverse"},
+  {at_s = 3.982966, action = "trip", contingencies = [3], mode = "from_end"},
+  {at_s = 6.375409, action = "restore"},
+  {at_s = 10.254741, action = "pause", nodes = ["zone:0"]},
+  {at_s = 13.101403, action = "pause", nodes = "controllers"},
+  {at_s = 13.971807, action = "slow_disk", nodes = ["leader"], sync_ms = 910},
+  {at_s = 13.985433, action = "resume", nodes = "controllers"},
+  {at_s = 14.031550, action = "trip", contingencies = [5], mode = "to_end"},
+  {at_s = 14.644648, action = "heal"},
+  {at_s = 15.351325, action = "resume", nodes = ["zone:0"]},
+]
+network = {loss_percent = 0, loss_burst_ms = 10, duplicate_percent = 5, delay_ms = [80, 80]})"));
 }
 
 TEST(KnownSeed, MakeupAfterACrewClosesALinesReliefStaysWithinTheEntry) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(26026, FaultMix::focused));
+  EXPECT_KNOWN_BUG(is_shed_bounded(R"(
+duration_s = 18
+seed = 26026
+step = [
+  {at_s = 0.508611, action = "trip", contingencies = [6], mode = "blocked"},
+  {at_s = 2.408379, action = "pause", nodes = ["zone:0"]},
+  {at_s = 3.608611, action = "close_by_hand"},
+  {at_s = 8.574368, action = "resume", nodes = ["zone:0"]},
+  {at_s = 8.622518, action = "trip", contingencies = [8], mode = "from_end"},
+]
+network = {loss_percent = 1, loss_burst_ms = 0, duplicate_percent = 5, delay_ms = [80, 80]})"));
+}
+
+TEST(KnownSeed, LossesDuringARestorationNeedNoReclose) {
+  SimulatedRun run = simulate_scenario(parse_scenario(R"(
+grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
+system = {telemetry_per_s = 1000}
+network = {loss_burst_ms = 100, duplicate_percent = 5}
+duration_s = 98
+seed = 12
+step = [
+  {at_s = 4.092340, action = "trip", contingencies = [9], mode = "both_ends"},
+  {at_s = 4.503969, action = "trip", contingencies = [0], mode = "to_end"},
+  {at_s = 58.622267, action = "close_by_hand"},
+  {at_s = 59.264941, action = "pause", nodes = ["leader"]},
+  {at_s = 64.505472, action = "trip", contingencies = [0], mode = "blocked"},
+  {at_s = 68.426742, action = "trip", contingencies = [2], mode = "failed_reclose"},
+  {at_s = 68.449558, action = "trip", contingencies = [1], mode = "both_ends"},
+  {at_s = 70.211284, action = "pause", nodes = ["leader"]},
+  {at_s = 71.549558, action = "restore"},
+  {at_s = 75.448040, action = "pause", nodes = ["detector:0", "detector:1", "substation:4"]},
+  {at_s = 76.880978, action = "trip", contingencies = [2], mode = "from_end"},
+  {at_s = 79.980978, action = "restore"},
+  {at_s = 88.105097, action = "resume", nodes = ["detector:0", "detector:1", "substation:4"]},
+  {at_s = 88.214383, action = "trip", contingencies = [0], mode = "to_end"},
+  {at_s = 88.249545, action = "trip", contingencies = [9], mode = "both_ends"},
+  {at_s = 88.302748, action = "trip", contingencies = [4], mode = "from_end"},
+])"));
+  EXPECT_KNOWN_BUG(run.findings.rules["P9 no reclose"].violated == 0);
 }
 
 TEST(KnownSeed, EventsBeforeAndAfterAPartitionStayWithinTheirEntry) {
@@ -30,7 +92,7 @@ TEST(KnownSeed, EventsBeforeAndAfterAPartitionStayWithinTheirEntry) {
 }
 
 TEST(KnownSeed, NoMakeupFollowsAnEntryThatOpenedAndThatACrewClosed) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(151000062, FaultMix::broad));
+  EXPECT_TRUE(is_shed_bounded(151000062, FaultMix::broad));
 }
 
 TEST(KnownSeed, DefaultMakeupAfterACrewsCloseStaysWithinItsBound) {

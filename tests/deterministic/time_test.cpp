@@ -85,16 +85,16 @@ TEST_F(TimeTest, TablesFromTheFutureBlockNoLaterOne) {
 }
 
 TEST_F(TimeTest, FeedersThatWereShedInTheFutureAreRestoredAndArmed) {
-  SimulatedRun run = simulate_scenario(parse_scenario(R"(duration_s = 38
+  SimulatedRun run = simulate_scenario(parse_scenario(R"(duration_s = 118
       grid = { substations = 24, zones = 3, feeders = 120, contingencies = 8 }
       step = [{ at_s = 0.5, action = "skew_clock", nodes = "all", offset_ms = 3600000 },
               { at_s = 1, action = "restart", nodes = "all" },
               { at_s = 7, action = "trip", contingencies = [0] },
               { at_s = 9, action = "restore" },
-              { at_s = 14, action = "skew_clock", nodes = "all", offset_ms = 0 },
-              { at_s = 15, action = "restart", nodes = "all" },
-              { at_s = 23, action = "trip", contingencies = [0] },
-              { at_s = 25, action = "restore" }])"));
+              { at_s = 54, action = "skew_clock", nodes = "all", offset_ms = 0 },
+              { at_s = 55, action = "restart", nodes = "all" },
+              { at_s = 63, action = "trip", contingencies = [0] },
+              { at_s = 65, action = "restore" }])"));
   EXPECT_EQ(run.findings.violations.size(), 0);
   std::vector<std::string> operations;
   for (const json& record : run.records["breakers"]) {

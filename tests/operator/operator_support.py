@@ -130,9 +130,10 @@ class OperatorCluster(LiveCluster):
 
         return wait_until(find_report, 30)
 
-    def restore_grid(self):
-        """Returns once a table from after the restoration is active."""
-        self.run_step("restore")
+    def restore_grid(self, action="close_by_hand"):
+        """Returns once a table from after the restoration is active. With the action "restore" the
+        scheme closes the feeders, in steps that take half a minute for the largest shed."""
+        self.run_step(action)
         wait_until(lambda: self.read_api("/status")["shed_feeder_count"] == 0)
         restored_at_us = self.read_api("/status")["time_us"] + 1_000_000
         wait_until(

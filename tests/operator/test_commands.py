@@ -78,7 +78,7 @@ def test_a_trip_and_its_restoration_raise_no_telemetry_alarm(cluster):
     path = f"/entry?contingencies={contingency}"
     wait_until(lambda: cluster.read_api(path)["out_of_service_contingencies"] == [contingency])
     assert cluster.read_api(path)["load_mw"] == 0
-    cluster.restore_grid()
+    cluster.restore_grid("restore")
     assert cluster.read_api("/actions")["items"][0]["command"]["state"] == "completed"
     lines = (cluster.output_directory / "alarms.jsonl").read_text().split("\n")[:-1]
     names = {

@@ -1,4 +1,6 @@
-# One library for each CMakeLists.txt. A file named main.cpp or *_main.cpp belongs to a program.
+# One library for each CMakeLists.txt.
+include(${CMAKE_CURRENT_LIST_DIR}/unified_sources.cmake)
+
 find_program(RAS_CCACHE ccache)
 if(RAS_CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${RAS_CCACHE})
@@ -6,6 +8,8 @@ endif()
 
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers
                     -ffunction-sections -fdata-sections -fstack-protector-strong)
+# g++ takes the source files that a translation unit includes for headers.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
 add_compile_definitions(MSGPACK_NO_BOOST RAS_VERSION="${PROJECT_VERSION}")
 add_link_options(-Wl,--gc-sections -Wl,--as-needed -Wl,-z,now -Wl,-z,relro)
 include_directories(${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
@@ -29,8 +33,7 @@ endfunction()
 
 # ras_add_library(NAME [DEPENDENCY...])
 function(ras_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-  list(FILTER sources EXCLUDE REGEX "[/_]main\\.cpp$")
+  ras_unify_sources(sources .)
   add_library(${name} STATIC ${sources})
   target_compile_options(${name} PRIVATE ${RAS_WERROR})
   target_link_libraries(${name} PUBLIC ${ARGN})
@@ -38,9 +41,10 @@ endfunction()
 
 # ras_add_sources(NAME SUBDIRECTORY...): adds the files of these subdirectories to the library.
 function(ras_add_sources name)
-  list(TRANSFORM ARGN APPEND /*.cpp OUTPUT_VARIABLE patterns)
-  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
-  target_sources(${name} PRIVATE ${sources})
+  foreach(subdirectory ${ARGN})
+    ras_unify_sources(sources ${subdirectory})
+    target_sources(${name} PRIVATE ${sources})
+  endforeach()
 endfunction()
 
 # ras_add_tool(NAME MAIN_FILE [DEPENDENCY...]): a program that is not installed.
@@ -58,7 +62,7 @@ endfunction()
 
 # ras_add_test(NAME [DEPENDENCY...]): one GoogleTest program from the directory's files.
 function(ras_add_test name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  ras_unify_sources(sources .)
   add_executable(${name} ${sources})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test-bin)
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)

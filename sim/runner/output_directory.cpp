@@ -16,21 +16,21 @@ namespace fs = std::filesystem;
 /// Shows that the subdirectories were made by a run, so that they may be removed.
 constexpr const char* marker_name = ".ras-sim";
 
-constexpr std::array record_names = {"acknowledgements.jsonl",
-                                     "alarms.jsonl",
-                                     "breakers.jsonl",
-                                     "detections.jsonl",
-                                     "drops.jsonl",
-                                     "episodes.jsonl",
-                                     "feeders.jsonl",
-                                     "frequency.jsonl",
-                                     "log.jsonl",
-                                     "paths.jsonl",
-                                     "physics.jsonl",
-                                     "reports.jsonl",
-                                     "stalls.jsonl",
-                                     "steps.jsonl",
-                                     "versions.jsonl"};
+constexpr std::array output_file_names = {"acknowledgements.jsonl",
+                                          "alarms.jsonl",
+                                          "breakers.jsonl",
+                                          "detections.jsonl",
+                                          "drops.jsonl",
+                                          "episodes.jsonl",
+                                          "feeders.jsonl",
+                                          "frequency.jsonl",
+                                          "log.jsonl",
+                                          "paths.jsonl",
+                                          "physics.jsonl",
+                                          "reports.jsonl",
+                                          "stalls.jsonl",
+                                          "steps.jsonl",
+                                          "versions.jsonl"};
 constexpr std::array other_result_names = {"cluster",     "tables",       "cluster.json",
                                            "grid.json",   "report.html",  "run.json",
                                            "summary.txt", "summary.json", "control.socket"};
@@ -50,7 +50,7 @@ OutputDirectory::OutputDirectory(const fs::path& path) {
     write_text_file(path_ / marker_name, "");
     fs::create_directory(get_cluster_path());
     fs::create_directory(get_tables_path());
-    for (const char* name : record_names) {
+    for (const char* name : output_file_names) {
       write_text_file(path_ / name, "");
     }
   } catch (const std::system_error& error) {

@@ -15,7 +15,7 @@ using nlohmann::json;
 constexpr Duration answer_timeout = 45s;
 /// For the confirmations that the field nodes still repeat.
 constexpr Duration completion_timeout = 8s;
-constexpr Duration poll_interval = 200ms;
+constexpr Duration history_poll_interval = 200ms;
 
 std::vector<json> read_own_records(const Cluster& cluster, const char* name) {
   return read_records(cluster.get_deployment().get_output().get_path(), name);
@@ -106,7 +106,7 @@ std::vector<json> wait_for_episodes(Cluster& cluster) {
         break;
       }
     }
-    cluster.wait_until([] { return false; }, poll_interval);
+    cluster.wait_until([] { return false; }, history_poll_interval);
   }
   if (!episodes) {
     cluster.add_failure(

@@ -13,12 +13,12 @@ namespace ras::sim {
 namespace {
 
 constexpr unsigned max_worker_count = 8;
-constexpr std::size_t max_message_size = 2000;
+constexpr std::size_t max_log_tail_size = 2000;
 
 std::string read_last_output(const std::filesystem::path& error_file) {
   std::string text = read_file(error_file);
   text.erase(text.find_last_not_of('\n') + 1);
-  text.erase(0, text.size() - std::min(text.size(), max_message_size));
+  text.erase(0, text.size() - std::min(text.size(), max_log_tail_size));
   return text.empty() ? text : ": " + text;
 }
 

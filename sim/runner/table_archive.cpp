@@ -10,8 +10,8 @@ namespace ras::sim {
 namespace {
 
 constexpr std::size_t max_queued_fetch_count = 4;
-constexpr int max_attempt_count = 5;
-constexpr Duration retry_interval = 100ms;
+constexpr int max_download_count = 5;
+constexpr Duration download_retry_interval = 100ms;
 
 }  // namespace
 
@@ -27,36 +27,37 @@ std::filesystem::path TableArchive::get_path(Version version) const {
 }
 
 std::optional<nlohmann::json> TableArchive::download_table(Version version) const {
-  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+  for (int attempt = 0; attempt < max_download_count; ++attempt) {
     if (const auto body =
             api_.fetch_body(fmt::format("/api/v1/tables/{}?allow_stale=true", version))) {
       write_text_file(get_path(version), *body);
       return nlohmann::json::parse(*body);
     }
-    std::this_thread::sleep_for(retry_interval);
+    std::this_thread::sleep_for(download_retry_interval);
   }
   return std::nullopt;
 }
 
 std::optional<nlohmann::json> TableArchive::fetch_table(Version version,
                                                         TimePoint activation_time) {
-  auto json = download_table(version);
-  if (json) {
+  auto document = download_table(version);
+  if (document) {
     tasks_.post([this, version,
-                 entry = Entry{std::make_shared<FetchedTable>(convert_table_from_json(*json)),
+                 entry = Entry{std::make_shared<FetchedTable>(convert_table_from_json(*document)),
                                activation_time}] {
       tables_[version] = entry;
       first_table_ = first_table_ ? first_table_ : entry.table;
     });
   }
-  return json;
+  return document;
 }
 
 void TableArchive::fetch_pushed_table(const TablePush& push) {
   try {
-    const auto json = fetch_table(push.version, push.activation_time);
-    if (json && json->at("default_digest") != default_digest_ && download_table(default_version)) {
-      default_digest_ = json->at("default_digest");
+    const auto document = fetch_table(push.version, push.activation_time);
+    if (document && document->at("default_digest") != default_digest_ &&
+        download_table(default_version)) {
+      default_digest_ = document->at("default_digest");
       // A change of settings replaces the default, but earlier trips may have used this one.
       std::filesystem::copy_file(get_path(default_version),
                                  directory_ / fmt::format("0.{}.json", push.version));

@@ -194,13 +194,13 @@ Action parse_test_breaker(const TomlValue& table) {
 }
 
 Action parse_corrupt_telemetry(const TomlValue& table) {
-  using Kind = Corruption;
   const auto kind = table.find("kind");
   return action::CorruptTelemetry{
       table.get("percent").as_number(0, 100),
-      kind ? parse_choice<Kind>(
-                 *kind, {{"frozen", Kind::frozen}, {"spike", Kind::spike}, {"nan", Kind::nan}})
-           : Kind::frozen};
+      kind ? parse_choice<Corruption>(*kind, {{"frozen", Corruption::frozen},
+                                              {"spike", Corruption::spike},
+                                              {"nan", Corruption::nan}})
+           : Corruption::frozen};
 }
 
 Action parse_step_load(const TomlValue& table) {

@@ -62,7 +62,7 @@ TEST(AccessLink, AClassThatIsProcessedLateIsNotDropped) {
   EXPECT_TRUE(link.transmit(TrafficClass::telemetry, start, payload_size, rate_mbit_s));
 }
 
-constexpr NodeId detector{Role::detector, 0};
+constexpr NodeId sending_detector{Role::detector, 0};
 constexpr NodeId substation{Role::substation, 0};
 
 NetworkModel make_model(const NetworkSettings& settings, std::uint64_t seed = 1) {
@@ -113,12 +113,12 @@ TEST(NetworkModel, BurstsHaveTheConfiguredShareAndMeanLength) {
 TEST(NetworkModel, PartitionsAddUpByPlaneAndDirection) {
   NetworkModel model = make_model({});
   const Duration plane_b_delay = model.get_delay({1, 3, 1});
-  model.add_partition({{detector}, {substation}, Planes::a});
-  EXPECT_EQ(model.find_lowest_delay(detector, substation), plane_b_delay);
-  model.add_partition({{detector}, {substation}, Planes::b, true});
-  EXPECT_EQ(model.find_lowest_delay(detector, substation), std::nullopt);
-  EXPECT_EQ(model.find_lowest_delay(substation, detector), model.get_delay({3, 1, 1}));
-  EXPECT_TRUE(model.find_lowest_delay(detector, {Role::substation, 1}));
+  model.add_partition({{sending_detector}, {substation}, Planes::a});
+  EXPECT_EQ(model.find_lowest_delay(sending_detector, substation), plane_b_delay);
+  model.add_partition({{sending_detector}, {substation}, Planes::b, true});
+  EXPECT_EQ(model.find_lowest_delay(sending_detector, substation), std::nullopt);
+  EXPECT_EQ(model.find_lowest_delay(substation, sending_detector), model.get_delay({3, 1, 1}));
+  EXPECT_TRUE(model.find_lowest_delay(sending_detector, {Role::substation, 1}));
   model.remove_partitions();
   EXPECT_FALSE(model.is_partitioned({1, 3, 0}));
 }

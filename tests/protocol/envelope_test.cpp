@@ -9,8 +9,8 @@ namespace ras {
 namespace {
 
 constexpr NodeId controller{Role::controller, 1};
-constexpr NodeId detector{Role::detector, 1};
-constexpr NodeId substation{Role::substation, 0};
+constexpr NodeId detector_id{Role::detector, 1};
+constexpr NodeId substation_id{Role::substation, 0};
 constexpr NodeId other_substation{Role::substation, 1};
 
 KeyEpoch make_epoch(std::uint8_t epoch, NodeId node) {
@@ -21,8 +21,8 @@ KeyEpoch make_epoch(std::uint8_t epoch, NodeId node) {
   return {epoch,
           node.role == Role::controller ? master : derive_node_secret(master, node),
           get_public_key(controller),
-          {get_public_key({Role::detector, 0}), get_public_key(detector)},
-          {get_public_key(substation), get_public_key(other_substation)}};
+          {get_public_key({Role::detector, 0}), get_public_key(detector_id)},
+          {get_public_key(substation_id), get_public_key(other_substation)}};
 }
 
 Authenticator make_authenticator(NodeId node, const Bytes& epochs = {1}) {
@@ -70,14 +70,14 @@ TableFragment make_fragment(Authenticator signer) {
   return fragments[3];
 }
 
-const EventNotice notice{{{3, 1}, TimePoint(5s)}};
+const EventNotice test_notice{{{3, 1}, TimePoint(5s)}};
 
 TEST(Envelope, RejectsEveryBitFlipAndTruncation) {
   const std::vector<std::tuple<NodeId, NodeId, Message>> cases = {
-      {detector, substation, notice},
-      {substation, controller, Telemetry{{{}}}},
-      {controller, substation, TimeReply{1s, TimePoint(2s)}},
-      {controller, substation, make_fragment(make_authenticator(controller))}};
+      {detector_id, substation_id, test_notice},
+      {substation_id, controller, Telemetry{{{}}}},
+      {controller, substation_id, TimeReply{1s, TimePoint(2s)}},
+      {controller, substation_id, make_fragment(make_authenticator(controller))}};
   for (const auto& [sender, recipient, message] : cases) {
     Authenticator receiver = make_authenticator(recipient);
     Bytes datagram = seal(make_authenticator(sender), recipient, message);
@@ -99,42 +99,44 @@ TEST(Envelope, RejectsEveryBitFlipAndTruncation) {
 }
 
 TEST(Envelope, StolenSubstationKeyForgesNothingElse) {
-  EXPECT_EQ(find_drop_cause(other_substation, seal(make_authenticator(substation), {}, notice)),
-            DropCause::unauthorized);
-  for (const NodeId claimed : {detector, controller}) {
-    EXPECT_EQ(find_drop_cause(substation, seal(make_impostor(claimed, substation), {}, notice)),
+  EXPECT_EQ(
+      find_drop_cause(other_substation, seal(make_authenticator(substation_id), {}, test_notice)),
+      DropCause::unauthorized);
+  for (const NodeId claimed : {detector_id, controller}) {
+    EXPECT_EQ(find_drop_cause(substation_id,
+                              seal(make_impostor(claimed, substation_id), {}, test_notice)),
               DropCause::bad_authenticator);
   }
-  EXPECT_EQ(find_drop_cause(substation, seal(make_impostor(controller, substation), substation,
-                                             BreakerOrder{})),
+  EXPECT_EQ(find_drop_cause(substation_id, seal(make_impostor(controller, substation_id),
+                                                substation_id, BreakerOrder{})),
             DropCause::bad_authenticator);
-  EXPECT_EQ(find_drop_cause(controller, seal(make_impostor(other_substation, substation),
+  EXPECT_EQ(find_drop_cause(controller, seal(make_impostor(other_substation, substation_id),
                                              controller, Telemetry{})),
             DropCause::bad_authenticator);
-  EXPECT_EQ(find_drop_cause(substation, seal(make_authenticator(substation), substation,
-                                             make_fragment(make_authenticator(substation)))),
+  EXPECT_EQ(find_drop_cause(substation_id, seal(make_authenticator(substation_id), substation_id,
+                                                make_fragment(make_authenticator(substation_id)))),
             DropCause::bad_authenticator);
 }
 
 TEST(Envelope, TableRequestHasAMacForAControllerAndASignatureForADetector) {
-  const Bytes with_mac = seal(make_authenticator(substation), controller, TableRequest{});
-  const Bytes with_signature = seal(make_authenticator(substation), detector, TableRequest{});
+  const Bytes with_mac = seal(make_authenticator(substation_id), controller, TableRequest{});
+  const Bytes with_signature = seal(make_authenticator(substation_id), detector_id, TableRequest{});
   EXPECT_EQ(with_signature.size() - with_mac.size(), sizeof(Signature) - sizeof(Digest));
   EXPECT_EQ(find_drop_cause(controller, with_mac), std::nullopt);
-  EXPECT_EQ(find_drop_cause(detector, with_signature), std::nullopt);
-  EXPECT_NE(find_drop_cause(detector, with_mac), std::nullopt);
+  EXPECT_EQ(find_drop_cause(detector_id, with_signature), std::nullopt);
+  EXPECT_NE(find_drop_cause(detector_id, with_mac), std::nullopt);
   EXPECT_NE(find_drop_cause(controller, with_signature), std::nullopt);
-  for (const NodeId recipient : {controller, detector}) {
+  for (const NodeId recipient : {controller, detector_id}) {
     const Bytes forged =
-        seal(make_impostor(other_substation, substation), recipient, TableRequest{});
+        seal(make_impostor(other_substation, substation_id), recipient, TableRequest{});
     EXPECT_EQ(find_drop_cause(recipient, forged), DropCause::bad_authenticator);
   }
 }
 
 TEST(Envelope, DetectorRelaysFragmentsUnchanged) {
   const TableFragment fragment = make_fragment(make_authenticator(controller));
-  EXPECT_EQ(seal(make_authenticator(detector), substation, fragment),
-            seal(make_authenticator(controller), substation, fragment));
+  EXPECT_EQ(seal(make_authenticator(detector_id), substation_id, fragment),
+            seal(make_authenticator(controller), substation_id, fragment));
 }
 
 TEST(Envelope, PeerPacketCannotBeRedirected) {
@@ -147,9 +149,9 @@ TEST(Envelope, AdjacentRotationStepsInteroperate) {
   const std::vector<Bytes> steps = {{1}, {1, 2}, {2, 1}, {2}};
   for (std::size_t sender_step = 0; sender_step < steps.size(); ++sender_step) {
     for (std::size_t receiver_step = 0; receiver_step < steps.size(); ++receiver_step) {
-      Authenticator receiver = make_authenticator(substation, steps[receiver_step]);
+      Authenticator receiver = make_authenticator(substation_id, steps[receiver_step]);
       const auto cause = find_drop_cause(
-          receiver, seal(make_authenticator(detector, steps[sender_step]), {}, notice));
+          receiver, seal(make_authenticator(detector_id, steps[sender_step]), {}, test_notice));
       const bool is_unknown =
           (receiver_step == 0 && sender_step >= 2) || (receiver_step == 3 && sender_step <= 1);
       EXPECT_EQ(cause, is_unknown ? std::optional(DropCause::unknown_key) : std::nullopt);
@@ -183,7 +185,7 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
            Confirmation{{6, corrected}, {16, trip}, time}, Telemetry{{36, sample}},
            PeerPacket{Bytes(PeerPacket::max_payload_size)}, fragments[1000], heartbeat,
            substation_heartbeat, LossHistory{{LossHistory::max_full_size, corrected}}}) {
-    EXPECT_LE(seal(make_authenticator(detector), {}, message).size(), max_datagram_size);
+    EXPECT_LE(seal(make_authenticator(detector_id), {}, message).size(), max_datagram_size);
   }
 }
 

@@ -7,10 +7,10 @@
 namespace ras {
 namespace {
 
-constexpr TimePoint start(1'800'000'000s);
+constexpr TimePoint start_time(1'800'000'000s);
 
 EventRecord make_record(ContingencyId contingency, Duration offset) {
-  return {{contingency, 1}, start + offset, {start - 2s, 5000, 0xfedc'ba98'7654'3210}};
+  return {{contingency, 1}, start_time + offset, {start_time - 2s, 5000, 0xfedc'ba98'7654'3210}};
 }
 
 /// Returns the size of the header and body, and expects them to decode to the same notice.
@@ -36,7 +36,7 @@ TEST(Frame, AnEarlierEventOfTheEpisodeTakesFewBytes) {
 TEST(Frame, RecordsWithOtherTablesAreRestored) {
   const EventRecord older = make_record(0, -1s);
   EventRecord newer = make_record(1, 0ms);
-  newer.table = {start, 5001, 17};
+  newer.table = {start_time, 5001, 17};
   EventRecord without_table = make_record(2, -2s);
   without_table.table = {};
   for (const EventRecord& event : {older, newer, without_table}) {

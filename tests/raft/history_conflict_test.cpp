@@ -5,7 +5,7 @@
 namespace ras::raft {
 namespace {
 
-constexpr PeerId peer_count = 5;
+constexpr PeerId cluster_size = 5;
 
 void commit_payloads(TestCluster& cluster, int count) {
   const PeerId leader = cluster.wait_for_leader();
@@ -30,14 +30,14 @@ void expect_conflict_and_recovery(TestCluster& cluster, PeerId peer) {
 
 TEST(HistoryConflict, LogOfAnotherHistoryDeposesNoLeaderAndIsGivenUp) {
   for (const HistoryId foreign_id : {released_history_id, HistoryId{8}}) {
-    TestCluster cluster({.peer_count = peer_count});
-    for (PeerId peer = 0; peer < peer_count; ++peer) {
+    TestCluster cluster({.peer_count = cluster_size});
+    for (PeerId peer = 0; peer < cluster_size; ++peer) {
       cluster[peer].node->set_history_id(7);
     }
     commit_payloads(cluster, 3);
     const PeerId leader = cluster.wait_for_leader();
     const Term term = cluster.get_status(leader).term;
-    const PeerId follower = (leader + 1) % peer_count;
+    const PeerId follower = (leader + 1) % cluster_size;
     cluster.kill(follower);
     cluster[follower].disk = {{50, std::nullopt, foreign_id}, {}, {{{50, 1}, share_bytes({1})}}};
     expect_conflict_and_recovery(cluster, follower);
@@ -56,7 +56,7 @@ void lose_commit_by_override(TestCluster& cluster) {
   newer_disk.entries.push_back({{last.term + 1, last.index + 1}, share_bytes({})});
   newer_disk.hard_state.term = last.term + 1;
   newer_disk.commit_index = last.index + 1;
-  for (PeerId peer = 0; peer < peer_count; ++peer) {
+  for (PeerId peer = 0; peer < cluster_size; ++peer) {
     cluster.kill(peer);
     cluster[peer].disk = peer < 3 ? old_disk : newer_disk;
   }
@@ -68,13 +68,13 @@ void lose_commit_by_override(TestCluster& cluster) {
 }
 
 TEST(HistoryConflict, CommitsThatAnOverrideHasLostAreNotOverwritten) {
-  TestCluster cluster({.peer_count = peer_count});
+  TestCluster cluster({.peer_count = cluster_size});
   lose_commit_by_override(cluster);
   expect_conflict_and_recovery(cluster, 4);
 }
 
 TEST(HistoryConflict, OverrideGivesUpAConflictingLogWhileThereIsNoLeader) {
-  TestCluster cluster({.peer_count = peer_count});
+  TestCluster cluster({.peer_count = cluster_size});
   lose_commit_by_override(cluster);
   cluster.kill(2);
   cluster.run_for(2s);
@@ -85,7 +85,7 @@ TEST(HistoryConflict, OverrideGivesUpAConflictingLogWhileThereIsNoLeader) {
 
 TEST(HistoryConflict, SnapshotFromAfterAnOverrideIsAcceptedAndACopyIsKept) {
   for (const bool has_leader : {true, false}) {
-    TestCluster cluster({.peer_count = peer_count, .snapshot_threshold_entries = 8});
+    TestCluster cluster({.peer_count = cluster_size, .snapshot_threshold_entries = 8});
     lose_commit_by_override(cluster);
     const LogPosition lost = cluster[4].disk.entries.back().position;
     if (!has_leader) {

@@ -8,7 +8,7 @@
 namespace ras {
 namespace {
 
-constexpr int file_format = 1;
+constexpr int node_file_format = 1;
 
 FeederConfig parse_feeder(const TomlValue& table) {
   table.check_keys({"id", "underfrequency_hz", "underfrequency_delay_ms"});
@@ -78,7 +78,7 @@ ApiEndpoint parse_api_endpoint(const TomlValue& value) {
 
 NodeFile load_node_file(const std::filesystem::path& path) {
   const TomlFile toml(path);
-  toml.check_format(file_format);
+  toml.check_format(node_file_format);
   const TomlValue root = toml.get_root();
   NodeFile file{parse_node(root.get("node"))};
   parse_role_keys(root, file);
@@ -92,8 +92,8 @@ NodeFile load_node_file(const std::filesystem::path& path) {
 
 std::string format_node_file(const NodeFile& file) {
   std::string text =
-      fmt::format("format = {}\nnode = \"{}\"\nlisten = {}\ndata_directory = {}\n", file_format,
-                  to_string(file.node), format_plane_endpoints(file.listen),
+      fmt::format("format = {}\nnode = \"{}\"\nlisten = {}\ndata_directory = {}\n",
+                  node_file_format, to_string(file.node), format_plane_endpoints(file.listen),
                   quote_toml(file.data_directory.string()));
   if (file.equipment_digest != 0) {
     text += fmt::format("equipment_digest = {}\n", file.equipment_digest);

@@ -9,7 +9,7 @@
 namespace ras {
 namespace {
 
-constexpr int file_format = 1;
+constexpr int scheme_file_format = 1;
 /// The envelope carries a node's index in 16 bits.
 constexpr std::uint32_t max_node_count = 65536;
 /// Indexed by Destination::Kind.
@@ -153,7 +153,7 @@ std::string format_plane_endpoints(const PlaneEndpoints& endpoints) {
 
 SchemeFile load_scheme_file(const std::filesystem::path& path) {
   const TomlFile file(path);
-  file.check_format(file_format);
+  file.check_format(scheme_file_format);
   const TomlValue root =
       file.get_root().check_keys({"format", "deployment_id", "timing", "layout", "wan"});
   SchemeFile scheme{parse_layout(root.get("layout")), parse_wan(root.get("wan"))};
@@ -177,7 +177,7 @@ std::string format_scheme_file(const SchemeLayout& layout, const WanConfig& wan)
       "model_revision = {}\nretired_sites = [{}]\nretired_contingencies = [{}]\n"
       "\n[wan]\nmulticast = {}\nsubstation_zones = [{}]\n"
       "feeder_substations = [{}]\nunicast_rate_mbit_s = {}\npeers = [\n",
-      file_format, layout.deployment_id, format_timing_table(layout.timing),
+      scheme_file_format, layout.deployment_id, format_timing_table(layout.timing),
       layout.controller_count, layout.detector_count, layout.feeder_count, layout.substation_count,
       layout.generator_count, layout.branch_count, fmt::join(layout.contingency_sites, ", "),
       remote_sites, layout.model_revision, fmt::join(layout.retired_sites, ", "),

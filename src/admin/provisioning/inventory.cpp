@@ -16,7 +16,7 @@
 namespace ras {
 namespace {
 
-constexpr int file_format = 1;
+constexpr int inventory_format = 1;
 constexpr std::array<std::string_view, 2> side_names = {"A", "B"};
 
 StationLink parse_station_link(const TomlValue& table, Role role) {
@@ -227,7 +227,7 @@ std::string format_example_listen(Role role, std::uint32_t index) {
 
 DeploymentPlan load_inventory(const std::filesystem::path& path, GridModel& grid) {
   const TomlFile file(path);
-  file.check_format(file_format);
+  file.check_format(inventory_format);
   const TomlValue root = file.get_root().check_keys(
       {"format", "multicast_groups", "unicast_rate_mbit_s", "data_directory", "timing",
        "controller", "substation", "detector"});
@@ -240,7 +240,7 @@ std::string format_inventory_template(const GridModel& grid) {
   std::string text = fmt::format(
       "format = {}\n# The first of {} consecutive groups on each plane. Omit the key for unicast.\n"
       "multicast_groups = [\"239.10.0.1:7400\", \"239.20.0.1:7400\"]\n",
-      file_format, 3 + grid.zones.size());
+      inventory_format, 3 + grid.zones.size());
   text += "\n" + format_timing_table({});
   for (std::uint32_t index = 0; index < controller_count; ++index) {
     text += fmt::format("\n[[controller]]\n{}\napi = \"10.30.0.{}:8443\"\n",

@@ -4,7 +4,7 @@
 namespace ras::rasctl {
 namespace {
 
-constexpr const char* procedure =
+constexpr const char* rotation_procedure =
     R"(A rotation is accept, send, retire. After each step, copy each node's key files to it and
 send it SIGHUP. The next step is refused until `keys status` passes.)";
 
@@ -107,7 +107,7 @@ void add_key_commands(CLI::App& app, Session& session) {
   add_deployment_option(status, arguments.deployment);
   status.add_option("--wait", arguments.timeout_s, "Wait this many seconds for them")
       ->check(CLI::Range(0, 3600));
-  group.footer(procedure);
+  group.footer(rotation_procedure);
 }
 
 }  // namespace ras::rasctl

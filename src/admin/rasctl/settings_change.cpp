@@ -20,7 +20,7 @@ std::string format_mw_transition(const Json& pair) {
   return format_transition(format_decimal(pair.at("before")), format_decimal(pair.at("after")));
 }
 
-void print_preview(const GridModel& grid, const Json& preview) {
+void print_settings_preview(const GridModel& grid, const Json& preview) {
   fmt::print("Preview against revision {}; nothing is committed.\n\n",
              format_value(preview.at("revision")));
   print_changes(grid, preview.at("changes"));
@@ -32,8 +32,9 @@ void submit_request(Session& session, const ChangeOptions& options, std::uint64_
                     const std::string& method, const std::string& path, Json body) {
   Connection& connection = session.get_connection();
   if (options.is_preview) {
-    session.print_result(connection.send_json("POST", "/settings/preview", body),
-                         [&](const Json& preview) { print_preview(session.get_grid(), preview); });
+    session.print_result(
+        connection.send_json("POST", "/settings/preview", body),
+        [&](const Json& preview) { print_settings_preview(session.get_grid(), preview); });
     return;
   }
   body["expected_revision"] = current_revision;

@@ -15,7 +15,7 @@
 namespace ras {
 namespace {
 
-constexpr double tolerance_mw = 1e-3;
+constexpr double rounding_tolerance_mw = 1e-3;
 constexpr float target_tolerance = 1e-4F;
 /// Rounding can load a branch that the optimum had at its target; each round starts from the last.
 constexpr int max_round_count = 4;
@@ -104,7 +104,7 @@ class ShedProblem {
     std::vector<Candidate> spares;
     std::set<ZoneId> zones;
     for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
-      if (program_.get_values()[group] > tolerance_mw) {
+      if (program_.get_values()[group] > rounding_tolerance_mw) {
         zones.insert(groups_[group]->zone);
         split_group(group, spares);
       }
@@ -231,7 +231,7 @@ class ShedProblem {
     }
     const bool has_total_row = program_.get_row_count() > std::ssize(rows_);
     if (!has_total_row && !is_abandoned() &&
-        program_.get_values().sum() > get_max_total_mw() + tolerance_mw) {
+        program_.get_values().sum() > get_max_total_mw() + rounding_tolerance_mw) {
       program_.add_row(Eigen::VectorXd::Constant(free_mw_.size(), -total_row_weight),
                        -total_row_weight * get_max_total_mw());
       program_.solve();
@@ -248,7 +248,7 @@ class ShedProblem {
     double remaining_mw = program_.get_values()[group];
     std::optional<Rank> spare;
     for (const Rank rank : ranks) {
-      if (order_.feeders[rank].load_mw <= remaining_mw + tolerance_mw) {
+      if (order_.feeders[rank].load_mw <= remaining_mw + rounding_tolerance_mw) {
         remaining_mw -= order_.feeders[rank].load_mw;
         add_feeder({group, rank});
       } else {
@@ -261,13 +261,13 @@ class ShedProblem {
   }
 
   bool is_gap_closed() const {
-    return std::ranges::all_of(rows_,
-                               [](const Row& row) { return row.requirement_mw <= tolerance_mw; });
+    return std::ranges::all_of(
+        rows_, [](const Row& row) { return row.requirement_mw <= rounding_tolerance_mw; });
   }
 
   bool closes_gap(Eigen::Index group, double load_mw) const {
     return std::ranges::all_of(rows_, [&](const Row& row) {
-      return row.relief[group] * load_mw >= row.requirement_mw - tolerance_mw;
+      return row.relief[group] * load_mw >= row.requirement_mw - rounding_tolerance_mw;
     });
   }
 

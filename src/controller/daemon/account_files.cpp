@@ -13,7 +13,7 @@ namespace ras {
 namespace {
 
 constexpr std::uint8_t format_version = 1;
-constexpr Duration poll_interval = 100ms;
+constexpr Duration file_poll_interval = 100ms;
 
 /// Has no file_id if the file is invalid, which the API logs.
 AccountList load_configured_accounts(const std::filesystem::path& users_path) {
@@ -78,7 +78,7 @@ std::jthread start_account_watcher(const ControllerConfig& config, const Operato
           add_list(std::move(accounts));
         }
       }
-      timer.wait_for(lock, stop, poll_interval, [] { return false; });
+      timer.wait_for(lock, stop, file_poll_interval, [] { return false; });
       try {
         const auto newest = service.get_view()->accounts;
         if (newest != stored &&

@@ -18,7 +18,7 @@ Duration get_min_interval() {
   return timing::breaker_time + 100ms;
 }
 /// Within this time the same value is a retransmission, which says nothing of the slope.
-constexpr Duration max_repeat_interval = 1100ms;
+constexpr Duration max_unchanged_scan_interval = 1100ms;
 /// Suits transducers whose filters have time constants from 0 to 500 ms.
 constexpr double assumed_filter_time_s = 0.2;
 /// This long after a loss, the slowest of those shows most of its slope.
@@ -141,9 +141,9 @@ void DefaultMakeup::observe_frequency(const PointSample& frequency, TimePoint re
     return previous_.reset();
   }
   const Duration time = context_.clock.get_monotonic(received_at);
-  if (previous_ &&
-      time < previous_->time + (frequency.value == previous_->frequency_hz ? max_repeat_interval
-                                                                           : get_min_interval())) {
+  if (previous_ && time < previous_->time + (frequency.value == previous_->frequency_hz
+                                                 ? max_unchanged_scan_interval
+                                                 : get_min_interval())) {
     return;
   }
   const auto earlier = std::exchange(previous_, Measurement{time, frequency.value});

@@ -22,7 +22,7 @@ constexpr std::size_t frame_header_size = 24;
 /// SQLite's default, which RaftStore keeps. The header's own value may be the damaged one.
 constexpr std::size_t frame_size = frame_header_size + 4096;
 
-using Checksum = std::array<std::uint32_t, 2>;
+using LogChecksum = std::array<std::uint32_t, 2>;
 
 std::uint32_t read_word(ByteView bytes, std::size_t offset) {
   std::uint32_t word = 0;
@@ -30,11 +30,11 @@ std::uint32_t read_word(ByteView bytes, std::size_t offset) {
   return word;
 }
 
-Checksum read_checksum(ByteView header) {
+LogChecksum read_checksum(ByteView header) {
   return {be32toh(read_word(header.last(8), 0)), be32toh(read_word(header.last(8), 4))};
 }
 
-Checksum extend_checksum(Checksum checksum, ByteView bytes) {
+LogChecksum extend_checksum(LogChecksum checksum, ByteView bytes) {
   for (std::size_t offset = 0; offset < bytes.size(); offset += 8) {
     checksum[0] += read_word(bytes, offset) + checksum[1];
     checksum[1] += read_word(bytes, offset + 4) + checksum[0];
@@ -57,7 +57,7 @@ bool has_damaged_transaction(const std::filesystem::path& write_ahead_log_path) 
   if (log.size() < log_header_size) {
     return false;
   }
-  Checksum previous = read_checksum(log.first(log_header_size));
+  LogChecksum previous = read_checksum(log.first(log_header_size));
   const bool is_header_valid = extend_checksum({}, log.first(log_header_size - 8)) == previous;
   bool has_invalid_checksum = !is_header_valid;
   bool follows_commit = false;

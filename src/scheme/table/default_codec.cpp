@@ -8,10 +8,10 @@ namespace {
 
 constexpr std::string_view format_name = "local_default";
 constexpr std::uint32_t format_version = 1;
-constexpr std::size_t max_section_size = 4 << 20;
+constexpr std::size_t max_default_section_size = 4 << 20;
 
 template <typename Content>
-struct EncodedSection {
+struct EncodedDefaultSection {
   std::string name;
   std::uint32_t version = 0;
   Content content;
@@ -22,13 +22,13 @@ struct EncodedSection {
 template <typename Content>
 Bytes encode_section(const Content& content) {
   return compress_bytes(
-      encode(EncodedSection<Content>{std::string(format_name), format_version, content}));
+      encode(EncodedDefaultSection<Content>{std::string(format_name), format_version, content}));
 }
 
 template <typename Content>
 std::optional<Content> decode_section(ByteView bytes) {
-  const auto content = decompress_bytes(bytes, max_section_size);
-  auto section = content ? decode<EncodedSection<Content>>(*content) : std::nullopt;
+  const auto content = decompress_bytes(bytes, max_default_section_size);
+  auto section = content ? decode<EncodedDefaultSection<Content>>(*content) : std::nullopt;
   if (!section || section->name != format_name || section->version != format_version) {
     return std::nullopt;
   }

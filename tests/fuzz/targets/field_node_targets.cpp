@@ -23,7 +23,7 @@ struct TablePush {
   RAS_FIELDS(id, header)
 };
 
-struct Step {
+struct NodeStep {
   std::uint16_t delay_ms = 0;
   /// Detectors 0 to 3, or otherwise the controller.
   std::uint8_t sender = UINT8_MAX;
@@ -35,7 +35,7 @@ struct Step {
 struct Script {
   /// The content of the substation's journal, without its checksum.
   Bytes journal;
-  std::vector<Step> steps;
+  std::vector<NodeStep> steps;
 
   RAS_FIELDS(journal, steps)
 };
@@ -45,7 +45,7 @@ constexpr Duration start_time = 9s;
 constexpr ClockReading start_clocks{start_time, TimePoint(start_time)};
 /// The header and a MAC: the least that the envelope adds.
 constexpr std::size_t min_envelope_size = 6 + sizeof(Digest);
-constexpr std::size_t max_step_count = 64;
+constexpr std::size_t max_node_step_count = 64;
 
 TableImage make_image(const TablePush& push) {
   static const TableImage sample = make_table_image(make_sample_table());
@@ -58,7 +58,7 @@ class NodeDriver {
   NodeDriver(FieldNode& node, Authenticator& authenticator)
       : node_(node), authenticator_(authenticator) {}
 
-  void run_step(const Step& step) {
+  void run_step(const NodeStep& step) {
     constexpr int max_timers_per_instant = 100;
     const Duration end = now_ + std::chrono::milliseconds(step.delay_ms % 4096);
     for (int count = 0; node_.get_deadline() <= end; ++count) {
@@ -126,8 +126,8 @@ class NodeDriver {
 
 bool run_script(const Script& script, FieldNode& node, Authenticator& authenticator) {
   NodeDriver driver(node, authenticator);
-  for (const Step& step :
-       std::span(script.steps).first(std::min(script.steps.size(), max_step_count))) {
+  for (const NodeStep& step :
+       std::span(script.steps).first(std::min(script.steps.size(), max_node_step_count))) {
     driver.run_step(step);
   }
   return true;

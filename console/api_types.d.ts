@@ -56,6 +56,16 @@ type Health = {
   detection: Detection[];
 };
 
+type Upgrade = {
+  state: string;
+  format_level: number;
+  supported_format_level: number;
+  hold: Attribution | null;
+  outdated_nodes: string[];
+  silent_nodes: string[];
+  finishes_at_us: number | null;
+};
+
 type Alarm = {
   key: string;
   name: string;

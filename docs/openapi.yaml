@@ -534,6 +534,47 @@ paths:
           content: {application/json: {schema: {type: object, properties: {controller: {type: integer}}}}}
         default: *error
 
+  /upgrade:
+    get:
+      summary: The format level, and what an upgrade of the software waits for
+      x-role: viewer
+      responses: &upgrade_responses
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: *error
+
+  /upgrade/hold:
+    post:
+      summary: Keep the format level, and so the option of a rollback, until /upgrade/finish
+      description: Refused while a controller runs the previous release, and once the upgrade has finished.
+      x-role: engineer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                comment: *comment
+      responses: *upgrade_responses
+
+  /upgrade/finish:
+    post:
+      summary: Raise the format level now, which ends rollback
+      description: Refused while a node that is heard runs the previous release, an episode is open or a command is in progress.
+      x-role: engineer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                ignore_silent_nodes: {type: boolean, default: false, description: Otherwise a silent node causes a refusal.}
+                comment: *comment
+      responses: *upgrade_responses
+
   /episodes:
     get:
       summary: The episodes of real events
@@ -713,6 +754,7 @@ components:
         active_table: {oneOf: [$ref: "#/components/schemas/Version", type: "null"]}
         settings_revision: {type: [integer, "null"]}
         model_revision: {type: integer}
+        format_level: {type: [integer, "null"], description: See /upgrade.}
         pending_step: {enum: [none, reload], description: Whether this controller lacks the key or address of a node of the model.}
         substations: {$ref: "#/components/schemas/NodeCounts"}
         detectors: {$ref: "#/components/schemas/NodeCounts"}
@@ -813,6 +855,19 @@ components:
         user: {type: string}
         time_us: {type: integer}
         comment: {type: string}
+
+    Upgrade:
+      type: object
+      properties:
+        state:
+          enum: [waiting_for_nodes, waiting_for_operations, finishing, held, finished]
+          description: A rollback is possible in every state but `finished`.
+        format_level: {type: integer, description: The committed one.}
+        supported_format_level: {type: integer, description: The highest that this controller's release reads.}
+        hold: {oneOf: [$ref: "#/components/schemas/Attribution", type: "null"]}
+        outdated_nodes: {type: array, items: {type: string}, description: "Last heard with the previous release. Such as `substation:17`."}
+        silent_nodes: {type: array, items: {type: string}}
+        finishes_at_us: {type: [integer, "null"], description: Set in the state `finishing`.}
 
     Alarm:
       type: object

@@ -2,6 +2,7 @@ import { readApi } from "../api.js";
 import { createElement } from "../dom.js";
 import { formatIdentifier, formatName, formatTime } from "../format.js";
 import { createCell, createLivePage, createSection, createTable } from "../widgets.js";
+import { createUpgradeSection } from "./upgrade.js";
 
 /** @param {NodeHealth} node */
 function isNormal(node) {
@@ -107,8 +108,8 @@ function createDetectorTable(grid, health) {
 /** @param {Context} context */
 export function createHealthPage(context) {
   return createLivePage("Health", async () => {
-    /** @type {Health} */
-    const health = await readApi("/health");
+    /** @type {[Health, Upgrade]} */
+    const [health, upgrade] = await Promise.all([readApi("/health"), readApi("/upgrade")]);
     const rolloutRows = health.rollout.map((step) => [
       `${step.version}${step.version === health.active_version ? " (active)" : step.version > health.active_version ? " (next)" : ""}`,
       step.substation_count,
@@ -124,6 +125,7 @@ export function createHealthPage(context) {
           createSection("Controllers", createControllerTable(context.status)),
           createSection("Abnormal detection", createDetectionTable(context.grid, health)),
           createSection("Abnormal substations", createSubstationTable(context.grid, health)),
+          createUpgradeSection(context, upgrade),
         ),
         createSection("Detectors", createDetectorTable(context.grid, health)),
         createSection(

@@ -29,6 +29,18 @@ inline const msgpack::object_array& get_array(const msgpack::object& object) {
   return object.via.array;
 }
 
+/// The length of value's array: see RAS_FIELDS for min_field_count.
+template <HasFields T, std::size_t Count = std::tuple_size_v<decltype(T{}.tie_fields())>>
+std::size_t count_encoded_fields(const T& value) {
+  if constexpr (Count > T::min_field_count) {
+    const T defaults{};
+    if (std::get<Count - 1>(value.tie_fields()) == std::get<Count - 1>(defaults.tie_fields())) {
+      return count_encoded_fields<T, Count - 1>(value);
+    }
+  }
+  return Count;
+}
+
 struct ByteWriter {
   Bytes& bytes;
   void write(const char* data, std::size_t size) { bytes.insert(bytes.end(), data, data + size); }
@@ -44,8 +56,17 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   struct pack<T, std::enable_if_t<ras::codec::HasFields<T>>> {
     auto& operator()(auto& packer, const T& value) const {
       const auto fields = value.tie_fields();
-      packer.pack_array(std::tuple_size_v<decltype(fields)>);
-      std::apply([&](const auto&... field) { (packer.pack(field), ...); }, fields);
+      std::size_t count = std::tuple_size_v<decltype(fields)>;
+      if constexpr (requires { T::min_field_count; }) {
+        count = ras::codec::count_encoded_fields(value);
+      }
+      packer.pack_array(count);
+      std::size_t index = 0;
+      std::apply(
+          [&](const auto&... field) {
+            ((index++ < count ? void(packer.pack(field)) : void()), ...);
+          },
+          fields);
       return packer;
     }
   };

@@ -14,6 +14,9 @@ inline RemovedField removed_field;
 
 /// Lists a struct's serialized members in wire order, for base/codec.hpp. Append new members
 /// only: a decoder ignores extra trailing members and leaves missing ones unchanged.
+///
+/// A struct that is hashed must keep its bytes when an earlier release decodes and encodes it. It
+/// declares min_field_count, beyond which trailing members with their default value are omitted.
 #define RAS_FIELDS(...)           \
   auto tie_fields() {             \
     return std::tie(__VA_ARGS__); \

@@ -11,6 +11,7 @@
 #include "controller/peer_message.hpp"
 #include "controller/report_intervals.hpp"
 #include "controller/state/replicated_state.hpp"
+#include "controller/upgrade/upgrade_status.hpp"
 #include "raft/node.hpp"
 #include "scheme/protocol/node_clock.hpp"
 #include "scheme/protocol/routing.hpp"
@@ -43,6 +44,8 @@ struct ControllerContext {
   const ReportIntervals& report_intervals;
   /// Of the newest users file that this controller or a peer has read. Never null.
   std::shared_ptr<const AccountList> accounts = std::make_shared<const AccountList>();
+  /// Never null.
+  std::shared_ptr<const UpgradeStatus> upgrade = std::make_shared<const UpgradeStatus>();
 
   const History& get_history() const { return state.get_history(); }
   const PointRecord& get_feeder_point(FeederId feeder) const {

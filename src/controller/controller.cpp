@@ -69,7 +69,7 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       proposed_history_id_(std::max(setup.consensus.seed, raft::released_history_id + 1)),
       started_at_(monotonic),
       clock_(Role::controller, controller_count_, {monotonic, wall}),
-      raft_(setup.consensus, std::move(stored), TimePoint(monotonic)),
+      raft_(setup.consensus, std::move(stored), TimePoint(monotonic), is_log_command),
       does_replay_depend_on_files_(setup.may_provisioning_change),
       state_(*model_, std::move(setup.initial_settings), std::move(setup.provisioned_default),
              setup.retention),
@@ -132,7 +132,7 @@ void Controller::adopt_model() {
   }
   replaced_models_.push_back(std::exchange(model_, current));
   reconstruct_object(context_, {context_.index, *model_, state_, telemetry_, consensus_, clock_,
-                                outbox_, report_intervals_, context_.accounts});
+                                outbox_, report_intervals_, context_.accounts, context_.upgrade});
   state_.get_decoded_tables() = {};
   details_cache_ = {};
   telemetry_.adopt_model(*model_);
@@ -254,9 +254,13 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   if (auto request = model_recovery_.take_request(now)) {
     submit_request(std::move(*request), monotonic);
   }
-  scheduler_.advance(
-      coverage_.is_sufficient() && clock_.is_confirmed() && !model_recovery_.is_commit_pending(now),
-      now);
+  if (auto request = upgrade_.advance(monotonic)) {
+    submit_request(std::move(*request), monotonic);
+  }
+  scheduler_.advance(coverage_.is_sufficient() && clock_.is_confirmed() &&
+                         !model_recovery_.is_commit_pending(now) &&
+                         !upgrade_.is_first_level_pending(),
+                     now);
   field_monitor_.advance(now);
   scheduler_.set_unheard_detectors(field_monitor_.list_unheard_detectors());
   makeup_planner_.advance(now);
@@ -381,6 +385,7 @@ void Controller::update_alarms(Duration monotonic) {
       alarms.back().is_latched = true;
     }
     rollout_.add_alarms(field_monitor_.get_health(), view_.status.pending_step, alarms);
+    upgrade_.add_alarms(monotonic, alarms);
   }
   if (is_resuming) {
     // An alarm that is only withheld must not clear, which would end its acknowledgement.
@@ -422,6 +427,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   status.is_field_unknown =
       monotonic < resumed_at_ + FieldMonitor::silence_time && view_.field->has_silent_node();
   view_.accounts = context_.accounts;
+  view_.upgrade = context_.upgrade;
   view_.alarms = alarm_manager_.get_alarms();
   view_.grid_snapshot = scheduler_.get_latest_snapshot();
   return std::make_shared<const ControllerView>(view_);

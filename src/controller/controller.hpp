@@ -32,6 +32,7 @@
 #include "controller/tracking/ledger_reconciler.hpp"
 #include "controller/tracking/target_tracker.hpp"
 #include "controller/tracking/trip_recorder.hpp"
+#include "controller/upgrade/upgrade_coordinator.hpp"
 #include "scheme/protocol/envelope.hpp"
 #include "scheme/protocol/node_clock.hpp"
 
@@ -217,6 +218,7 @@ class Controller {
   DefaultMonitor default_monitor_;
   ComputationFailures computation_failures_;
   AlarmManager alarm_manager_{context_};
+  UpgradeCoordinator upgrade_{context_, registry_, field_monitor_, controller_count_, started_at_};
   ModelRollout rollout_;
   ModelRecovery model_recovery_;
   KeyRing keys_;

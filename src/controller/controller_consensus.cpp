@@ -35,6 +35,8 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
   if (history_id != raft::unknown_history_id) {
     raft_.set_history_id(history_id);
   }
+  const FormatLevel level = state_.get_history().format_level;
+  raft_.raise_format_level(to_number(level));
   raft_.set_campaign_penalty(coverage_.get_campaign_penalty());
   for (LogCommand& command : std::exchange(outbox_.proposals, {})) {
     if (auto* const commit = std::get_if<CommitTable>(&command)) {
@@ -47,8 +49,8 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
         }
       }
     }
-    if (consensus_.is_ready_leader) {
-      raft_.propose(encode_log_command(command));
+    if (consensus_.is_ready_leader && get_required_format_level(command) <= level) {
+      raft_.propose(encode_log_command(command, level));
     }
   }
   for (const auto& [peer, message] : std::exchange(outbox_.peer_messages, {})) {
@@ -126,9 +128,12 @@ void Controller::start_snapshot_encoding(raft::LogIndex index) {
   outbox_.computations.push_back(
       {ComputationKind::snapshot_encoding,
        [index, content = std::move(content)](std::size_t /*thread_count*/) {
+         Bytes encoded = encode_snapshot(content);
+         // It replaces the log, on this controller and on any peer that is behind.
+         RAS_CHECK(decode_snapshot(encoded), "the snapshot at index {} cannot be decoded", index);
          return ComputationResult{.kind = ComputationKind::snapshot_encoding,
                                   .snapshot_index = index,
-                                  .encoded_snapshot = encode_snapshot(content)};
+                                  .encoded_snapshot = std::move(encoded)};
        }});
 }
 

@@ -148,8 +148,11 @@ Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat&
          clock_.make_reply(*heartbeat.time_request, clock_.get_monotonic(now), plane),
          plane == 0 ? Planes::a : Planes::b});
   }
-  if (sender.role == Role::controller ||
-      !field_monitor_.add_heartbeat(sender, heartbeat, plane, now)) {
+  if (sender.role == Role::controller) {
+    upgrade_.add_peer_heartbeat(sender.index, heartbeat, clock_.get_monotonic(now));
+    return std::nullopt;
+  }
+  if (!field_monitor_.add_heartbeat(sender, heartbeat, plane, now)) {
     return std::nullopt;
   }
   scheduler_.reserve_version(std::max(heartbeat.newest_table.version, heartbeat.journal_version));
@@ -217,6 +220,12 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
   } catch (const InputError& error) {
     forwarder_.add_answer({request.request_id, {CommandStatus::invalid, error.what()}});
     return;
+  }
+  // A leader of the previous release would drop such a request, so this controller refuses it.
+  if (auto refusal = find_format_refusal(context_, request.command);
+      refusal && consensus_.is_caught_up && consensus_.leader &&
+      context_.upgrade->is_outdated({Role::controller, *consensus_.leader})) {
+    request.command = RejectCommand{std::move(*refusal)};
   }
   auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&request.command);
   if (acknowledgement && !alarm_manager_.is_active(acknowledgement->alarm_key)) {

@@ -7,6 +7,7 @@
 #include "arming/estimation/grid_snapshot.hpp"
 #include "controller/feed_item.hpp"
 #include "controller/state/history.hpp"
+#include "controller/upgrade/upgrade_status.hpp"
 #include "raft/node.hpp"
 
 namespace ras {
@@ -124,6 +125,7 @@ struct ControllerView {
   std::shared_ptr<const GridSnapshot> grid_snapshot;
   /// See ControllerContext::accounts.
   std::shared_ptr<const AccountList> accounts = std::make_shared<const AccountList>();
+  std::shared_ptr<const UpgradeStatus> upgrade = std::make_shared<const UpgradeStatus>();
 };
 
 }  // namespace ras

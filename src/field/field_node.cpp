@@ -180,6 +180,7 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
     count_drop(DropCause::malformed);
     return;
   }
+  format_level_ = std::max(format_level_, table->header.format_level);
   if (table->id.version == default_version) {
     set_default_table(table->id);
     adopt_event_sources(table->header);

@@ -68,6 +68,8 @@ class FieldNode {
   TimePoint get_time(Duration monotonic) const { return clock_.get_time(monotonic); }
   /// Those of the local default; empty until the grid model has been changed.
   const EventSources& get_event_sources() const { return event_sources_; }
+  /// The highest of any table since the start. For a table's entries, use that table's own level.
+  FormatLevel get_format_level() const { return format_level_; }
   const DropCounts& get_drop_counts() const { return drop_counts_; }
 
  protected:
@@ -150,6 +152,7 @@ class FieldNode {
   const EventSources provisioned_sources_{layout_.contingency_sites, layout_.remote_sites,
                                           layout_.retired_sites};
   EventSources event_sources_ = provisioned_sources_;
+  FormatLevel format_level_ = FormatLevel::level_0;
   bool is_time_request_due_ = false;
   bool is_armed_ = false;
   bool is_decoding_deferred_ = false;

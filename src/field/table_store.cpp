@@ -27,6 +27,9 @@ std::optional<ArmingTable> decode_zone_table(const TableImage& image, ZoneId zon
 
 std::optional<CachedTable> decode_cached_table(const TableImage& image, std::optional<ZoneId> zone,
                                                TimePoint now) {
+  if (image.header.format_level > newest_format_level) {
+    return std::nullopt;
+  }
   if (image.id.version == default_version && decode_default_common(image.common)) {
     return CachedTable{image.id, image.header};
   }

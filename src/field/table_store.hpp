@@ -13,8 +13,9 @@ struct CachedTable {
   TimePoint received_at{};
 };
 
-/// Decodes one zone's section, or all of them. Returns nullopt if a section is malformed. The
-/// content of a local default is left empty: only DefaultEngine reads it.
+/// Decodes one zone's section, or all of them. Returns nullopt if a section is malformed, or
+/// the table is of a later release's format level. The content of a local default is left empty:
+/// only DefaultEngine reads it.
 std::optional<CachedTable> decode_cached_table(const TableImage& image, std::optional<ZoneId> zone,
                                                TimePoint now);
 

@@ -13,10 +13,15 @@ constexpr Duration reachability_grace = 900ms;
 
 }  // namespace
 
-Consensus::Consensus(const Config& config, StoredState stored)
-    : config_(config), random_(config.seed), log_(std::move(stored)), peers_(config.peer_count) {
+Consensus::Consensus(const Config& config, StoredState stored, PayloadValidator is_payload_valid)
+    : config_(config),
+      is_payload_valid_(is_payload_valid),
+      random_(config.seed),
+      log_(std::move(stored)),
+      peers_(config.peer_count) {
   RAS_CHECK(config.self < config.peer_count && config.peer_count <= max_peer_count,
             "self is {} and peer_count is {}", config.self, config.peer_count);
+  log_.drop_invalid_entries(is_payload_valid);
 }
 
 void Consensus::handle_peer_start(PeerId peer) {
@@ -30,7 +35,7 @@ void Consensus::handle_peer_start(PeerId peer) {
 
 void Consensus::handle_status(PeerId peer, const PeerStatus& status, Duration now) {
   peers_[peer].history_id = status.history_id;
-  if (is_foreign(peers_[peer])) {
+  if (is_ignored(peers_[peer])) {
     peers_[peer].status = {};
     peers_[peer].heard_at.reset();
     return;
@@ -60,7 +65,8 @@ void Consensus::observe_term(Term term) {
 std::optional<LogPosition> Consensus::propose(Bytes payload) {
   RAS_CHECK(!payload.empty() && payload.size() <= max_entry_size, "payload of {} bytes",
             payload.size());
-  if (role_ != NodeRole::leader || log_.is_uncommitted_limit_reached()) {
+  if (role_ != NodeRole::leader || log_.is_uncommitted_limit_reached() ||
+      !is_payload_valid_(payload)) {
     return std::nullopt;
   }
   return log_.append_entry(get_term(), std::move(payload));

@@ -42,7 +42,7 @@ inline constexpr Term min_skipped_term_count = 1'000'000;
 
 class Consensus {
  public:
-  Consensus(const Config& config, StoredState stored);
+  Consensus(const Config& config, StoredState stored, PayloadValidator is_payload_valid);
 
   void handle_peer_start(PeerId peer);
   void handle_status(PeerId peer, const PeerStatus& status, Duration now);
@@ -81,6 +81,8 @@ class Consensus {
     Duration started_at{};
     /// Also from a status that was ignored.
     HistoryId history_id = unknown_history_id;
+    /// It has sent an invalid payload since its start.
+    bool has_invalid_log = false;
   };
 
   /// The log that a recovering node adopts.
@@ -144,6 +146,7 @@ class Consensus {
 
   // history_conflict.cpp
   bool is_foreign(const Peer& peer) const;
+  bool is_ignored(const Peer& peer) const { return peer.has_invalid_log || is_foreign(peer); }
   /// Whether the peers that are heard have more than one HistoryId.
   bool is_history_ambiguous() const;
   bool may_name_history() const;
@@ -185,6 +188,7 @@ class Consensus {
   void advance_reads();
 
   Config config_;
+  PayloadValidator is_payload_valid_;
   std::mt19937_64 random_;
   Log log_;
   std::vector<Peer> peers_;

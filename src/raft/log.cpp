@@ -33,6 +33,17 @@ Log::Log(StoredState stored)
             get_last().index, get_base().index);
 }
 
+void Log::drop_invalid_entries(PayloadValidator is_payload_valid) {
+  const auto invalid = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return !entry.payload->empty() && !is_payload_valid(*entry.payload);
+  });
+  if (invalid != entries_.end()) {
+    invalid_entry_index_ = invalid->position.index;
+    truncate_after(*invalid_entry_index_ - 1);
+    stored_commit_index_ = std::min(stored_commit_index_, get_last().index);
+  }
+}
+
 std::optional<Term> Log::find_term(LogIndex index) const {
   if (index < get_base().index || index > get_last().index) {
     return std::nullopt;
@@ -183,7 +194,7 @@ void Log::save_snapshot(LogIndex index, Bytes state) {
 
 bool Log::is_dirty() const {
   return !is_hard_state_durable() || durable_snapshot_index_ != get_base().index ||
-         durable_index_ != get_last().index;
+         durable_index_ != get_last().index || invalid_entry_index_.has_value();
 }
 
 std::vector<Entry> Log::list_unapplied_entries(std::size_t max_count) const {
@@ -200,7 +211,8 @@ std::optional<WriteRequest> Log::take_write(Duration now) {
   }
   WriteRequest request{.hard_state = hard_state_,
                        .first_index = std::max(durable_index_, get_base().index) + 1,
-                       .commit_index = std::max(commit_index_, stored_commit_index_)};
+                       .commit_index = std::max(commit_index_, stored_commit_index_),
+                       .invalid_entry_index = invalid_entry_index_};
   std::size_t size = 0;
   if (durable_snapshot_index_ != get_base().index) {
     request.snapshot = snapshot_;
@@ -226,6 +238,7 @@ void Log::handle_write_result(bool is_durable, Duration now) {
     return;
   }
   retry_at_ = {};
+  invalid_entry_index_.reset();
   copy_payload_entries(durable_index_, write.last_index, newly_durable_entries_);
   durable_hard_state_ = write.hard_state;
   durable_snapshot_index_ = write.snapshot_index;

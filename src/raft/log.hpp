@@ -14,12 +14,18 @@ class Log {
  public:
   explicit Log(StoredState stored);
 
+  /// Call first. Ends the stored log before its first invalid payload.
+  void drop_invalid_entries(PayloadValidator is_payload_valid);
+
   const HardState& get_hard_state() const { return hard_state_; }
   void set_vote(Term term, std::optional<PeerId> voted_for) {
     hard_state_.term = term;
     hard_state_.voted_for = voted_for;
   }
   void set_history_id(HistoryId history_id) { hard_state_.history_id = history_id; }
+  void raise_format_level(std::uint32_t format_level) {
+    hard_state_.format_level = std::max(hard_state_.format_level, format_level);
+  }
   void set_host_state(Bytes host_state) { hard_state_.host_state = std::move(host_state); }
   /// Sets WriteRequest::keeps_copy until a snapshot from now on has been stored.
   void request_store_copy() { uncopied_snapshot_index_ = get_base().index; }
@@ -90,6 +96,8 @@ class Log {
   LogIndex stored_commit_index_ = 0;
   /// The index of the snapshot at request_store_copy.
   std::optional<LogIndex> uncopied_snapshot_index_;
+  /// See WriteRequest::invalid_entry_index. Set until such a write has succeeded.
+  std::optional<LogIndex> invalid_entry_index_;
   LogIndex applied_index_ = 0;
   std::size_t applied_bytes_ = 0;
 

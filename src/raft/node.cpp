@@ -27,8 +27,11 @@ struct Connection {
 }  // namespace
 
 struct Node::State {
-  State(const Config& node_config, StoredState stored, TimePoint start)
-      : config(node_config), consensus(config, std::move(stored)), host_time(start) {
+  State(const Config& node_config, StoredState stored, TimePoint start,
+        PayloadValidator is_payload_valid)
+      : config(node_config),
+        consensus(config, std::move(stored), is_payload_valid),
+        host_time(start) {
     // Hashed, because a link adds a counter to the incarnation, and seeds may be consecutive.
     const std::uint64_t incarnation = std::mt19937_64(~config.seed)();
     for (PeerId peer = 0; peer < config.peer_count; ++peer) {
@@ -97,8 +100,9 @@ struct Node::State {
   Duration deadline{};
 };
 
-Node::Node(const Config& config, StoredState stored, TimePoint now)
-    : state_(std::make_unique<State>(config, std::move(stored), now)) {}
+Node::Node(const Config& config, StoredState stored, TimePoint now,
+           PayloadValidator is_payload_valid)
+    : state_(std::make_unique<State>(config, std::move(stored), now, is_payload_valid)) {}
 Node::Node(Node&&) noexcept = default;
 Node& Node::operator=(Node&&) noexcept = default;
 Node::~Node() = default;
@@ -186,6 +190,10 @@ void Node::set_campaign_penalty(std::uint8_t penalty) {
 
 void Node::set_history_id(HistoryId history_id) {
   state_->consensus.get_log().set_history_id(history_id);
+}
+
+void Node::raise_format_level(std::uint32_t format_level) {
+  state_->consensus.get_log().raise_format_level(format_level);
 }
 
 void Node::set_host_state(Bytes host_state) {

@@ -86,7 +86,12 @@ struct Output {
 class Node {
  public:
   /// Starts in the recovering role, whatever the stored state: it may be old or empty.
-  Node(const Config& config, StoredState stored, TimePoint now);
+  ///
+  /// No payload that is_payload_valid rejects is stored, acknowledged or output. A stored log ends
+  /// before it, like an old disk, and a peer that sends one is ignored until it restarts.
+  Node(
+      const Config& config, StoredState stored, TimePoint now,
+      PayloadValidator is_payload_valid = [](ByteView /*payload*/) { return true; });
   Node(Node&&) noexcept;
   Node& operator=(Node&&) noexcept;
   ~Node();
@@ -97,8 +102,9 @@ class Node {
   void handle_write_result(bool is_durable, TimePoint now);
 
   /// Appends a payload of 1 to max_entry_size bytes. Returns nullopt if this node does not lead,
-  /// or if too much is uncommitted. The entry has committed only if committed_entries later has
-  /// one at the same position; it is lost if an entry of a later term comes first.
+  /// if too much is uncommitted, or if the payload is invalid. The entry has committed only if
+  /// committed_entries later has one at the same position; it is lost if an entry of a later term
+  /// comes first.
   std::optional<LogPosition> propose(Bytes payload);
   /// Starts a linearizable read: see Status::confirmed_read. It takes one round trip to the leader
   /// and a majority, and no write. IDs ascend from 1.
@@ -120,6 +126,8 @@ class Node {
   void set_campaign_penalty(std::uint8_t penalty);
   /// From now on, also after a restart, a peer with another history_id is ignored.
   void set_history_id(HistoryId history_id);
+  /// From now on the store is refused by a release that does not read the host's format_level.
+  void raise_format_level(std::uint32_t format_level);
   /// Stores host_state on this node alone, in any role.
   void set_host_state(Bytes host_state);
   const Bytes& get_host_state() const;

@@ -13,7 +13,14 @@ void Consensus::subscribe_to(std::optional<PeerId> source) {
 }
 
 void Consensus::handle_segment(PeerId peer, LogSegment segment) {
-  if (is_foreign(peers_[peer])) {
+  if (is_ignored(peers_[peer])) {
+    return;
+  }
+  if (std::ranges::any_of(segment.entries, [&](const SegmentEntry& entry) {
+        return !entry.payload.empty() && !is_payload_valid_(entry.payload);
+      })) {
+    // Out of contact, it is no longer followed, and cannot keep its majority.
+    peers_[peer] = {.history_id = peers_[peer].history_id, .has_invalid_log = true};
     return;
   }
   observe_term(segment.term);

@@ -21,6 +21,9 @@ using HistoryId = std::uint64_t;
 /// Immutable and never null, so that the log, the writer thread and the host share one copy.
 using SharedBytes = std::shared_ptr<const Bytes>;
 
+/// Whether the host can apply a payload that is not empty.
+using PayloadValidator = bool (*)(ByteView payload);
+
 inline constexpr HistoryId unknown_history_id = 0;
 /// Of a log that release 0.1 stored, until its node has recovered.
 inline constexpr HistoryId released_history_id = 1;
@@ -77,6 +80,8 @@ struct HardState {
   HistoryId history_id = unknown_history_id;
   /// See Node::set_host_state.
   Bytes host_state;
+  /// See Node::raise_format_level.
+  std::uint32_t format_level = 0;
 
   bool operator==(const HardState&) const = default;
 };
@@ -92,6 +97,9 @@ struct WriteRequest {
   LogIndex commit_index = 0;
   /// The snapshot may replace commits that it lacks, so a copy of the earlier state must be kept.
   bool keeps_copy = false;
+  /// The stored entry from which this write drops the log, because its payload is invalid. A copy
+  /// of the earlier state must be kept.
+  std::optional<LogIndex> invalid_entry_index;
 };
 
 /// What a controller reads from its disk at start-up. The default value is an empty disk.

@@ -344,8 +344,7 @@ TEST(ReplicatedState, UnknownFormatVersionsAreRefused) {
   ReplicatedState state = make_state();
   Bytes snapshot = encode_snapshot(state.take_snapshot());
   Bytes command = encode_log_command(RecordTrips{});
-  ++snapshot[0];
-  ++command[0];
+  snapshot[0] = command[0] = 2 + to_number(newest_format_level);
   EXPECT_FALSE(decode_snapshot(snapshot));
   EXPECT_THROW(decode_log_command(command), InputError);
 }

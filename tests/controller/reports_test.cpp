@@ -1,4 +1,3 @@
-#include "base/errors.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
@@ -69,6 +68,7 @@ TEST_F(Reports, TargetOfANewlyDeadSubstationIsUnreachableWithin150Ms) {
 // A controller that skipped the entry would diverge from a peer that can decode it.
 TEST_F(Reports, UndecodableEntryOfAPeerStopsNoController) {
   const std::uint32_t faulty = get_leader();
+  const Version version = get_history().get_newest_version();
   raft::StoredState& disk = nodes[faulty].disk;
   raft::LogPosition position = disk.entries.back().position;
   ++position.index;
@@ -76,14 +76,13 @@ TEST_F(Reports, UndecodableEntryOfAPeerStopsNoController) {
   for (std::uint32_t index = 0; index < controller_count; ++index) {
     start_controller(index);
   }
-  std::string error;
-  try {
-    run_for(5s);
-  } catch (const InputError& exception) {
-    error = exception.what();
-    EXPECT_THAT(error, HasSubstr("is not a command"));
+  run_for(5s);
+  EXPECT_GT(get_history().get_newest_version(), version);
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    EXPECT_TRUE(get_view(index)->status.is_armed);
+    EXPECT_THAT(nodes[index].disk.entries,
+                Each(Field(&raft::Entry::payload, Pointee(Ne(Bytes{0xff})))));
   }
-  EXPECT_KNOWN_BUG(error.empty());
 }
 
 TEST_F(Reports, RecoveringControllerReportsFromTheBitmap) {

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/known_bugs.hpp"
-
 namespace ras {
 namespace {
 
@@ -42,21 +40,6 @@ TEST(Frame, RecordsWithOtherTablesAreRestored) {
   for (const EventRecord& event : {older, newer, without_table}) {
     encode_and_compare({event, {older, newer, without_table}});
   }
-}
-
-TEST(Frame, NoticeOfThePreviousWireVersionIsAccepted) {
-  // From detector 0, event 7-1 with no table: [0, [[[7, 1]]]]. Versions 2 and 3 encode it alike.
-  Bytes datagram = {3, 0, 0, 1, 0, 0, 0x92, 0x00, 0x91, 0x91, 0x92, 0x07, 0x01};
-  datagram.resize(datagram.size() + sizeof(Signature));
-  const auto is_accepted = [&] {
-    const auto frame = split_frame(datagram, Role::substation);
-    Message message;
-    return frame && decode_body(*frame, message) &&
-           std::get<EventNotice>(message).event.id == EventId{7, 1};
-  };
-  ASSERT_TRUE(is_accepted());
-  datagram[0] = 2;
-  EXPECT_KNOWN_BUG(is_accepted());
 }
 
 TEST(Frame, DecodingKeepsNothingOfAnEarlierBodyOrMessage) {

@@ -18,7 +18,9 @@ StoredState make_disk(Term term, const std::vector<Term>& entry_terms) {
 /// Node 0 of five.
 class ConsensusTest : public testing::Test {
  protected:
-  void start(const StoredState& disk) { node_.emplace(Config{.peer_count = 5}, disk); }
+  void start(const StoredState& disk) {
+    node_.emplace(Config{.peer_count = 5}, disk, [](ByteView /*payload*/) { return true; });
+  }
 
   void start_recovered(const StoredState& disk) {
     start(disk);

@@ -49,7 +49,7 @@ void TestCluster::restart(PeerId peer) {
   config.self = peer;
   config.seed = random_();
   members_[peer].reads.clear();
-  members_[peer].node.emplace(config, members_[peer].disk, now_);
+  members_[peer].node.emplace(config, members_[peer].disk, now_, members_[peer].is_payload_valid);
 }
 
 void TestCluster::isolate(PeerId peer) {
@@ -96,7 +96,7 @@ void TestCluster::send_packet(PeerId sender, const PeerBytes& packet) {
 void TestCluster::start_write(PeerId peer, WriteRequest request) {
   Member& member = members_[peer];
   EXPECT_FALSE(outstanding_writes_[peer]);
-  if (request.keeps_copy) {
+  if (request.keeps_copy || request.invalid_entry_index) {
     member.copies.push_back(member.disk);
   }
   outstanding_writes_[peer] = std::move(request);

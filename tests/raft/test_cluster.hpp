@@ -24,6 +24,7 @@ class TestCluster {
  public:
   struct Member {
     std::optional<Node> node;
+    PayloadValidator is_payload_valid = [](ByteView /*payload*/) { return true; };
     std::uint64_t start_count = 0;
     StoredState disk;
     Duration write_time = 2ms;
@@ -34,7 +35,7 @@ class TestCluster {
     std::map<ReadId, std::size_t> reads;
     std::vector<PeerBytes> messages;
     std::size_t installed_snapshot_count = 0;
-    /// The disk before each write with keeps_copy.
+    /// The disk before each write that must keep a copy.
     std::vector<StoredState> copies;
     /// Bit n is set if packets to peer n are dropped.
     std::uint32_t blocked_mask = 0;

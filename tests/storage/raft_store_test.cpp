@@ -137,9 +137,36 @@ TEST_F(RaftStoreTest, AdoptsFormat1AndThenRefusesAnotherDeployment) {
   EXPECT_EQ(RaftStore(directory_, 7).load_state().entries.at(1).position.exclusion, exclusion);
 }
 
+TEST_F(RaftStoreTest, FormatLevelRaisesTheVersionThatAnEarlierReleaseChecks) {
+  const auto read_version = [&] {
+    Database database(database_path_);
+    Statement statement(database, "PRAGMA user_version");
+    statement.fetch_row();
+    return statement.get_integer(0);
+  };
+  raft::WriteRequest request = make_append(1, 1);
+  RaftStore(directory_).write_durably(request);
+  EXPECT_EQ(read_version(), 2);
+  request.hard_state.format_level = 1;
+  RaftStore(directory_).write_durably(request);
+  EXPECT_EQ(read_version(), 3);
+  EXPECT_EQ(RaftStore(directory_).load_state().hard_state.format_level, 1);
+}
+
+TEST_F(RaftStoreTest, KeepsACopyOfALogWithAnInvalidEntry) {
+  RaftStore(directory_).write_durably(make_append(1, 1));
+  RaftStore(directory_).write_durably(make_append(2, 1));
+  const std::string expected = read_file(database_path_);
+  RaftStore store(directory_);
+  store.load_state();
+  store.write_durably({.hard_state = {1, 2}, .first_index = 2, .invalid_entry_index = 2});
+  EXPECT_EQ(read_file(database_path_.string() + ".damaged"), expected);
+  EXPECT_EQ(RaftStore(copy_directory()).load_state().entries.size(), 1);
+}
+
 TEST_F(RaftStoreTest, RefusesANewerFormat) {
   RaftStore(directory_).write_durably(make_append(1, 1));
-  Database(database_path_).execute("PRAGMA user_version = 3");
+  Database(database_path_).execute("PRAGMA user_version = 4");
   EXPECT_THROW(RaftStore(directory_).load_state(), InputError);
   EXPECT_TRUE(fs::exists(database_path_));
 }

@@ -1,6 +1,3 @@
-#include <unistd.h>
-
-#include <iostream>
 #include <ranges>
 #include <thread>
 
@@ -25,19 +22,6 @@ struct ActionArguments {
   bool is_confirmed = false;
   std::string comment;
 };
-
-void confirm_action(const ActionArguments& arguments, const std::string& question) {
-  if (arguments.is_confirmed) {
-    return;
-  }
-  if (::isatty(STDIN_FILENO) == 0) {
-    throw InputError("give --yes to confirm: {}", question);
-  }
-  fmt::print(stderr, "{} Type yes: ", question);
-  if (std::string answer; !std::getline(std::cin, answer) || answer != "yes") {
-    throw CommandError(ExitStatus::failure, "cancelled");
-  }
-}
 
 /// A restoration keeps trying after it has been reported as failed, and late evidence can change
 /// any shed that has not completed. A test that has found a fault is a failed check.
@@ -133,7 +117,7 @@ void shed_load(Session& session, const ActionArguments& arguments) {
     body["zone"] = zone;
     area = session.get_grid().zones[zone].name;
   }
-  confirm_action(arguments,
+  confirm_action(arguments.is_confirmed,
                  fmt::format("Open breakers to shed {} MW in {}?", arguments.load_mw, area));
   Json shed = session.get_connection().send_json("POST", "/manual-sheds", body);
   wait_for_outcome(session, shed);
@@ -265,9 +249,10 @@ void override_recovery(Session& session, const ActionArguments& arguments) {
     throw InputError("give --controller, or one --url: an override applies to one controller");
   }
   const Json controller = session.get_connection().fetch_json("/status").at("controller");
-  confirm_action(arguments, fmt::format("End the recovery of controller {}, and lose commits if "
-                                        "its disk is old?",
-                                        controller.dump()));
+  confirm_action(arguments.is_confirmed,
+                 fmt::format("End the recovery of controller {}, and lose commits if "
+                             "its disk is old?",
+                             controller.dump()));
   const Json body{{"controller", controller}, {"comment", arguments.comment}};
   session.print_result(
       session.get_connection().send_json("POST", "/recovery-overrides", body),

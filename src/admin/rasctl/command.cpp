@@ -1,8 +1,11 @@
 #include "admin/rasctl/command.hpp"
 
+#include <unistd.h>
+
 #include <charconv>
 #include <cmath>
 #include <fstream>
+#include <iostream>
 #include <thread>
 
 namespace ras::rasctl {
@@ -129,6 +132,19 @@ Json poll_until(double timeout_s, const std::function<Json()>& fetch,
     }
   }
   return fetch();
+}
+
+void confirm_action(bool is_confirmed, const std::string& question) {
+  if (is_confirmed) {
+    return;
+  }
+  if (::isatty(STDIN_FILENO) == 0) {
+    throw InputError("give --yes to confirm: {}", question);
+  }
+  fmt::print(stderr, "{} Type yes: ", question);
+  if (std::string answer; !std::getline(std::cin, answer) || answer != "yes") {
+    throw CommandError(ExitStatus::failure, "cancelled");
+  }
 }
 
 void write_output(const std::string& output_file, std::string_view text) {

@@ -79,6 +79,9 @@ void add_value_checks(CLI::App& command);
 Json poll_until(double timeout_s, const std::function<Json()>& fetch,
                 const std::function<bool(const Json&)>& is_complete);
 
+/// Unless is_confirmed, asks the question on the terminal, and throws unless the answer is yes.
+void confirm_action(bool is_confirmed, const std::string& question);
+
 /// Writes to the file, or to standard output if the name is empty.
 void write_output(const std::string& output_file, std::string_view text);
 
@@ -88,6 +91,7 @@ void add_settings_commands(CLI::App& app, Session& session);
 void add_model_commands(CLI::App& app, Session& session);
 void add_register_commands(CLI::App& app, Session& session);
 void add_action_commands(CLI::App& app, Session& session);
+void add_upgrade_commands(CLI::App& app, Session& session);
 void add_event_commands(CLI::App& app, Session& session);
 void add_init_commands(CLI::App& app, Session& session);
 void add_user_commands(CLI::App& app, Session& session);

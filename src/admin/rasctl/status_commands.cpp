@@ -53,6 +53,8 @@ void print_status(Connection& connection, const Json& status) {
   }
   table.add_row({"Settings revision", status.at("settings_revision")});
   table.add_row({"Model revision", status.at("model_revision")});
+  // A controller of the previous release does not state it.
+  table.add_row({"Format level", status.value("format_level", Json(0))});
   table.add_row({"Substations", format_node_counts(status.at("substations"))});
   table.add_row({"Detectors", format_node_counts(status.at("detectors"))});
   table.add_row({"Telemetry per second", status.at("telemetry_received_per_s")});

@@ -41,6 +41,8 @@ inline constexpr std::string_view meter_imbalance = "meter_imbalance";
 inline constexpr std::string_view computation_failed = "computation_failed";
 inline constexpr std::string_view default_outdated = "default_outdated";
 inline constexpr std::string_view history_full = "history_full";
+inline constexpr std::string_view upgrade_pending = "upgrade_pending";
+inline constexpr std::string_view release_outdated = "release_outdated";
 /// The order gives the IEC 104 addresses: append only.
 inline constexpr std::array all = {
     no_quorum,           recovering,         peer_lost,          disk_failure,
@@ -50,7 +52,7 @@ inline constexpr std::array all = {
     table_outdated,      timing_mismatch,    detection_degraded, detection_lost,
     relief_withheld,     command_failed,     event_path_lost,    event_path_degraded,
     underfrequency_shed, model_outdated,     meter_imbalance,    computation_failed,
-    default_outdated,    history_full};
+    default_outdated,    history_full,       upgrade_pending,    release_outdated};
 }  // namespace alarm_names
 
 struct Alarm {

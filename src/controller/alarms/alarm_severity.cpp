@@ -15,7 +15,7 @@ AlarmSeverity get_alarm_severity(const Alarm& alarm) {
        "node_overfrequency_reclose"});
   constexpr auto minor_names = std::to_array<std::string_view>(
       {"history_full", "insecure_combination", "node_signal_disagreement", "recovering",
-       "topology_change"});
+       "topology_change", "upgrade_pending"});
   if (std::ranges::count(critical_names, alarm.name) > 0) {
     return AlarmSeverity::critical;
   }

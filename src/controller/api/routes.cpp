@@ -39,6 +39,10 @@ std::span<const Route> get_routes() {
       {"POST", "/alarm-acknowledgements", operator_role, acknowledge_alarm},
       {"POST", "/recovery-overrides", engineer, override_recovery},
 
+      {"GET", "/upgrade", viewer, get_upgrade},
+      {"POST", "/upgrade/hold", engineer, hold_upgrade},
+      {"POST", "/upgrade/finish", engineer, finish_upgrade},
+
       {"GET", "/episodes", viewer, list_episodes, {"limit", "cursor"}},
       {"GET", "/events", viewer, list_events, {"limit", "cursor"}},
       {"GET", "/events/{event_id}", viewer, get_event},

@@ -91,6 +91,11 @@ Reply shed_manually(Context& context, const Request& request);
 Reply restore_feeders(Context& context, const Request& request);
 Reply override_recovery(Context& context, const Request& request);
 
+// upgrade_routes.cpp
+Reply get_upgrade(Context& context, const Request& request);
+Reply hold_upgrade(Context& context, const Request& request);
+Reply finish_upgrade(Context& context, const Request& request);
+
 // event_routes.cpp
 Reply list_episodes(Context& context, const Request& request);
 Reply list_events(Context& context, const Request& request);

@@ -124,6 +124,8 @@ Json make_status_document(const Context& context, const ControllerView& view) {
           {"settings_revision",
            consensus.is_caught_up ? Json(view.history->settings.back()->revision) : Json()},
           {"model_revision", view.history->models.back()->revision},
+          {"format_level",
+           consensus.is_caught_up ? Json(to_number(view.history->format_level)) : Json()},
           {"pending_step", pending_step_names.at(static_cast<std::size_t>(status.pending_step))},
           {"substations", count_states(view.field->substations)},
           {"detectors", count_states(view.field->detectors)},

@@ -9,6 +9,7 @@
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/commands/restoration_planner.hpp"
 #include "controller/state/feeder_set.hpp"
+#include "controller/upgrade/upgrade_coordinator.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -176,6 +177,9 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
     validate_request(context.model, request);
   } catch (const InputError& error) {
     return {CommandStatus::invalid, error.what()};
+  }
+  if (auto refusal = find_format_refusal(context, request.command)) {
+    return refuse(std::move(*refusal));
   }
   const auto* const shed = std::get_if<ShedManually>(&request.command);
   const auto* const restoration = std::get_if<RestoreFeeders>(&request.command);

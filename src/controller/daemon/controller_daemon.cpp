@@ -187,6 +187,12 @@ void ControllerDaemon::execute_output(ControllerOutput output, Duration monotoni
         {{"error",
           "an override may have lost commits of this log; it is kept as raft.sqlite.conflicting"}});
   }
+  if (output.write && output.write->invalid_entry_index && !last_write_error_) {
+    log_.write("store_discarded",
+               {{"error", fmt::format("log entry {} is not a command, so the log now ends before "
+                                      "it; a copy is kept as raft.sqlite.damaged",
+                                      *output.write->invalid_entry_index)}});
+  }
   if (output.write) {
     store_writer_.submit_write(std::move(*output.write));
   }

@@ -40,6 +40,10 @@ struct History {
   /// Of the newest version's leader, so that a replay of the log gives the same records after the
   /// configuration has changed.
   EpisodeTiming episode_timing;
+  /// It never falls. At level_0 a command must have the effect that the previous release gives it.
+  FormatLevel format_level = FormatLevel::level_0;
+  /// Of the HoldUpgrade in force.
+  std::optional<Attribution> upgrade_hold;
 
   /// Returns the event's index in events.
   std::size_t insert_event(EventPointer event);
@@ -79,7 +83,7 @@ struct History {
   std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
 
   RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions,
-             id, silences, expired_models, episode_timing)
+             id, silences, expired_models, episode_timing, format_level, upgrade_hold)
 };
 
 }  // namespace ras

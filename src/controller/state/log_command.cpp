@@ -6,7 +6,25 @@
 namespace ras {
 namespace {
 
-constexpr std::uint8_t log_format_version = 1;
+constexpr std::uint8_t get_log_format_version(FormatLevel level) {
+  return 1 + to_number(level);
+}
+
+/// The level that the command commits; level_0 if it commits none.
+FormatLevel get_raised_level(const LogCommand& command) {
+  if (const auto* const raise = std::get_if<RaiseFormatLevel>(&command)) {
+    return raise->level;
+  }
+  const auto* const commit = std::get_if<CommitOperatorRequest>(&command);
+  const auto* const finish =
+      commit != nullptr ? std::get_if<FinishUpgrade>(&commit->request.command) : nullptr;
+  return finish != nullptr ? finish->level : FormatLevel::level_0;
+}
+
+template <typename... Alternatives, typename Variant>
+bool holds_any_of(const Variant& variant) {
+  return (std::holds_alternative<Alternatives>(variant) || ...);
+}
 
 /// Carries a command that an earlier build cannot decode. Such a build reads it as the removal of
 /// an acknowledgement that does not exist, and so keeps running during a rolling upgrade.
@@ -29,7 +47,7 @@ struct OptionalCommand {
 bool is_optional(const LogCommand& command) {
   const auto* const commit = std::get_if<CommitOperatorRequest>(&command);
   return std::holds_alternative<RefuseOperatorRequest>(command) ||
-         (commit != nullptr && std::holds_alternative<EndSession>(commit->request.command));
+         (commit != nullptr && holds_any_of<EndSession, HoldUpgrade>(commit->request.command));
 }
 
 std::optional<LogCommand> decode_command(ByteView bytes) {
@@ -44,11 +62,42 @@ std::optional<LogCommand> decode_command(ByteView bytes) {
   return command;
 }
 
+std::optional<LogCommand> decode_payload(ByteView payload) {
+  if (payload.empty() || payload.front() < get_log_format_version(FormatLevel::level_0) ||
+      payload.front() > get_log_format_version(newest_format_level)) {
+    return std::nullopt;
+  }
+  auto command = decode_command(payload.subspan(1));
+  if (command && get_raised_level(*command) > newest_format_level) {
+    command.reset();
+  }
+  return command;
+}
+
 }  // namespace
 
-Bytes encode_log_command(const LogCommand& command) {
-  Bytes payload{log_format_version};
-  if (is_optional(command)) {
+FormatLevel get_required_format_level(const OperatorCommand& command) {
+  // The alternatives that follow these need level_1.
+  return command.index() <= OperatorCommand(FinishUpgrade{}).index() ? FormatLevel::level_0
+                                                                     : FormatLevel::level_1;
+}
+
+FormatLevel get_required_format_level(const LogCommand& command) {
+  if (const auto* const commit = std::get_if<CommitOperatorRequest>(&command)) {
+    return get_required_format_level(commit->request.command);
+  }
+  if (const auto* const commit = std::get_if<CommitTable>(&command)) {
+    return commit->table.image.header.format_level;
+  }
+  // The alternatives that follow these need level_1.
+  return command.index() <= LogCommand(RaiseFormatLevel{}).index() ? FormatLevel::level_0
+                                                                   : FormatLevel::level_1;
+}
+
+Bytes encode_log_command(const LogCommand& command, FormatLevel level) {
+  level = std::max(level, get_raised_level(command));
+  Bytes payload{get_log_format_version(level)};
+  if (level == FormatLevel::level_0 && is_optional(command)) {
     append_encoded(payload, OptionalCommand{.content = {.command = encode(command)}});
   } else {
     append_encoded(payload, command);
@@ -56,13 +105,15 @@ Bytes encode_log_command(const LogCommand& command) {
   return payload;
 }
 
+bool is_log_command(ByteView payload) {
+  return decode_payload(payload).has_value();
+}
+
 LogCommand decode_log_command(ByteView payload) {
-  auto command = !payload.empty() && payload.front() == log_format_version
-                     ? decode_command(payload.subspan(1))
-                     : std::nullopt;
+  auto command = decode_payload(payload);
   if (!command) {
-    throw InputError("a log entry of {} bytes is not a command of format version {}",
-                     payload.size(), log_format_version);
+    throw InputError("a log entry of {} bytes is not a command of format level {} or below",
+                     payload.size(), to_number(newest_format_level));
   }
   return std::move(*command);
 }

@@ -119,12 +119,27 @@ struct RefuseOperatorRequest {
   RAS_FIELDS(request_id, result)
 };
 
-/// The index of an alternative is stored: append only.
-using LogCommand =
-    std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders, CommitOperatorRequest,
-                 RecordCommandOutcome, RemoveAcknowledgement, RefuseOperatorRequest>;
+/// The first level of a new deployment. An upgrade commits a FinishUpgrade, with the same effect.
+struct RaiseFormatLevel {
+  FormatLevel level = FormatLevel::level_0;
 
-Bytes encode_log_command(const LogCommand& command);
+  RAS_FIELDS(level)
+};
+
+/// The index of an alternative is stored: append only.
+using LogCommand = std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders,
+                                CommitOperatorRequest, RecordCommandOutcome, RemoveAcknowledgement,
+                                RefuseOperatorRequest, RaiseFormatLevel>;
+
+/// The level that must be committed before the command may be proposed, or sent to a peer.
+FormatLevel get_required_format_level(const OperatorCommand& command);
+FormatLevel get_required_format_level(const LogCommand& command);
+
+/// level is the committed one. A release that lacks it, or the one that the command raises it to,
+/// refuses the payload.
+Bytes encode_log_command(const LogCommand& command, FormatLevel level = FormatLevel::level_0);
+/// Whether decode_log_command accepts the payload.
+bool is_log_command(ByteView payload);
 /// Throws InputError for a command of a later release: skipping it would make replicas diverge.
 LogCommand decode_log_command(ByteView payload);
 

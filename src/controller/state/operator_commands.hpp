@@ -11,6 +11,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "controller/state/account_list.hpp"
+#include "scheme/protocol/format_level.hpp"
 
 namespace ras {
 
@@ -110,10 +111,29 @@ struct RejectCommand {
   RAS_FIELDS(message)
 };
 
+/// Keeps the format level, and with it the option of a rollback, until an operator's FinishUpgrade.
+struct HoldUpgrade {
+  /// The level that must not be reached.
+  FormatLevel level = FormatLevel::level_0;
+
+  RAS_FIELDS(level)
+};
+
+/// Raises the format level, after which no node can be rolled back.
+struct FinishUpgrade {
+  FormatLevel level = FormatLevel::level_0;
+  bool ignores_silent_nodes = false;
+  /// From the leader itself, so a HoldUpgrade prevents it.
+  bool is_automatic = false;
+
+  RAS_FIELDS(level, ignores_silent_nodes, is_automatic)
+};
+
 /// The index of an alternative is stored: append only.
-using OperatorCommand = std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest,
-                                     ShedManually, RestoreFeeders, AcknowledgeAlarm,
-                                     OverrideRecovery, ChangeModel, EndSession, RejectCommand>;
+using OperatorCommand =
+    std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest, ShedManually,
+                 RestoreFeeders, AcknowledgeAlarm, OverrideRecovery, ChangeModel, EndSession,
+                 RejectCommand, HoldUpgrade, FinishUpgrade>;
 
 /// Who asked for a change, when and why.
 struct Attribution {

@@ -65,6 +65,14 @@ void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
   }
 }
 
+void ReplicatedState::apply(const RaiseFormatLevel& command, StateChanges& /*changes*/) {
+  if (command.level <= history_.format_level) {
+    return;
+  }
+  history_.format_level = command.level;
+  history_.upgrade_hold.reset();
+}
+
 void ReplicatedState::mark_events_before_step(TimePoint detected_after) {
   auto& events = history_.events;
   const auto first =

@@ -101,6 +101,8 @@ class ReplicatedState {
   void apply(const CommitOperatorRequest& command, StateChanges& changes);
   void apply(const RefuseOperatorRequest& command, StateChanges& changes);
   void apply(const RecordCommandOutcome& command, StateChanges& changes);
+  /// Also for a FinishUpgrade. It converts the state to the level.
+  void apply(const RaiseFormatLevel& command, StateChanges& changes);
 
   /// Returns the event's ID in the history.
   EventId store_event(EventRecord record, bool is_unverified, StateChanges& changes);

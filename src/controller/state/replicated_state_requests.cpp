@@ -158,6 +158,19 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
     acknowledge_alarm(*acknowledgement, attribution);
     return "acknowledge alarm " + acknowledgement->alarm_key;
   }
+  if (const auto* const hold = std::get_if<HoldUpgrade>(&action)) {
+    if (hold->level > history_.format_level) {
+      history_.upgrade_hold = attribution;
+    } else {
+      result = {CommandStatus::refused, "the upgrade has finished"};
+    }
+    return fmt::format("hold the upgrade to format level {}", to_number(hold->level));
+  }
+  if (const auto* const finish = std::get_if<FinishUpgrade>(&action)) {
+    StateChanges changes;
+    apply(RaiseFormatLevel{finish->level}, changes);
+    return fmt::format("finish the upgrade to format level {}", to_number(finish->level));
+  }
   return fmt::format("override the recovery of controller {}",
                      std::get<OverrideRecovery>(action).controller);
 }

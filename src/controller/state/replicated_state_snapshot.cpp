@@ -7,21 +7,25 @@
 namespace ras {
 namespace {
 
-constexpr std::uint8_t snapshot_format_version = 1;
+constexpr std::uint8_t get_snapshot_format_version(FormatLevel level) {
+  return 1 + to_number(level);
+}
 
 }  // namespace
 
 Bytes encode_snapshot(const SnapshotContent& content) {
-  Bytes snapshot{snapshot_format_version};
+  Bytes snapshot{get_snapshot_format_version(content.history.format_level)};
   append_encoded(snapshot, content);
   return snapshot;
 }
 
 std::optional<SnapshotContent> decode_snapshot(ByteView snapshot) {
-  auto content = !snapshot.empty() && snapshot.front() == snapshot_format_version
-                     ? decode<SnapshotContent>(snapshot.subspan(1))
-                     : std::nullopt;
-  if (content && !decode_models(content->history)) {
+  auto content =
+      !snapshot.empty() && snapshot.front() <= get_snapshot_format_version(newest_format_level)
+          ? decode<SnapshotContent>(snapshot.subspan(1))
+          : std::nullopt;
+  if (content && (snapshot.front() != get_snapshot_format_version(content->history.format_level) ||
+                  !decode_models(content->history))) {
     return std::nullopt;
   }
   if (content) {

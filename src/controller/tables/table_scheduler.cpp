@@ -301,6 +301,7 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
   const TablePointer order_table = find_order_table();
   header.substation_zones = substation_zones_;
   header.unheard_detectors = unheard_detectors_;
+  header.format_level = history.format_level;
   registry_.count_events_before(slot.snapshot_time, header.covered_counts);
   return {ComputationKind::table,
           [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),

@@ -116,8 +116,8 @@ struct RaftStore::State {
 
   void write_content(const raft::WriteRequest& request) {
     // A retry finds needs_rewrite set.
-    if (request.keeps_copy && !needs_rewrite) {
-      set_database_aside("conflicting");
+    if ((request.keeps_copy || request.invalid_entry_index) && !needs_rewrite) {
+      set_database_aside(request.invalid_entry_index ? "damaged" : "conflicting");
     }
     if (!database) {
       create_directories_durably(path.parent_path());

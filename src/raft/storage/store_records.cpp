@@ -8,6 +8,7 @@
 #include "base/codec.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "scheme/protocol/format_level.hpp"
 
 namespace ras {
 namespace {
@@ -19,7 +20,10 @@ constexpr std::array migrations = {
        PRAGMA user_version = 1;)",
     R"(ALTER TABLE records ADD COLUMN exclusion INTEGER DEFAULT 0;
        PRAGMA user_version = 2;)"};
-constexpr std::uint64_t format_version = migrations.size();
+/// Each of the host's format levels adds 1 to the last schema's version, so that a release which
+/// does not read that level refuses the store before it changes anything.
+constexpr std::uint64_t schema_version = migrations.size();
+constexpr std::uint64_t format_version = schema_version + to_number(newest_format_level);
 /// Versions up to this one are reserved for later releases. A higher one is a damaged header.
 constexpr std::uint64_t max_format_version = 31;
 static_assert(format_version <= max_format_version);
@@ -175,8 +179,10 @@ raft::StoredState read_stored_state(Database& database, std::uint32_t deployment
     throw CorruptDatabaseError(fmt::format("format version is {}, which no release uses", version));
   }
   if (version > format_version) {
-    throw InputError("format version is {}, but this program reads version {}", version,
-                     format_version);
+    throw InputError(
+        "format version is {}, but this program reads version {}; an upgrade to a later release "
+        "has finished, and cannot be rolled back",
+        version, format_version);
   }
   const std::uint64_t stored_id = read_header_field(database, "application_id");
   if (version > 1 && stored_id != deployment_id) {
@@ -185,6 +191,7 @@ raft::StoredState read_stored_state(Database& database, std::uint32_t deployment
   }
   check_structure(database, version);
   raft::StoredState state = version == 0 ? raft::StoredState{} : read_records(database, version);
+  state.hard_state.format_level = std::max(version, schema_version) - schema_version;
   if (version == 1) {
     state.hard_state.history_id = raft::released_history_id;
   }
@@ -194,10 +201,13 @@ raft::StoredState read_stored_state(Database& database, std::uint32_t deployment
 void commit_write(Database& database, const raft::WriteRequest& request,
                   std::uint32_t deployment_id) {
   database.execute("PRAGMA journal_mode = WAL; BEGIN IMMEDIATE");
-  for (auto version = read_header_field(database, "user_version"); version < format_version;
-       ++version) {
+  auto version = read_header_field(database, "user_version");
+  for (; version < schema_version; ++version) {
     database.execute(migrations.at(version));
     database.execute(fmt::format("PRAGMA application_id = {}", deployment_id).c_str());
+  }
+  if (const auto raised = schema_version + request.hard_state.format_level; raised > version) {
+    database.execute(fmt::format("PRAGMA user_version = {}", raised).c_str());
   }
   write_records(database, request);
   database.execute("COMMIT");

@@ -9,6 +9,8 @@ using Scheme = AuthenticationScheme;
 
 constexpr std::uint8_t wire_version = 3;
 constexpr std::size_t header_size = 6;
+constexpr std::uint8_t heartbeat_type = 6;
+static_assert(std::is_same_v<std::variant_alternative_t<heartbeat_type, Message>, Heartbeat>);
 
 /// Indexed like Message. A stolen substation key yields only that substation's own data.
 constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
@@ -171,6 +173,11 @@ bool decode_body(const Frame& frame, Message& message) {
     const auto& body = codec::get_array(object);
     if (body.size != 2 || body.ptr[0].as<std::size_t>() != frame.type) {
       return false;
+    }
+    if (frame.type == heartbeat_type) {
+      body.ptr[1].convert(
+          message.emplace<Heartbeat>(Heartbeat{.supported_format_level = FormatLevel::level_0}));
+      return true;
     }
     if (frame.type != event_notice_type) {
       object.convert(message);

@@ -9,6 +9,7 @@
 #include "base/points.hpp"
 #include "scheme/protocol/breaker_opening.hpp"
 #include "scheme/protocol/element_status.hpp"
+#include "scheme/protocol/format_level.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_state.hpp"
 
@@ -253,11 +254,13 @@ struct Heartbeat {
   /// issued_at.
   TimePoint failed_restoration_at{};
   std::vector<FeederId> unclosed_feeders;
+  /// The highest that the sender's release reads. decode_body gives level_0 if it is absent.
+  FormatLevel supported_format_level = newest_format_level;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
              provisioned_model, openings, is_close_blocked, journal_version, failed_restoration_at,
-             unclosed_feeders)
+             unclosed_feeders, supported_format_level)
 };
 
 /// To the sender of a Heartbeat that has a time_request.

@@ -2,12 +2,17 @@
 
 #include "scheme/protocol/digest.hpp"
 #include "scheme/protocol/event_sources.hpp"
+#include "scheme/protocol/format_level.hpp"
 #include "scheme/table/default_state.hpp"
 
 namespace ras {
 
 /// The start of a table's common section: what the protocol needs, apart from the entry rule.
 struct TableHeader {
+  /// Every controller must derive the same fragments from a table, so at FormatLevel::level_0 the
+  /// members after this many must keep their default values.
+  static constexpr std::size_t min_field_count = 13;
+
   TimePoint activation_time{};
   /// The highest sequence of each contingency among the events before the snapshot.
   OperationCounts covered_counts;
@@ -28,6 +33,8 @@ struct TableHeader {
   /// The silent detectors whose partners are heard, in ascending order. A later table may be
   /// settled without them.
   std::vector<std::uint32_t> unheard_detectors;
+  /// The committed level at the table's computation. It alone decides how the table is evaluated.
+  FormatLevel format_level = FormatLevel::level_0;
 
   ZoneId get_substation_zone(SubstationId substation, ZoneId provisioned_zone) const {
     const auto listed = substation_zones.find(substation);
@@ -36,7 +43,7 @@ struct TableHeader {
 
   RAS_FIELDS(activation_time, removed_field, covered_counts, default_table, recloses_feeders,
              removed_field, removed_field, default_state, event_sources, default_gaps,
-             protected_feeders, substation_zones, unheard_detectors)
+             protected_feeders, substation_zones, unheard_detectors, format_level)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local

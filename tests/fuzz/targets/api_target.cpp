@@ -76,6 +76,8 @@ std::vector<Bytes> make_api_seeds() {
       {"POST /functional-tests", R"({"contingency": 1, "comment": "text"})"},
       {"POST /manual-sheds", R"({"load_mw": 1.5, "zone": 1})"},
       {"POST /restorations", R"({"zone": 0})"},
+      {"POST /upgrade/hold", R"({"comment": "text"})"},
+      {"POST /upgrade/finish", R"({"ignore_silent_nodes": true})"},
       {"POST /recovery-overrides", R"({"controller": 0, "comment": "text"})"}};
   const std::string settings_change =
       api::Json{{"expected_revision", 0},

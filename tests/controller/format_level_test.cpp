@@ -1,0 +1,145 @@
+#include "grid/retirement.hpp"
+#include "tests/controller/controller_cluster.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class FormatLevels : public ControllerCluster {
+ protected:
+  static constexpr NodeId late_node{Role::substation, 3};
+  static constexpr Duration soak_time = UpgradeCoordinator::soak_time;
+
+  /// Every field node sends its heartbeats meanwhile.
+  void run_with_field(Duration duration) {
+    for (const TimePoint end = get_now() + duration; get_now() < end; run_for(500ms)) {
+      for (const NodeId node : list_active_field_nodes(model)) {
+        if (!stopped_nodes.contains(node)) {
+          const FormatLevel level =
+              outdated_nodes.contains(node) ? FormatLevel::level_0 : newest_format_level;
+          send_to_controllers(node,
+                              Heartbeat{.sent_at = get_now(), .supported_format_level = level});
+        }
+      }
+    }
+  }
+
+  /// Leaves the scheme armed at level_0, with one node of the previous release.
+  void start_upgrade() {
+    outdated_nodes = {late_node};
+    run_with_field(6s);
+    ASSERT_TRUE(get_view(get_leader())->status.is_armed);
+    ASSERT_EQ(get_level(), FormatLevel::level_0);
+  }
+
+  FormatLevel get_level() const { return get_history().format_level; }
+  CommandResult finish_upgrade(bool ignores_silent_nodes) {
+    return execute(get_follower(), FinishUpgrade{newest_format_level, ignores_silent_nodes});
+  }
+  /// The previous release reads version 1 only.
+  std::set<int> list_log_versions() const {
+    std::set<int> versions;
+    for (const raft::Entry& entry : nodes[get_leader()].disk.entries) {
+      if (!entry.payload->empty()) {
+        versions.insert(entry.payload->front());
+      }
+    }
+    return versions;
+  }
+
+  std::set<NodeId> outdated_nodes;
+  std::set<NodeId> stopped_nodes;
+};
+
+TEST_F(FormatLevels, NewDeploymentHasTheNewestLevelFromItsFirstTable) {
+  stopped_nodes = {late_node};
+  run_with_field(6s);
+  ASSERT_THAT(get_history().tables, Not(IsEmpty()));
+  for (const auto& [id, table] : get_history().tables) {
+    EXPECT_EQ(table->image.header.format_level, newest_format_level) << id.version;
+  }
+  EXPECT_THAT(get_history().actions, IsEmpty());
+  EXPECT_THAT(list_log_versions(), ElementsAre(2));
+}
+
+TEST_F(FormatLevels, RisesOnceEveryNodeHasRunTheNewReleaseForTheSoakTime) {
+  start_upgrade();
+  run_with_field(soak_time + 2s);
+  EXPECT_TRUE(has_alarm(get_follower(), alarm_names::upgrade_pending));
+  outdated_nodes.clear();
+  run_with_field(soak_time - 1s);
+  EXPECT_THAT(list_log_versions(), ElementsAre(1));
+  EXPECT_EQ(nodes[0].disk.hard_state.format_level, 0);
+
+  run_with_field(6s);
+  EXPECT_EQ(get_history().find_newest_table()->image.header.format_level, newest_format_level);
+  EXPECT_EQ(get_history().actions.back()->description, "finish the upgrade to format level 1");
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    EXPECT_EQ(nodes[index].disk.hard_state.format_level, 1);
+    EXPECT_FALSE(has_alarm(index, alarm_names::upgrade_pending));
+  }
+}
+
+TEST_F(FormatLevels, NodeThatIsDownNeedsTheOperatorAndIsAlarmedIfItReturnsOutdated) {
+  start_upgrade();
+  EXPECT_THAT(finish_upgrade(true).message, HasSubstr("run the previous release"));
+  stopped_nodes = {late_node};
+  run_with_field(soak_time + 6s);
+  EXPECT_THAT(finish_upgrade(false).message, HasSubstr("are silent"));
+  EXPECT_EQ(get_level(), FormatLevel::level_0);
+  EXPECT_EQ(finish_upgrade(true).status, CommandStatus::committed);
+  EXPECT_EQ(get_level(), newest_format_level);
+
+  run_with_field(1s);
+  EXPECT_FALSE(has_alarm(0, alarm_names::release_outdated));
+  stopped_nodes.clear();
+  run_with_field(1s);
+  EXPECT_TRUE(has_alarm(0, alarm_names::release_outdated));
+  EXPECT_EQ(get_level(), newest_format_level);
+}
+
+TEST_F(FormatLevels, ControllerThatIsStoppedForARollbackKeepsTheLevel) {
+  start_upgrade();
+  outdated_nodes.clear();
+  run_with_field(soak_time - 5s);
+  nodes[get_follower()].controller.reset();
+  run_with_field(soak_time + 6s);
+  EXPECT_EQ(get_level(), FormatLevel::level_0);
+}
+
+TEST_F(FormatLevels, HoldOutlastsRestartsAndKeepsTheLogReadableByThePreviousRelease) {
+  start_upgrade();
+  ASSERT_EQ(execute(0, HoldUpgrade{newest_format_level}).status, CommandStatus::committed);
+  outdated_nodes.clear();
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_with_field(soak_time + 6s);
+  EXPECT_THAT(list_log_versions(), ElementsAre(1));
+  EXPECT_EQ(finish_upgrade(false).status, CommandStatus::committed);
+  EXPECT_EQ(get_level(), newest_format_level);
+  EXPECT_THAT(execute(0, HoldUpgrade{newest_format_level}).message, HasSubstr("cannot be lowered"));
+}
+
+TEST_F(FormatLevels, DoesNotRiseInAnEpisode) {
+  start_upgrade();
+  outdated_nodes.clear();
+  run_with_field(1s);
+  open_targets(trip_contingency(find_large_contingency()));
+  run_for(100ms);
+  EXPECT_THAT(finish_upgrade(false).message, HasSubstr("an episode is open"));
+}
+
+TEST_F(FormatLevels, SnapshotKeepsTheLevelAndIsUnreadableToThePreviousRelease) {
+  ReplicatedState state(model, make_default_settings(model), get_test_default_table());
+  EXPECT_EQ(encode_snapshot(state.take_snapshot()).front(), 1);
+  state.apply_command(RaiseFormatLevel{FormatLevel::level_1});
+  state.apply_command(RaiseFormatLevel{FormatLevel::level_0});
+  const Bytes snapshot = encode_snapshot(state.take_snapshot());
+  EXPECT_EQ(snapshot.front(), 2);
+  EXPECT_EQ(decode_snapshot(snapshot).value().history.format_level, FormatLevel::level_1);
+}
+
+}  // namespace
+}  // namespace ras

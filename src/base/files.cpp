@@ -4,20 +4,23 @@
 
 #include <cstring>
 #include <fstream>
-#include <sstream>
+#include <iterator>
 
 #include "base/errors.hpp"
 
 namespace ras {
 
 std::string read_file(const std::filesystem::path& path) {
-  const std::ifstream file(path, std::ios::binary);
-  if (!file || std::filesystem::is_directory(path)) {
-    throw InputError("{}: cannot read: {}", path.string(), std::strerror(file ? EISDIR : errno));
+  std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    throw InputError("{}: cannot read: {}", path.string(), std::strerror(errno));
   }
-  std::ostringstream content;
-  content << file.rdbuf();
-  return std::move(content).str();
+  try {
+    // Unlike a stream's operators, the iterators pass on the exception of a failed read.
+    return {std::istreambuf_iterator<char>(file), {}};
+  } catch (const std::ios::failure& error) {
+    throw InputError("{}: cannot read: {}", path.string(), error.code().message());
+  }
 }
 
 FileDescriptor write_file(const std::string& path, ByteView content, mode_t mode) {

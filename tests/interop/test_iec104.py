@@ -1,7 +1,11 @@
 """ras-controller's IEC 60870-5-104 server against scapy, with tshark as the judge."""
 
+import os
+import resource
 import socket
+import time
 from datetime import UTC, datetime
+from pathlib import Path
 
 import pytest
 from cluster_support import wait_until
@@ -141,3 +145,24 @@ def test_controller_runs_while_its_address_is_in_use(namespace, site):
 
             wait_until(is_listening)
             assert IS_ARMED in Master(namespace).start_transfer().interrogate_station()
+
+
+def read_cpu_time_s(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def test_server_backs_off_without_descriptors_and_then_accepts(namespace, site, equipment):
+    Master(namespace).start_transfer()
+    pid = site.processes["controller-0"].pid
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    queued_master = Master(namespace)
+    start_s = read_cpu_time_s(pid)
+    measurement_s = 1.5
+    time.sleep(measurement_s)
+    cpu_time_s = read_cpu_time_s(pid) - start_s
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    # A loop that retries at once takes a whole core.
+    assert cpu_time_s < measurement_s / 2
+    assert IS_ARMED in queued_master.start_transfer().interrogate_station()

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration refresh_interval = 50ms;
 /// One more replaces the master's oldest, which a lost network path may have left half open.
 constexpr std::ptrdiff_t max_connections_per_master = 4;
+constexpr Duration accept_retry_interval = 250ms;
 constexpr int listen_backlog = 16;
 constexpr std::size_t read_size = 2048;
 
@@ -59,6 +60,11 @@ void Server::try_listen() {
     }
     return;
   }
+  watch_listener();
+}
+
+void Server::watch_listener() {
+  accept_retry_time_.reset();
   loop_.watch(listener_.get(), 1, [this] { accept_connection(); });
 }
 
@@ -68,6 +74,8 @@ void Server::run_loop() {
     loop_.run_once(deadline);
     if (listener_.get() < 0) {
       try_listen();
+    } else if (accept_retry_time_ && read_monotonic_clock() >= *accept_retry_time_) {
+      watch_listener();
     }
     refresh_image();
     const Duration now = read_monotonic_clock();
@@ -112,8 +120,18 @@ void Server::accept_connection() {
   FileDescriptor socket(accept4(listener_.get(), reinterpret_cast<sockaddr*>(&address), &size,
                                 SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (socket.get() < 0) {
+    // Without a descriptor or memory the connection stays queued, and the listener readable.
+    if (const std::error_code error(errno, std::system_category());
+        error != std::errc::resource_unavailable_try_again) {
+      loop_.unwatch(listener_.get());
+      accept_retry_time_ = read_monotonic_clock() + accept_retry_interval;
+      if (std::exchange(listen_error_, error) != error) {
+        log_.write("iec104_listen_failed", {{"error", "IEC 104: accept: " + error.message()}});
+      }
+    }
     return;
   }
+  listen_error_.clear();
   const std::uint32_t master = to_endpoint(address).address;
   const bool is_allowed = config_.master_groups.contains(master);
   log_.write(is_allowed ? "iec104_connected" : "iec104_refused",

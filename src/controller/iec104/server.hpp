@@ -29,6 +29,7 @@ class Server {
   };
 
   void try_listen();
+  void watch_listener();
   void run_loop();
   void refresh_image();
   void accept_connection();
@@ -43,6 +44,8 @@ class Server {
   ProcessImage image_;
   FileDescriptor listener_;
   std::error_code listen_error_;
+  /// Set while the listener is not watched, after accept has failed.
+  std::optional<Duration> accept_retry_time_;
   std::list<Connection> connections_;
   /// For each redundancy group, the first event that it has not acknowledged.
   std::map<std::size_t, std::uint64_t> resume_events_;

@@ -8,6 +8,7 @@
 
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "base/scheduling.hpp"
 
 namespace ras::sim {
 namespace {
@@ -30,7 +31,7 @@ Supervisor::Supervisor(TaskQueue& tasks, int output_descriptor, ExitHandler hand
       handle_unexpected_exit_(std::move(handle_unexpected_exit)) {
   // A parent that ignores SIGCHLD would pass that on, and no exit would be reported.
   std::signal(SIGCHLD, SIG_DFL);
-  workers_.resize(std::clamp(std::thread::hardware_concurrency(), 2U, max_worker_count));
+  workers_.resize(std::clamp(static_cast<unsigned>(count_usable_cores()), 2U, max_worker_count));
   for (auto& worker : workers_) {
     // A process has at most one job, which bounds the queue.
     worker = std::make_unique<BackgroundWorker>(SIZE_MAX);

@@ -8,6 +8,7 @@
 #include "admin/provisioning/node_setup.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "base/files.hpp"
+#include "base/scheduling.hpp"
 #include "grid/retirement.hpp"
 #include "net/goose/station_lan_file.hpp"
 
@@ -67,7 +68,8 @@ std::vector<NodeFiles> list_node_files(const GridModel& grid, const DeploymentPl
 
 ComputedTable compute_provisioned_default(const GridModel& grid, const Settings& settings) {
   return compute_default_table(
-      grid, settings, std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count));
+      grid, settings,
+      std::clamp(static_cast<unsigned>(count_usable_cores()), 1U, max_thread_count));
 }
 
 void write_node_files(std::span<const NodeFiles> nodes, const SchemeLayout& layout,

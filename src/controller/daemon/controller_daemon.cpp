@@ -26,7 +26,8 @@ constexpr int table_nice_increment = 5;
 constexpr int ac_check_nice_increment = 15;
 
 std::size_t get_computation_thread_count() {
-  return std::clamp(std::thread::hardware_concurrency() / 2, 1U, max_computation_thread_count);
+  return std::clamp(static_cast<unsigned>(count_usable_cores()) / 2, 1U,
+                    max_computation_thread_count);
 }
 
 }  // namespace

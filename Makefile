@@ -8,8 +8,6 @@ MIX ?= broad
 PYTEST = /usr/bin/python3 -m pytest -q
 # Each worker gets its own cores, and a small cluster needs three.
 PYTEST_WORKERS ?= $(shell echo $$(( $$(nproc) / 3 )))
-# These need the host to themselves.
-LARGE_CASE_TESTS = tests/cluster/test_large_cases.py
 CONFIGURE = cmake -S . -B build -G Ninja --log-level=WARNING
 
 all:
@@ -25,21 +23,22 @@ tests:
 demo: all
 	build/bin/ras-sim demo
 
-test: lint test-unit test-python test-console
+test: tests
+	@tools/install-packages console
+	tools/run-tests
 
 lint: tests
 	tools/lint
 
 test-unit: tests
-	ctest --test-dir build --parallel $$(nproc) --output-on-failure --progress --no-tests=error
+	tools/run-tests unit
 
 test-python: tests
-	$(PYTEST) -n $(PYTEST_WORKERS) --ignore=tests/console --ignore=$(LARGE_CASE_TESTS) tests
-	$(PYTEST) $(LARGE_CASE_TESTS)
+	tools/run-tests offline cluster large
 
 test-console: tests
 	@tools/install-packages console
-	$(PYTEST) tests/console
+	tools/run-tests console
 
 test-interop: tests
 	$(PYTEST) tests/interop

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from network_namespace import NamespaceRefusedError, NetworkNamespace
 
-pytest_plugins = ["host_starvation"]
+pytest_plugins = ["host_starvation", "worker_scheduling"]
 
 MEMORY_DIRECTORY = Path("/dev/shm")
 MIN_FREE_BYTES = 1 << 30

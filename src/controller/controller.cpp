@@ -25,39 +25,22 @@ constexpr std::size_t field_time_request_count = 16;
 /// Prime, so that one round of time requests spans the zones and the rounds reach every node.
 constexpr std::uint64_t node_stride = 104'729;
 
-/// Sets view.shed_feeders and view.unconfirmed_feeders.
-void update_shed_feeders(const ControllerContext& context, const LedgerReconciler& reconciler,
-                         ControllerView& view) {
-  std::set<FeederId> feeders;
-  std::vector<FeederId> unconfirmed;
-  for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
-    if (reconciler.has_unrecorded_close(feeder, view.status.time)) {
-      continue;
-    }
-    // The ledger also has the targets whose breakers have not opened.
-    const PointRecord& point = context.get_feeder_point(feeder);
-    if (entry.is_shed() && (!entry.expected_trip || !point.is_closed)) {
-      feeders.insert(feeders.end(), feeder);
-    } else if (entry.is_shed() && context.is_silent(point.substation, view.status.time)) {
-      unconfirmed.push_back(feeder);
+/// Sets view.openings, view.shed_feeders and view.unconfirmed_feeders.
+void publish_openings(const ControllerContext& context, std::vector<Opening> openings,
+                      ControllerView& view) {
+  std::vector<FeederId> shed_feeders;
+  view.unconfirmed_feeders.clear();
+  for (const Opening& opening : openings) {
+    if (opening.state == OpeningState::open) {
+      shed_feeders.push_back(opening.feeder);
+    } else if (!opening.has_opened() && !opening.has_failed() &&
+               context.estimator.nodes.is_silent(
+                   context.model.get_feeder_substation(opening.feeder), view.status.time)) {
+      view.unconfirmed_feeders.push_back(opening.feeder);
     }
   }
-  // Without a quorum, no trip reaches the ledger. A feeder that has tripped for an event after the
-  // newest table's snapshot cannot have been restored yet.
-  const TablePointer table = view.history->find_newest_table();
-  for (const auto& [id, event] : view.tracked_events) {
-    if (id.is_test || (table && is_covered(table->image.id, event->record))) {
-      continue;
-    }
-    for (const auto& [feeder, progress] : event->targets) {
-      if (progress.status == TargetStatus::tripped) {
-        feeders.insert(feeder);
-      }
-    }
-  }
-  std::erase_if(unconfirmed, [&](FeederId feeder) { return feeders.contains(feeder); });
-  view.shed_feeders = std::make_shared<const std::vector<FeederId>>(feeders.begin(), feeders.end());
-  view.unconfirmed_feeders = std::move(unconfirmed);
+  view.shed_feeders = std::make_shared<const std::vector<FeederId>>(std::move(shed_feeders));
+  view.openings = std::make_shared<const std::vector<Opening>>(std::move(openings));
 }
 
 }  // namespace
@@ -75,7 +58,7 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
              setup.retention),
       telemetry_(*model_),
       context_{setup.consensus.self, *model_, state_,  telemetry_,
-               consensus_,           clock_,  outbox_, report_intervals_},
+               consensus_,           clock_,  outbox_, estimator_},
       field_monitor_(context_, wall),
       restorations_(context_, registry_, field_monitor_, details_cache_),
       distributor_(context_, registry_, std::move(setup.sign_fragments)),
@@ -132,7 +115,7 @@ void Controller::adopt_model() {
   }
   replaced_models_.push_back(std::exchange(model_, current));
   reconstruct_object(context_, {context_.index, *model_, state_, telemetry_, consensus_, clock_,
-                                outbox_, report_intervals_, context_.accounts, context_.upgrade});
+                                outbox_, estimator_, context_.accounts, context_.upgrade});
   state_.get_decoded_tables() = {};
   details_cache_ = {};
   telemetry_.adopt_model(*model_);
@@ -311,7 +294,7 @@ bool Controller::is_armed(TimePoint now) const {
 void Controller::update_alarms(Duration monotonic) {
   const TimePoint now = get_time(monotonic);
   const bool is_resuming =
-      resumed_at_ > started_at_ && monotonic < resumed_at_ + FieldMonitor::silence_time;
+      resumed_at_ > started_at_ && monotonic < resumed_at_ + EstimatorParameters::heartbeat_timeout;
   view_.status.is_starting = monotonic < started_at_ + alarm_grace || is_resuming;
   std::vector<Alarm> alarms;
   // Slow disks count as faulty too, but the log still advances on them.
@@ -329,7 +312,7 @@ void Controller::update_alarms(Duration monotonic) {
     if (!is_armed(now)) {
       add_alarm(alarms, alarm_names::table_stale, "", "no committed version is within its life");
     }
-  } else if (monotonic >= resumed_at_ + FieldMonitor::silence_time) {
+  } else if (monotonic >= resumed_at_ + EstimatorParameters::heartbeat_timeout) {
     // A lost site leaves its contingencies unprotected, so its alarm has no grace period.
     add_field_alarms(*model_, field_monitor_.get_health(), now, alarms);
     std::erase_if(alarms,
@@ -375,7 +358,7 @@ void Controller::update_alarms(Duration monotonic) {
   }
   if (consensus_.is_caught_up) {
     episode_alarms_.add_alarms(context_, registry_, now, alarms);
-    add_underfrequency_alarm(context_, alarms);
+    add_underfrequency_alarm(context_, now, alarms);
     add_command_alarms(context_, alarms);
     default_monitor_.add_alarms(context_, field_monitor_.get_health(), monotonic, alarms);
     for (const std::string_view kind :
@@ -419,13 +402,14 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   const auto previous_events = std::exchange(view_.tracked_events, tracker_.get_views());
   const bool is_field_due = field_views_.try_acquire(now) || status.is_field_unknown;
   if (has_state_changed || is_field_due || previous_events != view_.tracked_events) {
-    update_shed_feeders(context_, reconciler_, view_);
+    publish_openings(
+        context_, estimator_.openings.list_openings(now, tracker_.list_uncommitted_trips()), view_);
   }
   if (is_field_due) {
     view_.field = std::make_shared<const FieldHealth>(field_monitor_.get_health());
   }
-  status.is_field_unknown =
-      monotonic < resumed_at_ + FieldMonitor::silence_time && view_.field->has_silent_node();
+  status.is_field_unknown = monotonic < resumed_at_ + EstimatorParameters::heartbeat_timeout &&
+                            view_.field->has_silent_node();
   view_.accounts = context_.accounts;
   view_.upgrade = context_.upgrade;
   view_.alarms = alarm_manager_.get_alarms();

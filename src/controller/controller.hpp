@@ -23,6 +23,7 @@
 #include "controller/commands/override_journal.hpp"
 #include "controller/commands/request_forwarder.hpp"
 #include "controller/computation_failures.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/model/model_recovery.hpp"
 #include "controller/model/model_rollout.hpp"
 #include "controller/tables/table_distributor.hpp"
@@ -191,7 +192,7 @@ class Controller {
   ReplicatedState state_;
   ArchiveQueue archive_queue_;
   TelemetryStore telemetry_;
-  ReportIntervals report_intervals_;
+  StateEstimator estimator_{telemetry_, state_};
   Outbox outbox_;
   ControllerContext context_;
 

@@ -62,7 +62,7 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
   // After an outage of its own network, as after a pause, the field's silence means nothing.
   if (std::has_single_bit(before.reachable_mask) &&
       !std::has_single_bit(consensus_.reachable_mask) &&
-      monotonic >= started_at_ + FieldMonitor::silence_time &&
+      monotonic >= started_at_ + EstimatorParameters::heartbeat_timeout &&
       are_most_detectors_silent(field_monitor_.get_health())) {
     resumed_at_ = monotonic;
     alarm_updates_.reset();
@@ -160,6 +160,7 @@ void Controller::handle_decoded_snapshot(ComputationResult result, TimePoint now
   archive_queue_.add_batches(std::move(result.decoded_snapshot->unarchived_records));
   state_.install_snapshot(std::move(*result.decoded_snapshot));
   adopt_model();
+  estimator_.openings.load_stored_trips(now);
   registry_.adopt_stored_ids(now);
   apply_entries(now);
 }
@@ -196,6 +197,7 @@ void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
     alarm_updates_.reset();
   }
   for (const TripRecord& trip : changes.trips) {
+    estimator_.openings.record_trip(trip, true, now);
     tracker_.add_committed_trip(trip, now);
   }
   if (changes.makeup && changes.makeup->event) {

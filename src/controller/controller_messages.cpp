@@ -51,7 +51,7 @@ void Controller::handle_samples(NodeId sender, std::span<const PointSample> samp
   const TimePoint now = get_time(monotonic);
   ++view_.status.telemetry_datagram_count;
   if (sender.role == Role::substation && is_field_node(*model_, sender)) {
-    report_intervals_.record_report(sender.index, telemetry_.get_last_heard(sender.index), now);
+    estimator_.nodes.record_report(sender.index, now);
   }
   for (const PointSample& sample : samples) {
     if (may_send(*model_, telemetry_, sender, sample)) {
@@ -127,6 +127,7 @@ Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirm
     }
   }
   for (const TripRecord& trip : registry_.resolve_ids(confirmation).trips) {
+    estimator_.openings.record_trip(trip, false, now);
     tracker_.add_confirmed_trip(trip, now);
   }
   trip_recorder_.add_confirmation(sender, confirmation, now);

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "arming/estimation/grid_snapshot.hpp"
+#include "controller/estimation/element_state.hpp"
+#include "controller/estimation/opening.hpp"
 #include "controller/feed_item.hpp"
 #include "controller/state/history.hpp"
 #include "controller/upgrade/upgrade_status.hpp"
@@ -80,6 +82,8 @@ struct NodeHealth {
 struct FieldHealth {
   std::vector<NodeHealth> substations;
   std::vector<NodeHealth> detectors;
+  /// By contingency.
+  std::vector<ElementState> element_states;
 
   bool has_silent_node() const {
     const auto is_silent = [](const NodeHealth& node) {
@@ -114,7 +118,7 @@ struct ControllerView {
   std::shared_ptr<const FieldHealth> field;
   /// The active alarms, in order of key.
   std::shared_ptr<const std::vector<Alarm>> alarms;
-  /// The feeders that the scheme has opened and no restoration has closed, in ascending order.
+  /// The feeders that the scheme has opened and that are still open, in ascending order.
   std::shared_ptr<const std::vector<FeederId>> shed_feeders;
   /// The targets at silent substations that may or may not have opened, in ascending order.
   std::vector<FeederId> unconfirmed_feeders;
@@ -126,6 +130,9 @@ struct ControllerView {
   /// See ControllerContext::accounts.
   std::shared_ptr<const AccountList> accounts = std::make_shared<const AccountList>();
   std::shared_ptr<const UpgradeStatus> upgrade = std::make_shared<const UpgradeStatus>();
+  /// From OpeningEstimator::list_openings. Never null.
+  std::shared_ptr<const std::vector<Opening>> openings =
+      std::make_shared<const std::vector<Opening>>();
 };
 
 }  // namespace ras

@@ -108,6 +108,7 @@ class TelemetryStore {
     equipment_states_.at(substation) = state;
   }
 
+  const GridModel& get_model() const { return *model_; }
   /// nullptr for an unknown point. PointRecord::substation is the only one that may report it,
   /// except for a contingency point, which the detectors at that substation report.
   const PointRecord* find_point(PointId point) const;

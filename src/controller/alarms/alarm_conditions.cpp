@@ -3,8 +3,8 @@
 #include <bit>
 
 #include "controller/alarms/detection_health.hpp"
-#include "controller/alarms/field_monitor.hpp"
 #include "controller/alarms/path_alarms.hpp"
+#include "controller/estimation/estimator_parameters.hpp"
 #include "grid/element_names.hpp"
 
 namespace ras {
@@ -15,8 +15,8 @@ using NodeGroups = std::map<std::pair<std::string, ZoneId>, std::vector<ElementI
 
 bool has_lost_plane(const NodeHealth& node, std::size_t plane, TimePoint now) {
   // Twice the silence time, so that a few lost heartbeats on one plane raise nothing.
-  return now - node.heard_at[plane] > 2 * FieldMonitor::silence_time &&
-         now - node.heard_at[1 - plane] < FieldMonitor::silence_time / 2;
+  return now - node.heard_at[plane] > 2 * EstimatorParameters::heartbeat_timeout &&
+         now - node.heard_at[1 - plane] < EstimatorParameters::heartbeat_timeout / 2;
 }
 
 void add_node_conditions(const NodeHealth& node, ZoneId zone, TimePoint now, NodeGroups& groups) {

@@ -3,7 +3,7 @@
 #include "arming/local_default/default_entry.hpp"
 #include "arming/reporting/explain.hpp"
 #include "controller/alarms/alarm_conditions.hpp"
-#include "controller/backup_shed/false_contacts.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/model_history.hpp"
 #include "controller/state/prefix_entry.hpp"
@@ -30,8 +30,7 @@ std::vector<FeederId> list_missing_targets(const ControllerContext& context,
     // command. Only telemetry from soon after the episode tells them apart. Later, the amount does.
     const bool is_recent = now < summary.events.back().detected_at + timing::table_life;
     std::erase_if(missing, [&](FeederId feeder) {
-      const PointRecord& point = context.get_feeder_point(feeder);
-      return is_recent ? !point.is_closed || point.value < 0 : has_amount;
+      return is_recent ? !context.estimator.breakers.is_connected_load(feeder) : has_amount;
     });
   }
   return missing;
@@ -92,7 +91,7 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
     add_alarm(alarms, alarm_names::mixed_versions, subject,
               fmt::format("versions {}", fmt::join(versions, ", ")));
   }
-  std::ranges::copy(find_false_open_contacts(context, summary.excluded_feeders),
+  std::ranges::copy(context.estimator.breakers.find_false_contacts(summary.excluded_feeders),
                     std::inserter(failed, failed.end()));
   if (!failed.empty()) {
     const auto feeders =

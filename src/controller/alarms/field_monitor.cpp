@@ -1,6 +1,7 @@
 #include "controller/alarms/field_monitor.hpp"
 
 #include "controller/alarms/detection_health.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "grid/retirement.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -9,17 +10,9 @@ namespace {
 
 /// One on each tick. A detector that misses them all only holds its events.
 constexpr std::size_t settlement_copy_count = 3;
-constexpr Duration max_heartbeat_delay = 1s;
 
 TimePoint get_last_heard(const NodeHealth& node) {
   return std::ranges::max(node.heard_at);
-}
-
-/// A heartbeat that arrives long after it was sent may be a replay, and is no sign of life.
-bool is_silent(const NodeHealth& node, TimePoint now) {
-  const TimePoint alive_at =
-      std::min(get_last_heard(node), node.heartbeat.sent_at + max_heartbeat_delay);
-  return now - alive_at > FieldMonitor::silence_time;
 }
 
 }  // namespace
@@ -38,6 +31,7 @@ void FieldMonitor::adopt_model() {
       nodes[index].pending_step = PendingStep::none;
     }
   };
+  health_.element_states.resize(context_.model.contingencies.size(), ElementState::unknown);
   update_nodes(health_.substations, Role::substation, context_.model.substations.size());
   update_nodes(health_.detectors, Role::detector, 2 * context_.model.detector_sites.size());
 }
@@ -70,6 +64,11 @@ void FieldMonitor::shift_times(Duration step) {
   }
 }
 
+bool FieldMonitor::is_silent(const NodeHealth& node, TimePoint now) const {
+  return context_.estimator.nodes.is_heartbeat_overdue(node.heartbeat.sent_at, get_last_heard(node),
+                                                       now);
+}
+
 bool FieldMonitor::is_unheard(const NodeHealth& detector) const {
   return detector.is_silent && !health_.detectors[detector.node.index ^ 1].is_silent;
 }
@@ -98,6 +97,8 @@ TimePoint FieldMonitor::get_unlisted_expiry(const TableId& table) const {
 
 void FieldMonitor::advance(TimePoint now) {
   if (silence_checks_.try_acquire(now)) {
+    health_.element_states =
+        context_.estimator.elements.list_states(context_.telemetry.take_snapshot(now));
     for (const NodeHealth& detector : health_.detectors) {
       if (!is_unheard(detector) && get_last_heard(detector) != TimePoint{}) {
         unlisted_at_[detector.node.index] = now;

@@ -9,9 +9,6 @@ namespace ras {
 /// detectors when a version is settled.
 class FieldMonitor {
  public:
-  /// A node or a plane is silent after this long without a heartbeat.
-  static constexpr Duration silence_time = 4s;
-
   FieldMonitor(const ControllerContext& context, TimePoint now);
 
   /// Call after the context's model has changed.
@@ -39,6 +36,7 @@ class FieldMonitor {
   /// does not list a detector which lacks the given table.
   TimePoint get_unlisted_expiry(const TableId& table) const;
   bool is_unheard(const NodeHealth& detector) const;
+  bool is_silent(const NodeHealth& node, TimePoint now) const;
 
   const ControllerContext& context_;
   FieldHealth health_;

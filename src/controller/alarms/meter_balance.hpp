@@ -4,14 +4,8 @@
 
 namespace ras {
 
-/// By substation: the metered power into it, less the power out of it through closed breakers. NaN
-/// if one of those meters is faulty, or has no value from min_value_time on.
-std::vector<double> compute_net_inflows_mw(const GridModel& model, const TelemetryStore& telemetry,
-                                           TimePoint min_value_time);
-
-/// Checks that the power into each substation equals the power out of it. All load is on feeders
-/// and each branch is metered at both ends, so the sum needs no impedances and has no losses. It
-/// finds a wrong sign or scale, which the screening of a single point cannot.
+/// Checks that the power into each substation equals the power out of it. That finds a wrong sign
+/// or scale, which the screening of a single point cannot.
 class MeterBalance {
  public:
   /// Meters report a change at different times, so this many checks in a row must fail.
@@ -30,7 +24,7 @@ class MeterBalance {
     std::vector<ElementId> suspects;
   };
 
-  void check_substations(const GridModel& model, const TelemetryStore& telemetry, TimePoint now);
+  void check_substations(const TelemetryStore& telemetry, TimePoint now);
 
   RateLimit checks_{timing::scale_to_telemetry(1s)};
   std::map<SubstationId, Imbalance> imbalances_;

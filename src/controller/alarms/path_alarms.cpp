@@ -3,7 +3,8 @@
 #include <set>
 
 #include "controller/alarms/alarm_conditions.hpp"
-#include "controller/alarms/field_monitor.hpp"
+#include "controller/estimation/estimator_parameters.hpp"
+#include "scheme/protocol/routing.hpp"
 
 namespace ras {
 
@@ -23,7 +24,7 @@ void add_path_alarms(const GridModel& model, const FieldHealth& health, TimePoin
     for (const std::uint32_t path : substation.heartbeat.failed_paths) {
       const auto is_heard = [&](const NodeHealth& node) {
         return !node.is_retired &&
-               now - node.heard_at[path % plane_count] < FieldMonitor::silence_time;
+               now - node.heard_at[path % plane_count] < EstimatorParameters::heartbeat_timeout;
       };
       const std::size_t site = path / plane_count;
       if (site < model.detector_sites.size() && is_heard(substation) &&

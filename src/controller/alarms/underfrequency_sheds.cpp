@@ -1,6 +1,7 @@
 #include "controller/alarms/underfrequency_sheds.hpp"
 
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/estimation/state_estimator.hpp"
 
 namespace ras {
 namespace {
@@ -29,16 +30,14 @@ std::vector<UnderfrequencyShed> list_underfrequency_sheds(const History& history
   return sheds;
 }
 
-void add_underfrequency_alarm(const ControllerContext& context, std::vector<Alarm>& alarms) {
-  const auto& ledger = context.state.get_ledger().get_entries();
+void add_underfrequency_alarm(const ControllerContext& context, TimePoint now,
+                              std::vector<Alarm>& alarms) {
   std::vector<ElementId> feeders;
   double load_mw = 0;
-  for (const TripRecord& trip : *context.get_history().other_trips) {
-    const auto entry = is_underfrequency_trip(trip) ? ledger.find(trip.feeder) : ledger.end();
-    if (entry != ledger.end() && entry->second.is_shed() &&
-        entry->second.closed_at < trip.commanded_at) {
-      feeders.push_back({ElementKind::feeder, trip.feeder});
-      load_mw += trip.load_mw;
+  for (const Opening& opening : context.estimator.openings.list_openings(now)) {
+    if (opening.state == OpeningState::open && opening.cause == TripCause::underfrequency) {
+      feeders.push_back({ElementKind::feeder, opening.feeder});
+      load_mw += opening.removed.lower_mw;
     }
   }
   if (!feeders.empty()) {

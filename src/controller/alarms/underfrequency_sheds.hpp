@@ -17,6 +17,7 @@ struct UnderfrequencyShed {
 std::vector<UnderfrequencyShed> list_underfrequency_sheds(const History& history);
 
 /// underfrequency_shed, while a feeder that a stage has opened is still open.
-void add_underfrequency_alarm(const ControllerContext& context, std::vector<Alarm>& alarms);
+void add_underfrequency_alarm(const ControllerContext& context, TimePoint now,
+                              std::vector<Alarm>& alarms);
 
 }  // namespace ras

@@ -3,8 +3,8 @@
 #include <bit>
 #include <thread>
 
-#include "controller/alarms/field_monitor.hpp"
 #include "controller/api/cpu_quota.hpp"
+#include "controller/estimation/estimator_parameters.hpp"
 
 namespace ras::api {
 namespace {
@@ -43,8 +43,8 @@ bool assesses_protection(const Route& route) {
 
 void wait_for_field(const Context& context) {
   const BlockingSection blocking;
-  for (Duration elapsed{};
-       elapsed <= FieldMonitor::silence_time && context.service.get_view()->status.is_field_unknown;
+  for (Duration elapsed{}; elapsed <= EstimatorParameters::heartbeat_timeout &&
+                           context.service.get_view()->status.is_field_unknown;
        elapsed += field_poll_interval) {
     std::this_thread::sleep_for(field_poll_interval);
   }

@@ -7,13 +7,6 @@
 
 namespace ras {
 
-/// Whether a feeder has just closed after being open for a while. The telemetry of what was
-/// switched with it, such as the lost element's return, may still be on its way.
-bool has_unsettled_reclose(const ControllerContext& context, TimePoint now);
-
-/// Whether the telemetry has settled since the last switching that can have changed a flow.
-bool are_flows_settled(const ControllerContext& context, TimePoint now);
-
 /// Whether an event of the demand was reported only after a later event, which is still live. The
 /// substations have then shed for the later one from the demand's own targets.
 bool has_live_overtaking_event(const EventRegistry& registry, const ShedDemand& demand,

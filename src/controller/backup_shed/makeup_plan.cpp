@@ -117,7 +117,7 @@ class MakeupPlan {
          .missing_mw = missing_mw,
          .tolerance_mw = tolerance_mw,
          .max_mw = missing_mw + shortfall.uncommanded_mw + max_excess_mw,
-         .has_lost_supply = demand.has_lost_supply(model_),
+         .has_lost_supply = demand.has_lost_supply,
          .min_relief = settings.min_relief_percent / 100,
          .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty(),
          .relief_bound = {settings, point_.feeder_mw},

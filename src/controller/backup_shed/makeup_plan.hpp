@@ -11,7 +11,7 @@ struct Shortfall {
   /// Negative if more than the committed amount has been shed.
   double missing_mw = 0;
   std::vector<FeederId> failed_feeders;
-  /// The part of an UncommandedShed that missing_mw counts. It need not relieve any branch.
+  /// The uncommanded openings that missing_mw counts. They need not relieve any branch.
   double uncommanded_mw = 0;
   /// The load of the feeders that demand.table takes as open, and that closed by the event.
   double reclosed_mw = 0;

@@ -6,7 +6,7 @@
 #include "controller/backup_shed/makeup_delay.hpp"
 #include "controller/backup_shed/shed_account.hpp"
 #include "controller/backup_shed/shed_state.hpp"
-#include "controller/backup_shed/uncommanded_shed.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
 #include "scheme/protocol/handover.hpp"
@@ -19,7 +19,21 @@ constexpr Duration max_commit_time = 6s;
 /// After a longer pause the evidence of a plan is out of date.
 constexpr Duration max_plan_age = 1s;
 
-/// An operator asks for an amount on top of whatever else opens, so only episodes count it.
+/// The first under-frequency stage that the frequency is still above; 0 if none.
+float find_next_stage_hz(const ControllerContext& context, TimePoint now) {
+  const FrequencyModel& frequency = context.model.frequency;
+  float next_stage_hz = 0;
+  for (const double stage_hz : frequency.underfrequency_stages_hz) {
+    if (!context.telemetry.get_frequency_meter().find_time_below(
+            frequency, stage_hz, now - get_max_telemetry_gap(), now + timing::round_trip)) {
+      next_stage_hz = std::max(next_stage_hz, static_cast<float>(stage_hz));
+    }
+  }
+  return next_stage_hz;
+}
+
+/// Credits each MW that has opened on no demand's command, or beyond an episode's entry, to one
+/// episode. An operator asks for an amount on top of whatever else opens.
 void count_uncommanded_shed(const ControllerContext& context, std::span<const ShedDemand> demands,
                             MakeupInputs& inputs, TimePoint now) {
   auto episodes = inputs.shortfalls | std::views::filter([](const Shortfall& shortfall) {
@@ -28,16 +42,28 @@ void count_uncommanded_shed(const ControllerContext& context, std::span<const Sh
   if (episodes.empty()) {
     return;
   }
-  UncommandedShed shed(context, demands, *episodes.front().details, inputs.connected_mw,
-                       episodes.front().demand.started_at, now);
-  inputs.min_frequency_hz = shed.get_next_stage_hz();
+  inputs.min_frequency_hz = find_next_stage_hz(context, now);
+  std::multimap<TimePoint, double> credits_mw;
+  for (const Opening& opening : context.estimator.openings.list_uncommanded_openings(
+           list_commanded_sheds(demands), *episodes.front().details,
+           episodes.front().demand.started_at, now)) {
+    // A target is counted as shed already, but for its connected load.
+    const auto connected = inputs.connected_mw.find(opening.feeder);
+    const bool is_target = !opening.has_opened() && connected != inputs.connected_mw.end();
+    credits_mw.emplace(opening.opened_at, is_target ? connected->second : opening.removed.upper_mw);
+  }
   for (const Shortfall& shortfall : episodes) {
-    shed.add_surplus(-shortfall.missing_mw, shortfall.demand.last_command_at);
+    credits_mw.emplace(shortfall.demand.last_command_at, -shortfall.missing_mw);
   }
   for (Shortfall& shortfall : episodes) {
-    shortfall.uncommanded_mw =
-        shed.take_mw(shortfall.missing_mw, shortfall.demand.table->image.id.snapshot_time);
-    shortfall.missing_mw -= shortfall.uncommanded_mw;
+    for (auto& [time, credit_mw] : credits_mw) {
+      const double share_mw = time < shortfall.demand.table->image.id.snapshot_time
+                                  ? 0
+                                  : std::max(0.0, std::min(credit_mw, shortfall.missing_mw));
+      credit_mw -= share_mw;
+      shortfall.missing_mw -= share_mw;
+      shortfall.uncommanded_mw += share_mw;
+    }
   }
 }
 
@@ -45,11 +71,11 @@ double sum_reclosed_mw(const ControllerContext& context, const ShedDemand& deman
                        const TableDetails& details) {
   double reclosed_mw = 0;
   for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
-    const PointRecord& point = context.get_feeder_point(feeder);
-    if (point.is_closed && point.reclosed_at > demand.table->image.id.snapshot_time &&
-        point.reclosed_at < demand.episode.back()->record.detected_at + timing::event_life &&
+    const TimePoint reclosed_at = context.estimator.breakers.get_reclose_time(feeder);
+    if (reclosed_at > demand.table->image.id.snapshot_time &&
+        reclosed_at < demand.episode.back()->record.detected_at + timing::event_life &&
         get_total_mw(details, {&feeder, 1}) == 0) {
-      reclosed_mw += std::max(point.value, 0.0F);
+      reclosed_mw += std::max(context.estimator.breakers.get_load_mw(feeder), 0.0F);
     }
   }
   return reclosed_mw;
@@ -92,36 +118,34 @@ void MakeupPlanner::release_deferred_load(const ShedDemand& demand) const {
 void MakeupPlanner::measure_shortfall(const ShedDemand& demand, std::span<const ShedDemand> demands,
                                       MakeupInputs& inputs, TimePoint now) {
   const auto details = details_cache_.get_details(*demand.table);
-  ShedAccount account = compute_shed_account(context_, demand, demands, *details, now);
+  const ShedAccount account = compute_shed_account(context_, demand, demands, *details, now);
   if (account.is_being_restored) {
     return release_deferred_load(demand);
   }
-  const auto openings =
+  const std::vector<FeederId> missed_openings =
       list_missed_event_openings(context_, registry_, demand, account.failed_feeders);
-  account.failed_feeders = subtract_feeders(account.failed_feeders, openings);
-  account.pending_feeders = unite_feeders(account.pending_feeders, openings);
-  auto shares = infeed_meter_.measure_connected_shares(demand, account.unknown_feeders, now);
-  for (const FeederId feeder : account.failed_feeders) {
-    const PointRecord& point = context_.get_feeder_point(feeder);
-    inputs.connected_mw[feeder] = std::ranges::binary_search(account.false_contact_feeders, feeder)
-                                      ? point.open_value
-                                      : point.value;
-  }
+  auto shares = infeed_meter_.measure_connected_shares(
+      demand, account.unknown_feeders, !demand.is_relief_only && !demand.has_deferred_load(), now);
   double missing_mw = demand.required_mw - demand.carried_surplus_mw - account.opened_mw;
-  for (const FeederId feeder : unite_feeders(account.pending_feeders, account.unknown_feeders)) {
-    const double share = shares[feeder];
-    const double load_mw = get_total_mw(*details, {&feeder, 1});
-    inputs.connected_mw[feeder] = share * load_mw;
-    missing_mw -= (1 - share) * load_mw;
-    if (share == 1) {
-      account.failed_feeders.push_back(feeder);
+  std::vector<FeederId> failed_feeders;
+  for (const Opening& opening : account.openings) {
+    const FeederId feeder = opening.feeder;
+    if (opening.has_failed() && !std::ranges::binary_search(missed_openings, feeder)) {
+      inputs.connected_mw[feeder] = opening.connected_mw;
+      failed_feeders.push_back(feeder);
+    } else if (!opening.has_opened()) {
+      const double load_mw = get_total_mw(*details, {&feeder, 1});
+      inputs.connected_mw[feeder] = shares[feeder] * load_mw;
+      missing_mw -= (1 - shares[feeder]) * load_mw;
+      if (shares[feeder] == 1) {
+        failed_feeders.push_back(feeder);
+      }
     }
   }
-  std::ranges::sort(account.failed_feeders);
   if (demand.is_relief_only) {
     missing_mw = std::min(missing_mw, 0.0);
   }
-  inputs.shortfalls.push_back({demand, details, missing_mw, std::move(account.failed_feeders)});
+  inputs.shortfalls.push_back({demand, details, missing_mw, std::move(failed_feeders)});
 }
 
 void MakeupPlanner::advance(TimePoint now) {
@@ -146,7 +170,7 @@ void MakeupPlanner::advance(TimePoint now) {
     }
   }
   count_uncommanded_shed(context_, demands, inputs, now);
-  const bool are_flows_steady = are_flows_settled(context_, now);
+  const bool are_flows_steady = context_.estimator.breakers.are_flows_settled(now);
   for (Shortfall& shortfall : inputs.shortfalls) {
     // While breakers move, a mix of old and new positions can show an overload that is none.
     if (are_flows_steady && !shortfall.demand.action && !shortfall.demand.is_relief_only) {
@@ -156,7 +180,8 @@ void MakeupPlanner::advance(TimePoint now) {
   std::erase_if(inputs.shortfalls, [&](const Shortfall& shortfall) {
     return is_settled(shortfall, are_flows_steady);
   });
-  const bool has_reclose = !inputs.shortfalls.empty() && has_unsettled_reclose(context_, now);
+  const bool has_reclose =
+      !inputs.shortfalls.empty() && context_.estimator.breakers.has_unsettled_reclose(now);
   std::erase_if(inputs.shortfalls, [&](const Shortfall& shortfall) {
     return (has_reclose && !shortfall.demand.action) ||
            has_live_overtaking_event(registry_, shortfall.demand, now);

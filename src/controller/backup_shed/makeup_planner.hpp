@@ -7,8 +7,8 @@
 // joins the commanded feeders, and takes effect only if no other was committed since its plan. So
 // no load is replaced twice or without evidence, and nothing has to be revoked.
 
-#include "controller/backup_shed/infeed_meter.hpp"
 #include "controller/backup_shed/makeup_plan.hpp"
+#include "controller/estimation/infeed_meter.hpp"
 #include "controller/tables/details_cache.hpp"
 #include "controller/tracking/event_registry.hpp"
 

@@ -1,11 +1,10 @@
 #include "controller/backup_shed/shed_demand.hpp"
 
-#include <cmath>
 #include <ranges>
 #include <set>
 
-#include "controller/backup_shed/shed_account.hpp"
 #include "controller/backup_shed/shed_state.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -16,16 +15,9 @@ namespace {
 constexpr Duration episode_window = 8s;
 /// Withheld relief that is not needed yet stays available until the flows have settled.
 constexpr Duration withheld_window = 90s;
-/// A supply has run down by then.
-constexpr Duration run_down_window = 90s;
 /// An operator who waits for the result does not expect breakers to open later than this.
 constexpr Duration manual_window = 6s;
 constexpr std::size_t max_episode_count = 128;
-/// In multiples of PointRecord::scale: what the meter of an element that is out may still read.
-constexpr float max_idle_power = 0.1F;
-/// Likewise for a supply whose breaker has reclosed. It is below the minimum output of one that
-/// runs.
-constexpr float max_blocked_power = 0.02F;
 
 void add_confirmation(const TripRecord& trip, ShedDemand& demand) {
   // A substation on its local default opens feeders outside the entry.
@@ -85,52 +77,6 @@ void add_commands(const ControllerContext& context, ShedDemand& demand) {
   }
 }
 
-/// Both ends of a line, or a supply's point twice.
-std::array<const PointRecord*, 2> get_element_points(const ControllerContext& context,
-                                                     const EventRecord& event) {
-  const Contingency& contingency = context.model.contingencies[event.id.contingency];
-  const auto find_point = [&](PointKind line_end) {
-    return context.telemetry.find_point(
-        {contingency.kind == ContingencyKind::line ? line_end : PointKind::generator,
-         contingency.element});
-  };
-  return {find_point(PointKind::branch_from), find_point(PointKind::branch_to)};
-}
-
-bool has_telemetry_gap(const ControllerContext& context, const EventRecord& event, TimePoint now) {
-  return std::ranges::all_of(get_element_points(context, event), [&](const PointRecord* point) {
-    return context.is_unmeasured(point->substation, now) ||
-           context.get_resumption_time(point->substation) > event.detected_at;
-  });
-}
-
-bool is_supply(const GridModel& model, const EventRecord& event) {
-  return model.contingencies[event.id.contingency].kind != ContingencyKind::line;
-}
-
-bool has_later_loss(const ControllerContext& context, const EventRecord& event) {
-  for (const EventPointer& later : context.get_history().events | std::views::reverse) {
-    if (later->get_comparable_time() <= event.detected_at + timing::loss_window) {
-      break;
-    }
-    if (later->record.id.contingency == event.id.contingency && !later->record.id.is_test) {
-      return true;
-    }
-  }
-  return false;
-}
-
-/// The point that measures the event's supply: its substation's meter, or the relays while that
-/// meter is silent and has shown no opening.
-const PointRecord& select_supply_point(const ControllerContext& context, const EventRecord& event) {
-  const PointRecord& meter = *get_element_points(context, event).front();
-  const PointRecord& relays =
-      *context.telemetry.find_point({PointKind::contingency, event.id.contingency});
-  const bool is_meter_silent = relays.received_at > meter.received_at + get_max_report_gap();
-  return is_meter_silent && !relays.fault && !has_opened_since(meter, event.detected_at) ? relays
-                                                                                         : meter;
-}
-
 /// Whether a target of the episode has not opened, and explains a low frequency at measured_at.
 bool has_uncovered_target(const ControllerContext& context, std::span<const EventPointer> episode,
                           TimePoint measured_at) {
@@ -147,106 +93,46 @@ bool has_uncovered_target(const ControllerContext& context, std::span<const Even
   }
   const FrequencyModel& frequency = context.model.frequency;
   const auto has_opened = [&](FeederId feeder) {
-    return has_opened_since(context.get_feeder_point(feeder), episode.front()->record.detected_at);
+    return context.estimator.breakers.has_opened_since(feeder, episode.front()->record.detected_at);
   };
   return !std::ranges::all_of(episode.back()->entry.feeders, has_opened) &&
          context.telemetry.get_frequency_meter().find_time_below(
-             frequency, frequency.nominal_hz - min_deficit_drop_hz,
+             frequency, frequency.nominal_hz - context.estimator.parameters.min_deficit_drop_hz,
              measured_at - get_max_report_gap(), measured_at);
 }
 
 /// While a supply runs down its shed is a surplus. The substations can then close a part of it, and
-/// a failed target cannot be replaced yet. In both cases, returns what the supply still delivers.
-std::optional<double> find_run_down_output_mw(const ControllerContext& context,
-                                              std::span<const EventPointer> episode,
-                                              const EventRecord& event) {
-  constexpr double max_output_share = 0.9;
+/// a failed target cannot be replaced yet. In both cases, the make-up follows the run-down.
+bool is_run_down_followed(const ControllerContext& context, std::span<const EventPointer> episode,
+                          const EventRecord& event, const LossEstimate& loss) {
   const auto is_reclosed = [&](FeederId feeder) {
-    return is_reclosed_on_overfrequency(context, feeder, event.detected_at);
+    return context.estimator.openings.is_reclosed_on_overfrequency(feeder, event.detected_at);
   };
-  if (!is_supply(context.model, event)) {
-    return std::nullopt;
-  }
-  const PointRecord& point = select_supply_point(context, event);
-  const TimePoint settled_at = event.detected_at + timing::loss_window;
-  // The relays report a lost supply as open for loss_window, and date its later samples by the end
-  // of that time.
-  const bool uses_relays = &point != get_element_points(context, event).front();
-  const bool has_stepped = point.stepped_at > (uses_relays ? event.detected_at : settled_at);
-  // A later date on the relays' closed position is that of the supply's return.
-  const bool has_stayed_closed = uses_relays
-                                     ? point.position_at <= settled_at + get_max_report_gap()
-                                     : !has_opened_since(point, event.detected_at);
-  const bool has_run_down =
-      point.is_closed ? has_stayed_closed && has_stepped &&
-                            1000 * point.value < max_output_share * event.power_kw.value_or(0)
-                      : point.opened_at > settled_at;
-  if (!has_run_down || has_later_loss(context, event)) {
-    return std::nullopt;
-  }
-  // A supply that opens at its full output had returned.
-  const bool has_fallen =
-      has_stepped && (point.is_closed || 1000 * point.value_before_opening.value_or(0) <
-                                             max_output_share * event.power_kw.value_or(0));
-  return std::ranges::any_of(episode.back()->entry.feeders, is_reclosed) ||
-                 (has_fallen && has_uncovered_target(context, episode, point.received_at))
-             ? std::optional(std::max<double>(point.value, 0))
-             : std::nullopt;
+  return loss.run_down && (std::ranges::any_of(episode.back()->entry.feeders, is_reclosed) ||
+                           (loss.run_down->has_fallen &&
+                            has_uncovered_target(context, episode, loss.run_down->measured_at)));
 }
 
-/// Whether current telemetry shows the run-down of the episode's first element. That element has
-/// then not returned, whatever gap the telemetry has had.
-bool is_run_down_measured(const ControllerContext& context, std::span<const EventPointer> episode,
-                          TimePoint now) {
-  const EventRecord& event = episode.front()->record;
-  return find_run_down_output_mw(context, episode, event) &&
-         select_supply_point(context, event).received_at >= now - get_max_report_gap();
-}
-
-/// Whether the element has returned to service since the event.
-bool has_returned(const ControllerContext& context, const EventRecord& event) {
-  if (has_later_loss(context, event)) {
-    return true;
+/// Sets what the estimator shows of the episode's elements. Returns whether a run-down is followed.
+bool describe_outage(const ControllerContext& context, ShedDemand& demand, TimePoint now) {
+  bool has_run_down = false;
+  demand.outage_measured_at = no_deadline;
+  for (const EventPointer& event : demand.episode) {
+    const EventRecord& record = event->record;
+    const LossEstimate loss = context.estimator.elements.estimate_loss(record, now);
+    const bool is_followed = is_run_down_followed(context, demand.episode, record, loss);
+    has_run_down |= is_followed;
+    demand.has_lost_supply |=
+        context.model.contingencies[record.id.contingency].kind != ContingencyKind::line;
+    demand.outage_measured_at = std::min(demand.outage_measured_at, loss.outage_measured_at);
+    if (event == demand.episode.front()) {
+      // A supply that is measured running down has not returned, whatever gap there has been.
+      demand.has_telemetry_gap =
+          loss.has_telemetry_gap &&
+          !(is_followed && loss.run_down->measured_at >= now - get_max_report_gap());
+    }
   }
-  const TimePoint settled_at = event.detected_at + timing::loss_window;
-  const auto points = get_element_points(context, event);
-  const bool is_line = !is_supply(context.model, event);
-  const auto shows_return = [&](const PointRecord* point) {
-    const bool has_reclosed = point->reclosed_at > event.detected_at + timing::event_life;
-    if (std::abs(point->value) > max_idle_power * point->scale) {
-      // The value is 0 while the breaker is open, so this one is from after its reclose.
-      return has_reclosed || point->value_at > settled_at || point->opened_at >= event.detected_at;
-    }
-    // Behind its closed breaker, a supply can be blocked or open at its far end.
-    const bool is_measured_idle =
-        !point->fault && std::abs(point->value) <= max_blocked_power * point->scale &&
-        (point->value_at > point->reclosed_at + timing::event_life ||
-         point->received_at > point->reclosed_at + timing::telemetry_period);
-    return has_reclosed && (is_line || !is_measured_idle);
-  };
-  return std::ranges::all_of(points, &PointRecord::is_closed) &&
-         std::ranges::any_of(points, shows_return);
-}
-
-/// See ShedDemand::outage_measured_at.
-TimePoint find_outage_measurement_time(const ControllerContext& context,
-                                       std::span<const EventPointer> episode) {
-  TimePoint earliest = no_deadline;
-  for (const EventPointer& event : episode) {
-    if (has_returned(context, event->record)) {
-      return {};
-    }
-    TimePoint measured_at{};
-    for (const PointRecord* const point : get_element_points(context, event->record)) {
-      if (!point->is_closed || std::abs(point->value) <= max_idle_power * point->scale) {
-        // A device repeats an unchanged open position with its first time.
-        const bool is_open = !point->is_closed && !point->fault;
-        measured_at = std::max(measured_at, is_open ? point->received_at : point->value_at);
-      }
-    }
-    earliest = std::min(earliest, measured_at);
-  }
-  return earliest;
+  return has_run_down;
 }
 
 double compute_carried_surplus_mw(const History& history, std::span<const EventPointer> episode) {
@@ -288,7 +174,7 @@ bool is_undone_by_zone(const ControllerContext& context, const ShedDemand& deman
 bool has_reclosed_feeder(const ControllerContext& context, const ShedDemand& demand,
                          TimePoint since) {
   const auto has_reclosed = [&](FeederId feeder) {
-    return context.get_feeder_point(feeder).reclosed_at >= since;
+    return context.estimator.breakers.get_reclose_time(feeder) >= since;
   };
   return std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
     return std::ranges::any_of(event->entry.feeders, has_reclosed) ||
@@ -302,7 +188,7 @@ bool has_restored_feeder(const ControllerContext& context, const ShedDemand& dem
   const History& history = context.get_history();
   const TimePoint detected_at = demand.episode.back()->record.detected_at;
   const auto is_restored = [&](FeederId feeder) {
-    const TimePoint closed_at = context.get_feeder_point(feeder).reclosed_at;
+    const TimePoint closed_at = context.estimator.breakers.get_reclose_time(feeder);
     // A substation's reclose alarm names no feeder, so only the tables rule out a restoration.
     const auto has_listed_reclose = [&](const TablePointer& table) {
       return table->image.header.recloses_feeders && table->image.id.snapshot_time > detected_at &&
@@ -312,7 +198,8 @@ bool has_restored_feeder(const ControllerContext& context, const ShedDemand& dem
     const bool is_table_retained =
         active && closed_at < active->image.header.activation_time + 2 * timing::table_period;
     return closed_at > detected_at &&
-           (!is_reclosed_on_overfrequency(context, feeder, detected_at) || !is_table_retained ||
+           (!context.estimator.openings.is_reclosed_on_overfrequency(feeder, detected_at) ||
+            !is_table_retained ||
             std::ranges::any_of(std::views::values(history.tables), has_listed_reclose));
   };
   return std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
@@ -338,55 +225,38 @@ void end_at_restoration(const ControllerContext& context, ShedDemand& demand) {
 ShedDemand describe_manual_shed(const ControllerContext& context,
                                 std::shared_ptr<const OperatorAction> action) {
   const FieldCommand& command = *action->field_command;
-  ShedDemand demand{.action = std::move(action),
-                    .table = context.get_history().find_active_table(command.decided_at),
-                    .required_mw = command.requested_mw,
-                    .started_at = command.decided_at,
-                    .ends_at = command.decided_at + timing::scale_to_network(manual_window)};
+  ShedDemand demand;
+  demand.is_manual = true;
+  demand.action = std::move(action);
+  demand.table = context.get_history().find_active_table(command.decided_at);
+  demand.required_mw = command.requested_mw;
+  demand.started_at = command.decided_at;
+  demand.ends_at = command.decided_at + timing::scale_to_network(manual_window);
   end_at_restoration(context, demand);
   return demand;
 }
 
 }  // namespace
 
-const FeederCommand* ShedDemand::find_command(FeederId feeder, const PointRecord& point,
-                                              TimePoint since) const {
-  const auto command = commands.find(feeder);
-  const bool is_live =
-      command != commands.end() && command->second.expires_at > std::max(since, point.reclosed_at);
-  return is_live ? &command->second : nullptr;
-}
-
-bool ShedDemand::has_lost_supply(const GridModel& model) const {
-  return std::ranges::any_of(
-      episode, [&](const EventPointer& event) { return is_supply(model, event->record); });
-}
-
-bool is_reclosed_on_overfrequency(const ControllerContext& context, FeederId feeder,
-                                  TimePoint since) {
-  const PointRecord& point = context.get_feeder_point(feeder);
-  const std::chrono::duration<double> window(
-      context.get_history().settings.back()->settings.overfrequency_reclose_s);
-  // A second opening has overwritten the time of the first.
-  const TimePoint opened_at = point.is_closed ? point.opened_at : since;
-  if (point.reclosed_at <= since || point.reclosed_at - opened_at > window) {
-    return false;
+std::vector<const CommandedShed*> list_commanded_sheds(std::span<const ShedDemand> demands) {
+  std::vector<const CommandedShed*> sheds;
+  for (const ShedDemand& demand : demands) {
+    sheds.push_back(&demand);
   }
-  const auto& alarm_times = context.telemetry.get_reclose_alarm_times();
-  const auto alarm = alarm_times.find(point.substation);
-  return alarm != alarm_times.end() && alarm->second > since;
+  return sheds;
 }
 
 std::optional<double> compute_required_mw(const ControllerContext& context,
-                                          std::span<const EventPointer> episode) {
+                                          std::span<const EventPointer> episode, TimePoint now) {
   const Settings& settings = context.get_history().settings.back()->settings;
   std::optional<double> required_mw;
   double earlier_mw = 0;
   for (const EventPointer& event : episode) {
-    const auto output_mw = find_run_down_output_mw(context, episode, event->record);
-    const double event_mw = event->entry.load_mw - earlier_mw - output_mw.value_or(0);
+    const LossEstimate loss = context.estimator.elements.estimate_loss(event->record, now);
+    const bool is_followed = is_run_down_followed(context, episode, event->record, loss);
+    const double event_mw = event->entry.load_mw - earlier_mw - (is_followed ? loss.output_mw : 0);
     if (settings.modes[event->record.id.contingency] == ContingencyMode::armed &&
-        (output_mw ? event_mw > 0 : !has_returned(context, event->record))) {
+        (is_followed ? event_mw > 0 : !loss.carries_power())) {
       required_mw = required_mw.value_or(0) + event_mw;
     }
     earlier_mw = event->entry.load_mw;
@@ -425,18 +295,18 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
         episode.back()->deferred_mw == 0) {
       continue;
     }
-    ShedDemand& demand = demands.emplace_back(ShedDemand{std::move(episode)});
+    ShedDemand& demand = demands.emplace_back();
+    demand.episode = std::move(episode);
     demand.table = history.find_table(demand.episode.back()->entry.table);
     demand.started_at = demand.episode.front()->record.detected_at;
     const StoredEvent& latest = *demand.episode.back();
     demand.ends_at =
         latest.record.detected_at +
         (latest.deferred_mw > 0 ? relief_window : timing::scale_to_telemetry(episode_window));
-    const TimePoint run_down_end = latest.record.detected_at + run_down_window;
-    const bool has_run_down =
-        now < run_down_end && std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
-          return find_run_down_output_mw(context, demand.episode, event->record).has_value();
-        });
+    const TimePoint run_down_end =
+        latest.record.detected_at + context.estimator.parameters.loss_horizon;
+    const bool has_run_down = now < std::max(run_down_end, demand.ends_at) &&
+                              describe_outage(context, demand, now) && now < run_down_end;
     if (has_run_down) {
       demand.ends_at = std::max(demand.ends_at, run_down_end);
     }
@@ -449,12 +319,9 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
       end_at_restoration(context, demand);
     }
     if (now < demand.ends_at) {
-      const auto required_mw = compute_required_mw(context, demand.episode);
+      const auto required_mw = compute_required_mw(context, demand.episode, now);
       demand.required_mw = required_mw.value_or(0);
       demand.carried_surplus_mw = compute_carried_surplus_mw(history, demand.episode);
-      demand.has_telemetry_gap = has_telemetry_gap(context, demand.episode.front()->record, now) &&
-                                 !is_run_down_measured(context, demand.episode, now);
-      demand.outage_measured_at = find_outage_measurement_time(context, demand.episode);
       if (!required_mw || !uses_real_version(demand.episode)) {
         demand.ends_at = now;
       }

@@ -1,11 +1,10 @@
 #include "controller/backup_shed/shed_state.hpp"
 
-#include "controller/backup_shed/false_contacts.hpp"
 #include "controller/backup_shed/shed_account.hpp"
+#include "controller/estimation/state_estimator.hpp"
+#include "controller/estimation/unsettled_losses.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
-#include "controller/tables/shed_loads.hpp"
-#include "controller/tables/unsettled_losses.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -58,21 +57,14 @@ void add_event_imbalances(const ControllerContext& context, const EventLog& log,
 void add_run_down_imbalances(const ControllerContext& context, const EventLog& log,
                              GridSnapshot& snapshot) {
   constexpr Duration max_run_down_time = 30s;
-  constexpr double max_output_share = 0.9;
   for (const EventRecord& event : log.find_events_since(snapshot.time - max_run_down_time)) {
     const Contingency& contingency = context.model.contingencies[event.id.contingency];
     if (contingency.kind == ContingencyKind::line ||
         event.detected_at >= snapshot.time - timing::settling_time) {
       continue;
     }
-    const PointRecord& meter =
-        *context.telemetry.find_point({PointKind::generator, contingency.element});
     const double output_mw = snapshot.generators[contingency.element].mw;
-    // A supply that has returned at a lower output does not fall.
-    const bool is_falling =
-        !meter.has_stepped_up && meter.stepped_at >= snapshot.time - 2 * get_max_report_gap();
-    if (is_falling && meter.opened_at < event.detected_at - timing::settling_time &&
-        output_mw > 0 && 1000 * output_mw < max_output_share * event.power_kw.value_or(0)) {
+    if (context.estimator.elements.is_supply_falling(event, output_mw, snapshot.time)) {
       snapshot.has_recent_loss = true;
       snapshot.recent_imbalances.push_back({snapshot.time, -output_mw});
     }
@@ -85,12 +77,12 @@ void add_order_imbalances(const ControllerContext& context, GridSnapshot& snapsh
       continue;
     }
     for (const FeederId feeder : order.feeders) {
-      const PointRecord& point = context.get_feeder_point(feeder);
-      if (point.opened_at >= order.issued_at) {
-        snapshot.recent_imbalances.push_back(
-            {point.opened_at, point.value_before_opening.value_or(point.scale)});
-      } else if (point.position_at < order.expires_at) {
-        snapshot.recent_imbalances.push_back({order.expires_at, point.value});
+      const BreakerPositions& breakers = context.estimator.breakers;
+      if (const auto opening = context.estimator.openings.find_opening_since(
+              feeder, order.issued_at, snapshot.time)) {
+        snapshot.recent_imbalances.push_back({opening->opened_at, opening->removed.upper_mw});
+      } else if (!breakers.is_shown_closed(feeder, order.expires_at)) {
+        snapshot.recent_imbalances.push_back({order.expires_at, breakers.get_load_mw(feeder)});
       }
     }
   }
@@ -115,21 +107,6 @@ void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDe
   }
 }
 
-/// Opens the feeders of the current demands whose trips are confirmed and whose telemetry is from
-/// before that. Their load would show an overload that the trips have relieved.
-void apply_confirmed_trips(const ControllerContext& context, GridSnapshot& snapshot) {
-  for (const ShedDemand& demand : list_shed_demands(context, snapshot.time)) {
-    for (const auto& [feeder, command] : demand.commands) {
-      const PointRecord& point = context.get_feeder_point(feeder);
-      if (PointState& state = snapshot.feeders[feeder];
-          state.is_closed && command.has_outcome(TripOutcome::tripped) &&
-          !has_opened_since(point, command.issued_at) && point.position_at <= command.expires_at) {
-        state = {.is_closed = false, .max_mw = state.mw, .is_sheddable = false};
-      }
-    }
-  }
-}
-
 }  // namespace
 
 void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
@@ -137,18 +114,6 @@ void add_shed_state(const ControllerContext& context, const EventRegistry& regis
   add_event_imbalances(context, registry.get_log(), snapshot);
   add_run_down_imbalances(context, registry.get_log(), snapshot);
   add_order_imbalances(context, snapshot);
-  for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
-    const PointRecord& point = context.get_feeder_point(feeder);
-    snapshot.feeders[feeder].is_sheddable &=
-        !entry.is_shed() || !point.is_closed ||
-        point.position_at > entry.opened_at + timing::event_life;
-  }
-  for (const FeederId feeder :
-       find_false_open_contacts(context, context.state.get_ledger().get_shed_feeders())) {
-    const PointRecord& point = context.get_feeder_point(feeder);
-    snapshot.feeders[feeder] = {
-        .mw = point.open_value, .is_closed = true, .is_trusted = false, .is_sheddable = false};
-  }
   const std::vector<ShedDemand> demands = list_shed_demands(context, snapshot.time);
   reserve_shortfalls(context, demands, snapshot);
   for (const ShedDemand& demand : demands) {
@@ -170,7 +135,7 @@ bool has_unresolved_shed(const ControllerContext& context, TimePoint now) {
     return now < demand.ends_at && std::ranges::any_of(demand.commands, [&](const auto& item) {
              const auto& [feeder, command] = item;
              return now < command.issued_at + timing::scale_to_telemetry(evidence_timeout) &&
-                    context.get_feeder_point(feeder).is_closed &&
+                    context.estimator.breakers.is_closed(feeder) &&
                     !command.has_outcome(TripOutcome::tripped);
            });
   });
@@ -178,20 +143,19 @@ bool has_unresolved_shed(const ControllerContext& context, TimePoint now) {
 
 GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventRegistry& registry,
                                 TimePoint now) {
-  GridSnapshot snapshot = context.telemetry.take_snapshot(now);
-  recall_shed_loads(context.state, snapshot);
+  GridSnapshot snapshot = context.estimator.take_snapshot(now);
   // A make-up is limited by surpluses only, and apply_loss adds none for a loss that is listed.
   snapshot.recent_imbalances.clear();
   for (const UnsettledLoss& loss : list_unsettled_losses(context, registry.get_log(), now)) {
     apply_loss(context.model, loss, snapshot);
   }
-  apply_confirmed_trips(context, snapshot);
+  context.estimator.apply_confirmed_trips(snapshot);
   add_shed_state(context, registry, snapshot);
   snapshot.reserved_surplus_mw = 0;
   for (FeederId feeder = 0; feeder < snapshot.feeders.size(); ++feeder) {
     snapshot.feeders[feeder].is_sheddable &=
         snapshot.feeders[feeder].mw > 0 &&
-        !context.is_unmeasured(context.model.get_feeder_substation(feeder), now);
+        context.estimator.nodes.is_live(context.model.get_feeder_substation(feeder), now);
   }
   // The tables may predate the latest settings.
   const Settings& settings = context.get_history().settings.back()->settings;

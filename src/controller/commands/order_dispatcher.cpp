@@ -75,7 +75,7 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
       continue;
     }
     if (order.event &&
-        !compute_required_mw(context_, context_.get_history().find_episode(order.event->id))) {
+        !compute_required_mw(context_, context_.get_history().find_episode(order.event->id), now)) {
       continue;
     }
     std::vector<FeederId> feeders = order.feeders;

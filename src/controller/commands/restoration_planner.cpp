@@ -6,8 +6,8 @@
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/commands/load_pickup.hpp"
 #include "controller/commands/reclose_check.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
-#include "controller/tables/shed_loads.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -147,7 +147,7 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   if (restorations.empty() || !are_earlier_tables_unused(snapshot.time)) {
     return;
   }
-  const bool has_unstored_loss = has_unstored_trip(context_.state, snapshot);
+  const bool has_unstored_loss = context_.estimator.openings.has_unstored_trip();
   const GridSnapshot before =
       open_idle_supplies(model, context_.get_history(), snapshot, has_unstored_loss);
   is_grid_intact_ = !has_lost_element(model, context_.get_history(), before, has_unstored_loss);
@@ -235,8 +235,7 @@ void RestorationPlanner::limit_to_pickup_step(const std::vector<FeederId>* plann
 
 GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
                                                        const std::vector<FeederId>* planned_step) {
-  GridSnapshot snapshot = context_.telemetry.take_snapshot(now);
-  recall_shed_loads(context_.state, snapshot);
+  GridSnapshot snapshot = context_.estimator.take_snapshot(now);
   estimator_.record_loads(snapshot);
   infer_silent_recloses(context_.model, snapshot);
   add_shed_state(context_, registry_, snapshot);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "arming/estimation/table_deviation.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -23,7 +24,7 @@ bool TableMonitor::advance(TimePoint now) {
   if (!comparisons_.try_acquire(now) || registry_.has_event_within(timing::settling_time, now)) {
     return false;
   }
-  const GridSnapshot grid = context_.telemetry.take_snapshot(now);
+  const GridSnapshot grid = context_.estimator.take_snapshot(now);
   const History& history = context_.get_history();
   std::optional<std::string> deviation = compare_with_grid(grid, now);
   const Duration lookahead = timing::arrival_bound + lookahead_margin;

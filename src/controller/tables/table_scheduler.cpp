@@ -9,6 +9,7 @@
 #include "arming/model_conversion.hpp"
 #include "arming/reporting/explain.hpp"
 #include "base/time_units.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/tables/interim_default.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -48,31 +49,14 @@ TimePoint get_next_activation(TimePoint now) {
   return now - now.time_since_epoch() % timing::table_period + timing::table_period;
 }
 
-/// A controller that hears no substation for this long is disconnected from the field.
-Duration get_isolation_timeout() {
-  return get_max_telemetry_gap() - 300ms;
-}
-
-bool is_isolated(const ControllerContext& context, TimePoint now) {
-  for (SubstationId id = 0; id < context.model.substations.size(); ++id) {
-    if (now - context.telemetry.get_last_heard(id) <= get_isolation_timeout()) {
-      return false;
-    }
-  }
-  return true;
-}
-
 /// Whether a supply that is in service in snapshot has a site from which no node is heard.
 bool has_unheard_supply(const ControllerContext& context, const GridSnapshot& snapshot,
                         TimePoint now) {
-  const TimePoint heard_since = now - get_isolation_timeout();
   for (ContingencyId id = 0; id < context.model.contingencies.size(); ++id) {
     const Contingency& contingency = context.model.contingencies[id];
-    const PointRecord& relay = *context.telemetry.find_point({PointKind::contingency, id});
     if (contingency.kind != ContingencyKind::line && !contingency.is_retired &&
         snapshot.generators[contingency.element].mw > 0 &&
-        context.telemetry.get_last_heard(relay.substation) < heard_since &&
-        relay.received_at < heard_since) {
+        context.estimator.nodes.is_site_isolated(id, now)) {
       return true;
     }
   }
@@ -466,14 +450,15 @@ void TableScheduler::review_candidate(TimePoint now) {
   // skips two in a row, so that the table in use does not expire.
   const bool has_recent_table =
       newest_ && slot_.snapshot_time - newest_->snapshot_time < timing::table_period * 3 / 2;
-  const bool can_wait = now + get_isolation_timeout() + min_snapshot_lead <= slot_.activation_time;
-  if (candidate_ && has_recent_table && is_isolated(context_, now)) {
+  const Duration isolation_timeout = context_.estimator.parameters.isolation_timeout;
+  const bool can_wait = now + isolation_timeout + min_snapshot_lead <= slot_.activation_time;
+  if (candidate_ && has_recent_table && context_.estimator.nodes.is_isolated(now)) {
     isolated_at_ = now;
     if (!can_wait) {
       candidate_.reset();
     }
   }
-  if (std::chrono::abs(now - isolated_at_) < get_isolation_timeout()) {
+  if (std::chrono::abs(now - isolated_at_) < isolation_timeout) {
     return;
   }
   // By this time every event from before the snapshot has been heard.

@@ -4,8 +4,8 @@
 
 #include "arming/estimation/drift_meter.hpp"
 #include "controller/commands/restoration_planner.hpp"
+#include "controller/estimation/unsettled_losses.hpp"
 #include "controller/tables/ac_checker.hpp"
-#include "controller/tables/unsettled_losses.hpp"
 
 namespace ras {
 

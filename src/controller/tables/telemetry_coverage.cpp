@@ -1,5 +1,6 @@
 #include "controller/tables/telemetry_coverage.hpp"
 
+#include "controller/estimation/state_estimator.hpp"
 #include "grid/retirement.hpp"
 
 namespace ras {
@@ -21,7 +22,9 @@ constexpr Duration resignation_delay = 1500ms;
 std::uint32_t count_heard_substations(const ControllerContext& context, TimePoint now) {
   std::uint32_t count = 0;
   for (SubstationId id = 0; id < context.model.substations.size(); ++id) {
-    count += context.is_silent(id, now) || context.model.substations[id].is_retired ? 0 : 1;
+    count += context.estimator.nodes.is_silent(id, now) || context.model.substations[id].is_retired
+                 ? 0
+                 : 1;
   }
   return count;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/record_revision.hpp"
 #include "scheme/protocol/event_sequence.hpp"
 #include "scheme/protocol/event_time.hpp"
@@ -258,13 +259,11 @@ void EventRegistry::adopt_stored_ids(TimePoint now) {
 void EventRegistry::advance(TimePoint now) {
   for (const Claim& claim : claims_) {
     const EventRecord& report = claim.record;
-    const PointRecord* const element =
-        context_.telemetry.find_point({PointKind::contingency, report.id.contingency});
     if (now < claim.heard_at + lone_witness_delay || find_known_id(report)) {
       continue;
     }
     if (report.id.is_test ? is_ordered_test(context_.get_history(), report.id)
-                          : !element->is_closed) {
+                          : context_.estimator.elements.is_reported_open(report.id.contingency)) {
       accept_report(report, false, now);
     } else if (!report.id.is_test &&
                now > report.detected_at + timing::scale_to_telemetry(unverified_delay)) {

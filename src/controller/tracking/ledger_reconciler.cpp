@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "controller/estimation/state_estimator.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/table_codec.hpp"
@@ -167,9 +168,7 @@ std::optional<Duration> LedgerReconciler::find_outage_remainder(const TripRecord
 void LedgerReconciler::update_outages(TimePoint now) {
   for (SubstationId substation = 0; substation < context_.model.substations.size(); ++substation) {
     if (context_.is_silent(substation, now)) {
-      const TimePoint heard_at = context_.telemetry.get_last_heard(substation);
-      outages_[substation] = {
-          heard_at + context_.report_intervals.get_max_gap(substation, heard_at), now};
+      outages_[substation] = {context_.estimator.nodes.get_silence_start(substation), now};
     }
   }
 }
@@ -204,13 +203,6 @@ void LedgerReconciler::update_closed_feeders(TimePoint now) {
       closed_.closed_at.insert(*seen);
     }
   }
-}
-
-bool LedgerReconciler::has_unrecorded_close(FeederId feeder, TimePoint now) const {
-  const PointRecord& point = context_.get_feeder_point(feeder);
-  const TimePoint opened_at = context_.state.get_ledger().get_entries().at(feeder).opened_at;
-  return point.is_closed && context_.was_closed_since(feeder, opened_at + command_life) &&
-         now >= point.reclosed_at + confirmation_delay;
 }
 
 bool LedgerReconciler::may_have_other_cause(const TripRecord& trip) const {

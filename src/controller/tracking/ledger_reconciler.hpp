@@ -16,9 +16,6 @@ class LedgerReconciler {
       : context_(context), registry_(registry), field_monitor_(field_monitor), tracker_(tracker) {}
 
   void advance(TimePoint now);
-  /// Whether this controller has seen a shed feeder closed for longer than the leader takes to
-  /// record that. The leader may not hear its substation.
-  bool has_unrecorded_close(FeederId feeder, TimePoint now) const;
 
  private:
   /// An interval in which a substation was overdue.

@@ -4,6 +4,7 @@
 
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/alarms/episode_alarms.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
@@ -259,9 +260,10 @@ void TargetTracker::add_alarms(TimePoint now, std::vector<Alarm>& alarms) const 
     }
     std::vector<FeederId> missing;
     for (const auto& [feeder, target] : event.pending) {
-      if (const PointRecord& point = context_.get_feeder_point(feeder);
-          target.reported_status >= TargetStatus::unreachable && point.is_closed &&
-          point.value >= 0 && point.reclosed_at < event.progress.record.detected_at) {
+      const BreakerPositions& breakers = context_.estimator.breakers;
+      if (target.reported_status >= TargetStatus::unreachable &&
+          breakers.is_connected_load(feeder) &&
+          breakers.get_reclose_time(feeder) < event.progress.record.detected_at) {
         missing.push_back(feeder);
       }
     }
@@ -271,6 +273,25 @@ void TargetTracker::add_alarms(TimePoint now, std::vector<Alarm>& alarms) const 
       alarms.back().is_latched = true;
     }
   }
+}
+
+std::vector<TripRecord> TargetTracker::list_uncommitted_trips() const {
+  std::vector<TripRecord> trips;
+  for (const auto& [id, event] : events_) {
+    if (id.is_test || context_.get_history().find_event(id)) {
+      continue;
+    }
+    const Version version = event.entry.table.version;
+    const TripCause cause =
+        version == default_version ? TripCause::local_default : TripCause::table;
+    for (const auto& [feeder, target] : event.progress.targets) {
+      if (target.status == TargetStatus::tripped) {
+        trips.push_back(
+            {feeder, id, version, cause, TripOutcome::tripped, event.progress.record.detected_at});
+      }
+    }
+  }
+  return trips;
 }
 
 std::map<EventId, std::shared_ptr<const TrackedEvent>> TargetTracker::get_views() {

@@ -43,6 +43,8 @@ class TargetTracker {
   /// unknown_event, for each event whose targets this controller cannot name, and shed_incomplete
   /// for one that is not committed.
   void add_alarms(TimePoint now, std::vector<Alarm>& alarms) const;
+  /// The targets that have been reported as tripped for events that the history lacks.
+  std::vector<TripRecord> list_uncommitted_trips() const;
   std::map<EventId, std::shared_ptr<const TrackedEvent>> get_views();
 
  private:

@@ -1,5 +1,6 @@
 // TargetTracker: the targets' statuses, their relay to the peers, and the repeats of notices.
 
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/tracking/target_tracker.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -118,16 +119,16 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
     if (std::exchange(target.may_have_outcome, false)) {
       status = std::max(status, find_confirmed_status(siblings, feeder));
     }
-    target.has_stayed_closed |=
-        context_.is_shown_closed(feeder, target.deadlines.final_report_at + max_opening_delay);
+    target.has_stayed_closed |= context_.estimator.breakers.is_shown_closed(
+        feeder, target.deadlines.final_report_at + max_opening_delay);
     if (target.is_relayed || (stored && std::ranges::binary_search(stored->open_targets, feeder)) ||
         (trusts_telemetry && !target.has_stayed_closed &&
-         context_.is_shown_open(feeder, open_since))) {
+         context_.estimator.breakers.is_shown_open(feeder, open_since))) {
       status = TargetStatus::tripped;
     } else if (status < TargetStatus::unreachable && now >= target.deadlines.first_report_at) {
       const bool is_unreachable =
           now >= target.deadlines.final_report_at ||
-          context_.is_silent(context_.get_feeder_point(feeder).substation, now);
+          context_.estimator.nodes.is_silent(context_.model.get_feeder_substation(feeder), now);
       status = is_unreachable ? TargetStatus::unreachable : TargetStatus::unconfirmed;
     }
     if (std::exchange(target.reported_status, status) != status) {

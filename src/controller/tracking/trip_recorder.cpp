@@ -1,5 +1,6 @@
 #include "controller/tracking/trip_recorder.hpp"
 
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/record_revision.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -68,11 +69,8 @@ Acknowledgement TripRecorder::make_acknowledgement(const Confirmation& confirmat
 void TripRecorder::append_trip(RecordTrips& batch, const TripRecord& trip) const {
   batch.trips.push_back({trip});
   // A substation that has just started can trip a feeder before its first measurement.
-  if (const PointRecord* const point =
-          context_.telemetry.find_point({PointKind::feeder, trip.feeder});
-      trip.load_mw == 0 && point != nullptr) {
-    batch.trips.back().trip.load_mw =
-        point->is_closed ? point->value : point->value_before_opening.value_or(0);
+  if (trip.load_mw == 0 && trip.feeder < context_.model.feeders.size()) {
+    batch.trips.back().trip.load_mw = context_.estimator.breakers.get_last_load_mw(trip.feeder);
   }
   if (trip.event && !context_.get_history().find_event(*trip.event) &&
       registry_.get_events().contains(*trip.event)) {

@@ -1,6 +1,7 @@
 #include "controller/upgrade/upgrade_coordinator.hpp"
 
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/estimation/estimator_parameters.hpp"
 
 namespace ras {
 namespace {
@@ -80,7 +81,7 @@ UpgradeStatus UpgradeCoordinator::survey_nodes(Duration monotonic) const {
   for (std::uint32_t peer = 0; peer < peers_.size(); ++peer) {
     if (const std::optional<PeerReport>& report = peers_[peer]; peer != context_.index) {
       add_node({Role::controller, peer}, report && report->level < newest_format_level,
-               !report || monotonic > report->heard_at + FieldMonitor::silence_time);
+               !report || monotonic > report->heard_at + EstimatorParameters::heartbeat_timeout);
     }
   }
   const FieldHealth& health = field_monitor_.get_health();

@@ -1,4 +1,4 @@
-#include "controller/backup_shed/infeed_meter.hpp"
+#include "controller/estimation/infeed_meter.hpp"
 
 #include <cmath>
 #include <ranges>
@@ -6,6 +6,7 @@
 
 #include "base/reconstruct.hpp"
 #include "base/time_units.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 
 namespace ras {
@@ -32,9 +33,10 @@ double compute_max_reclosed_mw(const ControllerContext& context, const AreaBalan
                                TimePoint since, TimePoint now) {
   std::vector<FeederId> unseen_feeders;
   for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
-    const PointRecord& point = context.get_feeder_point(feeder);
-    if (entry.is_shed() && !point.is_closed && area.substations.contains(point.substation) &&
-        context.is_unmeasured(point.substation, now)) {
+    const SubstationId substation = context.model.get_feeder_substation(feeder);
+    if (entry.is_shed() && !context.estimator.breakers.is_closed(feeder) &&
+        area.substations.contains(substation) &&
+        !context.estimator.nodes.is_live(substation, now)) {
       unseen_feeders.push_back(feeder);
     }
   }
@@ -48,7 +50,7 @@ double compute_max_reclosed_mw(const ControllerContext& context, const AreaBalan
     }
     const TableDetails details = decode_stored_details(*table);
     for (const FeederId feeder : intersect_feeders(unseen_feeders, details.reclosing_feeders)) {
-      if (context.get_feeder_point(feeder).opened_at < header.activation_time) {
+      if (context.estimator.breakers.get_opening_time(feeder) < header.activation_time) {
         listed_mw[feeder] = std::max({listed_mw[feeder], get_total_mw(details, {&feeder, 1}),
                                       context.model.feeders[feeder].load_mw});
       }
@@ -80,8 +82,8 @@ std::map<std::uint32_t, bool> list_lost_generators(const ControllerContext& cont
     if (contingency.kind != ContingencyKind::line &&
         (baseline.get_mw({PointKind::generator, contingency.element}) == 0 ||
          recent_losses.contains(id))) {
-      const PointRecord& relay = *context.telemetry.find_point({PointKind::contingency, id});
-      lost_generators[contingency.element] = !relay.is_closed && relay.received_at >= settled_at;
+      lost_generators[contingency.element] =
+          context.estimator.elements.is_reported_open(id, settled_at);
     }
   }
   return lost_generators;
@@ -164,10 +166,11 @@ void InfeedMeter::measure_areas(const ReadingComparison& comparison,
   }
 }
 
-std::map<FeederId, double> InfeedMeter::measure_connected_shares(const ShedDemand& demand,
+std::map<FeederId, double> InfeedMeter::measure_connected_shares(const CommandedShed& shed,
                                                                  std::span<const FeederId> suspects,
+                                                                 bool keeps_verdicts,
                                                                  TimePoint now) {
-  const GridReadings* const baseline = find_baseline(demand.started_at);
+  const GridReadings* const baseline = find_baseline(shed.started_at);
   if (suspects.empty()) {
     return {};
   }
@@ -176,8 +179,7 @@ std::map<FeederId, double> InfeedMeter::measure_connected_shares(const ShedDeman
     // A run-down can outlast the baselines, so its make-up keeps the last verdicts.
     for (const FeederId feeder : suspects) {
       const Verdict& verdict = verdicts_[feeder];
-      if (!demand.is_relief_only && !demand.has_deferred_load() &&
-          verdict.reached_at >= demand.started_at) {
+      if (keeps_verdicts && verdict.reached_at >= shed.started_at) {
         connected[feeder] = verdict.share;
       }
     }
@@ -188,7 +190,7 @@ std::map<FeederId, double> InfeedMeter::measure_connected_shares(const ShedDeman
   TimePoint expired_at =
       events.empty() ? TimePoint{} : events.back()->get_comparable_time() + timing::shed_delay;
   for (const FeederId feeder : suspects) {
-    expired_at = std::max(expired_at, demand.commands.at(feeder).expires_at);
+    expired_at = std::max(expired_at, shed.commands.at(feeder).expires_at);
   }
   const TimePoint settled_at = std::max(expired_at, context_.telemetry.get_last_switching_time());
   ReadingComparison comparison{*baseline, take_readings(context_.telemetry, expired_at, now),
@@ -201,12 +203,12 @@ std::map<FeederId, double> InfeedMeter::measure_connected_shares(const ShedDeman
   for (const FeederId feeder : suspects) {
     Verdict& verdict = verdicts_[feeder];
     // Once a feeder is shown to have shed, a rise of the infeed is other load.
-    const bool has_shed = verdict.reached_at >= demand.started_at && verdict.share == 0;
+    const bool has_shed = verdict.reached_at >= shed.started_at && verdict.share == 0;
     if (!has_shed && shares_.contains(feeder) && previous_shares_.contains(feeder) &&
         (shares_[feeder] == 0) == (previous_shares_[feeder] == 0)) {
       verdict = {std::min(shares_[feeder], previous_shares_[feeder]), now};
     }
-    connected[feeder] = verdict.reached_at >= demand.started_at ? verdict.share : 0;
+    connected[feeder] = verdict.reached_at >= shed.started_at ? verdict.share : 0;
   }
   return connected;
 }

@@ -1,6 +1,7 @@
-#include "controller/backup_shed/area_balance.hpp"
+#include "controller/estimation/area_balance.hpp"
 
 #include "base/quantile.hpp"
+#include "controller/estimation/state_estimator.hpp"
 
 namespace ras {
 namespace {
@@ -117,10 +118,10 @@ void AreaBalancer::measure_equipment(const Equipment& equipment,
       const double load_mw =
           comparison.get_baseline_mw(point, context_.model.feeders[feeder].load_mw);
       // The load of a feeder that has closed since the baseline is not known.
-      change_mw =
-          load_mw == 0 && context_.get_feeder_point(feeder).reclosed_at > comparison.before.taken_at
-              ? NAN
-              : load_mw * comparison.load_drift;
+      change_mw = load_mw == 0 && context_.estimator.breakers.get_reclose_time(feeder) >
+                                      comparison.before.taken_at
+                      ? NAN
+                      : load_mw * comparison.load_drift;
       area.unmeasured_load_mw += std::abs(load_mw);
       area.feeders.push_back(feeder);
     }

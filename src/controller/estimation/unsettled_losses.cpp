@@ -1,4 +1,4 @@
-#include "controller/tables/unsettled_losses.hpp"
+#include "controller/estimation/unsettled_losses.hpp"
 
 #include "arming/estimation/reclose_estimator.hpp"
 #include "controller/state/prefix_entry.hpp"

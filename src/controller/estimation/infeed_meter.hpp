@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "controller/backup_shed/area_balance.hpp"
-#include "controller/backup_shed/shed_demand.hpp"
+#include "controller/estimation/area_balance.hpp"
+#include "controller/estimation/opening.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -18,11 +18,12 @@ class InfeedMeter {
   /// Keeps a few seconds of baselines.
   void advance(TimePoint now);
 
-  /// suspects are the demand's feeders of unknown position. Returns for each the share of its load
-  /// that is shown to be still connected. Call once in each check.
-  std::map<FeederId, double> measure_connected_shares(const ShedDemand& demand,
+  /// suspects are the shed's feeders in OpeningState::unknown. Returns for each the share of its
+  /// load that is shown to be still connected. Call once in each check. With keeps_verdicts, the
+  /// last result stands once the shed is older than every baseline.
+  std::map<FeederId, double> measure_connected_shares(const CommandedShed& shed,
                                                       std::span<const FeederId> suspects,
-                                                      TimePoint now);
+                                                      bool keeps_verdicts, TimePoint now);
   /// Checks must be more than the longest delay of the WAN apart.
   void start_check() { previous_shares_ = std::exchange(shares_, {}); }
 

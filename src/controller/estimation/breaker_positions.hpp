@@ -1,0 +1,76 @@
+#pragma once
+
+#include "controller/estimation/estimator_parameters.hpp"
+
+namespace ras {
+
+/// What the telemetry alone shows of the feeders' breakers, with no cause.
+class BreakerPositions {
+ public:
+  BreakerPositions(const EstimatorParameters& parameters, const TelemetryStore& telemetry)
+      : parameters_(parameters), telemetry_(telemetry) {}
+
+  /// The latest valid position, of any age; closed if there is none.
+  bool is_closed(FeederId feeder) const { return get_point(feeder).is_closed; }
+  /// The latest screened load; 0 while the breaker is open.
+  float get_load_mw(FeederId feeder) const { return get_point(feeder).value; }
+  /// The same, but while it is open the load before that; 0 if that was not measured.
+  float get_last_load_mw(FeederId feeder) const {
+    return is_closed(feeder) ? get_load_mw(feeder)
+                             : get_point(feeder).value_before_opening.value_or(0);
+  }
+  /// Whether it is closed and does not export, so that its trip would remove load.
+  bool is_connected_load(FeederId feeder) const {
+    return is_closed(feeder) && get_load_mw(feeder) >= 0;
+  }
+  /// When the latest opening or closing was received; the epoch if none was.
+  TimePoint get_opening_time(FeederId feeder) const { return get_point(feeder).opened_at; }
+  TimePoint get_reclose_time(FeederId feeder) const { return get_point(feeder).reclosed_at; }
+
+  /// Whether a sample that was measured at or after the time shows that position.
+  bool is_shown_open(FeederId feeder, TimePoint since) const {
+    return !is_closed(feeder) && is_measured_since(feeder, since);
+  }
+  bool is_shown_closed(FeederId feeder, TimePoint since) const {
+    return is_closed(feeder) && is_measured_since(feeder, since);
+  }
+  /// Whether the breaker has been closed at or after the time, however briefly.
+  bool was_closed_since(FeederId feeder, TimePoint since) const;
+  bool has_opened_since(FeederId feeder, TimePoint since) const;
+  /// Whether it has closed after the time, at a substation that has then reported an over-frequency
+  /// reclose, and within `window` of its opening. It may have opened again.
+  bool is_reclosed_on_overfrequency(FeederId feeder, TimePoint since, Duration window) const;
+
+  /// Those of feeders, in their order, whose contact reads open while they carry their load. A
+  /// meter can lag or average, so the flows into its substation must show the load too.
+  std::vector<FeederId> find_false_contacts(std::vector<FeederId> feeders) const;
+
+  /// Whether a feeder has just closed after being open for a while. The telemetry of what was
+  /// switched with it, such as the lost element's return, may still be on its way.
+  bool has_unsettled_reclose(TimePoint now) const;
+  /// Whether the telemetry has settled since the last switching that can have changed a flow.
+  bool are_flows_settled(TimePoint now) const;
+
+ private:
+  const PointRecord& get_point(FeederId feeder) const {
+    return *telemetry_.find_point({PointKind::feeder, feeder});
+  }
+  bool is_measured_since(FeederId feeder, TimePoint since) const {
+    const PointRecord& point = get_point(feeder);
+    return point.position_at >= since && point.received_at >= since;
+  }
+
+  const EstimatorParameters& parameters_;
+  const TelemetryStore& telemetry_;
+};
+
+/// The points that report the breakers of the point's element: both ends of a line, or else one
+/// point twice.
+std::array<PointId, 2> get_element_bays(const GridModel& model, PointId point);
+
+/// Allows for the difference between this controller's clock and the one that gave the time.
+inline bool has_point_opened_since(const PointRecord& point, TimePoint since) {
+  return point.opened_at >= since - timing::trip_deadline;
+}
+
+}  // namespace ras

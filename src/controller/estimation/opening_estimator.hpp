@@ -1,0 +1,94 @@
+#pragma once
+
+#include "controller/estimation/breaker_positions.hpp"
+#include "controller/estimation/node_liveness.hpp"
+#include "controller/estimation/opening.hpp"
+#include "controller/state/replicated_state.hpp"
+
+namespace ras {
+
+/// Decides what is open, why, and how many MW that has removed. Every list is in ascending order of
+/// feeder. A `details` or `table_mw` parameter gives the load of a feeder that was not measured,
+/// which is 0 if the table takes it as open.
+class OpeningEstimator {
+ public:
+  OpeningEstimator(const EstimatorParameters& parameters, const TelemetryStore& telemetry,
+                   const ReplicatedState& state, const NodeLiveness& nodes,
+                   const BreakerPositions& breakers)
+      : parameters_(parameters),
+        telemetry_(telemetry),
+        state_(state),
+        nodes_(nodes),
+        breakers_(breakers) {}
+
+  /// A substation's record counts from its arrival, so the answers need no quorum.
+  void record_trip(const TripRecord& trip, bool is_committed, TimePoint now);
+  /// Call after a snapshot has replaced the history.
+  void load_stored_trips(TimePoint now);
+
+  /// One for each feeder that the scheme has commanded, and that the ledger has not recorded as
+  /// closed since. reported_trips are those that only telemetry or a peer has shown.
+  std::vector<Opening> list_openings(TimePoint now,
+                                     std::span<const TripRecord> reported_trips = {}) const;
+  /// One for each of the shed's commands. An opening that one of `others` has confirmed is not the
+  /// shed's. `others` may include the shed itself.
+  std::vector<Opening> estimate_shed(const CommandedShed& shed,
+                                     std::span<const CommandedShed* const> others,
+                                     const TableDetails& details, TimePoint now) const;
+  /// The openings since the time that none of `sheds` has commanded. A closed feeder that an
+  /// under-frequency stage may have opened, or is about to, is `unknown`.
+  std::vector<Opening> list_uncommanded_openings(std::span<const CommandedShed* const> sheds,
+                                                 const TableDetails& details, TimePoint since,
+                                                 TimePoint now) const;
+  /// The feeder's latest opening, whatever its cause, if that was at or after the time.
+  std::optional<Opening> find_opening_since(FeederId feeder, TimePoint since, TimePoint now,
+                                            std::optional<double> table_mw = {}) const;
+
+  bool is_reclosed_on_overfrequency(FeederId feeder, TimePoint since) const;
+  /// Whether a feeder of unknown load is proven to be open by a trip that the history lacks, as
+  /// after a restore from backup.
+  bool has_unstored_trip() const;
+
+ private:
+  struct KnownTrip {
+    TripRecord trip;
+    bool is_committed = false;
+  };
+
+  // opening_estimator.cpp: the answers.
+  const PointRecord& get_point(FeederId feeder) const {
+    return *telemetry_.find_point({PointKind::feeder, feeder});
+  }
+  /// The feeder's latest record, if it was commanded at or after the time; otherwise null.
+  const KnownTrip* find_trip(FeederId feeder, TimePoint since) const;
+  /// The shed's command to the feeder, if it was live after the time and after the breaker's latest
+  /// reclose; otherwise null.
+  const FeederCommand* find_live_command(const CommandedShed& shed, FeederId feeder,
+                                         TimePoint since) const;
+  /// The commands of list_openings.
+  CommandedShed collect_standing_commands(std::span<const TripRecord> reported_trips) const;
+
+  // opening_transitions.cpp: the state of one command.
+  /// is_preempted: another command has opened the breaker.
+  Opening estimate_command(FeederId feeder, const FeederCommand& command, const CommandedShed& shed,
+                           bool is_preempted, std::optional<double> table_mw, TimePoint now) const;
+  void refute_false_contacts(std::span<Opening> openings) const;
+  CloseCause find_close_cause(FeederId feeder, const FeederCommand& command,
+                              const CommandedShed& shed) const;
+  bool is_result_pending(FeederId feeder, const FeederCommand& command, const CommandedShed& shed,
+                         TimePoint now) const;
+  bool is_shown_failed(FeederId feeder, const FeederCommand& command) const;
+  /// The feeder's load just before it opened. trip may be null.
+  PowerBounds estimate_load(FeederId feeder, bool is_opening_seen, const TripRecord* trip,
+                            std::optional<double> table_mw, TimePoint now) const;
+
+  const EstimatorParameters& parameters_;
+  const TelemetryStore& telemetry_;
+  const ReplicatedState& state_;
+  const NodeLiveness& nodes_;
+  const BreakerPositions& breakers_;
+  /// The latest record of each feeder. Of one command's two, the opening outranks the failure.
+  std::map<FeederId, KnownTrip> trips_;
+};
+
+}  // namespace ras

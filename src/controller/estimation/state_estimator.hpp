@@ -1,0 +1,44 @@
+#pragma once
+
+// The controller's one interpretation of the field: what is open, why, and how many MW that has
+// removed; whether an element is in service; and whether a node is silent.
+//
+// Invariant: an answer is a function of the screened telemetry, the replicated state, the
+// substations' trip records and the time. It is computed when it is asked for, so a sample costs
+// nothing here, a new leader needs no handover, and two readers cannot disagree. A reader that must
+// not shed too much uses an upper bound, and one that must not claim too much a lower bound.
+
+#include "controller/estimation/element_estimator.hpp"
+#include "controller/estimation/opening_estimator.hpp"
+
+namespace ras {
+
+struct StateEstimator {
+  /// Both must outlive the estimator, which follows their changes of the grid model.
+  StateEstimator(const TelemetryStore& telemetry, const ReplicatedState& state)
+      : nodes(parameters, telemetry),
+        breakers(parameters, telemetry),
+        elements(parameters, telemetry, state.get_history(), nodes),
+        openings(parameters, telemetry, state, nodes, breakers),
+        telemetry_(telemetry) {}
+  StateEstimator(const StateEstimator&) = delete;
+  StateEstimator& operator=(const StateEstimator&) = delete;
+
+  /// The screened telemetry, with what the openings add to it: the load of each shed feeder, the
+  /// false contacts, and the commanded feeders that may be open and so cannot be shed.
+  GridSnapshot take_snapshot(TimePoint now) const;
+  /// Opens the feeders whose trips are confirmed and whose telemetry is from before that. Their
+  /// load would show an overload that the trips have relieved.
+  void apply_confirmed_trips(GridSnapshot& snapshot) const;
+
+  const EstimatorParameters parameters;
+  NodeLiveness nodes;
+  const BreakerPositions breakers;
+  const ElementEstimator elements;
+  OpeningEstimator openings;
+
+ private:
+  const TelemetryStore& telemetry_;
+};
+
+}  // namespace ras

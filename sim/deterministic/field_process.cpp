@@ -14,14 +14,15 @@ void FieldProcess::start_program(DiskContent disk) {
         id_, world_.layout,
         list_monitored_elements(make_detector_lan_config(world_.model, id_.index / 2, {})),
         default_image.id, read_clocks());
-    return;
+  } else {
+    if (disk != DiskContent::intact) {
+      files_ = disk == DiskContent::old ? old_files_ : StoredFiles{};
+    }
+    node_ = std::make_unique<SubstationNode>(
+        id_, world_.layout, world_.model.substations[id_.index].zone,
+        group_feeders_by_substation(world_.model)[id_.index], default_image, files_, read_clocks());
   }
-  if (disk != DiskContent::intact) {
-    files_ = disk == DiskContent::old ? old_files_ : StoredFiles{};
-  }
-  node_ = std::make_unique<SubstationNode>(
-      id_, world_.layout, world_.model.substations[id_.index].zone,
-      group_feeders_by_substation(world_.model)[id_.index], default_image, files_, read_clocks());
+  node_->defer_table_decoding();
 }
 
 void FieldProcess::stop_program() {
@@ -77,6 +78,10 @@ void FieldProcess::handle_timer() {
 
 void FieldProcess::execute_actions() {
   FieldActions& actions = node_->get_actions();
+  for (TableDecoding& decoding : std::exchange(actions.decodings, {})) {
+    world_.table_decoder.decode_table(decoding, world_.get_time());
+    node_->handle_decoded_table(std::move(decoding), read_monotonic());
+  }
   for (const BreakerCommand& command : actions.commands) {
     world_.plant.execute_command(command);
   }

@@ -8,6 +8,7 @@
 #include "sim/deterministic/plant.hpp"
 #include "sim/deterministic/process.hpp"
 #include "sim/deterministic/random.hpp"
+#include "sim/deterministic/shared_decoder.hpp"
 #include "sim/deterministic/simulation.hpp"
 #include "sim/runner/availability.hpp"
 #include "sim/runner/step_schedule.hpp"
@@ -60,6 +61,7 @@ class World {
   std::uint32_t leader = 0;
   std::set<NodeId> armed_nodes;
 
+  SharedDecoder table_decoder;
   Network network;
   Plant plant;
   /// By node number.

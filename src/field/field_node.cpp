@@ -164,7 +164,8 @@ void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
     return;
   }
   const auto zone = zone_ ? std::optional<ZoneId>(fragments->back().section - 1) : std::nullopt;
-  TableDecoding decoding{std::move(*fragments), zone};
+  TableDecoding decoding{std::make_shared<const std::vector<TableFragment>>(std::move(*fragments)),
+                         zone};
   if (is_decoding_deferred_) {
     actions_.decodings.push_back(std::move(decoding));
   } else {
@@ -201,7 +202,7 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
     erase_distant_events(newest.id.snapshot_time);
     request_carried_tables(now);
   }
-  process_table(*decoding.image, std::move(decoding.fragments), now);
+  process_table(*decoding.image, decoding.fragments, now);
   update_status(now);
 }
 

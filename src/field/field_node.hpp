@@ -89,7 +89,7 @@ class FieldNode {
   virtual void complete_request(TableRequest& /*request*/) const {}
   virtual void complete_heartbeat(Heartbeat& /*heartbeat*/) {}
   /// Called once a version is in the store, or when a newer local default is complete.
-  virtual void process_table(const TableImage& image, std::vector<TableFragment> fragments,
+  virtual void process_table(const TableImage& image, const SharedFragments& fragments,
                              TimePoint now) = 0;
   virtual void process_timer(TimePoint now) = 0;
   virtual TimePoint get_role_deadline() const = 0;

@@ -10,7 +10,7 @@ std::optional<TableImage> join_fragments(const std::vector<TableFragment>& fragm
 /// The step from a table's complete fragments to its content. It shares nothing with the node, so
 /// it can run on any thread.
 struct TableDecoding {
-  std::vector<TableFragment> fragments;
+  SharedFragments fragments;
   /// Absent on a detector, which decodes every zone.
   std::optional<ZoneId> zone;
 

@@ -37,7 +37,8 @@ std::optional<CachedTable> decode_cached_table(const TableImage& image, std::opt
   if (!content) {
     return std::nullopt;
   }
-  return CachedTable{image.id, image.header, std::move(*content), now};
+  return CachedTable{image.id, image.header,
+                     std::make_shared<const ArmingTable>(std::move(*content)), now};
 }
 
 void TableStore::add(CachedTable table) {
@@ -66,7 +67,7 @@ const CachedTable* TableStore::find(const TableId& table) const {
 TableFinder TableStore::make_table_finder() const {
   return [this](const TableId& id) {
     const CachedTable* const held = find(id);
-    return held != nullptr ? &held->content : nullptr;
+    return held != nullptr ? held->content.get() : nullptr;
   };
 }
 

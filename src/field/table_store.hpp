@@ -9,7 +9,8 @@ namespace ras {
 struct CachedTable {
   TableId id;
   TableHeader header;
-  ArmingTable content;
+  /// Never null. It is immutable, so that the nodes of a simulation can share it.
+  std::shared_ptr<const ArmingTable> content = std::make_shared<const ArmingTable>();
   TimePoint received_at{};
 };
 

@@ -90,7 +90,7 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
   confirmations_.add_event(event, now + timing::trip_deadline);
 
   const CachedTable* const table = tables_.find(event.table);
-  if (table != nullptr && get_contingency_state(table->content.common, event.id.contingency) ==
+  if (table != nullptr && get_contingency_state(table->content->common, event.id.contingency) ==
                               ContingencyState::test) {
     start_test({{event.id.contingency, test_mode_count_offset + event.id.sequence, true},
                 event.detected_at},
@@ -174,9 +174,9 @@ void Detector::relay_removed_shares(NodeId sender, const TableRequest& request) 
   }
 }
 
-void Detector::process_table(const TableImage& /*image*/, std::vector<TableFragment> fragments,
+void Detector::process_table(const TableImage& /*image*/, const SharedFragments& fragments,
                              TimePoint now) {
-  table_server_.add_table(std::move(fragments));
+  table_server_.add_table(fragments);
   broadcaster_.review_targets(now);
   if (const CachedTable* const newest = tables_.find_newest()) {
     EventNumbering& numbering = losses_.get_numbering();
@@ -186,7 +186,7 @@ void Detector::process_table(const TableImage& /*image*/, std::vector<TableFragm
     if (newest->id.snapshot_time >= clock_.get_start_time()) {
       numbering.mark_complete();
     }
-    const auto& rules = newest->content.common.contingencies;
+    const auto& rules = newest->content->common.contingencies;
     for (ContingencyId id = 0; id < rules.size(); ++id) {
       if (rules[id].power_kw > 0) {
         known_supplies_.insert(id);

@@ -88,13 +88,13 @@ void EventBroadcaster::update_targets(Broadcast& broadcast, const EventLog& even
   }
   broadcast.target_prefix.assign(prefix.events.begin(), prefix.events.end());
   const auto [targets, has_top_up] =
-      list_targets(events, prefix, table->content, tables.make_table_finder());
+      list_targets(events, prefix, *table->content, tables.make_table_finder());
   broadcast.bitmaps = encode_target_bitmaps(prefix.table.version, targets, max_bitmap_size);
   for (TargetBitmap& bitmap : broadcast.bitmaps) {
     bitmap.has_top_up = has_top_up;
   }
   if (!has_multicast_) {
-    broadcast.unicast_targets = {targets, list_likely_feeders(table->content, prefix.events)};
+    broadcast.unicast_targets = {targets, list_likely_feeders(*table->content, prefix.events)};
   }
 }
 

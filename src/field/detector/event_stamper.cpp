@@ -65,7 +65,7 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
                             timing::arrival_bound);
   }
   // Relays that disagree on the value can still agree that the loss is smaller than the table's.
-  if (const auto& rules = table->content.common.contingencies;
+  if (const auto& rules = table->content->common.contingencies;
       detection.max_power_kw && event.id.contingency < rules.size() &&
       std::cmp_less(std::max(*detection.max_power_kw, 0),
                     rules[event.id.contingency].min_power_kw)) {
@@ -76,8 +76,8 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
       event.detected_at < table->header.activation_time + timing::breaker_time + max_analogue_lag) {
     event.power_kw.reset();
   }
-  event.is_disarmed =
-      get_contingency_state(table->content.common, event.id.contingency) != ContingencyState::armed;
+  event.is_disarmed = get_contingency_state(table->content->common, event.id.contingency) !=
+                      ContingencyState::armed;
   return event;
 }
 

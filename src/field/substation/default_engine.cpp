@@ -30,9 +30,9 @@ bool DefaultEngine::adopt(const TableImage& image) {
   if (!common) {
     auto table = decode_cached_table(image, zone_, {});
     if (table) {
-      selection_.reserve(table->content.zones.front().feeders.size());
+      selection_.reserve(table->content->zones.front().feeders.size());
       earlier_selection_.reserve(selection_.capacity());
-      stored_table_ = std::move(table->content);
+      stored_table_ = *table->content;
     }
     return table.has_value();
   }

@@ -12,7 +12,7 @@ NoticeScreen::NoticeScreen(const SubstationContext& context) : context_(context)
 }
 
 void NoticeScreen::reserve_for_table(const CachedTable& table) {
-  selection_.reserve(table.content.zones.front().feeders.size());
+  selection_.reserve(table.content->zones.front().feeders.size());
 }
 
 bool NoticeScreen::add_losses(std::span<const EventRecord> reports, const CachedTable& table) {
@@ -23,7 +23,7 @@ bool NoticeScreen::add_losses(std::span<const EventRecord> reports, const Cached
     }
     return losses_.size() <= ContingencySet::max_size && !report.id.is_test &&
            report.table == table.id && is_within_life(table.id, report.detected_at) &&
-           report.id.contingency < table.content.common.contingencies.size();
+           report.id.contingency < table.content->common.contingencies.size();
   });
 }
 
@@ -36,11 +36,11 @@ bool NoticeScreen::may_open_feeder(std::span<const EventRecord> unverified) {
     return true;
   }
   std::ranges::sort(losses_, {}, &EventRecord::detected_at);
-  list_rule_inputs(table->content.common, losses_, contingencies_);
-  if (count_relieved_events(table->content.common, contingencies_) < losses_.size()) {
+  list_rule_inputs(table->content->common, losses_, contingencies_);
+  if (count_relieved_events(table->content->common, contingencies_) < losses_.size()) {
     return true;
   }
-  select_feeders(table->content.common, table->content.zones.front(), contingencies_, selection_);
+  select_feeders(table->content->common, table->content->zones.front(), contingencies_, selection_);
   const BreakerBank& breakers = context_.breakers;
   return std::ranges::any_of(breakers.get_feeders(), [&](FeederId feeder) {
     const auto& last_trip = breakers.get_last_trip(feeder);

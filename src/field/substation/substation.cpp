@@ -68,8 +68,8 @@ void SubstationNode::store_default_table(TableImage image, TimePoint now) {
   default_state_.mark_changed(now);
 }
 
-void SubstationNode::process_table(const TableImage& image,
-                                   std::vector<TableFragment> /*fragments*/, TimePoint now) {
+void SubstationNode::process_table(const TableImage& image, const SharedFragments& /*fragments*/,
+                                   TimePoint now) {
   if (image.id.version == default_version && adopt_default_table(image)) {
     store_default_table(image, now);
   } else if (unconfirmed_default_ && unconfirmed_default_->id == image.header.default_table) {

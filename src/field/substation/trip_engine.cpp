@@ -18,7 +18,7 @@ TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_de
 }
 
 void TripEngine::reserve_for_table(const CachedTable& table) {
-  const std::size_t feeder_count = table.content.zones.front().feeders.size();
+  const std::size_t feeder_count = table.content->zones.front().feeders.size();
   selector_.reserve_buffers(reserved_event_count, feeder_count);
   single_entry_.reserve(feeder_count);
 }
@@ -60,7 +60,7 @@ bool TripEngine::may_be_armed(FeederId feeder, const CachedTable* table, TimePoi
       return true;
     }
   }
-  return std::ranges::binary_search(table->content.zones.front().feeders, feeder);
+  return std::ranges::binary_search(table->content->zones.front().feeders, feeder);
 }
 
 void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
@@ -154,7 +154,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   }
   selection_.clear();
   if (table != nullptr) {
-    std::ranges::set_intersection(selector_.select_targets(context_.events, prefix, table->content,
+    std::ranges::set_intersection(selector_.select_targets(context_.events, prefix, *table->content,
                                                            context_.tables.make_table_finder()),
                                   context_.breakers.get_feeders(), std::back_inserter(selection_));
     append_reclosed_feeders(*table, event.id.contingency);
@@ -233,7 +233,7 @@ bool TripEngine::is_held(const EventPrefix& prefix, TimePoint now) {
 // A table that is older than a reclose by hand takes the earlier sheds to be still in place, and so
 // omits a line's relief. A loss of supply always adds its full amount from other feeders.
 void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId contingency) {
-  const CommonSection& common = table.content.common;
+  const CommonSection& common = table.content->common;
   if (get_contingency_state(common, contingency) != ContingencyState::armed ||
       common.contingencies[contingency].loss > 0) {
     return;
@@ -246,7 +246,7 @@ void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId
                      table.id.snapshot_time - timing::arrival_bound)) {
       continue;
     }
-    select_feeders(common, table.content.zones.front(), {&contingency, 1}, single_entry_);
+    select_feeders(common, table.content->zones.front(), {&contingency, 1}, single_entry_);
     if ((last_trip->event->id.contingency == contingency && local_default_.is_sheddable(feeder)) ||
         std::ranges::binary_search(single_entry_, feeder)) {
       selection_.push_back(feeder);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "scheme/protocol/digest.hpp"
 #include "scheme/protocol/event_sources.hpp"
 #include "scheme/protocol/format_level.hpp"
@@ -60,6 +62,9 @@ struct TableImage {
 /// Whether a node that holds newest still needs table: it is later, or at most
 /// timing::table_retention older.
 bool is_retained(const TableId& table, const TableId& newest);
+
+/// Those of one table, in section order.
+using SharedFragments = std::shared_ptr<const std::vector<TableFragment>>;
 
 /// Returns the fragments in section order, with their hash tree proofs and no signature yet.
 std::vector<TableFragment> split_into_fragments(const TableImage& image);

@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "scheme/protocol/table_fragments.hpp"
-
 namespace ras {
 
-void TableServer::add_table(std::vector<TableFragment> fragments) {
-  const TableId table = fragments.at(0).manifest.table;
+void TableServer::add_table(SharedFragments fragments) {
+  const TableId table = fragments->at(0).manifest.table;
   if (table.version == default_version) {
     default_table_ = std::move(fragments);
     return;
@@ -19,11 +17,11 @@ void TableServer::add_table(std::vector<TableFragment> fragments) {
 }
 
 const std::vector<TableFragment>* TableServer::find_fragments(const TableId& table) const {
-  if (!default_table_.empty() && default_table_.front().manifest.table == table) {
-    return &default_table_;
+  if (default_table_ && default_table_->front().manifest.table == table) {
+    return default_table_.get();
   }
   const auto fragments = tables_.find(table);
-  return fragments == tables_.end() ? nullptr : &fragments->second;
+  return fragments == tables_.end() ? nullptr : fragments->second.get();
 }
 
 void TableServer::answer_request(NodeId requester, const TableRequest& request,
@@ -32,7 +30,7 @@ void TableServer::answer_request(NodeId requester, const TableRequest& request,
   if (request.sections.empty()) {
     for (const auto& [table, fragments] : tables_ | std::views::reverse | std::views::take(2)) {
       if (table > request.table) {
-        messages.push_back({destination, fragments.front()});
+        messages.push_back({destination, fragments->front()});
       }
     }
     return;

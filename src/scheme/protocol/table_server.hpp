@@ -1,6 +1,7 @@
 #pragma once
 
 #include "scheme/protocol/routing.hpp"
+#include "scheme/protocol/table_fragments.hpp"
 
 namespace ras {
 
@@ -9,7 +10,10 @@ namespace ras {
 class TableServer {
  public:
   /// Adds a table's fragments, in section order, and drops the tables that no episode can use.
-  void add_table(std::vector<TableFragment> fragments);
+  void add_table(SharedFragments fragments);
+  void add_table(std::vector<TableFragment> fragments) {
+    add_table(std::make_shared<const std::vector<TableFragment>>(std::move(fragments)));
+  }
   /// Keeps only the local default.
   void discard_versions() { tables_.clear(); }
   /// Returns nullptr for a table that is not held.
@@ -19,8 +23,9 @@ class TableServer {
                       std::vector<OutgoingMessage>& messages) const;
 
  private:
-  std::map<TableId, std::vector<TableFragment>> tables_;
-  std::vector<TableFragment> default_table_;
+  std::map<TableId, SharedFragments> tables_;
+  /// Null until one is added.
+  SharedFragments default_table_;
 };
 
 }  // namespace ras

@@ -48,32 +48,49 @@ bool has_missed_target(const RunRecords& run, const Makeup& makeup, const Expect
          });
 }
 
-double compute_unshed_mw(const RunRecords& run, const ExpectedShed& shed) {
+double compute_unshed_mw(const RunRecords& run, const ExpectedShed& shed,
+                         TimePoint time = TimePoint::max()) {
   double unshed_mw = shed.table->sum_load_mw(shed.targets) + shed.reused_mw;
   for (const Command* const trip : run.trips[shed.loss->index]) {
-    unshed_mw -= trip->has_operated ? trip->load_mw : 0;
+    unshed_mw -= trip->has_operated && trip->time <= time ? trip->load_mw : 0;
   }
   return unshed_mw;
 }
 
-/// The make-up of sheds that was commanded while the element of other was out, up to the unshed
-/// entry of other. It is 0 if a detector has reported that loss.
+/// Whether a fault had kept the loss from the controllers until the time.
+bool is_unreported_at(const RunRecords& run, const Loss& loss, TimePoint time) {
+  const auto has_delivery_fault = [&](NodeId controller) {
+    return run.find_delivery_fault(loss, controller, run.report_deadline) != nullptr;
+  };
+  const auto is_earlier_report = [&](const Report& report) {
+    return report.loss == &loss && report.time < time - measurement_age;
+  };
+  return !loss.is_reported ||
+         (std::ranges::all_of(run.faults.get_controllers(), has_delivery_fault) &&
+          std::ranges::none_of(run.reports | std::views::join, is_earlier_report));
+}
+
+/// The make-up of sheds that was commanded while the element of other was out and its loss was
+/// unreported, up to the part of its entry that was unshed then.
 double sum_makeup_for_unreported_mw(const RunRecords& run, std::span<const ExpectedShed> sheds,
                                     const ExpectedShed& other) {
   const Loss& loss = *other.loss;
-  if (loss.is_reported || other.table == nullptr) {
+  if (other.table == nullptr) {
     return 0;
   }
   double makeup_mw = 0;
+  TimePoint commanded_at = loss.time;
   for (const ExpectedShed& shed : sheds) {
     for (const Command* const trip : run.trips[shed.loss->index]) {
       if (trip->is_ordered_makeup_opening() && loss.time < trip->time &&
-          trip->time - measurement_age <= loss.returned_at) {
+          trip->time - measurement_age <= loss.returned_at &&
+          is_unreported_at(run, loss, trip->time)) {
         makeup_mw += trip->load_mw;
+        commanded_at = std::max(commanded_at, trip->time);
       }
     }
   }
-  return std::max(std::min(makeup_mw, compute_unshed_mw(run, other)), 0.0);
+  return std::max(std::min(makeup_mw, compute_unshed_mw(run, other, commanded_at)), 0.0);
 }
 
 Excuse find_unneeded_makeup_excuse(const Audit& audit, const Makeup& makeup) {

@@ -10,8 +10,9 @@
 namespace ras::sim::audit {
 namespace {
 
-/// An episode's loading is judged this long after its last loss, and sampled within 100 ms.
-constexpr Duration relief_time = 3100ms;
+constexpr Duration grid_sample_period = 100ms;
+/// An episode's loading is judged by this long after its last loss.
+constexpr Duration relief_time = 3s + grid_sample_period;
 constexpr double upper_limit_pu = 1.03;
 constexpr std::array limit_members = {&LimitCounts::underfrequency, &LimitCounts::overfrequency,
                                       &LimitCounts::overloaded};
@@ -80,6 +81,11 @@ class OutcomeReader {
         episode.to = std::max(episode.to, loss->second + relief_time);
         loss_times_.erase(loss);
       }
+    }
+    // A run-down starts before its detection, and it or a return can end long after.
+    if (record.contains("start_time_us")) {
+      episode.from = std::min(episode.from, read_time(record, "start_time_us"));
+      episode.to = std::max(episode.to, read_time(record, "end_time_us") + grid_sample_period);
     }
     ++outcome_.episode_count;
     outcome_.insecure_episode_count += episode.limits.sum_counts() > 0 ? 1 : 0;

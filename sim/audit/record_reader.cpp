@@ -90,6 +90,12 @@ class RecordReader {
   void add_step(const json& record) {
     run_.faults.add_step(record);
     list_openings(record, run_.grid, openings_);
+    if (record.at("action") == "return_supply") {
+      for (const json& id : record.at("contingencies")) {
+        supply_returns_.emplace(read_index(id, "contingency", run_.grid.contingencies.size()),
+                                read_time(record));
+      }
+    }
   }
 
   void add_loss(const json& record) {
@@ -123,7 +129,12 @@ class RecordReader {
       loss.name =
           fmt::format("{} at {:.3f} s", loss.event_id, to_seconds(loss.time - run_.span.from));
       const auto next_return = std::ranges::upper_bound(returns, loss.time);
-      loss.returned_at = next_return == returns.end() ? TimePoint::max() : *next_return;
+      loss.restored_at = next_return == returns.end() ? TimePoint::max() : *next_return;
+      const auto own_return = supply_returns_.upper_bound({loss.contingency, loss.time});
+      loss.returned_at =
+          own_return != supply_returns_.end() && own_return->first == loss.contingency
+              ? std::min(own_return->second, loss.restored_at)
+              : loss.restored_at;
       index_.add_loss(loss);
     }
   }
@@ -258,7 +269,7 @@ class RecordReader {
       });
       if (loss != run_.losses.end()) {
         outcome.losses.push_back(&*loss);
-      } else {
+      } else if (!record.value("run_down_event_ids", std::set<std::string>()).contains(id)) {
         run_.undetected_event_ids.push_back(id);
       }
     }
@@ -291,7 +302,8 @@ class RecordReader {
   std::vector<std::size_t> loss_order_;
   RunRecords run_;
   LossIndex index_;
-  std::vector<Loss> openings_;
+  std::vector<Opening> openings_;
+  std::set<std::pair<ContingencyId, TimePoint>> supply_returns_;
   std::set<const Loss*> solved_losses_;
 };
 

@@ -183,7 +183,7 @@ bool RunRecords::is_automatic_reclose(const Command& command) const {
   const auto latest = std::find_if(losses.rbegin(), losses.rend(), [&](const Loss& loss) {
     return loss.time <= (trip == nullptr ? span.from : trip->time);
   });
-  return latest != losses.rend() && latest->returned_at > command.time;
+  return latest != losses.rend() && latest->restored_at > command.time;
 }
 
 double RunRecords::sum_underfrequency_mw(Interval interval) const {

@@ -56,11 +56,13 @@ struct Loss {
   TimePoint voted_at{};
   /// What the element carried.
   std::int32_t power_kw = 0;
-  /// Whether it is in steps.jsonl alone: another loss had just taken its power, which a relay's
-  /// last scan can still show. The scheme may report it or not.
+  /// Whether it is in steps.jsonl alone: its power was just under its pickup, or another loss
+  /// had just taken it, so that a relay can still show power. The scheme may report it or not.
   bool is_unloaded = false;
   /// Those whose relays can see it.
   std::vector<NodeId> detectors;
+  /// When the grid was next restored, and when the element came back, which can be earlier.
+  TimePoint restored_at = TimePoint::max();
   TimePoint returned_at = TimePoint::max();
   /// By substation; nullopt if it is unreachable.
   std::map<SubstationId, std::optional<Duration>> floors;

@@ -2,7 +2,8 @@
 
 namespace ras::sim::audit {
 
-void list_openings(const nlohmann::json& step, const GridModel& grid, std::vector<Loss>& openings) {
+void list_openings(const nlohmann::json& step, const GridModel& grid,
+                   std::vector<Opening>& openings) {
   if (step.at("action") != "trip") {
     return;
   }
@@ -13,17 +14,27 @@ void list_openings(const nlohmann::json& step, const GridModel& grid, std::vecto
     const ContingencyId id = read_index(ids.at(index), "contingency", grid.contingencies.size());
     const TimePoint time = read_time(step) + offsets_ms[index] * 1ms;
     const std::uint32_t site = grid.contingencies[id].detector_site;
-    openings.push_back({.event_id = fmt::format("{}-0", id),
-                        .time = time,
-                        .contingency = id,
-                        .voted_at = time,
-                        .is_unloaded = true,
-                        .detectors = {{Role::detector, 2 * site}, {Role::detector, 2 * site + 1}}});
+    Opening opening{{.event_id = fmt::format("{}-0", id),
+                     .time = time,
+                     .contingency = id,
+                     .voted_at = time,
+                     .is_unloaded = true,
+                     .detectors = {{Role::detector, 2 * site}, {Role::detector, 2 * site + 1}}},
+                    // The records of the previous release do not say.
+                    !step.contains("near_pickup")};
+    for (const nlohmann::json& element : step.value("near_pickup", nlohmann::json::array())) {
+      if (element.at("contingency") == id) {
+        opening.may_be_near_pickup = true;
+        opening.loss.power_kw = static_cast<std::int32_t>(
+            1000 * std::clamp(element.at("power_mw").get<double>(), -1e6, 1e6));
+      }
+    }
+    openings.push_back(std::move(opening));
   }
 }
 
-void add_unloaded_losses(const std::vector<Loss>& openings, std::vector<Loss>& losses) {
-  for (const Loss& opening : openings) {
+void add_unloaded_losses(const std::vector<Opening>& openings, std::vector<Loss>& losses) {
+  for (const auto& [opening, may_be_near_pickup] : openings) {
     bool has_other_loss = false;
     bool is_recorded = false;
     for (const Loss& loss : losses) {
@@ -31,7 +42,7 @@ void add_unloaded_losses(const std::vector<Loss>& openings, std::vector<Loss>& l
         (loss.contingency == opening.contingency ? is_recorded : has_other_loss) = true;
       }
     }
-    if (has_other_loss && !is_recorded) {
+    if ((has_other_loss || may_be_near_pickup) && !is_recorded) {
       losses.push_back(opening);
     }
   }

@@ -4,9 +4,18 @@
 
 namespace ras::sim::audit {
 
-/// Appends the elements that the step opens, if it is a `trip`.
-void list_openings(const nlohmann::json& step, const GridModel& grid, std::vector<Loss>& openings);
-/// Appends each opening that is no recorded loss, and is within a second of one.
-void add_unloaded_losses(const std::vector<Loss>& openings, std::vector<Loss>& losses);
+/// An element that a trip step has opened.
+struct Opening {
+  Loss loss;
+  /// Whether its power can have been in the band under its pickup in which a relay can read more.
+  bool may_be_near_pickup = false;
+};
+
+/// Appends those of a line of steps.jsonl.
+void list_openings(const nlohmann::json& step, const GridModel& grid,
+                   std::vector<Opening>& openings);
+/// Appends the openings that have no detection, but that a relay can have taken for a loss; see
+/// Loss::is_unloaded.
+void add_unloaded_losses(const std::vector<Opening>& openings, std::vector<Loss>& losses);
 
 }  // namespace ras::sim::audit

@@ -105,7 +105,8 @@ void ControllerProcess::execute_output() {
   for (Computation& computation : output.computations) {
     schedule_local_input(world_.random.draw_duration(1ms, 200ms),
                          [this, run = std::move(computation.run)] {
-                           controller_->handle_computation_result(run(1), read_monotonic());
+                           controller_->handle_computation_result(
+                               run(world_.computation_thread_count), read_monotonic());
                            execute_output();
                          });
   }

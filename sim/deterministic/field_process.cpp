@@ -20,7 +20,7 @@ void FieldProcess::start_program(DiskContent disk) {
     }
     node_ = std::make_unique<SubstationNode>(
         id_, world_.layout, world_.model.substations[id_.index].zone,
-        group_feeders_by_substation(world_.model)[id_.index], default_image, files_, read_clocks());
+        world_.substation_feeders[id_.index], default_image, files_, read_clocks());
   }
   node_->defer_table_decoding();
 }

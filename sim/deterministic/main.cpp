@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/errors.hpp"
+#include "base/scheduling.hpp"
 #include "base/time_units.hpp"
 #include "sim/deterministic/scenario_generator.hpp"
 #include "sim/deterministic/simulation.hpp"
@@ -21,7 +22,7 @@ constexpr int max_printed_violation_count = 2;
 struct Options {
   std::uint64_t seed_count = 100;
   std::uint64_t first_seed = 1;
-  unsigned thread_count = std::max(1U, std::thread::hardware_concurrency());
+  std::optional<unsigned> thread_count;
   FaultMix mix = FaultMix::broad;
   bool is_verbose = false;
   bool is_rated = false;
@@ -114,7 +115,8 @@ bool run_one_scenario(const Options& options) {
                                 ? make_scenario(options, options.first_seed)
                                 : load_scenario(options.scenario_file);
   timing::configure(scenario.timing);
-  const SimulatedRun run = simulate_scenario(scenario, options.is_verbose);
+  const SimulatedRun run =
+      simulate_scenario(scenario, {options.is_verbose, options.thread_count.value_or(1)});
   if (options.output_directory.empty()) {
     Summary summary;
     summary.add_result(scenario.seed, run);
@@ -133,10 +135,12 @@ bool run_seeds(const Options& options) {
     for (auto offset = next_offset++; offset < options.seed_count; offset = next_offset++) {
       const std::uint64_t seed = options.first_seed + offset;
       crash_message = fmt::format("seed {}: crash\n", seed);
-      summary.add_result(seed, simulate_scenario(make_scenario(options, seed), options.is_verbose));
+      summary.add_result(seed,
+                         simulate_scenario(make_scenario(options, seed), {options.is_verbose}));
     }
   };
-  std::vector<std::jthread> workers(options.is_verbose ? 1 : options.thread_count);
+  std::vector<std::jthread> workers(
+      options.is_verbose ? 1 : options.thread_count.value_or(count_usable_cores()));
   std::ranges::generate(workers, [&] { return std::jthread(run_worker); });
   workers.clear();
   summary.print_totals(read_monotonic_clock() - started_at);
@@ -167,16 +171,21 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--first-seed", options.first_seed, "Seed of the first run")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--threads", options.thread_count, "Runs in parallel; results do not depend on it")
+  app.add_option("--threads", options.thread_count,
+                 "Seeds in parallel, by default one for each core; for one scenario, the threads "
+                 "of its computations, by default 1. Results do not depend on it")
       ->check(CLI::Range(1, 1024));
   app.add_option_function<std::string>(
          "--mix",
          [&](const std::string& name) {
            using ras::sim::deterministic::FaultMix;
-           options.mix = name == "focused" ? FaultMix::focused : FaultMix::broad;
+           options.mix = name == "focused"     ? FaultMix::focused
+                         : name == "disturbed" ? FaultMix::disturbed
+                                               : FaultMix::broad;
          },
-         "broad: many kinds of fault; focused: a few, repeated around the events")
-      ->check(CLI::IsMember({"broad", "focused"}))
+         "broad: many kinds of fault; focused: a few, repeated around the events; disturbed: none, "
+         "but run-downs, returns, swings and imperfect meters")
+      ->check(CLI::IsMember({"broad", "focused", "disturbed"}))
       ->default_str("broad");
   app.add_option("scenario", options.scenario_file,
                  "Play this scenario file instead of random ones");

@@ -93,12 +93,24 @@ bool Network::transmit_copy(const SharedMessage& message, const Path& path) {
     if (is_lost) {
       return false;
     }
-    world_.scheduler.schedule_at(
-        due_at, [process = world_.processes[path.destination].get(), message, plane = path.plane] {
-          process->receive_message(message, plane);
-        });
+    schedule_delivery(due_at, {message, path});
   }
   return true;
+}
+
+void Network::schedule_delivery(TimePoint due_at, Delivery delivery) {
+  if (free_delivery_indices_.empty()) {
+    free_delivery_indices_.push_back(deliveries_.size());
+    deliveries_.emplace_back();
+  }
+  const std::size_t index = free_delivery_indices_.back();
+  free_delivery_indices_.pop_back();
+  deliveries_[index] = std::move(delivery);
+  world_.scheduler.schedule_at(due_at, [this, index] {
+    const auto [message, path] = std::move(deliveries_[index]);
+    free_delivery_indices_.push_back(index);
+    world_.processes[path.destination]->receive_message(message, path.plane);
+  });
 }
 
 void Network::replay_messages(Duration age) {

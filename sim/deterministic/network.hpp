@@ -36,6 +36,12 @@ class Network {
     Planes planes = Planes::both;
   };
 
+  struct Delivery {
+    SharedMessage message;
+    Path path;
+  };
+
+  void schedule_delivery(TimePoint due_at, Delivery delivery);
   void transmit_message(const SentMessage& sent);
   /// Returns whether the copy arrives.
   bool transmit_copy(const SharedMessage& message, const Path& path);
@@ -50,6 +56,9 @@ class Network {
   /// nothing.
   bool delivers_slower_copies_ = false;
   std::deque<SentMessage> protection_messages_;
+  /// The copies in flight. An Action that held one would need a heap allocation.
+  std::vector<Delivery> deliveries_;
+  std::vector<std::size_t> free_delivery_indices_;
   DropLog drops_;
 };
 

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration publication_period = 250ms;
 constexpr Duration max_lan_delay = 500us;
 constexpr Duration max_breaker_time = 50ms;
+constexpr Duration filter_period = 10ms;
 constexpr Duration sample_period = 100ms;
 /// Every working relay has published a trip by then.
 constexpr Duration max_relay_delay = 10ms;
@@ -32,7 +33,8 @@ Plant::Plant(World& world)
              .is_early_reclose_a_deficit = true,
              .is_pickup_dispatched = world.scenario.is_pickup_dispatched},
             simulation_start),
-      relays_(world, grid_),
+      meters_(world.model, grid_, world.scenario.seed),
+      relays_(world, meters_),
       outcomes_(world.model, grid_,
                 [this](const nlohmann::json& record) { episodes_.push_back(record); }),
       breaker_time_(world.random.draw_one_of({max_lan_delay, max_breaker_time})),
@@ -53,7 +55,7 @@ void Plant::publish_points(NodeId node, std::span<const PointId> points) {
   std::vector<PointSample> samples;
   samples.reserve(points.size());
   for (const PointId& point : points) {
-    samples.push_back(grid_.measure_point(point));
+    samples.push_back(meters_.measure_point(point));
   }
   get_field_process(world_, node).receive_samples(std::move(samples));
 }
@@ -75,7 +77,7 @@ void Plant::publish_measurements() {
   world_.scheduler.schedule_after(publication_period, [this] { publish_measurements(); });
 }
 
-void Plant::trip_element(ContingencyId contingency, TripMode mode) {
+void Plant::trip_element(ContingencyId contingency, TripMode mode, Duration run_down_time) {
   grid_.advance_to(world_.get_time());
   if (!grid_.is_element_in_service(contingency)) {
     return;
@@ -85,18 +87,56 @@ void Plant::trip_element(ContingencyId contingency, TripMode mode) {
   ElementCondition& condition = relays_.edit_condition(contingency);
   condition.trips_at = now;
   condition.mode = mode;
+  condition.run_down_time = run_down_time;
   const VirtualRelays& relays = relays_.get_relays(contingency);
   if (const auto power_mw = relays.find_lost_power_mw(now)) {
     const auto terminals = get_terminals(world_.model, world_.model.contingencies[contingency]);
-    outcomes_.add_loss(std::to_string(losses_.size()), now);
+    outcomes_.add_loss(std::to_string(losses_.size()), now, run_down_time);
     losses_.push_back({now, contingency, *power_mw, list_seeing_sites(terminals, mode)});
-    world_.scheduler.schedule_after(max_relay_delay, [this, &relays, index = losses_.size() - 1] {
-      Loss& loss = losses_[index];
-      loss.time = relays.get_last_trip().detected_at.value_or(loss.time);
-      loss.voted_at = relays.get_last_trip().voted_at.value_or(loss.time);
-    });
+    losses_.back().is_detected = run_down_time == 0s;
+    world_.scheduler.schedule_after(
+        max_relay_delay,
+        [this, index = losses_.size() - 1, end = now + run_down_time] { time_loss(index, end); });
   }
-  grid_.trip_element(contingency);
+  grid_.trip_element(contingency, run_down_time);
+}
+
+void Plant::time_loss(std::size_t index, TimePoint power_ends_at) {
+  Loss& loss = losses_[index];
+  const TripTimes& trip = relays_.get_relays(loss.contingency).get_last_trip();
+  if (loss.is_detected || (trip.tripped_at == loss.time && trip.voted_at)) {
+    loss.time = trip.detected_at.value_or(loss.time);
+    loss.voted_at = trip.voted_at.value_or(loss.time);
+    loss.is_detected = true;
+  } else if (world_.get_time() < power_ends_at + 1s) {
+    world_.scheduler.schedule_after(max_relay_delay,
+                                    [=, this] { time_loss(index, power_ends_at); });
+  }
+}
+
+void Plant::return_supply(ContingencyId contingency, Duration ramp_time) {
+  grid_.advance_to(world_.get_time());
+  if (grid_.return_supply(contingency, ramp_time)) {
+    outcomes_.add_return(world_.get_time(), ramp_time);
+    relays_.edit_condition(contingency).trips_at = no_deadline;
+  }
+}
+
+void Plant::change_meters(const MeterChange& change) {
+  grid_.advance_to(world_.get_time());
+  meters_.apply_change(change);
+  if (!are_filters_running_) {
+    run_meter_filters();
+  }
+}
+
+void Plant::run_meter_filters() {
+  grid_.advance_to(world_.get_time());
+  meters_.advance_filters();
+  are_filters_running_ = meters_.has_filter();
+  if (are_filters_running_) {
+    world_.scheduler.schedule_after(filter_period, [this] { run_meter_filters(); });
+  }
 }
 
 void Plant::name_loss(const EventId& event, TimePoint detected_at) {
@@ -117,11 +157,23 @@ void Plant::name_loss(const EventId& event, TimePoint detected_at) {
   }
 }
 
+double Plant::measure_min_frequency_hz() {
+  if (meters_.is_ideal()) {
+    return grid_.get_frequency_hz();
+  }
+  grid_.advance_to(world_.get_time());
+  float min_hz = std::numeric_limits<float>::max();
+  for (SubstationId substation = 0; substation < station_points_.size(); ++substation) {
+    min_hz = std::min(min_hz, meters_.measure_point({PointKind::frequency, substation}).value);
+  }
+  return min_hz;
+}
+
 // As a real transducer does, near the first under-frequency stage.
 void Plant::publish_low_frequency() {
   constexpr double margin_hz = 0.3;
   const bool is_low =
-      grid_.get_frequency_hz() < world_.model.frequency.get_first_stage_hz() + margin_hz;
+      measure_min_frequency_hz() < world_.model.frequency.get_first_stage_hz() + margin_hz;
   if (std::exchange(was_frequency_low_, is_low) || is_low) {
     grid_.advance_to(world_.get_time());
     for (SubstationId substation = 0; substation < station_points_.size(); ++substation) {
@@ -144,6 +196,9 @@ void Plant::finish_records() {
     loss.event_id = loss.reported_ids.empty()
                         ? to_string(EventId{loss.contingency, --unused_sequence})
                         : loss.reported_ids.front();
+    if (!loss.is_detected) {
+      continue;
+    }
     world_.add_record("detections", {{"time_us", to_microseconds(loss.time)},
                                      {"event_id", loss.event_id},
                                      {"reported_ids", loss.reported_ids},
@@ -153,8 +208,10 @@ void Plant::finish_records() {
                                      {"detector_sites", loss.detector_sites}});
   }
   for (nlohmann::json& episode : episodes_) {
-    for (nlohmann::json& id : episode.at("event_ids")) {
-      id = losses_[std::stoul(id.get<std::string>())].event_id;
+    for (const char* key : {"event_ids", "run_down_event_ids"}) {
+      for (nlohmann::json& id : episode.at(key)) {
+        id = losses_[std::stoul(id.get<std::string>())].event_id;
+      }
     }
     world_.add_record("physics", std::move(episode));
   }

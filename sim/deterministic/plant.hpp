@@ -18,7 +18,10 @@ class Plant {
   explicit Plant(World& world);
 
   /// No effect on an element that is out of service.
-  void trip_element(ContingencyId contingency, TripMode mode);
+  void trip_element(ContingencyId contingency, TripMode mode, Duration run_down_time);
+  /// No effect on a supply that is in service.
+  void return_supply(ContingencyId contingency, Duration ramp_time);
+  void change_meters(const MeterChange& change);
   void restore_elements();
   /// At the switchgear, without the scheme.
   void close_feeders();
@@ -43,20 +46,28 @@ class Plant {
     double power_mw = 0;
     std::vector<std::uint32_t> detector_sites;
     TimePoint voted_at = time;
+    /// A run-down is no loss until its relays have voted.
+    bool is_detected = true;
     /// The IDs under which detectors have reported it.
     std::vector<std::string> reported_ids;
     std::string event_id;
   };
 
+  /// Gives losses_[index] the times of its relays. In a run-down it repeats itself until they vote.
+  void time_loss(std::size_t index, TimePoint power_ends_at);
+  void run_meter_filters();
   void publish_measurements();
   void publish_points(NodeId node, std::span<const PointId> points);
   /// Returns whether it moved.
   bool move_breaker(FeederId feeder, bool is_closed);
+  double measure_min_frequency_hz();
   void publish_low_frequency();
   void record_sample();
 
   World& world_;
   GridSimulation grid_;
+  MeterModel meters_;
+  bool are_filters_running_ = false;
   RelayDriver relays_;
   /// Their event IDs are indices into losses_.
   std::vector<nlohmann::json> episodes_;

@@ -5,7 +5,7 @@
 
 namespace ras::sim::deterministic {
 
-RelayDriver::RelayDriver(World& world, const GridSimulation& grid) : world_(world), grid_(grid) {
+RelayDriver::RelayDriver(World& world, MeterModel& meters) : world_(world), meters_(meters) {
   for (ContingencyId id = 0; id < world.model.contingencies.size(); ++id) {
     elements_.push_back({VirtualRelays(world.model, id, world.scenario.seed, world.get_time())});
     schedule_cycle(id, world.get_time());
@@ -42,7 +42,7 @@ void RelayDriver::run_cycle(ContingencyId contingency) {
     }
   };
   Element& element = elements_[contingency];
-  const double flow_mw = grid_.measure_point({PointKind::contingency, contingency}).value;
+  const double flow_mw = meters_.measure_point({PointKind::contingency, contingency}).value;
   schedule_cycle(contingency,
                  element.relays.run_cycle(element.condition, flow_mw, world_.get_time(), deliver));
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/physics/grid_simulation.hpp"
+#include "sim/physics/meter_model.hpp"
 #include "sim/relays/virtual_relays.hpp"
 
 namespace ras::sim::deterministic {
@@ -10,7 +10,7 @@ class World;
 /// Runs the relays of every element on the scheduler, and delivers their messages to the detectors.
 class RelayDriver {
  public:
-  RelayDriver(World& world, const GridSimulation& grid);
+  RelayDriver(World& world, MeterModel& meters);
 
   /// Returns the element's condition, to be changed before the scheduler's next action.
   ElementCondition& edit_condition(ContingencyId contingency);
@@ -31,7 +31,7 @@ class RelayDriver {
   void run_cycle(ContingencyId contingency);
 
   World& world_;
-  const GridSimulation& grid_;
+  MeterModel& meters_;
   std::vector<Element> elements_;
 };
 

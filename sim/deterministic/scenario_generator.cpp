@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/time_units.hpp"
+#include "sim/deterministic/disturbance_generator.hpp"
 #include "sim/deterministic/fault_generator.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "sim/relays/element_condition.hpp"
@@ -161,9 +162,14 @@ std::string generate_scenario(std::uint64_t seed, FaultMix mix, bool is_rated) {
                                 "extreme_delay_percent = 100\n", "extreme_delay_percent = 100\n"});
 
   StepList steps;
-  FaultGenerator faults(random, {grid, controller_count, loss_percent}, mix, steps);
-  const Duration end = LossGenerator(random, grid, faults, steps).add_groups();
-  faults.finish_faults(end);
+  Duration end{};
+  if (mix == FaultMix::disturbed) {
+    end = add_disturbances(random, grid, steps);
+  } else {
+    FaultGenerator faults(random, {grid, controller_count, loss_percent}, mix, steps);
+    end = LossGenerator(random, grid, faults, steps).add_groups();
+    faults.finish_faults(end);
+  }
   return fmt::format("duration_s = {}\nseed = {}\nstep = [\n{}]\n\n{}", to_seconds(end), seed,
                      steps.format_steps(end), tables);
 }

@@ -10,6 +10,9 @@ enum class FaultMix : std::uint8_t {
   broad,
   /// A few fault patterns, each repeated around most groups of losses.
   focused,
+  /// No fault of the scheme, but run-downs, supply returns, oscillations and phase jumps, on meters
+  /// with filters and noise.
+  disturbed,
 };
 
 /// The text of a random scenario: groups of losses under faults, most of them followed by a

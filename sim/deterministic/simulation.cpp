@@ -101,18 +101,22 @@ void play_scenario(World& world) {
     std::ranges::move(list_paths(detection, world.model, world.availability),
                       std::back_inserter(world.records["paths"]));
   }
+  const std::size_t process_count = world.processes.size();
+  // The tables' records then take the memory of the nodes.
+  world.processes.clear();
   record_tables(world);
   json& run = world.records["run"].emplace_back(describe_run(world.scenario, {}));
   run.update({{"start_time_us", to_microseconds(world.start_time)},
               {"end_time_us", to_microseconds(end_time)},
-              {"process_count", world.processes.size()},
+              {"process_count", process_count},
               {"failures", failures}});
 }
 
 }  // namespace
 
-SimulatedRun simulate_scenario(const Scenario& scenario, bool is_verbose) {
-  World world(scenario, is_verbose);
+SimulatedRun simulate_scenario(const Scenario& scenario, const RunOptions& options) {
+  World world(scenario, options.is_verbose);
+  world.computation_thread_count = options.thread_count;
   play_scenario(world);
   SimulatedRun run{world.model, std::move(world.records), {}, world.get_time() - simulation_start};
   run.findings = audit::check_promises(

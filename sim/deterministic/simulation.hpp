@@ -15,10 +15,17 @@ struct SimulatedRun {
   Duration virtual_time{};
 };
 
+struct RunOptions {
+  /// Prints every record and every step of interest to stdout.
+  bool is_verbose = false;
+  /// For each computation of a controller. The run does not depend on it.
+  std::size_t thread_count = 1;
+};
+
 /// Plays the scenario on the whole scheme in virtual time, ends it with a power loss on every
 /// controller, and checks every promise. Throws InputError for a step that is not simulated.
 /// The scenario's timing settings must be those of the process.
-SimulatedRun simulate_scenario(const Scenario& scenario, bool is_verbose = false);
+SimulatedRun simulate_scenario(const Scenario& scenario, const RunOptions& options = {});
 
 /// Writes the files that `ras-sim run` would, and returns the text of their audit.
 std::string write_records(const SimulatedRun& run, const std::filesystem::path& output_directory);

@@ -144,14 +144,28 @@ void VirtualPlayer::apply(const action::Trip& trip, json& record) {
   ++trip_count_;
   const std::vector<ContingencyId> contingencies = trip_planner_.take_contingencies(trip);
   record["contingencies"] = contingencies;
+  record["near_pickup"] = trip_planner_.describe_near_pickup(contingencies, [&](ContingencyId id) {
+    return world_.plant.get_grid().measure_point({PointKind::contingency, id}).value;
+  });
   for (std::size_t index = 0; index < contingencies.size(); ++index) {
     const TimePoint time =
         world_.get_time() + (index < trip.offsets.size() ? trip.offsets[index] : 0s);
-    world_.scheduler.schedule_at(time, [this, id = contingencies[index], mode = trip.mode] {
-      world_.plant.trip_element(id, mode);
+    world_.scheduler.schedule_at(time, [this, id = contingencies[index], mode = trip.mode,
+                                        run_down_time = trip.run_down_time] {
+      world_.plant.trip_element(id, mode, run_down_time);
     });
     last_trip_time_ = std::max(last_trip_time_, time);
   }
+}
+
+void VirtualPlayer::apply(const action::ReturnSupply& supply, json& /*record*/) {
+  for (const ContingencyId contingency : supply.contingencies) {
+    world_.plant.return_supply(contingency, supply.ramp_time);
+  }
+}
+
+void VirtualPlayer::apply(const action::ChangeMeters& meters, json& /*record*/) {
+  world_.plant.change_meters(meters.change);
 }
 
 void VirtualPlayer::request_restoration(std::uint64_t trip_count,

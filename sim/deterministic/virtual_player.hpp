@@ -26,6 +26,8 @@ class VirtualPlayer {
 
   // Each may add what the step resolved to its record.
   void apply(const action::Trip& trip, nlohmann::json& record);
+  void apply(const action::ReturnSupply& supply, nlohmann::json& record);
+  void apply(const action::ChangeMeters& meters, nlohmann::json& record);
   void apply(const action::Restore& restore, nlohmann::json& record);
   void apply(const action::CloseByHand& close, nlohmann::json& record);
   void apply(const action::SetSettings& change, nlohmann::json& record);

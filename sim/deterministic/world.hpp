@@ -39,6 +39,7 @@ class World {
 
   const Scenario& scenario;
   const bool is_verbose;
+  std::size_t computation_thread_count = 1;
   Random random;
   Scheduler scheduler;
   /// Scenario time 0, once the substations are armed.
@@ -50,6 +51,8 @@ class World {
   const GridModel& model;
   const AddressPlan plan;
   const SchemeLayout layout;
+  const std::vector<std::vector<FeederConfig>> substation_feeders =
+      group_feeders_by_substation(model);
   const Settings initial_settings;
   const TablePointer provisioned_default;
 

@@ -32,16 +32,32 @@ void EquipmentControl::write_config(const std::filesystem::path& config_file) co
 }
 
 std::optional<EventId> EquipmentControl::trip_element(ContingencyId contingency, TimePoint time,
-                                                      TripMode mode) {
+                                                      TripMode mode, Duration run_down_time) {
   if (!is_element_in_service(contingency)) {
     return std::nullopt;
   }
   SharedElement& element = shared_.get_elements()[contingency];
   const EventId event{contingency, ++element.trip_count};
   element.mode = mode;
+  element.run_down_time = run_down_time;
   element.trips_at = time;
   notify_relay(contingency);
   return event;
+}
+
+bool EquipmentControl::return_supply(ContingencyId contingency, Duration ramp_time) {
+  SharedElement& element = shared_.get_elements()[contingency];
+  if (element.trips_at.load() > read_wall_clock()) {
+    return false;
+  }
+  // The grid must see a trip before it is undone.
+  wait_for_grid_step();
+  element.return_ramp_time = ramp_time;
+  element.has_returned = true;
+  element.trips_at = no_deadline;
+  wait_for_grid_step();
+  notify_relay(contingency);
+  return true;
 }
 
 void EquipmentControl::restore_elements() {
@@ -51,6 +67,7 @@ void EquipmentControl::restore_elements() {
   std::vector<ContingencyId> restored;
   for (ContingencyId contingency = 0; contingency < model_.contingencies.size(); ++contingency) {
     SharedElement& element = shared_.get_elements()[contingency];
+    element.has_returned = false;
     if (element.trips_at.load() <= now) {
       element.trips_at = no_deadline;
       restored.push_back(contingency);
@@ -64,8 +81,9 @@ void EquipmentControl::restore_elements() {
 
 void EquipmentControl::close_feeders() {
   for (const FeederId feeder : list_open_feeders()) {
-    shared_.get_feeders()[feeder].moved_at = read_wall_clock();
-    shared_.get_feeders()[feeder].is_closed = true;
+    SharedFeeder& state = shared_.get_feeders()[feeder];
+    state.moved_at = state.closed_by_hand_at = read_wall_clock();
+    state.is_closed = true;
   }
 }
 
@@ -73,6 +91,15 @@ void EquipmentControl::step_load(double percent) {
   std::atomic<double>& load_scale = shared_.get_header().load_scale;
   load_scale = load_scale * (1 + percent / 100);
   wait_for_grid_step();
+}
+
+void EquipmentControl::change_meters(const MeterChange& change) {
+  SharedHeader& header = shared_.get_header();
+  header.meter_changes.at(header.meter_change_count % header.meter_changes.size()) = change;
+  // This keeps the ring buffer from overtaking its reader.
+  if (++header.meter_change_count % header.meter_changes.size() == 0) {
+    wait_for_grid_step();
+  }
 }
 
 void EquipmentControl::jam_breakers(std::span<const FeederId> feeders) {

@@ -22,7 +22,11 @@ class EquipmentControl {
   /// Schedules the trip for a wall clock time, and returns its event; nullopt if the element is
   /// out of service or already scheduled.
   std::optional<EventId> trip_element(ContingencyId contingency, TimePoint time,
-                                      TripMode mode = TripMode::both_ends);
+                                      TripMode mode = TripMode::both_ends,
+                                      Duration run_down_time = {});
+  /// See GridSimulation::return_supply. Returns false unless the element is out. Blocks for about
+  /// 40 ms.
+  bool return_supply(ContingencyId contingency, Duration ramp_time);
   /// Counts a trip and its restoration that were over before these processes started.
   void count_past_operation(ContingencyId contingency) {
     ++shared_.get_elements()[contingency].trip_count;
@@ -33,6 +37,7 @@ class EquipmentControl {
   void close_feeders();
   /// Blocks for about 20 ms.
   void step_load(double percent);
+  void change_meters(const MeterChange& change);
   /// Replaces the set of breakers that ignore trip commands.
   void jam_breakers(std::span<const FeederId> feeders);
   /// The same for a random share. Returns the feeders.
@@ -50,6 +55,9 @@ class EquipmentControl {
 
   /// False from trip_element until restore_elements.
   bool is_element_in_service(ContingencyId contingency) const;
+  double get_element_flow_mw(ContingencyId contingency) const {
+    return shared_.get_point({PointKind::contingency, contingency}).value;
+  }
   std::vector<FeederId> list_open_feeders() const;
   /// The messages that all feeder processes have sent.
   std::uint64_t count_sent_messages() const;

@@ -33,6 +33,8 @@ class GridProcess {
                      .load_drift_percent_per_s = config.load_drift_percent_per_s,
                      .is_pickup_dispatched = config.is_pickup_dispatched},
                     config.started_at.value_or(read_wall_clock())),
+        is_pickup_dispatched_(config.is_pickup_dispatched),
+        meters_(model_, simulation_, config.seed),
         episodes_(config.record_directory, record_names::physics),
         time_series_(config.record_directory, record_names::frequency),
         outcomes_(model_, simulation_, [this](const nlohmann::json& record) {
@@ -49,9 +51,10 @@ class GridProcess {
     simulation_.advance_to(now);
     const bool has_load_stepped = apply_load_step(now);
     outcomes_.close_episode(now);
+    update_meters();
     publish_points(PointKind::frequency);
     const bool is_flow_due = now >= next_flows_at_;
-    if (is_flow_due || has_load_stepped || !changes.empty()) {
+    if (is_flow_due || has_load_stepped || !changes.empty() || meters_.has_filter()) {
       for (const PointKind kind : {PointKind::feeder, PointKind::generator, PointKind::branch_from,
                                    PointKind::branch_to, PointKind::contingency}) {
         publish_points(kind);
@@ -80,7 +83,9 @@ class GridProcess {
     for (ContingencyId index = 0; index < model_.contingencies.size(); ++index) {
       const TimePoint trips_at = shared_.get_elements()[index].trips_at;
       const bool is_closed = now < trips_at;
-      if (is_closed != simulation_.is_element_in_service(index)) {
+      const bool is_restored_after_return = is_closed && simulation_.has_returned(index) &&
+                                            !shared_.get_elements()[index].has_returned;
+      if (is_closed != simulation_.is_element_in_service(index) || is_restored_after_return) {
         changes.push_back({std::min(trips_at, now), {PointKind::contingency, index}, is_closed});
       }
     }
@@ -95,21 +100,43 @@ class GridProcess {
     return changes;
   }
 
+  void move_breaker(FeederId feeder, const Change& change) {
+    if (!change.is_closed) {
+      outcomes_.add_feeder_opening(feeder);
+    }
+    // Crews close one feeder at a time, while generation control follows.
+    simulation_.set_pickup_dispatched(is_pickup_dispatched_ ||
+                                      shared_.get_feeders()[feeder].closed_by_hand_at.load() ==
+                                          change.time);
+    simulation_.set_feeder_closed(feeder, change.is_closed);
+  }
+
   void apply_change(const Change& change) {
     const std::uint32_t index = change.point.index;
     if (change.point.kind == PointKind::feeder) {
-      if (!change.is_closed) {
-        outcomes_.add_feeder_opening(index);
-      }
-      simulation_.set_feeder_closed(index, change.is_closed);
+      return move_breaker(index, change);
+    }
+    const SharedElement& element = shared_.get_elements()[index];
+    if (change.is_closed && element.has_returned) {
+      outcomes_.add_return(change.time, element.return_ramp_time);
+      simulation_.return_supply(index, element.return_ramp_time);
     } else if (change.is_closed) {
       outcomes_.interrupt_episode(change.time);
       simulation_.restore_element(index);
     } else {
-      outcomes_.add_loss(to_string(EventId{index, shared_.get_elements()[index].trip_count}),
-                         change.time);
-      simulation_.trip_element(index);
+      const Duration run_down_time = element.run_down_time;
+      outcomes_.add_loss(to_string(EventId{index, element.trip_count}), change.time, run_down_time);
+      simulation_.trip_element(index, run_down_time);
     }
+  }
+
+  void update_meters() {
+    const SharedHeader& header = shared_.get_header();
+    for (; meter_change_count_ < header.meter_change_count; ++meter_change_count_) {
+      meters_.apply_change(
+          header.meter_changes.at(meter_change_count_ % header.meter_changes.size()));
+    }
+    meters_.advance_filters();
   }
 
   bool apply_load_step(TimePoint now) {
@@ -126,7 +153,7 @@ class GridProcess {
   void publish_points(PointKind kind) {
     const std::span<SharedPoint> points = shared_.get_points(kind);
     for (std::uint32_t index = 0; index < points.size(); ++index) {
-      const PointSample sample = simulation_.measure_point({kind, index});
+      const PointSample sample = meters_.measure_point({kind, index});
       points[index].value.store(sample.value, std::memory_order_relaxed);
       points[index].is_closed.store(sample.is_closed, std::memory_order_relaxed);
     }
@@ -145,6 +172,9 @@ class GridProcess {
   GridModel model_;
   SharedGrid shared_;
   GridSimulation simulation_;
+  bool is_pickup_dispatched_;
+  MeterModel meters_;
+  std::uint64_t meter_change_count_ = 0;
   RecordFile episodes_;
   RecordFile time_series_;
   OutcomeRecorder outcomes_;

@@ -27,8 +27,12 @@ TimePoint LossRecorder::observe_panel(const RelayPanel& panel, const ElementCond
       loss_ = Loss{{panel.get_contingency(), element_->trip_count},
                    *power_mw,
                    list_seeing_sites(element_->terminals, condition.mode),
-                   now + record_delay};
+                   condition.run_down_time > 0s ? no_deadline : now + record_delay};
     }
+  }
+  // A run-down that is reversed before the vote is no loss.
+  if (loss_ && loss_->due_at == no_deadline && panel.get_trip_time(condition) != tripped_at_) {
+    loss_.reset();
   }
   if (!loss_) {
     return no_deadline;
@@ -39,12 +43,13 @@ TimePoint LossRecorder::observe_panel(const RelayPanel& panel, const ElementCond
   }
   if (progress == RelayPanel::Progress::voted) {
     store_first_time(element_->voted_at, tripped_at_, now);
+    loss_->due_at = std::min(loss_->due_at, now + record_delay);
   }
   return loss_->due_at;
 }
 
 void LossRecorder::record_loss(RecordFile& detections, TimePoint now) {
-  if (!loss_ || now < loss_->due_at) {
+  if (!loss_ || now < loss_->due_at || loss_->due_at == no_deadline) {
     return;
   }
   if (site_ == (loss_->sites.empty() ? site_ : loss_->sites.front())) {

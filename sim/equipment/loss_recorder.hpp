@@ -23,6 +23,7 @@ class LossRecorder {
     EventId id;
     double power_mw = 0;
     std::vector<std::uint32_t> sites;
+    /// no_deadline until the relays have voted for a run-down.
     TimePoint due_at{};
   };
 

@@ -14,15 +14,25 @@ constexpr Duration quiet_time = 3s;
 
 }  // namespace
 
-void OutcomeRecorder::add_loss(const std::string& event_id, TimePoint time) {
+void OutcomeRecorder::add_loss(const std::string& event_id, TimePoint time,
+                               Duration run_down_time) {
   if (!episode_) {
-    episode_ = Episode{};
+    episode_ = Episode{.started_at = time};
     grid_.reset_min_frequency();
   }
   episode_->event_ids.push_back(event_id);
   episode_->last_loss_at = time;
-  episode_->ends_at = time + quiet_time;
+  if (run_down_time > 0s) {
+    episode_->run_down_ids.push_back(event_id);
+  }
+  episode_->ends_at = std::max(episode_->ends_at, time + run_down_time + quiet_time);
   episode_->is_interrupted = false;
+}
+
+void OutcomeRecorder::add_return(TimePoint time, Duration ramp_time) {
+  if (episode_ && !episode_->is_interrupted) {
+    episode_->ends_at = std::max(episode_->ends_at, time + ramp_time + quiet_time);
+  }
 }
 
 void OutcomeRecorder::add_feeder_opening(FeederId feeder) {
@@ -65,6 +75,9 @@ void OutcomeRecorder::close_episode(TimePoint time) {
   }
   write_episode_(
       {{"event_ids", episode_->event_ids},
+       {"run_down_event_ids", episode_->run_down_ids},
+       {"start_time_us", to_microseconds(episode_->started_at)},
+       {"end_time_us", to_microseconds(episode_->ends_at)},
        {"min_frequency_hz",
         std::min(grid_.get_min_frequency_hz(), grid_.predict_min_frequency_hz())},
        {"max_frequency_hz",

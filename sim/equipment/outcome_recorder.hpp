@@ -15,7 +15,10 @@ class OutcomeRecorder {
                   std::function<void(const nlohmann::json&)> write_episode)
       : model_(model), grid_(grid), write_episode_(std::move(write_episode)) {}
 
-  void add_loss(const std::string& event_id, TimePoint time);
+  /// time is the start of a run-down.
+  void add_loss(const std::string& event_id, TimePoint time, Duration run_down_time = {});
+  /// For GridSimulation::return_supply. It prolongs an episode that is open.
+  void add_return(TimePoint time, Duration ramp_time);
   void add_feeder_opening(FeederId feeder);
   /// For a change that is not the episode's own: a load step, or the return of an element.
   void interrupt_episode(TimePoint time);
@@ -29,7 +32,9 @@ class OutcomeRecorder {
  private:
   struct Episode {
     std::vector<std::string> event_ids;
+    std::vector<std::string> run_down_ids;
     double shed_mw = 0;
+    TimePoint started_at{};
     TimePoint last_loss_at{};
     TimePoint ends_at{};
     bool is_interrupted = false;

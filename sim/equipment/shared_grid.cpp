@@ -38,6 +38,7 @@ void describe_grid(const GridModel& model, SharedHeader& header) {
 
 ElementCondition SharedElement::load_condition() const {
   ElementCondition condition{trips_at, mode, tested_at, false_signal_ends_at, false_signal};
+  condition.run_down_time = run_down_time;
   std::ranges::copy(failures, condition.failures.begin());
   return condition;
 }

@@ -10,6 +10,7 @@
 #include "base/file_descriptor.hpp"
 #include "base/points.hpp"
 #include "grid/grid_model.hpp"
+#include "sim/physics/meter_model.hpp"
 #include "sim/relays/element_condition.hpp"
 
 namespace ras::sim {
@@ -30,16 +31,22 @@ struct SharedFeeder {
   std::atomic<bool> is_closed = true;
   /// EquipmentControl.
   std::atomic<bool> is_jammed = false;
+  /// The moved_at of the last close at the switchgear.
+  std::atomic<TimePoint> closed_by_hand_at{};
   std::atomic<double> messages_per_s = 0;
 };
 
 /// A monitored element: the members of ElementCondition, written by EquipmentControl.
 struct SharedElement {
   ElementTerminals terminals;
-  /// trip_count and mode are stored first.
+  /// trip_count, mode, run_down_time, return_ramp_time and has_returned are stored first.
   std::atomic<TimePoint> trips_at = no_deadline;
   std::atomic<std::uint32_t> trip_count = 0;
   std::atomic<TripMode> mode = TripMode::both_ends;
+  std::atomic<Duration> run_down_time{};
+  /// From a GridSimulation::return_supply until the next restoration.
+  std::atomic<bool> has_returned = false;
+  std::atomic<Duration> return_ramp_time{};
   std::atomic<TimePoint> tested_at{};
   /// false_signal is stored first.
   std::atomic<TimePoint> false_signal_ends_at{};
@@ -85,6 +92,9 @@ struct SharedHeader {
   std::atomic<TimePoint> stepped_at{};
   /// EquipmentControl: the product of all load steps.
   std::atomic<double> load_scale = 1;
+  /// EquipmentControl: a ring buffer, whose element is stored before the count.
+  std::array<MeterChange, 64> meter_changes;
+  std::atomic<std::uint64_t> meter_change_count = 0;
 };
 
 /// A mapping of the shared memory.

@@ -20,7 +20,8 @@ constexpr Duration read_back_time = 5s;
 void check_steps(const Scenario& scenario) {
   for (const Step& step : scenario.steps) {
     const auto* const trip = std::get_if<action::Trip>(&step.action);
-    const bool is_supported = (trip != nullptr && trip->selection == TripSelection::listed) ||
+    const bool is_supported = (trip != nullptr && trip->selection == TripSelection::listed &&
+                               trip->run_down_time == 0s) ||
                               std::holds_alternative<action::Restore>(step.action);
     if (!is_supported || step.alignment != Alignment::none) {
       throw InputError(

@@ -127,6 +127,9 @@ void GridSimulation::update_dispatch() {
   for (const auto* const weights : {&participations, &imports_mw, &full_load_setpoint_mw_}) {
     surplus_mw = lower_outputs(surplus_mw, *weights, min_mw, setpoint_mw_);
   }
+  for (const auto& [unit, ramp] : ramps_) {
+    setpoint_mw_[unit] = ramp.output_mw;
+  }
   discard_solutions();
 }
 
@@ -141,10 +144,11 @@ void GridSimulation::advance_to(TimePoint now) {
         std::exchange(pickup_energy_mw_s_, 0) / get_response().inertia_mw_s_per_hz;
   }
   // With no disturbance the state is exactly nominal and stays so.
-  const bool is_at_rest = deficit_mw_ == 0 && frequency_.drop_hz == 0;
+  const bool is_at_rest = deficit_mw_ == 0 && frequency_.drop_hz == 0 && ramps_.empty();
   while (now_ < now) {
     const Duration step = is_at_rest ? now - now_ : std::min(now - now_, frequency_step);
     if (!is_at_rest) {
+      advance_ramps(now_ + step);
       frequency_ = advance_frequency(get_response(), frequency_, deficit_mw_, step);
       deficit_mw_ = std::lerp(std::min(unreplaceable_mw_, std::max(0.0, deficit_mw_)), deficit_mw_,
                               std::exp(-to_seconds(step) / model_->frequency.agc_time_constant_s));
@@ -158,7 +162,8 @@ void GridSimulation::advance_to(TimePoint now) {
 }
 
 bool GridSimulation::set_element_in_service(ContingencyId contingency, bool is_in_service) {
-  if (is_element_in_service(contingency) == is_in_service) {
+  if (power_flow_.get_topology().is_in_service(model_->contingencies[contingency]) ==
+      is_in_service) {
     return false;
   }
   Topology topology = power_flow_.get_topology();
@@ -169,24 +174,35 @@ bool GridSimulation::set_element_in_service(ContingencyId contingency, bool is_i
   return true;
 }
 
-bool GridSimulation::trip_element(ContingencyId contingency) {
+bool GridSimulation::trip_element(ContingencyId contingency, Duration run_down_time) {
   restored_at_ = TimePoint::min();
-  const double surplus_before_mw = compute_main_island_surplus_mw();
-  // A unit also takes with it its share of the imbalance that dispatch has already replaced.
-  const double redispatch_mw =
-      compute_participation_share(contingency) * (-surplus_before_mw - deficit_mw_);
-  if (!set_element_in_service(contingency, false)) {
+  if (!is_element_in_service(contingency)) {
     return false;
   }
+  if (run_down_time > 0s) {
+    start_run_down(contingency, run_down_time);
+    return true;
+  }
+  const double surplus_before_mw = compute_main_island_surplus_mw();
+  const double redispatch_mw = compute_redispatch_mw(contingency);
+  set_element_in_service(contingency, false);
   deficit_mw_ += surplus_before_mw - compute_main_island_surplus_mw() + redispatch_mw;
+  cancel_ramp(contingency);
   return true;
 }
 
+bool GridSimulation::is_intact() const {
+  return ramps_.empty() && returned_elements_.empty() &&
+         power_flow_.get_topology() == intact_power_flow_.get_topology();
+}
+
 bool GridSimulation::restore_element(ContingencyId contingency) {
-  if (!set_element_in_service(contingency, true)) {
+  if (returned_elements_.erase(contingency) == 0 && is_element_in_service(contingency)) {
     return false;
   }
-  if (power_flow_.get_topology() == intact_power_flow_.get_topology()) {
+  set_element_in_service(contingency, true);
+  cancel_ramp(contingency);
+  if (is_intact()) {
     frequency_ = {};
     restored_at_ = now_;
     deficit_mw_ = 0;
@@ -200,8 +216,8 @@ bool GridSimulation::set_feeder_closed(FeederId feeder, bool is_closed) {
   if (is_feeder_closed_[feeder] == is_closed) {
     return false;
   }
-  const bool is_early_reclose = is_closed && is_early_reclose_a_deficit_ &&
-                                power_flow_.get_topology() != intact_power_flow_.get_topology();
+  const bool is_early_reclose =
+      is_closed && (!returned_elements_.empty() || (is_early_reclose_a_deficit_ && !is_intact()));
   // A restoration stands for minutes, so a trip that was on its way then is part of it.
   const bool is_disturbance =
       is_closed ? (is_early_reclose ||
@@ -232,7 +248,10 @@ void GridSimulation::step_load(double percent) {
 }
 
 bool GridSimulation::is_element_in_service(ContingencyId contingency) const {
-  return power_flow_.get_topology().is_in_service(model_->contingencies[contingency]);
+  return power_flow_.get_topology().is_in_service(model_->contingencies[contingency]) &&
+         std::ranges::none_of(ramps_, [&](const auto& item) {
+           return item.second.contingency == contingency && !item.second.is_return;
+         });
 }
 
 double GridSimulation::get_feeder_load_mw(FeederId feeder) const {
@@ -265,12 +284,14 @@ double GridSimulation::compute_main_island_surplus_mw() const {
   return surplus_mw;
 }
 
-double GridSimulation::compute_participation_share(ContingencyId contingency) const {
+double GridSimulation::compute_redispatch_mw(ContingencyId contingency) const {
   const Contingency& lost = model_->contingencies[contingency];
   const bool is_main_island_unit =
       lost.kind != ContingencyKind::line &&
       power_flow_.get_island(model_->generators[lost.element].bus) == 0;
-  return is_main_island_unit ? power_flow_.get_slack_share(lost.element) : 0;
+  return is_main_island_unit ? power_flow_.get_slack_share(lost.element) *
+                                   (-compute_main_island_surplus_mw() - deficit_mw_)
+                             : 0;
 }
 
 std::vector<double> GridSimulation::compute_outputs_mw(double added_mw,
@@ -293,7 +314,8 @@ const FrequencyResponse& GridSimulation::get_response() const {
     const double imbalance_mw = -compute_main_island_surplus_mw();
     compute_outputs_mw(imbalance_mw, load_mw);
     unreplaceable_mw_ = connected_mw - sum(load_mw);
-    response_ = compute_frequency_response(*model_, power_flow_.get_topology(), connected_mw,
+    response_ = compute_frequency_response(governed_model_ ? *governed_model_ : *model_,
+                                           power_flow_.get_topology(), connected_mw,
                                            compute_outputs_mw(imbalance_mw - deficit_mw_, load_mw));
   }
   return *response_;

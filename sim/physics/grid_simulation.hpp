@@ -2,13 +2,16 @@
 
 // The physical grid on supplied time, with no clock or I/O.
 //
-// Only the trip of an element, the opening of a feeder and a reclose at a high frequency disturb
-// the frequency. Drift, load steps and restoration stand for changes that take minutes and that
-// dispatch follows.
+// Only the trip, run-down or return of an element, the opening of a feeder and a reclose at a high
+// frequency disturb the frequency. Drift, load steps and restoration stand for changes that take
+// minutes and that dispatch follows.
 //
 // If supply returns before the shed load does, dispatch lowers the governed units, but leaves each
 // the output that its governor removes at nominal + 3%. It then curtails imports, and then any
 // unit.
+
+#include <map>
+#include <set>
 
 #include "base/points.hpp"
 #include "grid/frequency_response.hpp"
@@ -37,9 +40,19 @@ class GridSimulation {
   /// Does nothing for a time in the past.
   void advance_to(TimePoint now);
 
-  /// Returns false if the element is already out of service.
-  bool trip_element(ContingencyId contingency);
-  /// Returns false if the element is in service. Restoring the last one resets the frequency.
+  /// Returns false if the element is already out of service. With a run_down_time, which needs a
+  /// supply, its output falls linearly to 0. It counts as out of service from the start, and has no
+  /// governor, but keeps its inertia until the end.
+  bool trip_element(ContingencyId contingency, Duration run_down_time = {});
+  /// Unlike in a restoration, dispatch does not make room: the supply's output, which rises over
+  /// ramp_time, is a surplus. Returns false if the element is in service.
+  bool return_supply(ContingencyId contingency, Duration ramp_time);
+  /// Whether return_supply has acted on it since its last restoration.
+  bool has_returned(ContingencyId contingency) const {
+    return returned_elements_.contains(contingency);
+  }
+  /// Returns false if the element is in service and has not returned. Restoring the last one resets
+  /// the frequency.
   bool restore_element(ContingencyId contingency);
   /// Returns whether the breaker moved.
   bool set_feeder_closed(FeederId feeder, bool is_closed);
@@ -47,6 +60,7 @@ class GridSimulation {
   /// Scales every load by 1 + percent / 100; steps compound.
   void step_load(double percent);
 
+  TimePoint get_time() const { return now_; }
   bool is_element_in_service(ContingencyId contingency) const;
   bool is_feeder_closed(FeederId feeder) const { return is_feeder_closed_[feeder]; }
   /// 0 for an open or de-energized feeder.
@@ -75,6 +89,22 @@ class GridSimulation {
     double phase_rad = 0;
   };
 
+  struct Ramp {
+    ContingencyId contingency = 0;
+    TimePoint started_at{};
+    Duration duration{};
+    double from_mw = 0;
+    double to_mw = 0;
+    double output_mw = 0;
+    bool is_return = false;
+  };
+
+  void start_run_down(ContingencyId contingency, Duration duration);
+  void advance_ramps(TimePoint time);
+  /// Call after a ramp has been added or removed.
+  void update_governed_units();
+  void cancel_ramp(ContingencyId contingency);
+  bool is_intact() const;
   void update_demand();
   void update_dispatch();
   void discard_solutions();
@@ -82,14 +112,16 @@ class GridSimulation {
   std::vector<double> get_connected_loads() const;
   /// Scheduled generation minus connected load on the main island.
   double compute_main_island_surplus_mw() const;
-  /// The share of the main island's imbalance that the element carries; 0 for a line.
-  double compute_participation_share(ContingencyId contingency) const;
+  /// The element's share of the imbalance that dispatch has already replaced; 0 for a line.
+  double compute_redispatch_mw(ContingencyId contingency) const;
   /// The units' outputs once the main island's have added added_mw, each up to its capacity. What
   /// they cannot add comes off load_mw.
   std::vector<double> compute_outputs_mw(double added_mw, std::vector<double>& load_mw) const;
   const FrequencyResponse& get_response() const;
 
   const GridModel* model_;
+  /// The model without the governors of the units in ramps_; null before the first ramp.
+  std::shared_ptr<const GridModel> governed_model_;
   /// Dispatch is scheduled for the grid with every element in service.
   PowerFlow intact_power_flow_;
   PowerFlow power_flow_;
@@ -110,6 +142,9 @@ class GridSimulation {
   /// False for a feeder that has been open since the last restoration.
   std::vector<bool> is_feeder_dispatched_;
   std::vector<TimePoint> element_moved_at_;
+  /// By unit.
+  std::map<std::uint32_t, Ramp> ramps_;
+  std::set<ContingencyId> returned_elements_;
   FrequencyState frequency_;
   /// The deficit that automatic generation control has not yet replaced.
   double deficit_mw_ = 0;

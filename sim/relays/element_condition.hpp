@@ -37,7 +37,7 @@ struct SiteTerminal {
 using ElementTerminals = std::array<std::optional<SiteTerminal>, 2>;
 
 struct ElementCondition {
-  /// The element carries no power from this time on.
+  /// The element carries no power from this time on, unless it has a run_down_time.
   TimePoint trips_at = no_deadline;
   TripMode mode = TripMode::both_ends;
   /// When the last breaker test began.
@@ -46,6 +46,8 @@ struct ElementCondition {
   TimePoint false_signal_ends_at{};
   FalseSignal false_signal = FalseSignal::contact;
   std::array<RelayFailure, relays_per_element> failures{};
+  /// With TripMode::blocked, the power falls linearly over this time from trips_at.
+  Duration run_down_time{};
 };
 
 }  // namespace ras::sim

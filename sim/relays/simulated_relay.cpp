@@ -83,7 +83,8 @@ void SimulatedRelay::scan_inputs(const ElementCondition& condition, double carri
       get_terminal_state(terminal_, condition, scanned_at - imperfections_.element_delay);
   const double threshold_mw =
       measured_[power_element] != 0 ? settings_.dropout_mw : settings_.pickup_mw;
-  const bool has_load_current = currents.is_carrying && std::abs(carried_mw) >= threshold_mw;
+  const bool has_load_current =
+      currents.is_carrying && std::abs(carried_mw) * currents.power_share >= threshold_mw;
   measured_[power_element] = has_load_current || currents.has_fault_current ? 1 : 0;
   scan_analogue(condition, carried_mw, now);
 
@@ -109,7 +110,7 @@ void SimulatedRelay::scan_analogue(const ElementCondition& condition, double car
     return;
   }
   const TerminalState state = get_terminal_state(terminal_, condition, scanned_at);
-  double share = state.has_fault_current ? fault_power_share : 1;
+  double share = state.has_fault_current ? fault_power_share : state.power_share;
   if (!state.is_carrying && !state.has_fault_current) {
     share = std::max(0.0, 1 - 1.0 * (scanned_at - condition.trips_at) / analogue_decay_time);
   }

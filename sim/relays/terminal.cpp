@@ -8,6 +8,8 @@ namespace {
 constexpr Duration reclose_dead_time = 500ms;
 constexpr Duration reclose_fault_time = 80ms;
 constexpr Duration breaker_test_duration = 1s;
+/// How precisely a power element drops out in a run-down.
+constexpr Duration run_down_scan_period = 5ms;
 
 bool is_within(TimePoint time, TimePoint start, Duration duration) {
   return time >= start && time - start < duration;
@@ -56,6 +58,10 @@ TerminalState get_terminal_state(Terminal terminal, const ElementCondition& cond
   if (time < condition.trips_at) {
     return {};
   }
+  if (is_within(time, condition.trips_at, condition.run_down_time)) {
+    return {.is_blocked = true,
+            .power_share = 1 - 1.0 * (time - condition.trips_at) / condition.run_down_time};
+  }
   TerminalState state{
       .is_carrying = false,
       .is_blocked = terminal == Terminal::supply && condition.mode == TripMode::blocked};
@@ -74,6 +80,9 @@ TerminalState get_terminal_state(Terminal terminal, const ElementCondition& cond
 TimePoint find_next_change(const ElementCondition& condition, TimePoint time) {
   if (time < condition.trips_at) {
     return condition.trips_at;
+  }
+  if (is_within(time, condition.trips_at, condition.run_down_time)) {
+    return time + run_down_scan_period;
   }
   const TimePoint reclosed_at = condition.trips_at + reclose_dead_time;
   TimePoint next = no_deadline;

@@ -17,6 +17,8 @@ struct TerminalState {
   bool is_carrying = true;
   bool has_fault_current = false;
   bool is_blocked = false;
+  /// While is_carrying: the share of the power from before trips_at that still flows.
+  double power_share = 1;
 };
 
 TerminalState get_terminal_state(Terminal terminal, const ElementCondition& condition,

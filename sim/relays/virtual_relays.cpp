@@ -31,8 +31,8 @@ TimePoint VirtualRelays::run_cycle(const ElementCondition& condition, double flo
               site.subscribers.at(index).handle_message(pdu, now, members_).relay_message);
     };
     deadline = std::min(deadline, site.panel.run_cycle(condition, flow_mw, now, std::cref(send)));
-    if (now >= condition.trips_at) {
-      record_progress(site.panel.get_progress(), condition.trips_at, now);
+    if (const TimePoint tripped_at = site.panel.get_trip_time(condition); now >= tripped_at) {
+      record_progress(site.panel.get_progress(), tripped_at, now);
     }
   }
   return deadline;

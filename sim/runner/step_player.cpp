@@ -117,11 +117,14 @@ void StepPlayer::apply(const action::Trip& trip, Execution& execution) {
   const std::vector<ContingencyId> contingencies = trip_planner_.take_contingencies(trip);
   execution.record["contingencies"] = contingencies;
   execution.record["event_ids"] = json::array();
+  execution.record["near_pickup"] = trip_planner_.describe_near_pickup(
+      contingencies,
+      std::bind_front(&EquipmentControl::get_element_flow_mw, &cluster_.get_equipment()));
   const TimePoint now = read_wall_clock();
   for (std::size_t index = 0; index < contingencies.size(); ++index) {
     const TimePoint time = now + (index < trip.offsets.size() ? trip.offsets[index] : 0s);
-    if (const auto event =
-            cluster_.get_equipment().trip_element(contingencies[index], time, trip.mode)) {
+    if (const auto event = cluster_.get_equipment().trip_element(contingencies[index], time,
+                                                                 trip.mode, trip.run_down_time)) {
       execution.record["event_ids"].push_back(to_string(*event));
       last_trip_time_ = std::max(last_trip_time_, time);
     } else {
@@ -129,6 +132,18 @@ void StepPlayer::apply(const action::Trip& trip, Execution& execution) {
     }
   }
   cluster_.get_tables().add_event_time(last_trip_time_);
+}
+
+void StepPlayer::apply(const action::ReturnSupply& supply, Execution& /*execution*/) {
+  for (const ContingencyId contingency : supply.contingencies) {
+    if (!cluster_.get_equipment().return_supply(contingency, supply.ramp_time)) {
+      print_line("warning: contingency {} is in service already", contingency);
+    }
+  }
+}
+
+void StepPlayer::apply(const action::ChangeMeters& meters, Execution& /*execution*/) {
+  cluster_.get_equipment().change_meters(meters.change);
 }
 
 void StepPlayer::apply(const action::Restore& restore, Execution& /*execution*/) {

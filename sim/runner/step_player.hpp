@@ -45,6 +45,8 @@ class StepPlayer {
   void record_network();
 
   void apply(const action::Trip& trip, Execution& execution);
+  void apply(const action::ReturnSupply& supply, Execution& execution);
+  void apply(const action::ChangeMeters& meters, Execution& execution);
   void apply(const action::Restore& restore, Execution& execution);
   void apply(const action::CloseByHand& close, Execution& execution);
   void apply(const action::SetSettings& change, Execution& execution);

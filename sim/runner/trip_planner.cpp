@@ -1,5 +1,6 @@
 #include "sim/runner/trip_planner.hpp"
 
+#include "grid/detector_sites.hpp"
 #include "scheme/table/entry.hpp"
 #include "sim/runner/console_output.hpp"
 
@@ -47,6 +48,23 @@ std::vector<ContingencyId> TripPlanner::take_contingencies(const action::Trip& t
   previous_choice_ = choose_contingencies(trip, false);
   reservation_.reset();
   return previous_choice_;
+}
+
+nlohmann::json TripPlanner::describe_near_pickup(
+    const std::vector<ContingencyId>& contingencies,
+    const std::function<double(ContingencyId)>& get_flow_mw) const {
+  // A simulated relay's gain error and deadband add at most 0.41 of the pickup.
+  constexpr double min_pickup_share = 0.5;
+  nlohmann::json elements = nlohmann::json::array();
+  for (const ContingencyId id : contingencies) {
+    const double flow_mw = get_flow_mw(id);
+    const double pickup_mw = get_standard_pickup_mw(grid_, grid_.contingencies[id]);
+    if (inputs_.is_in_service(id) && std::abs(flow_mw) >= min_pickup_share * pickup_mw &&
+        std::abs(flow_mw) < pickup_mw) {
+      elements.push_back({{"contingency", id}, {"power_mw", flow_mw}});
+    }
+  }
+  return elements;
 }
 
 void TripPlanner::reserve_contingencies(const action::Trip& trip, bool is_restored) {

@@ -29,6 +29,11 @@ class TripPlanner {
 
   /// The elements of a trip step that runs now.
   std::vector<ContingencyId> take_contingencies(const action::Trip& trip);
+  /// The member near_pickup of a trip step's record: the elements that carry less than their
+  /// pickup, but so little less that their relays can read more.
+  nlohmann::json describe_near_pickup(
+      const std::vector<ContingencyId>& contingencies,
+      const std::function<double(ContingencyId)>& get_flow_mw) const;
   /// Makes the choice for the next trip step now, unless it has been made.
   void reserve_contingencies(const action::Trip& trip, bool is_restored);
   /// The substations that are armed for the first trip among the upcoming steps, which then uses

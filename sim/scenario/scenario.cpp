@@ -208,6 +208,15 @@ void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t contr
       }
     }
   };
+  const auto check_supplies = [&](const std::vector<ContingencyId>& ids) {
+    check_ids("contingencies", ids, grid.contingencies.size());
+    for (const ContingencyId id : ids) {
+      if (grid.contingencies[id].kind == ContingencyKind::line) {
+        throw InputError("{}: contingencies has the ID {}, which is a line and not a supply",
+                         step.key_locations.at("contingencies"), id);
+      }
+    }
+  };
   check_selectors("nodes", step.nodes);
   if (const auto* partition = std::get_if<action::Partition>(&step.action)) {
     check_selectors("from", partition->from);
@@ -216,6 +225,15 @@ void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t contr
     if (trip->count > grid.contingencies.size()) {
       throw InputError("{}: count is {}, but the grid has {} contingencies", step.location,
                        trip->count, grid.contingencies.size());
+    }
+    if (trip->run_down_time > 0s) {
+      check_supplies(trip->contingencies);
+    }
+  } else if (const auto* supply = std::get_if<action::ReturnSupply>(&step.action)) {
+    check_supplies(supply->contingencies);
+  } else if (const auto* meters = std::get_if<action::ChangeMeters>(&step.action)) {
+    if (const auto* jump = std::get_if<PhaseJump>(&meters->change); jump != nullptr && jump->zone) {
+      check_ids("zone", {*jump->zone}, grid.zones.size());
     }
   } else if (const auto* signal = std::get_if<action::FalseSignal>(&step.action)) {
     check_ids("contingencies", signal->contingencies, grid.contingencies.size());

@@ -23,6 +23,18 @@ struct Trip {
   /// Empty if every element trips at once.
   std::vector<Duration> offsets;
   TripMode mode = TripMode::both_ends;
+  /// Positive in a run_down step.
+  Duration run_down_time{};
+};
+
+struct ReturnSupply {
+  std::vector<ContingencyId> contingencies;
+  Duration ramp_time{};
+};
+
+/// A set_meters, oscillate or phase_jump step.
+struct ChangeMeters {
+  MeterChange change;
 };
 
 struct Restore {
@@ -128,13 +140,14 @@ struct ReplayPackets {
 
 }  // namespace action
 
-using Action = std::variant<action::Trip, action::Restore, action::SetSettings, action::StepLoad,
-                            action::Kill, action::Pause, action::Resume, action::PowerLoss,
-                            action::SlowDisk, action::FillDisk, action::SnapshotDisk,
-                            action::Restart, action::Partition, action::Heal, action::SetNetwork,
-                            action::SetTelemetry, action::SkewClock, action::JamBreakers,
-                            action::FalseSignal, action::CorruptTelemetry, action::ReplayPackets,
-                            action::FailRelay, action::TestBreaker, action::CloseByHand>;
+using Action =
+    std::variant<action::Trip, action::Restore, action::SetSettings, action::StepLoad, action::Kill,
+                 action::Pause, action::Resume, action::PowerLoss, action::SlowDisk,
+                 action::FillDisk, action::SnapshotDisk, action::Restart, action::Partition,
+                 action::Heal, action::SetNetwork, action::SetTelemetry, action::SkewClock,
+                 action::JamBreakers, action::FalseSignal, action::CorruptTelemetry,
+                 action::ReplayPackets, action::FailRelay, action::TestBreaker, action::CloseByHand,
+                 action::ReturnSupply, action::ChangeMeters>;
 
 enum class Alignment : std::uint8_t { none, table_switch, table_push };
 

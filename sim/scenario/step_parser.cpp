@@ -6,6 +6,8 @@
 #include <functional>
 #include <sstream>
 
+#include "sim/scenario/disturbance_parser.hpp"
+
 namespace ras::sim {
 namespace {
 
@@ -29,14 +31,6 @@ Value parse_choice(const TomlValue& value,
   }
   value.throw_error(
       fmt::format("is '{}', but must be one of {}", value.as_string(), fmt::join(names, ", ")));
-}
-
-std::vector<std::uint32_t> parse_ids(const TomlValue& value) {
-  std::vector<std::uint32_t> ids;
-  for (const TomlValue& element : value.as_array()) {
-    ids.push_back(element.as_integer<std::uint32_t>());
-  }
-  return ids;
 }
 
 std::vector<TomlValue> get_value_or_elements(const TomlValue& value) {
@@ -236,31 +230,40 @@ struct ActionSyntax {
 
 ActionSyntax find_syntax(const TomlValue& name) {
   return parse_choice<ActionSyntax>(
-      name, {{"trip", {{"contingencies", "select", "count", "offsets_ms", "mode"}, parse_trip}},
-             {"restore", {{"repeat"}, parse_restore}},
-             {"set_settings",
-              {{"gain_scale", "zone_priorities", "protected_feeders"}, parse_set_settings}},
-             {"step_load", {{"percent"}, parse_step_load}},
-             {"kill", {{"nodes"}, make_action<action::Kill>}},
-             {"pause", {{"nodes"}, make_action<action::Pause>}},
-             {"resume", {{"nodes"}, make_action<action::Resume>}},
-             {"power_loss", {{"nodes", "torn_writes"}, parse_power_loss}},
-             {"slow_disk", {{"nodes", "sync_ms"}, parse_slow_disk}},
-             {"fill_disk", {{"nodes", "sync_ms"}, make_action<action::FillDisk>}},
-             {"snapshot_disk", {{"nodes"}, make_action<action::SnapshotDisk>}},
-             {"restart", {{"nodes", "disk"}, parse_restart}},
-             {"partition", {{"nodes", "from", "planes", "one_way"}, parse_partition}},
-             {"heal", {{}, make_action<action::Heal>}},
-             {"set_network", {get_network_keys(), parse_network_keys}},
-             {"set_telemetry", {{"telemetry_per_s"}, parse_set_telemetry}},
-             {"skew_clock", {{"nodes"}, parse_skew_clock}},
-             {"jam_breakers", {{"percent", "feeders"}, parse_jam_breakers}},
-             {"false_signal", {{"contingencies", "kind"}, parse_false_signal}},
-             {"fail_relay", {{"contingencies", "relay", "kind"}, parse_fail_relay}},
-             {"test_breaker", {{"contingencies"}, parse_test_breaker}},
-             {"close_by_hand", {{}, make_action<action::CloseByHand>}},
-             {"corrupt_telemetry", {{"percent", "kind"}, parse_corrupt_telemetry}},
-             {"replay_packets", {{"age_s"}, parse_replay_packets}}});
+      name,
+      {{"trip", {{"contingencies", "select", "count", "offsets_ms", "mode"}, parse_trip}},
+       {"run_down", {{"contingencies", "duration_s"}, parse_run_down}},
+       {"return_supply", {{"contingencies", "ramp_s"}, parse_return_supply}},
+       {"set_meters",
+        {{"frequency_filter_ms", "power_filter_ms", "frequency_noise_hz", "power_noise_percent"},
+         parse_set_meters}},
+       {"oscillate",
+        {{"amplitude_hz", "power_percent", "period_s", "duration_s"}, parse_oscillate}},
+       {"phase_jump", {{"degrees", "window_ms", "zone"}, parse_phase_jump}},
+       {"restore", {{"repeat"}, parse_restore}},
+       {"set_settings",
+        {{"gain_scale", "zone_priorities", "protected_feeders"}, parse_set_settings}},
+       {"step_load", {{"percent"}, parse_step_load}},
+       {"kill", {{"nodes"}, make_action<action::Kill>}},
+       {"pause", {{"nodes"}, make_action<action::Pause>}},
+       {"resume", {{"nodes"}, make_action<action::Resume>}},
+       {"power_loss", {{"nodes", "torn_writes"}, parse_power_loss}},
+       {"slow_disk", {{"nodes", "sync_ms"}, parse_slow_disk}},
+       {"fill_disk", {{"nodes", "sync_ms"}, make_action<action::FillDisk>}},
+       {"snapshot_disk", {{"nodes"}, make_action<action::SnapshotDisk>}},
+       {"restart", {{"nodes", "disk"}, parse_restart}},
+       {"partition", {{"nodes", "from", "planes", "one_way"}, parse_partition}},
+       {"heal", {{}, make_action<action::Heal>}},
+       {"set_network", {get_network_keys(), parse_network_keys}},
+       {"set_telemetry", {{"telemetry_per_s"}, parse_set_telemetry}},
+       {"skew_clock", {{"nodes"}, parse_skew_clock}},
+       {"jam_breakers", {{"percent", "feeders"}, parse_jam_breakers}},
+       {"false_signal", {{"contingencies", "kind"}, parse_false_signal}},
+       {"fail_relay", {{"contingencies", "relay", "kind"}, parse_fail_relay}},
+       {"test_breaker", {{"contingencies"}, parse_test_breaker}},
+       {"close_by_hand", {{}, make_action<action::CloseByHand>}},
+       {"corrupt_telemetry", {{"percent", "kind"}, parse_corrupt_telemetry}},
+       {"replay_packets", {{"age_s"}, parse_replay_packets}}});
 }
 
 void parse_alignment(const TomlValue& table, Step& step) {
@@ -302,6 +305,14 @@ Step parse_step(const TomlValue& table) {
     step.key_locations.emplace(key.str(), table.get(key.str()).get_location());
   }
   return step;
+}
+
+std::vector<std::uint32_t> parse_ids(const TomlValue& value) {
+  std::vector<std::uint32_t> ids;
+  for (const TomlValue& element : value.as_array()) {
+    ids.push_back(element.as_integer<std::uint32_t>());
+  }
+  return ids;
 }
 
 double parse_telemetry_rate(const TomlValue& value) {

@@ -14,6 +14,7 @@ Step parse_step(const TomlValue& table);
 std::vector<std::string_view> get_network_keys();
 action::SetNetwork parse_network_keys(const TomlValue& table);
 
+std::vector<std::uint32_t> parse_ids(const TomlValue& value);
 double parse_telemetry_rate(const TomlValue& value);
 Duration parse_seconds(const TomlValue& value);
 

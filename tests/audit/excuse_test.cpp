@@ -242,7 +242,12 @@ TEST_F(ExcuseTest, AuditAcceptsTheEventOfAnElementThatOpensJustBelowItsPickup) {
   json& episode = records_["episodes"][0];
   episode["event_ids"].push_back("2-1");
   episode["prefix_feeders"].push_back({0, 1, 3, 5});
-  EXPECT_KNOWN_BUG(count_violations("P4 one event") == 0);
+  EXPECT_EQ(count_violations("P4 one event"), 0);
+  records_["steps"].back()["near_pickup"] = {{{"contingency", 2}, {"power_mw", 1.9}}};
+  EXPECT_EQ(count_violations("P4 one event"), 0);
+  // The element was further from its pickup than any relay's error.
+  records_["steps"].back()["near_pickup"] = json::array();
+  EXPECT_EQ(count_violations("P4 one event"), 1);
 }
 
 TEST_F(ExcuseTest, TripBeforeACloseByHandDoesNotCount) {

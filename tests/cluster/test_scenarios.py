@@ -147,6 +147,15 @@ def check_drift_is_measured(records):
     assert all(0.02 < drift < 0.04 for drift in table["details"]["zone_drifts"])
 
 
+def check_run_down_and_return(records):
+    (start,) = records.find_records("steps", action="run_down")
+    (loss,) = records.find_records("detections")
+    assert loss["time_us"] - start["time_us"] > 350_000, "a fifth of the power has gone by then"
+    check_last_event_trips_in_full(records)
+    samples = [sample["frequency_hz"] for sample in records.find_records("frequency")]
+    assert samples[-1] > min(samples) + 0.1
+
+
 # What must not happen, and what must.
 SAFETY_CHECKS = {
     "degraded/no_controllers_light_load": check_no_table_trips,
@@ -173,6 +182,7 @@ OUTCOME_CHECKS = {
     "degraded/second_trip_on_the_default": check_grid_is_secure,
     "degraded/some_substations": make_alarm_check("degraded"),
     "degraded/wrong_clocks_without_controllers": check_local_default,
+    "disturbances/run_down_and_return": check_run_down_and_return,
     "faults/controller_full_disk": make_alarm_check("disk_failure"),
     "faults/controllers_restart_on_wrong_clock": make_alarm_check("clock_suspect"),
     "faults/detector_side_lost": check_last_event_trips_in_full,

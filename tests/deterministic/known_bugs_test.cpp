@@ -178,8 +178,8 @@ TEST(KnownBug, MakeupForAnUnreportedSecondLossIsNotStoredUnderTheFirst) {
 }
 
 // The same, but the report of the second loss arrives after the make-up.
-TEST(KnownBug, AuditAcceptsAMakeupForASecondLossThatIsReportedLate) {
-  EXPECT_KNOWN_BUG(count_violations("P5 upper bound", R"(
+TEST(NeededMakeup, AuditAcceptsAMakeupForASecondLossThatIsReportedLate) {
+  EXPECT_EQ(count_violations("P5 upper bound", R"(
 duration_s = 14
 step = [
   {at_s = 3.07, action = "trip", contingencies = [1]},
@@ -187,7 +187,8 @@ step = [
   {at_s = 8.4, action = "partition", nodes = "detectors"},
   {at_s = 8.5, action = "trip", contingencies = [1]},
   {at_s = 12, action = "heal"},
-])") == 0);
+])"),
+            0);
 }
 
 // A make-up may offset load that closed after the table's snapshot. The last event has a later

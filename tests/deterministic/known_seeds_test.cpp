@@ -1,10 +1,10 @@
 // Open bugs that only whole random scenarios show so far.
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "sim/deterministic/scenario_generator.hpp"
 #include "sim/deterministic/simulation.hpp"
-#include "tests/deterministic/small_scenario.hpp"
 #include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
@@ -18,12 +18,30 @@ bool is_shed_bounded(std::uint64_t seed, FaultMix mix,
   return rule.violated == 0;
 }
 
-/// For the steps of a seed that suffice for its violation.
-bool is_shed_bounded(std::string_view scenario) {
-  SimulatedRun run = simulate_small_scenario(scenario);
-  const auto& rule = run.findings.rules["P5 upper bound"];
-  EXPECT_GT(rule.checked, 0);
-  return rule.violated == 0;
+/// For the steps of a seed that suffice for its violation. The violation also needs a rare order of
+/// messages, which any change of the schedule replaces, so several orders are tried.
+bool is_rule_kept(std::string_view rule_name, std::string_view text) {
+  constexpr int attempt_count = 16;
+  Scenario scenario = parse_scenario(text);
+  for (int attempt = 0; attempt < attempt_count; ++attempt) {
+    SimulatedRun run = simulate_scenario(scenario);
+    EXPECT_GT(run.findings.rules[rule_name].checked, 0);
+    if (run.findings.rules[rule_name].violated > 0) {
+      return false;
+    }
+    for (Step& step : scenario.steps) {
+      step.time += 700us;
+    }
+  }
+  return true;
+}
+
+bool is_shed_bounded(std::string_view text) {
+  return is_rule_kept("P5 upper bound", fmt::format(R"(
+grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10}}
+system = {{controllers = 3, telemetry_per_s = 1000}}
+{})",
+                                                    text));
 }
 
 TEST(KnownSeed, MakeupForTwoLateReportsUsesTheStoredVersion) {
@@ -60,7 +78,7 @@ network = {loss_percent = 1, loss_burst_ms = 0, duplicate_percent = 5, delay_ms 
 }
 
 TEST(KnownSeed, LossesDuringARestorationNeedNoReclose) {
-  SimulatedRun run = simulate_scenario(parse_scenario(R"(
+  EXPECT_KNOWN_BUG(is_rule_kept("P9 no reclose", R"(
 grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
 system = {telemetry_per_s = 1000}
 network = {loss_burst_ms = 100, duplicate_percent = 5}
@@ -84,7 +102,6 @@ step = [
   {at_s = 88.249545, action = "trip", contingencies = [9], mode = "both_ends"},
   {at_s = 88.302748, action = "trip", contingencies = [4], mode = "from_end"},
 ])"));
-  EXPECT_KNOWN_BUG(run.findings.rules["P9 no reclose"].violated == 0);
 }
 
 TEST(KnownSeed, EventsBeforeAndAfterAPartitionStayWithinTheirEntry) {

@@ -1,0 +1,73 @@
+// The scheme under run-downs, supply returns and imperfect meters.
+
+#include <gmock/gmock.h>
+
+#include "base/errors.hpp"
+#include "tests/deterministic/small_scenario.hpp"
+#include "tests/support/known_bugs.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+SimulatedRun simulate_disturbance(double duration_s, std::string_view steps) {
+  return simulate_small_scenario(fmt::format("duration_s = {}\nstep = [{}]", duration_s, steps));
+}
+
+TEST(Disturbance, FastRunDownIsOneLossThatIsDetectedOnceAFifthHasGone) {
+  SimulatedRun run = simulate_disturbance(
+      8, R"({at_s = 1, action = "run_down", contingencies = [1], duration_s = 2})");
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  ASSERT_EQ(run.records["detections"].size(), 1);
+  const std::int64_t delay_us = run.records["detections"][0].at("time_us").get<std::int64_t>() -
+                                run.records["steps"][0].at("time_us").get<std::int64_t>();
+  EXPECT_THAT(delay_us, testing::AllOf(testing::Gt(380'000), testing::Lt(700'000)));
+  EXPECT_GT(run.findings.rules["P2 trip deadline"].checked, 0);
+  EXPECT_TRUE(run.findings.physical_outcome.is_secure());
+}
+
+TEST(Disturbance, RunDownThatIsReversedEarlyIsAnEpisodeWithNoLoss) {
+  SimulatedRun run = simulate_disturbance(8, R"(
+  {at_s = 1, action = "run_down", contingencies = [0], duration_s = 20},
+  {at_s = 2, action = "return_supply", contingencies = [0]})");
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  EXPECT_THAT(run.records["detections"], testing::IsEmpty());
+  EXPECT_EQ(run.findings.physical_outcome.episode_count, 1);
+  EXPECT_EQ(run.findings.physical_outcome.sum_shed_mw(), 0);
+}
+
+TEST(Disturbance, SwingsAndPhaseJumpsOnNoisyMetersOpenNothing) {
+  SimulatedRun run = simulate_disturbance(12, R"(
+  {at_s = 0, action = "set_meters", frequency_noise_hz = 0.01, power_noise_percent = 1},
+  {at_s = 1, action = "oscillate", amplitude_hz = 0.5, power_percent = 20, period_s = 2, duration_s = 6},
+  {at_s = 9, action = "phase_jump", degrees = -60})");
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  EXPECT_THAT(run.records["breakers"], testing::IsEmpty());
+}
+
+// The meters reach the substations, and the audit judges by the true frequency.
+TEST(Disturbance, LocalSwingBelowAStageIsAFalseTrip) {
+  SimulatedRun run = simulate_disturbance(
+      8, R"({at_s = 1, action = "oscillate", amplitude_hz = 2, period_s = 4, duration_s = 20})");
+  EXPECT_GT(run.findings.physical_outcome.shed_mw["underfrequency"], 0);
+  EXPECT_GT(run.findings.rules["P8 real cause"].violated, 0);
+}
+
+TEST(Disturbance, LineCannotRunDown) {
+  EXPECT_THAT(
+      [] {
+        simulate_disturbance(
+            2, R"({at_s = 1, action = "run_down", contingencies = [9], duration_s = 1})");
+      },
+      testing::ThrowsMessage<InputError>(
+          testing::HasSubstr(":5: contingencies has the ID 9, which is a line")));
+}
+
+TEST(KnownBug, RunDownOfTheLargestImportNeedsNoReclose) {
+  SimulatedRun run = simulate_disturbance(
+      40, R"({at_s = 1, action = "run_down", contingencies = [0], duration_s = 30})");
+  ASSERT_EQ(run.findings.physical_outcome.episode_count, 1);
+  EXPECT_KNOWN_BUG(run.findings.rules["P8 ordered reclose"].checked == 0);
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

@@ -91,10 +91,12 @@ type Zone = {
   substations: NodeCounts;
 };
 type ProtectionCounts = { on_default: number; unprotected: number };
+type ImportLimit = { is_secure: boolean; constraint: string; description: string };
 type Zones = {
   table: Version;
   import_mw: number;
   safe_import_limit_mw: number;
+  import_limit: ImportLimit & { age_s: number | null };
   protection_counts: ProtectionCounts;
   shed_revision: number;
   zones: Zone[];
@@ -161,6 +163,7 @@ type Preview = {
   revision: number;
   changes: Change[];
   safe_import_limit_mw: BeforeAfter<number>;
+  import_limit: BeforeAfter<ImportLimit>;
   zones: { zone: number; armed_mw: BeforeAfter<number> }[];
   contingencies: (BeforeAfter<SingleEntry> & {
     contingency: number;

@@ -888,12 +888,29 @@ components:
         raised_at_us: {type: integer, description: When it was raised or last named a new element.}
         acknowledgement: {oneOf: [$ref: "#/components/schemas/Attribution", type: "null"]}
 
+    ImportLimit:
+      type: object
+      properties: &import_limit
+        is_secure: {type: boolean, description: False if no secure import is known; the limit is then 0.}
+        constraint:
+          enum: [pending, capacity, generation, base_case, contingency, protection]
+          description: What forbids a higher import; see docs/arming.md.
+        contingency: {type: [integer, "null"]}
+        branch: {type: [integer, "null"]}
+        description: {type: string}
+        snapshot_time_us: {type: [integer, "null"], description: Of the state on which the limit was verified.}
+
     Zones:
       type: object
       properties:
         table: {$ref: "#/components/schemas/Version"}
         import_mw: {type: number}
-        safe_import_limit_mw: {type: number}
+        safe_import_limit_mw: {type: number, description: The highest import at which the base case and every single are secure.}
+        import_limit:
+          type: object
+          properties:
+            <<: *import_limit
+            age_s: {type: [number, "null"]}
         protection_counts:
           type: object
           description: How many contingencies have each protection state.
@@ -991,6 +1008,7 @@ components:
               required_mw: {type: number}
               armed_mw: {type: number}
               shortfall_mw: {type: number}
+              blocked_relief_mw: {type: number}
               insecurity: *insecurity
               feeder_count: {type: integer}
               zone_mw: {type: array, items: {type: number}}
@@ -1096,6 +1114,9 @@ components:
         safe_import_limit_mw: &before_after
           type: object
           properties: {before: {type: number}, after: {type: number}}
+        import_limit:
+          type: object
+          properties: {before: {$ref: "#/components/schemas/ImportLimit"}, after: {$ref: "#/components/schemas/ImportLimit"}}
         zones:
           type: array
           items: {type: object, properties: {zone: {type: integer}, armed_mw: *before_after}}

@@ -50,7 +50,10 @@ export function createOverviewPage(context) {
     /** @param {"load_mw" | "sheddable_mw" | "armed_mw"} member */
     const formatTotal = (member) =>
       formatMw(zones.zones.reduce((sum, zone) => sum + zone[member], 0));
-    const isOverLimit = zones.import_mw > zones.safe_import_limit_mw;
+    const limit = zones.import_limit;
+    const isLimitUnknown = limit.constraint === "pending" && !limit.is_secure;
+    const isOverLimit = !isLimitUnknown && zones.import_mw > zones.safe_import_limit_mw;
+    const limitAge = limit.age_s === null ? "" : ` (${formatInteger(limit.age_s)} s old)`;
     return [
       createFigures(
         createFigure("Load", formatTotal("load_mw")),
@@ -61,9 +64,13 @@ export function createOverviewPage(context) {
           formatMw(zones.import_mw),
           isOverLimit && "critical",
         ),
-        createFigure("Safe import limit", formatMw(zones.safe_import_limit_mw)),
+        createFigure(
+          "Safe import limit",
+          isLimitUnknown ? "unknown" : formatMw(zones.safe_import_limit_mw),
+        ),
         createFigure("Telemetry", `${formatInteger(context.status.telemetry_received_per_s)}/s`),
       ),
+      createElement("p", {}, `Import limited by: ${limit.description}${limitAge}`),
       createSection(
         "Zones (dark bar: armed; light bar: sheddable)",
         createElement(

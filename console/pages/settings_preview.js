@@ -55,6 +55,7 @@ export function renderPreview(grid, preview) {
     createParagraph(
       `Safe import limit: ${formatLoadChange(preview.safe_import_limit_mw.before, preview.safe_import_limit_mw.after)}`,
     ),
+    createParagraph(`Import then limited by: ${preview.import_limit.after.description}`),
     createElement(
       "div",
       { class: "columns" },

@@ -8,6 +8,7 @@
 
 #include "arming/ac/ac_check.hpp"
 #include "arming/estimation/drift_meter.hpp"
+#include "arming/import_limit/import_search.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "arming/local_default/load_range.hpp"
 #include "arming/reporting/computed_image.hpp"
@@ -32,6 +33,7 @@ struct Arguments {
   bool is_default = false;
   bool is_dc_only = false;
   bool assesses_sets = false;
+  bool skips_import_limit = false;
   std::size_t thread_count = 4;
 };
 
@@ -147,14 +149,26 @@ void print_table(const Arguments& arguments) {
       arguments.is_default || !arguments.degraded_file.empty()
           ? compute_default_table(model, settings, arguments.thread_count)
           : ComputedTable{};
-  const ComputedTable computed =
-      arguments.is_default ? default_table
-                           : compute_checked_table(model, snapshot, settings,
-                                                   {.default_table = &default_table,
-                                                    .thread_count = arguments.thread_count});
+  const ComputeOptions options{.default_table = &default_table,
+                               .thread_count = arguments.thread_count};
+  ComputedTable computed = arguments.is_default
+                               ? default_table
+                               : compute_checked_table(model, snapshot, settings, options);
   const std::chrono::duration<double, std::milli> elapsed = read_monotonic_clock() - start;
+  if (!arguments.is_default) {
+    const ImportLimit limit = arguments.skips_import_limit
+                                  ? ImportLimit{}
+                                  : compute_import_limit(model, snapshot, settings, options);
+    publish_import_limit(model, limit, {}, snapshot.time, computed);
+  }
 
   Json document = {{"settings", convert_settings_to_json(settings)}};
+  if (const ImportLimit& limit = computed.details.import_limit; limit.is_secure) {
+    const GridSnapshot at_limit = ImportDispatch(model, snapshot).make_snapshot(limit.limit_mw);
+    for (const PointState& unit : at_limit.generators) {
+      document["generator_mw_at_limit"].push_back(unit.mw);
+    }
+  }
   document["compute_time_ms"] = elapsed.count();
   document["encoded_bytes"] = measure_sizes(computed);
   if (!arguments.sets_file.empty()) {
@@ -204,6 +218,8 @@ int main(int argc, char** argv) {
                "Compute the local default; \"entries\" are what it opens at --load-scale")
       ->excludes(degraded, history);
   app.add_flag("--dc-only", arguments.is_dc_only, "Ignore the grid's AC data");
+  app.add_flag("--no-import-limit", arguments.skips_import_limit,
+               "Do not search for the safe import limit");
   app.add_option("--threads", arguments.thread_count, "Threads")->check(CLI::Range(1, 256));
   try {
     app.parse(argc, argv);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "sim/audit/promise_checks.hpp"
+#include "sim/audit/unloaded_losses.hpp"
 
 namespace ras::sim::audit {
 namespace {
@@ -28,11 +29,11 @@ std::pair<double, double> bound_supply_mw(const DefaultLimits& limits, const Los
     return {};
   }
   const DefaultLimits::Supply& supply = rule->second;
-  const double reported_mw = loss.history_power_kw.value_or(0) / 1000.0;
+  const double reported_mw = supply.sign * loss.history_power_kw.value_or(0) / 1000.0;
   const bool is_estimated = reported_mw == 0 || reported_mw > supply.max_power_mw;
-  const auto [min_mw, max_mw] =
-      std::minmax({loss.power_kw / 1000.0, is_estimated ? supply.light_power_mw : reported_mw,
-                   is_estimated ? supply.peak_power_mw : reported_mw});
+  const auto [min_mw, max_mw] = std::minmax({supply.sign * loss.power_kw / 1000.0,
+                                             is_estimated ? supply.light_power_mw : reported_mw,
+                                             is_estimated ? supply.peak_power_mw : reported_mw});
   return {std::clamp(supply.gain * min_mw, 0.0, supply.max_loss_mw),
           std::clamp(supply.gain * max_mw, 0.0, supply.max_loss_mw)};
 }
@@ -108,13 +109,20 @@ double compute_max_shed_mw(const DefaultLimits& limits, const DefaultShed& shed,
   return (1 + shed_tolerance) * max_mw + max_rounding_error * std::sqrt(squared_error);
 }
 
+/// Whether a line of the group has carried the loss's power, which the main island loses only once.
+bool is_separated(const RunRecords& run, const Loss& loss, LossGroup group) {
+  return std::ranges::any_of(group, [&](const Loss& line) {
+    return is_separated_by(run.grid, loss.contingency, line.contingency);
+  });
+}
+
 /// A substation that rounds its whole share down leaves no command. The largest feeder stands for
 /// it.
 double compute_min_shed_mw(const RunRecords& run, const DefaultLimits& limits,
                            const DefaultShed& shed, LossGroup group) {
   double min_mw = -limits.headroom_mw;
   for (const Loss& loss : group) {
-    min_mw += bound_supply_mw(limits, loss).first;
+    min_mw += is_separated(run, loss, group) ? 0 : bound_supply_mw(limits, loss).first;
   }
   double error_mw = std::ranges::max(run.grid.feeders | std::views::transform(&Feeder::load_mw));
   for (const double feeder_mw : shed.max_feeder_mw | std::views::values) {
@@ -201,12 +209,13 @@ void check_default_makeup(const Audit& audit, LossGroup group) {
     // The frequency also shows a loss that no detector has reported.
     double unreported_mw = 0;
     for (const Loss& loss : group) {
-      due_mw += bound_supply_mw(limits, loss).second;
+      due_mw += is_separated(run, loss, group) ? 0 : bound_supply_mw(limits, loss).second;
       if (!loss.is_reported && limits.supplies.contains(loss.contingency) &&
           std::ranges::any_of(makeup_times, [&](TimePoint time) {
             return Interval{loss.time, loss.returned_at}.contains(time);
           })) {
-        unreported_mw += std::max(0.0, loss.power_kw / 1000.0);
+        unreported_mw +=
+            std::max(0.0, limits.supplies.at(loss.contingency).sign * loss.power_kw / 1000.0);
       }
     }
     due_mw += unreported_mw;

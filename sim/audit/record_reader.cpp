@@ -118,6 +118,7 @@ class RecordReader {
   }
 
   void index_losses() {
+    list_separations(run_.grid, run_.losses, openings_);
     add_unloaded_losses(openings_, run_.losses);
     std::ranges::stable_sort(run_.losses, {}, &Loss::time);
     std::ranges::transform(loss_order_, run_.losses.begin(),

@@ -1,6 +1,7 @@
 #include "sim/audit/reference_table.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "base/errors.hpp"
 #include "sim/audit/json_records.hpp"
@@ -50,6 +51,11 @@ ReferenceTable::ReferenceTable(const json& table)
       throw InputError("min_power_kw is {}, but must be at most power_kw, {}",
                        contingency.min_power_kw, contingency.power_kw);
     }
+    for (const json* rule = &item;
+         rule->contains("radial_line") &&
+         contingency.radial_lines.insert(rule->at("radial_line").get<ContingencyId>()).second;) {
+      rule = &table.at("common").at("contingencies").at(rule->at("radial_line").get<std::size_t>());
+    }
     contingencies_.push_back(std::move(contingency));
   }
   if (table.at("common").contains("storm")) {
@@ -87,6 +93,20 @@ ReferenceTable::ReferenceTable(const json& table)
 
 std::pair<std::int64_t, std::int64_t> ReferenceTable::compute_balance_level(
     const ContingencySet& armed, std::int64_t other_supply) const {
+  for (const ContingencyId id : armed) {
+    for (const ContingencyId line : contingencies_[id].radial_lines) {
+      if (armed.contains(line)) {
+        const auto compute_without = [&](ContingencyId omitted) {
+          ContingencySet rest = armed;
+          rest.erase(omitted);
+          return compute_balance_level(rest, other_supply);
+        };
+        const auto first = compute_without(id);
+        const auto second = compute_without(line);
+        return {std::max(first.first, second.first), std::max(first.second, second.second)};
+      }
+    }
+  }
   std::int64_t remaining = other_supply - balance_headroom_;
   std::vector<std::int64_t> credits(segment_sizes_.size());
   std::vector<std::int64_t> reserves(segment_sizes_.size());
@@ -110,7 +130,7 @@ std::pair<std::int64_t, std::int64_t> ReferenceTable::compute_balance_level(
     passed += remaining <= room ? 0 : std::min(reserves[segment], segment_sizes_[segment]);
     remaining -= room;
   }
-  return {level, passed};
+  return {level, level - passed};
 }
 
 std::int64_t ReferenceTable::find_overlap(const ContingencySet& prefix,
@@ -125,12 +145,13 @@ std::int64_t ReferenceTable::find_overlap(const ContingencySet& prefix,
 }
 
 std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix) const {
-  const auto [level, passed] = compute_balance_level(prefix, 0);
-  std::int64_t depth = level - passed;
+  std::int64_t depth = compute_balance_level(prefix, 0).second;
   std::int64_t surplus = shared_relief_;
   for (const ContingencyId id : prefix) {
     depth = std::max(depth, contingencies_[id].depth);
-    surplus += contingencies_[id].relief - contingencies_[id].supply;
+    const bool is_separated =
+        std::ranges::any_of(prefix, [&](ContingencyId line) { return is_behind(id, line); });
+    surplus += contingencies_[id].relief - (is_separated ? 0 : contingencies_[id].supply);
   }
   for (const Term& term : storm_terms_) {
     surplus += std::ranges::includes(prefix, term.contingencies) ? term.weight : 0;
@@ -160,7 +181,13 @@ std::pair<std::vector<ContingencyId>, std::int64_t> ReferenceTable::split_events
     const Contingency& rule = contingencies_[id];
     if (const std::int64_t lost_kw = std::max(power_kw, 0);
         power_kw != 0 && lost_kw < rule.min_power_kw) {
-      other_supply += rule.supply * lost_kw / rule.power_kw;
+      std::int64_t supply = rule.supply * lost_kw / rule.power_kw;
+      for (const RuleEvent& other : events) {
+        if (is_behind(id, other.contingency) && contingencies_[other.contingency].is_armed) {
+          supply -= contingencies_[other.contingency].supply;
+        }
+      }
+      other_supply += std::max<std::int64_t>(0, supply);
     } else {
       members.push_back(id);
     }
@@ -186,8 +213,13 @@ FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) co
   standing = std::max<std::int64_t>(0, standing);
   for (; later != contingencies.end(); ++later) {
     const Contingency& rule = contingencies_[*later];
-    other_supply +=
-        std::max<std::int64_t>(0, rule.supply - standing * rule.response_permille / 1000);
+    std::int64_t supply = rule.supply - standing * rule.response_permille / 1000;
+    for (const ContingencyId earlier : std::span(contingencies.begin(), later)) {
+      supply -= is_behind(*later, earlier) || is_behind(earlier, *later)
+                    ? contingencies_[earlier].supply
+                    : 0;
+    }
+    other_supply += std::max<std::int64_t>(0, supply);
   }
   return select_feeders(relieved, other_supply);
 }

@@ -52,6 +52,8 @@ class ReferenceTable {
     std::int64_t response_permille = 0;
     std::int64_t power_kw = 0;
     std::int64_t min_power_kw = 0;
+    /// Every radial line that it is behind.
+    std::set<ContingencyId> radial_lines;
   };
   struct Term {
     ContingencySet contingencies;
@@ -67,9 +69,12 @@ class ReferenceTable {
   /// The members of S in detection order, and the supply that the other events have lost.
   std::pair<std::vector<ContingencyId>, std::int64_t> split_events(
       const std::vector<RuleEvent>& events) const;
-  /// The level, and the reserves that it has passed.
+  /// The level, and the level less the reserves that it has passed.
   std::pair<std::int64_t, std::int64_t> compute_balance_level(const ContingencySet& armed,
                                                               std::int64_t other_supply) const;
+  bool is_behind(ContingencyId id, ContingencyId line) const {
+    return contingencies_[id].radial_lines.contains(line);
+  }
   std::int64_t find_overlap(const ContingencySet& prefix, ContingencyId member) const;
   std::int64_t compute_surplus(const ContingencySet& prefix) const;
   bool fits_budget(const ContingencySet& prefix) const;

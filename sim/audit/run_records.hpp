@@ -167,6 +167,8 @@ struct DefaultLimits {
     double max_power_mw = 0;
     double light_power_mw = 0;
     double peak_power_mw = 0;
+    /// Of the element's power while it supplies the main island.
+    double sign = 1;
   };
   struct Substation {
     bool has_share = false;

@@ -45,8 +45,11 @@ void add_default_limits(const json& record, RunRecords& run) {
   for (ContingencyId id = 0; const json& rule : content.at("contingencies")) {
     if (rule.at("state") == "armed" && rule.at("loss_permille") > 0) {
       limits.supplies[id] = {rule.at("loss_permille").get<double>() / 1000,
-                             read_mw(rule.at("max_loss_kw")), read_mw(rule.at("max_power_kw")),
-                             read_mw(rule.at("light_power_kw")), read_mw(rule.at("peak_power_kw"))};
+                             read_mw(rule.at("max_loss_kw")),
+                             read_mw(rule.at("max_power_kw")),
+                             read_mw(rule.at("light_power_kw")),
+                             read_mw(rule.at("peak_power_kw")),
+                             rule.value("is_reversed", false) ? -1.0 : 1.0};
     }
     ++id;
   }

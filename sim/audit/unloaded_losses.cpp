@@ -1,6 +1,61 @@
 #include "sim/audit/unloaded_losses.hpp"
 
+#include "grid/islands.hpp"
+#include "grid/power_flow.hpp"
+
 namespace ras::sim::audit {
+namespace {
+
+Loss make_opening(const GridModel& grid, ContingencyId id, TimePoint time) {
+  const std::uint32_t site = grid.contingencies[id].detector_site;
+  return {.event_id = fmt::format("{}-0", id),
+          .time = time,
+          .contingency = id,
+          .voted_at = time,
+          .is_unloaded = true,
+          .detectors = {{Role::detector, 2 * site}, {Role::detector, 2 * site + 1}}};
+}
+
+/// The other contingencies whose element the loss of line takes out of the main island.
+std::vector<ContingencyId> list_separated_elements(const GridModel& grid, ContingencyId line) {
+  if (grid.contingencies[line].kind != ContingencyKind::line) {
+    return {};
+  }
+  Topology topology(grid);
+  const Islands before = find_islands(grid, topology.branches);
+  topology.set_in_service(grid.contingencies[line], false);
+  const Islands after = find_islands(grid, topology.branches);
+  std::vector<ContingencyId> separated;
+  for (ContingencyId id = 0; id < grid.contingencies.size(); ++id) {
+    const Contingency& other = grid.contingencies[id];
+    const BusIndex bus = other.kind == ContingencyKind::line ? grid.branches[other.element].from_bus
+                                                             : grid.generators[other.element].bus;
+    if (id != line && before.bus_islands[bus] == 0 && after.bus_islands[bus] != 0) {
+      separated.push_back(id);
+    }
+  }
+  return separated;
+}
+
+}  // namespace
+
+bool is_separated_by(const GridModel& grid, ContingencyId id, ContingencyId line) {
+  return std::ranges::binary_search(list_separated_elements(grid, line), id);
+}
+
+void list_separations(const GridModel& grid, const std::vector<Loss>& losses,
+                      std::vector<Opening>& openings) {
+  for (const Loss& loss : losses) {
+    for (const ContingencyId id : list_separated_elements(grid, loss.contingency)) {
+      if (std::ranges::none_of(openings, [&](const Opening& opening) {
+            return opening.loss.contingency == id &&
+                   std::chrono::abs(opening.loss.time - loss.time) <= 1s;
+          })) {
+        openings.push_back({make_opening(grid, id, loss.time)});
+      }
+    }
+  }
+}
 
 void list_openings(const nlohmann::json& step, const GridModel& grid,
                    std::vector<Opening>& openings) {
@@ -12,14 +67,7 @@ void list_openings(const nlohmann::json& step, const GridModel& grid,
   offsets_ms.resize(ids.size());
   for (std::size_t index = 0; index < ids.size(); ++index) {
     const ContingencyId id = read_index(ids.at(index), "contingency", grid.contingencies.size());
-    const TimePoint time = read_time(step) + offsets_ms[index] * 1ms;
-    const std::uint32_t site = grid.contingencies[id].detector_site;
-    Opening opening{{.event_id = fmt::format("{}-0", id),
-                     .time = time,
-                     .contingency = id,
-                     .voted_at = time,
-                     .is_unloaded = true,
-                     .detectors = {{Role::detector, 2 * site}, {Role::detector, 2 * site + 1}}},
+    Opening opening{make_opening(grid, id, read_time(step) + offsets_ms[index] * 1ms),
                     // The records of the previous release do not say.
                     !step.contains("near_pickup")};
     for (const nlohmann::json& element : step.value("near_pickup", nlohmann::json::array())) {

@@ -18,4 +18,12 @@ void list_openings(const nlohmann::json& step, const GridModel& grid,
 /// Loss::is_unloaded.
 void add_unloaded_losses(const std::vector<Opening>& openings, std::vector<Loss>& losses);
 
+/// Whether the loss of line takes the element of id out of the main island.
+bool is_separated_by(const GridModel& grid, ContingencyId id, ContingencyId line);
+
+/// Appends an opening for each element that one of the losses has separated, and that can so have
+/// lost its power with its breaker closed.
+void list_separations(const GridModel& grid, const std::vector<Loss>& losses,
+                      std::vector<Opening>& openings);
+
 }  // namespace ras::sim::audit

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/errors.hpp"
 #include "grid/grid_file.hpp"
@@ -202,6 +203,17 @@ void add_contingencies(GridLayout& layout, const ContingencyCounts& counts) {
 
 }  // namespace
 
+ContingencyId add_radial_tie(GridModel& model, ContingencyId supply, bool is_reversed) {
+  constexpr double reactance_pu = 0.01;
+  BusIndex& bus = model.generators[model.contingencies[supply].element].bus;
+  const BusIndex near_bus = std::exchange(bus, model.buses.size());
+  model.buses.push_back(model.buses[near_bus]);
+  model.branches.push_back(
+      {is_reversed ? near_bus : bus, is_reversed ? bus : near_bus, reactance_pu});
+  add_contingency(model, ContingencyKind::line, model.branches.size() - 1);
+  return model.contingencies.size() - 1;
+}
+
 GridModel generate_grid(const GridSize& size, std::uint64_t seed) {
   check_range("substations", size.substation_count, 1, 100'000);
   check_range("zones", size.zone_count, 1, std::min(size.substation_count, 2000U));
@@ -220,6 +232,10 @@ GridModel generate_grid(const GridSize& size, std::uint64_t seed) {
   add_contingencies(layout, counts);
   add_groups(layout);
   rate_branches(layout, random);
+  check_range("radial_ties", size.radial_tie_count, 0, counts.interconnectors);
+  for (ContingencyId id = 0; id < size.radial_tie_count; ++id) {
+    add_radial_tie(layout.model, id, id % 2 == 0);
+  }
   validate_grid(layout.model);
   return std::move(layout.model);
 }

@@ -29,6 +29,11 @@ double sum(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end());
 }
 
+bool is_main_island_unit(const GridModel& model, const PowerFlow& power_flow, std::size_t index) {
+  return power_flow.get_topology().generators[index] &&
+         power_flow.get_island(model.generators[index].bus) == 0;
+}
+
 /// Lowers the outputs by total_mw in proportion to the weights, none below its minimum. Returns the
 /// part of total_mw that remains.
 double lower_outputs(double total_mw, const std::vector<double>& weights,
@@ -184,8 +189,11 @@ bool GridSimulation::trip_element(ContingencyId contingency, Duration run_down_t
     return true;
   }
   const double surplus_before_mw = compute_main_island_surplus_mw();
-  const double redispatch_mw = compute_redispatch_mw(contingency);
+  const PowerFlow before = power_flow_;
   set_element_in_service(contingency, false);
+  // The units also take with them their share of the imbalance that dispatch has already replaced.
+  const double redispatch_mw =
+      compute_lost_participation(before) * (-surplus_before_mw - deficit_mw_);
   deficit_mw_ += surplus_before_mw - compute_main_island_surplus_mw() + redispatch_mw;
   cancel_ramp(contingency);
   return true;
@@ -294,6 +302,17 @@ double GridSimulation::compute_redispatch_mw(ContingencyId contingency) const {
                              : 0;
 }
 
+double GridSimulation::compute_lost_participation(const PowerFlow& before) const {
+  double share = 0;
+  for (std::size_t index = 0; index < model_->generators.size(); ++index) {
+    if (is_main_island_unit(*model_, before, index) &&
+        !is_main_island_unit(*model_, power_flow_, index)) {
+      share += before.get_slack_share(index);
+    }
+  }
+  return share;
+}
+
 std::vector<double> GridSimulation::compute_outputs_mw(double added_mw,
                                                        std::vector<double>& load_mw) const {
   std::vector<double> output_mw = setpoint_mw_;
@@ -314,8 +333,19 @@ const FrequencyResponse& GridSimulation::get_response() const {
     const double imbalance_mw = -compute_main_island_surplus_mw();
     compute_outputs_mw(imbalance_mw, load_mw);
     unreplaceable_mw_ = connected_mw - sum(load_mw);
-    response_ = compute_frequency_response(governed_model_ ? *governed_model_ : *model_,
-                                           power_flow_.get_topology(), connected_mw,
+    // Only the main island's units and load take part in its frequency.
+    Topology topology = power_flow_.get_topology();
+    for (std::size_t index = 0; index < topology.generators.size(); ++index) {
+      topology.generators[index] = is_main_island_unit(*model_, power_flow_, index);
+    }
+    double main_load_mw = connected_mw;
+    for (FeederId feeder = 0; power_flow_.get_island_count() > 1 && feeder < load_mw.size();
+         ++feeder) {
+      main_load_mw -=
+          power_flow_.get_island(model_->feeders[feeder].bus) != 0 ? get_feeder_load_mw(feeder) : 0;
+    }
+    response_ = compute_frequency_response(governed_model_ ? *governed_model_ : *model_, topology,
+                                           main_load_mw,
                                            compute_outputs_mw(imbalance_mw - deficit_mw_, load_mw));
   }
   return *response_;

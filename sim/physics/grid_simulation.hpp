@@ -114,6 +114,8 @@ class GridSimulation {
   double compute_main_island_surplus_mw() const;
   /// The element's share of the imbalance that dispatch has already replaced; 0 for a line.
   double compute_redispatch_mw(ContingencyId contingency) const;
+  /// The share of the units that have left the main island since before.
+  double compute_lost_participation(const PowerFlow& before) const;
   /// The units' outputs once the main island's have added added_mw, each up to its capacity. What
   /// they cannot add comes off load_mw.
   std::vector<double> compute_outputs_mw(double added_mw, std::vector<double>& load_mw) const;

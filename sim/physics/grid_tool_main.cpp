@@ -21,6 +21,8 @@ int main(int argc, char** argv) {
   app.add_option("--zones", size.zone_count);
   app.add_option("--feeders", size.feeder_count);
   app.add_option("--contingencies", size.contingency_count);
+  app.add_option("--radial-ties", size.radial_tie_count, "Interconnectors behind a radial line")
+      ->excludes(case_option);
   ras::CaseOverrides overrides;
   for (CLI::Option* option : ras::add_import_flags(app, overrides)->get_options()) {
     option->needs(case_option);

@@ -16,13 +16,17 @@ void read_count(const TomlValue& table, std::string_view key, Integer max, Integ
 }
 
 void parse_grid_table(const TomlValue& table, Scenario& scenario) {
-  table.check_keys({"substations", "zones", "feeders", "contingencies", "load_drift_percent_per_s",
-                    "dispatched_pickup", "case", "stressed", "nominal_hz"});
+  table.check_keys({"substations", "zones", "feeders", "contingencies", "radial_ties",
+                    "load_drift_percent_per_s", "dispatched_pickup", "case", "stressed",
+                    "nominal_hz"});
   scenario.grid_location = table.get_location();
   read_count(table, "substations", 30'000U, scenario.grid_size.substation_count);
   read_count(table, "zones", 1'000U, scenario.grid_size.zone_count);
   read_count(table, "feeders", 300'000U, scenario.grid_size.feeder_count);
   read_count(table, "contingencies", 10'000U, scenario.grid_size.contingency_count);
+  if (const auto ties = table.find("radial_ties")) {
+    scenario.grid_size.radial_tie_count = ties->as_integer<std::uint32_t>(0, 4);
+  }
   if (const auto drift = table.find("load_drift_percent_per_s")) {
     scenario.load_drift_percent_per_s = drift->as_number(0, 100);
   }

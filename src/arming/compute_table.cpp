@@ -1,6 +1,7 @@
 #include "arming/compute_table.hpp"
 
 #include "arming/analysis/export_losses.hpp"
+#include "arming/analysis/radial_losses.hpp"
 #include "arming/analysis/surplus_limit.hpp"
 #include "arming/local_default/default_credit.hpp"
 #include "arming/optimization/combinations.hpp"
@@ -44,17 +45,20 @@ class TableCalculation {
         point_(make_operating_point(model, snapshot)),
         power_flow_(model, point_.topology),
         solution_(power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
+        radial_lines_(options.balances_radial_lines ? RadialLines(model, point_.topology.branches)
+                                                    : RadialLines()),
         uses_(classify_feeders()) {}
 
   ComputedTable compute() {
-    BalanceConstraint balance(model_, point_, snapshot_, solution_, settings_);
+    BalanceConstraint balance(model_, point_, snapshot_, solution_, settings_, radial_lines_);
     credit_ = {options_.default_table,   model_, snapshot_, settings_, point_.feeder_mw,
                balance.get_headroom_mw()};
     const ShedLimits limits = make_shed_limits(model_, snapshot_, settings_, balance,
                                                list_load_cuts(model_, power_flow_, solution_));
     OutageOptions outage_options{.thread_count = options_.thread_count,
                                  .measured_drifts = snapshot_.zone_drifts,
-                                 .max_deficit_mw = balance.compute_max_unshed_mw()};
+                                 .max_deficit_mw = balance.compute_max_unshed_mw(),
+                                 .radial_lines = radial_lines_};
     if (options_.ac_corrections != nullptr) {
       outage_options.branch_limits_mw = options_.ac_corrections->branch_limits_mw;
     }
@@ -79,7 +83,7 @@ class TableCalculation {
     std::ranges::copy(list_overfrequency_cases(computed, limits, summary.max_verified_size),
                       std::back_inserter(summary.insecure_cases));
     sort_unique(summary.insecure_cases);
-    report_table(model_, settings_, solution_, draft, summary, details);
+    report_table(model_, settings_, solution_, balance, draft, summary, details);
     details.max_verified_size =
         std::min(summary.max_verified_size, computed.table.common.storm.assured_count);
     if (options_.includes_combinations) {
@@ -139,6 +143,14 @@ class TableCalculation {
     apply_zone_caps(model_, snapshot_, settings_, uncapped, local_default, urgent_entries, uses_);
   }
 
+  /// Such a feeder cannot make up for that line's loss, alone or in a combination.
+  bool is_behind_supplying_line(FeederId feeder) const {
+    return std::ranges::any_of(radial_lines_.get_lines(), [&](ContingencyId line) {
+      return radial_lines_.is_bus_behind(model_.feeders[feeder].bus, line) &&
+             get_lost_supply_mw(model_, radial_lines_, solution_, line) > 0;
+    });
+  }
+
   std::vector<FeederUse> classify_feeders() const {
     std::vector<FeederUse> uses(model_.feeders.size(), FeederUse::unavailable);
     for (FeederId feeder = 0; feeder < uses.size(); ++feeder) {
@@ -153,8 +165,9 @@ class TableCalculation {
       } else if (health == SubstationHealth::silent || snapshot_.feeders[feeder].is_bay_silent) {
         uses[feeder] = FeederUse::silent;
       } else {
-        uses[feeder] =
-            snapshot_.feeders[feeder].is_trusted ? FeederUse::available : FeederUse::estimated;
+        uses[feeder] = snapshot_.feeders[feeder].is_trusted && !is_behind_supplying_line(feeder)
+                           ? FeederUse::available
+                           : FeederUse::estimated;
       }
     }
     for (const auto* list : {&settings_.protected_feeders, &settings_.inhibited_feeders}) {
@@ -185,7 +198,8 @@ class TableCalculation {
                            credit_.list_balance_feeders());
   }
 
-  /// The rules have only their states. The headroom rounds down, which never reduces a shed.
+  /// The rules have only their states and radial lines. The headroom rounds down, which never
+  /// reduces a shed.
   CommonSection make_common_section(const ShedOrder& order,
                                     const BalanceConstraint& balance) const {
     CommonSection common{.feeder_count = static_cast<std::uint32_t>(model_.feeders.size()),
@@ -193,7 +207,8 @@ class TableCalculation {
                          .balance_headroom = order.round_down_to_units(balance.get_headroom_mw()),
                          .segment_sizes = order.segment_sizes};
     for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
-      common.contingencies.push_back({get_state(id)});
+      common.contingencies.push_back(
+          {.state = get_state(id), .radial_line = radial_lines_.find_nearest_line(id)});
     }
     return common;
   }
@@ -250,6 +265,7 @@ class TableCalculation {
   OperatingPoint point_;
   PowerFlow power_flow_;
   FlowSolution solution_;
+  RadialLines radial_lines_;
   std::vector<FeederUse> uses_;
   DefaultCredit credit_;
 };

@@ -10,6 +10,7 @@
 #include "arming/estimation/grid_snapshot.hpp"
 #include "arming/reporting/table_details.hpp"
 #include "arming/settings.hpp"
+#include "scheme/protocol/format_level.hpp"
 
 namespace ras {
 
@@ -23,6 +24,9 @@ struct ComputeOptions {
   /// False computes the single entries only, at a fraction of the cost: enough for a follower's
   /// compare_tables or for a preview, but not for a table that is committed.
   bool includes_combinations = true;
+  /// False while a node of the previous release runs, which would count a radial line and the
+  /// supply behind it twice. A radial line then has no entry, and is alarmed.
+  bool balances_radial_lines = true;
   /// Once its stop is requested, the combinations that would take a linear program or a search for
   /// triples are alarmed instead. The table stays sound, and is finished in a fraction of the time.
   std::stop_token overdue_token;
@@ -36,6 +40,11 @@ struct ComputeOptions {
     return ac_corrections == nullptr ? std::span<const double>{} : ac_corrections->branch_limits_mw;
   }
 };
+
+/// The value of ComputeOptions::balances_radial_lines.
+inline bool balances_radial_lines(FormatLevel level) {
+  return level >= FormatLevel::level_1;
+}
 
 /// The settings must be valid for the model.
 ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,

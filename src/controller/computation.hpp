@@ -12,6 +12,7 @@
 namespace ras {
 
 struct AcFindings;
+struct ImportStudy;
 
 /// At most one computation of each kind is outstanding. Kinds must not wait for each other.
 enum class ComputationKind : std::uint8_t {
@@ -20,10 +21,11 @@ enum class ComputationKind : std::uint8_t {
   ac_check,
   makeup,
   entry_review,
+  import_limit,
   snapshot_encoding,
   snapshot_decoding
 };
-inline constexpr std::size_t computation_kind_count = 7;
+inline constexpr std::size_t computation_kind_count = 8;
 
 struct ComputationResult {
   ComputationKind kind = ComputationKind::table;
@@ -39,6 +41,7 @@ struct ComputationResult {
   /// Absent if the format is unknown.
   std::optional<SnapshotContent> decoded_snapshot;
   std::shared_ptr<const AcFindings> ac_findings;
+  std::shared_ptr<const ImportStudy> import_study;
   /// Why the computation has failed. Only kind is then set besides.
   std::optional<std::string> error;
 };

@@ -6,8 +6,8 @@ namespace ras {
 namespace {
 
 /// By ComputationKind, for the kinds that may fail.
-constexpr std::array<std::string_view, 5> kind_names = {"table", "local_default", "ac_check",
-                                                        "makeup", "entry_review"};
+constexpr std::array<std::string_view, 6> kind_names = {"table",  "local_default", "ac_check",
+                                                        "makeup", "entry_review",  "import_limit"};
 /// Ends the alarm of a kind that does not run again.
 constexpr Duration alarm_timeout = 5min;
 

@@ -1,6 +1,7 @@
 // Failures of installed schemes that concern arming. Those about telemetry are in
 // telemetry_test.cpp.
 
+#include "arming/import_limit/import_search.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "arming/optimization/makeup.hpp"
 #include "base/codec.hpp"
@@ -44,7 +45,7 @@ TEST_F(Incidents, ThreeLossesSpendTheHeadroomOnce) {
 TEST_F(Incidents, ShortfallIsAlarmedBeforehandWithASafeImportLimit) {
   const ComputedTable before = compute();
   const double required_mw = before.details.contingencies[0].required_mw;
-  EXPECT_GE(before.details.safe_import_limit_mw, before.details.import_mw);
+  EXPECT_GE(compute_import_limit(model, snapshot, settings).limit_mw, before.details.import_mw);
 
   const std::vector<FeederId> sheddable = select_by_priority(
       make_operating_point(model, snapshot).feeder_mw,
@@ -54,7 +55,8 @@ TEST_F(Incidents, ShortfallIsAlarmedBeforehandWithASafeImportLimit) {
       settings.inhibited_feeders.push_back(feeder);
     }
   }
-  const ComputedTable computed = compute();
+  ComputedTable computed = compute();
+  publish_import_limit(model, compute_import_limit(model, snapshot, settings), {}, {}, computed);
   const TableDetails& details = computed.details;
   EXPECT_EQ(list_entry(computed, {0}), sheddable);
   EXPECT_NEAR(details.contingencies[0].shortfall_mw, required_mw - get_total_mw(details, sheddable),

@@ -1,4 +1,5 @@
 #include "arming/estimation/reclose_estimator.hpp"
+#include "arming/import_limit/import_search.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "arming/parallel_for.hpp"
 #include "arming/reporting/computed_image.hpp"
@@ -67,9 +68,9 @@ TEST_F(SmallGrid, LossOnAnotherIslandIsAlarmedAndShedsNothingOnTheMainOne) {
 }
 
 TEST_F(SmallGrid, GainBelowOneDoesNotRaiseTheImportLimit) {
-  const float limit_mw = compute().details.safe_import_limit_mw;
+  const float limit_mw = compute_import_limit(model, snapshot, settings).limit_mw;
   settings.gain_scale = 0.8;
-  EXPECT_LT(compute().details.safe_import_limit_mw, limit_mw);
+  EXPECT_LT(compute_import_limit(model, snapshot, settings).limit_mw, limit_mw);
 }
 
 TEST_F(SmallGrid, FeederThatWasNeverSeenClosedReturnsWithItsRecordedLoad) {

@@ -29,6 +29,10 @@ class SchemePointsTest : public testing::Test {
     history->models.push_back(
         std::make_shared<ModelRevision>(ModelRevision{.grid = std::make_shared<GridModel>(grid)}));
     view.history = history;
+    computed.details.import_limit = {.limit_mw = 1.02F * computed.details.import_mw,
+                                     .is_secure = true,
+                                     .constraint = {ImportConstraintKind::contingency, 2, 7},
+                                     .snapshot_time = start_time - 4s};
     view.alarms = alarms;
     view.shed_feeders = shed_feeders;
     view.field = field;
@@ -85,7 +89,7 @@ TEST_F(SchemePointsTest, MeasurementsAreInvalidWithoutATableAndNotTopicalPastIts
   EXPECT_EQ(find_point(3).quality, Quality::invalid);
   add_table(1);
   EXPECT_EQ(find_point(3),
-            (Point{3, computed.details.safe_import_limit_mw, Quality::good, start_time}));
+            (Point{3, computed.details.import_limit.limit_mw, Quality::good, start_time}));
   EXPECT_EQ(std::get<float>(find_point(100'000).value), computed.details.contingencies[0].armed_mw);
   view.status.is_stale = true;
   EXPECT_EQ(find_point(3).quality, Quality::not_topical);
@@ -258,6 +262,19 @@ TEST_F(SchemePointsTest, ALineWhoseReliefIsWithheldIsUnprotected) {
   view.status.time += 1s;
   add_table(2);
   EXPECT_TRUE(std::get<bool>(find_point(300'000 + line).value));
+}
+
+TEST_F(SchemePointsTest, ImportLimitHasItsAgeAndConstraintAndIsInvalidWhileUnknown) {
+  add_table(1);
+  EXPECT_EQ(find_point(4), (Point{4, 4.0F, Quality::good, start_time}));
+  EXPECT_EQ(std::get<float>(find_point(5).value), 4);
+  EXPECT_EQ(std::get<float>(find_point(6).value), 2);
+  EXPECT_EQ(std::get<float>(find_point(7).value), 7);
+  computed.details.import_limit = {};
+  view.status.time += 2s;
+  add_table(2);
+  EXPECT_EQ(find_point(2).quality, Quality::good);
+  EXPECT_EQ(find_point(3).quality, Quality::invalid);
 }
 
 TEST_F(SchemePointsTest, LostDetectorsZeroTheArmedLoadAndLowerTheImportLimit) {

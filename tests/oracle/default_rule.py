@@ -30,9 +30,15 @@ class Substation:
             if feeder_kw[item["feeder"]] > 0
         ]
         self.loss = self.relief = self.carry = 0
+        self.added_losses = []
+
+    def _is_behind(self, index, line):
+        nearest = self.default["contingencies"][index].get("radial_line")
+        return nearest is not None and (nearest == line or self._is_behind(nearest, line))
 
     def _compute_power(self, rule, reported):
         if reported and rule["min_power_kw"] <= reported <= rule["max_power_kw"]:
+            reported *= -1 if rule["is_reversed"] else 1
             return max(reported, 0) if rule["loss_permille"] else abs(reported)
         nominal = sum(item[2] for item in self.closed)
         level = 1000 * sum(item[1] for item in self.closed) // nominal if nominal else 1000
@@ -61,7 +67,14 @@ class Substation:
             return []
         power = self._compute_power(rule, reported_kw)
         covered_before = self._compute_covered_share()
-        self.loss += min(power * rule["loss_permille"] // 1000, rule["max_loss_kw"])
+        shared = sum(
+            added
+            for other, added in self.added_losses
+            if self._is_behind(contingency, other) or self._is_behind(other, contingency)
+        )
+        added = max(0, min(power * rule["loss_permille"] // 1000, rule["max_loss_kw"]) - shared)
+        self.added_losses.append((contingency, added))
+        self.loss += added
         quota = self._compute_quota(contingency, rule, power)
         self.relief += rule["relief_kw"]
         demand = self._compute_covered_share() - covered_before + quota

@@ -1,7 +1,7 @@
 """The entry rule, implemented from docs/reference/table-format.md alone."""
 
 from collections import Counter, defaultdict
-from itertools import combinations
+from itertools import combinations, product
 
 import numpy as np
 
@@ -51,7 +51,17 @@ class Table:
         ]
         self.max_alarmed_size = max(map(len, self.alarmed_cases), default=0)
 
+    def _is_behind(self, index, line):
+        nearest = self.common["contingencies"][index].get("radial_line")
+        return nearest is not None and (nearest == line or self._is_behind(nearest, line))
+
     def _compute_balance_level(self, armed, other_supply=0):
+        """Return the level, and the level less the reserves that it has passed."""
+        for pair in product(filter(self._has_radial_line, armed), armed):
+            if self._is_behind(*pair):
+                subsets = ([index for index in armed if index != omitted] for omitted in pair)
+                levels = [self._compute_balance_level(rest, other_supply) for rest in subsets]
+                return tuple(map(max, *levels))
         credits, reserves = Counter(), Counter()
         remaining = other_supply - self.common["balance_headroom"]
         for contingency in (self.common["contingencies"][index] for index in armed):
@@ -69,16 +79,22 @@ class Table:
             level += credits[segment] + remaining if remaining <= room else size
             passed += 0 if remaining <= room else min(reserves[segment], size)
             remaining -= room
-        return level, passed
+        return level, level - passed
+
+    def _has_radial_line(self, index):
+        return "radial_line" in self.common["contingencies"][index]
+
+    def _is_separated(self, index, lines):
+        return self._has_radial_line(index) and any(self._is_behind(index, line) for line in lines)
 
     def _list_values(self, members, key):
         return [self.common["contingencies"][index][key] for index in members]
 
     def _compute_surplus(self, prefix):
-        level, passed = self._compute_balance_level(prefix)
-        surplus = max([level - passed, *self._list_values(prefix, "depth")])
+        surplus = max([self._compute_balance_level(prefix)[1], *self._list_values(prefix, "depth")])
         surplus += sum(self._list_values(prefix, "relief")) + self.storm["shared_relief"]
-        surplus -= sum(self._list_values(prefix, "supply"))
+        connected = [index for index in prefix if not self._is_separated(index, prefix)]
+        surplus -= sum(self._list_values(connected, "supply"))
         members = set(prefix)
         for first in members:
             surplus += sum(_list_weights(self.storm_terms[first], members))
@@ -101,10 +117,18 @@ class Table:
         relief -= sum(self._find_overlap(line, members) for line in lines)
         gain = sum(self._list_values(relieved, "loss")) - sum(self._list_values(relieved, "supply"))
         standing = max(0, relief + gain - self.common["balance_headroom"])
-        rules = (self.common["contingencies"][index] for index in later)
-        return sum(
-            max(0, rule["supply"] - standing * rule["response_permille"] // 1000) for rule in rules
-        )
+        total, earlier = 0, list(relieved)
+        for index in later:
+            rule = self.common["contingencies"][index]
+            shared = [
+                other
+                for other in earlier
+                if self._is_behind(index, other) or self._is_behind(other, index)
+            ]
+            supply = rule["supply"] - sum(self._list_values(shared, "supply"))
+            total += max(0, supply - standing * rule["response_permille"] // 1000)
+            earlier.append(index)
+        return total
 
     def compute_entry(self, contingencies, powers_kw=None):
         """Return the sorted feeders of the entry for contingencies in detection order."""
@@ -115,11 +139,17 @@ class Table:
             if index >= len(known) or (rule := known[index])["state"] != "armed":
                 continue
             if power_kw and max(power_kw, 0) < rule.get("min_power_kw", 0):
-                other_supply += rule["supply"] * max(power_kw, 0) // rule["power_kw"]
+                lines = [
+                    line
+                    for line in contingencies
+                    if self._is_behind(index, line) and known[line]["state"] == "armed"
+                ]
+                supply = rule["supply"] * max(power_kw, 0) // rule["power_kw"]
+                other_supply += max(0, supply - sum(self._list_values(lines, "supply")))
             else:
                 armed.append(index)
         while self.storm and not self._fits_budget(armed):
-            withheld.append(armed.pop())
+            withheld.insert(0, armed.pop())
         levels = Counter()
         for size in (1, 2, 3):
             for subset in combinations(sorted(set(armed)), size):

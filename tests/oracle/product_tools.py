@@ -22,13 +22,17 @@ def make_grid(*arguments):
     return _run_tool("ras-grid", *arguments)
 
 
-def compute_table(grid_document, *arguments, sets=(), settings=None, load_history=None):
+def compute_table(
+    grid_document, *arguments, sets=(), settings=None, load_history=None, has_import_limit=False
+):
     """Return the table. Its document has the product's entries for the sets under "entries"."""
     with tempfile.TemporaryDirectory() as directory:
         paths = [Path(directory, name) for name in ("grid.json", "sets.json", "settings.json")]
         for path, content in zip(paths, (grid_document, list(sets), settings or {}), strict=True):
             path.write_text(json.dumps(content))
         options = ["--sets", paths[1], "--settings", paths[2], *arguments]
+        if not has_import_limit:
+            options.append("--no-import-limit")
         if load_history is not None:
             history_path = Path(directory, "history.json")
             history_path.write_text(json.dumps(load_history))

@@ -186,15 +186,16 @@ class Outage:
         """Return the lowest and highest frequency, with the shed SHED_DELAY_S after the loss."""
         model, units = self.grid.frequency, self.grid.generators
         nominal_hz, fast = model["nominal_hz"], model["governor_fast_fraction"]
-        inertia = 2 * units["inertia_mw_s"][self.is_running].sum() / nominal_hz
-        is_governed = self.is_running & (units["participation"] > 0)
+        is_connected = self.is_running & self.is_main_island[units["bus"]]
+        inertia = 2 * units["inertia_mw_s"][is_connected].sum() / nominal_hz
+        is_governed = is_connected & (units["participation"] > 0)
         capacity_mw, output_mw = (
             units["capacity_mw"][is_governed],
             self.grid.setpoint_mw[is_governed],
         )
         gains = capacity_mw / (model["droop_pu"] * nominal_hz)
         lower_mw, upper_mw = np.minimum(0, -output_mw), np.maximum(0, capacity_mw - output_mw)
-        load_mw = self.bus_load_mw[self.is_energized].sum() - shed_mw
+        load_mw = self.bus_load_mw[self.is_main_island].sum() - shed_mw
         damping = model["load_damping_pu"] * load_mw / nominal_hz
 
         def compute_rates(state, _time_s, deficit_mw):

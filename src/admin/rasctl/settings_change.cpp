@@ -77,8 +77,13 @@ void submit_rollback(Session& session, const ChangeOptions& options,
 }
 
 void print_entry_changes(const GridModel& grid, const Json& preview) {
-  fmt::print("\nSafe import limit: {} MW\n\n",
+  fmt::print("\nSafe import limit: {} MW\n",
              format_mw_transition(preview.at("safe_import_limit_mw")));
+  if (preview.contains("import_limit")) {
+    fmt::print("Then limited by: {}\n",
+               format_value(preview.at("import_limit").at("after").at("description")));
+  }
+  fmt::print("\n");
 
   TextTable entries(
       {"ID", "CONTINGENCY", "STATE", "ARMED MW", "SHORTFALL MW", "FEEDERS ADDED", "REMOVED"});

@@ -146,10 +146,17 @@ void show_status(Session& session, const StatusArguments& arguments) {
 }
 
 void print_zones(const GridModel& grid, const Json& document) {
-  fmt::print("Version {}: import {} MW, safe import limit {} MW\n\n",
+  fmt::print("Version {}: import {} MW, safe import limit {} MW\n",
              format_value(document.at("table").at("version")),
              format_decimal(document.at("import_mw")),
              format_decimal(document.at("safe_import_limit_mw")));
+  if (const Json limit = document.value("import_limit", Json()); limit.is_object()) {
+    fmt::print("Limited by: {}\n", format_value(limit.at("description")));
+    if (!limit.at("age_s").is_null()) {
+      fmt::print("Age of the limit: {} s\n", format_decimal(limit.at("age_s")));
+    }
+  }
+  fmt::print("\n");
   TextTable table({"ID", "ZONE", "PRIORITY", "LOAD MW", "SHEDDABLE MW", "ARMED MW", "SHED FEEDERS",
                    "SUBSTATIONS"});
   for (const Json& zone : document.at("zones")) {

@@ -1,6 +1,7 @@
 #include "arming/analysis/entry_physics.hpp"
 
 #include <numeric>
+#include <set>
 
 #include "arming/optimization/balance_constraint.hpp"
 
@@ -14,23 +15,47 @@ EntryPhysics::EntryPhysics(const GridModel& model, const TableDetails& details,
       headroom_mw_(details.balance_headroom_mw) {
   point_.generator_mw =
       power_flow_.solve(point_.feeder_mw, point_.generator_mw).generator_output_mw;
+  const PowerFlow intact = power_flow_;
   Topology topology = point_.topology;
-  bool unbalances_island = false;
   for (const ContingencyId id : contingencies) {
-    const Contingency& contingency = model.contingencies.at(id);
-    if (contingency.kind != ContingencyKind::line && topology.is_in_service(contingency)) {
-      const double flow_mw = details.contingencies[id].flow_mw;
-      const bool is_islanded =
-          power_flow_.get_island(model.generators[contingency.element].bus) != 0;
-      const double supply_mw = point_.generator_mw[contingency.element] < 0 ? -flow_mw : flow_mw;
-      loss_mw_ += is_islanded ? 0 : supply_mw;
-      unbalances_island |= is_islanded && flow_mw > 0;
-    }
-    topology.set_in_service(contingency, false);
+    topology.set_in_service(model.contingencies.at(id), false);
   }
-  const std::uint32_t island_count = power_flow_.get_island_count();
-  power_flow_ = power_flow_.with_topology(std::move(topology));
-  splits_grid_ = power_flow_.get_island_count() > island_count || unbalances_island;
+  power_flow_ = intact.with_topology(std::move(topology));
+  for (BusIndex bus = 0; bus < model.buses.size(); ++bus) {
+    is_separated_.push_back(intact.get_island(bus) == 0 && power_flow_.get_island(bus) != 0);
+  }
+  for (const ContingencyId id : std::set(contingencies.begin(), contingencies.end())) {
+    const Contingency& contingency = model.contingencies[id];
+    if (contingency.kind == ContingencyKind::line || !point_.topology.is_in_service(contingency)) {
+      continue;
+    }
+    const double flow_mw = details.contingencies[id].flow_mw;
+    const BusIndex bus = model.generators[contingency.element].bus;
+    if (power_flow_.get_island(bus) == 0) {
+      loss_mw_ += point_.generator_mw[contingency.element] < 0 ? -flow_mw : flow_mw;
+    }
+    splits_grid_ |= intact.get_island(bus) != 0 && flow_mw > 0;
+  }
+  for (std::size_t unit = 0; unit < model.generators.size(); ++unit) {
+    loss_mw_ += is_separated_[model.generators[unit].bus] ? point_.generator_mw[unit] : 0;
+  }
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    if (is_separated_[model.feeders[feeder].bus]) {
+      loss_mw_ -= point_.feeder_mw[feeder];
+      splits_grid_ |= point_.feeder_mw[feeder] > 0;
+    }
+  }
+  // A line within another island can split that one.
+  splits_grid_ |= power_flow_.get_island_count() > intact.get_island_count() &&
+                  std::ranges::count(is_separated_, true) == 0;
+}
+
+double EntryPhysics::sum_main_island_mw(std::span<const FeederId> feeders) const {
+  double load_mw = 0;
+  for (const FeederId feeder : feeders) {
+    load_mw += is_in_main_island(feeder) ? point_.feeder_mw.at(feeder) : 0;
+  }
+  return load_mw;
 }
 
 FlowSolution EntryPhysics::solve_after_shed(std::span<const FeederId> shed_feeders) const {
@@ -38,12 +63,18 @@ FlowSolution EntryPhysics::solve_after_shed(std::span<const FeederId> shed_feede
   for (const FeederId feeder : shed_feeders) {
     feeder_mw.at(feeder) = 0;
   }
-  return power_flow_.solve_disturbed(feeder_mw, point_.generator_mw);
+  FlowSolution solution = power_flow_.solve_disturbed(feeder_mw, point_.generator_mw);
+  for (std::size_t branch = 0; branch < model_.branches.size(); ++branch) {
+    if (is_separated_[model_.branches[branch].from_bus]) {
+      solution.branch_flow_mw[branch] = 0;
+    }
+  }
+  return solution;
 }
 
 FrequencyExtremes EntryPhysics::compute_frequency_extremes(double shed_mw) const {
   OperatingPoint point = point_;
-  point.topology.generators = power_flow_.get_topology().generators;
+  point.topology = power_flow_.get_topology();
   point = restrict_to_main_island(model_, std::move(point));
   const double load_mw = std::reduce(point.feeder_mw.begin(), point.feeder_mw.end());
   const FrequencyResponse response =

@@ -13,10 +13,18 @@ class EntryPhysics {
                std::span<const ContingencyId> contingencies);
 
   const PowerFlow& get_power_flow() const { return power_flow_; }
+  /// Whether load leaves the main island, or another island loses a supply. Nothing balances those.
   bool splits_grid() const { return splits_grid_; }
-  /// The supply that the contingencies remove, beyond the table's balance headroom.
+  bool is_in_main_island(FeederId feeder) const {
+    return power_flow_.get_island(model_.feeders[feeder].bus) == 0;
+  }
+  /// The load of the feeders that stay in the main island.
+  double sum_main_island_mw(std::span<const FeederId> feeders) const;
+  /// The supply that the contingencies remove from the main island, beyond the table's balance
+  /// headroom.
   double get_deficit_mw() const { return loss_mw_ - headroom_mw_; }
 
+  /// The branches that have left the main island have no flow.
   FlowSolution solve_after_shed(std::span<const FeederId> shed_feeders) const;
   /// From the nominal frequency, with shed_mw shed shed_delay after the outages.
   FrequencyExtremes compute_frequency_extremes(double shed_mw) const;
@@ -25,6 +33,8 @@ class EntryPhysics {
   const GridModel& model_;
   OperatingPoint point_;
   PowerFlow power_flow_;
+  /// By bus: whether the contingencies have taken it out of the main island.
+  std::vector<bool> is_separated_;
   bool splits_grid_ = false;
   double loss_mw_ = 0;
   double headroom_mw_;

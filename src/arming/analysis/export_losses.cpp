@@ -58,8 +58,10 @@ void add_combinations(const ComputedTable& computed, const ShedLimits& limits,
 
 bool is_exporting(const GridModel& model, const TableDetails& details, ContingencyId contingency) {
   const Contingency& element = model.contingencies[contingency];
-  return element.kind != ContingencyKind::line && element.element < details.generator_mw.size() &&
-         details.generator_mw[element.element] < 0;
+  if (element.kind == ContingencyKind::line) {
+    return details.contingencies.at(contingency).radial_supply_mw < 0;
+  }
+  return element.element < details.generator_mw.size() && details.generator_mw[element.element] < 0;
 }
 
 std::vector<ContingencySet> list_overfrequency_cases(const ComputedTable& computed,

@@ -68,8 +68,8 @@ void Outage::compute_flows(const FlowVector& shed_effect, FlowVector& flows) con
     }
   });
   for (const ContingencyId contingency : contingencies_) {
-    if (const auto row = model_->own_rows_[contingency]) {
-      flows[*row] = 0;
+    for (const std::uint32_t row : model_->own_rows_[contingency]) {
+      flows[row] = 0;
     }
   }
 }
@@ -115,8 +115,9 @@ void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thr
 }
 
 bool Outage::opens_row(std::uint32_t row) const {
-  return std::ranges::any_of(contingencies_,
-                             [&](ContingencyId id) { return model_->own_rows_[id] == row; });
+  return std::ranges::any_of(contingencies_, [&](ContingencyId id) {
+    return std::ranges::binary_search(model_->own_rows_[id], row);
+  });
 }
 
 Eigen::Vector3d Outage::compute_distribution(std::uint32_t row) const {

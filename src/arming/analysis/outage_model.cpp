@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "arming/analysis/radial_losses.hpp"
 #include "arming/parallel_for.hpp"
 
 namespace ras {
@@ -92,12 +93,19 @@ FlowVector make_flow_vector(const GridModel& model, const std::vector<MonitoredB
 
 /// The injections that cancel 1 MW through the contingency's element.
 std::vector<BusInjection> list_transfer_injections(const GridModel& model,
-                                                   const Contingency& contingency) {
+                                                   const RadialLines& radial_lines,
+                                                   ContingencyId id) {
+  const Contingency& contingency = model.contingencies[id];
   if (contingency.kind != ContingencyKind::line) {
     return {{model.generators[contingency.element].bus, -1}};
   }
   const Branch& branch = model.branches[contingency.element];
-  return {{branch.from_bus, 1}, {branch.to_bus, -1}};
+  const BusInjection from_end{branch.from_bus, 1};
+  const BusInjection to_end{branch.to_bus, -1};
+  if (radial_lines.is_radial(id)) {
+    return {radial_lines.get_direction(id) > 0 ? to_end : from_end};
+  }
+  return {from_end, to_end};
 }
 
 }  // namespace
@@ -116,8 +124,8 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
     has_unit_gains_ = has_unit_gains_ && gains_.back() == 1;
   }
   intact_flows_ = make_flow_vector(model, monitored_, solution);
-  find_own_rows(model);
-  compute_columns(model, power_flow, options.thread_count);
+  find_own_rows(model, options.radial_lines);
+  compute_columns(model, power_flow, options);
   set_limits(list_sheddable_loads(model, point, settings));
   capacity_effect_ = {model,
                       power_flow,
@@ -125,10 +133,9 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
                       point.feeder_mw,
                       solution.generator_output_mw,
                       options.max_deficit_mw};
-  for (const Contingency& contingency : model.contingencies) {
-    const bool is_line = contingency.kind == ContingencyKind::line;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     losses_mw_.push_back(
-        is_line ? 0 : std::max(0.0F, float(get_element_flow_mw(contingency, solution))));
+        std::max(0.0F, float(get_lost_supply_mw(model, options.radial_lines, solution, id))));
   }
 
   base_flows_ = intact_flows_.head(std::ssize(monitored_));
@@ -141,8 +148,8 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
 
 float OutageModel::compute_max_effect(ContingencyId contingency) const {
   FlowVector effects = outage_columns_.col(contingency).head(std::ssize(monitored_));
-  if (const auto row = own_rows_[contingency]) {
-    effects[*row] = 0;
+  for (const std::uint32_t row : own_rows_[contingency]) {
+    effects[row] = 0;
   }
   return effects.lpNorm<Eigen::Infinity>();
 }
@@ -150,33 +157,45 @@ float OutageModel::compute_max_effect(ContingencyId contingency) const {
 std::vector<ContingencyId> OutageModel::list_own_contingencies(std::uint32_t row) const {
   std::vector<ContingencyId> contingencies;
   for (ContingencyId id = 0; id < own_rows_.size(); ++id) {
-    if (own_rows_[id] == row) {
+    if (std::ranges::binary_search(own_rows_[id], row)) {
       contingencies.push_back(id);
     }
   }
   return contingencies;
 }
 
-void OutageModel::find_own_rows(const GridModel& model) {
+void OutageModel::find_own_rows(const GridModel& model, const RadialLines& radial_lines) {
   std::vector<std::optional<std::uint32_t>> branch_rows(model.branches.size());
   for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
     branch_rows[monitored_[row].branch] = row;
   }
   for (const Contingency& contingency : model.contingencies) {
     const bool is_line = contingency.kind == ContingencyKind::line;
-    own_rows_.push_back(is_line ? branch_rows[contingency.element] : std::nullopt);
+    const auto row = is_line ? branch_rows[contingency.element] : std::nullopt;
+    own_rows_.push_back(row ? std::vector{*row} : std::vector<std::uint32_t>{});
+  }
+  for (const ContingencyId id : radial_lines.get_lines()) {
+    own_rows_[id].clear();
+    for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
+      const Branch& branch = model.branches[monitored_[row].branch];
+      if (radial_lines.is_bus_behind(branch.from_bus, id) ||
+          radial_lines.is_bus_behind(branch.to_bus, id)) {
+        own_rows_[id].push_back(row);
+      }
+    }
   }
 }
 
 void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power_flow,
-                                  std::size_t thread_count) {
+                                  const OutageOptions& options) {
   outage_columns_.resize(sensitivities_.get_row_count(), std::ssize(model.contingencies));
   splits_grid_.resize(model.contingencies.size());
-  run_parallel_for(model.contingencies.size(), thread_count, [&](ContingencyId id) {
+  run_parallel_for(model.contingencies.size(), options.thread_count, [&](ContingencyId id) {
     const Contingency& contingency = model.contingencies[id];
     Eigen::VectorXd transfer = Eigen::VectorXd::Zero(outage_columns_.rows());
     if (power_flow.get_topology().is_in_service(contingency)) {
-      transfer = sensitivities_.solve_effect(list_transfer_injections(model, contingency));
+      transfer =
+          sensitivities_.solve_effect(list_transfer_injections(model, options.radial_lines, id));
     }
     const double self_coupling = transfer[get_element_row(id)];
     splits_grid_[id] = std::abs(1 - self_coupling) < bridge_tolerance ? 1 : 0;

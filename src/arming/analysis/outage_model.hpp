@@ -10,10 +10,12 @@
 //   t      = (I - coupling among S)^-1 * (the element rows of S in before)
 //   after  = before + sum over c in S of t[c] * outage column of c
 //
-// That is exact for the DC power flow, for lines and generators alike.
+// That is exact for the DC power flow, for lines and generators alike. A radial line acts as a
+// generator at its end in the main island, and the rows behind it no longer apply.
 
 #include "arming/analysis/capacity_effect.hpp"
 #include "arming/settings.hpp"
+#include "grid/radial_lines.hpp"
 
 namespace ras {
 
@@ -49,6 +51,8 @@ struct OutageOptions {
   std::span<const double> branch_limits_mw;
   /// The most supply that the governors may have to replace.
   double max_deficit_mw = 0;
+  /// Any other line with no parallel path splits the grid.
+  RadialLines radial_lines;
 };
 
 class OutageModel {
@@ -75,7 +79,7 @@ class OutageModel {
   std::uint32_t get_element_row(ContingencyId contingency) const {
     return monitored_.size() + contingency;
   }
-  /// The contingencies that open the branch of a monitored row.
+  /// The contingencies that open the branch of a monitored row, or that it is behind.
   std::vector<ContingencyId> list_own_contingencies(std::uint32_t row) const;
   /// The whole flow vector with no outage and no shed.
   const FlowVector& get_intact_flows() const { return intact_flows_; }
@@ -115,9 +119,9 @@ class OutageModel {
  private:
   friend class Outage;
 
-  void find_own_rows(const GridModel& model);
+  void find_own_rows(const GridModel& model, const RadialLines& radial_lines);
   void compute_columns(const GridModel& model, const PowerFlow& power_flow,
-                       std::size_t thread_count);
+                       const OutageOptions& options);
   Eigen::ArrayXf compute_gaps() const;
   float compute_max_relief(std::uint32_t row, std::span<const BusInjection> sheddable_loads) const;
   void set_limits(std::span<const BusInjection> sheddable_loads);
@@ -132,8 +136,8 @@ class OutageModel {
   /// Allows for the errors of the measurements on a branch that drift hardly moves.
   float min_margin_;
   std::vector<std::uint32_t> base_overloads_;
-  /// By contingency: its own monitored row, if it has one.
-  std::vector<std::optional<std::uint32_t>> own_rows_;
+  /// By contingency: the monitored rows of its branch and of those behind it, in ascending order.
+  std::vector<std::vector<std::uint32_t>> own_rows_;
   std::vector<std::uint8_t> splits_grid_;
   std::vector<double> gains_;
   bool has_unit_gains_ = true;
@@ -150,7 +154,8 @@ class Outage {
   /// With applies_gains, each element interrupts its gain times its real power.
   Outage(const OutageModel& model, const ContingencySet& contingencies, bool applies_gains = true);
 
-  /// Whether the outages island a bus or remove the last governor. No other method applies then.
+  /// Whether the outages island a bus, other than by a radial line, or remove the last governor. No
+  /// other method applies then.
   bool splits_grid() const { return splits_grid_; }
 
   /// Padded with the identity.

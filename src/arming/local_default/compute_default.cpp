@@ -50,9 +50,10 @@ double compute_shortfall_mw(const GridModel& model, const PowerFlow& intact,
         compute_overload_mw(model, level.solution,
                             outage.solve_disturbed(feeder_mw, level.solution.generator_output_mw));
     const double shed_mw = level.compute_load_mw(entry);
-    if (contingency.kind != ContingencyKind::line &&
+    if ((contingency.kind != ContingencyKind::line || level.radial_lines.is_radial(id)) &&
         level.compute_nadir_hz(model, {&id, 1}, shed_mw) <= model.frequency.get_first_stage_hz()) {
-      shortfall_mw += std::abs(get_element_flow_mw(contingency, level.solution) - shed_mw);
+      shortfall_mw +=
+          std::abs(get_lost_supply_mw(model, level.radial_lines, level.solution, id) - shed_mw);
     }
     max_shortfall_mw = std::max(max_shortfall_mw, shortfall_mw);
   }
@@ -68,10 +69,17 @@ void describe_entries(const GridModel& model, std::span<const StudiedLoad> level
   run_parallel_for(model.contingencies.size(), thread_count, [&](ContingencyId id) {
     const std::vector<FeederId> entry = get_test_entry(computed.table, id);
     ContingencyDetails& contingency = details.contingencies[id];
-    contingency = {contingency.flow_mw, contingency.required_mw,
-                   float(get_total_mw(details, entry)),
-                   float(compute_shortfall_mw(model, intact, levels, local_default, id)),
-                   static_cast<std::uint32_t>(entry.size())};
+    const auto shortfall_mw = float(compute_shortfall_mw(model, intact, levels, local_default, id));
+    contingency = {.flow_mw = contingency.flow_mw,
+                   .required_mw = contingency.required_mw,
+                   .armed_mw = float(get_total_mw(details, entry)),
+                   .shortfall_mw = shortfall_mw,
+                   .feeder_count = static_cast<std::uint32_t>(entry.size()),
+                   .insecurity = contingency.insecurity == Insecurity::split && shortfall_mw == 0
+                                     ? Insecurity::split
+                                     : Insecurity::none,
+                   .blocked_relief_mw = shortfall_mw > 0 ? contingency.blocked_relief_mw : 0,
+                   .radial_supply_mw = contingency.radial_supply_mw};
   });
   std::erase_if(details.alarms,
                 [](const ArmingAlarm& alarm) { return alarm.kind == ArmingAlarmKind::shortfall; });
@@ -89,27 +97,21 @@ void describe_entries(const GridModel& model, std::span<const StudiedLoad> level
   details.verified_case_count = model.contingencies.size();
 }
 
-ComputedTable compute_singles(const GridModel& model, const GridSnapshot& snapshot,
-                              const Settings& settings, std::size_t thread_count) {
-  return compute_table(model, snapshot, settings,
-                       {.thread_count = thread_count, .includes_combinations = false});
-}
-
 LocalDefault plan_default(const GridModel& model, const Settings& settings,
-                          std::span<const StudiedLoad> levels, std::size_t thread_count) {
-  LocalDefault local_default =
-      plan_default_shares(model, settings, levels,
-                          compute_singles(model, levels.front().snapshot, settings, thread_count),
-                          compute_singles(model, levels.back().snapshot, settings, thread_count));
-  add_default_quotas(model, settings, solve_load_range(model, settings, quota_level_count),
-                     thread_count, local_default);
+                          std::span<const StudiedLoad> levels, const ComputeOptions& options) {
+  LocalDefault local_default = plan_default_shares(
+      model, settings, options.balances_radial_lines ? levels.front().radial_lines : RadialLines(),
+      levels, compute_table(model, levels.front().snapshot, settings, options),
+      compute_table(model, levels.back().snapshot, settings, options));
+  add_default_quotas(model, settings, solve_load_range(model, settings, quota_level_count), options,
+                     local_default);
   bound_default_quotas(model, settings, levels, local_default);
   return local_default;
 }
 
 /// A line that the model has out of service can be lost only after its return. So it gets its rule
 /// and its quotas from the grid with every monitored line in service.
-void add_returned_lines(GridModel model, const Settings& settings, std::size_t thread_count,
+void add_returned_lines(GridModel model, const Settings& settings, const ComputeOptions& options,
                         LocalDefault& local_default) {
   std::vector<ContingencyId> lines;
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
@@ -124,9 +126,15 @@ void add_returned_lines(GridModel model, const Settings& settings, std::size_t t
     return;
   }
   const LocalDefault intact = plan_default(
-      model, settings, solve_load_range(model, settings, checked_level_count), thread_count);
+      model, settings, solve_load_range(model, settings, checked_level_count), options);
   for (const ContingencyId id : lines) {
     local_default.common.contingencies[id] = intact.common.contingencies[id];
+  }
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (const auto line = intact.common.contingencies[id].radial_line;
+        line && std::ranges::binary_search(lines, *line)) {
+      local_default.common.contingencies[id].radial_line = line;
+    }
   }
   for (DefaultZone& zone : local_default.zones) {
     const std::vector<DefaultSubstation>& sources = intact.zones[zone.zone].substations;
@@ -147,14 +155,17 @@ void add_returned_lines(GridModel model, const Settings& settings, std::size_t t
 }  // namespace
 
 ComputedTable compute_default_table(const GridModel& model, const Settings& settings,
-                                    std::size_t thread_count) {
+                                    std::size_t thread_count, bool balances_radial_lines) {
+  const ComputeOptions options{.thread_count = thread_count,
+                               .includes_combinations = false,
+                               .balances_radial_lines = balances_radial_lines};
   const std::vector<StudiedLoad> levels = solve_load_range(model, settings, checked_level_count);
-  LocalDefault local_default = plan_default(model, settings, levels, thread_count);
-  add_returned_lines(model, settings, thread_count, local_default);
+  LocalDefault local_default = plan_default(model, settings, levels, options);
+  add_returned_lines(model, settings, options, local_default);
 
   ComputedTable computed{
       make_nominal_table(local_default),
-      compute_singles(model, make_nominal_snapshot(model), settings, thread_count).details};
+      compute_table(model, make_nominal_snapshot(model), settings, options).details};
   describe_entries(model, levels, local_default, thread_count, computed);
   computed.local_default = std::move(local_default);
   return computed;

@@ -99,8 +99,9 @@ CommonSection make_nominal_common(const DefaultCommon& common) {
     // With no reported power and no measurement, the rule assumes nominal load.
     DefaultState state;
     apply_default_loss(common, {}, {.contingency = id, .is_test = true}, {}, state);
-    section.contingencies.push_back(
-        {common.contingencies[id].state, static_cast<std::uint32_t>(state.loss_kw)});
+    section.contingencies.push_back({.state = common.contingencies[id].state,
+                                     .loss = static_cast<std::uint32_t>(state.loss_kw),
+                                     .radial_line = common.contingencies[id].radial_line});
   }
   return section;
 }
@@ -119,13 +120,32 @@ DefaultLoss make_studied_loss(ContingencyId contingency, double power_mw) {
   return {.contingency = contingency, .power_kw = power_kw == 0 ? 1 : power_kw, .is_test = true};
 }
 
+std::vector<DefaultLoss> mark_shared_losses(const DefaultCommon& common,
+                                            std::span<const DefaultLoss> losses) {
+  std::vector<DefaultLoss> marked;
+  std::vector<std::int64_t> added_kw;
+  for (DefaultLoss loss : losses) {
+    for (std::size_t index = 0; index < marked.size(); ++index) {
+      if (is_shared_loss(common, loss.contingency, marked[index].contingency, {})) {
+        loss.shared_kw += added_kw[index];
+      }
+    }
+    DefaultState state;
+    apply_default_loss(common, {}, loss, {}, state);
+    added_kw.push_back(state.loss_kw);
+    marked.push_back(loss);
+  }
+  return marked;
+}
+
 std::vector<FeederId> get_default_entry(const LocalDefault& local_default,
                                         std::span<const DefaultLoss> losses,
                                         std::span<const std::int32_t> feeder_kw,
                                         const DefaultState& state) {
   std::vector<FeederId> entry;
+  const std::vector<DefaultLoss> marked = mark_shared_losses(local_default.common, losses);
   for (const DefaultZone& zone : local_default.zones) {
-    append_zone_entry(local_default.common, zone, losses, feeder_kw, state, entry);
+    append_zone_entry(local_default.common, zone, marked, feeder_kw, state, entry);
   }
   std::ranges::sort(entry);
   return entry;

@@ -52,4 +52,8 @@ DefaultState estimate_default_state(const DefaultCommon& common, const GridSnaps
 /// and for larger sets without quotas.
 ArmingTable make_nominal_table(const LocalDefault& local_default);
 
+/// Adds to each DefaultLoss::shared_kw, for losses that occur together.
+std::vector<DefaultLoss> mark_shared_losses(const DefaultCommon& common,
+                                            std::span<const DefaultLoss> losses);
+
 }  // namespace ras

@@ -218,7 +218,7 @@ double compute_relief_limit_mw(const LargestValues& largest_mw, double budget_mw
 }  // namespace
 
 void add_default_quotas(const GridModel& model, const Settings& settings,
-                        std::span<const StudiedLoad> levels, std::size_t thread_count,
+                        std::span<const StudiedLoad> levels, ComputeOptions options,
                         LocalDefault& local_default) {
   const Settings listed_settings = inhibit_unlisted_feeders(settings, local_default);
   std::map<std::pair<ContingencyId, SubstationId>, std::vector<std::int32_t>> amounts_kw;
@@ -229,10 +229,8 @@ void add_default_quotas(const GridModel& model, const Settings& settings,
     for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
       share_entries.push_back(level.get_entry(local_default, {&id, 1}));
     }
-    const ComputedTable computed = compute_table(model, level.snapshot, listed_settings,
-                                                 {.initial_entries = share_entries,
-                                                  .thread_count = thread_count,
-                                                  .includes_combinations = false});
+    options.initial_entries = share_entries;
+    const ComputedTable computed = compute_table(model, level.snapshot, listed_settings, options);
     for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
       for (const FeederId feeder : get_test_entry(computed.table, id)) {
         if (!std::ranges::binary_search(share_entries[id], feeder)) {
@@ -246,7 +244,8 @@ void add_default_quotas(const GridModel& model, const Settings& settings,
   const std::vector<DefaultSubstation*> substations = index_substations(model, local_default);
   for (auto& [key, amounts] : amounts_kw) {
     const auto [id, substation] = key;
-    if (!shows_load_level(levels, id)) {
+    if (!shows_load_level(levels, id) ||
+        local_default.common.contingencies[id].light_power_kw == 0) {
       amounts = {std::ranges::max(amounts)};
     }
     substations[substation]->quotas.push_back({id, std::move(amounts)});

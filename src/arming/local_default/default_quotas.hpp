@@ -1,5 +1,6 @@
 #pragma once
 
+#include "arming/compute_table.hpp"
 #include "arming/local_default/load_range.hpp"
 
 namespace ras {
@@ -7,7 +8,7 @@ namespace ras {
 /// Adds what a live table's singles shed beyond the shares, at each of the levels. Flows are linear
 /// in the load level and in the shed, so amounts between two levels secure the levels between.
 void add_default_quotas(const GridModel& model, const Settings& settings,
-                        std::span<const StudiedLoad> levels, std::size_t thread_count,
+                        std::span<const StudiedLoad> levels, ComputeOptions options,
                         LocalDefault& local_default);
 
 /// Reduces the quotas until every contingency is within its cap, and any three are within the

@@ -20,13 +20,38 @@ constexpr double max_capacity_multiple = 1.2;
 /// Multiples of the golden ratio cover the interval from 0 to 1 evenly, over any run of them.
 constexpr double rounding_step = 0.6180339887;
 
+/// The most that the units and the exporting feeders behind a radial line can send through it.
+double sum_radial_capacity_mw(const GridModel& model, const Settings& settings,
+                              const RadialLines& radial_lines, ContingencyId line) {
+  double capacity_mw = 0;
+  for (const Generator& unit : model.generators) {
+    if (!unit.is_retired && radial_lines.is_bus_behind(unit.bus, line)) {
+      capacity_mw += std::max(unit.capacity_mw, std::abs(unit.output_mw));
+    }
+  }
+  for (const Feeder& feeder : model.feeders) {
+    if (radial_lines.is_bus_behind(feeder.bus, line)) {
+      capacity_mw += std::max(0.0, -feeder.load_mw) * settings.peak_load_percent / 100;
+    }
+  }
+  return capacity_mw;
+}
+
 DefaultContingency describe_contingency(const GridModel& model, const Settings& settings,
+                                        const RadialLines& radial_lines,
                                         std::span<const StudiedLoad> levels, ContingencyId id,
                                         ContingencyState state) {
   const Contingency& contingency = model.contingencies[id];
-  const std::int32_t light_kw = levels.front().losses[id].power_kw.value_or(0);
-  const std::int32_t peak_kw = levels.back().losses[id].power_kw.value_or(0);
-  if (contingency.kind == ContingencyKind::line) {
+  const bool is_line = contingency.kind == ContingencyKind::line;
+  const bool is_reversed = radial_lines.get_direction(id) < 0;
+  const std::int32_t sign = is_reversed ? -1 : 1;
+  const std::int32_t light_kw = sign * levels.front().losses[id].power_kw.value_or(0);
+  const std::int32_t peak_kw = sign * levels.back().losses[id].power_kw.value_or(0);
+  const double rated_mw = !is_line ? model.generators[contingency.element].capacity_mw
+                          : radial_lines.is_radial(id)
+                              ? sum_radial_capacity_mw(model, settings, radial_lines, id)
+                              : 0;
+  if (is_line && rated_mw == 0) {
     // A quota stops growing at the end of its range, so no report can make it too large.
     return {.state = state,
             .min_power_kw = -max_default_kw,
@@ -39,8 +64,7 @@ DefaultContingency describe_contingency(const GridModel& model, const Settings& 
       settings.modes[id] == ContingencyMode::armed) {
     state = ContingencyState::armed;
   }
-  const Generator& unit = model.generators[contingency.element];
-  const double capacity_mw = std::max({unit.capacity_mw, light_kw / 1000.0, peak_kw / 1000.0});
+  const double capacity_mw = std::max({rated_mw, light_kw / 1000.0, peak_kw / 1000.0});
   // More than the loss would be a surplus, so the rest of a higher gain goes into the quotas.
   const double gain = std::min(1.0, settings.gains[id] * settings.gain_scale);
   return {.state = state,
@@ -48,7 +72,9 @@ DefaultContingency describe_contingency(const GridModel& model, const Settings& 
           .min_power_kw = convert_to_default_kw(-capacity_mw * max_capacity_multiple),
           .max_power_kw = convert_to_default_kw(capacity_mw * max_capacity_multiple),
           .light_power_kw = std::max(0, light_kw),
-          .peak_power_kw = std::max(0, peak_kw)};
+          .peak_power_kw = std::max(0, peak_kw),
+          .is_reversed = is_reversed,
+          .radial_line = radial_lines.find_nearest_line(id)};
 }
 
 /// A third of the time constant with which the frequency's rise slows, by damping and by both parts
@@ -68,7 +94,8 @@ double compute_min_nadir_hz(const FrequencyModel& frequency) {
 }
 
 DefaultCommon make_common(const GridModel& model, const Settings& settings,
-                          std::span<const StudiedLoad> levels, const CommonSection& live) {
+                          const RadialLines& radial_lines, std::span<const StudiedLoad> levels,
+                          const CommonSection& live) {
   const auto round_value = [](double value) {
     return static_cast<std::int32_t>(std::lround(value));
   };
@@ -90,8 +117,8 @@ DefaultCommon make_common(const GridModel& model, const Settings& settings,
       .min_nadir_millihertz = round_value(1000 * compute_min_nadir_hz(model.frequency)),
       .first_stage_millihertz = round_value(1000 * model.frequency.get_first_stage_hz())};
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-    common.contingencies.push_back(
-        describe_contingency(model, settings, levels, id, get_contingency_state(live, id)));
+    common.contingencies.push_back(describe_contingency(model, settings, radial_lines, levels, id,
+                                                        get_contingency_state(live, id)));
   }
   return common;
 }
@@ -161,8 +188,17 @@ bool keeps_frequency(const GridModel& model, const StudiedLoad& level,
       supplies.push_back(id);
     }
   }
-  std::ranges::stable_sort(supplies, std::greater{},
-                           [&](ContingencyId id) { return level.losses[id].power_kw; });
+  std::ranges::stable_sort(supplies, std::greater{}, [&](ContingencyId id) {
+    return get_lost_supply_mw(model, level.radial_lines, level.solution, id);
+  });
+  // A supply behind a larger loss adds nothing to it.
+  std::erase_if(supplies, [&](ContingencyId id) {
+    const auto line = local_default.common.contingencies[id].radial_line;
+    return line &&
+           get_lost_supply_mw(model, level.radial_lines, level.solution, *line) >=
+               get_lost_supply_mw(model, level.radial_lines, level.solution, id) &&
+           local_default.common.contingencies[*line].loss_permille == 1000;
+  });
   const double min_frequency_hz = compute_min_nadir_hz(model.frequency);
   for (std::size_t size = 1; size <= std::min(supplies.size(), ContingencySet::max_size); ++size) {
     const auto lost = std::span(supplies).first(size);
@@ -178,9 +214,11 @@ bool keeps_frequency(const GridModel& model, const StudiedLoad& level,
 }  // namespace
 
 LocalDefault plan_default_shares(const GridModel& model, const Settings& settings,
+                                 const RadialLines& radial_lines,
                                  std::span<const StudiedLoad> levels, const ComputedTable& light,
                                  const ComputedTable& peak) {
-  LocalDefault local_default{make_common(model, settings, levels, light.table.common)};
+  LocalDefault local_default{
+      make_common(model, settings, radial_lines, levels, light.table.common)};
   for (ZoneId zone = 0; zone < model.zones.size(); ++zone) {
     local_default.zones.push_back({zone});
   }

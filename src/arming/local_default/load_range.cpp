@@ -28,19 +28,18 @@ double StudiedLoad::compute_load_mw(std::span<const FeederId> feeders) const {
 double StudiedLoad::compute_nadir_hz(const GridModel& model,
                                      std::span<const ContingencyId> contingencies,
                                      double shed_mw) const {
-  const OperatingPoint main_island = restrict_to_main_island(model, point);
-  Topology topology = main_island.topology;
+  const OperatingPoint main_island =
+      remove_lost_parts(model, radial_lines, restrict_to_main_island(model, point), contingencies);
   double loss_mw = 0;
   for (const ContingencyId id : contingencies) {
-    const Contingency& contingency = model.contingencies[id];
-    topology.set_in_service(contingency, false);
-    if (contingency.kind != ContingencyKind::line) {
-      loss_mw += get_element_flow_mw(contingency, solution);
+    if (std::ranges::none_of(
+            contingencies, [&](ContingencyId line) { return radial_lines.is_behind(id, line); })) {
+      loss_mw += get_lost_supply_mw(model, radial_lines, solution, id);
     }
   }
   const double load_mw = std::reduce(main_island.feeder_mw.begin(), main_island.feeder_mw.end());
-  const FrequencyResponse response =
-      compute_frequency_response(model, topology, load_mw - shed_mw, solution.generator_output_mw);
+  const FrequencyResponse response = compute_frequency_response(
+      model, main_island.topology, load_mw - shed_mw, solution.generator_output_mw);
   return model.frequency.nominal_hz -
          compute_max_drop_hz(response, loss_mw, shed_mw, timing::shed_delay);
 }
@@ -49,6 +48,7 @@ StudiedLoad solve_studied_load(const GridModel& model, const PowerFlow& intact,
                                const GridSnapshot& snapshot) {
   StudiedLoad level{snapshot, make_operating_point(model, snapshot)};
   level.solution = intact.solve(level.point.feeder_mw, level.point.generator_mw);
+  level.radial_lines = RadialLines(model, level.point.topology.branches);
   level.feeder_kw = convert_loads_to_kw(level.point.feeder_mw);
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     level.losses.push_back(

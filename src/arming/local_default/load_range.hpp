@@ -1,5 +1,6 @@
 #pragma once
 
+#include "arming/analysis/radial_losses.hpp"
 #include "arming/estimation/operating_point.hpp"
 #include "arming/local_default/default_entry.hpp"
 #include "arming/settings.hpp"
@@ -11,6 +12,7 @@ struct StudiedLoad {
   GridSnapshot snapshot;
   OperatingPoint point;
   FlowSolution solution;
+  RadialLines radial_lines;
   std::vector<std::int32_t> feeder_kw;
   /// By contingency: the event that its element's loss causes, as if it were armed.
   std::vector<DefaultLoss> losses;

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "arming/analysis/radial_losses.hpp"
 #include "arming/analysis/surplus_limit.hpp"
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "arming/sort_unique.hpp"
@@ -65,7 +66,7 @@ double compute_allowed_drop_hz(const GridModel& model, const GridSnapshot& snaps
 }
 
 std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& snapshot,
-                                   const FlowSolution& solution) {
+                                   const FlowSolution& solution, const RadialLines& radial_lines) {
   // The power flow spreads the error of an estimate over every unit, which must not make a loss
   // smaller than it was measured or may be. Nor must load that is on no feeder.
   const bool has_estimate = std::ranges::any_of(snapshot.generators, [](const PointState& state) {
@@ -84,6 +85,15 @@ std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& s
       }
     }
   }
+  for (const ContingencyId id : radial_lines.get_lines()) {
+    const PointState& line = snapshot.branches[model.contingencies[id].element];
+    const double measured_mw = double{line.mw} * radial_lines.get_direction(id);
+    losses_mw[id] = std::max(0.0, get_lost_supply_mw(model, radial_lines, solution, id));
+    if (line.is_trusted && losses_mw[id] > 0 &&
+        losses_mw[id] < (1 - max_power_error) * measured_mw) {
+      losses_mw[id] = measured_mw;
+    }
+  }
   for (const ContingencyId id : snapshot.returning_contingencies) {
     losses_mw[id] = estimate_returning_supply_mw(model, snapshot, model.contingencies[id]);
   }
@@ -100,17 +110,19 @@ double sum_largest(const std::vector<double>& values, std::size_t count) {
 
 BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoint& point,
                                      const GridSnapshot& snapshot, const FlowSolution& solution,
-                                     const Settings& settings)
+                                     const Settings& settings, const RadialLines& radial_lines)
     : model_(model),
       point_(restrict_to_main_island(model, point)),
       solution_(solution),
+      radial_lines_(radial_lines),
       load_mw_(std::reduce(point_.feeder_mw.begin(), point_.feeder_mw.end())),
       max_drop_hz_(compute_allowed_drop_hz(model, snapshot)),
       headroom_mw_(compute_max_loss_mw(
           compute_response({}, 0), model.frequency.nominal_hz - model.frequency.security_limit_hz)),
       losses_mw_(model.contingencies.size()),
       supplies_mw_(losses_mw_),
-      real_losses_mw_(list_losses_mw(model, snapshot, solution)) {
+      real_losses_mw_(list_losses_mw(model, snapshot, solution, radial_lines)),
+      separates_load_(losses_mw_.size()) {
   for (const ContingencyId id : list_islanded_supplies(model, point.topology, solution)) {
     real_losses_mw_[id] = 0;
     trimmed_cases_.push_back({id});
@@ -127,12 +139,18 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
         settings.modes[id] != ContingencyMode::armed && losses_mw_[id] <= headroom_mw_;
     const Contingency& contingency = model.contingencies[id];
     lowest_readings_mw_.push_back(real_losses_mw_[id]);
-    if (real_losses_mw_[id] > 0) {
+    if (real_losses_mw_[id] > 0 && contingency.kind != ContingencyKind::line) {
       const PointState& unit = snapshot.generators[contingency.element];
       lowest_readings_mw_[id] =
           std::min<double>(real_losses_mw_[id], unit.low_relay_mw.value_or(HUGE_VALF));
     }
     undersheds_mw_.push_back(std::max(0.0, real_losses_mw_[id] - (is_unshed ? 0 : losses_mw_[id])));
+  }
+  for (const ContingencyId id : radial_lines.get_lines()) {
+    for (FeederId feeder = 0; feeder < model.feeders.size() && !separates_load_[id]; ++feeder) {
+      separates_load_[id] =
+          point_.feeder_mw[feeder] > 0 && radial_lines.is_bus_behind(model.feeders[feeder].bus, id);
+    }
   }
   compute_response_shares();
 }
@@ -152,7 +170,7 @@ void BalanceConstraint::compute_response_shares() {
   };
   inertia_shares_ = governor_shares_ = lowering_shares_ = std::vector<double>(losses_mw_.size());
   for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
-    if (model_.contingencies[id].kind != ContingencyKind::line) {
+    if (model_.contingencies[id].kind != ContingencyKind::line || radial_lines_.is_radial(id)) {
       const FrequencyResponse rest = compute_response(std::array{id}, 0);
       inertia_shares_[id] = get_share(rest.inertia_mw_s_per_hz, intact.inertia_mw_s_per_hz);
       governor_shares_[id] = find_max_share(rest.raising_governors, intact.raising_governors);
@@ -163,12 +181,15 @@ void BalanceConstraint::compute_response_shares() {
 }
 
 double BalanceConstraint::compute_power_mw(ContingencyId id) const {
+  if (radial_lines_.is_radial(id)) {
+    return 0;
+  }
   const double counted_mw = std::min(supplies_mw_[id], uncapped_losses_mw_[id]);
   return real_losses_mw_[id] * (caps_mw_[id] < counted_mw ? caps_mw_[id] / counted_mw : 1);
 }
 
 double BalanceConstraint::compute_min_power_mw(ContingencyId id) const {
-  if (real_losses_mw_[id] == 0) {
+  if (real_losses_mw_[id] == 0 || radial_lines_.is_radial(id)) {
     return 0;
   }
   // The governor can be answering the relief of earlier events on this table.
@@ -224,6 +245,12 @@ double BalanceConstraint::compute_max_deficit_mw() const {
 
 FrequencyResponse BalanceConstraint::compute_response(std::span<const ContingencyId> lost,
                                                       double shed_mw) const {
+  if (std::ranges::any_of(lost, [&](ContingencyId id) { return radial_lines_.is_radial(id); })) {
+    const OperatingPoint rest = remove_lost_parts(model_, radial_lines_, point_, lost);
+    const double load_mw = std::reduce(rest.feeder_mw.begin(), rest.feeder_mw.end());
+    return compute_frequency_response(model_, rest.topology, load_mw - shed_mw,
+                                      solution_.generator_output_mw);
+  }
   Topology topology = point_.topology;
   for (const ContingencyId id : lost) {
     topology.set_in_service(model_.contingencies[id], false);
@@ -242,8 +269,11 @@ bool BalanceConstraint::is_secure(const ContingencySet& contingencies, double sh
   double loss_mw = 0;
   double shed_mw = -headroom_mw_;
   for (const ContingencyId id : contingencies) {
-    loss_mw += real_losses_mw_[id];
-    shed_mw += losses_mw_[id];
+    if (std::ranges::none_of(
+            contingencies, [&](ContingencyId line) { return radial_lines_.is_behind(id, line); })) {
+      loss_mw += real_losses_mw_[id];
+      shed_mw += losses_mw_[id];
+    }
   }
   for (const ContingencyId id : contingencies) {
     // A cap lowers the loss that the rule counts, but the single entry may use all of the cap.

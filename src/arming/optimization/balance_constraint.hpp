@@ -7,6 +7,7 @@
 
 #include "arming/analysis/outage_model.hpp"
 #include "grid/frequency_response.hpp"
+#include "grid/radial_lines.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -15,12 +16,16 @@ using timing::shed_delay;
 
 class BalanceConstraint {
  public:
-  /// model and solution must outlive this.
+  /// model, solution and radial_lines must outlive this.
   BalanceConstraint(const GridModel& model, const OperatingPoint& point,
                     const GridSnapshot& snapshot, const FlowSolution& solution,
-                    const Settings& settings);
+                    const Settings& settings, const RadialLines& radial_lines);
 
   const OperatingPoint& get_main_island() const { return point_; }
+  const RadialLines& get_radial_lines() const { return radial_lines_; }
+  /// Whether the contingency is a radial line with load behind it, which its loss leaves
+  /// unbalanced.
+  bool separates_load(ContingencyId id) const { return separates_load_[id]; }
   double get_headroom_mw() const { return headroom_mw_; }
   /// What the balance rule counts: with the gain, and at most the contingency's cap.
   double get_loss_mw(ContingencyId id) const { return losses_mw_[id]; }
@@ -30,6 +35,7 @@ class BalanceConstraint {
   double get_supply_mw(ContingencyId id) const { return supplies_mw_[id]; }
   double get_real_loss_mw(ContingencyId id) const { return real_losses_mw_[id]; }
   /// The reported power at which the rule counts the whole supply: the real loss, or a lower cap.
+  /// It is 0 for a line, whose entry does not depend on its report.
   double compute_power_mw(ContingencyId id) const;
   /// The least that the supply can report at its loss while the table still describes the grid.
   double compute_min_power_mw(ContingencyId id) const;
@@ -73,6 +79,7 @@ class BalanceConstraint {
   /// Of the main island.
   OperatingPoint point_;
   const FlowSolution& solution_;
+  const RadialLines& radial_lines_;
   double load_mw_;
   /// From the frequency at the event to just above the first under-frequency stage.
   double max_drop_hz_;
@@ -87,6 +94,7 @@ class BalanceConstraint {
   std::vector<double> inertia_shares_;
   std::vector<double> governor_shares_;
   std::vector<double> lowering_shares_;
+  std::vector<bool> separates_load_;
   /// By contingency: the lowest measurement of its supply.
   std::vector<double> lowest_readings_mw_;
   /// By contingency: the part of its loss that the rule does not count.

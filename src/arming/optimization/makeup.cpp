@@ -29,8 +29,13 @@ class MakeupSearch {
         power_flow_(model, point.topology),
         candidates_(std::move(candidates)),
         flows_mw_(power_flow_.solve(point.feeder_mw, point.generator_mw).branch_flow_mw) {
+    // The scheme balances and relieves only the main island.
+    std::erase_if(candidates_, [&](FeederId feeder) {
+      return power_flow_.get_island(model.feeders[feeder].bus) != 0;
+    });
     for (std::size_t branch = 0; branch < flows_mw_.size(); ++branch) {
-      const double rating_mw = model.branches[branch].emergency_rating_mw;
+      const bool is_in_main_island = power_flow_.get_island(model.branches[branch].from_bus) == 0;
+      const double rating_mw = is_in_main_island ? model.branches[branch].emergency_rating_mw : 0;
       const double flow_mw = std::abs(flows_mw_[branch]);
       const double allowance_mw =
           std::max({std::abs(target.planned_flows_mw[branch]), allowed_loading * rating_mw,
@@ -135,7 +140,8 @@ class MakeupSearch {
       const double rating_mw = model_.branches[branch].emergency_rating_mw;
       const double increase_mw =
           std::abs(flows_mw_[branch]) - std::abs(target_.planned_flows_mw[branch]);
-      if (rating_mw > 0 && std::abs(flows_mw_[branch]) > binding_loading * rating_mw &&
+      if (std::isfinite(allowances_mw_[branch]) &&
+          std::abs(flows_mw_[branch]) > binding_loading * rating_mw &&
           increase_mw > max_increase * rating_mw) {
         most_affected = branch;
         max_increase = increase_mw / rating_mw;
@@ -233,13 +239,14 @@ MakeupSelection select_makeup(const GridModel& model, const OperatingPoint& poin
   const double max_relief_mw =
       target.relief_bound.compute_max_mw(target.contingencies, search.compute_max_overload_mw());
   MakeupSelection selection = search.select_feeders();
-  const double missing_mw = std::max(0.0, target.missing_mw);
-  if (search.get_selected_mw() <= missing_mw + target.tolerance_mw + max_relief_mw) {
+  const double committed_mw = std::max(0.0, target.missing_mw) + target.withheld_mw;
+  if (search.get_selected_mw() <= committed_mw + target.tolerance_mw + max_relief_mw) {
     return selection;
   }
   // A part of that relief would be followed by the next part in the next round.
   MakeupTarget replacement = target;
-  replacement.max_mw = missing_mw > 0 ? missing_mw + target.tolerance_mw : 0;
+  replacement.max_mw =
+      committed_mw > 0 ? std::min(target.max_mw, committed_mw + target.tolerance_mw) : 0;
   return MakeupSearch(model, point, std::move(candidates), replacement).select_feeders();
 }
 

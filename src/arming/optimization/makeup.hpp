@@ -34,7 +34,9 @@ struct MakeupTarget {
   double min_relief = 0;
   /// Relief starts only above a rating, and once started it continues to a margin below.
   bool has_relief_started = false;
-  /// Bounds the load beyond missing_mw. The contingencies are those of the episode.
+  /// Relief that a storm has withheld. Its table has applied the ReliefBound to each part of it.
+  double withheld_mw = 0;
+  /// Bounds the load beyond missing_mw and withheld_mw. The contingencies are the episode's.
   ReliefBound relief_bound;
   std::vector<ContingencyId> contingencies;
 };

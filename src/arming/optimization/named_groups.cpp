@@ -56,7 +56,7 @@ class GroupStudy {
     const double overload_mw = entry.overloads.empty() ? 0 : entry.overloads.front().overload_mw;
     entry.shortfall_mw = float(security.deficit_mw + std::max(0.0, overload_mw));
     entry.required_mw += entry.shortfall_mw;
-    if (islands_equipment()) {
+    if (physics_.splits_grid()) {
       entry.insecurity = Insecurity::split;
     } else if (security.reaches_underfrequency_stage || security.exceeds_frequency_limit) {
       entry.insecurity = Insecurity::frequency;
@@ -71,9 +71,9 @@ class GroupStudy {
   /// The feeders that secure the group when they are added to entry; empty if none are needed or
   /// found.
   std::vector<FeederId> plan_amendment(const std::vector<FeederId>& entry) const {
-    const double entry_mw = get_total_mw(details_, entry);
-    if (islands_equipment() || (list_overloads(entry).empty() &&
-                                assess_entry(model_, details_, members_, entry).deficit_mw == 0)) {
+    const double entry_mw = physics_.sum_main_island_mw(entry);
+    if (list_overloads(entry).empty() &&
+        assess_entry(model_, details_, members_, entry).deficit_mw == 0) {
       return {};
     }
     ReliefProblem problem{
@@ -126,17 +126,6 @@ class GroupStudy {
   }
 
  private:
-  /// A busbar's own bus is cut off by its group, which is harmless if it has no load and no unit.
-  bool islands_equipment() const {
-    const PowerFlow& outage = physics_.get_power_flow();
-    const auto is_cut_off = [&](const auto& item) { return outage.get_island(item.bus) != 0; };
-    bool has_island = std::ranges::any_of(model_.feeders, is_cut_off);
-    for (std::size_t index = 0; index < model_.generators.size(); ++index) {
-      has_island |= outage.get_topology().generators[index] && is_cut_off(model_.generators[index]);
-    }
-    return has_island && physics_.splits_grid();
-  }
-
   double compute_max_shed_mw() const {
     double cap_mw = 0;
     for (const ContingencyId id : members_) {
@@ -150,14 +139,14 @@ class GroupStudy {
   double compute_max_added_mw(std::span<const FeederId> entry) const {
     const std::vector<BranchOverload> overloads = list_overloads(entry);
     const ReliefBound bound(settings_, make_operating_point(model_, details_).feeder_mw);
-    return std::max(0.0, physics_.get_deficit_mw() - get_total_mw(details_, entry)) +
+    return std::max(0.0, physics_.get_deficit_mw() - physics_.sum_main_island_mw(entry)) +
            bound.compute_max_mw(members_, overloads.empty() ? 0 : overloads.front().overload_mw);
   }
 
   std::vector<FeederId> list_candidates(std::span<const FeederId> entry) const {
     std::vector<FeederId> candidates;
     for (FeederId feeder = 0; feeder < model_.feeders.size(); ++feeder) {
-      if (!std::ranges::binary_search(entry, feeder) &&
+      if (physics_.is_in_main_island(feeder) && !std::ranges::binary_search(entry, feeder) &&
           !std::ranges::binary_search(details_.unavailable_feeders, feeder)) {
         candidates.push_back(feeder);
       }

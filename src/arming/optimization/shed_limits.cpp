@@ -9,25 +9,49 @@ namespace {
 /// relief, although its loss raises the frequency whatever the table does.
 constexpr double max_cut_share = 0.5;
 
-}  // namespace
+ContingencySet remove_member(const ContingencySet& contingencies, ContingencyId removed) {
+  ContingencySet rest;
+  for (const ContingencyId id : contingencies) {
+    if (id != removed) {
+      rest.insert(id);
+    }
+  }
+  return rest;
+}
 
-double ShedLimits::compute_max_shed_mw(const ContingencySet& contingencies,
-                                       double reserved_mw) const {
+double compute_uncapped_shed_mw(const ShedLimits& limits, const ContingencySet& contingencies,
+                                double reserved_mw) {
   double loss_mw = 0;
-  double allowed_mw = surplus_mw - reserved_mw;
-  double cap_mw = 0;
+  double allowed_mw = limits.surplus_mw - reserved_mw;
   double import_mw = 0;
   for (const ContingencyId id : contingencies) {
-    loss_mw += losses_mw[id];
-    allowed_mw += allowances_mw[id];
-    cap_mw += caps_mw[id];
-    for (const LoadCut& cut : cuts[id]) {
+    for (const ContingencyId line : contingencies) {
+      // The two are one loss, and the entry rule sheds for the larger.
+      if (limits.radial_lines.is_radial(line) && limits.radial_lines.is_behind(id, line)) {
+        return std::max(
+            compute_uncapped_shed_mw(limits, remove_member(contingencies, id), reserved_mw),
+            compute_uncapped_shed_mw(limits, remove_member(contingencies, line), reserved_mw));
+      }
+    }
+    loss_mw += limits.losses_mw[id];
+    allowed_mw += limits.allowances_mw[id];
+    for (const LoadCut& cut : limits.cuts[id]) {
       import_mw +=
           cut.lines.is_subset_of({contingencies.begin(), contingencies.end()}) ? cut.import_mw : 0;
     }
   }
-  allowed_mw -= std::min(import_mw, max_cut_share * surplus_mw);
-  return std::min(cap_mw, std::max(loss_mw, allowed_mw));
+  return std::max(loss_mw, allowed_mw - std::min(import_mw, max_cut_share * limits.surplus_mw));
+}
+
+}  // namespace
+
+double ShedLimits::compute_max_shed_mw(const ContingencySet& contingencies,
+                                       double reserved_mw) const {
+  double cap_mw = 0;
+  for (const ContingencyId id : contingencies) {
+    cap_mw += caps_mw[id];
+  }
+  return std::min(cap_mw, compute_uncapped_shed_mw(*this, contingencies, reserved_mw));
 }
 
 // The safe surplus grows with the inertia, the governors' gain and the damping, and in proportion
@@ -38,6 +62,7 @@ ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot
   ShedLimits limits{compute_quiet_surplus_mw(model, snapshot)};
   limits.max_miscounted_mw = balance.compute_max_unreserved_mw() / 2;
   limits.relief_bound = {settings, balance.get_main_island().feeder_mw};
+  limits.radial_lines = balance.get_radial_lines();
   const FrequencyModel& frequency = model.frequency;
   const double damping_share =
       frequency.load_damping_pu * get_max_rise_hz(frequency) / frequency.nominal_hz;
@@ -60,6 +85,8 @@ ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot
   limits.cuts.resize(model.contingencies.size());
   for (const LoadCut& cut : cuts) {
     if (cut.lines.size() == 1) {
+      // A line that separates load is alarmed in any case, and so are its combinations.
+      limits.exports_mw[cut.lines[0]] = balance.separates_load(cut.lines[0]) ? 0 : cut.import_mw;
       limits.allowances_mw[cut.lines[0]] -=
           std::min(cut.import_mw, max_cut_share * limits.surplus_mw / 2);
     } else {

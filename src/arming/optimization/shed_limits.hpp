@@ -3,6 +3,7 @@
 #include "arming/analysis/load_cuts.hpp"
 #include "arming/optimization/balance_constraint.hpp"
 #include "arming/optimization/relief_bound.hpp"
+#include "grid/radial_lines.hpp"
 
 namespace ras {
 
@@ -21,12 +22,13 @@ struct ShedLimits {
   std::vector<double> caps_mw;
   /// The cuts of two or three lines whose lowest ID this is. Their import uses up surplus_mw.
   std::vector<std::vector<LoadCut>> cuts;
-  /// What an interconnector or a unit takes from the grid. Its loss uses up surplus_mw as a cut
-  /// does.
+  /// What an interconnector, a unit or a radial line with no load behind it takes from the grid.
+  /// Its loss uses up surplus_mw as a cut does.
   std::vector<double> exports_mw;
   /// The most of a pair's relief that may count towards a later loss of supply.
   double max_miscounted_mw = 0;
   ReliefBound relief_bound;
+  RadialLines radial_lines;
 
   /// Leaves reserved_mw of the surplus unused.
   double compute_max_shed_mw(const ContingencySet& contingencies, double reserved_mw = 0) const;

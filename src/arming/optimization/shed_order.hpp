@@ -41,7 +41,8 @@ struct BusGroup {
 enum class FeederUse : std::uint8_t {
   unavailable,
   available,
-  /// Its load is not measured: used only where measured feeders cannot do the job.
+  /// Its load is not measured, or leaves the main island with a radial line that supplies it: used
+  /// only where the available feeders cannot do the job.
   estimated,
   /// At a degraded substation: armed only where the local default sheds it anyway.
   credited,

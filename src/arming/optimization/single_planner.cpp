@@ -72,6 +72,7 @@ void SinglePlanner::plan_single(ContingencyId id) {
   // Losses round up, so that rounding never reduces a shed.
   ContingencyRule rule{common.contingencies[id].state,
                        order.round_up_to_units(balance_.get_loss_mw(id))};
+  rule.radial_line = common.contingencies[id].radial_line;
   rule.supply = std::min(rule.loss, order.round_up_to_units(balance_.get_supply_mw(id)));
   rule.power_kw = convert_to_kw(balance_.compute_power_mw(id));
   rule.min_power_kw = convert_to_kw(balance_.compute_min_power_mw(id));

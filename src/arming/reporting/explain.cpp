@@ -99,7 +99,7 @@ EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
                            std::span<const ContingencyId> contingencies,
                            std::span<const FeederId> feeders) {
   const EntryPhysics physics(model, details, contingencies);
-  const double load_mw = get_total_mw(details, feeders);
+  const double load_mw = physics.sum_main_island_mw(feeders);
   const double deficit_mw = physics.get_deficit_mw() - load_mw;
   const double tolerance_mw = balance_tolerance * (load_mw + details.balance_headroom_mw);
   const FrequencyExtremes extremes = physics.compute_frequency_extremes(load_mw);

@@ -28,10 +28,11 @@ struct EntrySecurity {
   double max_frequency_hz = 0;
   bool exceeds_frequency_limit = false;
 
-  bool is_secure() const {
-    return !splits_grid && max_loading_percent <= 100 && deficit_mw == 0 &&
-           !reaches_underfrequency_stage && !exceeds_frequency_limit;
+  bool is_main_island_secure() const {
+    return max_loading_percent <= 100 && deficit_mw == 0 && !reaches_underfrequency_stage &&
+           !exceeds_frequency_limit;
   }
+  bool is_secure() const { return !splits_grid && is_main_island_secure(); }
 };
 
 /// A power flow of a set of any size, with the feeders shed, on the state that details is for.

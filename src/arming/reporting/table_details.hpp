@@ -4,6 +4,7 @@
 
 #include "arming/ac/ac_details.hpp"
 #include "arming/analysis/case_list.hpp"
+#include "arming/import_limit/import_limit.hpp"
 #include "arming/reporting/arming_alarm.hpp"
 #include "base/bytes.hpp"
 #include "scheme/table/local_default.hpp"
@@ -67,8 +68,8 @@ struct ContingencyDetails {
   /// The least shed that secures the grid; with a shortfall, an estimate.
   float required_mw = 0;
   float armed_mw = 0;
-  /// The deficit plus the largest overload that remain. A line that splits the grid leaves its flow
-  /// as the deficit of one part.
+  /// The deficit plus the largest overload that remain. With Insecurity::split, what the
+  /// separated part lacks.
   float shortfall_mw = 0;
   std::uint32_t feeder_count = 0;
   /// What the entry leaves, the largest first.
@@ -79,6 +80,8 @@ struct ContingencyDetails {
   Insecurity insecurity = Insecurity::none;
   /// The relief that allows_large_relief would arm for an insecure entry; otherwise 0.
   float blocked_relief_mw = 0;
+  /// What a radial line brings to the main island; negative if it feeds a load or an export.
+  float radial_supply_mw = 0;
 
   Insecurity get_insecurity() const {
     return shortfall_mw > 0 && insecurity != Insecurity::split ? Insecurity::shortfall : insecurity;
@@ -90,7 +93,7 @@ struct ContingencyDetails {
 
   bool operator==(const ContingencyDetails&) const = default;
   RAS_FIELDS(flow_mw, required_mw, armed_mw, shortfall_mw, feeder_count, overloads,
-             generator_changes, insecurity, blocked_relief_mw)
+             generator_changes, insecurity, blocked_relief_mw, radial_supply_mw)
 };
 
 /// A named group is verified if its entry is secure, and alarmed otherwise.
@@ -152,8 +155,8 @@ struct TableDetails {
   std::uint64_t verified_case_count = 0;
   /// The supply deficit that needs no shed.
   float balance_headroom_mw = 0;
-  /// The total import, and the largest for which the loss of any one interconnector is covered.
   float import_mw = 0;
+  /// import_limit.limit_mw, for the previous release. In its own tables it has checked no branch.
   float safe_import_limit_mw = 0;
   /// The snapshot's alarms, followed by those of the calculation.
   std::vector<ArmingAlarm> alarms;
@@ -173,13 +176,15 @@ struct TableDetails {
   std::vector<GeneratorChange> base_generator_changes;
   /// Indexed as GridModel::groups; empty if the table verifies no combinations.
   std::vector<GroupDetails> groups;
+  /// Unknown until publish_import_limit has set it.
+  ImportLimit import_limit;
 
   bool operator==(const TableDetails&) const = default;
   RAS_FIELDS(feeder_kw, unavailable_feeders, zone_sheddable_mw, zone_costs, generator_mw,
              open_generators, open_branches, contingencies, constraints, alarmed_cases,
              verified_case_count, balance_headroom_mw, import_mw, safe_import_limit_mw, alarms,
              max_verified_size, reclosing_feeders, zone_drifts, cascade_limits, base_overloads,
-             safe_surplus_mw, ac, base_generator_changes, groups)
+             safe_surplus_mw, ac, base_generator_changes, groups, import_limit)
 };
 
 struct ComputedTable {

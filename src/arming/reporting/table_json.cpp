@@ -29,6 +29,7 @@ void to_json(Json& json, const ContingencyDetails& entry) {
           {"shortfall_mw", entry.shortfall_mw},
           {"insecurity", entry.get_insecurity_name()},
           {"blocked_relief_mw", entry.blocked_relief_mw},
+          {"radial_supply_mw", entry.radial_supply_mw},
           {"feeder_count", entry.feeder_count},
           {"overloads", entry.overloads},
           {"generator_changes", entry.generator_changes}};
@@ -88,6 +89,9 @@ Json convert_common(const CommonSection& common) {
          {"relief", rule.relief},
          {"power_kw", rule.power_kw},
          {"min_power_kw", rule.min_power_kw}});
+    if (rule.radial_line) {
+      contingencies.back()["radial_line"] = *rule.radial_line;
+    }
   }
   Json document = {{"feeder_count", common.feeder_count},
                    {"balance_headroom", common.balance_headroom},
@@ -166,7 +170,8 @@ Json convert_details(const TableDetails& details) {
       {"verified_case_count", details.verified_case_count},
       {"balance_headroom_mw", details.balance_headroom_mw},
       {"import_mw", details.import_mw},
-      {"safe_import_limit_mw", details.safe_import_limit_mw},
+      {"safe_import_limit_mw", details.import_limit.limit_mw},
+      {"import_limit", convert_import_limit_to_json(details.import_limit)},
       {"verified_by", list_vouching_models(details)},
       {"ac", {{"branch_limits_mw", details.ac.branch_limits_mw}, {"singles", details.ac.singles}}},
       {"alarms", std::move(alarms)}};
@@ -183,6 +188,9 @@ CommonSection parse_common(const Json& common, std::uint32_t zone_count) {
                                      rule.value("depth", 0U), rule.value("relief", 0U),
                                      rule.value("response_permille", 0U),
                                      rule.value("power_kw", 0U), rule.value("min_power_kw", 0U)});
+    if (rule.contains("radial_line")) {
+      section.contingencies.back().radial_line = rule.at("radial_line").get<ContingencyId>();
+    }
   }
   section.storm = common.value("storm", StormBudget{});
   return section;
@@ -234,6 +242,19 @@ ArmingTable convert_table_from_json(const Json& document) {
     throw InputError("table: an ID is out of range, or a list is out of order");
   }
   return table;
+}
+
+Json convert_import_limit_to_json(const ImportLimit& limit) {
+  const ImportConstraint& constraint = limit.constraint;
+  const auto convert_id = [](std::optional<std::uint32_t> id) { return id ? Json(*id) : Json(); };
+  const bool has_time = limit.snapshot_time != TimePoint{};
+  return {
+      {"is_secure", limit.is_secure},
+      {"constraint", import_constraint_names.at(static_cast<std::size_t>(constraint.kind))},
+      {"contingency", convert_id(constraint.contingency)},
+      {"branch", convert_id(constraint.branch)},
+      {"description", constraint.description},
+      {"snapshot_time_us", has_time ? Json(limit.snapshot_time.time_since_epoch() / 1us) : Json()}};
 }
 
 Json convert_advice_to_json(const GridModel& model, const std::vector<BranchOverload>& overloads,

@@ -26,4 +26,7 @@ nlohmann::json convert_advice_to_json(const GridModel& model,
                                       const std::vector<BranchOverload>& overloads,
                                       const std::vector<GeneratorChange>& changes);
 
+/// Without the limit itself.
+nlohmann::json convert_import_limit_to_json(const ImportLimit& limit);
+
 }  // namespace ras

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "arming/analysis/radial_losses.hpp"
+#include "arming/import_limit/import_dispatch.hpp"
 #include "arming/reporting/alarm_text.hpp"
 #include "arming/reporting/explain.hpp"
 
@@ -35,7 +37,10 @@ std::vector<BranchOverload> list_overloads(const DraftTable& draft, ContingencyI
 }
 
 ContingencyDetails describe_contingency(const GridModel& model, const FlowSolution& solution,
-                                        const DraftTable& draft, ContingencyId id, bool is_secure) {
+                                        const BalanceConstraint& balance, const DraftTable& draft,
+                                        ContingencyId id, bool is_secure) {
+  const RadialLines& radial_lines = balance.get_radial_lines();
+  const double supply_mw = get_lost_supply_mw(model, radial_lines, solution, id);
   const SingleEntry& single = draft.get_singles()[id];
   const double flow_mw = get_element_flow_mw(model.contingencies[id], solution);
   const std::vector<Rank> ranks = single.shed.members.list_ranks();
@@ -43,15 +48,19 @@ ContingencyDetails describe_contingency(const GridModel& model, const FlowSoluti
   ContingencyDetails details{float(std::abs(flow_mw)),
                              float(single.initial_mw + single.plan.optimum_mw), float(armed_mw), 0,
                              static_cast<std::uint32_t>(ranks.size())};
+  details.radial_supply_mw = radial_lines.is_radial(id) ? float(supply_mw) : 0;
   if (is_secure) {
+    if (balance.separates_load(id)) {
+      details.shortfall_mw = std::max(0.0F, -details.radial_supply_mw);
+      details.insecurity = Insecurity::split;
+    }
     return details;
   }
   if (const Outage outage(draft.get_outages(), {id}, false); outage.splits_grid()) {
     details.shortfall_mw = details.flow_mw;
     details.insecurity = Insecurity::split;
   } else {
-    const bool is_line = model.contingencies[id].kind == ContingencyKind::line;
-    const double deficit_mw = (is_line ? 0 : flow_mw) - armed_mw;
+    const double deficit_mw = supply_mw - armed_mw;
     const double headroom_mw = draft.get_common().balance_headroom * draft.get_order().unit_mw;
     details.overloads = list_overloads(draft, id, outage, deficit_mw);
     const double overload_mw =
@@ -72,11 +81,10 @@ bool needs_silent_feeder(const DraftTable& draft, ContingencyId id) {
 }
 
 /// The power flow can make a unit export although its meter does not show that.
-bool is_unsafe_export(const GridModel& model, const FlowSolution& solution, const DraftTable& draft,
+bool is_unsafe_export(const GridModel& model, const FlowSolution& solution,
+                      const RadialLines& radial_lines, const DraftTable& draft,
                       const TableDetails& details, ContingencyId id) {
-  const Contingency& contingency = model.contingencies[id];
-  if (contingency.kind == ContingencyKind::line ||
-      get_element_flow_mw(contingency, solution) >= 0) {
+  if (get_lost_supply_mw(model, radial_lines, solution, id) >= 0) {
     return false;
   }
   std::vector<FeederId> feeders;
@@ -86,52 +94,11 @@ bool is_unsafe_export(const GridModel& model, const FlowSolution& solution, cons
   return assess_entry(model, details, {&id, 1}, feeders).exceeds_frequency_limit;
 }
 
-/// All imports are taken to rise and fall in proportion.
-void report_import_limit(const GridModel& model, const Settings& settings,
-                         const FlowSolution& solution, double available_mw, TableDetails& details) {
-  double capacity_mw = 0;
-  for (std::size_t index = 0; index < model.generators.size(); ++index) {
-    if (model.generators[index].is_interconnector && solution.generator_output_mw[index] > 0) {
-      details.import_mw += float(solution.generator_output_mw[index]);
-      capacity_mw +=
-          std::max(model.generators[index].capacity_mw, solution.generator_output_mw[index]);
-    }
-  }
-  double limit_mw = capacity_mw;
-  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-    const ContingencyDetails& contingency = details.contingencies[id];
-    if (model.contingencies[id].kind != ContingencyKind::interconnector ||
-        get_element_flow_mw(model.contingencies[id], solution) <= 0) {
-      continue;
-    }
-    const bool is_armed = settings.modes[id] == ContingencyMode::armed;
-    const double gain = settings.gains[id] * settings.gain_scale;
-    double covered_mw =
-        (details.balance_headroom_mw + (is_armed ? available_mw : 0)) / std::max(1.0, gain);
-    // A gain below 1 leaves a share of each further MW unshed, which no check has covered.
-    if (gain < 1) {
-      covered_mw =
-          std::min<double>(covered_mw, std::max(contingency.flow_mw, details.balance_headroom_mw));
-    }
-    if (!contingency.is_secure()) {
-      covered_mw =
-          std::clamp<double>(contingency.flow_mw - contingency.shortfall_mw, 0, covered_mw);
-    }
-    limit_mw = std::min(limit_mw, details.import_mw * covered_mw / contingency.flow_mw);
-  }
-  details.safe_import_limit_mw = float(limit_mw);
-  if (details.import_mw > limit_mw * (1 + 1e-5)) {
-    add_alarm_item(details.alarms, ArmingAlarmKind::import_limit_exceeded, [&] {
-      return fmt::format("import {:.0f} MW, limit {:.0f} MW", details.import_mw, limit_mw);
-    });
-  }
-}
-
 }  // namespace
 
 void report_table(const GridModel& model, const Settings& settings, const FlowSolution& solution,
-                  const DraftTable& draft, const VerificationSummary& summary,
-                  TableDetails& details) {
+                  const BalanceConstraint& balance, const DraftTable& draft,
+                  const VerificationSummary& summary, TableDetails& details) {
   for (const std::uint32_t row : draft.get_outages().get_base_overloads()) {
     const MonitoredBranch& monitored = draft.get_outages().get_monitored({row});
     const std::uint32_t branch = monitored.branch;
@@ -142,15 +109,16 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     const bool is_secure = !std::ranges::binary_search(summary.insecure_cases, ContingencySet{id});
     const ContingencyDetails& contingency = details.contingencies.emplace_back(
-        describe_contingency(model, solution, draft, id, is_secure));
+        describe_contingency(model, solution, balance, draft, id, is_secure));
     const bool is_armed = settings.modes[id] == ContingencyMode::armed;
-    if ((!is_armed && contingency.feeder_count > 0) || needs_silent_feeder(draft, id)) {
+    if ((!is_armed && contingency.feeder_count > 0) || needs_silent_feeder(draft, id) ||
+        balance.separates_load(id)) {
       alarmed_cases.push_back({id});
     }
   }
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     if (details.contingencies[id].is_secure() &&
-        is_unsafe_export(model, solution, draft, details, id)) {
+        is_unsafe_export(model, solution, balance.get_radial_lines(), draft, details, id)) {
       details.contingencies[id].insecurity = Insecurity::frequency;
       alarmed_cases.push_back({id});
     }
@@ -179,7 +147,7 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
   details.verified_case_count = summary.case_count;
   details.balance_headroom_mw =
       float(draft.get_common().balance_headroom * draft.get_order().unit_mw);
-  report_import_limit(model, settings, solution, draft.get_order().available_mw, details);
+  details.import_mw = float(compute_import_mw(model, solution.generator_output_mw));
 }
 
 void report_flow_mismatches(const GridModel& model, const GridSnapshot& snapshot,

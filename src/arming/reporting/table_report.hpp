@@ -1,15 +1,16 @@
 #pragma once
 
+#include "arming/optimization/balance_constraint.hpp"
 #include "arming/optimization/combinations.hpp"
 #include "arming/reporting/alarm_text.hpp"
 
 namespace ras {
 
-/// Fills the contingencies, the alarmed cases, the import limit and their alarms in details.
+/// Fills the contingencies, the alarmed cases, the import and their alarms in details.
 /// solution is the power flow of the state that details is for.
 void report_table(const GridModel& model, const Settings& settings, const FlowSolution& solution,
-                  const DraftTable& draft, const VerificationSummary& summary,
-                  TableDetails& details);
+                  const BalanceConstraint& balance, const DraftTable& draft,
+                  const VerificationSummary& summary, TableDetails& details);
 
 /// Raises flow_mismatch for the branches whose measured flow the model does not reproduce.
 void report_flow_mismatches(const GridModel& model, const GridSnapshot& snapshot,

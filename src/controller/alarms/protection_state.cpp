@@ -1,12 +1,14 @@
 #include "controller/alarms/protection_state.hpp"
 
 #include "arming/analysis/export_losses.hpp"
+#include "arming/estimation/operating_point.hpp"
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/alarms/detection_health.hpp"
 #include "controller/alarms/path_alarms.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/replicated_state.hpp"
 #include "grid/detector_sites.hpp"
+#include "grid/radial_lines.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
@@ -76,6 +78,25 @@ Protection assess_contingency(const GridModel& model, const ControllerView& view
     return {ProtectionState::unprotected, "its relief is withheld while the frequency is high"};
   }
   return delivery;
+}
+
+/// An importing interconnector, or a radial line that supplies the main island.
+bool may_be_import(const GridModel& model, const TableDetails& details, ContingencyId id) {
+  const ContingencyDetails& single = details.contingencies[id];
+  return single.radial_supply_mw > 0 ||
+         (model.contingencies[id].kind == ContingencyKind::interconnector && single.flow_mw > 0 &&
+          !is_exporting(model, details, id));
+}
+
+/// Requires may_be_import. A radial line needs an interconnector behind it.
+bool carries_import(const GridModel& model, const TableDetails& details, ContingencyId id) {
+  if (model.contingencies[id].kind != ContingencyKind::line) {
+    return true;
+  }
+  const RadialLines radial_lines(model, make_operating_point(model, details).topology.branches);
+  return std::ranges::any_of(model.generators, [&](const Generator& unit) {
+    return unit.is_interconnector && radial_lines.is_bus_behind(unit.bus, id);
+  });
 }
 
 }  // namespace
@@ -149,30 +170,36 @@ std::array<std::uint32_t, protection_state_names.size()> count_protection_states
   return counts;
 }
 
-double compute_import_limit_mw(const GridModel& model, const FieldHealth& field,
-                               const TableDetails& details,
-                               std::span<const ArmingMatrix::Row> rows) {
-  double limit_mw = details.safe_import_limit_mw;
+ImportLimit assess_import_limit(const GridModel& model, const FieldHealth& field,
+                                const TableDetails& details,
+                                std::span<const ArmingMatrix::Row> rows) {
+  ImportLimit limit = details.import_limit;
   for (ContingencyId id = 0; id < details.contingencies.size(); ++id) {
-    const double flow_mw = details.contingencies[id].flow_mw;
-    if (model.contingencies[id].kind != ContingencyKind::interconnector || flow_mw <= 0 ||
-        is_exporting(model, details, id)) {
+    if (!may_be_import(model, details, id)) {
       continue;
     }
-    const auto limit_to_shed = [&](double shed_mw) {
-      limit_mw =
-          std::min(limit_mw, details.import_mw / flow_mw * (details.balance_headroom_mw + shed_mw));
+    const auto limit_to_shed = [&](double shed_mw, std::string_view reason) {
+      const double limit_mw = details.import_mw / details.contingencies[id].flow_mw *
+                              (details.balance_headroom_mw + shed_mw);
+      if (limit_mw < limit.limit_mw && carries_import(model, details, id)) {
+        limit.limit_mw = static_cast<float>(limit_mw);
+        limit.constraint = {.kind = ImportConstraintKind::protection,
+                            .contingency = id,
+                            .description = fmt::format("the loss of contingency {} ({}) would {}",
+                                                       id, model.contingencies[id].name, reason)};
+      }
     };
     if (is_undetectable(model, field, id)) {
-      limit_to_shed(0);
+      limit_to_shed(0, "not be detected");
     } else if (id < rows.size()) {
       const auto unreachable = list_unreachable_targets(model, field, {&id, 1}, rows[id].feeders);
       if (!unreachable.empty()) {
-        limit_to_shed(get_total_mw(details, subtract_feeders(rows[id].feeders, unreachable)));
+        limit_to_shed(get_total_mw(details, subtract_feeders(rows[id].feeders, unreachable)),
+                      "not reach its targets");
       }
     }
   }
-  return limit_mw;
+  return limit;
 }
 
 void add_import_alarm(const GridModel& model, const FieldHealth& field,
@@ -187,19 +214,18 @@ void add_import_alarm(const GridModel& model, const FieldHealth& field,
   if (table && std::ranges::any_of(field.substations, may_be_unreachable)) {
     const auto computed = state.get_decoded_tables().get_table(*table);
     for (ContingencyId id = 0; id < rows.size(); ++id) {
-      if (model.contingencies[id].kind == ContingencyKind::interconnector) {
+      if (may_be_import(model, details, id)) {
         rows[id].feeders = get_test_entry(computed->table, id);
       }
     }
   }
-  const double limit_mw = compute_import_limit_mw(model, field, details, rows);
-  if (limit_mw < std::min(details.safe_import_limit_mw, details.import_mw)) {
+  if (const ImportLimit limit = assess_import_limit(model, field, details, rows);
+      limit.limit_mw < std::min(details.import_limit.limit_mw, details.import_mw)) {
     add_alarm(alarms,
               arming_alarm_names[static_cast<std::size_t>(ArmingAlarmKind::import_limit_exceeded)],
               "",
-              fmt::format("import {:.0f} MW, limit {:.0f} MW while an interconnector's loss would "
-                          "not be detected, or not reach its targets",
-                          details.import_mw, limit_mw));
+              fmt::format("import {:.0f} MW, limit {:.0f} MW: {}", details.import_mw,
+                          limit.limit_mw, limit.constraint.description));
   }
 }
 

@@ -48,11 +48,11 @@ Protection assess_group(const GridModel& model, std::span<const Protection> prot
 std::array<std::uint32_t, protection_state_names.size()> count_protection_states(
     std::span<const Protection> protections);
 
-/// The table's safe import limit, lowered so that an undetectable interconnector's loss needs no
+/// The table's safe import limit, lowered so that an undetectable import's loss needs no
 /// shed, and that no loss needs the unreachable targets in rows, which are the table's or empty.
-double compute_import_limit_mw(const GridModel& model, const FieldHealth& field,
-                               const TableDetails& details,
-                               std::span<const ArmingMatrix::Row> rows);
+ImportLimit assess_import_limit(const GridModel& model, const FieldHealth& field,
+                                const TableDetails& details,
+                                std::span<const ArmingMatrix::Row> rows);
 
 /// import_limit_exceeded, if lost detection or unreachable targets have lowered the limit to below
 /// the import. details are those of the state's newest table.

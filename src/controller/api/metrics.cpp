@@ -105,9 +105,21 @@ void add_table_metrics(Context& context, const ControllerView& view, MetricList&
   if (view.status.is_field_unknown) {
     return;
   }
-  metrics.add_metric(
-      "safe_import_limit_megawatts", "The import that the armed load supports.",
-      round_mw(compute_import_limit_mw(*table->grid, *view.field, details, matrix.rows)));
+  if (const ImportLimit limit =
+          assess_import_limit(*table->grid, *view.field, details, matrix.rows);
+      !limit.is_unknown()) {
+    metrics.add_metric("safe_import_limit_megawatts",
+                       "The highest import at which the base case and every single are secure.",
+                       round_mw(limit.limit_mw));
+    metrics.add_metric("safe_import_limit_age_seconds",
+                       "Time since the grid snapshot of that limit.",
+                       to_seconds(view.status.time - limit.snapshot_time));
+    metrics.add_family("safe_import_limit_constraint", "1 for what forbids a higher import.");
+    for (std::size_t kind = 0; kind < import_constraint_names.size(); ++kind) {
+      metrics.add_sample(kind == static_cast<std::size_t>(limit.constraint.kind) ? 1 : 0,
+                         {{"constraint", std::string(import_constraint_names[kind])}});
+    }
+  }
   metrics.add_family("contingencies", "Contingencies by the state of their protection.");
   const auto counts =
       count_protection_states(assess_protection(*table->grid, view, table->get_computed(), matrix));

@@ -1,7 +1,9 @@
 #include "controller/api/settings_difference.hpp"
 
+#include "arming/import_limit/import_search.hpp"
 #include "arming/model_conversion.hpp"
 #include "arming/reporting/arming_matrix.hpp"
+#include "arming/reporting/table_json.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/tables/table_scheduler.hpp"
 
@@ -18,6 +20,8 @@ std::vector<FeederId> subtract_feeders(const std::vector<FeederId>& first,
 
 Json compare_single_entries(const GridModel& grid, const ComputedTable& before,
                             const ComputedTable& after) {
+  const ImportLimit& old_limit = before.details.import_limit;
+  const ImportLimit& new_limit = after.details.import_limit;
   const ArmingMatrix old_matrix = compute_arming_matrix(grid, before);
   const ArmingMatrix new_matrix = compute_arming_matrix(grid, after);
   Json contingencies = Json::array();
@@ -48,8 +52,25 @@ Json compare_single_entries(const GridModel& grid, const ComputedTable& before,
   }
   return {{"contingencies", std::move(contingencies)},
           {"zones", std::move(zones)},
-          {"safe_import_limit_mw",
-           make_pair(before.details.safe_import_limit_mw, after.details.safe_import_limit_mw)}};
+          {"safe_import_limit_mw", make_pair(old_limit.limit_mw, new_limit.limit_mw)},
+          {"import_limit",
+           {{"before", convert_import_limit_to_json(old_limit)},
+            {"after", convert_import_limit_to_json(new_limit)}}}};
+}
+
+/// On a large grid, the result is pending, with the highest import that has passed in time.
+ImportLimit preview_import_limit(const GridModel& grid, const GridSnapshot& snapshot,
+                                 const Settings& settings, const StoredTable& local_default,
+                                 const TablePointer& newest) {
+  constexpr Duration search_timeout = 2s;
+  const Duration deadline = read_monotonic_clock() + search_timeout;
+  const ComputedTable credited = decode_stored_table(local_default);
+  ImportSearch search(grid, snapshot, settings, {.default_table = &credited},
+                      newest ? decode_stored_details(*newest).import_limit.limit_mw : 0);
+  while (!search.is_finished() && read_monotonic_clock() < deadline) {
+    search.run_probe();
+  }
+  return search.get_limit();
 }
 
 }  // namespace
@@ -99,14 +120,18 @@ Json preview_entries(Context& context, const ControllerView& view,
   // The active table is no baseline: it has an older snapshot, and keeps earlier choices.
   ComputedTable before = compute_single_entries(
       context.grid, snapshot, history.settings.back()->settings, *local_default, newest);
+  before.details.import_limit = preview_import_limit(
+      context.grid, snapshot, history.settings.back()->settings, *local_default, newest);
   if (grid != context.model->grid) {
     extend_table(*grid, before);
     snapshot = convert_snapshot(context.grid, *grid, std::move(snapshot), true);
     local_default = bind_table_to_model(*local_default, grid);
     newest = newest ? bind_table_to_model(*newest, grid) : nullptr;
   }
-  return compare_single_entries(
-      *grid, before, compute_single_entries(*grid, snapshot, settings, *local_default, newest));
+  ComputedTable after = compute_single_entries(*grid, snapshot, settings, *local_default, newest);
+  after.details.import_limit =
+      preview_import_limit(*grid, snapshot, settings, *local_default, newest);
+  return compare_single_entries(*grid, before, after);
 }
 
 }  // namespace ras::api

@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "arming/reporting/table_json.hpp"
+#include "base/time_units.hpp"
 #include "controller/alarms/what_if.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/pagination.hpp"
@@ -224,15 +225,19 @@ Reply get_zones(Context& context, const Request& request) {
   }
   const auto protections =
       assess_protection(*table->grid, *request.view, table->get_computed(), matrix);
-  return Json{
-      {"table", convert_version(*table->stored)},
-      {"import_mw", round_mw(details.import_mw)},
-      {"safe_import_limit_mw",
-       round_mw(compute_import_limit_mw(*table->grid, *request.view->field, details, matrix.rows))},
-      {"protection_counts",
-       convert_counts(protection_state_names, count_protection_states(protections))},
-      {"shed_revision", request.view->shed_revision},
-      {"zones", std::move(zones)}};
+  const ImportLimit limit =
+      assess_import_limit(*table->grid, *request.view->field, details, matrix.rows);
+  Json import_limit = convert_import_limit_to_json(limit);
+  const auto age = get_limit_age(limit, request.view->status.time);
+  import_limit["age_s"] = age ? Json(to_seconds(*age)) : Json();
+  return Json{{"table", convert_version(*table->stored)},
+              {"import_mw", round_mw(details.import_mw)},
+              {"safe_import_limit_mw", round_mw(limit.limit_mw)},
+              {"import_limit", std::move(import_limit)},
+              {"protection_counts",
+               convert_counts(protection_state_names, count_protection_states(protections))},
+              {"shed_revision", request.view->shed_revision},
+              {"zones", std::move(zones)}};
 }
 
 Reply get_entry_explanation(Context& context, const Request& request) {

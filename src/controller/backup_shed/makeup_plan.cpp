@@ -120,6 +120,7 @@ class MakeupPlan {
          .has_lost_supply = demand.has_lost_supply,
          .min_relief = settings.min_relief_percent / 100,
          .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty(),
+         .withheld_mw = (1 + max_shed_error) * latest.entry.withheld_mw,
          .relief_bound = {settings, point_.feeder_mw},
          .contingencies = list_episode_contingencies(demand.episode)});
     // The entry's own MW were in its table's budget.

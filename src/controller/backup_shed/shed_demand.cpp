@@ -123,7 +123,8 @@ bool describe_outage(const ControllerContext& context, ShedDemand& demand, TimeP
     const bool is_followed = is_run_down_followed(context, demand.episode, record, loss);
     has_run_down |= is_followed;
     demand.has_lost_supply |=
-        context.model.contingencies[record.id.contingency].kind != ContingencyKind::line;
+        context.model.contingencies[record.id.contingency].kind != ContingencyKind::line ||
+        is_radial_supply(context, demand.table, record.id.contingency);
     demand.outage_measured_at = std::min(demand.outage_measured_at, loss.outage_measured_at);
     if (event == demand.episode.front()) {
       // A supply that is measured running down has not returned, whatever gap there has been.
@@ -237,6 +238,16 @@ ShedDemand describe_manual_shed(const ControllerContext& context,
 }
 
 }  // namespace
+
+bool is_radial_supply(const ControllerContext& context, const TablePointer& table,
+                      ContingencyId id) {
+  if (!table || context.model.contingencies[id].kind != ContingencyKind::line) {
+    return false;
+  }
+  const auto decoded = context.state.get_decoded_tables().get_table(*table);
+  const auto& singles = decoded->details.contingencies;
+  return id < singles.size() && singles[id].radial_supply_mw > 0;
+}
 
 std::vector<const CommandedShed*> list_commanded_sheds(std::span<const ShedDemand> demands) {
   std::vector<const CommandedShed*> sheds;

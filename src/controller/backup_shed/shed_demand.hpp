@@ -45,4 +45,9 @@ std::optional<double> compute_required_mw(const ControllerContext& context,
 /// nothing of the shed, and the local default commits no amount, so there is no make-up.
 bool uses_real_version(std::span<const EventPointer> episode);
 
+/// Whether the table, which may be null, has the contingency as a radial line that supplies the
+/// main island.
+bool is_radial_supply(const ControllerContext& context, const TablePointer& table,
+                      ContingencyId id);
+
 }  // namespace ras

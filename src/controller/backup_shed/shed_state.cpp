@@ -40,7 +40,7 @@ void add_event_imbalances(const ControllerContext& context, const EventLog& log,
     const ContingencyId id = event.id.contingency;
     const auto decoded = context.state.get_decoded_tables().get_table(*table);
     const auto& rules = decoded->table.common.contingencies;
-    double lost_mw = 0;
+    double lost_mw = id < rules.size() ? decoded->details.contingencies[id].radial_supply_mw : 0;
     if (id < rules.size() && rules[id].power_kw > 0) {
       // A cap lowers power_kw below the supply.
       const double supply_kw =
@@ -49,6 +49,17 @@ void add_event_imbalances(const ControllerContext& context, const EventLog& log,
       lost_mw = (smaller_kw ? *smaller_kw : supply_kw) / 1000;
     }
     snapshot.recent_imbalances.push_back({event.detected_at, targets.load_mw - lost_mw, id});
+  }
+}
+
+/// The telemetry shows a line's opening, but not that it was a loss of supply.
+void mark_radial_losses(const ControllerContext& context, const EventLog& log,
+                        GridSnapshot& snapshot) {
+  constexpr Duration max_nadir_delay = 5s;
+  for (const EventRecord& event : log.find_events_since(snapshot.time - max_nadir_delay)) {
+    const TablePointer table = context.get_history().find_table(log.find_prefix(event).table);
+    snapshot.has_recent_loss |=
+        !event.id.is_test && is_radial_supply(context, table, event.id.contingency);
   }
 }
 
@@ -112,6 +123,7 @@ void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDe
 void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
                     GridSnapshot& snapshot) {
   add_event_imbalances(context, registry.get_log(), snapshot);
+  mark_radial_losses(context, registry.get_log(), snapshot);
   add_run_down_imbalances(context, registry.get_log(), snapshot);
   add_order_imbalances(context, snapshot);
   const std::vector<ShedDemand> demands = list_shed_demands(context, snapshot.time);

@@ -66,9 +66,10 @@ ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
   for (std::size_t kind = 0; kind < workers_.size(); ++kind) {
     workers_[kind].emplace(2);
     if (static_cast<ComputationKind>(kind) != ComputationKind::makeup) {
-      const int increment = static_cast<ComputationKind>(kind) == ComputationKind::ac_check
-                                ? ac_check_nice_increment
-                                : table_nice_increment;
+      const bool is_background =
+          static_cast<ComputationKind>(kind) == ComputationKind::ac_check ||
+          static_cast<ComputationKind>(kind) == ComputationKind::import_limit;
+      const int increment = is_background ? ac_check_nice_increment : table_nice_increment;
       RAS_CHECK(workers_[kind]->try_submit([=] { lower_thread_priority(increment); }),
                 "worker {} is full", kind);
     }

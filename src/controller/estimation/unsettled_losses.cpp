@@ -1,7 +1,9 @@
 #include "controller/estimation/unsettled_losses.hpp"
 
+#include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/reclose_estimator.hpp"
 #include "controller/state/prefix_entry.hpp"
+#include "grid/radial_lines.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -31,7 +33,10 @@ void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot&
   const Contingency& contingency = model.contingencies[loss.contingency];
   double deficit_mw = 0;
   if (contingency.kind == ContingencyKind::line) {
-    open_point(snapshot.branches[contingency.element]);
+    const RadialLines radial_lines(model, make_operating_point(model, snapshot).topology.branches);
+    deficit_mw = double{open_point(snapshot.branches[contingency.element])} *
+                 radial_lines.get_direction(loss.contingency);
+    snapshot.has_recent_loss |= deficit_mw > 0;
   } else {
     deficit_mw = open_point(snapshot.generators[contingency.element]);
     snapshot.has_recent_loss = true;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/time_units.hpp"
 #include "controller/alarms/protection_state.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
@@ -61,8 +62,7 @@ std::vector<Point> compute_measurements(const GridModel& grid, const ComputedTab
   }
   std::vector<Point> points = {
       {addresses::armed_mw, static_cast<float>(std::reduce(zone_mw.begin(), zone_mw.end()))},
-      {addresses::import_mw, computed.details.import_mw},
-      {addresses::safe_import_limit_mw, computed.details.safe_import_limit_mw}};
+      {addresses::import_mw, computed.details.import_mw}};
   for (ZoneId zone = 0; zone < zone_mw.size(); ++zone) {
     points.push_back({addresses::first_zone_armed_mw + zone, static_cast<float>(zone_mw[zone])});
   }
@@ -70,6 +70,18 @@ std::vector<Point> compute_measurements(const GridModel& grid, const ComputedTab
     points.push_back({addresses::first_contingency_armed_mw + index, contingency_mw[index]});
   }
   return points;
+}
+
+std::vector<Point> list_limit_points(const ImportLimit& limit, TimePoint now) {
+  const auto convert_id = [](std::optional<std::uint32_t> id) {
+    return id ? static_cast<float>(*id) : -1.0F;
+  };
+  const Duration age = get_limit_age(limit, now).value_or(Duration{});
+  return {{addresses::safe_import_limit_mw, limit.limit_mw},
+          {addresses::import_limit_age_s, static_cast<float>(to_seconds(age))},
+          {addresses::import_constraint_kind, static_cast<float>(limit.constraint.kind)},
+          {addresses::import_constraint_contingency, convert_id(limit.constraint.contingency)},
+          {addresses::import_constraint_branch, convert_id(limit.constraint.branch)}};
 }
 
 }  // namespace
@@ -110,18 +122,25 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
       view.status.time > table->image.id.snapshot_time + timing::table_life) {
     quality = Quality::not_topical;
   }
+  const ImportLimit limit =
+      assess_import_limit(*grid_, *view.field, computed_.details, matrix_.rows);
+  // The age is that at the points' time tag, so that it changes only with the table.
+  const std::vector<Point> limit_points =
+      list_limit_points(limit, table ? table->image.header.activation_time : TimePoint{});
   std::vector<Point> points = measurements_;
+  points.insert(std::ranges::upper_bound(points, addresses::import_mw, {}, &Point::address),
+                limit_points.begin(), limit_points.end());
   for (Point& point : points) {
-    if (point.address == addresses::safe_import_limit_mw) {
-      point.value = static_cast<float>(
-          compute_import_limit_mw(*grid_, *view.field, computed_.details, matrix_.rows));
-    } else if (point.address >= addresses::first_contingency_armed_mw &&
-               is_detection_lost(*grid_, *view.field,
-                                 point.address - addresses::first_contingency_armed_mw)) {
+    if (point.address >= addresses::first_contingency_armed_mw &&
+        is_detection_lost(*grid_, *view.field,
+                          point.address - addresses::first_contingency_armed_mw)) {
       point.value = 0.0F;
     }
-    point.quality = quality;
-    point.time = quality == Quality::good ? table->image.header.activation_time : view.status.time;
+    const bool is_unknown =
+        limit.is_unknown() && std::ranges::count(limit_points, point.address, &Point::address) > 0;
+    point.quality = is_unknown ? Quality::invalid : quality;
+    point.time =
+        point.quality == Quality::good ? table->image.header.activation_time : view.status.time;
   }
   return points;
 }

@@ -11,6 +11,10 @@ namespace addresses {
 inline constexpr ObjectAddress armed_mw = 1;
 inline constexpr ObjectAddress import_mw = 2;
 inline constexpr ObjectAddress safe_import_limit_mw = 3;
+inline constexpr ObjectAddress import_limit_age_s = 4;
+inline constexpr ObjectAddress import_constraint_kind = 5;
+inline constexpr ObjectAddress import_constraint_contingency = 6;
+inline constexpr ObjectAddress import_constraint_branch = 7;
 inline constexpr ObjectAddress is_armed = 100;
 inline constexpr ObjectAddress is_episode_open = 101;
 inline constexpr ObjectAddress has_alarm = 102;

@@ -77,6 +77,7 @@ PrefixEntry predict_default_targets(const LocalDefault& local_default,
   if (losses.empty()) {
     return entry;
   }
+  losses = mark_shared_losses(local_default.common, losses);
   // The earlier sheds may have been reclosed by hand, so the targets start at each substation's
   // first feeder. Either way those are open afterwards.
   for (const DefaultLoss& earlier : std::span(losses).first(losses.size() - 1)) {

@@ -52,10 +52,12 @@ std::optional<Computation> AcChecker::start_check(std::shared_ptr<const GridSnap
       ComputationKind::ac_check,
       [&model = *model_, snapshot = std::move(snapshot), settings = history.settings.back(),
        local_default = history.default_table, newest = history.find_newest_table(),
-       previous = findings_, check_number = check_count_++](std::size_t thread_count) {
+       level = history.format_level, previous = findings_,
+       check_number = check_count_++](std::size_t thread_count) {
         const ComputedTable credited = decode_stored_table(*local_default);
         const ComputeOptions options{.default_table = &credited,
-                                     .thread_count = (thread_count + 1) / 2};
+                                     .thread_count = (thread_count + 1) / 2,
+                                     .balances_radial_lines = balances_radial_lines(level)};
         auto findings = std::make_shared<AcFindings>(
             run_ac_check(model, *snapshot, settings->settings, options));
         if (newest) {

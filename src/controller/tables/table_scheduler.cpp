@@ -11,6 +11,7 @@
 #include "base/time_units.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/tables/interim_default.hpp"
+#include "grid/radial_lines.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
@@ -125,12 +126,23 @@ Settings keep_zone_priorities(Settings settings, const TablePointer& order_table
 
 TableHeader make_default_header(const std::optional<EventSources>& event_sources,
                                 const std::map<SubstationId, ZoneId>& substation_zones,
-                                const Settings& settings) {
+                                const Settings& settings, FormatLevel level) {
   TableHeader header{.event_sources = event_sources, .substation_zones = substation_zones};
+  header.format_level = level;
   if (event_sources) {
     header.protected_feeders = settings.protected_feeders;
   }
   return header;
+}
+
+/// In the model's own topology, or with every branch in service.
+bool has_radial_line(const GridModel& model) {
+  std::vector<bool> is_present;
+  for (const Branch& branch : model.branches) {
+    is_present.push_back(!branch.is_retired);
+  }
+  return !RadialLines(model, Topology(model).branches).get_lines().empty() ||
+         !RadialLines(model, is_present).get_lines().empty();
 }
 
 }  // namespace
@@ -139,15 +151,21 @@ ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot&
                                      const Settings& settings, const StoredTable& local_default,
                                      const TablePointer& newest) {
   const ComputedTable credited = decode_stored_table(local_default);
-  return compute_corrected_table(model, snapshot, settings,
-                                 {.default_table = &credited, .includes_combinations = false},
-                                 *inherit_stored_findings(model, newest));
+  return compute_corrected_table(
+      model, snapshot, settings,
+      {.default_table = &credited,
+       .includes_combinations = false,
+       .balances_radial_lines =
+           !newest || balances_radial_lines(newest->image.header.format_level)},
+      *inherit_stored_findings(model, newest));
 }
 
 void TableScheduler::adopt_model(const GridModel& earlier) {
   const GridModel& model = context_.model;
   drift_meter_.adopt_model(model);
   ac_checker_.adopt_model(model);
+  import_monitor_.cancel_search();
+  has_radial_line_.reset();
   if (latest_snapshot_) {
     planned_snapshot_ = convert_snapshot(earlier, model, std::move(planned_snapshot_), false);
     latest_snapshot_ = std::make_shared<const GridSnapshot>(
@@ -249,6 +267,7 @@ void TableScheduler::start_computation() {
     return;
   }
   ac_checker_.discard_findings();
+  import_monitor_.cancel_search();
   const History& history = context_.get_history();
   context_.outbox.computations.push_back(
       {ComputationKind::table,
@@ -275,7 +294,7 @@ TablePointer TableScheduler::find_order_table() const {
   return is_within_life(table, slot_.snapshot_time) ? history.find_table(table) : nullptr;
 }
 
-Computation TableScheduler::make_proposal(const Slot& slot) const {
+Computation TableScheduler::make_proposal(const Slot& slot) {
   const History& history = context_.get_history();
   const TablePointer previous = history.find_newest_table();
   const TableId id{slot.snapshot_time, highest_version_ + 1};
@@ -291,16 +310,20 @@ Computation TableScheduler::make_proposal(const Slot& slot) const {
           [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
            local_default = history.default_table, id, overdue_token = overdue_source_.get_token(),
            ac_findings = ac_checker_.get_findings(history.settings.back()->revision), previous,
-           order_table, base_header = std::move(header)](std::size_t thread_count) {
+           order_table, import_limit = import_monitor_.take_limit(get_newest_details()),
+           revisions = get_input_revisions(history),
+           base_header = std::move(header)](std::size_t thread_count) {
             const auto kept = order_table ? decode_arming_table(order_table->image) : std::nullopt;
             const ComputedTable credited = decode_stored_table(*local_default);
             ComputedTable computed = compute_corrected_table(
                 model, *snapshot, keep_zone_priorities(settings->settings, order_table),
                 {.default_table = &credited,
                  .thread_count = thread_count,
+                 .balances_radial_lines = balances_radial_lines(base_header.format_level),
                  .overdue_token = overdue_token,
                  .previous_table = kept ? &*kept : nullptr},
                 *(ac_findings ? ac_findings : inherit_stored_findings(model, previous)));
+            publish_import_limit(model, import_limit, revisions, snapshot->time, computed);
             TableHeader full_header = base_header;
             if (credited.local_default) {
               full_header.default_state = estimate_default_state(
@@ -322,8 +345,14 @@ void TableScheduler::start_default_table(TimePoint now) {
   const auto has_current_format = [&] {
     return decode_default_common(image.common).value_or(DefaultCommon{}).inertia_kw_s_per_hz > 0;
   };
+  // Only a default with a radial line depends on the format level.
+  if (!has_radial_line_) {
+    has_radial_line_ = has_radial_line(context_.model);
+  }
+  const FormatLevel level = *has_radial_line_ ? history.format_level : FormatLevel::level_0;
   const auto is_current = [&](const StoredTable& table) {
-    return table.settings_revision == settings->revision &&
+    return table.image.header.format_level >= level &&
+           table.settings_revision == settings->revision &&
            table.image.header.event_sources == event_sources_ &&
            std::ranges::includes(table.image.header.substation_zones, substation_zones_);
   };
@@ -359,10 +388,10 @@ void TableScheduler::start_default_table(TimePoint now) {
   context_.outbox.computations.push_back(
       {ComputationKind::local_default,
        [&model = context_.model, settings,
-        header = make_default_header(event_sources_, substation_zones_, settings->settings),
+        header = make_default_header(event_sources_, substation_zones_, settings->settings, level),
         id = TableId{std::max(now, earliest_time)}](std::size_t thread_count) {
-         const ComputedTable computed =
-             compute_default_table(model, settings->settings, thread_count);
+         const ComputedTable computed = compute_default_table(
+             model, settings->settings, thread_count, balances_radial_lines(header.format_level));
          return ComputationResult{
              ComputationKind::local_default,
              CommitTable{make_stored_table(computed, id, header, settings->revision)}};
@@ -393,6 +422,12 @@ void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
   if (result.kind == ComputationKind::ac_check) {
     return ac_checker_.handle_result(std::move(result));
   }
+  if (result.kind == ComputationKind::import_limit) {
+    if (auto probe = import_monitor_.handle_result(std::move(result), now)) {
+      context_.outbox.computations.push_back(std::move(*probe));
+    }
+    return;
+  }
   if (result.kind == ComputationKind::local_default) {
     is_computing_default_ = false;
     if (result.error) {
@@ -414,6 +449,10 @@ void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
     // It starts only now, so that it does not compete with this table for processors.
     if (auto check = ac_checker_.start_check(latest_snapshot_, context_.get_history())) {
       context_.outbox.computations.push_back(std::move(*check));
+    }
+    if (auto search = import_monitor_.start_search(context_.model, latest_snapshot_,
+                                                   *result.details, context_.get_history(), now)) {
+      context_.outbox.computations.push_back(std::move(*search));
     }
     candidate_ = std::move(result);
     review_candidate(now);

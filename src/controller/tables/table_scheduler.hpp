@@ -6,6 +6,7 @@
 #include "controller/commands/restoration_planner.hpp"
 #include "controller/estimation/unsettled_losses.hpp"
 #include "controller/tables/ac_checker.hpp"
+#include "controller/tables/import_monitor.hpp"
 
 namespace ras {
 
@@ -86,7 +87,7 @@ class TableScheduler {
   /// The table whose feeder order the slot's must keep, because a storm may move from one to the
   /// other. Null if there is none.
   TablePointer find_order_table() const;
-  Computation make_proposal(const Slot& slot) const;
+  Computation make_proposal(const Slot& slot);
   void start_default_table(TimePoint now);
   /// The computation of a local default has no deadline. Until it ends, the committed one must not
   /// open the feeders that later settings protect or inhibit.
@@ -99,6 +100,7 @@ class TableScheduler {
   DetailsCache& details_cache_;
   DriftMeter drift_meter_{context_.model};
   AcChecker ac_checker_{context_.model};
+  ImportMonitor import_monitor_;
   Slot slot_;
   /// The snapshot of slot_, and the losses that latest_snapshot_ adds to it.
   GridSnapshot planned_snapshot_;
@@ -111,6 +113,8 @@ class TableScheduler {
   std::stop_source overdue_source_;
   bool is_computing_default_ = false;
   bool is_default_check_due_ = false;
+  /// Of the model; absent until it is needed.
+  std::optional<bool> has_radial_line_;
   /// The last local default that was found to be in the current format.
   std::optional<TableId> accepted_default_;
   /// The last local default that was computed, to propose again if the proposal is lost.

@@ -228,11 +228,22 @@ std::int64_t DefaultEngine::cover_reserve_kw(std::int64_t depth_kw) {
   return compute_covered_kw(recent_depth_kw_) - compute_covered_kw(recent_depth_kw_ - depth_kw);
 }
 
+DefaultLoss DefaultEngine::make_loss(const EventRecord& event) const {
+  DefaultLoss loss{event.id.contingency, event.power_kw};
+  for (const CountedLoss& counted : history_.losses) {
+    if (is_shared_loss(common_, loss.contingency, counted.contingency,
+                       event.detected_at - counted.detected_at)) {
+      loss.shared_kw += counted.added.loss_kw;
+    }
+  }
+  return loss;
+}
+
 DefaultDemand DefaultEngine::apply_loss(const EventRecord& event) {
   measure_loads();
   const DefaultState before = state_;
-  const DefaultDemand demand = apply_default_loss(
-      common_, substation_, {event.id.contingency, event.power_kw}, load_kw_, state_);
+  const DefaultDemand demand =
+      apply_default_loss(common_, substation_, make_loss(event), load_kw_, state_);
   if (history_.losses.size() == max_loss_count) {
     history_.losses.erase(history_.losses.begin());
   }
@@ -394,7 +405,7 @@ void DefaultEngine::select_table_feeders(const ArmingTable& table, const EventRe
 
 bool DefaultEngine::exceeds_headroom(const EventRecord& event) const {
   DefaultState state = state_;
-  apply_default_loss(common_, {}, {event.id.contingency, event.power_kw}, {}, state);
+  apply_default_loss(common_, {}, make_loss(event), {}, state);
   return !event.id.is_test &&
          state.loss_kw > std::max<std::int64_t>(common_.headroom_kw, state_.loss_kw);
 }

@@ -74,6 +74,7 @@ class DefaultEngine {
   std::span<const FeederId> select_makeup(const DefaultDemand& demand, TimePoint since);
   void measure_loads();
   void decay_relief(TimePoint now);
+  DefaultLoss make_loss(const EventRecord& event) const;
   DefaultDemand apply_loss(const EventRecord& event);
   DefaultDemand count_loss(const EventRecord& event, TimePoint now);
   /// Adds depth_kw to recent_depth_kw_. Returns the part that falls on a share that was removed.

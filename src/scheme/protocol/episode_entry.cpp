@@ -1,6 +1,7 @@
 #include "scheme/protocol/episode_entry.hpp"
 
 #include "scheme/table/entry.hpp"
+#include "scheme/table/radial_chain.hpp"
 
 namespace ras {
 namespace {
@@ -39,7 +40,15 @@ std::uint64_t list_rule_inputs(const CommonSection& common, std::span<const Even
     if (const auto lost_kw =
             is_armed ? find_smaller_loss_kw(common.contingencies[id], event) : std::nullopt) {
       const ContingencyRule& rule = common.contingencies[id];
-      other_supply += std::uint64_t{rule.supply} * *lost_kw / rule.power_kw;
+      std::uint64_t supply = std::uint64_t{rule.supply} * *lost_kw / rule.power_kw;
+      for (const EventRecord& other : events) {
+        if (const ContingencyId line = other.id.contingency;
+            is_behind(common.contingencies, id, line) &&
+            get_contingency_state(common, line) == ContingencyState::armed) {
+          supply -= std::min<std::uint64_t>(supply, common.contingencies[line].supply);
+        }
+      }
+      other_supply += supply;
     } else {
       contingencies.push_back(id);
     }

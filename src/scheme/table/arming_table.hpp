@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -82,6 +83,8 @@ struct ContingencyRule {
   /// only as its share of supply. Both are 0 for a line.
   std::uint32_t power_kw = 0;
   std::uint32_t min_power_kw = 0;
+  /// The nearest radial line whose loss takes this supply from the main island too.
+  std::optional<ContingencyId> radial_line;
 
   bool operator==(const ContingencyRule&) const = default;
 };

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "scheme/table/radial_chain.hpp"
+
 namespace ras {
 namespace {
 
@@ -119,11 +121,25 @@ std::int64_t compute_load_permille(const DefaultSubstation& substation,
 std::int64_t compute_lost_power_kw(const DefaultCommon& common, const DefaultSubstation& substation,
                                    const DefaultLoss& loss, std::span<const std::int32_t> load_kw) {
   const DefaultContingency& contingency = common.contingencies[loss.contingency];
+  const std::int64_t sign = contingency.is_reversed ? -1 : 1;
   const std::int64_t power_kw = loss.power_kw && is_plausible(contingency, *loss.power_kw)
-                                    ? *loss.power_kw
+                                    ? sign * *loss.power_kw
                                     : estimate_power_kw(common, contingency, substation, load_kw);
-  // The two ends of a line report opposite signs. A supply that was exporting needs no shed.
+  // A line's flow can have either direction. A supply that was exporting needs no shed.
   return std::max<std::int64_t>(power_kw, contingency.loss_permille == 0 ? -power_kw : 0);
+}
+
+bool is_shared_loss(const DefaultCommon& common, ContingencyId contingency, ContingencyId other,
+                    Duration delay) {
+  // A line that opens later than this after a supply behind it reports only what was left.
+  constexpr Duration max_line_delay = 1s;
+  // A supply that has been separated can run for a while before it trips.
+  constexpr Duration max_supply_delay = 30s;
+  const auto is_within_window = [&](Duration supply_delay) {
+    return supply_delay >= -max_line_delay && supply_delay <= max_supply_delay;
+  };
+  return (is_behind(common.contingencies, contingency, other) && is_within_window(delay)) ||
+         (is_behind(common.contingencies, other, contingency) && is_within_window(-delay));
 }
 
 std::int64_t compute_counted_loss_kw(const DefaultContingency& contingency, std::int64_t power_kw) {
@@ -149,7 +165,8 @@ DefaultDemand apply_default_loss(const DefaultCommon& common, const DefaultSubst
   }
   const std::int64_t power_kw = compute_lost_power_kw(common, substation, loss, load_kw);
   DefaultDemand demand{-compute_covered_share_kw(common, substation, state.loss_kw)};
-  state.loss_kw += compute_counted_loss_kw(contingency, power_kw);
+  state.loss_kw +=
+      std::max<std::int64_t>(0, compute_counted_loss_kw(contingency, power_kw) - loss.shared_kw);
   demand.share_kw += compute_covered_share_kw(common, substation, state.loss_kw);
 
   const auto quota =

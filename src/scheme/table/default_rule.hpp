@@ -10,6 +10,7 @@
 
 #include <optional>
 
+#include "base/time.hpp"
 #include "scheme/table/default_state.hpp"
 #include "scheme/table/local_default.hpp"
 
@@ -21,6 +22,8 @@ struct DefaultLoss {
   std::optional<std::int32_t> power_kw;
   /// A functional test acts as if the contingency were armed.
   bool is_test = false;
+  /// What the earlier events for which is_shared_loss holds have added to the summed loss.
+  std::int64_t shared_kw = 0;
 };
 
 /// The load that one event calls for in one substation.
@@ -52,6 +55,10 @@ std::int64_t compute_load_permille(const DefaultSubstation& substation,
 std::int64_t compute_lost_power_kw(const DefaultCommon& common, const DefaultSubstation& substation,
                                    const DefaultLoss& loss, std::span<const std::int32_t> load_kw);
 
+/// Whether an event reports supply that another one has reported too, because one of them is of a
+/// radial line and the other is behind it. delay is from the other's detection to this one's.
+bool is_shared_loss(const DefaultCommon& common, ContingencyId contingency, ContingencyId other,
+                    Duration delay);
 /// What an event with this power adds to the summed loss.
 std::int64_t compute_counted_loss_kw(const DefaultContingency& contingency, std::int64_t power_kw);
 

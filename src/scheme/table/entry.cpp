@@ -1,15 +1,21 @@
 #include "scheme/table/entry.hpp"
 
 #include <bitset>
+#include <climits>
+
+#include "scheme/table/radial_chain.hpp"
 
 namespace ras {
 namespace {
 
 struct Balance {
   std::uint64_t level = 0;
-  /// The reserves in the segments that the level has passed.
-  std::uint64_t passed_reserves = 0;
+  /// The level, less the reserves in the segments that it has passed.
+  std::uint64_t depth = 0;
 };
+
+/// Each doubles the work of the balance. A further line always counts in place of those behind it.
+constexpr std::size_t max_alternative_count = 4;
 
 /// The multiset S of docs/reference/table-format.md, as a view of the caller's contingencies.
 class ActiveSet {
@@ -23,6 +29,7 @@ class ActiveSet {
     for (const ContingencyId member : relieved_) {
       member_filter_.set(member % member_filter_.size());
     }
+    find_alternative_lines();
     if (relieved_.size() < contingencies.size()) {
       other_supply_ += ActiveSet(common, relieved_, false)
                            .count_later_supply(contingencies.subspan(relieved_.size()));
@@ -39,7 +46,19 @@ class ActiveSet {
     return level;
   }
 
+  /// A radial line and the supplies behind it are one loss. A trip cannot be undone, so the balance
+  /// is that of whichever of the two reaches further.
   Balance compute_balance() const {
+    Balance highest;
+    for (unsigned omitted = 0; omitted < 1U << alternative_count_; ++omitted) {
+      const Balance balance = compute_balance(omitted);
+      highest = {std::max(highest.level, balance.level), std::max(highest.depth, balance.depth)};
+    }
+    return highest;
+  }
+
+  /// omitted has a bit for each of alternative_lines_ that gives way to the members behind it.
+  Balance compute_balance(unsigned omitted) const {
     const auto& sizes = common_.segment_sizes;
     std::array<std::uint32_t, CommonSection::max_segment_count> credits;
     std::array<std::uint32_t, CommonSection::max_segment_count> reserves;
@@ -47,7 +66,7 @@ class ActiveSet {
     std::fill_n(reserves.begin(), sizes.size(), 0);
     std::int64_t remaining = other_supply_ - common_.balance_headroom;
     for (const ContingencyId member : relieved_) {
-      if (!is_active(member)) {
+      if (!is_active(member) || is_omitted(member, omitted) || is_separated(member, omitted)) {
         continue;
       }
       const ContingencyRule& rule = common_.contingencies[member];
@@ -63,28 +82,27 @@ class ActiveSet {
         }
       }
     }
-    Balance balance;
+    std::uint64_t level = 0;
+    std::uint64_t passed_reserves = 0;
     for (std::size_t segment = 0; segment < sizes.size() && remaining > 0; ++segment) {
       const auto room = std::max<std::int64_t>(0, std::int64_t{sizes[segment]} - credits[segment]);
-      balance.level += remaining <= room ? credits[segment] + remaining : sizes[segment];
-      balance.passed_reserves +=
-          remaining <= room ? 0 : std::min(reserves[segment], sizes[segment]);
+      level += remaining <= room ? credits[segment] + remaining : sizes[segment];
+      passed_reserves += remaining <= room ? 0 : std::min(reserves[segment], sizes[segment]);
       remaining -= room;
     }
-    return balance;
+    return {level, level - passed_reserves};
   }
 
   /// An upper bound on the load that the entry sheds beyond the lost supply.
   std::int64_t bound_surplus() const {
-    const Balance balance = compute_balance();
-    std::uint64_t depth = balance.level - balance.passed_reserves;
+    std::uint64_t depth = compute_balance().depth;
     std::int64_t surplus = common_.storm.shared_relief;
     for (auto member = relieved_.begin(); member != relieved_.end(); ++member) {
       if (!is_active(*member)) {
         continue;
       }
       const ContingencyRule& rule = common_.contingencies[*member];
-      surplus += std::int64_t{rule.relief} - rule.supply;
+      surplus += std::int64_t{rule.relief} - (is_separated(*member) ? 0 : rule.supply);
       depth = std::max<std::uint64_t>(depth, rule.depth);
       if (std::find(relieved_.begin(), member, *member) == member) {
         surplus +=
@@ -127,6 +145,49 @@ class ActiveSet {
   }
 
  private:
+  void find_alternative_lines() {
+    if (std::ranges::none_of(relieved_, [&](ContingencyId id) { return is_separated(id); })) {
+      return;
+    }
+    for (const ContingencyId line : relieved_) {
+      const auto is_member_behind = [&](ContingencyId id) {
+        return is_active(id) && is_behind(common_.contingencies, id, line);
+      };
+      if (alternative_count_ < max_alternative_count && is_active(line) &&
+          !is_omitted(line, UINT_MAX) && std::ranges::any_of(relieved_, is_member_behind)) {
+        alternative_lines_.at(alternative_count_++) = line;
+      }
+    }
+  }
+
+  bool is_omitted(ContingencyId id, unsigned omitted) const {
+    for (std::size_t index = 0; index < alternative_count_; ++index) {
+      if (alternative_lines_.at(index) == id) {
+        return (omitted >> index & 1) != 0;
+      }
+    }
+    return false;
+  }
+
+  /// Whether the contingency is behind a member that is not omitted.
+  bool is_separated(ContingencyId id, unsigned omitted = 0) const {
+    return visit_radial_lines(common_.contingencies, id, [&](ContingencyId line) {
+      return is_member(line) && !is_omitted(line, omitted);
+    });
+  }
+
+  /// The supply of the earlier events that are behind the contingency, or that it is behind.
+  std::int64_t sum_shared_supply(ContingencyId id, std::span<const ContingencyId> earlier) const {
+    const auto& rules = common_.contingencies;
+    std::int64_t supply = 0;
+    for (const ContingencyId other : earlier) {
+      if (is_active(other) && (is_behind(rules, id, other) || is_behind(rules, other, id))) {
+        supply += rules[other].supply;
+      }
+    }
+    return supply;
+  }
+
   /// What the events after this set add to the balance. Its surplus raises the frequency further
   /// once their governors have gone, so each absorbs its share of that surplus. This takes a low
   /// estimate of it, because absorbing one that does not exist would leave a deficit.
@@ -144,10 +205,13 @@ class ActiveSet {
     }
     const auto surplus = std::max<std::int64_t>(0, relief - common_.balance_headroom);
     std::int64_t supply = 0;
-    for (const ContingencyId id : later) {
-      if (is_active(id)) {
+    for (std::size_t index = 0; index < later.size(); ++index) {
+      if (const ContingencyId id = later[index]; is_active(id)) {
         const ContingencyRule& rule = common_.contingencies[id];
-        supply += std::max<std::int64_t>(0, rule.supply - surplus * rule.response_permille / 1000);
+        const std::int64_t shared =
+            sum_shared_supply(id, relieved_) + sum_shared_supply(id, later.first(index));
+        supply += std::max<std::int64_t>(
+            0, rule.supply - shared - surplus * rule.response_permille / 1000);
       }
     }
     return supply;
@@ -190,6 +254,9 @@ class ActiveSet {
   std::int64_t other_supply_;
   /// By ID, modulo its size: false if no such ID is in relieved_.
   std::bitset<1024> member_filter_;
+  /// The first members that have another member behind them.
+  std::array<ContingencyId, max_alternative_count> alternative_lines_{};
+  std::size_t alternative_count_ = 0;
 };
 
 /// Whether the events are few enough to be within the budget by construction.

@@ -12,7 +12,7 @@ inline constexpr std::int32_t max_default_kw = 1 << 30;
 
 struct DefaultContingency {
   ContingencyState state = ContingencyState::armed;
-  /// The part of the lost power that the shares make up; 0 for a line.
+  /// The part of the lost power that the shares make up; 0 for a line that is no supply.
   std::int32_t loss_permille = 0;
   /// The most that one event adds to the summed loss.
   std::int32_t max_loss_kw = max_default_kw;
@@ -26,10 +26,17 @@ struct DefaultContingency {
   std::int32_t relief_kw = 0;
   /// Its quotas apply only if the relief of the earlier events is at most this.
   std::int32_t allowance_kw = 0;
+  /// It is a radial line whose reported power is negative while it supplies the main island.
+  bool is_reversed = false;
+  /// As in ContingencyRule.
+  std::optional<ContingencyId> radial_line;
+
+  /// See RAS_FIELDS: a default with no radial line keeps its digest.
+  static constexpr std::size_t min_field_count = 9;
 
   bool operator==(const DefaultContingency&) const = default;
   RAS_FIELDS(state, loss_permille, max_loss_kw, min_power_kw, max_power_kw, light_power_kw,
-             peak_power_kw, relief_kw, allowance_kw)
+             peak_power_kw, relief_kw, allowance_kw, is_reversed, radial_line)
 };
 
 /// What every substation needs.

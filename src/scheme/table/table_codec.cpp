@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::int64_t id_end = std::int64_t{1} << 32;
 constexpr std::uint32_t storm_format_version = 2;
+constexpr std::uint32_t radial_format_version = 3;
 
 enum CommonColumn : std::uint8_t {
   common_scalars,
@@ -26,6 +27,8 @@ enum CommonColumn : std::uint8_t {
   storm_term_weights,
   powers,
   min_powers,
+  // Format 3 adds these: one more than the ID, or 0 for none.
+  radial_lines,
   common_column_count,
 };
 
@@ -178,16 +181,26 @@ Bytes encode_common_section(const CommonSection& common) {
     }
   }
   // A table with no budget keeps the bytes, and so the digest, that it was stored with.
-  if (common.storm == StormBudget{}) {
+  const bool has_radial_line =
+      std::ranges::any_of(common.contingencies,
+                          [](const ContingencyRule& rule) { return rule.radial_line.has_value(); });
+  if (common.storm == StormBudget{} && !has_radial_line) {
     columns.resize(gain_losses);
     return encode_columns(columns);
   }
   append_storm_budget(columns, common);
-  return encode_columns(columns, storm_format_version);
+  if (!has_radial_line) {
+    columns.resize(radial_lines);
+    return encode_columns(columns, storm_format_version);
+  }
+  for (const ContingencyRule& rule : common.contingencies) {
+    columns[radial_lines].push_back(rule.radial_line ? std::int64_t{*rule.radial_line} + 1 : 0);
+  }
+  return encode_columns(columns, radial_format_version);
 }
 
 std::optional<CommonSection> decode_common_section(ByteView bytes) {
-  ColumnReader reader(bytes, {gain_losses, common_column_count});
+  ColumnReader reader(bytes, {gain_losses, radial_lines, common_column_count});
   CommonSection common;
   common.feeder_count = reader.read(common_scalars);
   common.zone_count = reader.read(common_scalars);
@@ -203,6 +216,14 @@ std::optional<CommonSection> decode_common_section(ByteView bytes) {
   }
   if (reader.get_format_version() >= storm_format_version) {
     read_storm_budget(reader, common);
+  }
+  if (reader.get_format_version() >= radial_format_version) {
+    for (ContingencyRule& rule : common.contingencies) {
+      if (const std::uint32_t value =
+              reader.read(radial_lines, 0, 0, std::ssize(common.contingencies) + 1)) {
+        rule.radial_line = value - 1;
+      }
+    }
   }
   return reader.is_complete() ? std::optional(std::move(common)) : std::nullopt;
 }

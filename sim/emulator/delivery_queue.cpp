@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "field/daemon/path_supervision.hpp"
 #include "sim/emulator/random_bits.hpp"
 
 namespace ras::sim {
@@ -12,6 +13,15 @@ constexpr std::size_t leading_delivery_count = 4;
 LinkTime get_downlink_time(const Packet& packet, std::uint32_t destination) {
   return AccessLink::get_transmission_time(packet.payload.size(),
                                            packet.model->get_link_rate_mbit_s(destination));
+}
+
+/// The first instant from arrival on at which the node gets its probes. The nodes differ in phase.
+LinkTime get_probe_delivery_time(const Packet& packet, std::uint32_t destination,
+                                 LinkTime arrival) {
+  // A path fails after 3.5 periods, so this delay changes no verdict.
+  const LinkTime interval = get_probe_period(packet.model->get_plan().detector_count) / 16;
+  const LinkTime phase(mix_bits(destination) % static_cast<std::uint64_t>(interval.count()));
+  return arrival + interval - (arrival + phase) % interval;
 }
 
 }  // namespace
@@ -82,7 +92,13 @@ void DeliveryQueue::add_copy(const std::shared_ptr<const Packet>& packet,
       return;
     }
     Delivery delivery{.due = arrival + link_time, .destination = destination, .packet = packet};
-    if (keys) {
+    if (keys && is_path_probe(packet->payload)) {
+      // A wake-up of each node for each probe would take a quarter of a 32-core host at 2,400
+      // substations. The batch bypasses the link, on which the probes would not be adjacent.
+      delivery.due = get_probe_delivery_time(*packet, destination, arrival);
+      delivery.has_crossed_link = true;
+      delivery.kind = CopyKind::repeat;
+    } else if (keys) {
       delivery.kind = classify_delivery(delivery, *keys);
     }
     push(std::move(delivery));

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "field/daemon/path_supervision.hpp"
 #include "scheme/protocol/frame.hpp"
 #include "sim/emulator/delivery_queue.hpp"
 
@@ -166,6 +167,22 @@ TEST(DeliveryQueue, LosesAndDuplicatesTheConfiguredShares) {
   }
   EXPECT_NEAR(fixture.take_due(2 * start), 20'000 * 0.9 * 1.5, 400);
   EXPECT_NEAR(fixture.counters.lost.get(), 2000, 200);
+}
+
+TEST(DeliveryQueue, DeliversEveryPathProbeInFewBatches) {
+  const auto model = std::make_shared<NetworkModel>(make_model({.loss_percent = 0}));
+  QueueFixture fixture;
+  for (std::uint8_t detector = 0; detector < 100; ++detector) {
+    const PathProbe probe{0, probe_format_version, 0, 0, detector};
+    fixture.queue.add(share_packet({1, 0, {}, start + detector * 1ms, probe, model}),
+                      std::array{3U});
+  }
+  std::size_t probe_count = 0;
+  for (int batch = 0; batch < 2; ++batch) {
+    probe_count += fixture.take_due(
+        std::min<LinkTime>(fixture.queue.get_deadline(CopyKind::repeat), start + 310ms));
+  }
+  EXPECT_EQ(probe_count, 100);
 }
 
 TEST(DeliveryQueue, DeliversAnIdenticalCopyOnTime) {

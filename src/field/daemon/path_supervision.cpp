@@ -9,10 +9,6 @@ constexpr std::uint32_t unicast_batch_size = 16;
 
 }  // namespace
 
-Duration get_probe_period(std::uint32_t detector_count) {
-  return std::clamp<Duration>(detector_count * 250ms, 2s, 60s);
-}
-
 PathProbe make_path_probe(std::uint32_t detector, std::size_t plane) {
   return {0, probe_format_version, static_cast<std::uint8_t>(plane),
           static_cast<std::uint8_t>(detector >> 8U), static_cast<std::uint8_t>(detector)};

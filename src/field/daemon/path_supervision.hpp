@@ -7,6 +7,8 @@
 // have failed. Probes are not authenticated: whoever can block events can also let probes pass, and
 // a forged one causes no action. Times are monotonic.
 
+#include <algorithm>
+
 #include "net/transport/wan_config.hpp"
 
 namespace ras {
@@ -23,7 +25,9 @@ inline bool is_path_probe(ByteView datagram) {
 
 /// Grows with detector_count, so that a node gets few probes, up to 60 s: PIM routers expire a
 /// source after 210 s.
-Duration get_probe_period(std::uint32_t detector_count);
+inline Duration get_probe_period(std::uint32_t detector_count) {
+  return std::clamp<Duration>(detector_count * 250ms, 2s, 60s);
+}
 
 PathProbe make_path_probe(std::uint32_t detector, std::size_t plane);
 

@@ -1,5 +1,7 @@
 #include "scheme/table/column_codec.hpp"
 
+#include <utility>
+
 #include "base/codec.hpp"
 #include "base/fields.hpp"
 #include "scheme/table/compression.hpp"
@@ -16,6 +18,74 @@ struct EncodedSection {
   RAS_FIELDS(format_version, columns)
 };
 
+/// Reads the MessagePack arrays and integers of an EncodedSection. Every node decodes every table,
+/// and the library's object tree would be over half of that cost.
+class IntegerParser {
+ public:
+  explicit IntegerParser(ByteView bytes) : next_(bytes.data()), end_(bytes.data() + bytes.size()) {}
+
+  bool is_complete() const { return is_valid_ && next_ == end_; }
+
+  /// At most the number of bytes that remain; 0 after a failure.
+  std::size_t read_array_size() {
+    const auto type = read_big_endian<std::uint8_t>();
+    std::size_t size = type & 0x0FU;
+    if (type == 0xDC) {
+      size = read_big_endian<std::uint16_t>();
+    } else if (type == 0xDD) {
+      size = read_big_endian<std::uint32_t>();
+    } else {
+      is_valid_ = is_valid_ && (type & 0xF0U) == 0x90;
+    }
+    is_valid_ = is_valid_ && std::cmp_less_equal(size, end_ - next_);
+    return is_valid_ ? size : 0;
+  }
+
+  std::int64_t read_integer() {
+    const auto type = read_big_endian<std::int8_t>();
+    return type >= -32 ? type : read_wide_integer(static_cast<std::uint8_t>(type));
+  }
+
+ private:
+  std::int64_t read_wide_integer(std::uint8_t type) {
+    switch (type) {
+      case 0xCC:
+        return read_big_endian<std::uint8_t>();
+      case 0xCD:
+        return read_big_endian<std::uint16_t>();
+      case 0xCE:
+        return read_big_endian<std::uint32_t>();
+      case 0xD0:
+        return read_big_endian<std::int8_t>();
+      case 0xD1:
+        return read_big_endian<std::int16_t>();
+      case 0xD2:
+        return read_big_endian<std::int32_t>();
+      default:
+        const auto value = read_big_endian<std::int64_t>();
+        is_valid_ = is_valid_ && (type == 0xD3 || (type == 0xCF && value >= 0));
+        return value;
+    }
+  }
+
+  template <typename Integer>
+  Integer read_big_endian() {
+    if (std::cmp_less(end_ - next_, sizeof(Integer))) {
+      is_valid_ = false;
+      return 0;
+    }
+    std::uint64_t value = 0;
+    for (std::size_t index = 0; index < sizeof(Integer); ++index) {
+      value = value << 8U | *next_++;
+    }
+    return static_cast<Integer>(value);
+  }
+
+  const std::uint8_t* next_;
+  const std::uint8_t* end_;
+  bool is_valid_ = true;
+};
+
 }  // namespace
 
 Bytes encode_columns(const Columns& columns, std::uint32_t format_version) {
@@ -23,37 +93,34 @@ Bytes encode_columns(const Columns& columns, std::uint32_t format_version) {
 }
 
 ColumnReader::ColumnReader(ByteView bytes, std::initializer_list<std::size_t> column_counts)
-    : offsets_(std::max(column_counts)) {
-  const auto content = decompress_bytes(bytes, max_section_size);
-  auto section = content ? decode<EncodedSection>(*content) : std::nullopt;
-  if (section && section->format_version >= 1 && section->format_version <= column_counts.size() &&
-      section->columns.size() == std::data(column_counts)[section->format_version - 1]) {
-    format_version_ = section->format_version;
-    columns_ = std::move(section->columns);
-    is_valid_ = true;
+    : columns_(std::max(column_counts)) {
+  const Bytes content = decompress_bytes(bytes, max_section_size).value_or(Bytes{});
+  IntegerParser parser(content);
+  if (parser.read_array_size() != 2) {
+    return;
   }
-  columns_.resize(offsets_.size());
-  for (const auto& column : columns_) {
-    unclaimed_counts_.push_back(std::ssize(column));
+  const std::int64_t format_version = parser.read_integer();
+  const std::size_t column_count = parser.read_array_size();
+  if (format_version < 1 || format_version > std::ssize(column_counts) ||
+      column_count != std::data(column_counts)[format_version - 1]) {
+    return;
   }
-}
-
-std::uint32_t ColumnReader::read(std::size_t column, std::int64_t base, std::int64_t minimum,
-                                 std::int64_t end) {
-  require(offsets_[column] < columns_[column].size());
-  if (is_valid_) {
-    const std::int64_t difference = columns_[column][offsets_[column]++];
-    require(difference >= minimum - base && difference < end - base);
-    if (is_valid_) {
-      return static_cast<std::uint32_t>(base + difference);
+  // Each value takes at least one byte.
+  values_.reserve(content.size());
+  for (Column& column : std::span(columns_).first(column_count)) {
+    const std::size_t size = parser.read_array_size();
+    column = {values_.size(), values_.size() + size, static_cast<std::int64_t>(size)};
+    for (std::size_t index = 0; index < size; ++index) {
+      values_.push_back(parser.read_integer());
     }
   }
-  return static_cast<std::uint32_t>(minimum);
+  is_valid_ = parser.is_complete();
+  format_version_ = is_valid_ ? static_cast<std::uint32_t>(format_version) : 0;
 }
 
 std::size_t ColumnReader::read_count(std::size_t column, std::size_t item_column) {
-  const std::uint32_t count = read(column, 0, 0, unclaimed_counts_[item_column] + 1);
-  unclaimed_counts_[item_column] -= count;
+  const std::uint32_t count = read(column, 0, 0, columns_[item_column].unclaimed_count + 1);
+  columns_[item_column].unclaimed_count -= count;
   return count;
 }
 
@@ -65,8 +132,8 @@ std::uint32_t ColumnReader::read_ascending(std::size_t column, std::int64_t& nex
 }
 
 bool ColumnReader::is_complete() const {
-  return is_valid_ &&
-         std::ranges::equal(offsets_, columns_, {}, {}, &std::vector<std::int64_t>::size);
+  return is_valid_ && std::ranges::all_of(
+                          columns_, [](const Column& column) { return column.next == column.end; });
 }
 
 }  // namespace ras

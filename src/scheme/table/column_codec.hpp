@@ -25,7 +25,17 @@ class ColumnReader {
 
   /// Returns base plus the column's next value, which must lie in [minimum, end).
   std::uint32_t read(std::size_t column, std::int64_t base = 0, std::int64_t minimum = 0,
-                     std::int64_t end = std::int64_t{1} << 32);
+                     std::int64_t end = std::int64_t{1} << 32) {
+    Column& source = columns_[column];
+    if (is_valid_ && source.next < source.end) {
+      const std::int64_t difference = values_[source.next++];
+      if (difference >= minimum - base && difference < end - base) {
+        return static_cast<std::uint32_t>(base + difference);
+      }
+    }
+    is_valid_ = false;
+    return static_cast<std::uint32_t>(minimum);
+  }
   /// Reads the length of a list that takes at least one value of item_column for each item.
   std::size_t read_count(std::size_t column, std::size_t item_column);
   /// The next item of a strictly ascending list; next is one more than the previous item.
@@ -36,10 +46,16 @@ class ColumnReader {
   bool is_complete() const;
 
  private:
-  Columns columns_;
-  std::vector<std::size_t> offsets_;
-  /// Items that read_count has not promised yet. Bounds what a decoder allocates.
-  std::vector<std::int64_t> unclaimed_counts_;
+  struct Column {
+    /// Its unread values, as indices of values_.
+    std::size_t next = 0;
+    std::size_t end = 0;
+    /// Items that read_count has not promised yet. Bounds what a decoder allocates.
+    std::int64_t unclaimed_count = 0;
+  };
+
+  std::vector<Column> columns_;
+  std::vector<std::int64_t> values_;
   std::uint32_t format_version_ = 0;
   bool is_valid_ = false;
 };

@@ -103,7 +103,7 @@ void ControllerProcess::execute_output() {
                 });
   }
   for (Computation& computation : output.computations) {
-    schedule_local_input(world_.random.draw_duration(1ms, 200ms),
+    schedule_local_input(world_.computation_time.value_or(world_.random.draw_duration(1ms, 200ms)),
                          [this, run = std::move(computation.run)] {
                            controller_->handle_computation_result(
                                run(world_.computation_thread_count), read_monotonic());

@@ -62,6 +62,8 @@ class World {
   std::map<TableId, TablePointer> committed_defaults;
   /// The most recent one.
   std::uint32_t leader = 0;
+  /// If set, every computation of a controller takes this long, and not a random time.
+  std::optional<Duration> computation_time;
   std::set<NodeId> armed_nodes;
 
   SharedDecoder table_decoder;

@@ -7,7 +7,10 @@ namespace {
 
 std::unique_ptr<FieldNode> create_detector(const NodeConfig& config,
                                            const TableImage& provisioned_default) {
-  auto detector = std::make_unique<Detector>(config.node, config.layout,
+  SchemeLayout layout = config.layout;
+  // scheme.toml can omit the count.
+  layout.substation_count = count_peers(config.wan, Role::substation);
+  auto detector = std::make_unique<Detector>(config.node, std::move(layout),
                                              list_monitored_elements(config.station_lan),
                                              provisioned_default.id, read_clocks());
   if (!config.wan.multicast) {

@@ -30,7 +30,7 @@ void Controller::handle_message(const ReceivedMessage& received, std::size_t pla
     verdict = handle_heartbeat(sender, *heartbeat, plane, now);
   } else if (const auto* const request = std::get_if<TableRequest>(&message)) {
     send_events_before_start(registry_.get_log(), sender, *request, now, outbox_.messages);
-    distributor_.answer_request(sender, *request);
+    distributor_.answer_request(sender, *request, now);
   } else if (const auto* const reply = std::get_if<TimeReply>(&message)) {
     handle_time_reply(sender, *reply, monotonic);
   } else if (const auto* const packet = std::get_if<PeerPacket>(&message); packet && is_peer) {

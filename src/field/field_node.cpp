@@ -16,6 +16,11 @@ constexpr Duration heartbeat_interval = 1s;
 constexpr Duration first_heartbeat_interval = 250ms;
 constexpr std::uint32_t heartbeats_per_time_request = 8;
 constexpr Duration first_table_timeout = 2s;
+/// A controller or a detector that is in reach has answered a time request by then.
+constexpr Duration substation_time_search_delay = 400ms;
+constexpr std::uint32_t substation_time_request_count = 4;
+/// Prime, so that one round of time requests spans the zones and the rounds reach every substation.
+constexpr std::uint64_t substation_stride = 104'729;
 /// Keeps a Telemetry message within one datagram.
 constexpr std::size_t max_samples_per_message = 36;
 /// Bounds the log while no table arrives.
@@ -33,7 +38,8 @@ FieldNode::FieldNode(NodeId self, SchemeLayout layout, std::optional<ZoneId> zon
       first_table_deadline_(clocks.monotonic + timing::scale_to_network(first_table_timeout)),
       heartbeat_at_(clocks.wall),
       status_change_at_(clocks.wall),
-      heartbeat_count_(self.index) {}
+      heartbeat_count_(self.index),
+      substation_request_count_(std::uint64_t{self.index} * substation_time_request_count) {}
 
 void FieldNode::handle_message(const ReceivedMessage& received, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
@@ -44,12 +50,12 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
   if (const auto* const notice = std::get_if<EventNotice>(&message)) {
     handle_notice(received.sender, *notice, now);
   } else if (const auto* const fragment = std::get_if<TableFragment>(&message)) {
-    table_receiver_.observe_sender(received.sender, fragment->manifest.table);
     handle_fragment(*fragment, now);
   } else if (const auto* const reply = std::get_if<TimeReply>(&message)) {
     handle_time_reply(received.sender, *reply, monotonic);
   } else if (const auto* const relayed = std::get_if<DetectorTimeReply>(&message);
-             relayed != nullptr && relayed->recipient == self_) {
+             relayed != nullptr && relayed->recipient == self_ &&
+             (received.sender.role == Role::detector || self_.role == Role::detector)) {
     handle_time_reply(received.sender, relayed->reply, monotonic);
   } else if (const auto* const heartbeat = std::get_if<Heartbeat>(&message);
              heartbeat != nullptr && heartbeat->time_request) {
@@ -63,6 +69,11 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
     }
   } else if (const auto* const acknowledgement = std::get_if<Acknowledgement>(&message)) {
     confirmations_.handle_acknowledgement(*acknowledgement);
+    table_receiver_.observe_controller(received.sender.index);
+  } else if (const auto* const request = std::get_if<TableRequest>(&message);
+             request != nullptr && self_.role == Role::substation &&
+             received.sender.role == Role::detector) {
+    answer_time_request(received.sender, *request, now);
   } else if (!process_message(received, now)) {
     count_drop(DropCause::unauthorized);
   }
@@ -262,6 +273,30 @@ void FieldNode::handle_timer(const ClockReading& clocks) {
   update_status(now);
   if (now >= heartbeat_at_) {
     send_heartbeat(now);
+    request_substation_times(now);
+  }
+}
+
+// A detector reports nothing without the time, so any substation that would hear it can give it.
+void FieldNode::request_substation_times(TimePoint now) {
+  if (self_.role != Role::detector || clock_.is_checked() ||
+      now < clock_.get_start_time() + timing::scale_to_network(substation_time_search_delay)) {
+    return;
+  }
+  const TableRequest request{.sent_at = now, .time_request = clock_.get_monotonic(now)};
+  for (std::uint32_t count = 0;
+       count < std::min(substation_time_request_count, layout_.substation_count); ++count) {
+    const auto index = static_cast<std::uint32_t>(substation_request_count_++ * substation_stride %
+                                                  layout_.substation_count);
+    actions_.messages.push_back({Destination::to_node({Role::substation, index}), request});
+  }
+}
+
+void FieldNode::answer_time_request(NodeId requester, const TableRequest& request, TimePoint now) {
+  if (request.time_request) {
+    const TimeReply reply = clock_.make_reply(*request.time_request, clock_.get_monotonic(now));
+    actions_.messages.push_back(
+        {Destination::to_node(requester), DetectorTimeReply{requester, reply}});
   }
 }
 
@@ -384,11 +419,14 @@ void FieldNode::send_heartbeat(TimePoint now) {
   }
   const Duration uptime = now - clock_.get_start_time();
   // The first round trips are repeated, since a node that is starting answers slowly.
-  // A detector always asks, since its max_clock_lead limits the hold at every substation.
-  if (++heartbeat_count_ % heartbeats_per_time_request == 0 || self_.role == Role::detector ||
+  // A detector asks every second, since its max_clock_lead limits the hold at every substation. A
+  // heartbeat that follows another closely does not: each request has ten replies.
+  const Duration monotonic = clock_.get_monotonic(now);
+  if (++heartbeat_count_ % heartbeats_per_time_request == 0 ||
+      (self_.role == Role::detector && monotonic >= time_requested_at_ + heartbeat_interval / 2) ||
       uptime < 2 * first_table_timeout || std::exchange(is_time_request_due_, false) ||
       !clock_.is_confirmed() || clock_.is_suspect()) {
-    heartbeat.time_request = clock_.get_monotonic(now);
+    heartbeat.time_request = time_requested_at_ = monotonic;
   }
   complete_heartbeat(heartbeat);
   actions_.messages.push_back({Destination::to_controllers(), heartbeat});

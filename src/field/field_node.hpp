@@ -108,6 +108,7 @@ class FieldNode {
   void adopt_event_sources(const TableHeader& local_default);
   void send_telemetry(std::span<const PointSample> samples, bool is_urgent, Duration monotonic);
   void send_heartbeat(TimePoint now);
+  void answer_time_request(NodeId requester, const TableRequest& request, TimePoint now);
 
   const NodeId self_;
   SchemeLayout layout_;
@@ -131,6 +132,7 @@ class FieldNode {
   void handle_fragment(const TableFragment& fragment, TimePoint now);
   void handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic);
   void send_table_requests(TimePoint now);
+  void request_substation_times(TimePoint now);
   void update_status(TimePoint now);
 
   std::optional<ZoneId> zone_;
@@ -141,6 +143,9 @@ class FieldNode {
   /// When the node next becomes armed or degraded.
   TimePoint status_change_at_;
   std::uint32_t heartbeat_count_;
+  /// On the monotonic clock.
+  Duration time_requested_at_{};
+  std::uint64_t substation_request_count_;
   PlaneSelector plane_selector_;
   /// The scheme's time minus the wall clock.
   Duration wall_lag_{};

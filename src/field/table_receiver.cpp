@@ -13,9 +13,14 @@ namespace {
 
 /// The longest round trip, plus the time to answer.
 constexpr Duration request_timeout = 170ms;
+/// The mean interval after the backoff.
 constexpr Duration slow_request_interval = 600ms;
-constexpr std::uint32_t fast_discovery_count = 6;
-constexpr std::uint32_t max_request_count = 20;
+/// A push or an answer whose fragments are closer together than this is still arriving.
+constexpr Duration max_fragment_gap = 20ms;
+/// Enough to try three controllers and three detectors.
+constexpr std::uint32_t fast_search_count = 5;
+constexpr std::uint32_t fast_repair_count = 3;
+constexpr std::uint32_t max_request_count = 10;
 /// A push has normally arrived in full by this long after the table's snapshot.
 Duration get_push_duration() {
   return timing::table_period * 2 / 5;
@@ -35,7 +40,8 @@ TableReceiver::TableReceiver(NodeId self, std::uint32_t controller_count,
       detector_count_(detector_count),
       zone_(zone),
       discover_at_(now),
-      source_index_(2 * self.index) {}
+      source_index_(2 * self.index),
+      jitter_state_(self.index) {}
 
 bool TableReceiver::is_needed(const TableId& table) const {
   if (table.version == default_version) {
@@ -73,7 +79,7 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   }
   // A push starts with the zones' sections, and an answer to a discovery with the common one. If
   // every node asked for the rest of a late push, the sources would send it again to each.
-  const Duration min_wait = (fragment.section == 0 ? 0ms : timing::push_pacing) + 20ms;
+  const Duration min_wait = (fragment.section == 0 ? 0ms : timing::push_pacing) + max_fragment_gap;
   Assembly* const assembly =
       find_or_add_assembly(table, std::clamp(table.snapshot_time + get_push_duration(),
                                              now + min_wait, now + get_push_duration()));
@@ -82,10 +88,15 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
     return std::nullopt;
   }
   has_source_answered_ = true;
-  if (fragment.section != 0 && assembly->request_count == 0) {
-    discover_at_ = std::max(discover_at_, now + min_wait);
+  if (assembly->request_count > 1) {
+    assembly->request_count = 1;
+    end_backoff(*assembly);
   }
-  assembly->request_count = std::min(assembly->request_count, 1U);
+  assembly->request_at = std::max(assembly->request_at, now + max_fragment_gap);
+  if (table.version != default_version &&
+      (complete_tables_.empty() || table > *complete_tables_.rbegin())) {
+    discover_at_ = std::max(discover_at_, assembly->request_at);
+  }
   assembly->section_count = fragment.manifest.section_count;
   if (zone && fragment.section == 0 && assembly->sections.at(0).size() == fragment.count) {
     adopt_header_zone(*assembly, now);
@@ -114,11 +125,15 @@ void TableReceiver::adopt_header_zone(Assembly& assembly, TimePoint now) const {
   }
 }
 
-void TableReceiver::observe_sender(NodeId sender, const TableId& table) {
-  if (self_.role == Role::detector && sender.role == Role::controller && is_needed(table) &&
-      !std::exchange(has_source_answered_, true)) {
-    source_index_ = 2 * sender.index;
+void TableReceiver::observe_controller(std::uint32_t index) {
+  if (self_.role == Role::detector && !answering_controller_) {
+    answering_controller_ = index;
   }
+}
+
+void TableReceiver::end_backoff(Assembly& assembly) {
+  assembly.request_at = std::min(assembly.request_at,
+                                 assembly.requested_at + timing::scale_to_network(request_timeout));
 }
 
 void TableReceiver::record_completion(const TableId& table, TimePoint now) {
@@ -133,6 +148,10 @@ void TableReceiver::record_completion(const TableId& table, TimePoint now) {
     std::erase_if(complete_tables_, [&](const TableId& id) { return !is_retained(id, newest); });
     const Duration until_next_push = timing::table_period + get_push_duration();
     discover_at_ = std::clamp(newest.snapshot_time + until_next_push, now, now + until_next_push);
+    if (self_.role == Role::substation) {
+      discover_at_ += draw_jitter(request_timeout);
+    }
+    answering_controller_.reset();
     discovery_count_ = 0;
   }
   std::erase_if(assemblies_, [&](const auto& assembly) { return !is_needed(assembly.first); });
@@ -142,6 +161,8 @@ void TableReceiver::request_table(const TableId& table, TimePoint now) {
   Assembly* const assembly = find_or_add_assembly(table, now);
   if (assembly != nullptr && assembly->request_count == 0) {
     assembly->request_at = now;
+  } else if (assembly != nullptr) {
+    end_backoff(*assembly);
   }
 }
 
@@ -181,6 +202,9 @@ NodeId TableReceiver::select_source() {
   if (!std::exchange(has_source_answered_, false)) {
     ++source_index_;
   }
+  if (const auto controller = std::exchange(answering_controller_, std::nullopt)) {
+    source_index_ = 2 * *controller;
+  }
   const std::uint32_t rank = source_index_ / 2;
   if (source_index_ % 2 == 0) {
     return {Role::controller, rank % controller_count_};
@@ -190,36 +214,58 @@ NodeId TableReceiver::select_source() {
   return detector == self_ ? NodeId{Role::detector, self_.index ^ 1} : detector;
 }
 
+Duration TableReceiver::draw_jitter(Duration max_jitter) {
+  // Fibonacci hashing spreads the nodes evenly, and differently in each round.
+  jitter_state_ = (jitter_state_ + 1) * 2654435769U;
+  return max_jitter * (jitter_state_ >> 22U) / 1024;
+}
+
+Duration TableReceiver::compute_retry_interval(std::uint32_t request_count,
+                                               std::uint32_t fast_count) {
+  return timing::scale_to_network(request_count <= fast_count
+                                      ? request_timeout
+                                      : slow_request_interval * 3 / 4 +
+                                            draw_jitter(slow_request_interval / 2));
+}
+
+void TableReceiver::send_discovery(NodeId source, TimePoint now,
+                                   std::vector<OutgoingMessage>& messages) {
+  const TableRequest request{now,
+                             complete_tables_.empty() ? TableId{} : *complete_tables_.rbegin()};
+  const bool is_detector = self_.role == Role::detector;
+  if (is_detector) {
+    messages.push_back({Destination::to_controllers(), request});
+  }
+  // This one is last, because the node adds its time request to the last message.
+  if (!is_detector || source.role != Role::controller) {
+    messages.push_back({Destination::to_node(source), request});
+  }
+  // A substation that holds a table fetches another at once if an event names it.
+  const std::uint32_t fast_count =
+      complete_tables_.empty() ? fast_search_count : (is_detector ? fast_repair_count : 1);
+  discover_at_ = now + compute_retry_interval(++discovery_count_, fast_count);
+}
+
 void TableReceiver::handle_timer(TimePoint now, std::vector<OutgoingMessage>& messages) {
   if (now < get_deadline()) {
     return;
   }
-  const NodeId source_node = select_source();
-  const Destination source = Destination::to_node(source_node);
+  const NodeId source = select_source();
   for (auto& [table, assembly] : assemblies_) {
     if (now >= assembly.request_at) {
       messages.push_back(
-          {source, TableRequest{now, table, find_missing(assembly, max_requested_sections)}});
-      assembly.request_at = now + timing::scale_to_network(request_timeout);
-      ++assembly.request_count;
+          {Destination::to_node(source),
+           TableRequest{now, table, find_missing(assembly, max_requested_sections)}});
+      assembly.requested_at = now;
+      assembly.request_at =
+          now + compute_retry_interval(++assembly.request_count, fast_repair_count);
     }
   }
   std::erase_if(assemblies_, [](const auto& assembly) {
     return assembly.second.request_count >= max_request_count;
   });
   if (now >= discover_at_) {
-    const TableId newest = complete_tables_.empty() ? TableId{} : *complete_tables_.rbegin();
-    for (std::uint32_t index = 0; self_.role == Role::detector && index < controller_count_;
-         ++index) {
-      if (const NodeId controller{Role::controller, index}; controller != source_node) {
-        messages.push_back({Destination::to_node(controller), TableRequest{now, newest}});
-      }
-    }
-    // This one is last, because the node adds its time request to the last message.
-    messages.push_back({source, TableRequest{now, newest}});
-    discover_at_ = now + timing::scale_to_network(++discovery_count_ < fast_discovery_count
-                                                      ? request_timeout
-                                                      : slow_request_interval);
+    send_discovery(source, now, messages);
   }
 }
 
@@ -234,7 +280,7 @@ TimePoint TableReceiver::get_deadline() const {
 void TableReceiver::restart_timers(TimePoint now) {
   discover_at_ = now;
   for (auto& [table, assembly] : assemblies_) {
-    assembly.request_at = now;
+    assembly.request_at = assembly.requested_at = now;
   }
 }
 

@@ -11,6 +11,9 @@ namespace ras {
 /// Requests rotate over the controllers and the detectors and stay with a source that answers, so
 /// a node that can hear events can also get tables. A substation that lacks a table relies on the
 /// detectors' bitmaps, so a detector asks all controllers at once which of them has it.
+///
+/// Every node misses a late table at once, so requests must not add to the overload that delayed
+/// it: a node sends none while fragments are arriving, and backs off while none is answered.
 class TableReceiver {
  public:
   /// With a zone, only the common section and that zone's are assembled; without, all sections.
@@ -21,9 +24,9 @@ class TableReceiver {
   /// Returns the table's fragments in section order when this one completes it.
   std::optional<std::vector<TableFragment>> add_fragment(const TableFragment& fragment,
                                                          TimePoint now);
-  /// Call before add_fragment. sender is not authenticated, and only selects whom to ask next.
-  void observe_sender(NodeId sender, const TableId& table);
-  /// Fetches the table at once, unless it is held or too old.
+  /// Call for an Acknowledgement. A detector next asks the first controller that has sent one.
+  void observe_controller(std::uint32_t index);
+  /// Fetches the table at once and without backoff, unless it is held or too old.
   void request_table(const TableId& table, TimePoint now);
   /// Asks a source for newer tables at once.
   void start_discovery(TimePoint now) { discover_at_ = now; }
@@ -46,6 +49,8 @@ class TableReceiver {
     /// 0 until a fragment arrives.
     std::uint32_t section_count = 0;
     TimePoint request_at{};
+    TimePoint requested_at{};
+    /// Since the last new fragment, including the request that it answered.
     std::uint32_t request_count = 0;
     std::optional<ZoneId> zone;
   };
@@ -57,8 +62,14 @@ class TableReceiver {
                                            std::size_t max_section_count) const;
   /// Call when section 0 is complete. Fetches the section of the zone that its header names.
   void adopt_header_zone(Assembly& assembly, TimePoint now) const;
+  static void end_backoff(Assembly& assembly);
   void record_completion(const TableId& table, TimePoint now);
   NodeId select_source();
+  /// The time from the request with this number, from 1, to the next. The first fast_count
+  /// intervals are one round trip.
+  Duration compute_retry_interval(std::uint32_t request_count, std::uint32_t fast_count);
+  Duration draw_jitter(Duration max_jitter);
+  void send_discovery(NodeId source, TimePoint now, std::vector<OutgoingMessage>& messages);
 
   NodeId self_;
   std::uint32_t controller_count_;
@@ -73,6 +84,8 @@ class TableReceiver {
   std::uint32_t discovery_count_ = 0;
   std::uint32_t source_index_;
   bool has_source_answered_ = true;
+  std::optional<std::uint32_t> answering_controller_;
+  std::uint32_t jitter_state_;
 };
 
 }  // namespace ras

@@ -6,9 +6,21 @@
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
+namespace {
+
+/// A late tick sends the fragments of at most this many, which a detector's link can queue.
+constexpr std::int64_t max_joined_tick_count = 10;
+
+/// For how long after its start a push yields to events.
+Duration get_max_push_wait() {
+  return timing::push_pacing + timing::trip_deadline;
+}
+
+}  // namespace
 
 std::optional<VersionPushed> TableDistributor::advance(TimePoint now) {
-  update_served_tables();
+  update_served_tables(now);
+  const TimePoint previous_tick_at = std::exchange(advanced_at_, now);
   const TablePointer newest = context_.get_history().find_newest_table();
   if (context_.consensus.is_ready_leader && newest && served_.contains(newest->image.id) &&
       pushed_ != std::pair(context_.consensus.term, newest->image.id) &&
@@ -18,18 +30,22 @@ std::optional<VersionPushed> TableDistributor::advance(TimePoint now) {
   }
   // A fragment wakes every substation, so it waits until their trips are past the deadline. A storm
   // has no such pause, and every node would fetch the table by itself.
-  const bool may_wait = now < push_started_at_ + timing::push_pacing + timing::trip_deadline;
+  const bool may_wait = now < push_started_at_ + get_max_push_wait();
   if (queue_.empty() || (may_wait && registry_.has_event_within(timing::trip_deadline, now))) {
     return std::nullopt;
   }
-  for (std::size_t count = 0; count < messages_per_tick_ && !queue_.empty(); ++count) {
+  // Late ticks must not stretch the push: the nodes request what it has not delivered in its time.
+  const Duration elapsed = now - std::max(previous_tick_at, push_started_at_);
+  const auto tick_count = static_cast<std::size_t>(std::clamp<std::int64_t>(
+      (elapsed + ticks::fast / 2) / ticks::fast, 1, max_joined_tick_count));
+  for (std::size_t count = 0; count < tick_count * messages_per_tick_ && !queue_.empty(); ++count) {
     context_.outbox.messages.push_back(std::move(queue_.front()));
     queue_.pop_front();
   }
   return std::exchange(unannounced_, std::nullopt);
 }
 
-void TableDistributor::update_served_tables() {
+void TableDistributor::update_served_tables(TimePoint now) {
   const History& history = context_.get_history();
   const TablePointer newest = history.find_newest_table();
   if (!first_version_ && context_.consensus.is_caught_up) {
@@ -41,6 +57,9 @@ void TableDistributor::update_served_tables() {
   if (served_.contains(history.default_table->image.id) &&
       (!newest || served_.contains(newest->image.id) || !is_servable(newest->image.id))) {
     return;
+  }
+  if (newest && is_servable(newest->image.id) && !server_.find_fragments(newest->image.id)) {
+    newest_served_at_ = now;
   }
   std::set<TableId> served;
   serve_table(*history.default_table, served);
@@ -82,8 +101,26 @@ void TableDistributor::start_push(const StoredTable& table) {
   messages_per_tick_ = (queue_.size() + tick_count - 1) / tick_count;
 }
 
-void TableDistributor::answer_request(NodeId requester, const TableRequest& request) const {
-  server_.answer_request(requester, request, context_.outbox.messages);
+bool TableDistributor::is_push_in_progress(TimePoint now) const {
+  const Duration elapsed = std::chrono::abs(now - newest_served_at_);
+  return !queue_.empty() || elapsed < timing::push_pacing ||
+         (elapsed < timing::push_pacing + get_max_push_wait() &&
+          registry_.has_event_within(elapsed + timing::trip_deadline, now));
+}
+
+void TableDistributor::answer_request(NodeId requester, const TableRequest& request,
+                                      TimePoint now) {
+  if (!server_.record_request(requester, request)) {
+    return;
+  }
+  auto& messages = context_.outbox.messages;
+  const bool is_discovery = request.sections.empty();
+  const std::size_t fragment_count = server_.answer_request(
+      requester, request, now, messages, is_discovery && is_push_in_progress(now));
+  // A detector asks all controllers at once, and a fragment does not name its sender.
+  if (fragment_count > 0 && is_discovery && requester.role == Role::detector) {
+    messages.push_back({Destination::to_node(requester), Acknowledgement{}});
+  }
 }
 
 void TableDistributor::offer_default_table(NodeId node, const TableId& held_default,

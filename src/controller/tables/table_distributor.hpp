@@ -29,7 +29,7 @@ class TableDistributor {
   /// whose first fragment it has just sent.
   std::optional<VersionPushed> advance(TimePoint now);
   bool is_busy() const { return !queue_.empty(); }
-  void answer_request(NodeId requester, const TableRequest& request) const;
+  void answer_request(NodeId requester, const TableRequest& request, TimePoint now);
   /// A node fetches the local default that a version names. While versions are overdue, the leader
   /// instead sends the first fragment to a node whose held_default is older.
   void offer_default_table(NodeId node, const TableId& held_default, TimePoint now) const;
@@ -37,14 +37,16 @@ class TableDistributor {
   void discard_signatures() { served_.clear(); }
 
  private:
-  void update_served_tables();
+  void update_served_tables(TimePoint now);
+  /// A follower assumes that the leader started the push when the table was committed.
+  bool is_push_in_progress(TimePoint now) const;
   void serve_table(const StoredTable& table, std::set<TableId>& served);
   void start_push(const StoredTable& table);
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
   FragmentSigner sign_fragments_;
-  TableServer server_;
+  TableServer server_{controller_repair_budget};
   std::set<TableId> served_;
   /// Earlier versions precede this start. Their age is unknown: the time may have been set back.
   std::optional<Version> first_version_;
@@ -53,6 +55,9 @@ class TableDistributor {
   std::deque<OutgoingMessage> queue_;
   std::size_t messages_per_tick_ = 0;
   TimePoint push_started_at_{};
+  TimePoint advanced_at_{};
+  /// When the newest version was added to server_.
+  TimePoint newest_served_at_{};
 };
 
 }  // namespace ras

@@ -32,6 +32,7 @@ std::uint32_t count_heard_substations(const ControllerContext& context, TimePoin
 }  // namespace
 
 void TelemetryCoverage::advance(Duration queue_delay, TimePoint now) {
+  active_substation_count_ = count_active_substations(context_.model);
   // The samples of a backlog are stored now, but describe an earlier state of the grid.
   backlog_since_ = queue_delay > get_max_telemetry_gap()
                        ? std::optional(backlog_since_.value_or(now))
@@ -103,8 +104,7 @@ void TelemetryCoverage::update_warmup(TimePoint now) {
   }
   const Duration quiet_time =
       context_.get_history().find_newest_table() ? warmup_quiet_time : first_table_quiet_time;
-  is_warm_ = (heard_count == point_count &&
-              heard_substation_count_ == count_active_substations(context_.model)) ||
+  is_warm_ = (heard_count == point_count && heard_substation_count_ == active_substation_count_) ||
              (heard_count > 0 && now >= grown_at_ + timing::scale_to_telemetry(quiet_time));
 }
 
@@ -114,9 +114,8 @@ void TelemetryCoverage::handle_report(raft::PeerId peer, const CoverageReport& r
 }
 
 bool TelemetryCoverage::is_mostly_silent() const {
-  return is_warm_ &&
-         heard_substation_count_ <
-             min_heard_fraction * static_cast<double>(count_active_substations(context_.model));
+  return is_warm_ && heard_substation_count_ <
+                         min_heard_fraction * static_cast<double>(active_substation_count_);
 }
 
 bool TelemetryCoverage::should_resign_leadership(TimePoint now) const {

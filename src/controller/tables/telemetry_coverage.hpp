@@ -41,6 +41,8 @@ class TelemetryCoverage {
   std::map<raft::PeerId, PeerCoverage> peers_;
   RateLimit reports_{500ms};
   std::uint32_t heard_substation_count_ = 0;
+  /// As of the last advance. Each heartbeat calls is_sufficient, which must not scan the model.
+  std::size_t active_substation_count_ = 0;
   /// During the start: how many points have been heard, and when that number last grew.
   std::size_t heard_point_count_ = 0;
   TimePoint grown_at_{};

@@ -7,6 +7,7 @@
 #include "base/scheduling.hpp"
 #include "field/daemon/service_watchdog.hpp"
 #include "field/daemon/stored_files.hpp"
+#include "scheme/protocol/frame.hpp"
 
 namespace ras {
 namespace {
@@ -91,8 +92,21 @@ void FieldDaemon::handle_datagram(const Datagram& datagram) {
   if (is_event_notice(datagram.payload) && screen_notice(datagram.payload)) {
     return;
   }
+  if (is_table_fragment(datagram.payload) && screen_fragment(datagram.payload)) {
+    return;
+  }
   handle_deferred_notices();
   open_datagram(datagram.payload);
+}
+
+bool FieldDaemon::screen_fragment(ByteView datagram) {
+  const Duration monotonic = read_monotonic_clock();
+  const auto fingerprint = recent_fragments_.compute_fingerprint(datagram);
+  if (recent_fragments_.contains(fingerprint, monotonic)) {
+    return true;
+  }
+  recent_fragments_.add(fingerprint, monotonic);
+  return false;
 }
 
 bool FieldDaemon::screen_notice(ByteView datagram) {

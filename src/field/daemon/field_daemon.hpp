@@ -34,6 +34,8 @@ class FieldDaemon {
   void handle_datagram(const Datagram& datagram);
   /// Returns whether the notice is dropped or deferred, with no signature check.
   bool screen_notice(ByteView datagram);
+  /// Returns whether the fragment is a copy of a recent one, as from the other plane.
+  bool screen_fragment(ByteView datagram);
   void handle_deferred_notices();
   void open_unless_redundant(ByteView notice);
   void open_datagram(ByteView datagram);
@@ -74,6 +76,8 @@ class FieldDaemon {
   /// Every notice is decoded into this one, so that the trip path allocates nothing.
   ReceivedMessage last_notice_{.message = make_notice_buffer()};
   RecentDatagrams recent_notices_;
+  /// A push delivers about this many in the longest skew between the planes.
+  RecentDatagrams recent_fragments_{128};
   DeferredNotices<Bytes> deferred_notices_;
   Bytes datagram_;
   /// The last result of get_deadline, or nullopt if it may have changed.

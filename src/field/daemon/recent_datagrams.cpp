@@ -7,7 +7,7 @@
 
 namespace ras {
 
-RecentDatagrams::RecentDatagrams() {
+RecentDatagrams::RecentDatagrams(std::size_t capacity) : entries_(capacity) {
   static_assert(sizeof key_ == crypto_shorthash_KEYBYTES);
   crypto_shorthash_keygen(key_.data());
 }

@@ -7,7 +7,7 @@
 
 namespace ras {
 
-/// Remembers the event notices that a node has dealt with, so that a byte-identical repeat costs a
+/// Remembers the datagrams that a node has dealt with, so that a byte-identical repeat costs a
 /// hash and no decoding. The hash has a random key, so nobody can craft a collision.
 class RecentDatagrams {
  public:
@@ -16,7 +16,7 @@ class RecentDatagrams {
   /// After this time a repeat takes the full path again, which counts a replay as expired.
   static constexpr Duration retention = 200ms;
 
-  RecentDatagrams();
+  explicit RecentDatagrams(std::size_t capacity = 16);
 
   Fingerprint compute_fingerprint(ByteView datagram) const;
   bool contains(Fingerprint fingerprint, Duration monotonic) const;
@@ -30,7 +30,7 @@ class RecentDatagrams {
   };
 
   std::array<std::uint8_t, 16> key_{};
-  std::array<Entry, 16> entries_{};
+  std::vector<Entry> entries_;
   std::size_t next_index_ = 0;
 };
 

@@ -126,17 +126,15 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     return true;
   }
   if (const auto* const request = std::get_if<TableRequest>(&received.message)) {
-    if (request->time_request) {
-      actions_.messages.push_back(
-          {Destination::to_node(received.sender),
-           DetectorTimeReply{received.sender, clock_.make_reply(*request->time_request,
-                                                                clock_.get_monotonic(now))}});
+    if (!table_server_.record_request(received.sender, *request)) {
+      return true;
     }
+    answer_time_request(received.sender, *request, now);
     if (request->sent_at < now - request_life) {
       count_drop(DropCause::expired);
     } else {
       send_events_before_start(events_, received.sender, *request, now, actions_.messages);
-      table_server_.answer_request(received.sender, *request, actions_.messages);
+      table_server_.answer_request(received.sender, *request, now, actions_.messages);
       relay_removed_shares(received.sender, *request);
       if (const CachedTable* const table = tables_.find_usable(now);
           request->loss_count &&

@@ -56,7 +56,7 @@ class Detector final : public FieldNode {
   std::vector<std::pair<Detection, Duration>> unreported_;
   EventStamper stamper_{self_.index};
   EventBroadcaster broadcaster_;
-  TableServer table_server_;
+  TableServer table_server_{detector_repair_budget};
   RemovedShares removed_shares_;
   /// The tests that have been started, with their detection times.
   std::map<EventId, TimePoint> tests_;

@@ -66,7 +66,8 @@ void Journal::set_newest_table(const TableId& table, const TableHeader& header) 
     newest_table_ = table;
     // A substation that the table spared would still shed for a replay on the local default.
     if (std::exchange(covered_counts_, header.covered_counts) != header.covered_counts) {
-      file_.mark_changed(header.activation_time + timing::table_period / 4);
+      // Every substation writes now: after the holds, and well before the next table's snapshot.
+      file_.mark_changed(header.activation_time + timing::trip_deadline);
     }
   }
 }

@@ -28,7 +28,7 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     // controller.
     {Scheme::signature, {true, true, true}, Scheme::mac},  // TableRequest
     {Scheme::mac, {true, false, false}},                   // PeerPacket
-    {Scheme::signature, {false, true, false}},             // DetectorTimeReply
+    {Scheme::signature, {false, true, true}},              // DetectorTimeReply
     {Scheme::signature, {true, true, false}},              // LossHistory
 }};
 
@@ -122,6 +122,12 @@ class BodyParser {
 
 ByteView Frame::get_body() const {
   return content.subspan(header_size);
+}
+
+bool is_table_fragment(ByteView datagram) {
+  constexpr std::uint8_t type = 9;
+  static_assert(std::is_same_v<std::variant_alternative_t<type, Message>, TableFragment>);
+  return datagram.size() >= header_size && datagram[1] == type;
 }
 
 const TypePolicy& get_type_policy(std::size_t type) {

@@ -40,6 +40,9 @@ struct Frame {
   ByteView get_body() const;
 };
 
+/// By the header alone.
+bool is_table_fragment(ByteView datagram);
+
 /// type is an index of Message.
 const TypePolicy& get_type_policy(std::size_t type);
 

@@ -202,7 +202,12 @@ bool NodeClock::update_offset(Duration monotonic) {
       return is_counted ? std::optional(exchange.measured) : std::nullopt;
     }));
   };
-  if (!follow_votes(collect_time_votes(true), 1)) {
+  // One substation's key must not be enough to set the time that a detector signs.
+  const bool has_only_substation_votes =
+      role_ == Role::detector && std::ranges::none_of(exchanges_, [](const Exchange& exchange) {
+        return exchange.reply.is_confirmed && exchange.sender.role != Role::substation;
+      });
+  if (!follow_votes(collect_time_votes(true), has_only_substation_votes ? 2 : 1)) {
     // No node in reach has the scheme's time, so it starts from the wall clocks.
     if (!is_controller) {
       return (role_ == Role::substation ||

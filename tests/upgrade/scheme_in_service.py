@@ -30,8 +30,8 @@ SETTLING_S = 1.5
 class SchemeInService(Deployment):
     """`root` has the nodes' installed files, and `staging` the engineer's copy."""
 
-    def __init__(self, namespace, directory, is_multicast=False):
-        super().__init__(namespace, directory, BIN_DIRECTORY)
+    def __init__(self, namespace, directory, is_multicast=False, bin_directory=BIN_DIRECTORY):
+        super().__init__(namespace, directory, bin_directory)
         self.inventory = (MULTICAST_KEY if is_multicast else "") + make_inventory()
         self.staging = directory / "staging"
         self.provision_nodes(self.inventory)
@@ -49,9 +49,12 @@ class SchemeInService(Deployment):
         paths = [self.root / "nodes" / node / "station_lan.toml" for node in nodes]
         return [tomllib.loads(path.read_text()) for path in paths if path.exists()]
 
+    def get_rasctl(self):
+        return self.bin_directory / "rasctl"
+
     def call_rasctl(self, *arguments):
         """Returns the exit status, the standard output and the standard error."""
-        command = [self.bin_directory / "rasctl", "--profile", self.profile_path, *arguments]
+        command = [self.get_rasctl(), "--profile", self.profile_path, *arguments]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         process = self.namespace.start_process(command, cwd=self.directory, text=True, **pipes)
         output, error = process.communicate()

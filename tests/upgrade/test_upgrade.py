@@ -1,4 +1,4 @@
-"""The current daemons on the files that release 0.1.0 wrote. record_release.py made the archive."""
+"""The current daemons on the files that earlier releases wrote. record_release.py made them."""
 
 import json
 import re
@@ -20,40 +20,29 @@ from field_equipment import (
     wait_for_shed,
 )
 from known_bugs import check_known_bug, known_bug
+from stored_documents import list_differences
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S, Deployment
 from upgrade_grid import CONTROLLER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, PROTECTED_FEEDER
 
-ARCHIVE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
-# Not stored: when this process learnt of a trip, and what today's model concludes from a table.
-COMPUTED_MEMBERS = re.compile(
-    r" (/events/.* report_delay_ms|/matrix.* state"
-    r"|/entry.* (is_secure|max_loading_percent|min_frequency_hz))"
-)
+for_each_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 # A substation reports a failure of a breaker that is still closed this long after its command.
 OPENING_TIMEOUT_S = 0.1
 # With no shed, an import's loss gives 48.4 Hz against 49.2, and the line's 800 MW against 680.
 IMPORT_SHED_MW, LINE_SHED_MW = 100, 120
 
 
-def list_differences(expected, actual, path=""):
-    """Returns a line for each value that is missing or changed. Objects may have new members."""
-    if COMPUTED_MEMBERS.fullmatch(path):
-        return []
-    if isinstance(expected, dict) and isinstance(actual, dict):
-        members = [(key, value, actual.get(key, "<missing>")) for key, value in expected.items()]
-    elif isinstance(expected, list) and isinstance(actual, list) and len(expected) == len(actual):
-        members = zip(range(len(expected)), expected, actual, strict=True)
-    else:
-        return [] if expected == actual else [f"{path}: expected {expected!r}, got {actual!r}"]
-    return [line for key, *values in members for line in list_differences(*values, f"{path} {key}")]
+@pytest.fixture
+def release():
+    """Of the tests without for_each_release."""
+    return "0.1.0"
 
 
 @pytest.fixture
-def deployment(namespace, tmp_path):
+def deployment(namespace, tmp_path, release):
     """New keys and accounts. Every other file is the release's."""
     deployment = Deployment(namespace, tmp_path, BIN_DIRECTORY)
     deployment.provision_nodes()
-    with tarfile.open(ARCHIVE_PATH) as archive:
+    with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz")) as archive:
         for name in archive.getnames():
             # It may be a hard link.
             (deployment.root / name).unlink(missing_ok=True)
@@ -141,18 +130,22 @@ def check_loss_is_stored(deployment, equipment, contingency, feeders, earlier_ev
 def wait_for_journal_trips(deployment, expected):
     deployment.start_nodes(CONTROLLERS + FIELD_NODES)
     deployment.wait_until_armed()
-    event_id = f"1-{expected['operation_counts'][1]}"
+    events = expected["documents"]["/events?limit=1000"]["items"]
+    latest_id = next(event["event_id"] for event in events if event["contingency"] == 1)
+    event_id = f"1-{int(latest_id.removeprefix('1-')) + 1}"
     wait_until(
         lambda: list_tripped_feeders(deployment, event_id) == expected["journal_feeders"], 15
     )
 
 
+@for_each_release
 def test_journal_trips_are_stored_after_their_element_has_returned(deployment, expected):
     state = {key: expected[key] for key in ("operation_counts", "open_feeders")}
     with deployment.create_equipment(**state):
         wait_for_journal_trips(deployment, expected)
 
 
+@for_each_release
 def test_every_released_record_reads_back_on_every_controller(deployment, expected):
     # The second start opens what the first has migrated.
     for _ in range(2):
@@ -163,7 +156,10 @@ def test_every_released_record_reads_back_on_every_controller(deployment, expect
         deployment.stop_nodes(CONTROLLERS)
 
 
-@pytest.mark.parametrize("contingency", [0, LINE_CONTINGENCY])
+# The default of 0.2 alarms the line's loss, and does not shed LINE_SHED_MW for it.
+@pytest.mark.parametrize(
+    ("release", "contingency"), [("0.1.0", 0), ("0.1.0", LINE_CONTINGENCY), ("0.2.0", 0)]
+)
 def test_field_nodes_shed_on_the_released_default(deployment, expected, contingency):
     with deployment.create_equipment(operation_counts=expected["operation_counts"]) as equipment:
         deployment.start_nodes(FIELD_NODES)
@@ -172,7 +168,9 @@ def test_field_nodes_shed_on_the_released_default(deployment, expected, continge
         shed_for_loss(deployment, equipment, contingency, CAUSE_DEFAULT)
 
 
-@pytest.mark.parametrize("first_loss", [1, LINE_CONTINGENCY])
+@pytest.mark.parametrize(
+    ("release", "first_loss"), [("0.1.0", 1), ("0.1.0", LINE_CONTINGENCY), ("0.2.0", 1)]
+)
 def test_shed_feeders_are_restored_and_new_losses_are_shed_for(deployment, expected, first_loss):
     state = {key: expected[key] for key in ("operation_counts", "open_feeders")}
     with deployment.create_equipment(**state) as equipment:

@@ -73,9 +73,12 @@ class Deployment:
         configs = [tomllib.loads(path.read_text()) for path in paths]
         return SwitchingEquipment(EthernetWire(self.namespace, None), configs, **state)
 
+    def get_program(self, node):
+        return self.bin_directory / f"ras-{node.split('-')[0]}"
+
     def start_nodes(self, nodes):
         for node in nodes:
-            program = self.bin_directory / f"ras-{node.split('-')[0]}"
+            program = self.get_program(node)
             with (self.directory / f"{node}.log").open("w") as log:
                 self.processes[node] = self.namespace.start_process(
                     [program, "--config", self.root / "nodes" / node / "node.toml"], stdout=log
@@ -98,11 +101,11 @@ class Deployment:
         for node in nodes:
             assert self.processes.pop(node).wait() == 0, f"{node} failed"
 
-    def read_log(self, node, event):
-        """Returns the node's records of this event since its last start."""
+    def read_log(self, node, *events):
+        """Returns the node's records of these events since its last start."""
         assert self.processes[node].poll() is None, f"{node} has exited"
         lines = (self.directory / f"{node}.log").read_text().split("\n")[:-1]
-        return [record for record in map(json.loads, lines) if record["event"] == event]
+        return [record for record in map(json.loads, lines) if record["event"] in events]
 
     def wait_until_armed(self):
         wait_until(lambda: all(self.read_log(node, "armed") for node in self.processes))

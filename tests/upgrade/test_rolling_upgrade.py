@@ -1,0 +1,121 @@
+"""The previous release's daemons and the current ones in one deployment, with losses arriving."""
+
+import json
+import subprocess
+
+import pytest
+from cluster_support import wait_until
+from mixed_releases import MixedReleases
+from upgrade_deployment import CONTROLLERS, FIELD_NODES
+from upgrade_grid import PROTECTED_FEEDER
+
+DETECTORS, SUBSTATIONS = FIELD_NODES[:2], FIELD_NODES[2:]
+
+
+@pytest.fixture
+def scheme(namespace, tmp_path):
+    with MixedReleases(namespace, tmp_path).run_with_plant() as scheme:
+        scheme.run_rasctl("settings", "set", f"protected_feeders.{PROTECTED_FEEDER}=yes")
+        scheme.wait_for_current_table()
+        yield scheme
+
+
+def check_loss(scheme, contingency):
+    """The loss must open exactly its entry, and the restoration must close that."""
+    event = scheme.check_protection(contingency)
+    assert PROTECTED_FEEDER not in event["episode"]["entry_feeders"]
+
+
+def test_upgrade_in_the_documented_order_keeps_protection_and_records(scheme):
+    check_loss(scheme, 0)
+    records = scheme.read_records()
+    for index, node in enumerate(CONTROLLERS + DETECTORS):
+        scheme.stop_node(node)
+        check_loss(scheme, index % 3)
+        scheme.start_node(node, is_upgraded=True)
+        scheme.check_records_are_kept(records)
+    for node in SUBSTATIONS[:2]:
+        scheme.replace_node(node, is_upgraded=True)
+    check_loss(scheme, 2)
+    upgrade = scheme.read_upgrade("status")
+    assert (upgrade["format_level"], upgrade["outdated_nodes"]) == (0, ["substation:2"])
+    scheme.check_nothing_is_malformed()
+
+    scheme.replace_node(SUBSTATIONS[2], is_upgraded=True)
+    assert scheme.read_upgrade("status", "--wait", "120")["format_level"] == 1
+    check_loss(scheme, 0)
+    scheme.check_records_are_kept(records)
+    for node in CONTROLLERS + FIELD_NODES:
+        scheme.stop_node(node)
+
+
+def test_old_controllers_run_upgraded_field_nodes_and_follow_an_upgraded_leader(scheme):
+    for node in FIELD_NODES:
+        scheme.replace_node(node, is_upgraded=True)
+    check_loss(scheme, 0)
+    scheme.check_nothing_is_malformed()
+
+    for node in CONTROLLERS[1:]:
+        scheme.replace_node(node, is_upgraded=True)
+    if scheme.read_document("/status")["leader"] == 0:
+        scheme.stop_node(CONTROLLERS[0])
+        wait_until(lambda: scheme.read_document("/status")["leader"] in (1, 2))
+        scheme.start_node(CONTROLLERS[0], is_upgraded=False)
+    status, _, error = scheme.call_upgrade("finish", "--yes", "--controller", "1")
+    assert status == 1 and "run the previous release" in error
+    scheme.run_rasctl("settings", "set", "gains.1=1.1", "--controller", "1")
+    scheme.wait_for_current_table()
+    check_loss(scheme, 2)
+    # Controller 0 answers, so the others must have made the same records of the log.
+    scheme.check_records_are_kept(scheme.read_records())
+    scheme.check_nothing_is_malformed()
+
+
+def test_held_upgrade_is_rolled_back_with_nothing_lost(scheme):
+    for node in CONTROLLERS:
+        scheme.replace_node(node, is_upgraded=True)
+    assert scheme.read_upgrade("hold", "-m", "Trial week")["state"] == "held"
+    for node in FIELD_NODES:
+        scheme.replace_node(node, is_upgraded=True)
+    check_loss(scheme, 0)
+    trips = scheme.read_document("/trips")["items"]
+
+    for node in reversed(CONTROLLERS + FIELD_NODES):
+        scheme.replace_node(node, is_upgraded=False)
+    kept_trips = scheme.read_document("/trips")["items"]
+    assert trips and len(kept_trips) == len(trips)
+    assert all(kept.items() <= trip.items() for kept, trip in zip(kept_trips, trips, strict=True))
+    check_loss(scheme, 1)
+
+
+def test_finished_upgrade_refuses_a_rollback_and_alarms_an_old_node(scheme):
+    controller, substation = CONTROLLERS[2], SUBSTATIONS[0]
+    for node in CONTROLLERS + DETECTORS + SUBSTATIONS[1:]:
+        scheme.replace_node(node, is_upgraded=True)
+    scheme.stop_node(substation)
+    wait_until(lambda: scheme.read_upgrade("status")["silent_nodes"] == ["substation:0"])
+    wait_until(lambda: "are silent" in scheme.call_upgrade("finish", "--yes")[2])
+    assert scheme.read_upgrade("finish", "--yes", "--ignore-silent-nodes")["format_level"] == 1
+    scheme.start_nodes([substation])
+    wait_until(lambda: "release_outdated" in scheme.list_alarm_names())
+    scheme.stop_nodes([substation])
+    scheme.start_node(substation, is_upgraded=True)
+    check_loss(scheme, 0)
+    records = scheme.read_records()
+
+    scheme.stop_node(controller)
+    directory = scheme.root / "nodes" / controller
+    stored = {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+    process = scheme.namespace.start_process(
+        [scheme.bin_directory / "ras-controller", "--config", directory / "node.toml"],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    )
+    output = process.communicate()[0]
+    assert process.returncode != 0
+    assert "format version is 3, but this program reads version 2" in output
+    assert {path: path.read_bytes() for path in stored} == stored
+    scheme.start_node(controller, is_upgraded=True)
+    scheme.check_records_are_kept(records)
+    assert json.loads(scheme.call_upgrade("status", "--json")[1])["outdated_nodes"] == []

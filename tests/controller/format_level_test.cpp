@@ -122,6 +122,38 @@ TEST_F(FormatLevels, HoldOutlastsRestartsAndKeepsTheLogReadableByThePreviousRele
   EXPECT_THAT(execute(0, HoldUpgrade{newest_format_level}).message, HasSubstr("cannot be lowered"));
 }
 
+TEST_F(FormatLevels, SettingThatOldReplicasWouldDropIsRefusedUntilTheLevelRises) {
+  start_upgrade();
+  Settings settings = make_default_settings(model);
+  settings.large_relief_contingencies = {0};
+  EXPECT_THAT(execute(0, ChangeSettings{0, settings}).message, HasSubstr("needs format level 1"));
+  outdated_nodes.clear();
+  run_with_field(1s);
+  ASSERT_EQ(finish_upgrade(false).status, CommandStatus::committed);
+  EXPECT_EQ(execute(0, ChangeSettings{0, settings}).status, CommandStatus::committed);
+}
+
+TEST_F(FormatLevels, OutdatedSubstationIsSentNoCloseUntilItIsUpgraded) {
+  run_with_field(6s);
+  const CommandResult shed = execute(0, ShedManually{0.1});
+  ASSERT_THAT(shed.feeders, SizeIs(1));
+  const FeederId feeder = shed.feeders.front();
+  grid.set_feeder_closed(feeder, false);
+  send_to_controllers(
+      get_substation(feeder),
+      Confirmation{
+          .trips = {{.feeder = feeder, .cause = TripCause::manual, .commanded_at = get_now()}},
+          .sent_at = get_now()});
+  outdated_nodes = {get_substation(feeder)};
+  run_with_field(6s);
+  ASSERT_THAT(execute(0, RestoreFeeders{}).feeders, ElementsAre(feeder));
+  run_with_field(10s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), IsEmpty());
+  outdated_nodes.clear();
+  run_with_field(10s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), ElementsAre(feeder));
+}
+
 TEST_F(FormatLevels, DoesNotRiseInAnEpisode) {
   start_upgrade();
   outdated_nodes.clear();

@@ -64,8 +64,15 @@ CurrentSettings fetch_settings(Session& session) {
 void submit_settings(Session& session, const ChangeOptions& options, const CurrentSettings& current,
                      const Settings& settings) {
   check_revision(options, current.revision);
-  submit_request(session, options, current.revision, "PATCH", "/settings",
-                 {{"changes", convert_settings_to_json(settings)}});
+  // Only what changes is sent, since a controller of the previous release lacks some members.
+  const Json before = convert_settings_to_json(current.settings);
+  Json changes = convert_settings_to_json(settings);
+  for (const auto& [name, value] : before.items()) {
+    if (changes.contains(name) && changes.at(name) == value) {
+      changes.erase(name);
+    }
+  }
+  submit_request(session, options, current.revision, "PATCH", "/settings", {{"changes", changes}});
 }
 
 void submit_rollback(Session& session, const ChangeOptions& options,

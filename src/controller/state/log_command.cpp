@@ -21,6 +21,19 @@ FormatLevel get_raised_level(const LogCommand& command) {
   return finish != nullptr ? finish->level : FormatLevel::level_0;
 }
 
+/// Whether a member is set that a replica of level_0 would drop.
+bool needs_level_1(const Settings& settings) {
+  constexpr std::size_t level_0_member_count = 15;
+  const Settings defaults;
+  const auto members = settings.tie_fields();
+  const auto is_any_set = [&]<std::size_t... Index>(std::index_sequence<Index...>) {
+    return ((Index >= level_0_member_count &&
+             std::get<Index>(members) != std::get<Index>(defaults.tie_fields())) ||
+            ...);
+  };
+  return is_any_set(std::make_index_sequence<std::tuple_size_v<decltype(members)>>());
+}
+
 template <typename... Alternatives, typename Variant>
 bool holds_any_of(const Variant& variant) {
   return (std::holds_alternative<Alternatives>(variant) || ...);
@@ -77,6 +90,12 @@ std::optional<LogCommand> decode_payload(ByteView payload) {
 }  // namespace
 
 FormatLevel get_required_format_level(const OperatorCommand& command) {
+  const auto* const model_change = std::get_if<ChangeModel>(&command);
+  const auto* const change =
+      model_change != nullptr ? &model_change->settings : std::get_if<ChangeSettings>(&command);
+  if (change != nullptr && needs_level_1(change->settings)) {
+    return FormatLevel::level_1;
+  }
   // The alternatives that follow these need level_1.
   return command.index() <= OperatorCommand(FinishUpgrade{}).index() ? FormatLevel::level_0
                                                                      : FormatLevel::level_1;

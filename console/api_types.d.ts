@@ -32,7 +32,13 @@ type Status = {
 type Grid = {
   zones: { name: string }[];
   substations: { name: string; zone: number }[];
-  feeders: { name: string; substation: number; zone: number; is_retired: boolean }[];
+  feeders: {
+    name: string;
+    asset_key: string;
+    substation: number;
+    zone: number;
+    is_retired: boolean;
+  }[];
   contingencies: { name: string; kind: string; is_retired: boolean }[];
   detector_sites: number[];
 };

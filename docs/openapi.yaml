@@ -260,7 +260,7 @@ paths:
 
   /settings/rollback:
     post:
-      summary: Commit the settings of an earlier revision as a new revision
+      summary: Commit the settings of an earlier revision as a new revision, with the present exemptions
       x-role: engineer
       parameters: *write
       requestBody:
@@ -780,6 +780,7 @@ components:
             type: object
             properties:
               name: {type: string}
+              asset_key: {type: string, description: Permanent. A feeder that has moved shares it with its retired IDs.}
               substation: {type: integer}
               zone: {type: integer}
               load_mw: {type: number, description: Nominal; negative when exporting.}
@@ -1065,6 +1066,7 @@ components:
         modes: {type: array, items: {enum: [armed, disarmed, test]}, description: By contingency.}
         protected_feeders: *ids
         inhibited_feeders: *ids
+        unclassified_feeders: {<<: *ids, description: The protected_feeders that no operator has classified yet. Absent while it is empty.}
         branch_margin_percent: {type: number}
         balance_margin_percent: {type: number}
         priority_weight_percent: {type: number}
@@ -1080,8 +1082,9 @@ components:
       type: object
       description: >
         Any members of Settings. zone_priorities, gains, modes, allows_large_relief and the caps also take
-        an object of single elements.
-      examples: [{gains: {"17": 1.2}, inhibited_feeders: [4, 9]}]
+        an object of single elements. protected_feeders and inhibited_feeders also take an object of booleans
+        by asset key. An array of them leaves retired assets as they are, and may add no retired ID.
+      examples: [{gains: {"17": 1.2}, inhibited_feeders: [4, 9], protected_feeders: {H-17: true}}]
 
     Change:
       type: object
@@ -1139,10 +1142,10 @@ components:
         grid: {type: object, description: "A whole grid file, in any order. Its elements keep their IDs, and those that it lacks are retired."}
         renames:
           type: array
-          description: The elements that have a new name in grid.
-          items: {type: object, properties: {kind: {enum: [zone, substation, feeder]}, id: {type: integer}, name: {type: string}}}
+          description: The elements that have a new name in grid. For an asset, id is a feeder and name its new key.
+          items: {type: object, properties: {kind: {enum: [zone, substation, feeder, asset]}, id: {type: integer}, name: {type: string}}}
         target_revision: {type: integer, description: Return to this revision's model. The settings stay.}
-        settings: {$ref: "#/components/schemas/SettingsPatch", description: "Committed with the model, in the IDs that the preview shows."}
+        settings: {$ref: "#/components/schemas/SettingsPatch", description: "Committed with the model, in the IDs that the preview shows. It can add an exemption, but lifts none."}
 
     ModelRevision:
       type: object

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `ReturnedFeederTest.KeepsItsExemptionsAfterARestoredBackup`.
+
+**Since replaced** by [asset keys](asset-identity.md), with their own tests.

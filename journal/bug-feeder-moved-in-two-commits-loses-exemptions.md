@@ -9,3 +9,5 @@
 **Still open.** No fix was tried. Matching every retired feeder would revive an exemption that was lifted after an earlier move, since a retired ID keeps its own. An unrelated feeder could also inherit one long after. Protect or inhibit the feeder again.
 
 **Test.** `ModelRequestTest.AFeederThatMovesInTwoCommitsKeepsItsExemptions` is expected to fail.
+
+**Since replaced** by [asset keys](asset-identity.md), with their own tests.

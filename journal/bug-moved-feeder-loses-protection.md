@@ -9,3 +9,5 @@
 **Cost.** An unrelated bay with the same name is exempted too. The preview shows that as a change of the settings.
 
 **Test.** `ModelRequestTest.AFeederThatAGridFileMovesKeepsItsExemptions` failed without the fix.
+
+**Since replaced** by [asset keys](asset-identity.md), with their own tests.

@@ -9,3 +9,5 @@
 **Still open.** No fix was tried. The model does not link the IDs of a moved feeder, and the replay of a logged rollback must not change.
 
 **Tests.** `MovedFeederRollbackTest.RollbackKeepsTheProtectionOfAReinstatedFeeder`, `RollbackKeepsTheProtectionOfARenamedFeeder` and `RollbackToBeforeAMoveLiftsALaterInhibit` are expected to fail.
+
+**Since replaced** by [asset keys](asset-identity.md), with their own tests.

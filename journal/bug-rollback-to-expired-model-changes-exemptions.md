@@ -9,3 +9,5 @@
 **Still open.** No fix was tried. An expired model does not store which feeders were retired. Skipping the rule for it would lift the protection of a feeder that moved back to an earlier ID after the target.
 
 **Tests.** `MovedFeederRollbackTest.RollbackToAnExpiredModelKeepsTheProtection` and `RollbackToAnExpiredModelAddsNoInhibit` are expected to fail.
+
+**Since replaced** by [asset keys](asset-identity.md), with their own tests.

@@ -16,3 +16,5 @@ are harmless, and would have left no way to recover the order.
 **Still open.** Data without the copy is adopted, so that earlier builds' data opens. Its log has IDs and no names, so two swapped names leave nothing to detect.
 
 **Tests.** `tests/upgrade/test_second_provisioning.py`.
+
+**Since fixed:** see the last wrong guess in [asset-identity.md](asset-identity.md).

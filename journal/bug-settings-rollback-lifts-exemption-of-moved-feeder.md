@@ -11,3 +11,5 @@
 **Cost.** The audit log calls such a rollback "change settings". The rule needs the model of the target revision, so it can miss a move once that model is no longer stored. The preview lists the change.
 
 **Tests.** `ReturnedFeederTest.KeepsItsExemptionsInASettingsRollback`.
+
+**Since replaced** by [asset keys](asset-identity.md), with their own tests.

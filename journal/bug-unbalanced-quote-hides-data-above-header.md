@@ -6,6 +6,6 @@
 
 **Cause.** `CsvTable` takes a malformed line above the header for a title, and keeps only the rows after it. The check for data above the header never sees the others.
 
-**Still open.** No fix was tried. The check needs the cells of a line that cannot be split, and a title may have any quotation marks.
+**Fix.** Every line above the header is kept for the check. A malformed one is split without its quotation marks, and any of its cells can show it to be data.
 
-**Test.** `Registers.DataWithAnUnbalancedQuoteAboveTheHeaderIsRefused` is expected to fail.
+**Test.** `Registers.DataWithAnUnbalancedQuoteAboveTheHeaderIsRefused`.

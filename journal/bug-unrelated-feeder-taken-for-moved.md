@@ -11,3 +11,5 @@
 **Cost.** The operator must lift such an exemption, or delete such a row. The earlier ID is still accepted; no fix was built.
 
 **Tests.** `AnExemptionThatOnlyTheNameGivesIsReported` and `TheErrorSaysThatTheFeederIsRetired`. `TheRetiredIdOfAMovedFeederIsRefused` is expected to fail.
+
+**Since replaced** by [asset keys](asset-identity.md), with their own tests.

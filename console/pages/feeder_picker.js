@@ -2,7 +2,7 @@ import { createElement } from "../dom.js";
 import { formatFeeder } from "../format.js";
 import { createField, createParagraph, createSection, createTable } from "../widgets.js";
 
-const fields = ["protected_feeders", "inhibited_feeders"];
+const fields = ["protected_feeders", "inhibited_feeders", "unclassified_feeders"];
 const maxRowCount = 200;
 
 /**
@@ -38,7 +38,7 @@ export function createFeederPicker(grid, settings) {
       if (grid.feeders[id].is_retired) {
         return false;
       }
-      const text = `${formatFeeder(grid, id)} ${getZoneName(id)}`.toLowerCase();
+      const text = `${formatFeeder(grid, id)} ${grid.feeders[id].asset_key} ${getZoneName(id)}`.toLowerCase();
       return words.length > 0
         ? words.every((word) => text.includes(word))
         : fields.some((field) => members[field].has(id));
@@ -47,13 +47,16 @@ export function createFeederPicker(grid, settings) {
       .slice(0, maxRowCount)
       .map((id) => [
         formatFeeder(grid, id),
+        grid.feeders[id].asset_key,
         getZoneName(id),
-        ...fields.map((field) => createCheckbox(field, id)),
+        createCheckbox("protected_feeders", id),
+        createCheckbox("inhibited_feeders", id),
+        settings.unclassified_feeders?.includes(id) && createCheckbox("unclassified_feeders", id),
       ]);
     const scope = words.length > 0 ? "matching" : "protected or inhibited";
     region.replaceChildren(
       createParagraph(`Showing ${rows.length} of ${ids.length} ${scope} feeders.`, "muted"),
-      createTable(["Feeder", "Zone", "Protected", "Inhibited"], rows, ""),
+      createTable(["Feeder", "Asset key", "Zone", "Protected", "Inhibited", "Unclassified"], rows, ""),
     );
   }
 
@@ -62,11 +65,20 @@ export function createFeederPicker(grid, settings) {
       field,
       ids: [...members[field]].sort((first, second) => first - second),
     }));
-    const edited = lists.filter(({ field, ids }) => ids.join() !== settings[field].join());
+    const edited = lists.filter(({ field, ids }) => ids.join() !== (settings[field] ?? []).join());
     return Object.fromEntries(edited.map(({ field, ids }) => [field, ids]));
   }
 
   renderRows();
-  const searchField = createField("Find by feeder, substation or zone", search);
-  return { element: createSection("Feeders", searchField, region), getChanges };
+  const searchField = createField("Find by feeder, asset key, substation or zone", search);
+  const hasUnclassifiedFeeder = [...members.unclassified_feeders].some(
+    (id) => !grid.feeders[id]?.is_retired,
+  );
+  const warning =
+    hasUnclassifiedFeeder &&
+    createParagraph(
+      "An unclassified feeder is not shed. Clear Protected to arm it, or Unclassified to keep it protected.",
+      "warning",
+    );
+  return { element: createSection("Feeders", warning, searchField, region), getChanges };
 }

@@ -1,10 +1,7 @@
 #include "arming/model_conversion.hpp"
 
-#include <set>
-
 #include "arming/estimation/reclose_estimator.hpp"
-#include "arming/sort_unique.hpp"
-#include "base/csv/csv_table.hpp"
+#include "arming/exemptions.hpp"
 
 namespace ras {
 namespace {
@@ -52,6 +49,46 @@ void extend_ac_details(const GridModel& successor, AcDetails& details) {
   for (std::size_t branch = 0; branch < limits_mw.size(); ++branch) {
     const auto rating_mw = static_cast<float>(successor.branches[branch].emergency_rating_mw);
     limits_mw[branch] = limits_mw[branch] == 0 ? rating_mw : std::min(limits_mw[branch], rating_mw);
+  }
+}
+
+/// Gives each ID of successor the exemptions of its asset, and protects the assets that successor
+/// newly marks as protected.
+void carry_exemptions(const GridModel& model, const GridModel& successor, const AssetIndex& assets,
+                      Settings& settings) {
+  spread_exemptions(model, assets, settings);
+  for (FeederId id = 0; id < successor.feeders.size(); ++id) {
+    const Asset& asset = assets.get_asset(id);
+    if (successor.feeders[id].is_protected && id == asset.get_feeder() &&
+        !(id < model.feeders.size() && model.feeders[id].is_protected)) {
+      set_exemption(asset, &Settings::protected_feeders, true, settings);
+    }
+  }
+}
+
+/// An asset that enters service may be a retired exempt one that has moved. Only two supplied keys
+/// show that it is not.
+void mark_unidentified_assets(const GridModel& model, const AssetIndex& assets,
+                              Settings& settings) {
+  bool has_retired_exemption = false;
+  bool has_generated_key = false;
+  for (const FeederList list : exemption_lists) {
+    for (const FeederId feeder : settings.*list) {
+      if (const Asset& asset = assets.get_asset(feeder); !asset.active_feeder) {
+        has_retired_exemption = true;
+        has_generated_key |= is_generated_key(asset.key);
+      }
+    }
+  }
+  const auto was_active = [&](FeederId feeder) {
+    return feeder < model.feeders.size() && is_feeder_active(model, feeder);
+  };
+  for (const Asset& asset : assets.get_assets()) {
+    if (has_retired_exemption && asset.active_feeder &&
+        std::ranges::none_of(asset.feeders, was_active) &&
+        (has_generated_key || is_generated_key(asset.key))) {
+      mark_unclassified(asset, settings);
+    }
   }
 }
 
@@ -117,7 +154,7 @@ Settings extend_settings(std::size_t feeder_count, Settings settings, const Sett
   append_tail(settings.zone_priorities, later.zone_priorities);
   append_tail(settings.gains, later.gains);
   append_tail(settings.modes, later.modes);
-  for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
+  for (const FeederList list : exemption_lists) {
     std::ranges::copy_if(later.*list, std::back_inserter(settings.*list),
                          [&](FeederId feeder) { return feeder >= feeder_count; });
   }
@@ -131,50 +168,27 @@ Settings extend_settings(std::size_t feeder_count, Settings settings, const Sett
   return settings;
 }
 
-void keep_moved_exemptions(const GridModel& current, const GridModel& successor,
-                           const Settings& earlier, Settings& settings) {
-  for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
-    std::set<std::string> names;
-    for (const FeederId id : earlier.*list) {
-      if (id < current.feeders.size() && !current.feeders[id].is_retired &&
-          successor.feeders[id].is_retired) {
-        names.insert(fold_name(current.feeders[id].name));
-      }
-    }
-    for (FeederId id = 0; id < successor.feeders.size(); ++id) {
-      const Feeder& feeder = successor.feeders[id];
-      if ((id >= current.feeders.size() || current.feeders[id].is_retired) && !feeder.is_retired &&
-          names.contains(fold_name(feeder.name))) {
-        (settings.*list).push_back(id);
-      }
-    }
-    sort_unique(settings.*list);
-  }
-}
-
 Settings convert_settings(const GridModel& model, const GridModel& successor,
                           const Settings& settings) {
   Settings defaults = make_default_settings(successor);
   std::ranges::fill(defaults.zone_priorities,
                     std::min(std::ranges::max(settings.zone_priorities), UINT32_MAX - 1) + 1);
   Settings converted = extend_settings(model.feeders.size(), settings, defaults);
-  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
-    if (successor.feeders[feeder].is_protected && !model.feeders[feeder].is_protected) {
-      converted.protected_feeders.push_back(feeder);
-    }
-  }
-  sort_unique(converted.protected_feeders);
-  keep_moved_exemptions(model, successor, settings, converted);
+  copy_exemptions(settings, converted);
+  const AssetIndex assets(successor);
+  carry_exemptions(model, successor, assets, converted);
+  mark_unidentified_assets(model, assets, converted);
   return converted;
 }
 
 Settings recover_settings(const GridModel& model, const GridModel& successor,
                           const Settings& settings, const Settings& later) {
   Settings recovered = extend_settings(model.feeders.size(), settings, later);
-  std::ranges::copy(convert_settings(model, successor, settings).protected_feeders,
-                    std::back_inserter(recovered.protected_feeders));
-  sort_unique(recovered.protected_feeders);
-  keep_moved_exemptions(model, successor, settings, recovered);
+  copy_exemptions(settings, recovered);
+  const AssetIndex assets(successor);
+  carry_exemptions(model, successor, assets, recovered);
+  add_exemptions(later, recovered);
+  spread_exemptions(successor, assets, recovered);
   return recovered;
 }
 

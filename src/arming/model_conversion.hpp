@@ -21,19 +21,14 @@ GridSnapshot convert_snapshot(const GridModel& model, const GridModel& successor
 /// their values in later.
 Settings extend_settings(std::size_t feeder_count, Settings settings, const Settings& later);
 
-/// A feeder that moves to another substation gets another ID. So a feeder that successor adds or
-/// reinstates becomes exempt in settings if successor retires one of its name that is exempt in
-/// earlier, the settings for current.
-void keep_moved_exemptions(const GridModel& current, const GridModel& successor,
-                           const Settings& earlier, Settings& settings);
-
-/// Added elements get the default settings, and added zones are shed last. A feeder that the
-/// successor marks as protected becomes so, but none loses its protection or its inhibit, even
-/// if it moves.
+/// Added elements get the default settings, and added zones are shed last. No asset loses an
+/// exemption. One that successor marks as protected becomes so. One that enters service is
+/// unclassified if the keys cannot tell it from a retired asset that has an exemption.
 Settings convert_settings(const GridModel& model, const GridModel& successor,
                           const Settings& settings);
 
 /// Like convert_settings, but added elements get their values in later, the settings for successor.
+/// An asset has the exemptions of both.
 Settings recover_settings(const GridModel& model, const GridModel& successor,
                           const Settings& settings, const Settings& later);
 

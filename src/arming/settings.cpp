@@ -209,6 +209,8 @@ void patch_field(const GridModel& model, const std::string& name, const Json& va
     parse_feeder_set(name, value, settings.protected_feeders);
   } else if (name == "inhibited_feeders") {
     parse_feeder_set(name, value, settings.inhibited_feeders);
+  } else if (name == "unclassified_feeders") {
+    parse_feeder_set(name, value, settings.unclassified_feeders);
   } else {
     throw InputError("{:.60}: unknown setting", name);
   }
@@ -253,6 +255,7 @@ void validate_settings(const GridModel& model, const Settings& settings) {
   }
   check_feeders(model, "protected_feeders", settings.protected_feeders);
   check_feeders(model, "inhibited_feeders", settings.inhibited_feeders);
+  check_feeders(model, "unclassified_feeders", settings.unclassified_feeders);
 }
 
 Json convert_settings_to_json(const Settings& settings) {
@@ -261,6 +264,9 @@ Json convert_settings_to_json(const Settings& settings) {
                    {"modes", Json::array()},
                    {"protected_feeders", settings.protected_feeders},
                    {"inhibited_feeders", settings.inhibited_feeders}};
+  if (!settings.unclassified_feeders.empty()) {
+    document["unclassified_feeders"] = settings.unclassified_feeders;
+  }
   document["contingency_caps_mw"] =
       convert_caps_to_json(settings.contingency_caps_mw, settings.gains.size());
   document["zone_caps_mw"] =

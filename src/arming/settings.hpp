@@ -48,12 +48,15 @@ struct Settings {
   double overfrequency_reclose_s = 20;
   /// Those whose relief may exceed the ReliefBound. In JSON it is allows_large_relief.
   std::set<ContingencyId> large_relief_contingencies;
+  /// The protected_feeders that are so only until an operator classifies them. In ascending order.
+  std::vector<FeederId> unclassified_feeders;
 
   bool operator==(const Settings&) const = default;
   RAS_FIELDS(zone_priorities, gains, gain_scale, modes, protected_feeders, inhibited_feeders,
              branch_margin_percent, balance_margin_percent, priority_weight_percent,
              light_load_percent, peak_load_percent, min_relief_percent, contingency_caps_mw,
-             zone_caps_mw, overfrequency_reclose_s, large_relief_contingencies)
+             zone_caps_mw, overfrequency_reclose_s, large_relief_contingencies,
+             unclassified_feeders)
 };
 
 /// Zones in the order of their IDs, every gain 1, everything armed, and the model's protected
@@ -65,6 +68,7 @@ void validate_settings(const GridModel& model, const Settings& settings);
 
 /// An object with one member for each field; modes are "armed", "disarmed" or "test". Caps are
 /// arrays, with null for no cap, and allows_large_relief is an array of booleans.
+/// unclassified_feeders is omitted while it is empty.
 nlohmann::json convert_settings_to_json(const Settings& settings);
 
 /// Returns settings with the members of patch replaced, and validated. zone_priorities, gains,

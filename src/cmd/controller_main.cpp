@@ -5,6 +5,7 @@
 #include "admin/config/data_directory.hpp"
 #include "controller/api/api_server.hpp"
 #include "controller/daemon/controller_daemon.hpp"
+#include "controller/daemon/first_model.hpp"
 #include "controller/iec104/server.hpp"
 #include "field/daemon/daemon_program.hpp"
 
@@ -34,6 +35,7 @@ int main(int argument_count, char** arguments) {
       [](const std::filesystem::path& config_path) {
         ControllerConfig config = load_controller_config(config_path);
         timing::configure(config.node.layout.timing);
+        check_first_model_is_known(config);
         claim_data_directory(config.node);
         while (!run_controller(config_path, config)) {
           const std::string path =

@@ -235,14 +235,20 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
     raft_.resign_leadership();
   }
   telemetry_.infer_open_branches(now);
-  if (auto request = model_recovery_.take_request(now)) {
-    submit_request(std::move(*request), monotonic);
+  // Each expects the current revision of the settings, so they take turns.
+  std::optional<OperatorRequest> recovery = model_recovery_.take_request(now);
+  if (!recovery && !model_recovery_.is_commit_pending(now)) {
+    recovery = exemption_recovery_.take_request(field_monitor_.get_health(), now);
+  }
+  if (recovery) {
+    submit_request(std::move(*recovery), monotonic);
   }
   if (auto request = upgrade_.advance(monotonic)) {
     submit_request(std::move(*request), monotonic);
   }
   scheduler_.advance(coverage_.is_sufficient() && clock_.is_confirmed() &&
                          !model_recovery_.is_commit_pending(now) &&
+                         !exemption_recovery_.is_commit_pending(now) &&
                          !upgrade_.is_first_level_pending(),
                      now);
   field_monitor_.advance(now);

@@ -24,6 +24,7 @@
 #include "controller/commands/request_forwarder.hpp"
 #include "controller/computation_failures.hpp"
 #include "controller/estimation/state_estimator.hpp"
+#include "controller/model/exemption_recovery.hpp"
 #include "controller/model/model_recovery.hpp"
 #include "controller/model/model_rollout.hpp"
 #include "controller/tables/table_distributor.hpp"
@@ -222,6 +223,7 @@ class Controller {
   UpgradeCoordinator upgrade_{context_, registry_, field_monitor_, controller_count_, started_at_};
   ModelRollout rollout_;
   ModelRecovery model_recovery_;
+  ExemptionRecovery exemption_recovery_{context_};
   KeyRing keys_;
   std::uint64_t provisioned_revision_ = 0;
 

@@ -250,16 +250,8 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
     request.command = RejectCommand{fmt::format("controller {} is not recovering", context_.index)};
   } else if (std::holds_alternative<EndSession>(request.command)) {
     override_journal_.store_request(request);
-  } else if (const auto* const rollback = std::get_if<RollBackSettings>(&request.command)) {
-    const History& history = state_.get_history();
-    if (const auto target = history.find_settings(rollback->target_revision)) {
-      Settings settings = make_rollback_settings(history, *target);
-      if (precedes_removed_model(history, *target) ||
-          settings != restore_settings(history, *target)) {
-        request.command = ChangeSettings{rollback->expected_revision, std::move(settings)};
-      }
-    }
   }
+  resolve_rollback(state_.get_history(), request.command);
   forwarder_.submit_request(std::move(request), now);
   is_tick_requested_ = true;
 }

@@ -46,7 +46,7 @@ void visit_fields(Generator& value, auto visit) {
 }
 void visit_fields(Feeder& value, auto visit) {
   RAS_VISIT(name), RAS_VISIT(bus), RAS_VISIT(load_mw), RAS_VISIT(is_protected);
-  RAS_VISIT(underfrequency_stage), RAS_VISIT_OPTIONAL(is_retired);
+  RAS_VISIT(underfrequency_stage), RAS_VISIT_OPTIONAL(is_retired), RAS_VISIT_OPTIONAL(asset_key);
 }
 void visit_fields(Contingency& value, auto visit) {
   RAS_VISIT(name), RAS_VISIT(kind), RAS_VISIT(element), RAS_VISIT(detector_site);
@@ -109,7 +109,10 @@ Json write_value(T& value) {
   } else {
     Json object;
     visit_fields(value, [&](const char* name, auto& field, bool is_required) {
-      if (Json member = write_value(field); is_required || !(member.empty() || member == false)) {
+      Json member = write_value(field);
+      const bool is_empty =
+          member.is_string() ? member.get_ref<std::string&>().empty() : member.empty();
+      if (is_required || !(is_empty || member == false)) {
         object[name] = std::move(member);
       }
     });

@@ -73,8 +73,10 @@ struct Feeder {
   /// Index into FrequencyModel::underfrequency_stages_hz.
   std::optional<std::uint32_t> underfrequency_stage;
   bool is_retired = false;
+  /// Empty for the generated key, so read it with get_asset_key (grid/asset_keys.hpp).
+  std::string asset_key;
 
-  RAS_FIELDS(name, bus, load_mw, is_protected, underfrequency_stage, is_retired)
+  RAS_FIELDS(name, bus, load_mw, is_protected, underfrequency_stage, is_retired, asset_key)
 };
 
 enum class ContingencyKind : std::uint8_t { line, interconnector, generator };

@@ -4,6 +4,7 @@
 
 #include "base/errors.hpp"
 #include "grid/ac_data.hpp"
+#include "grid/asset_keys.hpp"
 #include "grid/grid_file.hpp"
 
 namespace ras {
@@ -197,6 +198,7 @@ void validate_grid(const GridModel& model) {
     checker.check_index("substation", bus.substation, model.substations.size());
   });
   validate_equipment(model);
+  validate_asset_keys(model);
   validate_contingencies(model);
   validate_groups(model);
   if (model.ac) {

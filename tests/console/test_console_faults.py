@@ -56,7 +56,8 @@ def test_a_feeder_is_found_and_inhibited_by_name(cluster, console):
     feeder = grid["feeders"][7]
     name = f"{grid['substations'][feeder['substation']]['name']}/{feeder['name']}"
     console.open_page("settings")
-    console.fill("feeder", name.upper())
+    console.fill("feeder", f"{name.upper()} {feeder['asset_key']}")
+    console.wait_for_text(feeder["asset_key"])
     console.find_element("[name='inhibited_feeders.7']").click()
     console.click("Preview changes")
     console.wait_for_text(f"inhibited feeders, {name}", "dialog")

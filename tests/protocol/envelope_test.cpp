@@ -177,6 +177,10 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   substation_heartbeat.openings.assign(Heartbeat::max_opening_count,
                                        {UINT32_MAX, OpeningCause::trip, time, time});
   substation_heartbeat.unclosed_feeders.assign(Heartbeat::max_unclosed_count, UINT32_MAX);
+  Heartbeat exemption_heartbeat = substation_heartbeat;
+  exemption_heartbeat.failed_paths.resize(HeldExemptions::max_failed_path_count);
+  exemption_heartbeat.exemptions = {
+      table, std::vector<FeederId>(HeldExemptions::max_feeder_count, UINT32_MAX)};
   const TableImage image = make_image(table, 6'000'000);
   auto fragments = split_into_fragments(image);
   for (const Message& message : std::vector<Message>{
@@ -184,7 +188,8 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
            EventNotice{event, {16, event}, {}, INT32_MIN},
            Confirmation{{6, corrected}, {16, trip}, time}, Telemetry{{36, sample}},
            PeerPacket{Bytes(PeerPacket::max_payload_size)}, fragments[1000], heartbeat,
-           substation_heartbeat, LossHistory{{LossHistory::max_full_size, corrected}}}) {
+           substation_heartbeat, exemption_heartbeat,
+           LossHistory{{LossHistory::max_full_size, corrected}}}) {
     EXPECT_LE(seal(make_authenticator(detector_id), {}, message).size(), max_datagram_size);
   }
 }

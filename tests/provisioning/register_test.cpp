@@ -4,7 +4,6 @@
 #include "grid/grid_file.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/input_errors.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -193,17 +192,15 @@ TEST_F(Registers, DataAboveTheHeaderIsRefused) {
 TEST_F(Registers, DataWithAnUnbalancedQuoteAboveTheHeaderIsRefused) {
   grid.feeders[0].name = "Mill";
   grid.feeders[1].name = "Dock";
-  const auto is_refused = [&](const std::string& note) {
-    try {
-      import_settings(get_feeder_register(),
-                      "Mill,yes," + note + "\nfeeder,protected,note\nDock,no,");
-    } catch (const InputError&) {
-      return true;
-    }
-    return false;
-  };
-  ASSERT_TRUE(is_refused("main"));
-  EXPECT_KNOWN_BUG(is_refused("6\" main"));
+  for (const std::string rows : {"Mill,yes,main", "Mill,yes,6\" main", "Mill,yes,\n19\" rack",
+                                 "\"Mill,yes,", "\"A, B\",yes,6\" main"}) {
+    EXPECT_THAT(
+        [&] { import_settings(get_feeder_register(), rows + "\nfeeder,protected,note\nDock,no,"); },
+        throws_input_error("a.csv:1: the row looks like data"))
+        << rows;
+  }
+  EXPECT_NO_THROW(
+      import_settings(get_feeder_register(), "19\" racks,2027\nfeeder,protected\nDock,no"));
 }
 
 TEST_F(Registers, ATitleOfSeveralCellsIsSkipped) {
@@ -238,8 +235,10 @@ TEST_F(RepeatedFeederName, TheErrorSaysThatTheFeederIsRetired) {
 }
 
 TEST_F(RepeatedFeederName, TheRetiredIdOfAMovedFeederIsRefused) {
-  EXPECT_KNOWN_BUG(testing::Value([&] { import_settings(kind, "id,inhibited\n0,yes"); },
-                                  throws_input_error("a.csv:2")));
+  grid.feeders[1].asset_key = get_asset_key(grid, 0);
+  EXPECT_THAT([&] { import_settings(kind, "id,inhibited\n0,yes"); },
+              throws_input_error("a.csv:2: id is '0', but feeder 0 is retired; its asset "
+                                 "'feeder-0' is now feeder 1"));
 }
 
 TEST_F(Registers, AMovedFeederIsNotFoundAtItsEarlierSubstation) {

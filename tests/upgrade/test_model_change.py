@@ -9,7 +9,7 @@ import pytest
 from cluster_support import wait_until
 from field_equipment import FEEDER_MW
 from network_namespace import DAEMON_INTERFACE
-from scheme_in_service import SchemeInService
+from scheme_in_service import MULTICAST_KEY, SchemeInService
 from upgrade_deployment import CONTROLLERS, FIELD_NODES
 from upgrade_grid import FEEDER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, make_grid
 
@@ -292,6 +292,20 @@ def test_bad_input_changes_nothing(scheme):
     check_refusal(2, "needs --inventory", "commit", "--grid", "grid.json")
     change = ["commit", "--grid", "grid.json", "--inventory", "inventory.toml"]
     check_refusal(1, "current revision is 0", *change, "--expected-revision", "1")
+    inventory = (scheme.directory / "inventory.toml").read_text()
+    added_controllers = "".join(
+        f'[[controller]]\napi = "127.0.0.1:90{host}"\n'
+        f'listen = ["127.0.1.{host}:7400", "127.0.2.{host}:7400"]\n'
+        for host in (90, 91)
+    )
+    for expected_text, text in [
+        ("has 5 controllers, but the deployment has 3", inventory + added_controllers),
+        ("a node in service keeps", inventory.replace("127.0.1.8:", "127.0.1.9:")),
+        ("multicast_groups", MULTICAST_KEY + inventory),
+    ]:
+        (scheme.directory / "bad.toml").write_text(text)
+        for options in (["--preview"], []):
+            check_refusal(2, expected_text, *change[:-1], "bad.toml", *options)
     assert scheme.read_document("/actions")["items"] == []
 
     def read_staging():
@@ -299,7 +313,6 @@ def test_bad_input_changes_nothing(scheme):
 
     scheme.change_model(*change)
     staged = read_staging()
-    inventory = (scheme.directory / "inventory.toml").read_text()
     for expected_text, text in [
         ("Port", scheme.inventory),
         ("a node in service keeps", inventory.replace("127.0.1.8:", "127.0.1.9:")),

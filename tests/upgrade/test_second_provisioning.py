@@ -9,7 +9,6 @@ import tomllib
 
 import pytest
 from cluster_support import wait_until
-from known_bugs import check_known_bug, known_bug
 from scheme_in_service import SchemeInService
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S
 from upgrade_grid import make_grid
@@ -102,7 +101,7 @@ def test_committed_local_default_follows_each_provisioning(scheme):
 def test_inhibits_of_the_first_register_outlast_a_provisioning_without_it(namespace, tmp_path):
     scheme = SchemeInService(namespace, tmp_path)
     header, *rows = scheme.run_rasctl("export", "feeders", "--grid", "grid.json").splitlines()
-    rows[::2] = [re.sub(",no$", ",yes", row) for row in rows[::2]]
+    rows[::2] = [re.sub(",no,$", ",yes,", row) for row in rows[::2]]
     inhibited = list(range(0, len(rows), 2))
     (tmp_path / "feeders.csv").write_text("\n".join([header, *rows]))
     provision_again(scheme, make_grid(), "--feeders", "feeders.csv")
@@ -144,8 +143,30 @@ def test_upgraded_substation_stores_its_feeder_order_with_its_first_table(namesp
         wait_until(lambda: copy_path.exists() and copy_path.read_bytes() == expected)
 
 
-@known_bug("the data of an earlier build does not record its first model")
 def test_other_ids_are_refused_on_data_of_an_earlier_build(scheme):
-    (scheme.root / "nodes/controller-0/data/first_grid.json").unlink(missing_ok=True)
+    first_grid = (scheme.root / "nodes/controller-0/grid.json").read_text()
+    copy_path = scheme.root / "nodes/controller-0/data/first_grid.json"
+    copy_path.unlink()
+    assert not is_start_refused(scheme)
+    copy_path.unlink()
     provision_again(scheme, make_reordered_grid("feeders"))
-    check_known_bug(is_start_refused(scheme))
+    assert is_start_refused(scheme)
+    (copy_path.parent / "deployment_id").unlink()
+    # A refusal must not mark the data as this provisioning's.
+    assert is_start_refused(scheme) and not (copy_path.parent / "deployment_id").exists()
+
+    provision_again(scheme, make_grid())
+    copy_path.write_text(first_grid)
+    scheme.start_controllers()
+    assert scheme.read_document("/settings")["settings"]["protected_feeders"] == [0]
+
+
+def test_substation_refuses_stored_feeder_ids_that_it_cannot_verify(namespace, tmp_path):
+    scheme = SchemeInService(namespace, tmp_path)
+    directory = scheme.root / "nodes/substation-2"
+    (directory / "data").mkdir()
+    (directory / "data/journal").touch()
+    command = [scheme.bin_directory / "ras-substation", "--config", directory / "node.toml"]
+    process = namespace.start_process(command, stderr=subprocess.PIPE, text=True)
+    error = process.communicate(timeout=60)[1]
+    assert process.returncode == 2 and "has no first_feeders.bin" in error

@@ -9,8 +9,10 @@
 namespace ras {
 namespace {
 
+constexpr const char* deployment_mark_name = "deployment_id";
+
 bool mark_data_directory(const NodeConfig& config) {
-  const std::filesystem::path path = config.data_directory / "deployment_id";
+  const std::filesystem::path path = config.data_directory / deployment_mark_name;
   std::uint32_t stored_id = 0;
   // The mark is not synced, so that no start waits for the disk. A torn one lacks its line end.
   if (std::ifstream file(path); file >> stored_id && file.get() == '\n') {
@@ -35,13 +37,19 @@ bool claim_data_directory(const NodeConfig& config) {
   std::error_code error;
   const bool is_empty = std::filesystem::is_empty(config.data_directory, error) ||
                         error == std::errc::no_such_file_or_directory;
-  const bool was_marked = mark_data_directory(config);
   const FirstFeeders first_feeders(config);
+  first_feeders.check_copy_exists();
+  const bool was_marked = mark_data_directory(config);
   first_feeders.check_stored_copy();
   if (is_empty) {
     first_feeders.store_copy();
   }
   return was_marked;
+}
+
+bool has_deployment_mark(const NodeConfig& config) {
+  std::error_code ignored_error;
+  return std::filesystem::exists(config.data_directory / deployment_mark_name, ignored_error);
 }
 
 }  // namespace ras

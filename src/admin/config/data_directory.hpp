@@ -10,4 +10,7 @@ namespace ras {
 /// stores them if the directory was empty.
 bool claim_data_directory(const NodeConfig& config);
 
+/// Whether claim_data_directory has been called for the directory.
+bool has_deployment_mark(const NodeConfig& config);
+
 }  // namespace ras

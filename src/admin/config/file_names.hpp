@@ -13,6 +13,10 @@ inline constexpr const char* secrets = "secrets.toml";
 inline constexpr const char* default_table = "default_table.bin";
 inline constexpr const char* station_lan = "station_lan.toml";
 
+// In a field node's data directory.
+inline constexpr const char* journal = "journal";
+inline constexpr const char* stored_default = "default.table";
+
 // Controllers only.
 inline constexpr const char* default_table_details = "default_table.bin.details";
 inline constexpr const char* grid = "grid.json";

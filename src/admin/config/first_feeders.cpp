@@ -3,6 +3,7 @@
 #include <fstream>
 #include <set>
 
+#include "admin/config/file_names.hpp"
 #include "base/codec.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
@@ -34,11 +35,33 @@ Bytes encode_numbering(const ElementNumbering& numbering) {
   return encode(numbering);
 }
 
+bool has_first_release_layout(const NodeConfig& config) {
+  return config.layout.deployment_id == 0 && config.layout.substation_count == UINT32_MAX;
+}
+
 FirstFeeders::FirstFeeders(const NodeConfig& config)
     : node_directory_(config.default_table_path.parent_path()),
       data_directory_(config.data_directory),
       numbering_(config.node.role == Role::substation ? load_numbering(node_directory_)
-                                                      : std::nullopt) {}
+                                                      : std::nullopt),
+      has_first_release_layout_(has_first_release_layout(config)) {}
+
+void FirstFeeders::check_copy_exists() const {
+  const auto is_stored = [&](const char* name) {
+    std::error_code ignored_error;
+    return std::filesystem::is_regular_file(data_directory_ / name, ignored_error);
+  };
+  if (numbering_ && !has_first_release_layout_ && !is_stored(first_feeders_file_name) &&
+      (is_stored(file_names::journal) || is_stored(file_names::stored_default))) {
+    throw InputError(
+        "{0}: the data is from an earlier provisioning, and has no {1} to verify its feeder IDs; "
+        "if "
+        "a controller has accepted this provisioning, copy {2} there, or else move the directory "
+        "away",
+        data_directory_.string(), first_feeders_file_name,
+        (node_directory_ / first_feeders_file_name).string());
+  }
+}
 
 void FirstFeeders::check_stored_copy() const {
   if (!numbering_) {

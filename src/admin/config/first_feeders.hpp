@@ -22,12 +22,18 @@ bool is_renumbered(const ElementNumbering& stored, const ElementNumbering& provi
 
 Bytes encode_numbering(const ElementNumbering& numbering);
 
+/// Whether the node's scheme.toml is the one that release 0.1 wrote.
+bool has_first_release_layout(const NodeConfig& config);
+
 /// The file that a node was started with. Has no effect unless the node is a substation with a
 /// valid file.
 class FirstFeeders {
  public:
   explicit FirstFeeders(const NodeConfig& config);
 
+  /// Throws InputError if the data directory has stored feeder IDs but no copy, so that it is from
+  /// an earlier provisioning whose IDs are unknown.
+  void check_copy_exists() const;
   /// Throws InputError if the data directory has a copy, and the feeders have been renumbered
   /// since.
   void check_stored_copy() const;
@@ -39,6 +45,7 @@ class FirstFeeders {
   std::filesystem::path node_directory_;
   std::filesystem::path data_directory_;
   std::optional<ElementNumbering> numbering_;
+  bool has_first_release_layout_;
 };
 
 }  // namespace ras

@@ -113,4 +113,8 @@ Bytes encode_public_keys(const KeyEpoch& epoch) {
   return add_checksum(public_keys_format, content);
 }
 
+std::uint32_t derive_deployment_id(const SecretKey& master_secret) {
+  return 1 + get_digest_prefix(compute_digest(master_secret)) % INT32_MAX;
+}
+
 }  // namespace ras

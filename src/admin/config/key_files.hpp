@@ -17,4 +17,7 @@ KeyRing load_key_ring(const std::filesystem::path& directory, NodeId node);
 std::string format_secrets(const KeyRing& keys, std::string_view owner);
 Bytes encode_public_keys(const KeyEpoch& epoch);
 
+/// The deployment_id that `rasctl init` assigns with this first master secret; never 0.
+std::uint32_t derive_deployment_id(const SecretKey& master_secret);
+
 }  // namespace ras

@@ -233,10 +233,7 @@ SchemeLayout make_updated_layout(const fs::path& deployment, const GridModel& gr
                                  std::uint64_t revision, const DeploymentPlan& plan) {
   const SchemeFile existing =
       load_scheme_file(get_first_controller_directory(deployment) / file_names::scheme);
-  if (plan.api_endpoints.size() != existing.layout.controller_count) {
-    throw InputError("the inventory has {} controllers, but the deployment has {}",
-                     plan.api_endpoints.size(), existing.layout.controller_count);
-  }
+  check_controller_count(plan, existing.layout.controller_count);
   const WanConfig& wan =
       std::ranges::find(plan.nodes, NodeId{Role::controller, 0}, &NodePlan::node)->wan;
   if (wan.multicast != existing.wan.multicast ||
@@ -250,21 +247,27 @@ SchemeLayout make_updated_layout(const fs::path& deployment, const GridModel& gr
   return layout;
 }
 
-}  // namespace
-
-GridModel load_first_model(const fs::path& deployment) {
-  return load_grid(get_first_controller_directory(deployment) / file_names::grid);
+fs::path get_model_path(const fs::path& deployment) {
+  return get_authority_directory(deployment) / file_names::grid;
 }
 
-std::vector<std::string> update_deployment(const fs::path& deployment, const DeployedModel& model,
-                                           const DeploymentPlan& plan,
-                                           const ModelFetcher& fetch_models) {
-  const GridModel& grid = model.grid;
-  const std::uint64_t revision = model.revision;
+struct PreparedUpdate {
+  NodeCounts counts;
+  SchemeLayout layout;
+  KeyRing master_keys;
+  std::vector<NodeFiles> nodes;
+  std::vector<fs::path> replaced_mappings;
+  std::vector<std::string> notes;
+};
+
+/// Writes nothing.
+PreparedUpdate prepare_update(const fs::path& deployment, const GridModel& grid,
+                              std::uint64_t revision, const DeploymentPlan& plan,
+                              const ModelFetcher& fetch_models) {
   const NodeCounts counts = count_nodes(grid, plan);
   const SchemeLayout layout = make_updated_layout(deployment, grid, revision, plan);
   const KeyRing master_keys = load_master_keys(deployment);
-  const fs::path model_path = get_authority_directory(deployment) / file_names::grid;
+  const fs::path model_path = get_model_path(deployment);
   const GridModel first = load_first_model(deployment);
   const GridModel earlier = fs::exists(model_path) ? load_grid(model_path) : first;
   if (!keeps_ids(earlier, grid)) {
@@ -291,6 +294,40 @@ std::vector<std::string> update_deployment(const fs::path& deployment, const Dep
       }
     }
   }
+  return {counts,
+          layout,
+          master_keys,
+          std::move(nodes),
+          std::move(replaced_mappings),
+          keeper.get_notes()};
+}
+
+}  // namespace
+
+void check_controller_count(const DeploymentPlan& plan, std::size_t controller_count) {
+  if (plan.api_endpoints.size() != controller_count) {
+    throw InputError("the inventory has {} controllers, but the deployment has {}",
+                     plan.api_endpoints.size(), controller_count);
+  }
+}
+
+void check_deployment_update(const fs::path& deployment, const GridModel& grid,
+                             std::uint64_t revision, const DeploymentPlan& plan,
+                             const ModelFetcher& fetch_models) {
+  prepare_update(deployment, grid, revision, plan, fetch_models);
+}
+
+GridModel load_first_model(const fs::path& deployment) {
+  return load_grid(get_first_controller_directory(deployment) / file_names::grid);
+}
+
+std::vector<std::string> update_deployment(const fs::path& deployment, const DeployedModel& model,
+                                           const DeploymentPlan& plan,
+                                           const ModelFetcher& fetch_models) {
+  const GridModel& grid = model.grid;
+  const std::uint64_t revision = model.revision;
+  const auto [counts, layout, master_keys, nodes, replaced_mappings, notes] =
+      prepare_update(deployment, grid, revision, plan, fetch_models);
   timing::configure(layout.timing);
   const ComputedTable local_default = compute_provisioned_default(grid, model.settings);
 
@@ -311,10 +348,10 @@ std::vector<std::string> update_deployment(const fs::path& deployment, const Dep
   }
   write_key_files(deployment, counts.list_nodes(), master_keys);
   sync_file_system(deployment);
-  save_grid(grid, model_path);
+  save_grid(grid, get_model_path(deployment));
   save_node_counts(deployment, counts);
   sync_file_system(deployment);
-  return keeper.get_notes();
+  return notes;
 }
 
 }  // namespace ras

@@ -6,6 +6,7 @@
 #include "admin/config/client_profile.hpp"
 #include "admin/config/file_names.hpp"
 #include "admin/config/first_feeders.hpp"
+#include "admin/config/key_files.hpp"
 #include "admin/provisioning/certificates.hpp"
 #include "admin/provisioning/deployment_users.hpp"
 #include "admin/provisioning/file_writer.hpp"
@@ -16,7 +17,6 @@
 #include "base/errors.hpp"
 #include "base/files.hpp"
 #include "grid/grid_file.hpp"
-#include "scheme/protocol/digest.hpp"
 
 namespace ras {
 namespace {
@@ -95,7 +95,7 @@ InitialCredentials provision_deployment(const GridModel& grid, const Settings& s
     const SecretKey master_secret = plan.master_secret.value_or(generate_master_secret());
     SchemeLayout layout = make_scheme_layout(grid, counts.controllers);
     layout.timing = plan.timing;
-    layout.deployment_id = 1 + get_digest_prefix(compute_digest(master_secret)) % INT32_MAX;
+    layout.deployment_id = derive_deployment_id(master_secret);
     const ComputedTable local_default = compute_provisioned_default(grid, settings);
     write_node_files(list_node_files(grid, plan), layout, local_default, output_directory);
     write_controller_files(grid, settings, local_default.details, plan, output_directory);

@@ -6,6 +6,7 @@
 #include "admin/config/file_names.hpp"
 #include "admin/config/scheme_file.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
+#include "admin/registers/register_zones.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/import/case_derivation.hpp"
@@ -196,19 +197,10 @@ void keep_zones(const GridModel& current, GridModel& imported) {
       zones[index] = current.substations[ids[index]].zone;
     }
   }
-  for (bool has_changed = true; std::exchange(has_changed, false);) {
-    for (const Branch& branch : imported.branches) {
-      auto& from_zone = zones[imported.buses[branch.from_bus].substation];
-      auto& to_zone = zones[imported.buses[branch.to_bus].substation];
-      if (from_zone.has_value() != to_zone.has_value()) {
-        from_zone = to_zone = from_zone ? from_zone : to_zone;
-        has_changed = true;
-      }
-    }
-  }
   imported.zones = current.zones;
+  const std::vector<ZoneId> completed = complete_zones(imported, zones, 0);
   for (std::size_t index = 0; index < ids.size(); ++index) {
-    imported.substations[index].zone = zones[index].value_or(0);
+    imported.substations[index].zone = completed[index];
   }
 }
 
@@ -253,6 +245,12 @@ std::vector<Rename> list_deployed_renames(const GridModel& current, const std::s
   add_renames("zone", &GridModel::zones);
   add_renames("substation", &GridModel::substations);
   add_renames("feeder", &GridModel::feeders);
+  for (FeederId id = 0; id < std::min(current.feeders.size(), deployed.feeders.size()); ++id) {
+    if (const std::string key = get_asset_key(deployed, id);
+        key != get_asset_key(current, id) && !is_generated_key(key)) {
+      renames.push_back({"asset", id, key});
+    }
+  }
   return renames;
 }
 

@@ -66,6 +66,25 @@ void print_preview(const GridModel& successor, const Json& preview) {
   print_node_steps(preview.at("affected_nodes"), "No node's own equipment would change.");
 }
 
+/// Call after a commit, which a failure here must not be taken for.
+void note_unclassified_feeders(Session& session) {
+  try {
+    Connection& connection = session.get_connection();
+    const Json settings = connection.fetch_json("/settings").at("settings");
+    const Json feeders = connection.fetch_json("/grid").at("feeders");
+    for (const FeederId id : settings.value("unclassified_feeders", std::vector<FeederId>{})) {
+      if (id < feeders.size() && feeders[id].at("is_retired") == false) {
+        fmt::print(stderr,
+                   "note: feeder {0} ({1}) is unclassified, and is not shed until `rasctl import "
+                   "feeders` or `rasctl settings set protected_feeders.id:{0}=no` classifies it\n",
+                   id, format_value(feeders[id].at("name")));
+      }
+    }
+  } catch (const CommandError& error) {
+    fmt::print(stderr, "note: the unclassified feeders are unknown: {}\n", error.what());
+  }
+}
+
 /// body is the request of the preview; a commit adds to it.
 void submit_model(Session& session, const ChangeOptions& options, const GridModel& successor,
                   Json body, const Json& expected_revisions) {
@@ -85,6 +104,7 @@ void submit_model(Session& session, const ChangeOptions& options, const GridMode
         "files.\n",
         format_value(revision.at("revision")));
   });
+  note_unclassified_feeders(session);
 }
 
 /// The revisions whose models the controllers still have.
@@ -117,6 +137,57 @@ bool is_deployed_model_committed(Session& session, const std::string& grid_file,
   return latest.at("revision") > *revision && keeps_ids(deployed, parse_revision_grid(latest));
 }
 
+/// Throws InputError unless the deployment is that of the controllers.
+void check_deployment(Session& session, const std::filesystem::path& deployment) {
+  if (convert_grid_to_json(load_first_model(deployment)) != fetch_revision(session, 0).at("grid")) {
+    throw InputError("{} is not the deployment of these controllers", deployment.string());
+  }
+}
+
+DeploymentPlan load_plan(const std::string& inventory_file, const GridModel& grid) {
+  GridModel listed = grid;
+  DeploymentPlan plan = load_inventory(inventory_file, listed);
+  if (const auto missing = std::ranges::mismatch(grid.detector_sites, listed.detector_sites).in1;
+      missing != grid.detector_sites.end()) {
+    throw InputError("{}: has no [[detector]] at {}, which is a detector site of the model",
+                     inventory_file, grid.substations[*missing].name);
+  }
+  return plan;
+}
+
+std::vector<GridModel> fetch_stored_models(Session& session) {
+  std::vector<GridModel> models;
+  for (const std::uint64_t stored : fetch_stored_revisions(session)) {
+    models.push_back(parse_revision_grid(fetch_revision(session, stored)));
+  }
+  return models;
+}
+
+/// Throws InputError if `model provision` would refuse the inventory for the successor.
+void check_provisioning(Session& session, const ModelArguments& arguments,
+                        const GridModel& successor, std::uint64_t revision) {
+  const DeploymentPlan plan = load_plan(arguments.inventory_file, successor);
+  check_controller_count(plan,
+                         session.get_connection().fetch_json("/status").at("controllers").size());
+  const std::filesystem::path deployment =
+      arguments.deployment.empty()
+          ? std::filesystem::absolute(session.options.profile.empty() ? "."
+                                                                      : session.options.profile)
+                .parent_path()
+          : std::filesystem::path(arguments.deployment);
+  std::error_code error;
+  if (arguments.deployment.empty() &&
+      !std::filesystem::exists(get_authority_directory(deployment), error)) {
+    fmt::print(stderr, "note: without --deployment, the addresses in {} are not checked\n",
+               arguments.inventory_file);
+    return;
+  }
+  const FileDescriptor lock = lock_deployment(deployment);
+  check_deployment(session, deployment);
+  check_deployment_update(deployment, successor, revision, plan,
+                          [&] { return fetch_stored_models(session); });
+}
+
 void commit_model(Session& session, const ModelArguments& arguments) {
   Json revision = fetch_revision(session);
   const CurrentSettings settings = fetch_settings(session);
@@ -133,6 +204,10 @@ void commit_model(Session& session, const ModelArguments& arguments) {
     revision["changes"] = Json::array();
     return session.print_result(
         revision, [](const Json& shown) { print_model_changes(shown.at("changes")); });
+  }
+  if (!arguments.inventory_file.empty()) {
+    check_provisioning(session, arguments, successor,
+                       revision.at("revision").get<std::uint64_t>() + 1);
   }
   submit_model(session, arguments.change, successor, body,
                {{"expected_revision", revision.at("revision")},
@@ -187,34 +262,18 @@ void show_model_status(Session& session, const ModelArguments& arguments) {
 
 void provision_model(Session& session, const ModelArguments& arguments) {
   const FileDescriptor lock = lock_deployment(arguments.deployment);
-  if (convert_grid_to_json(load_first_model(arguments.deployment)) !=
-      fetch_revision(session, 0).at("grid")) {
-    throw InputError("{} is not the deployment of these controllers", arguments.deployment);
-  }
+  check_deployment(session, arguments.deployment);
   const Json revision = fetch_revision(session);
   const GridModel grid = parse_revision_grid(revision);
-  GridModel listed = grid;
-  const DeploymentPlan plan = load_inventory(arguments.inventory_file, listed);
-  if (const auto missing = std::ranges::mismatch(grid.detector_sites, listed.detector_sites).in1;
-      missing != grid.detector_sites.end()) {
-    throw InputError("{}: has no [[detector]] at {}, which is a detector site of the model",
-                     arguments.inventory_file, grid.substations[*missing].name);
-  }
+  const DeploymentPlan plan = load_plan(arguments.inventory_file, grid);
   const Settings settings = fetch_settings(session).settings;
   validate_settings(grid, settings);
   const DeployedModel model{revision.at("revision"),
                             TimePoint(Duration(revision.at("time_us").get<std::int64_t>())), grid,
                             settings};
-  const auto fetch_models = [&] {
-    std::vector<GridModel> models;
-    for (const std::uint64_t stored : fetch_stored_revisions(session)) {
-      models.push_back(parse_revision_grid(fetch_revision(session, stored)));
-    }
-    return models;
-  };
   session.change_deployment([&] {
-    for (const std::string& note :
-         update_deployment(arguments.deployment, model, plan, fetch_models)) {
+    for (const std::string& note : update_deployment(
+             arguments.deployment, model, plan, [&] { return fetch_stored_models(session); })) {
       fmt::print(stderr, "note: {}\n", note);
     }
   });
@@ -257,10 +316,15 @@ void add_model_commands(CLI::App& app, Session& session) {
   auto [commit, commit_arguments] = add_command(
       group, "commit", "Commit or preview a changed case or register", session, commit_model);
   add_model_options(commit, commit_arguments);
-  commit.add_option("--rename", commit_arguments.renames,
-                    "KIND:OLD=NEW, for a zone, substation or feeder that keeps its ID");
+  commit.add_option(
+      "--rename", commit_arguments.renames,
+      "KIND:OLD=NEW, for a zone, substation or feeder that keeps its ID, or an asset's key");
   commit.add_option("--inventory", commit_arguments.inventory_file,
                     "Each node's addresses; needed to add a node");
+  add_deployment_option(commit, commit_arguments.deployment);
+  commit.get_option("--deployment")
+      ->required(false)
+      ->description("To check --inventory against; default: the directory of the profile");
   add_change_options(commit, commit_arguments.change);
 
   auto [rollback, rollback_arguments] =

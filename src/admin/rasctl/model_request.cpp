@@ -25,12 +25,14 @@ Rename parse_rename(const GridModel& grid, const std::string& text) {
   const std::map<std::string, NameIndex> indices = {
       {"zone", NameIndex("zone", grid.zones)},
       {"substation", NameIndex("substation", grid.substations)},
-      {"feeder", NameIndex::index_feeders(grid)}};
+      {"feeder", NameIndex::index_feeders(grid)},
+      {"asset", NameIndex::index_feeders(grid)}};
   if (equals == std::string::npos || !indices.contains(kind)) {
-    throw InputError("--rename is '{}', not KIND:OLD=NEW for a zone, substation or feeder", text);
+    throw InputError("--rename is '{}', not KIND:OLD=NEW for a zone, substation, feeder or asset",
+                     text);
   }
-  const std::uint32_t id =
-      indices.at(kind).resolve_argument(text.substr(colon + 1, equals - colon - 1));
+  const std::size_t start = kind == "asset" ? 0 : colon + 1;
+  const std::uint32_t id = indices.at(kind).resolve_argument(text.substr(start, equals - start));
   return {kind, id, text.substr(equals + 1)};
 }
 
@@ -51,43 +53,30 @@ void copy_added_settings(const GridModel& current, const GridModel& proposed, co
     copy_setting(&Settings::gains);
     copy_setting(&Settings::modes);
   }
-  for (const auto list : {&Settings::protected_feeders, &Settings::inhibited_feeders}) {
-    for (const FeederId row : listed.*list) {
-      const FeederId id = ids.feeders[row];
-      if (is_added(current.feeders, id) && !proposed.feeders[row].is_retired) {
-        set_membership(settings.*list, id, true);
-      }
-    }
-  }
 }
 
-/// The register's protection always applies. A note names the inhibits that do not.
-void apply_listed_exemptions(const GridModel& successor, const IdMap& ids, const Settings& listed,
-                             Settings& settings) {
-  for (const FeederId row : listed.protected_feeders) {
-    set_membership(settings.protected_feeders, ids[row], true);
+/// The files only add exemptions: a register's protection to any asset, an inhibit to a feeder that
+/// enters service, and the state unclassified to a new asset.
+void add_listed_exemptions(const GridModel& current, const GridModel& successor, const IdMap& ids,
+                           const Settings& listed, bool has_register, Settings& settings) {
+  const AssetIndex assets(successor);
+  for (const FeederId row : has_register ? listed.protected_feeders : std::vector<FeederId>{}) {
+    set_exemption(assets.get_asset(ids[row]), &Settings::protected_feeders, true, settings);
   }
   for (const FeederId row : listed.inhibited_feeders) {
-    if (!std::ranges::binary_search(settings.inhibited_feeders, ids[row])) {
+    const FeederId id = ids[row];
+    if (id >= current.feeders.size() || current.feeders[id].is_retired) {
+      set_exemption(assets.get_asset(id), &Settings::inhibited_feeders, true, settings);
+    } else if (!std::ranges::binary_search(settings.inhibited_feeders, id)) {
       fmt::print(stderr,
                  "note: feeder {} stays uninhibited; `rasctl import feeders` changes that\n",
-                 get_element_name(successor, {ElementKind::feeder, ids[row]}));
+                 get_element_name(successor, {ElementKind::feeder, id}));
     }
   }
-}
-
-/// Only the name shows that a feeder has moved, and an unrelated one can have the same.
-void note_moved_exemptions(const GridModel& current, const GridModel& successor,
-                           const Settings& settings) {
-  Settings moved;
-  keep_moved_exemptions(current, successor, settings, moved);
-  for (const auto& [ids, state] : {std::pair(&moved.protected_feeders, "protected"),
-                                   std::pair(&moved.inhibited_feeders, "inhibited")}) {
-    for (const FeederId id : *ids) {
-      fmt::print(stderr,
-                 "note: feeder {} is {}, like the one of its name that this change retires; "
-                 "`rasctl import feeders` changes that\n",
-                 get_element_name(successor, {ElementKind::feeder, id}), state);
+  for (const FeederId row : listed.unclassified_feeders) {
+    const Asset& asset = assets.get_asset(ids[row]);
+    if (asset.active_feeder && asset.feeders.front() >= current.feeders.size()) {
+      mark_unclassified(asset, settings);
     }
   }
 }
@@ -169,12 +158,17 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
   if (!is_json_grid(files.grid_file) && files.groups_file.empty()) {
     successor.groups = groups;
   }
-  Settings changed = convert_settings(current, successor, settings);
-  note_moved_exemptions(current, successor, settings);
+  const Settings converted = convert_settings(current, successor, settings);
+  Settings changed = converted;
   const IdMaps ids = match_models(current, proposed);
   copy_added_settings(current, proposed, ids, listed_settings, changed);
-  if (!files.feeders_file.empty()) {
-    apply_listed_exemptions(successor, ids.feeders, listed_settings, changed);
+  add_listed_exemptions(current, successor, ids.feeders, listed_settings,
+                        !files.feeders_file.empty(), changed);
+  // The controller recognizes a feeder whose key is generated only by its name.
+  for (FeederId id = 0; id < current.feeders.size(); ++id) {
+    if (fold_name(current.feeders[id].name) != fold_name(successor.feeders[id].name)) {
+      renames.push_back(apply_rename(current, {"feeder", id, successor.feeders[id].name}));
+    }
   }
   if (!files.inventory_file.empty()) {
     load_inventory(files.inventory_file, successor);
@@ -186,7 +180,7 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
   return {successor,
           {{"grid", convert_grid_to_json(successor)},
            {"renames", renames},
-           {"settings", convert_settings_to_json(changed)}}};
+           {"settings", make_settings_patch(successor, converted, changed)}}};
 }
 
 }  // namespace ras::rasctl

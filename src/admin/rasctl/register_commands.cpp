@@ -37,6 +37,7 @@ void import_register(Session& session, const RegisterArguments& arguments) {
   const CurrentSettings current = fetch_settings(session);
   Settings settings = current.settings;
   apply_register_settings(kind, table, kind.resolve_rows(table, session.get_grid()), settings);
+  spread_exemptions(session.get_grid(), AssetIndex(session.get_grid()), settings);
   if (kind.replace_elements != nullptr) {
     fmt::print(stderr, "note: only {} are imported; change equipment with `rasctl model commit`\n",
                fmt::join(kind.settings_columns, " and "));
@@ -47,8 +48,8 @@ void import_register(Session& session, const RegisterArguments& arguments) {
 void export_register(Session& session, const RegisterArguments& arguments) {
   const Register& kind = *get_registers().at(arguments.register_name);
   const bool is_local = !arguments.grid_file.empty();
-  const GridModel grid =
-      is_local ? load_case(arguments.grid_file, arguments.overrides).model : session.get_grid();
+  const GridModel grid = is_local ? load_case(arguments.grid_file, arguments.overrides).model
+                                  : fill_asset_keys(session.get_grid());
   write_output(arguments.file, kind.export_csv(grid, is_local ? make_default_settings(grid)
                                                               : fetch_settings(session).settings));
 }
@@ -107,7 +108,8 @@ void add_register_commands(CLI::App& app, Session& session) {
   add_register_option(importer, import_arguments.register_name);
   importer.add_option("file", import_arguments.file, "It may list only some elements")->required();
   importer.footer(
-      "Columns: feeder, protected, inhibited | contingency, gain, mode | zone, priority");
+      "Columns: asset_key or feeder, protected, inhibited | contingency, gain, mode | zone, "
+      "priority");
   add_encoding_option(importer, import_arguments.encoding);
   add_change_options(importer, import_arguments.change);
 

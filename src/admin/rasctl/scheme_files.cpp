@@ -5,6 +5,8 @@
 #include <set>
 
 #include "admin/rasctl/grid_replacement.hpp"
+#include "admin/registers/register_zones.hpp"
+#include "grid/change/feeder_matching.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
@@ -44,7 +46,7 @@ void check_registered_load(const std::string& path, const GridModel& source,
   }
 }
 
-/// Feeders are recognized by name, so a row with a feeder's id and another name would retire that
+/// A row with a feeder's id, another name and no key would retire that
 /// feeder, and add one that its substation cannot operate.
 void refuse_renamed_rows(const CsvTable& table, const GridModel& current,
                          const GridModel& proposed) {
@@ -76,6 +78,48 @@ void refuse_renamed_rows(const CsvTable& table, const GridModel& current,
                                     proposed.feeders[index].name));
     }
   }
+}
+
+/// The zones of a case are only numbered, so the register's names replace them. In a change of the
+/// model, a grid file has the zones in service, and a name that it lacks is refused.
+void apply_register_zones(const CsvTable& table, const SchemeFiles& files, const GridModel& base,
+                          GridModel& grid) {
+  const bool is_change = !base.buses.empty();
+  const bool is_new = has_new_zone(table, is_change ? base : grid);
+  if (is_change ? is_json_grid(files.grid_file) || !table.has_column("zone") : !is_new) {
+    return;
+  }
+  if (is_change) {
+    keep_zones(base, grid);
+  }
+  define_zones(table, is_change, grid);
+  if (is_new) {
+    std::vector<std::string> names;
+    std::ranges::transform(grid.zones, std::back_inserter(names), &Zone::name);
+    fmt::print(stderr, "note: {}: the column zone defines the zones {}\n", files.feeders_file,
+               format_value(names));
+  }
+}
+
+std::vector<std::optional<FeederId>> list_stated_ids(const CsvTable& table) {
+  std::vector<std::optional<FeederId>> ids;
+  for (const CsvRow& row : table.get_rows()) {
+    ids.push_back(parse_id(table.get_text(row, "id"), UINT32_MAX));
+  }
+  return ids;
+}
+
+/// Those for which no file states whether they are protected. table is the register, or null.
+std::vector<FeederId> list_unclassified_feeders(const GridModel& grid, const SchemeFiles& files,
+                                                const CsvTable* table) {
+  std::vector<FeederId> feeders;
+  for (FeederId id = 0; id < grid.feeders.size(); ++id) {
+    if (table != nullptr ? table->get_text(table->get_rows()[id], "protected").empty()
+                         : !is_json_grid(files.grid_file)) {
+      feeders.push_back(id);
+    }
+  }
+  return feeders;
 }
 
 }  // namespace
@@ -118,12 +162,22 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
                                    std::pair(&get_priority_register(), files.priorities_file)}) {
     if (!path.empty()) {
       tables.emplace_back(kind, load_register_file(*kind, path, files.encoding));
+      if (kind == &get_feeder_register() && !files.grid_file.empty()) {
+        apply_register_zones(tables.back().second, files, base, grid);
+      }
       if (kind->replace_elements != nullptr) {
         kind->replace_elements(tables.back().second, grid);
       }
     }
   }
   validate_grid(grid);
+  if (base.buses.empty()) {
+    complete_asset_keys(grid);
+  } else if (!files.feeders_file.empty()) {
+    identify_moved_feeders(base, list_stated_ids(tables.front().second), grid);
+  } else if (is_json_grid(files.grid_file)) {
+    identify_moved_feeders(base, grid);
+  }
   if (!files.feeders_file.empty()) {
     if (!base.buses.empty()) {
       refuse_renamed_rows(tables.front().second, base, grid);
@@ -146,6 +200,10 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
     apply_register_settings(
         *kind, table, kind->replace_elements != nullptr ? ids : kind->resolve_rows(table, grid),
         settings);
+  }
+  if (!base.buses.empty()) {
+    settings.unclassified_feeders = list_unclassified_feeders(
+        grid, files, files.feeders_file.empty() ? nullptr : &tables.front().second);
   }
   for (const FeederId feeder : settings.protected_feeders) {
     if (grid.feeders[feeder].underfrequency_stage) {

@@ -1,5 +1,6 @@
 #include "admin/rasctl/settings_change.hpp"
 
+#include "arming/exemptions.hpp"
 #include "grid/element_names.hpp"
 
 namespace ras::rasctl {
@@ -66,7 +67,7 @@ void submit_settings(Session& session, const ChangeOptions& options, const Curre
   check_revision(options, current.revision);
   // Only what changes is sent, since a controller of the previous release lacks some members.
   const Json before = convert_settings_to_json(current.settings);
-  Json changes = convert_settings_to_json(settings);
+  Json changes = make_settings_patch(session.get_grid(), current.settings, settings);
   for (const auto& [name, value] : before.items()) {
     if (changes.contains(name) && changes.at(name) == value) {
       changes.erase(name);
@@ -77,9 +78,18 @@ void submit_settings(Session& session, const ChangeOptions& options, const Curre
 
 void submit_rollback(Session& session, const ChangeOptions& options,
                      std::uint64_t target_revision) {
-  const std::uint64_t revision = fetch_settings(session).revision;
-  check_revision(options, revision);
-  submit_request(session, options, revision, "POST", "/settings/rollback",
+  const CurrentSettings current = fetch_settings(session);
+  check_revision(options, current.revision);
+  const auto target =
+      session.get_connection().find_json(fmt::format("/settings/history/{}", target_revision));
+  const Json settings = convert_settings_to_json(current.settings);
+  for (const char* const field : {"protected_feeders", "inhibited_feeders"}) {
+    if (target && target->at("settings").at(field) != settings.at(field)) {
+      fmt::print(stderr, "note: revision {} had other {}, which a rollback does not change\n",
+                 target_revision, field);
+    }
+  }
+  submit_request(session, options, current.revision, "POST", "/settings/rollback",
                  {{"target_revision", target_revision}});
 }
 

@@ -1,5 +1,5 @@
 #include "admin/rasctl/settings_change.hpp"
-#include "admin/registers/register.hpp"
+#include "arming/exemptions.hpp"
 
 namespace ras::rasctl {
 namespace {
@@ -9,7 +9,8 @@ constexpr const char* set_examples = R"(Examples:
   rasctl settings set zone_priorities.4=0 gains.17=1.2 modes.3=test -m "Outage 2291"
   rasctl settings set contingency_caps_mw.17=400 zone_caps_mw.4=null
   rasctl settings set allows_large_relief.78=yes --preview
-  rasctl settings set protected_feeders.F120=yes inhibited_feeders.88=no)";
+  rasctl settings set protected_feeders.F120=yes inhibited_feeders.88=no
+  rasctl settings set protected_feeders.asset:H-17=no)";
 
 struct ShowArguments {
   std::optional<std::uint64_t> revision;
@@ -106,9 +107,10 @@ void add_assignment(Session& session, const std::string& assignment, Json& patch
     return *flag;
   };
   if (field == "protected_feeders" || field == "inhibited_feeders") {
-    set_membership(
-        field == "protected_feeders" ? settings.protected_feeders : settings.inhibited_feeders,
-        session.resolve_feeder(element), require_flag());
+    set_exemption(
+        NameIndex::index_feeders(session.get_grid()).resolve_asset(element),
+        field == "protected_feeders" ? &Settings::protected_feeders : &Settings::inhibited_feeders,
+        require_flag(), settings);
   } else if (field == "allows_large_relief") {
     patch[field][std::to_string(session.resolve_contingency(element))] = require_flag();
   } else if (field == "zone_priorities" || field == "zone_caps_mw") {
@@ -139,7 +141,7 @@ void set_settings(Session& session, const SetArguments& arguments) {
     throw InputError("a list of feeders is assigned both as a whole and by element");
   }
   submit_settings(session, arguments.change, current,
-                  apply_settings_patch(session.get_grid(), settings, patch));
+                  apply_settings_change(session.get_grid(), settings, patch));
 }
 
 struct RollbackArguments {
@@ -167,7 +169,8 @@ void add_settings_commands(CLI::App& app, Session& session) {
   add_change_options(*set.footer(set_examples), set_arguments.change);
 
   auto [rollback, rollback_arguments] = add_command(
-      group, "rollback", "Commit an earlier revision's settings again", session, roll_back);
+      group, "rollback", "Commit an earlier revision's settings again, except the exemptions",
+      session, roll_back);
   rollback.add_option("revision", rollback_arguments.revision, "The revision to return to")
       ->required();
   add_change_options(rollback, rollback_arguments.change);

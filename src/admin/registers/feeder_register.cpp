@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "admin/registers/name_index.hpp"
@@ -30,10 +32,28 @@ void check_optional_headers(const CsvTable& table) {
   }
 }
 
+void check_asset_keys(const CsvTable& table) {
+  std::map<std::string, std::size_t> lines;
+  for (const CsvRow& row : table.get_rows()) {
+    const std::string_view key = table.get_text(row, "asset_key");
+    if (key.size() > max_asset_key_size) {
+      table.throw_error(row, "asset_key",
+                        fmt::format("which has over {} bytes", max_asset_key_size));
+    }
+    if (const auto [earlier, is_new] = lines.emplace(fold_name(key), row.line);
+        !is_new && !key.empty()) {
+      table.throw_error(
+          row, "asset_key",
+          fmt::format("as on line {}; clear the cell of a new asset", earlier->second));
+    }
+  }
+}
+
 void replace_feeders(const CsvTable& table, GridModel& grid) {
   check_optional_headers(table);
   table.reject_similar_header("underfrequency_stage", "stage");
   check_unique_names(table, "feeder", "substation");
+  check_asset_keys(table);
   const NameIndex substations("substation", grid.substations);
   const NameIndex zones("zone", grid.zones);
   const auto substation_buses = group_buses_by_substation(grid);
@@ -47,11 +67,15 @@ void replace_feeders(const CsvTable& table, GridModel& grid) {
       table.throw_error(row, "substation", buses.empty() ? "which has no bus" : "which is retired");
     }
     const ZoneId zone = grid.substations[substation].zone;
-    if (const auto named = zones.find_ids(table.get_text(row, "zone"));
-        !named.empty() && std::ranges::count(named, zone) == 0) {
+    if (const std::string_view name = table.get_text(row, "zone");
+        !name.empty() && std::ranges::count(zones.find_ids(name), zone) == 0) {
       table.throw_error(
           row, "zone",
-          "but a feeder is in the zone of its substation, '" + grid.zones[zone].name + "'");
+          fmt::format("but a feeder is in the zone of its substation, '{}'{}",
+                      grid.zones[zone].name,
+                      zones.find_ids(name).empty()
+                          ? "; give --rename for a zone, or define new zones in the grid file"
+                          : ""));
     }
     Feeder feeder{std::string(table.get_text(row, "feeder")),
                   buses[get_ordinal(table, row, "bus", buses.size())],
@@ -62,6 +86,7 @@ void replace_feeders(const CsvTable& table, GridModel& grid) {
       feeder.underfrequency_stage =
           table.get_integer(row, "underfrequency_stage", 1, stage_count) - 1;
     }
+    feeder.asset_key = table.get_text(row, "asset_key");
     grid.feeders.push_back(std::move(feeder));
   }
 }
@@ -75,6 +100,7 @@ void apply_feeder_settings(const CsvTable& table, const CsvRow& row, FeederId fe
                            Settings& settings) {
   if (table.has_column("protected")) {
     set_membership(settings.protected_feeders, feeder, table.get_flag(row, "protected"));
+    set_membership(settings.unclassified_feeders, feeder, false);
   }
   if (table.has_column("inhibited")) {
     set_membership(settings.inhibited_feeders, feeder, table.get_flag(row, "inhibited"));
@@ -84,7 +110,7 @@ void apply_feeder_settings(const CsvTable& table, const CsvRow& row, FeederId fe
 std::string export_feeders(const GridModel& grid, const Settings& settings) {
   const auto substation_buses = group_buses_by_substation(grid);
   CsvWriter csv({"id", "feeder", "substation", "bus", "zone", "load_mw", "underfrequency_stage",
-                 "protected", "inhibited"});
+                 "protected", "inhibited", "asset_key"});
   for (FeederId id = 0; id < grid.feeders.size(); ++id) {
     const Feeder& feeder = grid.feeders[id];
     if (feeder.is_retired) {
@@ -100,22 +126,12 @@ std::string export_feeders(const GridModel& grid, const Settings& settings) {
     for (const auto* feeders : {&settings.protected_feeders, &settings.inhibited_feeders}) {
       csv.add_text(std::ranges::binary_search(*feeders, id) ? "yes" : "no");
     }
-    csv.end_row();
+    csv.add_text(feeder.asset_key).end_row();
   }
   return csv.get_text();
 }
 
 }  // namespace
-
-void set_membership(std::vector<FeederId>& feeders, FeederId feeder, bool is_member) {
-  const auto position = std::ranges::lower_bound(feeders, feeder);
-  const bool was_member = position != feeders.end() && *position == feeder;
-  if (is_member && !was_member) {
-    feeders.insert(position, feeder);
-  } else if (!is_member && was_member) {
-    feeders.erase(position);
-  }
-}
 
 const Register& get_feeder_register() {
   static const Register feeders{{{"feeder", "name", "feeder_name"},
@@ -126,7 +142,8 @@ const Register& get_feeder_register() {
                                  {"load_mw", "mw", "net_load_mw"},
                                  {"underfrequency_stage", "ufls_stage"},
                                  {"protected", "is_protected"},
-                                 {"inhibited", "is_inhibited"}},
+                                 {"inhibited", "is_inhibited"},
+                                 {"asset_key", "asset_id", "asset"}},
                                 {"protected", "inhibited"},
                                 replace_feeders,
                                 resolve_feeders,

@@ -3,7 +3,7 @@
 // The operator's own lists, as CSV; docs/reference/rasctl.md gives their columns. A register
 // describes equipment, which is part of the grid model, and settings, which can be imported alone.
 
-#include "arming/settings.hpp"
+#include "arming/exemptions.hpp"
 #include "base/csv/csv_table.hpp"
 
 namespace ras {
@@ -34,9 +34,6 @@ const Register& get_rating_register();
 /// Applies every row's settings. ids is indexed by row.
 void apply_register_settings(const Register& kind, const CsvTable& table,
                              std::span<const std::uint32_t> ids, Settings& settings);
-
-/// Adds or removes a feeder, keeping the ascending order.
-void set_membership(std::vector<FeederId>& feeders, FeederId feeder, bool is_member);
 
 /// Requires each row to have a name of its own in the column, among the rows with the same
 /// scope_column.

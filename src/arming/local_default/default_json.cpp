@@ -16,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultFeeder, feeder, nominal_kw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultQuota, contingency, amounts_kw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultSubstation, substation, start_kw, share_kw,
                                    rounding_permille, feeders, quotas)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultZone, zone, substations, protected_feeders)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultZone, zone, substations, protected_feeders,
+                                   inhibited_feeders)
 
 nlohmann::json convert_default_to_json(const LocalDefault& local_default) {
   nlohmann::json document = local_default.common;

@@ -225,6 +225,9 @@ LocalDefault plan_default_shares(const GridModel& model, const Settings& setting
   for (const FeederId feeder : settings.protected_feeders) {
     local_default.zones[model.get_feeder_zone(feeder)].protected_feeders.push_back(feeder);
   }
+  for (const FeederId feeder : settings.inhibited_feeders) {
+    local_default.zones[model.get_feeder_zone(feeder)].inhibited_feeders.push_back(feeder);
+  }
   stack_shares(model, settings, rank_feeders(light.table, peak.table), local_default);
 
   const double max_headroom_mw =

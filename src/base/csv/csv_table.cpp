@@ -80,11 +80,15 @@ bool is_header(const CsvRow& row, std::span<const CsvColumn> columns) {
   return count >= min_matched_column_count;
 }
 
-bool is_header_without_quotes(std::string line, char delimiter,
-                              std::span<const CsvColumn> columns) {
+/// The cells of the malformed line, if it has any.
+std::vector<CsvRow> split_without_quotes(const CsvRows& split, char delimiter) {
+  std::string line(split.malformed_text);
   std::erase(line, '"');
-  return std::ranges::any_of(split_rows(line, delimiter).rows,
-                             [&](const CsvRow& row) { return is_header(row, columns); });
+  std::vector<CsvRow> rows = split_rows(line, delimiter, split.malformed_line.value()).rows;
+  for (CsvRow& row : rows) {
+    row.has_unbalanced_quote = true;
+  }
+  return rows;
 }
 
 /// "1,234" may be 1234 or 1.234; "0,234", "1,23" and "1234,567" may not.
@@ -167,13 +171,17 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const
     malformed_line = std::max(malformed_line, split.malformed_line.value_or(SIZE_MAX));
     // If a later page repeats this header, the rows in between would be taken for titles.
     std::optional<std::size_t> malformed_header_line;
-    // A title above the header is free text, with any quotation marks.
+    // A title above the header is free text, with any quotation marks. It is kept, without them,
+    // since it may be a row of data.
+    std::vector<CsvRow> title_rows;
     while (split.malformed_line && *split.malformed_line <= max_title_line_count &&
            std::ranges::none_of(split.rows, is_header_row)) {
-      if (!malformed_header_line &&
-          is_header_without_quotes(std::string(split.malformed_text), delimiter, columns)) {
+      const std::vector<CsvRow> unquoted = split_without_quotes(split, delimiter);
+      if (!malformed_header_line && std::ranges::any_of(unquoted, is_header_row)) {
         malformed_header_line = split.malformed_line;
       }
+      std::ranges::move(split.rows, std::back_inserter(title_rows));
+      std::ranges::copy(unquoted, std::back_inserter(title_rows));
       split = split_rows(split.remaining_text, delimiter, *split.malformed_line + 1);
     }
     const auto header = std::ranges::find_if(split.rows, is_header_row);
@@ -191,7 +199,8 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const
     if (rows_.empty()) {
       throw InputError("{}:{}: there are no rows below the header", file_name_, header_line_);
     }
-    title_rows_.assign(split.rows.begin(), header);
+    title_rows_ = std::move(title_rows);
+    title_rows_.insert(title_rows_.end(), split.rows.begin(), header);
     return;
   }
   std::vector<std::string_view> names;
@@ -239,9 +248,13 @@ void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> colu
 void CsvTable::reject_data_above_header(
     std::string_view column, const std::function<bool(std::string_view)>& is_value) const {
   for (const CsvRow& row : title_rows_) {
+    // A quoted separator can have moved the cells of a row that lost its quotation marks.
     const std::string_view text = get_text(row, column);
+    const bool has_value = row.has_unbalanced_quote ? has_column(column) && row.cells.size() > 1 &&
+                                                          std::ranges::any_of(row.cells, is_value)
+                                                    : !text.empty() && is_value(text);
     // A label, as in "Substation:,City", marks a title.
-    if (!text.empty() && !row.cells.front().ends_with(':') && is_value(text)) {
+    if (has_value && !row.cells.front().ends_with(':')) {
       throw InputError(
           "{}:{}: the row looks like data, but is above the header on line {}; move the header to "
           "the top, or delete the row if it is a title",

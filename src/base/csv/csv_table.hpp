@@ -16,6 +16,8 @@ struct CsvRow {
   /// Where the row starts, from 1.
   std::size_t line = 0;
   std::vector<std::string> cells;
+  /// Only above the header. The cells are those of the line without its quotation marks.
+  bool has_unbalanced_quote = false;
 };
 
 /// The accepted headers of one column. The first names it in calls and in messages.

@@ -1,10 +1,12 @@
 #include "arming/compute_table.hpp"
+#include "arming/exemptions.hpp"
 #include "arming/model_conversion.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/pagination.hpp"
 #include "controller/api/routes.hpp"
 #include "controller/api/settings_difference.hpp"
 #include "controller/tables/table_in_use.hpp"
+#include "grid/change/feeder_matching.hpp"
 #include "grid/change/model_difference.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/change/node_equipment.hpp"
@@ -85,6 +87,13 @@ GridModel apply_renames(GridModel grid, const Json& renames) {
   return grid;
 }
 
+GridModel merge_requested_grid(const GridModel& current, const Request& request) {
+  const GridModel renamed = apply_renames(current, request.body.value("renames", Json::array()));
+  GridModel proposed = convert_json_to_grid(request.get_member("grid"), "grid");
+  identify_moved_feeders(renamed, proposed);
+  return merge_model(renamed, proposed);
+}
+
 struct Proposal {
   std::shared_ptr<const GridModel> grid;
   Settings settings;
@@ -102,11 +111,12 @@ Proposal make_proposal(const GridModel& current, const Request& request) {
           ? restore_model(
                 current,
                 *get_stored_model(history, request.get_integer_member("target_revision")).grid)
-          : merge_model(apply_renames(current, request.body.value("renames", Json::array())),
-                        convert_json_to_grid(request.get_member("grid"), "grid")));
-  return {grid, apply_settings_patch(
-                    *grid, convert_settings(current, *grid, history.settings.back()->settings),
-                    request.body.value("settings", Json::object()))};
+          : merge_requested_grid(current, request));
+  const Settings converted = convert_settings(current, *grid, history.settings.back()->settings);
+  Settings settings =
+      apply_settings_change(*grid, converted, request.body.value("settings", Json::object()));
+  add_exemptions(converted, settings);
+  return {grid, std::move(settings)};
 }
 
 }  // namespace

@@ -76,8 +76,10 @@ ImportLimit preview_import_limit(const GridModel& grid, const GridSnapshot& snap
 }  // namespace
 
 Json list_settings_changes(const Settings& before, const Settings& after) {
-  const Json old_fields = convert_settings_to_json(before);
-  const Json new_fields = convert_settings_to_json(after);
+  Json old_fields = convert_settings_to_json(before);
+  Json new_fields = convert_settings_to_json(after);
+  old_fields["unclassified_feeders"] = before.unclassified_feeders;
+  new_fields["unclassified_feeders"] = after.unclassified_feeders;
   Json changes = Json::array();
   for (const auto& member : new_fields.items()) {
     const std::string& field = member.key();

@@ -1,3 +1,4 @@
+#include "arming/exemptions.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/pagination.hpp"
 #include "controller/api/routes.hpp"
@@ -110,8 +111,8 @@ Reply change_settings(Context& context, const Request& request) {
                            fmt::format("expected_revision is {}, but the current revision is {}",
                                        expected_revision, history.settings.back()->revision));
   }
-  Settings settings = apply_settings_patch(context.grid, restore_settings(history, *base),
-                                           request.get_member("changes"));
+  Settings settings = apply_settings_change(context.grid, restore_settings(history, *base),
+                                            request.get_member("changes"));
   return commit_settings(context, request, ChangeSettings{expected_revision, std::move(settings)});
 }
 
@@ -131,9 +132,10 @@ Reply preview_settings(Context& context, const Request& request) {
   const SettingsRevision& current = *history.settings.back();
   const Settings proposed =
       request.has_member("changes")
-          ? apply_settings_patch(context.grid, current.settings, request.get_member("changes"))
+          ? apply_settings_change(context.grid, current.settings, request.get_member("changes"))
           : make_rollback_settings(
-                history, get_revision(history, request.get_integer_member("target_revision")));
+                history, current,
+                get_revision(history, request.get_integer_member("target_revision")));
 
   Json document = preview_entries(context, *request.view, context.model->grid, proposed);
   document["revision"] = current.revision;

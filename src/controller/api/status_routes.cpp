@@ -2,6 +2,7 @@
 #include "controller/api/detection_document.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/routes.hpp"
+#include "grid/asset_keys.hpp"
 #include "grid/detector_sites.hpp"
 #include "grid/grid_file.hpp"
 
@@ -37,6 +38,7 @@ Json convert_grid(const GridModel& grid) {
   }
   for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
     document["feeders"].push_back({{"name", grid.feeders[feeder].name},
+                                   {"asset_key", get_asset_key(grid, feeder)},
                                    {"substation", grid.get_feeder_substation(feeder)},
                                    {"zone", grid.get_feeder_zone(feeder)},
                                    {"load_mw", round_mw(grid.feeders[feeder].load_mw)},

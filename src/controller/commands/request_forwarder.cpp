@@ -1,6 +1,7 @@
 #include "controller/commands/request_forwarder.hpp"
 
 #include "controller/commands/request_decision.hpp"
+#include "controller/state/model_history.hpp"
 
 namespace ras {
 namespace {
@@ -128,6 +129,7 @@ void RequestForwarder::decide_next_request(TimePoint now) {
     if (auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&request.command)) {
       acknowledgement->requested_at = request.attribution.time;
     }
+    resolve_rollback(context_.get_history(), request.command);
     // Until now the time is a lower bound, which after a pause can precede the request.
     if (!has_taken_effect) {
       request.attribution.time = now;

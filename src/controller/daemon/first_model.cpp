@@ -2,12 +2,16 @@
 
 #include <fstream>
 
+#include "admin/config/data_directory.hpp"
+#include "admin/config/file_names.hpp"
 #include "admin/config/first_feeders.hpp"
+#include "admin/config/key_files.hpp"
 #include "base/csv/csv_table.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/grid_file.hpp"
+#include "raft/storage/raft_store.hpp"
 
 namespace ras {
 namespace {
@@ -35,10 +39,45 @@ bool has_same_ids(const GridModel& stored, const GridModel& model) {
          !is_list_renumbered(stored, model, &GridModel::contingencies);
 }
 
+std::filesystem::path get_copy_path(const ControllerConfig& config) {
+  return config.node.data_directory / "first_grid.json";
+}
+
+/// False if `rasctl init` may have been run again since the data was created.
+bool has_original_provisioning(const ControllerConfig& config) {
+  const std::uint32_t id = config.node.layout.deployment_id;
+  if (id == 0) {
+    // No later `rasctl init` assigns 0, and `rasctl model provision` keeps the first model.
+    return has_first_release_layout(config.node) ||
+           std::filesystem::exists(config.grid_path.parent_path() / file_names::deployed_model);
+  }
+  return has_deployment_mark(config.node) &&
+         std::ranges::any_of(config.node.keys.epochs, [&](const KeyEpoch& epoch) {
+           return derive_deployment_id(epoch.secret) == id;
+         });
+}
+
 }  // namespace
 
+void check_first_model_is_known(const ControllerConfig& config) {
+  std::error_code ignored_error;
+  if (!std::filesystem::exists(config.node.data_directory / RaftStore::file_name, ignored_error) ||
+      has_original_provisioning(config)) {
+    return;
+  }
+  try {
+    load_grid(get_copy_path(config));
+  } catch (const std::runtime_error& error) {
+    throw InputError(
+        "{}; the stored data refers to that model by ID, and may be from another provisioning than "
+        "{}; copy the grid.json of the data's provisioning to {}, or else move the data directory "
+        "away",
+        error.what(), config.grid_path.string(), get_copy_path(config).string());
+  }
+}
+
 bool bind_data_to_first_model(const ControllerConfig& config, const GridModel& model) {
-  const std::filesystem::path path = config.node.data_directory / "first_grid.json";
+  const std::filesystem::path path = get_copy_path(config);
   // It also shows a change that a third provisioning has undone.
   const std::filesystem::path mark_path = config.node.data_directory / "first_grid.changed";
   std::error_code ignored_error;

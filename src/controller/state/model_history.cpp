@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "arming/exemptions.hpp"
 #include "arming/model_conversion.hpp"
 #include "base/errors.hpp"
 
@@ -19,6 +20,15 @@ void bind_all_tables(History& history) {
 ModelPointer find_settings_model(const History& history, const SettingsRevision& settings) {
   return *std::prev(std::ranges::upper_bound(history.models, settings.revision, {},
                                              &ModelRevision::settings_revision));
+}
+
+/// Whether its model or a later one is no longer stored, so that precedes_stored_models can hold on
+/// some replica.
+bool precedes_removed_model(const History& history, const SettingsRevision& settings) {
+  const auto is_later_gap = [&](const ModelPointer& model, const ModelPointer& next) {
+    return next->revision > model->revision + 1 && settings.revision < next->settings_revision;
+  };
+  return std::ranges::adjacent_find(history.models, is_later_gap) != history.models.end();
 }
 
 }  // namespace
@@ -88,13 +98,6 @@ bool precedes_stored_models(const History& history, const SettingsRevision& sett
          settings.revision < models[1]->settings_revision;
 }
 
-bool precedes_removed_model(const History& history, const SettingsRevision& settings) {
-  const auto is_later_gap = [&](const ModelPointer& model, const ModelPointer& next) {
-    return next->revision > model->revision + 1 && settings.revision < next->settings_revision;
-  };
-  return std::ranges::adjacent_find(history.models, is_later_gap) != history.models.end();
-}
-
 Settings restore_settings(const History& history, const SettingsRevision& target) {
   const ModelPointer model = find_settings_model(history, target);
   std::size_t feeder_count = model->grid->feeders.size();
@@ -106,11 +109,27 @@ Settings restore_settings(const History& history, const SettingsRevision& target
   return extend_settings(feeder_count, target.settings, history.settings.back()->settings);
 }
 
-Settings make_rollback_settings(const History& history, const SettingsRevision& target) {
+Settings make_rollback_settings(const History& history, const SettingsRevision& base,
+                                const SettingsRevision& target) {
   Settings settings = restore_settings(history, target);
-  keep_moved_exemptions(*find_settings_model(history, target)->grid, *history.models.back()->grid,
-                        target.settings, settings);
+  copy_exemptions(base.settings, settings);
   return settings;
+}
+
+void resolve_rollback(const History& history, OperatorCommand& command) {
+  const auto* const rollback = std::get_if<RollBackSettings>(&command);
+  if (rollback == nullptr) {
+    return;
+  }
+  const auto base = history.find_settings(rollback->expected_revision);
+  const auto target = history.find_settings(rollback->target_revision);
+  if (!base || !target) {
+    return;
+  }
+  Settings settings = make_rollback_settings(history, *base, *target);
+  if (precedes_removed_model(history, *target) || settings != restore_settings(history, *target)) {
+    command = ChangeSettings{base->revision, std::move(settings)};
+  }
 }
 
 }  // namespace ras

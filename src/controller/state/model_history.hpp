@@ -28,16 +28,16 @@ bool decode_models(History& history);
 /// An earlier build drops such a revision, so the log refuses a rollback to it on every replica.
 bool precedes_stored_models(const History& history, const SettingsRevision& settings);
 
-/// Whether its model or a later one is no longer stored. precedes_stored_models can then hold on
-/// some replica, so the accepting controller submits a rollback to it as a change.
-bool precedes_removed_model(const History& history, const SettingsRevision& settings);
-
 /// A stored revision, with the current settings of the elements that have been added since.
 Settings restore_settings(const History& history, const SettingsRevision& target);
 
-/// restore_settings, with the exemptions of the feeders that have moved since target. Every build
-/// must replay a logged rollback alike, so the accepting controller submits a result that differs
-/// from that of restore_settings as a change.
-Settings make_rollback_settings(const History& history, const SettingsRevision& target);
+/// restore_settings, with the exemptions of base, which is the revision that the rollback replaces.
+Settings make_rollback_settings(const History& history, const SettingsRevision& base,
+                                const SettingsRevision& target);
+
+/// Every build applies a logged RollBackSettings as restore_settings. This replaces the command
+/// with a ChangeSettings where make_rollback_settings differs. The accepting controller and the
+/// leader both call it, since either may be of the previous release.
+void resolve_rollback(const History& history, OperatorCommand& command);
 
 }  // namespace ras

@@ -1,12 +1,13 @@
 #include "field/daemon/stored_files.hpp"
 
+#include "admin/config/file_names.hpp"
 #include "base/files.hpp"
 
 namespace ras {
 namespace {
 
 const char* get_file_name(StoredFile file) {
-  return file == StoredFile::journal ? "journal" : "default.table";
+  return file == StoredFile::journal ? file_names::journal : file_names::stored_default;
 }
 
 }  // namespace

@@ -49,6 +49,7 @@ bool DefaultEngine::adopt(const TableImage& image) {
                 [&](const DefaultFeeder& listed) { return !breakers_.has_feeder(listed.feeder); });
   common_ = std::move(*common);
   protected_feeders_ = std::move(zone->protected_feeders);
+  inhibited_feeders_ = std::move(zone->inhibited_feeders);
   stored_table_.reset();
   std::ranges::copy_if(image.header.protected_feeders, std::back_inserter(protected_feeders_),
                        [&](FeederId feeder) { return breakers_.has_feeder(feeder); });
@@ -413,6 +414,21 @@ bool DefaultEngine::exceeds_headroom(const EventRecord& event) const {
 bool DefaultEngine::is_sheddable(FeederId feeder) const {
   return !is_protected(feeder) && (stored_table_ || std::ranges::count(substation_.feeders, feeder,
                                                                        &DefaultFeeder::feeder) > 0);
+}
+
+HeldExemptions DefaultEngine::list_exemptions() const {
+  HeldExemptions held{default_id_};
+  for (const FeederId feeder : breakers_.get_feeders()) {
+    if (std::ranges::binary_search(protected_feeders_, feeder)) {
+      held.protected_feeders.push_back(feeder);
+    }
+    if (std::ranges::binary_search(inhibited_feeders_, feeder)) {
+      held.inhibited_feeders.push_back(feeder);
+    }
+  }
+  std::ranges::sort(held.protected_feeders);
+  std::ranges::sort(held.inhibited_feeders);
+  return held;
 }
 
 bool DefaultEngine::is_protected(FeederId feeder) const {

@@ -63,6 +63,8 @@ class DefaultEngine {
   /// Whether the event, after the earlier ones, reaches the shares.
   bool exceeds_headroom(const EventRecord& event) const;
   bool is_protected(FeederId feeder) const;
+  /// Those of this substation's feeders that the default lists, in ascending order.
+  HeldExemptions list_exemptions() const;
   /// False if the default's settings protect or inhibit it, or its zone's cap has no room for it.
   bool is_sheddable(FeederId feeder) const;
 
@@ -91,6 +93,7 @@ class DefaultEngine {
   DefaultCommon common_;
   DefaultSubstation substation_;
   std::vector<FeederId> protected_feeders_;
+  std::vector<FeederId> inhibited_feeders_;
   /// Of the last default for the newest grid model. One for an earlier model lifts no protection.
   std::uint32_t max_feeder_count_ = 0;
   std::vector<FeederId> newest_protected_feeders_;

@@ -53,6 +53,7 @@ bool SubstationNode::adopt_default_table(const TableImage& image) {
   const bool is_valid = local_default_.adopt(image);
   if (is_valid) {
     set_default_table(image.id);
+    exemption_reporter_.adopt_default(local_default_.list_exemptions());
     overfrequency_relay_.set_default_time(image.id.snapshot_time);
     underfrequency_relay_.set_grid_first_stage(
         static_cast<float>(local_default_.get_common().first_stage_millihertz) / 1000);
@@ -133,6 +134,7 @@ void SubstationNode::report_unclosed_feeders(Heartbeat& heartbeat) {
 void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
   heartbeat.journal_version = journal_.get_newest_version();
   report_unclosed_feeders(heartbeat);
+  exemption_reporter_.add_report(heartbeat);
   if (!clock_.is_confirmed()) {
     return;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "field/substation/equipment_clock.hpp"
+#include "field/substation/exemption_reporter.hpp"
 #include "field/substation/notice_screen.hpp"
 #include "field/substation/order_executor.hpp"
 #include "field/substation/overfrequency_relay.hpp"
@@ -66,6 +67,7 @@ class SubstationNode final : public FieldNode {
   UnderfrequencyRelay underfrequency_relay_;
   Journal journal_{confirmations_};
   DefaultEngine local_default_;
+  ExemptionReporter exemption_reporter_;
   OverfrequencyRelay overfrequency_relay_{breakers_, local_default_.get_common(),
                                           local_default_.get_substation()};
   TableId provisioned_default_id_;

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "grid/asset_keys.hpp"
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/retirement.hpp"
@@ -26,7 +27,7 @@ constexpr auto element_lists =
 
 /// The grid file, with all that describes an element in that element's object.
 Json convert_for_comparison(const GridModel& model) {
-  Json document = convert_grid_to_json(model);
+  Json document = convert_grid_to_json(fill_asset_keys(model));
   for (std::uint32_t site = 0; site < model.detector_sites.size(); ++site) {
     document["detector_sites"][site] = {
         {"is_retired", is_retired(model, NodeId{Role::detector, 2 * site})}};

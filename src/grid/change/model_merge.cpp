@@ -7,6 +7,8 @@
 #include "base/csv/csv_table.hpp"
 #include "base/errors.hpp"
 #include "grid/ac_data.hpp"
+#include "grid/asset_keys.hpp"
+#include "grid/change/feeder_matching.hpp"
 #include "grid/measurement_points.hpp"
 #include "grid/retirement.hpp"
 
@@ -23,7 +25,7 @@ template <typename Element>
 std::vector<SubstationId> list_substations(const GridModel& model, const Element& element) {
   if constexpr (std::is_same_v<Element, Branch>) {
     return {model.buses[element.from_bus].substation, model.buses[element.to_bus].substation};
-  } else if constexpr (std::is_same_v<Element, Feeder> || std::is_same_v<Element, Generator>) {
+  } else if constexpr (std::is_same_v<Element, Generator>) {
     return {model.buses[element.bus].substation};
   } else if constexpr (std::is_same_v<Element, Bus>) {
     return {element.substation};
@@ -165,6 +167,7 @@ GridModel make_successor(const GridModel& current, const IdMaps& ids, GridModel 
   arrange_elements(current.branches, ids.branches, model.branches);
   arrange_elements(current.generators, ids.generators, model.generators);
   arrange_elements(current.feeders, ids.feeders, model.feeders);
+  merge_asset_keys(current, ids.feeders, model);
   arrange_elements(current.detector_sites, ids.detector_sites, model.detector_sites);
   arrange_elements(current.contingencies, ids.contingencies, model.contingencies);
   if (model.ac) {
@@ -181,6 +184,23 @@ GridModel make_successor(const GridModel& current, const IdMaps& ids, GridModel 
   repair_retired_elements(model);
   apply_retirements(model);
   return model;
+}
+
+void rename_asset(GridModel& model, std::size_t feeder, const std::string& key) {
+  if (feeder >= model.feeders.size() || fold_name(key).empty() || is_generated_key(key)) {
+    throw InputError(
+        "feeder {} does not exist, or its new asset_key '{}' is empty or of the "
+        "generated form",
+        feeder, key);
+  }
+  const AssetIndex assets(model);
+  const Asset& asset = assets.get_asset(feeder);
+  if (const Asset* const other = assets.find_asset(key); other != nullptr && other != &asset) {
+    throw InputError("feeder {} already has the asset_key '{}'", other->get_feeder(), key);
+  }
+  for (const FeederId id : asset.feeders) {
+    model.feeders[id].asset_key = key;
+  }
 }
 
 }  // namespace
@@ -205,9 +225,7 @@ IdMaps match_models(const GridModel& current, const GridModel& proposed) {
   ids.generators = match(&GridModel::generators, [](const GridModel& model, const Generator& unit) {
     return fmt::format("generators at '{}'", get_bus_name(model, unit.bus));
   });
-  ids.feeders = match(&GridModel::feeders, [](const GridModel& model, const Feeder& feeder) {
-    return fmt::format("feeders named '{}' at '{}'", feeder.name, get_bus_name(model, feeder.bus));
-  });
+  ids.feeders = match_feeders(current, proposed, ids.substations);
   ids.detector_sites =
       match(&GridModel::detector_sites,
             [](const GridModel& model, SubstationId site) { return model.substations[site].name; });
@@ -226,6 +244,10 @@ GridModel merge_model(const GridModel& current, const GridModel& proposed) {
 }
 
 GridModel restore_model(const GridModel& current, GridModel earlier) {
+  // The keys of current stay.
+  for (Feeder& feeder : earlier.feeders) {
+    feeder.asset_key.clear();
+  }
   const IdMaps same_ids = match_models(earlier, earlier);
   return make_successor(current, same_ids, std::move(earlier));
 }
@@ -264,8 +286,11 @@ void rename_element(GridModel& model, std::string_view kind, std::size_t id,
     set_name(model.substations);
   } else if (kind == "feeder") {
     set_name(model.feeders);
+  } else if (kind == "asset") {
+    rename_asset(model, id, name);
   } else {
-    throw InputError("kind is '{}'; only a zone, a substation or a feeder can be renamed", kind);
+    throw InputError("kind is '{}'; only a zone, a substation, a feeder or an asset can be renamed",
+                     kind);
   }
 }
 

@@ -13,7 +13,7 @@ namespace ras {
 ///
 /// | element | is identified by |
 /// | zone, substation | its name |
-/// | feeder | its substation and its name |
+/// | feeder | its substation, and its name or its asset key (feeder_matching.hpp) |
 /// | branch | its from and to substations, and its position among the branches with the same |
 /// | generator, bus, detector site | its substation, and its position among those there |
 /// | contingency | its branch or generator |
@@ -45,7 +45,8 @@ GridModel restore_model(const GridModel& current, GridModel earlier);
 /// element.
 bool keeps_ids(const GridModel& earlier, const GridModel& later);
 
-/// Renames a zone, substation or feeder, so that a merge recognizes it. Throws InputError.
+/// Renames a zone, substation or feeder, so that a merge recognizes it. The kind "asset" replaces
+/// the asset key of the feeder id. Throws InputError.
 void rename_element(GridModel& model, std::string_view kind, std::size_t id,
                     const std::string& name);
 

@@ -160,7 +160,7 @@ struct RaftStore::State {
 };
 
 RaftStore::RaftStore(const std::filesystem::path& directory, std::uint32_t deployment_id)
-    : state_(std::make_unique<State>(State{directory / "raft.sqlite", deployment_id})) {
+    : state_(std::make_unique<State>(State{directory / file_name, deployment_id})) {
   RAS_CHECK(sodium_init() >= 0, "libsodium cannot be initialized");
 }
 RaftStore::RaftStore(RaftStore&&) noexcept = default;

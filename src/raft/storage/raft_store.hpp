@@ -10,6 +10,8 @@ namespace ras {
 /// A controller's hard state, log and snapshot, in one SQLite database. Not thread-safe.
 class RaftStore {
  public:
+  static constexpr const char* file_name = "raft.sqlite";
+
   /// Touches no file: the database is opened, or created, by the first read or write.
   explicit RaftStore(const std::filesystem::path& directory, std::uint32_t deployment_id = 0);
   RaftStore(RaftStore&&) noexcept;

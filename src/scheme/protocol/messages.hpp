@@ -220,6 +220,20 @@ struct ProvisionedModel {
   RAS_FIELDS(revision, equipment_digest, zone)
 };
 
+/// A substation's exempt feeders in one local default, in rotation if there are more than fit. The
+/// leader recovers them from this after a restore from a backup.
+struct HeldExemptions {
+  static constexpr std::size_t max_feeder_count = 32;
+  /// A heartbeat with more failed_paths has no room for a report.
+  static constexpr std::size_t max_failed_path_count = 64;
+
+  TableId default_table;
+  std::vector<FeederId> protected_feeders;
+  std::vector<FeederId> inhibited_feeders;
+
+  RAS_FIELDS(default_table, protected_feeders, inhibited_feeders)
+};
+
 /// Every node to the controllers, each second and on any change.
 struct Heartbeat {
   static constexpr std::size_t max_failed_path_count = 128;
@@ -256,11 +270,13 @@ struct Heartbeat {
   std::vector<FeederId> unclosed_feeders;
   /// The highest that the sender's release reads. decode_body gives level_0 if it is absent.
   FormatLevel supported_format_level = newest_format_level;
+  /// From a substation that has exempt feeders.
+  std::optional<HeldExemptions> exemptions;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
              provisioned_model, openings, is_close_blocked, journal_version, failed_restoration_at,
-             unclosed_feeders, supported_format_level)
+             unclosed_feeders, supported_format_level, exemptions)
 };
 
 /// To the sender of a Heartbeat that has a time_request.

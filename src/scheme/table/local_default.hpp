@@ -114,9 +114,11 @@ struct DefaultZone {
   std::vector<DefaultSubstation> substations;
   /// In ascending order. The under-frequency stages spare them.
   std::vector<FeederId> protected_feeders;
+  /// In ascending order. Only for HeldExemptions: substations lists none of them.
+  std::vector<FeederId> inhibited_feeders;
 
   bool operator==(const DefaultZone&) const = default;
-  RAS_FIELDS(zone, substations, protected_feeders)
+  RAS_FIELDS(zone, substations, protected_feeders, inhibited_feeders)
 };
 
 struct LocalDefault {

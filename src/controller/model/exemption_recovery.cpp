@@ -1,0 +1,88 @@
+#include "controller/model/exemption_recovery.hpp"
+
+#include <fmt/core.h>
+
+#include <ranges>
+
+#include "arming/exemptions.hpp"
+
+namespace ras {
+namespace {
+
+constexpr Duration exemption_retry_interval = 2s;
+/// Shorter than exemption_retry_interval, so that a request that fails does not stop the tables.
+constexpr Duration exemption_commit_timeout = 1s;
+
+/// Whether the feeder has been absent from the list in every revision that was in force at or
+/// after the time.
+bool is_unlisted_since(const History& history, FeederList list, FeederId feeder, TimePoint time) {
+  for (const auto& revision : history.settings | std::views::reverse) {
+    if (std::ranges::binary_search(revision->settings.*list, feeder)) {
+      return false;
+    }
+    if (revision->attribution.time < time) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::vector<std::pair<FeederList, FeederId>> list_lost_exemptions(const ControllerContext& context,
+                                                                  const FieldHealth& health) {
+  const History& history = context.get_history();
+  std::vector<std::pair<FeederList, FeederId>> lost;
+  for (const NodeHealth& node : health.substations) {
+    const std::optional<HeldExemptions>& held = node.heartbeat.exemptions;
+    if (!held || node.is_silent || history.find_table(held->default_table)) {
+      continue;
+    }
+    for (const auto& [list, feeders] :
+         {std::pair(&Settings::protected_feeders, &held->protected_feeders),
+          std::pair(&Settings::inhibited_feeders, &held->inhibited_feeders)}) {
+      for (const FeederId feeder : *feeders) {
+        if (feeder < context.model.feeders.size() &&
+            context.model.get_feeder_substation(feeder) == node.node.index &&
+            is_unlisted_since(history, list, feeder, held->default_table.snapshot_time)) {
+          lost.emplace_back(list, feeder);
+        }
+      }
+    }
+  }
+  return lost;
+}
+
+}  // namespace
+
+std::optional<OperatorRequest> ExemptionRecovery::take_request(const FieldHealth& health,
+                                                               TimePoint now) {
+  const SettingsRevision& current = *context_.get_history().settings.back();
+  const bool is_waiting = replaced_revision_ == current.revision &&
+                          std::chrono::abs(now - requested_at_) < exemption_retry_interval;
+  if (!context_.consensus.is_ready_leader || !context_.clock.is_confirmed() || is_waiting ||
+      !reviews_.try_acquire(now)) {
+    return std::nullopt;
+  }
+  const auto lost = list_lost_exemptions(context_, health);
+  if (lost.empty()) {
+    return std::nullopt;
+  }
+  const AssetIndex assets(context_.model);
+  Settings settings = current.settings;
+  for (const auto& [list, feeder] : lost) {
+    set_exemption(assets.get_asset(feeder), list, true, settings);
+  }
+  replaced_revision_ = current.revision;
+  requested_at_ = now;
+  return OperatorRequest{
+      fmt::format("exemption-recovery-{}", now.time_since_epoch().count()),
+      {.user = to_string(NodeId{Role::controller, context_.index}),
+       .comment = "the history lacked exemptions that the substations' local defaults have"},
+      ChangeSettings{current.revision, std::move(settings)}};
+}
+
+bool ExemptionRecovery::is_commit_pending(TimePoint now) const {
+  return replaced_revision_ == context_.get_history().settings.back()->revision &&
+         std::chrono::abs(now - requested_at_) < exemption_commit_timeout;
+}
+
+}  // namespace ras

@@ -1,12 +1,42 @@
-# An import that changes nothing silently
+# What the import assumes where a case is silent
 
-**Problem.** The import raised ratings, rated unrated branches, made the largest unit an interconnector, took a
-`RATE_B` of 9999 for a rating, and reported counts at most.
+## Problem
 
-| decision | options |
+MATPOWER cases from other tools were imported with status 0 and modelled wrongly:
+
+| convention | result |
 | --- | --- |
-| Placeholder ratings | A list of values such as 9999 is not enough: pglib-opf has short-time ratings of up to 517 times `RATE_A`. A ratio alone misses 999 beside 400. Both apply, with a ratio of 3. That also drops a ratio of 4.2 in case39_epri, on the safe side, and lists it. |
-| A dispatch that does not balance | pglib-opf mostly stores the middle of each unit's range: 59 to 635% of the load. Scaling by `PG` can pass `PMAX`, which was then raised. Each unit now moves the same fraction of the way to its limit, and none of 63 cases needs a higher `PMAX`. |
-| The reference unit | Its stored `PG` is 21 MW above the AC solution on case1354pegase. A distributed slack would move that elsewhere, so the import solves the case and gives it to that unit. |
-| Losses by unit | I first stored them. It was needless: they come off in proportion to `participation`, and the AC slack restores them in the same proportion. |
-| Base overloads | Most pglib-opf cases have some at that dispatch, up to 227. An optimal power flow would remove them, but would invent a dispatch. They are listed and kept. |
+| `TAP` is 1 for lines | Every line counted as a transformer, so the grid became one substation. |
+| `PMAX` is 9999 | It became capacity, governor reserve and inertia. The entry for a 300 MW import was empty, and called secure. |
+| An unsolved DC line has `PT` 0 | It delivered nothing, and was no contingency. |
+| Names in Windows-1252 | A raw JSON exception, or garbled names. |
+| No dynamic data | With Nordic 44's inertia and droop, the headroom was 8,159 MW. ANDES reaches the same nadir at 4,209 MW. |
+
+The common cause: a column was read for what the format defines, not for what tools write in it.
+
+## Decisions
+
+**Transformers.** Two options were considered. Following the file's convention (a `TAP` of 1 marks a transformer if most lines have 0)
+keeps the 14 such branches of ACTIVSg2000 inside their substations, but fails on a file that mixes both. The physical test was chosen:
+a transformer changes the voltage, the ratio or the angle. Its error, an extra substation, costs a node. The other error hides lines from
+the list of contingencies.
+
+**Placeholders.** Refusing the case is safe, but public cases have hundreds of such units. `PG` is safe too, but leaves the unit no
+reserve, so an unsolved case cannot be balanced. `MBASE` is the machine's real size where it differs from `baseMVA`, and is the base of its
+inertia constant. It overstates the MW limit by the power factor. So `MBASE` is used where stated, and `PG` elsewhere.
+
+**DC lines** follow `toggle_dcline.m`, which overwrites `PT` before every power flow.
+
+**Governors.** The old default gave 30% of the response no lag, which suits reheat steam units. A hydro unit's output first moves the wrong
+way. The table has the headroom for Nordic 44. The first two rows were measured. The others are computed with the linear model, from the
+inertia and gain that reproduce those two; ANDES was not run again.
+
+| fast fraction, time constant | headroom, MW (ANDES: 4,209) |
+| --- | --- |
+| 0.3, 8 s | 8,159 |
+| 0, 8 s | 4,948 |
+| 0, 12 s | 4,180 |
+| **0, 15 s** | **3,811** |
+
+Removing the fast fraction alone, the first guess, is still 18% optimistic. 12 s fits this one case with no margin, so 15 s was chosen.
+No default is safe for every grid, so `max_headroom_mw` lets an engineer enter the result of a dynamic study directly.

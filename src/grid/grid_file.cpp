@@ -24,7 +24,7 @@ constexpr std::uint32_t format_version = 1;
 void visit_fields(FrequencyModel& value, auto visit) {
   RAS_VISIT(nominal_hz), RAS_VISIT(security_limit_hz), RAS_VISIT(underfrequency_stages_hz);
   RAS_VISIT(droop_pu), RAS_VISIT(governor_fast_fraction), RAS_VISIT(governor_time_constant_s);
-  RAS_VISIT(load_damping_pu), RAS_VISIT(agc_time_constant_s);
+  RAS_VISIT(load_damping_pu), RAS_VISIT(agc_time_constant_s), RAS_VISIT_OPTIONAL(max_headroom_mw);
 }
 void visit_fields(Zone& value, auto visit) {
   RAS_VISIT(name);

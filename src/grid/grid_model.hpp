@@ -123,13 +123,20 @@ struct FrequencyModel {
   /// Relative change of load for each relative change of frequency.
   double load_damping_pu = 1;
   double agc_time_constant_s = 60;
+  /// From a dynamic study: the largest loss or load step that keeps security_limit_hz with no shed.
+  std::optional<double> max_headroom_mw;
 
   /// The security limit if there is no stage.
   double get_first_stage_hz() const {
     return underfrequency_stages_hz.empty() ? security_limit_hz : underfrequency_stages_hz.front();
   }
+  double cap_headroom_mw(double modelled_mw) const {
+    return max_headroom_mw && *max_headroom_mw < modelled_mw ? *max_headroom_mw : modelled_mw;
+  }
+  static constexpr std::size_t min_field_count = 8;
   RAS_FIELDS(nominal_hz, security_limit_hz, underfrequency_stages_hz, droop_pu,
-             governor_fast_fraction, governor_time_constant_s, load_damping_pu, agc_time_constant_s)
+             governor_fast_fraction, governor_time_constant_s, load_damping_pu, agc_time_constant_s,
+             max_headroom_mw)
 };
 
 /// Defined in grid/ac_data.hpp.

@@ -59,6 +59,7 @@ void validate_frequency(const FrequencyModel& frequency) {
   checker.check_positive("governor_time_constant_s", frequency.governor_time_constant_s);
   checker.check_positive("agc_time_constant_s", frequency.agc_time_constant_s);
   checker.check_non_negative("load_damping_pu", frequency.load_damping_pu);
+  checker.check_non_negative("max_headroom_mw", frequency.max_headroom_mw.value_or(0));
   checker.require(frequency.governor_fast_fraction >= 0 && frequency.governor_fast_fraction <= 1,
                   "governor_fast_fraction", frequency.governor_fast_fraction, "between 0 and 1");
   double previous_hz = frequency.security_limit_hz;

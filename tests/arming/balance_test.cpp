@@ -55,6 +55,20 @@ class Balance : public ArmingTest {
   }
 };
 
+TEST_F(Balance, LeavesNoMoreThanTheStudiedHeadroomUnshed) {
+  const double max_headroom_mw = compute().details.balance_headroom_mw / 3;
+  ASSERT_GT(max_headroom_mw, 1);
+  model.frequency.max_headroom_mw = max_headroom_mw;
+  const ComputedTable computed = compute();
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (model.contingencies[id].kind != ContingencyKind::line) {
+      EXPECT_LE(computed.details.contingencies[id].flow_mw - get_entry_mw(computed, {id}),
+                max_headroom_mw + 0.01)
+          << id;
+    }
+  }
+}
+
 TEST_F(Balance, CoversATripAtItsDeadlineAndASlowBreaker) {
   snapshot.frequency_hz = model.frequency.security_limit_hz;
   expect_secure_or_alarmed(snapshot.frequency_hz);

@@ -129,7 +129,7 @@ TEST_F(MatpowerImportTest, IgnoresPlaceholderRatings) {
                                               {"100 130 5000", 130},
                                               {"400 999 0", 400},
                                               {"9900 250 0", 250},
-                                              {"9999 9999 0", 9999}}) {
+                                              {"9999 9999 0", 0}}) {
     EXPECT_EQ(import_text(edit_sample("100 120 0", ratings)).model.branches[1].emergency_rating_mw,
               expected_mva);
   }

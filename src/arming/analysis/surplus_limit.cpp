@@ -86,8 +86,9 @@ double compute_max_pickup_mw(const GridModel& model, const GridSnapshot& snapsho
                              double max_drop_hz) {
   const FrequencyTrend trend = estimate_frequency_trend(model, snapshot);
   const FrequencyResponse response = compute_response(model, snapshot, 0);
-  return compute_max_loss_mw(response, max_drop_hz, {trend.drop_hz, trend.lagged_drop_hz},
-                             estimate_deficit_mw(snapshot, response, trend));
+  return model.frequency.cap_headroom_mw(
+      compute_max_loss_mw(response, max_drop_hz, {trend.drop_hz, trend.lagged_drop_hz},
+                          estimate_deficit_mw(snapshot, response, trend)));
 }
 
 double compute_measured_surplus_mw(const GridModel& model, const GridSnapshot& snapshot) {

@@ -117,8 +117,9 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
       radial_lines_(radial_lines),
       load_mw_(std::reduce(point_.feeder_mw.begin(), point_.feeder_mw.end())),
       max_drop_hz_(compute_allowed_drop_hz(model, snapshot)),
-      headroom_mw_(compute_max_loss_mw(
-          compute_response({}, 0), model.frequency.nominal_hz - model.frequency.security_limit_hz)),
+      headroom_mw_(model.frequency.cap_headroom_mw(
+          compute_max_loss_mw(compute_response({}, 0),
+                              model.frequency.nominal_hz - model.frequency.security_limit_hz))),
       losses_mw_(model.contingencies.size()),
       supplies_mw_(losses_mw_),
       real_losses_mw_(list_losses_mw(model, snapshot, solution, radial_lines)),

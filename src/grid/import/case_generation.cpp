@@ -14,6 +14,10 @@ namespace {
 
 constexpr double interconnector_capacity_margin = 1.03;
 
+// Governors that are not known get no credit for a prompt response: a hydro unit's output first
+// moves the wrong way. journal/case-import.md has the comparison with a dynamic simulation.
+constexpr double assumed_governor_time_constant_s = 15;
+
 // A stressed case is a weak system, such as one with much inverter-based generation.
 constexpr double stressed_inertia_constant_s = 2;
 constexpr double stressed_droop_pu = 1;
@@ -92,6 +96,9 @@ void set_dynamics(ImportedGrid& grid, bool is_stressed) {
   if (is_stressed) {
     frequency.droop_pu = stressed_droop_pu;
     frequency.load_damping_pu = stressed_load_damping_pu;
+  } else {
+    frequency.governor_fast_fraction = 0;
+    frequency.governor_time_constant_s = assumed_governor_time_constant_s;
   }
   const double inertia_s = is_stressed ? stressed_inertia_constant_s : inertia_constant_s;
   for (Generator& unit : grid.model.generators) {
@@ -103,9 +110,10 @@ void set_dynamics(ImportedGrid& grid, bool is_stressed) {
                    frequency.nominal_hz, frequency.security_limit_hz,
                    fmt::join(frequency.underfrequency_stages_hz, ", ")),
        fmt::format("inertia constant {} s on PMAX, participation in proportion to PG", inertia_s),
-       fmt::format("droop {} pu, governor time constant {} s, load damping {} pu",
-                   frequency.droop_pu, frequency.governor_time_constant_s,
-                   frequency.load_damping_pu)});
+       fmt::format(
+           "droop {} pu, governor time constant {} s and fast fraction {}, load damping {} pu",
+           frequency.droop_pu, frequency.governor_time_constant_s, frequency.governor_fast_fraction,
+           frequency.load_damping_pu)});
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <deque>
 #include <numeric>
 
+#include "base/errors.hpp"
 #include "grid/import/case_derivation.hpp"
 #include "grid/islands.hpp"
 
@@ -110,6 +111,25 @@ std::vector<ZoneId> derive_zones(ImportedGrid& grid, const MatpowerCase& source,
   return zones;
 }
 
+void check_substation_sizes(const MatpowerCase& source, const Islands& groups) {
+  constexpr std::size_t max_bus_count = 200;
+  std::vector<std::size_t> bus_counts(groups.first_buses.size());
+  for (const auto group : groups.bus_islands) {
+    ++bus_counts[group];
+  }
+  const auto largest = std::ranges::max_element(bus_counts);
+  const bool has_only_transformers =
+      bus_counts.size() == 1 && *largest > 2 &&
+      std::ranges::count(source.buses, source.buses[0].base_kv, &MatpowerBus::base_kv) ==
+          std::ssize(source.buses);
+  if (*largest > max_bus_count || has_only_transformers) {
+    throw InputError(
+        "transformers and couplers join {} buses into the substation of {}; write 0 or 1 in TAP "
+        "for a line, and give it a reactance",
+        *largest, source.buses[groups.first_buses[largest - bus_counts.begin()]].name);
+  }
+}
+
 }  // namespace
 
 void derive_substations(ImportedGrid& grid, const MatpowerCase& source, std::uint32_t zone_count) {
@@ -117,12 +137,10 @@ void derive_substations(ImportedGrid& grid, const MatpowerCase& source, std::uin
   model.buses.resize(source.buses.size());
   std::vector<bool> is_internal;
   for (std::size_t index = 0; index < source.branches.size(); ++index) {
-    const Branch& branch = source.branches[index];
-    is_internal.push_back(source.has_tap[index] || branch.reactance_pu == 0 ||
-                          source.buses[branch.from_bus].base_kv !=
-                              source.buses[branch.to_bus].base_kv);
+    is_internal.push_back(source.is_transformer[index] || source.branches[index].reactance_pu == 0);
   }
   const Islands groups = find_islands(model, is_internal);
+  check_substation_sizes(source, groups);
   const std::vector<ZoneId> zones = derive_zones(grid, source, groups, zone_count);
 
   std::vector<std::uint32_t> order(zones.size());

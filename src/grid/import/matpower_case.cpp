@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <numbers>
 #include <set>
 
 #include "base/errors.hpp"
+#include "grid/import/case_placeholders.hpp"
 #include "grid/import/matlab_literals.hpp"
 
 namespace ras {
@@ -26,13 +28,25 @@ constexpr double isolated_bus_type = 4;
 constexpr std::size_t max_row_count = 200'000;
 constexpr std::array<Column, 3> rating_columns = {{{"RATE_A", 6}, {"RATE_B", 7}, {"RATE_C", 8}}};
 
-/// Whether a rating stands for "not given": it is one of the customary values, or further above the
-/// branch's lowest rating than any short-time rating is.
-bool is_placeholder(double rating_mva, double lowest_mva) {
-  constexpr std::array<double, 4> placeholders_mva = {999, 9900, 9999, 99'999};
-  constexpr double max_ratio = 3;
-  return rating_mva > max_ratio * lowest_mva ||
-         (rating_mva > lowest_mva && std::ranges::count(placeholders_mva, rating_mva) > 0);
+/// Some tools write a tap ratio of 1 for a line, or one that converts between two nominal voltages
+/// of the same level. Such a line has charging, and a transformer has none.
+bool is_transformer(const MatpowerBus& from, const MatpowerBus& to, double tap_ratio,
+                    double phase_shift_rad, double charging_pu) {
+  constexpr double max_ratio_within_level = 1.1;
+  const auto [low_kv, high_kv] = std::minmax(from.base_kv, to.base_kv);
+  if (charging_pu > 0 && high_kv <= max_ratio_within_level * low_kv) {
+    return false;
+  }
+  return low_kv != high_kv || (tap_ratio != 0 && (tap_ratio != 1 || phase_shift_rad != 0));
+}
+
+bool is_utf8(const std::string& text) {
+  try {
+    std::ignore = nlohmann::json(text).dump();
+    return true;
+  } catch (const nlohmann::json::type_error&) {
+    return false;
+  }
 }
 
 class CaseReader {
@@ -61,15 +75,18 @@ class CaseReader {
  private:
   void add_notes() {
     add_itemized_note(result_.notes, "Ignored: ratings that are placeholders", placeholders_);
-    add_itemized_note(result_.notes, "Changed: PMAX is unlimited or below PG, so it becomes PG",
+    add_itemized_note(result_.notes,
+                      "Changed: PMAX is a placeholder or below PG, so it becomes MBASE or PG",
                       raised_capacities_);
+    add_itemized_note(result_.notes, "Changed: PT of a DC line becomes PF less its losses",
+                      changed_deliveries_);
     const std::set<std::string_view> known = {"version", "baseMVA", "bus",   "bus_name",
                                               "gen",     "branch",  "dcline"};
     std::vector<std::string> ignored = {"mpc.bus: VM, VA, VMAX, VMIN",
-                                        "mpc.gen: MBASE, and the columns after PMIN",
+                                        "mpc.gen: the columns after PMIN",
                                         "mpc.branch: the columns after BR_STATUS"};
     if (has_rows("dcline")) {
-      ignored.emplace_back("mpc.dcline: QF, QT, VF, VT, and the columns after PMAX");
+      ignored.emplace_back("mpc.dcline: the voltages, the reactive powers and their limits");
     }
     for (const auto& [name, literal] : fields_) {
       if (!known.contains(name)) {
@@ -169,6 +186,7 @@ class CaseReader {
     const bool is_isolated = type == isolated_bus_type;
     const double shunt_mw = read_finite(row, {"GS", 5});
     const double load_mw = read_finite(row, {"PD", 3}) + shunt_mw;
+    total_load_mw_ += is_isolated ? 0 : std::max(load_mw, 0.0);
     result_.ac.buses.push_back(
         {load_mw, read_finite(row, {"QD", 4}), shunt_mw, read_finite(row, {"BS", 6})});
     result_.buses.push_back(
@@ -189,14 +207,22 @@ class CaseReader {
     const MatlabLiteral& literal = fields_.at("bus_name");
     std::vector<std::string> names;
     for (const MatlabRow& row : literal.rows) {
-      names.insert(names.end(), row.cells.begin(), row.cells.end());
+      for (const std::string& name : row.cells) {
+        if (!is_utf8(name)) {
+          fail(row.line,
+               "the name in mpc.bus_name is not UTF-8; save the file in that encoding, for example "
+               "with iconv -f WINDOWS-1252 -t UTF-8");
+        }
+        // Names from fixed-width formats are padded with spaces.
+        names.push_back(name.substr(0, name.find_last_not_of(' ') + 1));
+      }
     }
     if (names.size() != result_.buses.size()) {
       fail(literal.line, fmt::format("mpc.bus_name has {} names, but mpc.bus has {} rows",
                                      names.size(), result_.buses.size()));
     }
     for (std::size_t bus = 0; bus < names.size(); ++bus) {
-      result_.buses[bus].name += " " + names[bus];
+      result_.buses[bus].name += names[bus].empty() ? "" : " " + names[bus];
     }
   }
 
@@ -221,35 +247,67 @@ class CaseReader {
     return {0, fixed_mvar, fixed_mvar};
   }
 
+  /// 0 unless the case states it: MBASE defaults to baseMVA.
+  double read_machine_base(const MatlabRow& row) const {
+    const double base_mva = read_limit(row, {"MBASE", 7});
+    return base_mva == result_.base_mva || is_placeholder(base_mva) ? 0 : base_mva;
+  }
+
   void read_generator(const MatlabRow& row) {
+    const double base_mva = read_machine_base(row);
+    const double max_mw = read_number(row, {"PMAX", 9});
+    const double min_mw = row.cells.size() < 10 ? 0 : read_number(row, {"PMIN", 10});
+    const auto is_given = [&](double limit_mw) {
+      return !is_placeholder_output_limit(limit_mw, base_mva, total_load_mw_);
+    };
+    const double assumed_max_mw = base_mva <= 2 * total_load_mw_ ? base_mva : 0;
     add_generator({.bus = read_bus_index(row, {"GEN_BUS", 1}),
                    .output_mw = read_finite(row, {"PG", 2}),
-                   .capacity_mw = read_limit(row, {"PMAX", 9}),
+                   .capacity_mw = is_given(max_mw) ? std::max(max_mw, 0.0) : assumed_max_mw,
                    .is_in_service = read_finite(row, {"GEN_STATUS", 8}) > 0},
-                  row.cells.size() < 10 ? 0 : read_clamped(row, {"PMIN", 10}),
-                  read_reactive_data(row));
+                  is_given(min_mw) ? min_mw : 0, read_reactive_data(row));
     const Generator& unit = result_.generators.back();
-    if (const double stated_mw = read_number(row, {"PMAX", 9});
-        unit.capacity_mw != std::max(stated_mw, 0.0)) {
+    if (unit.capacity_mw != std::max(max_mw, 0.0)) {
       raised_capacities_.push_back(fmt::format(
-          "{}: {} MW becomes {}", result_.describe_generator(result_.generators.size() - 1),
-          stated_mw, unit.capacity_mw));
+          "{}: {} MW becomes {}", result_.describe_generator(result_.generators.size() - 1), max_mw,
+          unit.capacity_mw));
     }
   }
 
+  /// PT is a result of a power flow, so it counts only in a row without the loss coefficients.
+  double read_delivered_mw(const MatlabRow& row, double sent_mw) const {
+    if (row.cells.size() < 17) {
+      const double stated_mw = read_finite(row, {"PT", 5});
+      return stated_mw == 0 ? sent_mw : stated_mw;
+    }
+    return sent_mw - read_finite(row, {"LOSS0", 16}) - read_finite(row, {"LOSS1", 17}) * sent_mw;
+  }
+
   void read_dc_line(const MatlabRow& row) {
-    Generator terminal{.bus = read_bus_index(row, {"F_BUS", 1}),
-                       .output_mw = -read_finite(row, {"PF", 4}),
+    const BusIndex from_bus = read_bus_index(row, {"F_BUS", 1});
+    const BusIndex to_bus = read_bus_index(row, {"T_BUS", 2});
+    const double sent_mw = read_finite(row, {"PF", 4});
+    const double delivered_mw = read_delivered_mw(row, sent_mw);
+    Generator terminal{.bus = from_bus,
+                       .output_mw = -sent_mw,
                        .is_interconnector = true,
                        .is_in_service = read_finite(row, {"BR_STATUS", 3}) > 0};
     if (row.cells.size() >= 11) {
-      const double reverse_mw = -read_number(row, {"PMIN", 10});
-      terminal.capacity_mw =
-          std::max(read_limit(row, {"PMAX", 11}), reverse_mw <= 1e9 ? reverse_mw : 0);
+      for (const double limit_mw :
+           {-read_number(row, {"PMIN", 10}), read_number(row, {"PMAX", 11})}) {
+        terminal.capacity_mw =
+            std::max(terminal.capacity_mw, is_placeholder(limit_mw) ? 0 : limit_mw);
+      }
+    }
+    if (const double stated_mw = read_finite(row, {"PT", 5});
+        terminal.is_in_service && std::abs(stated_mw - delivered_mw) >= 0.05) {
+      changed_deliveries_.push_back(
+          fmt::format("{} - {}: {} MW becomes {:.1f}", result_.buses[from_bus].name,
+                      result_.buses[to_bus].name, stated_mw, delivered_mw));
     }
     add_generator(terminal);
-    terminal.bus = read_bus_index(row, {"T_BUS", 2});
-    terminal.output_mw = read_finite(row, {"PT", 5});
+    terminal.bus = to_bus;
+    terminal.output_mw = delivered_mw;
     add_generator(terminal);
   }
 
@@ -267,7 +325,9 @@ class CaseReader {
                            !result_.buses[branch.to_bus].is_isolated;
     result_.branches.push_back(branch);
     result_.branches.back().emergency_rating_mw = read_emergency_rating(row);
-    result_.has_tap.push_back(tap != 0);
+    result_.is_transformer.push_back(
+        is_transformer(result_.buses[branch.from_bus], result_.buses[branch.to_bus], tap,
+                       branch.phase_shift_rad, read_finite(row, {"BR_B", 5})));
     result_.ac.branches.push_back(
         {read_finite(row, {"BR_R", 3}), read_finite(row, {"BR_B", 5}), tap == 0 ? 1 : tap});
   }
@@ -283,10 +343,11 @@ class CaseReader {
     double emergency_mva = 0;
     for (const Column column : rating_columns) {
       if (const double rating_mva = read_limit(row, column);
-          is_placeholder(rating_mva, lowest_mva)) {
-        placeholders_.push_back(fmt::format("{}: {} is {}, beside a rating of {}",
-                                            result_.describe_branch(result_.branches.size() - 1),
-                                            column.name, rating_mva, lowest_mva));
+          is_placeholder_rating(rating_mva, lowest_mva)) {
+        placeholders_.push_back(fmt::format(
+            "{}: {} is {}{}", result_.describe_branch(result_.branches.size() - 1), column.name,
+            rating_mva,
+            is_placeholder(lowest_mva) ? "" : fmt::format(", beside a rating of {}", lowest_mva)));
       } else {
         emergency_mva = std::max(emergency_mva, rating_mva);
       }
@@ -300,6 +361,8 @@ class CaseReader {
   MatpowerCase result_;
   std::vector<std::string> placeholders_;
   std::vector<std::string> raised_capacities_;
+  std::vector<std::string> changed_deliveries_;
+  double total_load_mw_ = 0;
 };
 
 }  // namespace

@@ -28,8 +28,8 @@ struct MatpowerCase {
   std::vector<MatpowerBus> buses;
   /// In the order of the file. reactance_pu may be 0.
   std::vector<Branch> branches;
-  /// By branch: whether it has a tap ratio.
-  std::vector<bool> has_tap;
+  /// By branch.
+  std::vector<bool> is_transformer;
   /// In the order of the file, then two interconnectors for each DC line. No dynamics are set.
   std::vector<Generator> generators;
   /// By generator.

@@ -86,6 +86,7 @@ type Alarm = {
   acknowledgement: Attribution | null;
 };
 
+type UnprovenOpening = { feeder: number; opening_id: number | null };
 type Zone = {
   zone: number;
   priority: number;
@@ -94,6 +95,7 @@ type Zone = {
   armed_mw: number;
   shed_feeders: number[];
   unconfirmed_feeders: number[];
+  unproven_openings: UnprovenOpening[];
   substations: NodeCounts;
 };
 type ProtectionCounts = { on_default: number; unprotected: number };
@@ -178,13 +180,19 @@ type Preview = {
   })[];
 };
 type Command = {
+  command_id: number;
+  kind: string;
   state: string;
+  expires_at_us: number | null;
+  cancelled_at_us: number | null;
   message: string;
   event_id: string | null;
   actual_mw: number;
   operated_feeders: number[];
   failed_feeders: number[];
   unconfirmed_feeders: number[];
+  unproven_feeders: number[];
+  oversized_feeders: number[];
 };
 type Action = Attribution & { description: string; command: Command | null };
 

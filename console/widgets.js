@@ -118,7 +118,7 @@ export function confirmAction(title, description, execute) {
   const sentText = createElement(
     "p",
     { class: "warning", role: "status", hidden: true },
-    "The command has been sent and cannot be cancelled. The Operations page shows its result.",
+    "The command has been sent, and closing this does not cancel it. The Operations page shows its result.",
   );
   const cancelButton = createButton("Cancel", () => dialog.close());
   let idempotencyKey = crypto.randomUUID();

@@ -472,8 +472,10 @@ paths:
     post:
       summary: Reclose the feeders that the scheme has opened
       description: >-
-        Only the reply's feeders close, at the activation of the next table that is computed. A new event or under-frequency trip ends the
-        restoration. 409 within 1 to 3 s of an event, or if an event or a shed has become known since the request.
+        Only the reply's feeders close, in steps, each at the activation of a table. A new event, under-frequency trip or manual shed ends the
+        restoration. 409 within 1 to 3 s of an event, if an event or a shed has become known since the request, or if another restoration is
+        still to close all of its feeders. With `confirmed_openings` or `forced_feeders` it covers only those feeders, takes no `zone`, and
+        is 409 unless each of them can be ordered.
       x-role: operator
       parameters: *write
       requestBody:
@@ -484,11 +486,43 @@ paths:
               properties:
                 zone: *zone
                 expected_shed_revision: {type: integer, description: "`shed_revision` of `/zones`, as the operator saw it. The answer is 409 if it has changed."}
+                confirmed_openings:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items: {$ref: "#/components/schemas/UnprovenOpening"}
+                  description: From `/zones`. The operator has checked that no crew works on these feeders.
+                forced_feeders: {<<: *ids, minItems: 1, maxItems: 1000, description: They close even if their pickup exceeds a step.}
                 comment: *comment
       responses:
         "200":
           description: OK
           content: {application/json: {schema: {type: object, properties: {feeders: *ids, command: *command}}}}
+        default: *error
+
+  /cancellations:
+    post:
+      summary: Stop a restoration or a manual shed
+      description: The answer waits up to 9 s until every order has expired. 409 for a functional test, or a command that has ended otherwise.
+      x-role: operator
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [command_id]
+              properties:
+                command_id: {type: integer}
+                comment: *comment
+      responses:
+        "200":
+          description: The command has ended.
+          content: &cancellation {application/json: {schema: {type: object, properties: {command: *command}}}}
+        "202":
+          description: The cancellation is committed, and the command is still in progress.
+          content: *cancellation
         default: *error
 
   /alarm-acknowledgements:
@@ -929,6 +963,7 @@ components:
               armed_mw: {type: number, description: The feeders in the entry of some armed contingency.}
               shed_feeders: {<<: *ids, description: Opened by the scheme and not yet restored.}
               unconfirmed_feeders: {<<: *ids, description: Targets at silent substations that may or may not have opened.}
+              unproven_openings: {type: array, items: {$ref: "#/components/schemas/UnprovenOpening"}, description: The shed feeders that close only on a confirmation.}
               substations: {$ref: "#/components/schemas/NodeCounts"}
 
     SingleEntry:
@@ -1210,12 +1245,20 @@ components:
         feeder_count: {type: integer, description: The feeders that have operated.}
         command: {anyOf: [*command, {type: "null"}]}
 
+    UnprovenOpening:
+      type: object
+      properties:
+        feeder: {type: integer}
+        opening_id: {type: [integer, "null"], description: "Changes if the breaker may have operated. Null while its position is invalid, or its substation runs the previous release."}
+
     Command:
       type: object
       properties:
         command_id: {type: integer}
         kind: {enum: [functional_test, manual_shed, restoration]}
-        state: {enum: [in_progress, completed, partial, failed, unconfirmed]}
+        state: {enum: [in_progress, waiting, completed, partial, failed, unconfirmed, cancelled]}
+        expires_at_us: {type: [integer, "null"], description: "Of a restoration that is in progress or waiting: when it stops, unless it closes another feeder first."}
+        cancelled_at_us: {type: [integer, "null"]}
         message: {type: string, description: "Why it has not completed, or what it leaves out."}
         event_id: {type: [string, "null"], description: Of a functional test.}
         requested_mw: {type: [number, "null"], description: Of a manual shed.}
@@ -1223,6 +1266,8 @@ components:
         operated_feeders: {<<: *ids, description: "Opened, closed or, in a test, commanded within the deadline."}
         failed_feeders: {<<: *ids, description: Known not to have operated.}
         unconfirmed_feeders: {<<: *ids, description: "Ordered, with no result yet."}
+        unproven_feeders: {<<: *ids, description: Those of `failed_feeders` that need a confirmation.}
+        oversized_feeders: {<<: *ids, description: Those of `failed_feeders` that close only if they are forced.}
 
     EventRecord:
       type: object

@@ -14,6 +14,7 @@ import {
   createSelect,
   createTable,
 } from "../widgets.js";
+import { createFeederSection, createRestorationSection } from "./restoration.js";
 import { createContingencySelect } from "./what_if.js";
 
 /** @param {Context} context */
@@ -70,57 +71,6 @@ function createShedControls(context) {
   );
 }
 
-/** @param {Context} context @param {Zones} state */
-function createRestorationSection(context, { zones, shed_revision: shedRevision }) {
-  /** @param {string} label @param {number | null} zone @param {number} feederCount */
-  const createRestoreButton = (label, zone, feederCount) => {
-    const text = `Reclose ${feederCount} feeders in ${zone === null ? "all zones" : context.grid.zones[zone].name}, except inhibited ones. Check first that the grid can carry them.`;
-    /** @param {string} comment @param {string} key */
-    const restore = (comment, key) =>
-      callApi(
-        "POST",
-        "/restorations",
-        { zone, expected_shed_revision: shedRevision, comment },
-        key,
-      );
-    return createButton(
-      label,
-      () => confirmAction("Restore", [createParagraph(text)], restore),
-      context.hasRole("operator"),
-    );
-  };
-  const shedZones = zones
-    .filter((zone) => zone.shed_feeders.length > 0)
-    .sort((first, second) => second.priority - first.priority);
-  const rows = shedZones.map((zone) => [
-    context.grid.zones[zone.zone].name,
-    zone.priority,
-    zone.shed_feeders.length,
-    createRestoreButton("Restore zone", zone.zone, zone.shed_feeders.length),
-  ]);
-  const unconfirmedCount = zones.flatMap((zone) => zone.unconfirmed_feeders).length;
-  const emptyText = unconfirmedCount > 0 ? "No shed is confirmed." : "No feeder is shed.";
-  return createSection(
-    "Restoration",
-    createTable(["Zone", "Priority", "Feeders shed", ""], rows, emptyText),
-    unconfirmedCount > 0 &&
-      createParagraph(`${unconfirmedCount} feeders at silent substations may be shed.`, "warning"),
-    createRow(
-      shedZones.length > 0 &&
-        createRestoreButton(
-          "Restore all",
-          null,
-          shedZones.flatMap((zone) => zone.shed_feeders).length,
-        ),
-    ),
-    context.status.is_episode_open &&
-      createParagraph(
-        "An episode is open. No feeder closes until a table covers it.",
-        "warning",
-      ),
-  );
-}
-
 const maxNamedFeederCount = 8;
 
 /** @param {Context} context @param {string} label @param {number[]} feeders */
@@ -131,6 +81,16 @@ function createFeederList(context, label, feeders) {
   return feeders.length > 0 && createElement("details", { open }, summary, names);
 }
 
+/** @param {Context} context @param {Command} command */
+function createCancelButton(context, { command_id: commandId }) {
+  const text = `Command ${commandId} gives no more orders. The breakers that it has operated stay as they are.`;
+  const cancel = () =>
+    confirmAction("Cancel command", [createParagraph(text)], (comment, key) =>
+      callApi("POST", "/cancellations", { command_id: commandId, comment }, key),
+    );
+  return createButton("Cancel command", cancel, context.hasRole("operator"));
+}
+
 /** @param {Context} context @param {Command | null} command */
 function createResultCell(context, command) {
   if (command === null) {
@@ -138,18 +98,23 @@ function createResultCell(context, command) {
   }
   const { state, event_id: eventId, operated_feeders: operated } = command;
   const hasReport = state === "completed" || operated.length + command.failed_feeders.length > 0;
+  const isStanding = state === "in_progress" || state === "waiting";
+  const canCancel =
+    isStanding && command.kind !== "functional_test" && command.cancelled_at_us === null;
   return createCell(
     createElement(
       "div",
       {},
       createElement("strong", {}, formatIdentifier(state)),
+      state === "waiting" && ` until ${formatTime(command.expires_at_us ?? 0)}`,
       `: ${operated.length} feeders ${eventId ? "on time" : "operated"}, ${formatMw(command.actual_mw)} `,
       eventId && hasReport && createElement("a", { href: `#/event/${eventId}` }, "Test report"),
       command.message && createElement("div", {}, command.message),
       createFeederList(context, "failed", command.failed_feeders),
-      createFeederList(context, "unconfirmed", command.unconfirmed_feeders),
+      createFeederList(context, isStanding ? "pending" : "unconfirmed", command.unconfirmed_feeders),
+      canCancel && createCancelButton(context, command),
     ),
-    state !== "completed" && (state === "in_progress" ? "warning" : "critical"),
+    state !== "completed" && (isStanding || state === "cancelled" ? "warning" : "critical"),
   );
 }
 
@@ -166,6 +131,7 @@ export function createOperationsPage(context, cursor) {
       action.comment,
     ]);
     return [
+      ...createFeederSection(context, zones, actions.items),
       createElement(
         "div",
         { class: "columns" },

@@ -27,6 +27,23 @@ void ControllerProcess::start_program(DiskContent disk) {
       disk_, clocks.monotonic, clocks.wall);
 }
 
+void ControllerProcess::confirm_openings() {
+  if (!is_active()) {
+    return;
+  }
+  const ShedLedger& ledger = controller_->get_state().get_ledger();
+  RestoreFeeders restoration;
+  for (const BreakerOpening& opening : controller_->get_opening_reports().list_unproven_openings(
+           ledger, ledger.get_shed_feeders())) {
+    if (opening.id != no_opening_id) {
+      restoration.confirmed_openings[opening.feeder] = opening.id;
+    }
+  }
+  if (restoration.has_named_feeders()) {
+    submit_command(std::move(restoration));
+  }
+}
+
 void ControllerProcess::submit_command(OperatorCommand command) {
   OperatorRequest request{
       fmt::format("{}-{}", id_.index, ++request_count_), {"operator"}, std::move(command)};

@@ -13,6 +13,8 @@ class ControllerProcess final : public Process {
   void back_up_disk() override { old_disk_ = disk_; }
   /// The answer is not needed: the operator looks at the grid.
   void submit_command(OperatorCommand command);
+  /// Confirms every unproven opening: no crew works on the simulated feeders.
+  void confirm_openings();
 
   /// Null while the process is down.
   const Controller* get_controller() const { return controller_.get(); }

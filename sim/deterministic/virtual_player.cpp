@@ -172,7 +172,11 @@ void VirtualPlayer::request_restoration(std::uint64_t trip_count,
                                         std::optional<TimePoint> once_since) {
   if (trip_count == trip_count_ && world_.plant.has_open_feeder() &&
       !(once_since && has_restoration_since(world_, *once_since))) {
-    select_controller(world_).submit_command(RestoreFeeders{});
+    ControllerProcess& process = select_controller(world_);
+    if (!once_since) {
+      process.confirm_openings();
+    }
+    process.submit_command(RestoreFeeders{});
     world_.scheduler.schedule_after(request_interval,
                                     [=, this] { request_restoration(trip_count, once_since); });
   }

@@ -53,6 +53,7 @@ BreakerPanel::HandledCommand BreakerPanel::apply_command(const BreakerCommand& c
   if (handled.has_operated) {
     feeder.moved_at = received_at;
     feeder.is_closed = !is_trip;
+    feeder.opening_count += is_trip ? 1 : 0;
   }
   return handled;
 }

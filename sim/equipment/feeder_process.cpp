@@ -127,7 +127,11 @@ class FeederBay {
             .measured_at =
                 point.kind == PointKind::feeder
                     ? now
-                    : std::min(now, shared_.get_header().stepped_at.load() + max_reading_age)};
+                    : std::min(now, shared_.get_header().stepped_at.load() + max_reading_age),
+            .operation_count =
+                point.kind == PointKind::feeder
+                    ? std::optional(shared_.get_feeders()[point.index].opening_count.load())
+                    : std::nullopt};
   }
 
   bool has_position_changed(const Meter& meter) const {

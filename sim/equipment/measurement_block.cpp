@@ -38,6 +38,9 @@ void MeasurementBlock::set_reading(std::size_t index, const PointSample& reading
   for (const MemberIndex quality : mapping.qualities) {
     members_[quality] = goose::quality_good;
   }
+  if (mapping.operation_count) {
+    members_[*mapping.operation_count] = std::uint64_t{reading.operation_count.value_or(0)};
+  }
   if (mapping.time) {
     members_[*mapping.time] = reading.measured_at;
   }

@@ -29,6 +29,8 @@ struct SharedFeeder {
   /// Feeder process; moved_at is stored first.
   std::atomic<TimePoint> moved_at{};
   std::atomic<bool> is_closed = true;
+  /// Feeder process: the breaker's operation counter.
+  std::atomic<std::uint32_t> opening_count = 0;
   /// EquipmentControl.
   std::atomic<bool> is_jammed = false;
   /// The moved_at of the last close at the switchgear.

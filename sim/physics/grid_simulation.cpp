@@ -74,6 +74,7 @@ GridSimulation::GridSimulation(const GridModel& model, const SimulationOptions& 
       demand_mw_(model.feeders.size()),
       full_load_setpoint_mw_(model.generators.size()),
       is_feeder_closed_(model.feeders.size(), true),
+      opening_counts_(model.feeders.size()),
       is_feeder_dispatched_(is_feeder_closed_),
       element_moved_at_(model.contingencies.size(), start) {
   std::mt19937_64 engine(options.seed);
@@ -244,6 +245,7 @@ bool GridSimulation::set_feeder_closed(FeederId feeder, bool is_closed) {
     update_dispatch();
   }
   is_feeder_closed_[feeder] = is_closed;
+  opening_counts_[feeder] += is_closed ? 0 : 1;
   // The response keeps its load damping until the next drift step, so that a shed of many feeders
   // costs constant time for each.
   flows_.reset();
@@ -372,6 +374,7 @@ PointSample GridSimulation::measure_point(PointId point) const {
   switch (point.kind) {
     case PointKind::feeder:
       read(get_feeder_load_mw(point.index), is_feeder_closed_[point.index]);
+      sample.operation_count = opening_counts_[point.index];
       break;
     case PointKind::generator:
     case PointKind::branch_from:

@@ -141,6 +141,8 @@ class GridSimulation {
   std::vector<double> full_load_setpoint_mw_;
   std::vector<double> setpoint_mw_;
   std::vector<bool> is_feeder_closed_;
+  /// By feeder: its breaker's operation counter.
+  std::vector<std::uint32_t> opening_counts_;
   /// False for a feeder that has been open since the last restoration.
   std::vector<bool> is_feeder_dispatched_;
   std::vector<TimePoint> element_moved_at_;

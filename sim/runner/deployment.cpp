@@ -48,9 +48,19 @@ StationLanConfig make_station_lan(const GridModel& grid, const AddressPlan& plan
   const std::uint32_t address = plan.get_listen_endpoints(node)[0].address;
   const UdpLink link{{address, static_cast<std::uint16_t>(plan.base_port + node_lan_port)},
                      {address, static_cast<std::uint16_t>(plan.base_port + equipment_lan_port)}};
-  return node.role == Role::substation
-             ? make_substation_lan_config(node.index, substation_points[node.index], link)
-             : make_detector_lan_config(grid, node.index / 2, link);
+  if (node.role != Role::substation) {
+    return make_detector_lan_config(grid, node.index / 2, link);
+  }
+  StationLanConfig config =
+      make_substation_lan_config(node.index, substation_points[node.index], link);
+  for (Subscription& subscription : config.subscriptions) {
+    for (PointMapping& mapping : subscription.points) {
+      if (mapping.point.kind == PointKind::feeder) {
+        mapping.operation_count = subscription.member_count++;
+      }
+    }
+  }
+  return config;
 }
 
 }  // namespace

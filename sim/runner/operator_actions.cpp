@@ -103,13 +103,40 @@ TimePoint OperatorActions::handle_timers(TimePoint now) {
   return is_restoring() ? next_request_time_ : no_deadline;
 }
 
+void OperatorActions::confirm_openings() {
+  const auto body = cluster_.get_api().fetch_body("/api/v1/zones");
+  if (!body) {
+    return;
+  }
+  const json document = json::parse(*body);
+  json request;
+  for (const json& zone : document.at("zones")) {
+    for (const json& opening : zone.value("unproven_openings", json::array())) {
+      if (!opening.at("opening_id").is_null()) {
+        request["confirmed_openings"].push_back(opening);
+      }
+    }
+  }
+  if (!request.empty()) {
+    cluster_.get_api().send_request("POST", "/api/v1/restorations", request.dump());
+  }
+}
+
 void OperatorActions::request_restoration() {
   next_request_time_ = no_deadline;
-  const bool is_queued = restoration_worker_.try_submit([this] {
+  const bool confirms_openings = repeats_restoration_ && has_standing_restoration_;
+  const bool is_queued = restoration_worker_.try_submit([this, confirms_openings] {
+    if (confirms_openings) {
+      confirm_openings();
+    }
     const auto response = cluster_.get_api().send_request("POST", "/api/v1/restorations", "{}");
     cluster_.get_tasks().post([this, response] {
       const bool is_accepted = response && response->is_success();
-      next_request_time_ = read_wall_clock() + (is_accepted ? reclose_time : retry_interval);
+      has_standing_restoration_ =
+          is_accepted || (response && response->get_error_message().find("is still to close") !=
+                                          std::string::npos);
+      next_request_time_ =
+          read_wall_clock() + (has_standing_restoration_ ? reclose_time : retry_interval);
       if (is_accepted && !repeats_restoration_) {
         restoration_deadline_.reset();
       }

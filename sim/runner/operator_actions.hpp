@@ -32,12 +32,16 @@ class OperatorActions {
   void commit_settings(const action::SetSettings& change);
   nlohmann::json make_changes(const action::SetSettings& change, const nlohmann::json& settings);
   void request_restoration();
+  /// Confirms every unproven opening: no crew works on the simulated feeders. It blocks.
+  void confirm_openings();
 
   Cluster& cluster_;
   /// Only settings_worker_ uses it.
   std::mt19937_64 random_;
   std::optional<TimePoint> restoration_deadline_;
   bool repeats_restoration_ = true;
+  /// Whether the last request was accepted, or was refused for an earlier one that still stands.
+  bool has_standing_restoration_ = false;
   /// no_deadline while a request is in progress.
   TimePoint next_request_time_{};
   std::string last_refusal_;

@@ -34,6 +34,8 @@ struct PointSample {
   bool is_valid = true;
   /// When the device measured the value. For a contingency point: when its state last changed.
   TimePoint measured_at{};
+  /// A feeder breaker's operation counter, if one is mapped and valid. It is not serialized.
+  std::optional<std::uint32_t> operation_count;
 
   RAS_FIELDS(point, value, is_closed, is_valid, measured_at)
 };

@@ -18,10 +18,6 @@
 
 namespace ras {
 
-/// A substation that returns later than this needs a new restoration: the operator who ordered
-/// the last one no longer expects its load.
-inline constexpr Duration restoration_life = 120s;
-
 struct StateEstimator;
 
 struct Outbox {

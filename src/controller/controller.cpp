@@ -60,7 +60,7 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       context_{setup.consensus.self, *model_, state_,  telemetry_,
                consensus_,           clock_,  outbox_, estimator_},
       field_monitor_(context_, wall),
-      restorations_(context_, registry_, field_monitor_, details_cache_),
+      restorations_(context_, registry_, field_monitor_, opening_reports_, details_cache_),
       distributor_(context_, registry_, std::move(setup.sign_fragments)),
       rollout_(context_, setup.is_multicast),
       model_recovery_(context_, std::move(setup.deployed_model)),
@@ -411,6 +411,8 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   if (has_state_changed || is_field_due || previous_events != view_.tracked_events) {
     publish_openings(
         context_, estimator_.openings.list_openings(now, tracker_.list_uncommitted_trips()), view_);
+    view_.unproven_openings =
+        opening_reports_.list_unproven_openings(state_.get_ledger(), *view_.shed_feeders);
   }
   if (is_field_due) {
     view_.field = std::make_shared<const FieldHealth>(field_monitor_.get_health());

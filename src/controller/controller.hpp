@@ -130,6 +130,7 @@ class Controller {
   const raft::Status& get_consensus_status() const { return consensus_; }
   const ReplicatedState& get_state() const { return state_; }
   const TelemetryStore& get_telemetry() const { return telemetry_; }
+  const OpeningReports& get_opening_reports() const { return opening_reports_; }
   /// Copies only what has changed since the last view.
   std::shared_ptr<const ControllerView> take_view(Duration monotonic);
 
@@ -204,6 +205,7 @@ class Controller {
   MakeupPlanner makeup_planner_{context_, registry_, details_cache_};
   FieldMonitor field_monitor_;
   LedgerReconciler reconciler_{context_, registry_, field_monitor_, tracker_};
+  OpeningReports opening_reports_;
   RestorationPlanner restorations_;
   OrderDispatcher dispatcher_{context_, registry_, restorations_, raft_};
   TelemetryCoverage coverage_{context_};

@@ -156,6 +156,9 @@ Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat&
   if (!field_monitor_.add_heartbeat(sender, heartbeat, plane, now)) {
     return std::nullopt;
   }
+  if (sender.role == Role::substation) {
+    opening_reports_.add_openings(*model_, sender.index, heartbeat.openings);
+  }
   scheduler_.reserve_version(std::max(heartbeat.newest_table.version, heartbeat.journal_version));
   registry_.add_field_table({.version = heartbeat.journal_version});
   registry_.add_field_table(heartbeat.newest_table);
@@ -225,7 +228,8 @@ void Controller::submit_request(OperatorRequest request, Duration monotonic) {
   // A leader of the previous release would drop such a request, so this controller refuses it.
   if (auto refusal = find_format_refusal(context_, request.command);
       refusal && consensus_.is_caught_up && consensus_.leader &&
-      context_.upgrade->is_outdated({Role::controller, *consensus_.leader})) {
+      (context_.upgrade->is_outdated({Role::controller, *consensus_.leader}) ||
+       context_.upgrade->is_silent({Role::controller, *consensus_.leader}))) {
     request.command = RejectCommand{std::move(*refusal)};
   }
   auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&request.command);

@@ -122,6 +122,8 @@ struct ControllerView {
   std::shared_ptr<const std::vector<FeederId>> shed_feeders;
   /// The targets at silent substations that may or may not have opened, in ascending order.
   std::vector<FeederId> unconfirmed_feeders;
+  /// Those of shed_feeders that close only on an operator's confirmation, in ascending order.
+  std::vector<BreakerOpening> unproven_openings;
   /// See StandingOrders::shed_revision.
   std::uint64_t shed_revision = 0;
   std::map<EventId, std::shared_ptr<const TrackedEvent>> tracked_events;

@@ -30,8 +30,7 @@ class FieldNode {
   virtual void handle_relay_message(const RelayMessage& /*message*/, Duration /*age*/,
                                     Duration /*monotonic*/) {}
   /// Call it before handle_samples if StationMessage::has_missed_state is set.
-  virtual void handle_missed_state(std::span<const PointSample> /*samples*/,
-                                   bool /*has_unexplained_states*/) {}
+  virtual void handle_missed_state(std::span<const PointSample> /*samples*/) {}
   /// The last call before a clean stop. The shell must finish the writes that it adds.
   virtual void handle_stop(Duration /*monotonic*/) {}
   void handle_timer(const ClockReading& clocks);

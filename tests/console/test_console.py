@@ -73,7 +73,11 @@ def test_priority_trip_report_failover_and_restoration(cluster, console):
     # The rest of the load exceeds the reserve until the lost import returns.
     console.wait_for_text("exceed the reserve")
     remaining_count = trip_count - len(list_operations(cluster, "close"))
+    console.wait_for_text("waiting until")
+    console.click("Cancel command")
+    console.confirm_dialog()
     console.wait_for_text(f"0 of {remaining_count} feeders are known to have closed")
+    console.wait_for_text("cancelled")
     cluster.run_step("restore")
     console.wait_for_text("No feeder is shed")
     wait_until(lambda: len(list_operations(cluster, "close")) == trip_count)
@@ -131,9 +135,18 @@ def test_functional_test_what_if_and_manual_shed(cluster, console):
     wait_until(lambda: cluster.read_api("/status")["time_us"] > shed_at_us + 3_200_000)
     trip_count = len(list_operations(cluster, "trip"))
     console.wait_for_text(f"{trip_count} feeders shed", "#status")
+    # Without its journal, the substation cannot prove its trips.
+    substation = list_operations(cluster, "trip")[0]["substation"]
+    unproven_count = sum(t["substation"] == substation for t in list_operations(cluster, "trip"))
+    cluster.run_step("restart", f"nodes=substation:{substation}", "disk=empty")
+    console.wait_for_text("Feeders that need a confirmation")
     console.click("Restore all")
     console.confirm_dialog()
-    wait_until(lambda: len(list_operations(cluster, "close")) == trip_count)
+    console.wait_for_text(f"{trip_count - unproven_count} of {trip_count} feeders are known")
+    console.click("Close feeder")
+    console.confirm_dialog()
+    wait_until(lambda: len(list_operations(cluster, "close")) == trip_count - unproven_count + 1)
+    cluster.run_step("close_by_hand")
 
 
 def test_commands_show_what_the_breakers_did(cluster, console):
@@ -145,7 +158,7 @@ def test_commands_show_what_the_breakers_did(cluster, console):
     console.open_page("operations")
     cluster.run_step("slow_disk", "nodes=controllers", "sync_ms=6000")
     start_shed()
-    console.wait_for_text("cannot be cancelled", "dialog")
+    console.wait_for_text("does not cancel it", "dialog")
     assert "Cancel" not in console.get_text("dialog .row")
     console.wait_for_text("in time", "dialog [role=alert]")
     cluster.run_step("heal")

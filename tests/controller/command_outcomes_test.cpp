@@ -166,24 +166,11 @@ TEST_F(CommandOutcomes, RestorationLeavesAnInhibitedFeederOpen) {
   EXPECT_FALSE(grid.is_feeder_closed(feeders.front()));
 }
 
-TEST_F(CommandOutcomes, RestorationWithABreakerThatStaysOpenIsPartialUntilItCloses) {
-  jammed_feeders = {complete_manual_shed().front()};
-  start_command(RestoreFeeders{});
-  start_command(RestoreFeeders{});
-  execute_orders_for(17s);
-  EXPECT_EQ(get_outcome().state, CommandState::partial);
-  EXPECT_THAT(get_outcome().failed_feeders, ElementsAreArray(jammed_feeders));
-  EXPECT_EQ(std::ranges::count(*get_view(0)->alarms, alarm_names::command_failed, &Alarm::name), 1);
-  jammed_feeders.clear();
-  execute_orders_for(4s);
-  EXPECT_EQ(get_outcome().state, CommandState::completed);
-  EXPECT_NEAR(get_outcome().actual_mw, shed_mw, 0.05 * shed_mw);
-}
-
 TEST_F(CommandOutcomes, LaterActionsEndNeitherTheAlarmNorTheTrackingOfACommand) {
-  jammed_feeders = {complete_manual_shed().front()};
+  const FeederId feeder = complete_manual_shed().front();
+  silent_substations = {get_substation(feeder).index};
   start_command(RestoreFeeders{});
-  execute_orders_for(17s);
+  execute_orders_for(restoration_life + 15s);
   ASSERT_TRUE(has_alarm(0, alarm_names::command_failed));
   ASSERT_TRUE(has_alarm(0, alarm_names::node_silent));
   const auto alarms = get_view(0)->alarms;
@@ -193,7 +180,10 @@ TEST_F(CommandOutcomes, LaterActionsEndNeitherTheAlarmNorTheTrackingOfACommand) 
     ASSERT_EQ(execute(get_leader(), acknowledgement).status, CommandStatus::committed);
   }
   EXPECT_TRUE(has_alarm(0, alarm_names::command_failed));
-  jammed_feeders.clear();
+  for (const FeederId open_feeder : get_outcome().unconfirmed_feeders) {
+    grid.set_feeder_closed(open_feeder, true);
+  }
+  silent_substations.clear();
   execute_orders_for(4s);
   EXPECT_EQ(get_outcome().state, CommandState::completed);
   EXPECT_FALSE(has_alarm(0, alarm_names::command_failed));
@@ -334,12 +324,12 @@ TEST_F(CommandOutcomes, FunctionalTestIsUnconfirmedUntilASilentSubstationReports
   EXPECT_EQ(get_outcome().state, CommandState::completed);
 }
 
-TEST_F(CommandOutcomes, FunctionalTestCompletesIfOnlyItsReportsAreLate) {
+TEST_F(CommandOutcomes, FunctionalTestStaysFailedIfItsReportsAreLate) {
   run_functional_test(find_large_contingency(), {}, 14s);
   run_for(2s);
-  ASSERT_THAT(get_outcome().operated_feeders, Not(IsEmpty()));
-  EXPECT_EQ(get_outcome().state, CommandState::completed);
-  EXPECT_THAT(get_outcome().message, IsEmpty());
+  ASSERT_TRUE(get_history().find_event(*result.test_event));
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+  EXPECT_THAT(get_outcome().message, HasSubstr("in time"));
 }
 
 TEST_F(CommandOutcomes, FunctionalTestFailsIfASubstationThatIsHeardConfirmsNothing) {
@@ -351,7 +341,7 @@ TEST_F(CommandOutcomes, FunctionalTestFailsIfASubstationThatIsHeardConfirmsNothi
   confirm_trip(get_history().find_event(*result.test_event)->record, feeder);
   run_for(1s);
   EXPECT_EQ(get_outcome().state, CommandState::failed);
-  EXPECT_THAT(get_outcome().failed_feeders, IsEmpty());
+  EXPECT_THAT(get_outcome().failed_feeders, ElementsAre(feeder));
 }
 
 }  // namespace

@@ -101,32 +101,5 @@ TEST_F(IdleSupplyTest, StoredTripOfAnUnloadedFeederMakesNoIdleSupplyLost) {
 
 // The targets carried more than their nominal load. After a restore from a backup that precedes
 // their trips, the controllers see only that they are open.
-TEST_F(IdleSupplyTest, RecloseCheckKnowsTheLoadOfAShedThatTheBackupLacks) {
-  const TableDetails details = decode_stored_details(*get_history().find_newest_table());
-  ContingencyId line = 0;
-  while (model.contingencies.at(line).kind != ContingencyKind::line ||
-         details.contingencies.at(line).feeder_count < 2) {
-    ++line;
-  }
-  const std::vector<FeederId> feeders = list_targets(line);
-  const auto is_held = [&](bool is_load_stored) {
-    GridModel understated = model;
-    GridSnapshot before = make_nominal_snapshot(model);
-    before.branches[model.contingencies[line].element].is_closed = false;
-    for (const FeederId feeder : feeders) {
-      understated.feeders[feeder].load_mw /= 20;
-      before.feeders[feeder] = {.is_closed = false,
-                                .max_mw = is_load_stored ? before.feeders[feeder].mw : 0};
-    }
-    RecloseEstimator estimator(understated);
-    estimator.record_loads(before);
-    GridSnapshot after = before;
-    estimator.apply_reclose(feeders, after);
-    return find_reclose_violation(understated, before, after).has_value();
-  };
-  ASSERT_TRUE(is_held(true));
-  EXPECT_KNOWN_BUG(is_held(false));
-}
-
 }  // namespace
 }  // namespace ras

@@ -696,6 +696,7 @@ TEST_F(RunDownMakeup, OverfrequencyRecloseAfterARestorationRequestDoesNotEndIt) 
 TEST_F(RunDownMakeup, RestorationThatClosesAFeederEndsItDespiteASecondRequest) {
   grid.set_feeder_closed(request_failing_restoration().back(), true);
   execute_orders_for(1s);
+  ASSERT_EQ(execute(get_leader(), CancelCommand{1}).status, CommandStatus::committed);
   request_failing_restoration();
   finish_run_down();
   EXPECT_THAT(ordered_feeders, IsEmpty());

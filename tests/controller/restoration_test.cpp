@@ -2,7 +2,7 @@
 
 #include "controller/commands/reclose_check.hpp"
 #include "grid/measurement_points.hpp"
-#include "tests/controller/shed_fixture.hpp"
+#include "tests/controller/restoration_fixture.hpp"
 #include "tests/controller/small_entry.hpp"
 #include "tests/support/known_bugs.hpp"
 
@@ -10,93 +10,6 @@ namespace ras {
 namespace {
 
 using namespace testing;
-
-class Restorations : public ShedFixture {
- protected:
-  Restorations() { do_detectors_acknowledge = true; }
-
-  std::vector<FeederId> shed_manually() {
-    const CommandResult result = execute(get_leader(), ShedManually{10, 5});
-    execute_orders_for(3500ms);
-    return result.feeders;
-  }
-
-  TripRecord trip_on_underfrequency(FeederId feeder) {
-    open_feeder(feeder);
-    return {.feeder = feeder, .cause = TripCause::underfrequency, .commanded_at = get_now()};
-  }
-
-  void send_confirmation(const TripRecord& trip) {
-    send_to_controllers(get_substation(trip.feeder), Confirmation{{}, {trip}, get_now()});
-  }
-
-  void report_opening(FeederId feeder, OpeningCause cause, TimePoint opened_at) {
-    send_to_controllers(
-        get_substation(feeder),
-        Heartbeat{.sent_at = get_now(), .openings = {{feeder, cause, opened_at, get_now()}}});
-    run_for(1s);
-  }
-
-  CommandOutcome restore_feeders(Duration duration = 8s) {
-    const CommandResult result = execute(get_leader(), RestoreFeeders{});
-    EXPECT_EQ(result.status, CommandStatus::committed) << result.message;
-    execute_orders_for(duration);
-    return get_outcome();
-  }
-
-  void restart_controllers_after(Duration outage) {
-    for (Node& node : nodes) {
-      node.controller.reset();
-    }
-    run_for(outage);
-    for (std::uint32_t index = 0; index < controller_count; ++index) {
-      start_controller(index);
-    }
-    run_for(8s);
-  }
-
-  double get_flow_mw(std::size_t branch) const {
-    return std::abs(grid.get_flows().branch_flow_mw[branch]);
-  }
-
-  /// What each feeder with a positive load adds to the branch's flow.
-  std::multimap<double, FeederId> measure_flow_effects_mw(std::size_t branch) {
-    std::multimap<double, FeederId> feeders;
-    const double closed_mw = get_flow_mw(branch);
-    for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
-      if (grid.get_feeder_load_mw(feeder) > 0) {
-        grid.set_feeder_closed(feeder, false);
-        feeders.emplace(closed_mw - get_flow_mw(branch), feeder);
-        grid.set_feeder_closed(feeder, true);
-      }
-    }
-    return feeders;
-  }
-
-  void report_frequency(float frequency_hz) {
-    edit_sample = [frequency_hz](PointSample& sample) {
-      sample.value = sample.point.kind == PointKind::frequency ? frequency_hz : sample.value;
-    };
-  }
-
-  /// Returns the feeders of a restoration for whose first step the frequency is too low.
-  std::vector<FeederId> start_waiting_restoration() {
-    const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{100, 0}).feeders;
-    execute_orders_for(9s);
-    report_frequency(49);
-    run_for(8s);
-    EXPECT_EQ(execute(get_leader(), RestoreFeeders{}).feeders, feeders);
-    return feeders;
-  }
-
-  CommandOutcome get_outcome() const {
-    return get_history().actions.back()->field_command->outcome;
-  }
-
-  auto is_open() const {
-    return Truly([this](FeederId feeder) { return !grid.is_feeder_closed(feeder); });
-  }
-};
 
 TEST_F(Restorations, EarlierEventThatIsLearnedLaterEndsTheRestoration) {
   const std::vector<FeederId> listed = shed_manually();
@@ -164,6 +77,8 @@ TEST_F(Restorations, TargetThatIsFirstSeenOpenLongAfterItsEventStaysOpenAndIsRep
   EXPECT_THAT(feeder, is_open());
   report_opening(feeder, OpeningCause::trip, event.detected_at);
   execute_orders_for(5s);
+  EXPECT_THAT(feeder, is_open());
+  restore_feeders();
   EXPECT_THAT(feeder, Not(is_open()));
 }
 
@@ -226,7 +141,7 @@ TEST_F(Restorations, ShedForALineStaysOpenUntilTheLineReturns) {
   }
   shed_for(find_large_contingency(rank));
   run_for(4s);
-  EXPECT_THAT(restore_feeders(17s).message, HasSubstr("emergency rating"));
+  EXPECT_THAT(restore_feeders(17s).wait_reason, HasSubstr("emergency rating"));
   EXPECT_THAT(targets, AllOf(Not(IsEmpty()), Each(is_open())));
   grid.restore_element(event.id.contingency);
   execute_orders_for(6s);
@@ -421,7 +336,12 @@ TEST_F(Restorations, LedgerOfABackupIsRestoredOnlyWhereTheSubstationAgrees) {
   run_for(3s);
   restart_controllers_after(15s);
   report_opening(remembered, OpeningCause::trip, opened_at);
-  EXPECT_THAT(restore_feeders().message, HasSubstr("must be closed locally"));
+  // As a substation of the previous release reports after the loss of its journal.
+  send_to_controllers(
+      get_substation(forgotten),
+      Heartbeat{.sent_at = get_now(), .openings = {{forgotten, OpeningCause::local, get_now()}}});
+  run_for(1s);
+  EXPECT_THAT(restore_feeders().unproven_feeders, ElementsAre(forgotten));
   EXPECT_THAT(remembered, Not(is_open()));
   EXPECT_THAT(forgotten, is_open());
 }
@@ -435,7 +355,7 @@ TEST_F(Restorations, OutageWithoutAStoredEventHoldsTheRestoration) {
   }
   run_for(8s);
   ASSERT_THAT(get_history().events, IsEmpty());
-  EXPECT_EQ(restore_feeders(17s).state, CommandState::failed);
+  EXPECT_THAT(restore_feeders(17s).wait_reason, HasSubstr("a lost element is still out"));
   EXPECT_THAT(feeders, Each(is_open()));
 }
 
@@ -514,8 +434,7 @@ TEST_F(Restorations, FeederThatItsSilentSubstationCanStillConfirmIsNotLeftToACre
   run_for(3s);
   silent_substations = {get_substation(0).index};
   restart_controllers_after(15s);
-  EXPECT_THAT(restore_feeders(17s).message,
-              AllOf(HasSubstr("may still close"), Not(HasSubstr("closed locally"))));
+  EXPECT_THAT(restore_feeders(17s).wait_reason, HasSubstr("silent"));
   silent_substations.clear();
   run_for(1s);
   report_opening(0, OpeningCause::trip, trip.commanded_at);
@@ -582,19 +501,6 @@ TEST_F(Restorations, FeedersThatMayHaveStayedOpenKeepTheirShareOfTheZoneCap) {
     zone_mw += model.get_feeder_zone(feeder) == 0 ? grid.get_feeder_load_mw(feeder) : 0;
   }
   EXPECT_LE(zone_mw, 1.03 * cap_mw);
-}
-
-TEST_F(Restorations, CloseByASubstationThatMissedTheEventIsReported) {
-  const std::vector<FeederId> feeders = shed_manually();
-  execute(get_leader(), RestoreFeeders{});
-  run_until([&] { return get_history().find_newest_table()->image.header.recloses_feeders; });
-  shed_for(find_large_contingency());
-  run_until([&] { return get_outcome().state == CommandState::failed; });
-  for (const FeederId feeder : feeders) {
-    grid.set_feeder_closed(feeder, true);
-  }
-  run_for(2s);
-  EXPECT_EQ(get_outcome().operated_feeders, feeders);
 }
 
 TEST_F(Restorations, FeederWhosePositionIsFromBeforeAnOutageHasNotFailed) {
@@ -765,7 +671,10 @@ TEST_F(Restorations, StepsOutlastABriefSilenceOfTheirSubstations) {
   grid.set_feeder_closed(feeders.front(), true);
   execute_orders_for(restoration_life - 30s);
   report_frequency(50);
-  execute_orders_for(15s);
+  // Cold-load pickup now needs several steps.
+  while (get_outcome().state == CommandState::in_progress) {
+    execute_orders_for(2s);
+  }
   EXPECT_THAT(feeders, Each(Not(is_open())));
 }
 
@@ -843,12 +752,13 @@ class ColdLoad : public Restorations {
 TEST_F(ColdLoad, UnchangedLoadTripsNoStage) {
   const double nadir_hz = measure_nadir_hz(1);
   EXPECT_GT(nadir_hz, model.frequency.get_first_stage_hz());
-  EXPECT_LT(nadir_hz, 49.5);
+  EXPECT_LT(nadir_hz, 49.7);
 }
 
 TEST_F(ColdLoad, ColdLoadPickupTripsNoStage) {
   const double nadir_hz = measure_nadir_hz(2);
-  EXPECT_KNOWN_BUG(nadir_hz > model.frequency.get_first_stage_hz());
+  EXPECT_GT(nadir_hz, model.frequency.get_first_stage_hz());
+  EXPECT_LT(nadir_hz, 49.5);
 }
 
 TEST_F(Restorations, FrozenFrequencyMetersDoNotHideEarlierSteps) {

@@ -1,9 +1,9 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <ranges>
+#include <set>
 
 #include "sim/deterministic/simulation.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -41,29 +41,56 @@ step = [
   EXPECT_EQ(counts["close"], counts["trip"]);
 }
 
-// The first position after the restart is open, as it would be after a crew's opening.
-TEST(Restoration, TripBeforeTheFirstPositionAfterARestartIsRestored) {
+TEST(Restoration, OperationCountersProveTheTripsAfterACrashOfEverySubstation) {
   auto result = simulate_scenario(parse_scenario(R"(
 grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
 system = {controllers = 3, telemetry_per_s = 1000}
-duration_s = 30
+duration_s = 180
 step = [
   {at_s = 1, action = "trip", contingencies = [0]},
-  {at_s = 3, action = "snapshot_disk", nodes = ["substation:0"]},
-  {at_s = 5, action = "close_by_hand"},
-  {at_s = 10, action = "kill", nodes = ["substation:0"]},
-  {at_s = 11.1, action = "trip", contingencies = [0]},
-  {at_s = 11.15, action = "restart", nodes = ["substation:0"], disk = "old"},
-  {at_s = 18, action = "restore"},
+  {at_s = 3, action = "kill", nodes = ["substations"]},
+  {at_s = 5, action = "restart", nodes = ["substations"]},
+  {at_s = 12, action = "restore", repeat = false},
 ])"));
-  std::map<FeederId, std::string> last_operations;
+  std::map<std::string, int> counts;
   for (const auto& command : result.records["breakers"]) {
-    if (command.at("operated") == true) {
-      last_operations[command.at("feeder")] = command.at("command");
-    }
+    counts[command.at("command")] += command.at("operated") == true ? 1 : 0;
   }
-  EXPECT_THAT(last_operations, testing::Contains(testing::Pair(testing::_, "close")));
-  EXPECT_KNOWN_BUG(std::ranges::count(std::views::values(last_operations), "trip") == 0);
+  EXPECT_GT(counts["trip"], 0);
+  EXPECT_EQ(counts["close"], counts["trip"]);
+}
+
+// The first position after the restart is open, as it would be after a crew's opening.
+TEST(Restoration, TripBeforeTheFirstPositionAfterARestartIsRestoredOnlyOnAConfirmation) {
+  for (const bool is_confirmed : {false, true}) {
+    auto result = simulate_scenario(parse_scenario(fmt::format(R"(
+grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10}}
+system = {{controllers = 3, telemetry_per_s = 1000}}
+duration_s = 180
+step = [
+  {{at_s = 1, action = "trip", contingencies = [0]}},
+  {{at_s = 3, action = "snapshot_disk", nodes = ["substation:0"]}},
+  {{at_s = 5, action = "close_by_hand"}},
+  {{at_s = 10, action = "kill", nodes = ["substation:0"]}},
+  {{at_s = 11.1, action = "trip", contingencies = [0]}},
+  {{at_s = 11.15, action = "restart", nodes = ["substation:0"], disk = "old"}},
+  {{at_s = 18, action = "restore", repeat = {}}},
+])",
+                                                               is_confirmed)));
+    std::map<FeederId, nlohmann::json> last_operations;
+    for (const auto& command : result.records["breakers"]) {
+      if (command.at("operated") == true) {
+        last_operations[command.at("feeder")] = command;
+      }
+    }
+    std::set<SubstationId> open_substations;
+    for (const auto& [feeder, command] : last_operations) {
+      if (command.at("command") == "trip") {
+        open_substations.insert(command.at("substation").get<SubstationId>());
+      }
+    }
+    EXPECT_EQ(open_substations, is_confirmed ? std::set<SubstationId>{} : std::set{0U});
+  }
 }
 
 TEST(Restoration, TripJustAfterARestartOnAnOldJournalIsStored) {

@@ -5,7 +5,6 @@
 
 #include "sim/deterministic/scenario_generator.hpp"
 #include "sim/deterministic/simulation.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -51,11 +50,20 @@ void expect_no_stage(SimulatedRun& run) {
   }
 }
 
-TEST(SteppedRestoration, OneRequestClosesEveryFeederAndTripsNoStage) {
+// A step is about 30 MW, which the cold-load pickup of a feeder of over 20 MW soon exceeds.
+TEST(SteppedRestoration, OneRequestClosesEveryFeederThatFitsAStepAndTripsNoStage) {
   auto run = simulate_restoration(240);
   expect_no_stage(run);
-  EXPECT_GT(count_operations(run, "command", "trip"), 0);
-  EXPECT_EQ(count_operations(run, "command", "close"), count_operations(run, "command", "trip"));
+  std::map<FeederId, double> open_mw;
+  for (const auto& command : run.records["breakers"]) {
+    if (command.at("command") == "trip") {
+      open_mw.emplace(command.at("feeder"), command.at("load_mw"));
+    } else {
+      open_mw.erase(command.at("feeder").get<FeederId>());
+    }
+  }
+  EXPECT_GT(count_operations(run, "command", "close"), 10);
+  EXPECT_THAT(open_mw, testing::Each(testing::Pair(testing::_, testing::Gt(20))));
 }
 
 TEST(SteppedRestoration, NewLeaderCountsTheStepOfTheOldOne) {
@@ -93,7 +101,7 @@ INSTANTIATE_TEST_SUITE_P(Simulation, SteppedRestorationSeeds,
                          testing::Combine(testing::Values(FaultMix::broad, FaultMix::focused),
                                           testing::Range<std::uint64_t>(1, 6)));
 
-TEST(KnownBug, FeederThatIsLargerThanAStepTripsNoStage) {
+TEST(SteppedRestoration, FeederThatIsLargerThanAStepTripsNoStage) {
   SimulatedRun run = simulate_scenario(parse_scenario(R"(
 duration_s = 20
 grid = {substations = 8, zones = 2, feeders = 8, contingencies = 4, dispatched_pickup = false}
@@ -106,7 +114,8 @@ step = [
   for (const auto& command : run.records["breakers"]) {
     ASSERT_TRUE(command.at("time_us") > restored_at_us || command.at("cause") == "table");
   }
-  EXPECT_KNOWN_BUG(count_operations(run, "cause", "underfrequency") == 0);
+  EXPECT_GT(count_operations(run, "command", "trip"), 0);
+  EXPECT_EQ(count_operations(run, "cause", "underfrequency"), 0);
 }
 
 }  // namespace

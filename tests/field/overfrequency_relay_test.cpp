@@ -19,9 +19,9 @@ class OverfrequencyRelayTest : public testing::Test {
  protected:
   void report_feeder(FeederId feeder, bool is_closed, float load_mw = 5) {
     now_ += 1ms;
-    breakers_.observe(
-        {.point = {PointKind::feeder, feeder}, .value = load_mw, .is_closed = is_closed}, now_,
-        now_);
+    samples_[feeder] = {
+        .point = {PointKind::feeder, feeder}, .value = load_mw, .is_closed = is_closed};
+    breakers_.observe(samples_[feeder], now_, now_);
   }
 
   void trip_feeder(FeederId feeder, TripCause cause = TripCause::table) {
@@ -36,12 +36,15 @@ class OverfrequencyRelayTest : public testing::Test {
     }
   }
 
-  /// Samples get_frequency_hz(seconds) every 250 ms for 5 s.
+  /// Samples get_frequency_hz(seconds) and the breakers every 250 ms for 5 s.
   std::map<FeederId, Duration> record_close_times(
       const std::function<double(double)>& get_frequency_hz) {
     OverfrequencyRelay relay(breakers_, settings_, substation_);
     std::map<FeederId, Duration> close_times;
     for (Duration time{}; time < 5s; time += 250ms) {
+      for (const auto& [feeder, position] : samples_) {
+        breakers_.observe(position, now_ + time, now_ + time);
+      }
       const PointSample sample{{PointKind::frequency, 0},
                                static_cast<float>(get_frequency_hz(to_seconds(time)))};
       for (const FeederId feeder : relay.select_feeders(sample, time, now_ + time)) {
@@ -59,8 +62,16 @@ class OverfrequencyRelayTest : public testing::Test {
       .nominal_millihertz = 50'000, .reclose_window_ms = 20'000, .reclose_lead_ms = 1400};
   DefaultSubstation substation_{.feeders = {{0}, {1}, {2}, {3}, {4}, {5}}};
   std::vector<BreakerCommand> commands_;
+  std::map<FeederId, PointSample> samples_;
   TimePoint now_{100s};
 };
+
+TEST_F(OverfrequencyRelayTest, ClosesNoFeederAfterALostState) {
+  shed_all_feeders();
+  breakers_.observe_missed_state({PointKind::feeder, 2});
+  EXPECT_THAT(record_close_times(get_steep_rise_hz),
+              ElementsAre(Key(0), Key(1), Key(3), Key(4), Key(5)));
+}
 
 TEST_F(OverfrequencyRelayTest, ClosesFeedersOnlyUntilTheRiseStops) {
   shed_all_feeders();

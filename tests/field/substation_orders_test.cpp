@@ -19,12 +19,20 @@ class TrippedSubstationTest : public SubstationTest {
     take_commands();
   }
 
-  BreakerOrder make_close_order(Version version) {
+  BreakerOrder make_close_order(Version version, OpeningId confirmed_id = no_opening_id) {
     return {.action = BreakerAction::close,
             .feeders = {0},
             .issued_at = TimePoint(now),
             .expires_at = TimePoint(now + 2s),
-            .table = get_table_id(version)};
+            .table = get_table_id(version),
+            .confirmed_ids = {confirmed_id}};
+  }
+
+  /// Advances the time, and publishes feeder 0 as open at both ends.
+  void report_open_until(Duration time) {
+    report_feeder(0, false);
+    advance_to(time);
+    report_feeder(0, false);
   }
 
   EventNotice notice;
@@ -60,13 +68,15 @@ TEST_F(TrippedSubstationTest, RestartDoesNotLetAnEarlierCloseOrderUndoATrip) {
 TEST_F(TrippedSubstationTest, RecloseNeedsAConfirmedTime) {
   restart_unconfirmed();
   report_feeder(0, false);
+  // The opening's ID is the time at which its observation began.
+  const auto id = static_cast<OpeningId>(now.count());
   push_table(6, {{0, 1}});
-  advance_to(13s);
-  deliver(controller, make_close_order(6));
+  report_open_until(13s);
+  deliver(controller, make_close_order(6, id));
   finish_writes();
   EXPECT_THAT(take_commands(), IsEmpty());
   confirm_time();
-  deliver(controller, make_close_order(6));
+  deliver(controller, make_close_order(6, id));
   finish_writes();
   finish_writes();
   EXPECT_THAT(take_commands(), ElementsAre("0 close"));
@@ -151,7 +161,7 @@ TEST_F(TrippedSubstationTest, RecloseWaitsForCoverageAndDurability) {
   EXPECT_THAT(take_commands(), IsEmpty());
 
   push_table(7, {{0, 1}});
-  advance_to(14s);
+  report_open_until(14s);
   deliver(controller, make_close_order(7));
   finish_writes(false);
   EXPECT_THAT(take_commands(), IsEmpty());
@@ -168,7 +178,7 @@ TEST_F(TrippedSubstationTest, RecloseIsHeldUntilItsTableActivates) {
   deliver(controller, make_close_order(7));
   finish_writes();
   finish_writes();
-  advance_to(13'999ms);
+  report_open_until(13'999ms);
   EXPECT_THAT(take_commands(), IsEmpty());
   advance_to(14s);
   EXPECT_THAT(take_commands(), ElementsAre("0 close"));
@@ -182,6 +192,7 @@ TEST_F(TrippedSubstationTest, EventVoidsAHeldReclose) {
   finish_writes();
   finish_writes();
   deliver(detector_a, EventNotice{make_event(1, 6)});
+  report_open_until(13'999ms);
   advance_to(15s);
   EXPECT_THAT(take_commands(), Each(Not("0 close")));
 }
@@ -190,7 +201,7 @@ TEST_F(TrippedSubstationTest, ClosedEventTripsNothingAfterRestartWithClockSetBac
   report_feeder(0, false);
   const Duration event_time = now;
   push_table(7, {{0, 1}});
-  advance_to(14s);
+  report_open_until(14s);
   deliver(controller, make_close_order(7));
   finish_writes();
   finish_writes();
@@ -205,7 +216,7 @@ TEST_F(TrippedSubstationTest, ClosedEventTripsNothingAfterRestartWithClockSetBac
 TEST_F(TrippedSubstationTest, NextOperationTripsAgainAndReplayedCloseIsIgnored) {
   report_feeder(0, false);
   push_table(7, {{0, 1}});
-  advance_to(14s);
+  report_open_until(14s);
   const BreakerOrder order = make_close_order(7);
   deliver(controller, order);
   finish_writes();

@@ -106,26 +106,10 @@ TEST_F(SubscriberTest, ReportsAStateOfWhichNoMessageArrived) {
   EXPECT_FALSE(deliver_message(10, 1).has_missed_state);
 }
 
-TEST_F(SubscriberTest, TellsLostScansFromOtherLostStates) {
-  for (std::uint32_t state = 1; state <= 6; ++state) {
-    EXPECT_FALSE(deliver_message(state, 0, state * 250ms).has_unexplained_states);
-  }
-  EXPECT_FALSE(deliver_message(16, 0, 16 * 250ms).has_unexplained_states);
-  EXPECT_TRUE(deliver_message(20, 0, 18 * 250ms).has_unexplained_states);
-  // The publisher restarts.
-  EXPECT_FALSE(deliver_message(1, 0, 19 * 250ms).has_unexplained_states);
-}
-
-TEST_F(SubscriberTest, ThePublishersUsualStateStepIsExplained) {
-  // One counter for five control blocks.
-  for (std::uint32_t scan = 1; scan <= 8; ++scan) {
-    EXPECT_FALSE(deliver_message(5 * scan, 0, scan * 250ms).has_unexplained_states);
-  }
-  EXPECT_FALSE(deliver_message(45, 0, 8 * 250ms + 2ms).has_unexplained_states);
-  for (std::uint32_t scan = 9; scan <= 16; ++scan) {
-    EXPECT_FALSE(deliver_message(5 * scan + 5, 0, scan * 250ms).has_unexplained_states);
-  }
-  EXPECT_TRUE(deliver_message(92, 0, 17 * 250ms).has_unexplained_states);
+TEST_F(SubscriberTest, RestartedPublisherThatRepeatsItsStateNumberHasMissedAState) {
+  deliver_message(1, 0, 1s);
+  EXPECT_FALSE(deliver_message(1, 1, 1s).has_missed_state);
+  EXPECT_TRUE(deliver_message(1, 0, 9s).has_missed_state);
 }
 
 TEST_F(SubscriberTest, RefusesALowerStateNumberAndADuplicate) {

@@ -5,6 +5,7 @@ import random
 import select
 import threading
 import time
+from collections import Counter
 
 import goose_wire
 from cluster_support import STALL_MARGIN_S, wait_until
@@ -48,7 +49,8 @@ class FieldEquipment:
         # When each open feeder was first published as open.
         self.opening_times = {}
         self.tripped_at = None
-        self.state_number = 0
+        # By gocbRef: each control block numbers its own states.
+        self.state_numbers = Counter()
         self.lock = threading.Lock()
         self.is_running = True
         self.thread = threading.Thread(target=self.run_loop)
@@ -130,8 +132,11 @@ class FieldEquipment:
         }
 
     def send_state(self, config, block, members, is_simulated=False):
-        self.state_number += 1
-        pdu = goose_wire.encode_pdu(block, self.state_number, time.time(), members, is_simulated)
+        key = id(config), block["reference"]
+        self.state_numbers[key] += 1
+        pdu = goose_wire.encode_pdu(
+            block, self.state_numbers[key], time.time(), members, is_simulated
+        )
         self.wire.send_pdu(config, block["app_id"], pdu)
 
     def read_point(self, point, has_tripped):

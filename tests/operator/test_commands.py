@@ -10,11 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster_support import BIN_DIRECTORY, wait_until
 
+STANDING_STATES = ("in_progress", "waiting")
+
 
 def wait_for_outcome(cluster, command):
     def find_outcome():
         response = cluster.send_request("GET", f"/commands/{command['command_id']}")
-        has_ended = response.status == 200 and response.json["state"] != "in_progress"
+        has_ended = response.status == 200 and response.json["state"] not in STANDING_STATES
         return response.json if has_ended and not response.json["unconfirmed_feeders"] else None
 
     return wait_until(find_outcome)

@@ -174,8 +174,8 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   Heartbeat substation_heartbeat{time, 1h, table, time, table};
   substation_heartbeat.drop_counts.fill(UINT32_MAX);
   substation_heartbeat.failed_paths.assign(Heartbeat::max_failed_path_count, 60'000);
-  substation_heartbeat.openings.assign(Heartbeat::max_opening_count,
-                                       {UINT32_MAX, OpeningCause::trip, time, time});
+  substation_heartbeat.openings.assign(
+      Heartbeat::max_opening_count, {UINT32_MAX, OpeningCause::trip, time, time, UINT64_MAX, 1.5F});
   substation_heartbeat.unclosed_feeders.assign(Heartbeat::max_unclosed_count, UINT32_MAX);
   Heartbeat exemption_heartbeat = substation_heartbeat;
   exemption_heartbeat.failed_paths.resize(HeldExemptions::max_failed_path_count);

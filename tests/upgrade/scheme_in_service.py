@@ -66,13 +66,15 @@ class SchemeInService(Deployment):
         return output
 
     def send_until_accepted(self, method, path, body=None):
-        """Returns the text of the first success from any running controller."""
+        """Returns the text of the first success from any running controller. body can be a
+        function that makes it for each attempt."""
 
         def send_to_controllers():
+            document = body() if callable(body) else body
             for index in range(len(CONTROLLERS)):
                 connection = ApiConnection(self, index)
                 with contextlib.suppress(OSError), contextlib.closing(connection):
-                    status, text = connection.send_request(method, path, body)
+                    status, text = connection.send_request(method, path, document)
                     assert status in (200, 409, 503), f"{method} {path}: {status} {text}"
                     if status == 200:
                         return text
@@ -166,8 +168,15 @@ class SchemeInService(Deployment):
         return event
 
     def restore_grid(self):
+        def make_request():
+            zones = self.read_document("/zones")["zones"]
+            openings = [item for zone in zones for item in zone.get("unproven_openings", [])]
+            # No crew works in this plant, and its breakers have no operation counters.
+            openings = [item for item in openings if item["opening_id"]]
+            return {"comment": "test"} | ({"confirmed_openings": openings} if openings else {})
+
         def request_restoration():
-            self.send_until_accepted("POST", "/restorations", {"comment": "test"})
+            self.send_until_accepted("POST", "/restorations", make_request)
             return self.poll_plant(lambda: not self.plant.trips, 10)
 
         self.plant.close_elements()

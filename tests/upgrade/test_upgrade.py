@@ -19,7 +19,6 @@ from field_equipment import (
     IMPORT_MW,
     wait_for_shed,
 )
-from known_bugs import check_known_bug, known_bug
 from stored_documents import list_differences
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S, Deployment
 from upgrade_grid import CONTROLLER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, PROTECTED_FEEDER
@@ -127,6 +126,24 @@ def check_loss_is_stored(deployment, equipment, contingency, feeders, earlier_ev
     assert list_stored_feeders() == feeders
 
 
+def restore_unproven_feeders(deployment, equipment):
+    """The upgrade has restarted the substations, and the released mapping has no counters. After
+    so long an outage, each feeder also exceeds a step, so a crew closes all but two."""
+
+    def list_unproven_feeders():
+        zones = deployment.read_document("/zones")["zones"]
+        return sorted(item["feeder"] for zone in zones for item in zone["unproven_openings"])
+
+    feeders = sorted(equipment.trips)
+    wait_until(lambda: list_unproven_feeders() == feeders)
+    names = [str(feeders[0]), str(feeders[-1])]
+    deployment.run_rasctl("restore", "--yes", "--confirm", *names, "--force", *names)
+    with equipment.lock:
+        assert sorted(equipment.trips) == feeders[1:-1]
+        equipment.trips.clear()
+    wait_until(lambda: deployment.read_document("/status")["shed_feeder_count"] == 0)
+
+
 def wait_for_journal_trips(deployment, expected):
     deployment.start_nodes(CONTROLLERS + FIELD_NODES)
     deployment.wait_until_armed()
@@ -183,8 +200,7 @@ def test_shed_feeders_are_restored_and_new_losses_are_shed_for(deployment, expec
         alarms = deployment.read_document("/alarms")["items"]
         assert "breaker_failed" not in [alarm["name"] for alarm in alarms], "it was acknowledged"
 
-        deployment.run_rasctl("restore", "--all", "--interval-s", "0")
-        wait_until(lambda: not equipment.trips)
+        restore_unproven_feeders(deployment, equipment)
         for contingency in [first_loss, 2]:
             wait_for_new_table(deployment)
             earlier_events = deployment.read_document("/events")["items"]
@@ -226,9 +242,7 @@ def is_local_opening_kept(deployment, expected, reverted_nodes):
         process = deployment.namespace.start_process(
             [*command, "--all", "--interval-s", "0"], stdout=subprocess.PIPE, text=True
         )
-        none_closed = (
-            r"outcome unknown: 0 feeders operated.*\n(  (not operated|unconfirmed): .*\n)+(?!  )"
-        )
+        none_closed = r"failed: 0 feeders operated.*\n(  needs --confirm: .*\n)+(?!  )"
         assert re.search(rf"Command \d+ (completed|{none_closed})", process.communicate()[0])
         return feeder in equipment.trips
 
@@ -237,9 +251,8 @@ def test_released_backup_closes_no_local_opening_at_a_replaced_substation(deploy
     assert is_local_opening_kept(deployment, expected, CONTROLLERS)
 
 
-@known_bug("a rollback leaves no record of the time since the first upgrade")
 def test_second_upgrade_after_a_rollback_closes_no_local_opening(deployment, expected):
-    check_known_bug(is_local_opening_kept(deployment, expected, CONTROLLERS + FIELD_NODES))
+    assert is_local_opening_kept(deployment, expected, CONTROLLERS + FIELD_NODES)
 
 
 def test_a_loss_just_after_another_is_shed_for_within_one_feeder(deployment, expected):

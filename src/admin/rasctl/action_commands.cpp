@@ -1,93 +1,23 @@
-#include <ranges>
-#include <thread>
-
-#include "admin/rasctl/command.hpp"
+#include "admin/rasctl/command_outcome.hpp"
 #include "admin/rasctl/event_text.hpp"
-#include "grid/element_names.hpp"
 
 namespace ras::rasctl {
 namespace {
-
-constexpr double outcome_timeout_s = 40;
-/// A restoration that closes in steps takes minutes.
-constexpr double restoration_timeout_s = 900;
 
 struct ActionArguments {
   /// Contingencies, zones or alarm keys.
   std::vector<std::string> subjects;
   std::uint64_t command_id = 0;
   double load_mw = 0;
-  double interval_s = 30;
   bool is_for_all = false;
   bool is_confirmed = false;
   std::string comment;
 };
 
-/// A restoration keeps trying after it has been reported as failed, and late evidence can change
-/// any shed that has not completed. A test that has found a fault is a failed check.
-bool is_outcome_open(const Json& command) {
-  const Json& state = command.at("state");
-  return state != "completed" && (command.at("kind") != "functional_test" || state != "failed");
-}
-
-/// Replaces the reply's command with its outcome, and fails the session unless it has completed.
-void wait_for_outcome(Session& session, Json& reply) {
-  Json& command = reply.at("command");
-  const auto has_ended = [](const Json& polled) { return polled.at("state") != "in_progress"; };
-  if (!has_ended(command)) {
-    const std::string path = "/commands/" + command.at("command_id").dump();
-    session.get_connection().require_current_reads();
-    try {
-      command = poll_until(
-          command.at("kind") == "restoration" ? restoration_timeout_s : outcome_timeout_s,
-          [&] { return session.get_connection().fetch_json(path); }, has_ended);
-    } catch (const CommandError& error) {
-      fmt::print(stderr, "rasctl: {}\n", error.what());
-    }
-  }
-  if (is_outcome_open(command)) {
-    fmt::print(stderr,
-               "rasctl: the outcome is unknown. The command is committed, and may still take "
-               "effect: check `rasctl command {}` before repeating it.\n",
-               command.at("command_id").dump());
-    session.exit_status = ExitStatus::unavailable;
-  } else if (command.at("state") != "completed") {
-    session.exit_status = ExitStatus::failure;
-  }
-}
-
-/// With is_provisional, it states what has operated so far, and no result.
-std::string summarize_command(const Json& command, bool is_provisional = false) {
-  const std::string message = command.at("message");
-  return fmt::format("{}: {} feeders {}{}, {} MW{}{}",
-                     is_provisional ? "outcome unknown" : format_value(command.at("state")),
-                     command.at("operated_feeders").size(),
-                     command.at("kind") == "functional_test" ? "on time" : "operated",
-                     is_provisional ? " so far" : "", format_decimal(command.at("actual_mw")),
-                     message.empty() ? "" : "; ", message);
-}
-
-void print_command(Session& session, const Json& command, bool is_provisional) {
-  fmt::print("Command {} {}.\n", command.at("command_id").dump(),
-             format_value(summarize_command(command, is_provisional)));
-  for (const std::string kind : {"failed", "unconfirmed"}) {
-    for (const FeederId feeder : command.at(kind + "_feeders")) {
-      fmt::print("  {}: {} ({})\n", is_provisional && kind == "failed" ? "not operated" : kind,
-                 format_value(get_element_name(session.get_grid(), {ElementKind::feeder, feeder})),
-                 feeder);
-    }
-  }
-}
-
-/// For a reply that wait_for_outcome has updated.
-void print_outcome(Session& session, const Json& reply) {
-  print_command(session, reply.at("command"), is_outcome_open(reply.at("command")));
-}
-
 void show_command(Session& session, const ActionArguments& arguments) {
   session.print_result(
       session.get_connection().fetch_json(fmt::format("/commands/{}", arguments.command_id)),
-      [&](const Json& command) { print_command(session, command, false); });
+      [&](const Json& command) { print_command(session, command); });
 }
 
 void run_functional_test(Session& session, const ActionArguments& arguments) {
@@ -126,71 +56,12 @@ void shed_load(Session& session, const ActionArguments& arguments) {
   session.print_result(shed, [&](const Json&) { print_outcome(session, shed); });
 }
 
-/// The zones that have shed feeders. Those that are shed last are restored first.
-std::vector<ZoneId> list_zones_to_restore(const Json& document) {
-  std::multimap<std::uint32_t, ZoneId, std::greater<>> zones_by_priority;
-  for (const Json& zone : document.at("zones")) {
-    if (!zone.at("shed_feeders").empty()) {
-      zones_by_priority.emplace(zone.at("priority"), zone.at("zone"));
-    }
-  }
-  std::vector<ZoneId> zones;
-  std::ranges::copy(std::views::values(zones_by_priority), std::back_inserter(zones));
-  return zones;
-}
-
-void restore_load(Session& session, const ActionArguments& arguments) {
-  session.get_connection().require_current_reads();
-  const Json initial_state = session.get_connection().fetch_json("/zones");
-  const Json& shed_revision = initial_state.at("shed_revision");
-  std::vector<ZoneId> zones =
-      arguments.is_for_all ? list_zones_to_restore(initial_state) : std::vector<ZoneId>{};
-  for (const std::string& zone : arguments.subjects) {
-    zones.push_back(session.resolve_zone(zone));
-  }
-  std::size_t unconfirmed_count = 0;
-  for (const Json& zone : initial_state.at("zones")) {
-    if (arguments.is_for_all || std::ranges::count(zones, zone.at("zone").get<ZoneId>()) > 0) {
-      unconfirmed_count += zone.value("unconfirmed_feeders", Json::array()).size();
-    }
-  }
-  if (unconfirmed_count > 0) {
-    session.exit_status = ExitStatus::unavailable;
-    fmt::print(
-        stderr,
-        "rasctl: {} targets at silent substations may be open; restore again once they are heard\n",
-        unconfirmed_count);
-  } else if (zones.empty() && !session.options.is_json) {
-    fmt::print("No feeder is shed.\n");
-  }
-  std::vector<Json> stages;
-  for (const ZoneId& zone : zones) {
-    if (&zone != &zones.front()) {
-      std::this_thread::sleep_for(std::chrono::duration<double>(arguments.interval_s));
-      if (session.get_connection().fetch_json("/zones").at("shed_revision") != shed_revision) {
-        fmt::print(stderr, "rasctl: stopped before {}: a new event or shed has occurred\n",
-                   format_value(session.get_grid().zones[zone].name));
-        // The earlier zones are committed, so this is no refusal.
-        session.exit_status = ExitStatus::unavailable;
-        break;
-      }
-    }
-    Json stage = session.get_connection().send_json("POST", "/restorations",
-                                                    {{"zone", zone},
-                                                     {"expected_shed_revision", shed_revision},
-                                                     {"comment", arguments.comment}});
-    stage["zone"] = zone;
-    if (!session.options.is_json) {
-      fmt::print("{}: ordered {} feeders closed.\n",
-                 format_value(session.get_grid().zones[zone].name), stage.at("feeders").size());
-      std::fflush(stdout);
-    }
-    stages.push_back(std::move(stage));
-  }
-  for (Json& stage : stages) {
-    wait_for_outcome(session, stage);
-    session.print_result(stage, [&](const Json&) { print_outcome(session, stage); });
-  }
+void cancel_command(Session& session, const ActionArguments& arguments) {
+  Json reply = session.get_connection().send_json(
+      "POST", "/cancellations",
+      {{"command_id", arguments.command_id}, {"comment", arguments.comment}});
+  wait_for_outcome(session, reply, "cancelled");
+  session.print_result(reply, [&](const Json&) { print_command(session, reply.at("command")); });
 }
 
 void list_alarms(Session& session) {
@@ -305,14 +176,11 @@ void add_action_commands(CLI::App& app, Session& session) {
   shed.add_option("--zone", shed_arguments.subjects, "Default: the whole grid")->expected(1);
   shed.add_flag("-y,--yes", shed_arguments.is_confirmed, "Do not ask");
 
-  auto [restore, restore_arguments] =
-      add_action(app, "restore", "Reclose shed feeders, one zone at a time", session, restore_load);
-  auto* const scope = restore.add_option_group("scope")->require_option(1);
-  scope->add_option("--zone", restore_arguments.subjects, "These zones, in this order");
-  scope->add_flag("--all", restore_arguments.is_for_all, "Every zone, in reverse shed priority");
-  restore.add_option("--interval-s", restore_arguments.interval_s, "The wait between zones")
-      ->check(CLI::Range(0, 3600))
-      ->capture_default_str();
+  add_restoration_commands(app, session);
+
+  auto [cancel, cancel_arguments] = add_action(
+      app, "cancel", "Stop a restoration or a shed that has not ended", session, cancel_command);
+  cancel.add_option("command_id", cancel_arguments.command_id, "From `actions`")->required();
 
   auto [recovery, recovery_arguments] =
       add_action(app, "recovery-override", "End a controller's recovery without enough peers",

@@ -1,3 +1,4 @@
+#include <set>
 #include <thread>
 
 #include "admin/accounts/secrets.hpp"
@@ -5,12 +6,14 @@
 #include "controller/api/json_values.hpp"
 #include "controller/api/pagination.hpp"
 #include "controller/api/routes.hpp"
+#include "grid/element_names.hpp"
 
 namespace ras::api {
 namespace {
 
 constexpr std::size_t max_idempotency_key_length = 100;
-/// From the arrival of a manual shed until its reply, if it is still in progress.
+constexpr std::size_t max_named_feeder_count = 1000;
+/// From the arrival of a manual shed or a cancellation until its reply, if it is still in progress.
 constexpr Duration outcome_timeout = 9s;
 constexpr Duration outcome_poll_interval = 50ms;
 
@@ -45,9 +48,77 @@ std::string make_request_id(const Request& request, const OperatorCommand& comma
                      fmt::format("{} {} {}", request.user, command.index(), request.body.dump()));
 }
 
-Json read_command(const Context& context, const CommandResult& result) {
-  const auto action = context.service.get_view()->history->find_command(result.command_id);
+Json read_command(const Context& context, std::uint64_t command_id) {
+  const auto action = context.service.get_view()->history->find_command(command_id);
   return action ? convert_field_command(*action) : Json();
+}
+
+/// deadline is on the monotonic clock.
+Json wait_for_outcome(const Context& context, std::uint64_t command_id, Duration deadline) {
+  const BlockingSection blocking;
+  Json command = read_command(context, command_id);
+  while (command["state"] == "in_progress" && read_monotonic_clock() < deadline) {
+    std::this_thread::sleep_for(outcome_poll_interval);
+    command = read_command(context, command_id);
+  }
+  return command;
+}
+
+/// An empty array is refused: without it, the restoration would cover every feeder.
+Json read_feeder_array(const Request& request, const std::string& name) {
+  if (!request.has_member(name)) {
+    return Json::array();
+  }
+  const Json& items = request.get_member(name);
+  if (!items.is_array() || items.empty() || items.size() > max_named_feeder_count) {
+    throw InputError("{} must be an array of 1 to {} elements", name, max_named_feeder_count);
+  }
+  return items;
+}
+
+FeederId read_feeder(const Context& context, const Json& value, std::string_view name) {
+  return static_cast<FeederId>(
+      parse_integer(value.dump(), name, 0, context.grid.feeders.size() - 1));
+}
+
+std::map<FeederId, OpeningId> read_confirmed_openings(const Context& context,
+                                                      const Request& request) {
+  std::map<FeederId, OpeningId> openings;
+  for (const Json& item : read_feeder_array(request, "confirmed_openings")) {
+    if (!item.is_object() || !item.contains("feeder") || !item.contains("opening_id")) {
+      throw InputError("each of confirmed_openings must have the members feeder and opening_id");
+    }
+    const FeederId feeder =
+        read_feeder(context, item.at("feeder"), "a feeder of confirmed_openings");
+    const OpeningId id = parse_integer(item.at("opening_id").dump(), "opening_id", 1, UINT64_MAX);
+    if (!openings.emplace(feeder, id).second) {
+      throw InputError("confirmed_openings repeats feeder {}", feeder);
+    }
+  }
+  return openings;
+}
+
+std::vector<FeederId> read_forced_feeders(const Context& context, const Request& request) {
+  std::set<FeederId> feeders;
+  for (const Json& item : read_feeder_array(request, "forced_feeders")) {
+    feeders.insert(read_feeder(context, item, "an element of forced_feeders"));
+  }
+  return {feeders.begin(), feeders.end()};
+}
+
+/// Empty if each confirmation names its feeder's present opening. The substation checks that again.
+std::string describe_outdated_opening(const Context& context, const Request& request,
+                                      const RestoreFeeders& restoration) {
+  const std::vector<BreakerOpening>& openings = request.view->unproven_openings;
+  for (const auto& [feeder, id] : restoration.confirmed_openings) {
+    const auto opening = std::ranges::lower_bound(openings, feeder, {}, &BreakerOpening::feeder);
+    if (opening == openings.end() || opening->feeder != feeder || opening->id != id) {
+      return fmt::format(
+          "{} has no unproven opening with opening_id {}; its breaker may have operated since",
+          get_element_name(context.grid, {ElementKind::feeder, feeder}), id);
+    }
+  }
+  return "";
 }
 
 }  // namespace
@@ -98,7 +169,7 @@ Reply start_functional_test(Context& context, const Request& request) {
       request.get_integer_member("contingency", context.grid.contingencies.size() - 1));
   const CommandResult result = execute_command(context, request, StartFunctionalTest{contingency});
   return Json{{"event_id", to_string(result.test_event.value())},
-              {"command", read_command(context, result)},
+              {"command", read_command(context, result.command_id)},
               {"detection", convert_detection(context.grid, *request.view->field, contingency)}};
 }
 
@@ -111,12 +182,7 @@ Reply shed_manually(Context& context, const Request& request) {
   const Duration deadline = read_monotonic_clock() + outcome_timeout;
   const CommandResult result =
       execute_command(context, request, ShedManually{load_mw, find_zone_member(context, request)});
-  const BlockingSection blocking;
-  Json command = read_command(context, result);
-  while (command["state"] == "in_progress" && read_monotonic_clock() < deadline) {
-    std::this_thread::sleep_for(outcome_poll_interval);
-    command = read_command(context, result);
-  }
+  Json command = wait_for_outcome(context, result.command_id, deadline);
   Json document{{"feeders", command["operated_feeders"]},
                 {"load_mw", command["actual_mw"]},
                 {"command", command}};
@@ -131,13 +197,31 @@ Reply shed_manually(Context& context, const Request& request) {
 }
 
 Reply restore_feeders(Context& context, const Request& request) {
-  request.check_members({"zone", "expected_shed_revision", "comment"});
-  RestoreFeeders restoration{find_zone_member(context, request)};
+  request.check_members(
+      {"zone", "expected_shed_revision", "confirmed_openings", "forced_feeders", "comment"});
+  RestoreFeeders restoration{.zone = find_zone_member(context, request),
+                             .confirmed_openings = read_confirmed_openings(context, request),
+                             .forced_feeders = read_forced_feeders(context, request)};
   if (request.has_member("expected_shed_revision")) {
     restoration.expected_shed_revision = request.get_integer_member("expected_shed_revision");
   }
-  const CommandResult result = execute_command(context, request, restoration);
-  return Json{{"feeders", result.feeders}, {"command", read_command(context, result)}};
+  if (restoration.zone && restoration.has_named_feeders()) {
+    throw InputError("zone cannot be combined with confirmed_openings or forced_feeders");
+  }
+  const CommandResult result = execute_command(
+      context, request, restoration, describe_outdated_opening(context, request, restoration));
+  return Json{{"feeders", result.feeders}, {"command", read_command(context, result.command_id)}};
+}
+
+Reply cancel_command(Context& context, const Request& request) {
+  request.check_members({"command_id", "comment"});
+  const std::uint64_t command_id = request.get_integer_member("command_id");
+  const Duration deadline = read_monotonic_clock() + outcome_timeout;
+  execute_command(context, request, CancelCommand{command_id});
+  const Json command = wait_for_outcome(context, command_id, deadline);
+  Reply reply(Json{{"command", command}});
+  reply.status = command["state"] == "in_progress" ? http_status::accepted : http_status::ok;
+  return reply;
 }
 
 Reply override_recovery(Context& context, const Request& request) {

@@ -65,16 +65,23 @@ Json convert_field_command(const OperatorAction& action) {
   const FieldCommand& command = *action.field_command;
   const CommandOutcome& outcome = command.outcome;
   const auto& test_event = action.result.test_event;
+  const bool is_standing =
+      command.kind == FieldCommandKind::restoration && outcome.state == CommandState::in_progress;
   return {{"command_id", command.id},
           {"kind", field_command_kind_names.at(static_cast<std::size_t>(command.kind))},
-          {"state", command_state_names.at(static_cast<std::size_t>(outcome.state))},
+          {"state", command.get_state_name()},
+          {"expires_at_us", is_standing ? Json(to_microseconds(command.get_expiry())) : Json()},
+          {"cancelled_at_us",
+           command.cancelled_at ? Json(to_microseconds(*command.cancelled_at)) : Json()},
           {"message", outcome.message.empty() ? action.result.message : outcome.message},
           {"event_id", test_event ? Json(to_string(*test_event)) : Json()},
           {"requested_mw", command.requested_mw > 0 ? Json(command.requested_mw) : Json()},
           {"actual_mw", round_mw(outcome.actual_mw)},
           {"operated_feeders", outcome.operated_feeders},
           {"failed_feeders", outcome.failed_feeders},
-          {"unconfirmed_feeders", outcome.unconfirmed_feeders}};
+          {"unconfirmed_feeders", outcome.unconfirmed_feeders},
+          {"unproven_feeders", outcome.unproven_feeders},
+          {"oversized_feeders", outcome.oversized_feeders}};
 }
 
 Json convert_action(const OperatorAction& action) {

@@ -36,6 +36,7 @@ std::span<const Route> get_routes() {
       {"POST", "/functional-tests", operator_role, start_functional_test},
       {"POST", "/manual-sheds", operator_role, shed_manually},
       {"POST", "/restorations", operator_role, restore_feeders},
+      {"POST", "/cancellations", operator_role, cancel_command},
       {"POST", "/alarm-acknowledgements", operator_role, acknowledge_alarm},
       {"POST", "/recovery-overrides", engineer, override_recovery},
 

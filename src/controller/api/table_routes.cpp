@@ -205,6 +205,12 @@ Reply get_zones(Context& context, const Request& request) {
   };
   const auto shed_feeders = group_by_zone(*request.view->shed_feeders);
   const auto unconfirmed_feeders = group_by_zone(request.view->unconfirmed_feeders);
+  std::vector<Json> unproven_openings(grid.zones.size(), Json::array());
+  for (const BreakerOpening& opening : request.view->unproven_openings) {
+    unproven_openings[grid.get_feeder_zone(opening.feeder)].push_back(
+        {{"feeder", opening.feeder},
+         {"opening_id", opening.id != no_opening_id ? Json(opening.id) : Json()}});
+  }
   std::vector<std::vector<NodeHealth>> substations(grid.zones.size());
   for (const NodeHealth& node : request.view->field->substations) {
     substations[grid.substations.at(node.node.index).zone].push_back(node);
@@ -221,6 +227,7 @@ Reply get_zones(Context& context, const Request& request) {
          {"armed_mw", round_mw(armed_mw[zone])},
          {"shed_feeders", shed_feeders[zone]},
          {"unconfirmed_feeders", unconfirmed_feeders[zone]},
+         {"unproven_openings", unproven_openings[zone]},
          {"substations", convert_counts(node_state_names, counts)}});
   }
   const auto protections =

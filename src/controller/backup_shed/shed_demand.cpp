@@ -232,7 +232,8 @@ ShedDemand describe_manual_shed(const ControllerContext& context,
   demand.table = context.get_history().find_active_table(command.decided_at);
   demand.required_mw = command.requested_mw;
   demand.started_at = command.decided_at;
-  demand.ends_at = command.decided_at + timing::scale_to_network(manual_window);
+  demand.ends_at = std::min(command.decided_at + timing::scale_to_network(manual_window),
+                            command.cancelled_at.value_or(no_deadline));
   end_at_restoration(context, demand);
   return demand;
 }

@@ -9,6 +9,7 @@
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/alarms/detection_health.hpp"
 #include "controller/backup_shed/shed_account.hpp"
+#include "controller/commands/command_evidence.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/tracking/event_summary.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -18,31 +19,10 @@ namespace {
 
 /// A manual shed has completed with this share of the requested load.
 constexpr double min_completed_share = 0.95;
-/// Twice a substation's longest interval between repeats of a confirmation.
-constexpr Duration confirmation_timeout = 4s;
-constexpr std::string_view missing_test_event_fault = "no detector sent the test event";
-
-/// For a functional test whose event has arrived late. Its other faults stay.
-CommandOutcome remove_missing_event_fault(CommandOutcome outcome) {
-  if (outcome.message.starts_with(missing_test_event_fault)) {
-    outcome.message.erase(0,
-                          outcome.message.find_first_not_of("; ", missing_test_event_fault.size()));
-    outcome.state = outcome.message.empty() ? CommandState::in_progress : outcome.state;
-  }
-  return outcome;
-}
 
 auto view_recent_commands(const History& history) {
   return history.actions | std::views::reverse |
          std::views::filter([](const auto& action) { return action->field_command.has_value(); });
-}
-
-/// The state of a command that is no longer in progress and has not completed.
-CommandState classify_failure(const CommandOutcome& outcome) {
-  if (!outcome.unconfirmed_feeders.empty()) {
-    return CommandState::unconfirmed;
-  }
-  return outcome.operated_feeders.empty() ? CommandState::failed : CommandState::partial;
 }
 
 /// The feeders that an event or a stage is confirmed to have opened while the demand commanded
@@ -110,39 +90,23 @@ bool awaits_confirmation(const ShedDemand& demand, const ShedAccount& account, T
   });
 }
 
-/// Whether a confirmation of a command since the time may still be on its way.
-bool may_still_confirm(const ControllerContext& context, FeederId feeder, TimePoint since,
-                       TimePoint now) {
-  const SubstationId substation = context.model.get_feeder_substation(feeder);
-  return context.is_unmeasured(substation, now) ||
-         context.get_resumption_time(substation) > std::max(since, now - confirmation_timeout);
-}
-
-/// After an outage, a substation's other points can report before this one.
-bool has_current_position(const ControllerContext& context, const PointRecord& point,
-                          TimePoint now) {
-  return !context.is_unmeasured(point.substation, now) &&
-         point.received_at >= context.get_resumption_time(point.substation);
-}
-
-bool is_restoration_void(const ControllerContext& context, const FieldCommand& command,
-                         TimePoint latest_loss_at, TimePoint now) {
-  const StandingOrders& orders = context.state.get_orders();
-  // Telemetry must first show the effect of a close order that was under way.
-  return (latest_loss_at > command.decided_at || command.id <= orders.cancelled_command_count) &&
-         (command.outcome.state != CommandState::in_progress ||
-          now >= std::max(latest_loss_at, orders.shed_revised_at) + timing::settling_time);
-}
-
-/// Whether a substation that missed the end of the restoration can have closed the feeder for it.
-bool was_closed_by_held_order(const ControllerContext& context, const FieldCommand& command,
-                              FeederId feeder, TimePoint latest_loss_at) {
-  const StandingOrders& orders = context.state.get_orders();
-  const auto latest = orders.restorations.find(context.model.get_feeder_zone(feeder));
-  const TimePoint reclosed_at = context.get_feeder_point(feeder).reclosed_at;
-  return latest != orders.restorations.end() && latest->second == command.decided_at &&
-         reclosed_at > std::max(latest_loss_at, command.decided_at) &&
-         reclosed_at < latest_loss_at + timing::table_period + get_max_report_gap();
+bool may_outcome_change(const ControllerContext& context,
+                        const std::shared_ptr<const OperatorAction>& action, TimePoint now) {
+  const FieldCommand& command = *action->field_command;
+  const CommandOutcome& outcome = command.outcome;
+  if (outcome.state == CommandState::in_progress) {
+    return true;
+  }
+  if (command.kind == FieldCommandKind::restoration) {
+    return outcome.state == CommandState::unconfirmed &&
+           now < command.get_expiry() + restoration_life;
+  }
+  if (outcome.state == CommandState::failed || now >= command.decided_at + restoration_life) {
+    return false;
+  }
+  return outcome.state != CommandState::completed || !outcome.unconfirmed_feeders.empty() ||
+         (command.kind == FieldCommandKind::manual_shed &&
+          now < make_manual_demand(context, action).ends_at);
 }
 
 }  // namespace
@@ -205,95 +169,13 @@ CommandOutcome CommandTracker::assess_manual_shed(
   return outcome;
 }
 
-CommandOutcome CommandTracker::assess_restoration(const OperatorAction& action,
-                                                  TimePoint now) const {
-  const FieldCommand& command = *action.field_command;
-  const bool is_void =
-      is_restoration_void(context_, command, registry_.get_latest_loss_time(now), now);
-  // Feeders close once the tables from before the latest loss are out of use.
-  const std::optional<TimePoint> deferred_at = restorations_.find_deferral_time(command.decided_at);
-  // A controller that has just started does not know yet whether steps remain.
-  const TimePoint started_at = context_.clock.get_start_time();
-  const bool is_overdue =
-      command.outcome.state != CommandState::in_progress ||
-      now >= std::max(command.decided_at + timing::table_life,
-                      deferred_at.value_or(started_at) + 2 * timing::table_period) +
-                 3 * timing::table_period;
-  CommandOutcome outcome{.actual_mw = command.outcome.actual_mw,
-                         .operated_feeders = command.outcome.operated_feeders};
-  for (const FeederId feeder :
-       subtract_feeders(action.result.feeders, command.outcome.operated_feeders)) {
-    const PointRecord& point = context_.get_feeder_point(feeder);
-    const bool has_closed = point.reclosed_at >= command.decided_at ||
-                            context_.is_shown_closed(feeder, command.decided_at);
-    const bool has_failed_finally =
-        is_void && std::ranges::binary_search(command.outcome.failed_feeders, feeder) &&
-        !was_closed_by_held_order(context_, command, feeder, registry_.get_latest_loss_time(now));
-    // A meter can lag its breaker.
-    if (has_closed && !has_failed_finally && (!point.fault || is_overdue || is_void)) {
-      outcome.operated_feeders.push_back(feeder);
-      outcome.actual_mw += point.is_closed && (point.value != 0 || !point.fault)
-                               ? point.value
-                               : point.value_before_opening.value_or(0);
-    } else if (has_failed_finally || ((is_overdue || is_void) && !point.is_closed &&
-                                      has_current_position(context_, point, now))) {
-      outcome.failed_feeders.push_back(feeder);
-    } else {
-      outcome.unconfirmed_feeders.push_back(feeder);
-    }
-  }
-  std::ranges::sort(outcome.operated_feeders);
-  if (outcome.operated_feeders.size() == action.result.feeders.size()) {
-    outcome.state = CommandState::completed;
-  } else if (is_void || is_overdue) {
-    outcome.state = classify_failure(outcome);
-    outcome.message = fmt::format("{} of {} feeders are known to have closed{}",
-                                  outcome.operated_feeders.size(), action.result.feeders.size(),
-                                  is_void ? "; a new event has ended the restoration" : "");
-    if (const auto& violations = restorations_.get_violations();
-        violations.contains(command.decided_at)) {
-      outcome.message += "; " + violations.at(command.decided_at);
-    } else if (!is_void && deferred_at > restorations_.get_end_time(command.decided_at) -
-                                             2 * timing::table_period) {
-      outcome.message += "; the frequency has not recovered in time for the rest, so restore again";
-    }
-  }
-  std::vector<FeederId> unproven =
-      subtract_feeders(action.result.feeders, outcome.operated_feeders);
-  const auto& ledger = context_.state.get_ledger().get_entries();
-  std::erase_if(unproven, [&](FeederId feeder) {
-    const auto entry = ledger.find(feeder);
-    return entry == ledger.end() || !entry->second.is_shed() || entry->second.is_proven() ||
-           entry->second.opened_at > command.decided_at;
-  });
-  std::vector<FeederId> unheard;
-  std::ranges::copy_if(unproven, std::back_inserter(unheard), [&](FeederId feeder) {
-    return !is_void && (may_still_confirm(context_, feeder, TimePoint{}, now) ||
-                        !context_.is_shown_open(feeder, now - get_max_value_age()));
-  });
-  const auto add_note = [&](std::span<const FeederId> feeders, std::string_view text) {
-    if (!feeders.empty()) {
-      outcome.message += fmt::format(
-          "{}{}: {}", outcome.message.empty() ? "" : "; ", text,
-          list_first_names(context_.model, make_elements(ElementKind::feeder, feeders)));
-    }
-  };
-  add_note(subtract_feeders(unproven, unheard),
-           "the scheme is not known to have opened these feeders, so they must be closed locally");
-  add_note(
-      unheard,
-      "these feeders are not heard, and may still close if their substation confirms the trip");
-  return outcome;
-}
-
 CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& action,
                                                       TimePoint now) const {
   const History& history = context_.get_history();
   const EventPointer event = history.find_event(*action.result.test_event);
   CommandOutcome outcome;
   std::vector<std::string> faults;
-  CommandOutcome recorded = event ? remove_missing_event_fault(action.field_command->outcome)
-                                  : action.field_command->outcome;
+  const CommandOutcome& recorded = action.field_command->outcome;
   std::map<FeederId, StoredTrip> trips;
   if (event) {
     trips = collect_episode_trips({&event, 1});
@@ -328,7 +210,7 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
     return recorded;
   }
   if (!event) {
-    faults.emplace_back(missing_test_event_fault);
+    faults.emplace_back("no detector sent the test event in time");
   } else if (!outcome.failed_feeders.empty()) {
     faults.push_back(fmt::format("{} targets were not commanded within the deadline",
                                  outcome.failed_feeders.size()));
@@ -347,12 +229,6 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
     faults.emplace_back("an opening at one end of the line would not be detected");
   }
   std::ranges::copy(detection.input_faults, std::back_inserter(faults));
-  // A fault that the test has found may have ended since.
-  if (faults.empty() && recorded.state == CommandState::failed) {
-    outcome.state = recorded.state;
-    outcome.message = recorded.message;
-    return outcome;
-  }
   outcome.state = faults.empty() ? CommandState::completed : CommandState::failed;
   if (!outcome.unconfirmed_feeders.empty()) {
     outcome.state = faults.empty() ? CommandState::unconfirmed : outcome.state;
@@ -363,26 +239,24 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
 }
 
 void CommandTracker::advance(bool has_pending_order, TimePoint now) {
-  if (!context_.consensus.is_ready_leader || !checks_.try_acquire(now)) {
+  if (!context_.consensus.is_ready_leader) {
+    restorations_.discard_order_times();
+    return;
+  }
+  if (!checks_.try_acquire(now)) {
     return;
   }
   for (const auto& action : view_recent_commands(context_.get_history())) {
     const FieldCommand& command = *action->field_command;
     const CommandOutcome& recorded = command.outcome;
-    const bool may_change =
-        now < (command.kind == FieldCommandKind::restoration
-                   ? restorations_.get_end_time(command.decided_at)
-                   : command.decided_at + restoration_life) &&
-        (recorded.state != CommandState::completed || !recorded.unconfirmed_feeders.empty() ||
-         (command.kind == FieldCommandKind::manual_shed &&
-          now < make_manual_demand(context_, action).ends_at));
-    if (recorded.state != CommandState::in_progress && !may_change) {
+    if (!may_outcome_change(context_, action, now)) {
       continue;
     }
-    CommandOutcome outcome =
-        command.kind == FieldCommandKind::manual_shed   ? assess_manual_shed(action, now)
-        : command.kind == FieldCommandKind::restoration ? assess_restoration(*action, now)
-                                                        : assess_functional_test(*action, now);
+    CommandOutcome outcome = command.kind == FieldCommandKind::manual_shed
+                                 ? assess_manual_shed(action, now)
+                             : command.kind == FieldCommandKind::restoration
+                                 ? restorations_.assess_restoration(*action, now)
+                                 : assess_functional_test(*action, now);
     const bool may_still_open =
         has_pending_order && command.kind == FieldCommandKind::manual_shed &&
         recorded.state == CommandState::in_progress && outcome.state != CommandState::completed;
@@ -417,7 +291,8 @@ void add_command_alarms(const ControllerContext& context, std::vector<Alarm>& al
       continue;
     }
     const std::string subject = fmt::format("command:{}", action->field_command->id);
-    if (outcome.state != CommandState::in_progress && outcome.state != CommandState::completed) {
+    if (outcome.state != CommandState::in_progress && outcome.state != CommandState::completed &&
+        !action->field_command->cancelled_at) {
       add_alarm(alarms, alarm_names::command_failed, subject,
                 fmt::format("{}: {}", action->description, outcome.message));
       alarms.back().is_latched = true;

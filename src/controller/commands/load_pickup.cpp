@@ -56,6 +56,12 @@ void add_pickup(TimePoint time, double load_mw, const GridModel& model, GridSnap
   snapshot.recent_imbalances.push_back({time, -load_mw});
 }
 
+/// The last step, or one of a single feeder, may use half of the gap to the first stage.
+double get_max_final_drop_hz(const FrequencyModel& frequency) {
+  return frequency.nominal_hz -
+         std::midpoint(frequency.security_limit_hz, frequency.get_first_stage_hz());
+}
+
 }  // namespace
 
 void add_recent_pickup(const ControllerContext& context,
@@ -89,9 +95,18 @@ void add_recent_pickup(const ControllerContext& context,
   add_pickup(snapshot.time, unseen_mw, context.model, snapshot);
 }
 
+double compute_max_feeder_pickup_mw(const GridModel& model, GridSnapshot snapshot) {
+  const double max_drop_hz = get_max_final_drop_hz(model.frequency);
+  const double present_mw = compute_max_pickup_mw(model, snapshot, max_drop_hz);
+  snapshot.frequency_trend = FrequencyTrend{};
+  snapshot.recent_imbalances.clear();
+  return std::max(present_mw, compute_max_pickup_mw(model, snapshot, max_drop_hz));
+}
+
 std::vector<FeederId> select_pickup_step(const ControllerContext& context,
                                          std::vector<FeederId> candidates,
-                                         std::span<const double> load_mw, GridSnapshot& snapshot) {
+                                         std::span<const double> load_mw, double max_feeder_mw,
+                                         GridSnapshot& snapshot) {
   const GridModel& model = context.model;
   if (candidates.empty() || (snapshot.has_recent_loss && !snapshot.frequency_trend)) {
     return {};
@@ -107,27 +122,31 @@ std::vector<FeederId> select_pickup_step(const ControllerContext& context,
   for (const FeederId feeder : candidates) {
     candidates_mw += std::max(0.0, load_mw[feeder]);
   }
-  double max_mw =
-      compute_max_pickup_mw(model, snapshot,
-                            frequency.nominal_hz - std::midpoint(frequency.security_limit_hz,
-                                                                 frequency.get_first_stage_hz()));
-  if (candidates_mw >= max_mw) {
-    max_mw =
-        compute_max_pickup_mw(model, snapshot, frequency.nominal_hz - frequency.security_limit_hz);
-  }
+  const double final_mw = compute_max_pickup_mw(model, snapshot, get_max_final_drop_hz(frequency));
+  const double max_mw =
+      candidates_mw < final_mw
+          ? final_mw
+          : compute_max_pickup_mw(model, snapshot,
+                                  frequency.nominal_hz - frequency.security_limit_hz);
   std::vector<FeederId> selected;
   double selected_mw = 0;
+  // A feeder that needs a step of its own goes first, since its pickup grows while it waits.
+  const auto single = std::ranges::find_if(candidates, [&](FeederId feeder) {
+    return load_mw[feeder] >= max_mw &&
+           (load_mw[feeder] < final_mw || load_mw[feeder] >= max_feeder_mw);
+  });
+  if (single != candidates.end() &&
+      compute_max_pickup_mw(model, snapshot, max_settled_drop_hz) > 0) {
+    selected = {*single};
+    selected_mw = load_mw[*single];
+    candidates.clear();
+  }
   for (const FeederId feeder : candidates) {
     // A feeder's embedded generation returns only minutes after its load.
     if (const double total_mw = selected_mw + std::max(0.0, load_mw[feeder]); total_mw < max_mw) {
       selected.push_back(feeder);
       selected_mw = total_mw;
     }
-  }
-  // No step is smaller than one feeder.
-  if (selected.empty() && compute_max_pickup_mw(model, snapshot, max_settled_drop_hz) > 0) {
-    selected = {candidates.front()};
-    selected_mw = load_mw[candidates.front()];
   }
   add_pickup(snapshot.time + timing::snapshot_lead, selected_mw, model, snapshot);
   std::ranges::sort(selected);

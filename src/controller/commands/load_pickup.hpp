@@ -16,10 +16,15 @@ void add_recent_pickup(const ControllerContext& context,
                        std::span<const double> load_mw, bool is_step_pending,
                        GridSnapshot& snapshot);
 
+/// The pickup that one feeder may have in a step of its own, once the frequency has recovered.
+double compute_max_feeder_pickup_mw(const GridModel& model, GridSnapshot snapshot);
+
 /// Returns those candidates that can close together, in ascending order, and adds their load to
-/// the snapshot as a recent loss.
+/// the snapshot as a recent loss. A candidate of max_feeder_mw or more is a forced one: it closes
+/// alone, once the frequency has settled.
 std::vector<FeederId> select_pickup_step(const ControllerContext& context,
                                          std::vector<FeederId> candidates,
-                                         std::span<const double> load_mw, GridSnapshot& snapshot);
+                                         std::span<const double> load_mw, double max_feeder_mw,
+                                         GridSnapshot& snapshot);
 
 }  // namespace ras

@@ -1,5 +1,7 @@
 #include "controller/commands/order_dispatcher.hpp"
 
+#include <set>
+
 #include "controller/backup_shed/shed_demand.hpp"
 #include "controller/ticks.hpp"
 #include "grid/detector_sites.hpp"
@@ -11,17 +13,18 @@ namespace {
 /// Each order is signed, so a round over a thousand substations is spread over several ticks.
 constexpr std::size_t max_orders_per_tick = 48;
 constexpr std::size_t max_feeders_per_order = 64;
+/// Each also has a time and a confirmation.
+constexpr std::size_t max_feeders_per_close_order = 32;
 constexpr Duration trip_follower_delay = 600ms;
 /// A step must have closed by the next snapshot, even if the leader cannot reach its substation.
 constexpr Duration step_follower_delay = 150ms;
-/// A close order that is delayed or replayed beyond this time is void.
-constexpr Duration close_order_life = 1s;
 
 }  // namespace
 
 void OrderDispatcher::expedite() {
   trip_rounds_.reset();
   close_rounds_.reset();
+  withdrawal_rounds_.reset();
   is_expedited_ = true;
 }
 
@@ -30,13 +33,17 @@ void OrderDispatcher::advance(TimePoint now) {
   // A new event voids a restoration, and the orders that are queued for it.
   if (!queue_.empty() && now < registry_.get_latest_loss_time(now) + timing::event_life) {
     std::erase_if(queue_, [](const OutgoingMessage& queued) {
-      return std::get<BreakerOrder>(queued.message).action == BreakerAction::close;
+      const auto& order = std::get<BreakerOrder>(queued.message);
+      return order.action == BreakerAction::close && !order.feeders.empty();
     });
   }
   if (context_.consensus.is_caught_up && queue_.empty()) {
     if (trip_rounds_.try_acquire(now)) {
       queue_trip_orders(now);
       send_test_order(now);
+    }
+    if (!close_orders_.empty() && withdrawal_rounds_.try_acquire(now)) {
+      queue_withdrawals(now);
     }
     // Without a leader, this controller can have missed an inhibit.
     if (close_rounds_.is_due(now) && context_.consensus.leader) {
@@ -72,6 +79,11 @@ bool OrderDispatcher::has_started(TimePoint issued_at, Duration follower_delay,
 void OrderDispatcher::queue_trip_orders(TimePoint now) {
   for (const TripOrder& order : context_.state.get_orders().trips) {
     if (now >= order.expires_at || !has_started(order.issued_at, trip_follower_delay, now)) {
+      continue;
+    }
+    if (const auto shed =
+            order.event ? nullptr : context_.get_history().find_action(order.request_id);
+        shed && shed->field_command && shed->field_command->cancelled_at) {
       continue;
     }
     if (order.event &&
@@ -114,50 +126,64 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
       !confirm_current_state(now)) {
     return;
   }
-  for (const auto& [table, issued_at, feeders] : restorations_.list_armed_recloses(now)) {
+  for (const auto& [table, command, feeders] : restorations_.list_armed_recloses(now)) {
     if (is_due(table)) {
       close_rounds_.restart(now);
       queue_by_substation(
           {.action = BreakerAction::close,
            .cause = TripCause::manual,
-           .issued_at = issued_at,
+           .issued_at = command->decided_at,
            .expires_at = now + close_order_life,
            .table = table->image.id,
            .min_frequency_hz = static_cast<float>(context_.model.frequency.get_first_stage_hz()),
            .latest_loss_at = registry_.get_latest_loss_time(now)},
-          feeders);
+          feeders, command);
     }
   }
-  queue_withdrawals(now);
 }
 
 void OrderDispatcher::queue_withdrawals(TimePoint now) {
   std::erase_if(close_orders_, [&](const auto& item) {
-    const TablePointer table = context_.get_history().find_table(item.second.table);
-    return !table || now >= table->image.header.activation_time;
+    return std::chrono::abs(now - item.second) > close_order_life ||
+           context_.was_closed_since(item.first, item.second);
   });
-  for (const auto& [substation, order] : close_orders_) {
-    if (order.expires_at != now + close_order_life) {
-      close_rounds_.restart(now);
-      queue_.push_back({Destination::to_node({Role::substation, substation}), order});
+  const auto pending = restorations_.list_pending_feeders(now);
+  std::set<SubstationId> substations;
+  std::erase_if(close_orders_, [&](const auto& item) {
+    const bool is_withdrawn = !pending.contains(item.first);
+    if (is_withdrawn) {
+      substations.insert(context_.model.get_feeder_substation(item.first));
     }
+    return is_withdrawn;
+  });
+  for (const SubstationId substation : substations) {
+    // The orders of this round expire later, and so stay valid.
+    queue_.push_back({Destination::to_node({Role::substation, substation}),
+                      BreakerOrder{.action = BreakerAction::close,
+                                   .cause = TripCause::manual,
+                                   .issued_at = now,
+                                   .expires_at = now + close_order_life - 1us}});
   }
 }
 
 void OrderDispatcher::queue_by_substation(const BreakerOrder& order,
-                                          std::span<const FeederId> feeders) {
+                                          std::span<const FeederId> feeders,
+                                          const FieldCommand* restoration) {
+  const std::size_t max_count =
+      restoration != nullptr ? max_feeders_per_close_order : max_feeders_per_order;
   std::map<SubstationId, BreakerOrder*> open_orders;
   for (const FeederId feeder : feeders) {
     const SubstationId substation = context_.model.get_feeder_substation(feeder);
     BreakerOrder*& queued = open_orders[substation];
-    if (queued == nullptr || queued->feeders.size() == max_feeders_per_order) {
+    if (queued == nullptr || queued->feeders.size() == max_count) {
       queue_.push_back({Destination::to_node({Role::substation, substation}), order});
       queued = &std::get<BreakerOrder>(queue_.back().message);
     }
     queued->feeders.push_back(feeder);
-    if (order.action == BreakerAction::close) {
-      close_orders_[substation] = order;
+    if (restoration != nullptr) {
+      close_orders_[feeder] = order.expires_at - close_order_life;
       queued->opened_at.push_back(context_.state.get_ledger().get_entries().at(feeder).opened_at);
+      queued->confirmed_ids.push_back(restoration->get_confirmed_id(feeder));
     }
   }
 }

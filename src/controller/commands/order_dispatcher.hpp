@@ -32,11 +32,13 @@ class OrderDispatcher {
   bool has_started(TimePoint issued_at, Duration follower_delay, TimePoint now) const;
   void queue_trip_orders(TimePoint now);
   void queue_close_orders(TimePoint now);
-  /// Replaces the held orders of the substations that have no feeder left to close with empty ones.
+  /// Withdraws the unexpired close orders for feeders that are no longer to close.
   void queue_withdrawals(TimePoint now);
   void send_test_order(TimePoint now);
-  /// Queues a copy of the order for each substation, with that substation's feeders.
-  void queue_by_substation(const BreakerOrder& order, std::span<const FeederId> feeders);
+  /// Queues a copy of the order for each substation, with that substation's feeders. A close
+  /// order needs its restoration.
+  void queue_by_substation(const BreakerOrder& order, std::span<const FeederId> feeders,
+                           const FieldCommand* restoration = nullptr);
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
@@ -44,10 +46,11 @@ class OrderDispatcher {
   raft::Node& raft_;
   std::optional<PendingRead> read_;
   std::deque<OutgoingMessage> queue_;
-  /// The latest close order for each substation, without its feeders, until its table activates.
-  std::map<SubstationId, BreakerOrder> close_orders_;
+  /// When each feeder was last ordered to close, until that order has expired.
+  std::map<FeederId, TimePoint> close_orders_;
   RateLimit trip_rounds_{250ms};
   RateLimit close_rounds_{250ms};
+  RateLimit withdrawal_rounds_{100ms};
   bool is_expedited_ = false;
 };
 

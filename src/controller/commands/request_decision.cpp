@@ -5,10 +5,8 @@
 #include "arming/analysis/surplus_limit.hpp"
 #include "arming/optimization/makeup.hpp"
 #include "base/errors.hpp"
-#include "controller/alarms/alarm_conditions.hpp"
 #include "controller/backup_shed/shed_state.hpp"
-#include "controller/commands/restoration_planner.hpp"
-#include "controller/state/feeder_set.hpp"
+#include "controller/commands/restoration_decision.hpp"
 #include "controller/upgrade/upgrade_coordinator.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -66,61 +64,19 @@ CommandResult decide_manual_shed(const ControllerContext& context, const EventRe
   return result;
 }
 
-/// Whether there is an event or a shed that the operator cannot have seen.
-bool is_restoration_outdated(const ControllerContext& context, const EventRegistry& registry,
-                             const RestoreFeeders& restoration, TimePoint requested_at,
-                             TimePoint now) {
-  const StandingOrders& orders = context.state.get_orders();
-  return restoration.expected_shed_revision.value_or(orders.shed_revision) !=
-             orders.shed_revision ||
-         requested_at < registry.get_latest_loss_time(now) ||
-         (requested_at < orders.shed_revised_at && orders.shed_revised_at <= now) ||
-         has_uncommitted_loss(context, registry);
-}
-
-CommandResult decide_restoration(const ControllerContext& context, const EventRegistry& registry,
-                                 const RestoreFeeders& restoration, TimePoint now) {
-  if (now < registry.get_latest_loss_time(now) + restoration_delay) {
-    return refuse("the episode is open: its latest event is still being shed");
+CommandResult decide_cancellation(const History& history, std::uint64_t command_id) {
+  const auto action = history.find_command(command_id);
+  if (!action) {
+    return {CommandStatus::invalid, fmt::format("command {} is not stored", command_id)};
   }
-  if (std::ranges::any_of(context.state.get_orders().trips,
-                          [&](const TripOrder& order) { return now < order.expires_at; })) {
-    return refuse("a make-up or a manual shed is still being carried out");
+  const FieldCommand& command = *action->field_command;
+  if (command.kind == FieldCommandKind::functional_test) {
+    return refuse(
+        fmt::format("command {} is a functional test, which operates no breaker", command_id));
   }
-  const FrequencyModel& frequency = context.model.frequency;
-  if (context.telemetry.get_frequency_meter().find_time_below(
-          frequency, frequency.get_first_stage_hz(), now - restoration_delay, now)) {
-    return refuse(fmt::format("the frequency has been below {} Hz within the last second",
-                              frequency.get_first_stage_hz()));
-  }
-  if (has_unresolved_shed(context, now)) {
-    return refuse("the episode is open: some targets have not opened, and may need a make-up");
-  }
-  CommandResult result{.feeders = context.state.get_ledger().get_shed_feeders(),
-                       .shed_revision = context.state.get_orders().shed_revision};
-  std::erase_if(result.feeders, [&](FeederId feeder) {
-    return (restoration.zone && restoration.zone != context.model.get_feeder_zone(feeder)) ||
-           context.is_shown_closed(
-               feeder,
-               context.state.get_ledger().get_entries().at(feeder).opened_at + timing::event_life);
-  });
-  const auto exclude_feeders = [&](std::span<const FeederId> feeders, std::string_view reason) {
-    if (const auto excluded = intersect_feeders(result.feeders, feeders); !excluded.empty()) {
-      result.feeders = subtract_feeders(result.feeders, excluded);
-      result.message += fmt::format(
-          "{}{}: {}", result.message.empty() ? "" : "; ", reason,
-          list_first_names(context.model, make_elements(ElementKind::feeder, excluded)));
-    }
-  };
-  exclude_feeders(context.get_history().settings.back()->settings.inhibited_feeders,
-                  "inhibited feeders stay open");
-  std::vector<FeederId> unconfirmed;
-  std::ranges::copy_if(result.feeders, std::back_inserter(unconfirmed), [&](FeederId feeder) {
-    return context.state.get_ledger().get_entries().at(feeder).expected_trip &&
-           context.get_feeder_point(feeder).is_closed;
-  });
-  exclude_feeders(unconfirmed, "targets that are not known to have opened are not ordered");
-  return result;
+  return command.outcome.state == CommandState::in_progress || command.cancelled_at
+             ? CommandResult{}
+             : refuse(fmt::format("command {} has ended, and gives no more orders", command_id));
 }
 
 CommandResult decide_functional_test(const ControllerContext& context, TimePoint now) {
@@ -156,6 +112,7 @@ void validate_request(const GridModel& model, const OperatorRequest& request) {
     }
   } else if (const auto* const restoration = std::get_if<RestoreFeeders>(&command)) {
     check_index("zone", restoration->zone, model.zones.size());
+    validate_named_feeders(model, *restoration);
   } else if (const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&command)) {
     check_text("alarm_key", acknowledgement->alarm_key, 1, max_name_size);
   }
@@ -181,6 +138,9 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
   if (auto refusal = find_format_refusal(context, request.command)) {
     return refuse(std::move(*refusal));
   }
+  if (const auto* const cancellation = std::get_if<CancelCommand>(&request.command)) {
+    return decide_cancellation(context.get_history(), cancellation->command_id);
+  }
   const auto* const shed = std::get_if<ShedManually>(&request.command);
   const auto* const restoration = std::get_if<RestoreFeeders>(&request.command);
   const bool is_test = std::holds_alternative<StartFunctionalTest>(request.command);
@@ -191,14 +151,11 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
   if (!active || now > active->image.id.snapshot_time + timing::table_life) {
     return refuse("no version is active");
   }
-  if (restoration != nullptr &&
-      is_restoration_outdated(context, registry, *restoration, request.attribution.time, now)) {
-    return refuse(std::string(outdated_restoration_message));
-  }
-  CommandResult result = is_test ? decide_functional_test(context, now)
-                         : shed != nullptr
-                             ? decide_manual_shed(context, registry, *shed, *active, now)
-                             : decide_restoration(context, registry, *restoration, now);
+  CommandResult result =
+      is_test ? decide_functional_test(context, now)
+      : shed != nullptr
+          ? decide_manual_shed(context, registry, *shed, *active, now)
+          : decide_restoration(context, registry, *restoration, request.attribution.time, now);
   result.command_id = context.state.get_orders().command_count + 1;
   return result;
 }

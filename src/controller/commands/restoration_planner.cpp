@@ -1,5 +1,7 @@
 #include "controller/commands/restoration_planner.hpp"
 
+#include <fmt/format.h>
+
 #include <ranges>
 
 #include "arming/estimation/snapshot_estimation.hpp"
@@ -8,6 +10,7 @@
 #include "controller/commands/reclose_check.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
+#include "grid/element_names.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -26,40 +29,58 @@ bool was_inhibited_since(const History& history, FeederId feeder, TimePoint time
   return false;
 }
 
-bool has_manual_shed_since(const History& history, TimePoint time, TimePoint until) {
-  return std::ranges::any_of(history.actions, [&](const auto& action) {
-    const std::optional<FieldCommand>& command = action->field_command;
-    return command && command->kind == FieldCommandKind::manual_shed &&
-           command->decided_at > time && command->decided_at < until;
-  });
-}
-
 }  // namespace
 
-bool has_uncommitted_loss(const ControllerContext& context, const EventRegistry& registry) {
-  return std::ranges::any_of(registry.get_log().get_events(), [&](const EventRecord& event) {
-    return !event.is_disarmed && !context.get_history().find_event(event.id);
-  });
-}
-
-std::map<FeederId, TimePoint> RestorationPlanner::list_pending_feeders(TimePoint now) const {
-  const TimePoint latest_loss_at = registry_.get_latest_loss_time(now);
-  std::map<FeederId, TimePoint> pending;
-  // Its commit cancels every restoration.
-  if (has_uncommitted_loss(context_, registry_)) {
-    return pending;
+CloseStatus RestorationPlanner::classify_feeder(const FieldCommand& command,
+                                                FeederId feeder) const {
+  const auto& entries = context_.state.get_ledger().get_entries();
+  const auto found = entries.find(feeder);
+  if (found == entries.end() || found->second.restoration_at != command.decided_at) {
+    return CloseStatus::excluded;
   }
-  for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
-    const std::optional<TimePoint>& issued_at = entry.restoration_at;
-    if (issued_at && entry.is_proven() && now < get_end_time(*issued_at) &&
-        is_restoration_after(*issued_at, latest_loss_at) &&
-        !was_inhibited_since(context_.get_history(), feeder, *issued_at) &&
-        !context_.was_closed_since(feeder, *issued_at) &&
-        !context_.is_shown_closed(feeder, entry.opened_at + timing::event_life)) {
-      pending.emplace_hint(pending.end(), feeder, *issued_at);
+  const ShedLedger::Entry& entry = found->second;
+  const Heartbeat& heartbeat = field_monitor_.get_health()
+                                   .substations[context_.model.get_feeder_substation(feeder)]
+                                   .heartbeat;
+  if (was_inhibited_since(context_.get_history(), feeder, command.decided_at) ||
+      context_.was_closed_since(feeder, command.decided_at) ||
+      context_.is_shown_closed(feeder, entry.opened_at + timing::event_life) ||
+      (heartbeat.failed_restoration_at == command.decided_at &&
+       std::ranges::count(heartbeat.unclosed_feeders, feeder) > 0)) {
+    return CloseStatus::excluded;
+  }
+  if (!entry.is_proven()) {
+    const BreakerOpening* const opening = reports_.find_unproven_opening(feeder, entry);
+    if (opening == nullptr) {
+      return CloseStatus::unreported;
+    }
+    if (opening->id == no_opening_id || opening->id != command.get_confirmed_id(feeder)) {
+      return CloseStatus::unproven;
     }
   }
+  const auto oversized = oversized_.find(feeder);
+  return oversized != oversized_.end() && oversized->second == command.id ? CloseStatus::oversized
+                                                                          : CloseStatus::orderable;
+}
+
+RestorationPlanner::Owners RestorationPlanner::list_pending_feeders(TimePoint now) const {
+  Owners pending = list_owned_feeders(context_, registry_, now);
+  // Its commit cancels every restoration.
+  if (!pending.empty() && has_uncommitted_loss(context_, registry_)) {
+    return {};
+  }
+  std::erase_if(pending, [&](const auto& item) {
+    return classify_feeder(*item.second, item.first) != CloseStatus::orderable;
+  });
   return pending;
+}
+
+std::string RestorationPlanner::describe_hold(const FieldCommand& command, TimePoint now) const {
+  if (now > std::max(planned_at_, command.decided_at) + 2 * timing::table_period) {
+    return "no table is being computed";
+  }
+  const auto hold = holds_.find(command.id);
+  return hold != holds_.end() ? hold->second : "";
 }
 
 bool RestorationPlanner::are_earlier_tables_unused(TimePoint now) const {
@@ -105,15 +126,6 @@ void RestorationPlanner::update_unconfirmed_feeders() {
   });
 }
 
-bool RestorationPlanner::is_held_by_manual_shed(TimePoint issued_at,
-                                                TimePoint snapshot_time) const {
-  const bool is_limited = !is_grid_intact_ || deferrals_.contains(issued_at);
-  // A restart loses deferrals_. A restoration of one step has closed within two periods.
-  const TimePoint first_step_end = issued_at + 2 * timing::table_period;
-  const TimePoint since = is_limited || snapshot_time > first_step_end ? issued_at : first_step_end;
-  return has_manual_shed_since(context_.get_history(), since, get_end_time(issued_at));
-}
-
 bool RestorationPlanner::has_unarmed_loss_since(const TableId& table) const {
   for (std::uint32_t unit = 0; unit < context_.model.generators.size(); ++unit) {
     const PointRecord& point = *context_.telemetry.find_point({PointKind::generator, unit});
@@ -129,39 +141,52 @@ bool RestorationPlanner::has_unarmed_loss_since(const TableId& table) const {
       });
 }
 
-void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
+GridSnapshot RestorationPlanner::add_reported_loads(GridSnapshot snapshot) const {
+  for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
+    if (PointState& state = snapshot.feeders[feeder]; !state.is_closed) {
+      state.max_mw = std::max(state.max_mw, reports_.get_tripped_load_mw(feeder, entry));
+    }
+  }
+  return snapshot;
+}
+
+void RestorationPlanner::select_reclosing_feeders(const Owners& pending, GridSnapshot& snapshot) {
   const GridModel& model = context_.model;
-  std::map<TimePoint, std::vector<FeederId>> restorations;
-  for (const auto& [feeder, issued_at] : list_pending_feeders(snapshot.time)) {
+  std::map<std::uint64_t, std::vector<FeederId>> restorations;
+  for (const auto& [feeder, command] : pending) {
     const SubstationId substation = model.get_feeder_substation(feeder);
     const Heartbeat& heartbeat = field_monitor_.get_health().substations[substation].heartbeat;
-    const bool has_failed = heartbeat.failed_restoration_at == issued_at &&
-                            std::ranges::count(heartbeat.unclosed_feeders, feeder) > 0;
     if (snapshot.substations[substation] == SubstationHealth::healthy &&
         !context_.is_silent(substation, snapshot.time) && !heartbeat.is_close_blocked &&
-        !has_failed && !snapshot.feeders[feeder].is_bay_silent) {
-      restorations[issued_at].push_back(feeder);
+        !snapshot.feeders[feeder].is_bay_silent) {
+      restorations[command->id].push_back(feeder);
+    } else if (!holds_.contains(command->id)) {
+      holds_[command->id] =
+          fmt::format("the substation or the bay of {} is silent, is degraded or cannot close",
+                      get_element_name(model, {ElementKind::feeder, feeder}));
     }
   }
   is_grid_intact_ = false;
-  if (restorations.empty() || !are_earlier_tables_unused(snapshot.time)) {
+  if (restorations.empty()) {
+    return;
+  }
+  if (!are_earlier_tables_unused(snapshot.time)) {
+    for (const std::uint64_t id : std::views::keys(restorations)) {
+      holds_[id] = "a table from before the latest event can still be in use";
+    }
     return;
   }
   const bool has_unstored_loss = context_.estimator.openings.has_unstored_trip();
   const GridSnapshot before =
       open_idle_supplies(model, context_.get_history(), snapshot, has_unstored_loss);
   is_grid_intact_ = !has_lost_element(model, context_.get_history(), before, has_unstored_loss);
-  for (const auto& [issued_at, feeders] : restorations) {
+  for (const auto& [id, feeders] : restorations) {
     std::vector<FeederId> selected = unite_feeders(snapshot.reclosing_feeders, feeders);
-    if (is_held_by_manual_shed(issued_at, snapshot.time)) {
-      violations_[issued_at] = "it would undo the relief of a later manual shed";
-      continue;
-    }
     if (!is_grid_intact_) {
       GridSnapshot restored = snapshot;
       estimator_.apply_reclose(selected, restored);
       if (auto violation = find_reclose_violation(model, before, restored)) {
-        violations_[issued_at] = "a lost element is still out, and " + *violation;
+        holds_[id] = "a lost element is still out, and " + *violation;
         continue;
       }
     }
@@ -169,19 +194,11 @@ void RestorationPlanner::select_reclosing_feeders(GridSnapshot& snapshot) {
   }
 }
 
-std::optional<TimePoint> RestorationPlanner::find_deferral_time(TimePoint issued_at) const {
-  const auto found = deferrals_.find(issued_at);
-  return found != deferrals_.end() ? std::optional(found->second.deferred_at) : std::nullopt;
-}
-
-TimePoint RestorationPlanner::get_end_time(TimePoint issued_at) const {
-  const auto found = deferrals_.find(issued_at);
-  return (found != deferrals_.end() ? found->second.progressed_at : issued_at) + restoration_life;
-}
-
-void RestorationPlanner::limit_to_pickup_step(const std::vector<FeederId>* planned_step,
+void RestorationPlanner::limit_to_pickup_step(const Owners& pending,
+                                              const std::vector<FeederId>* planned_step,
                                               GridSnapshot& snapshot) {
   std::vector<double> load_mw = estimator_.estimate_loads_mw(snapshot);
+  pickup_bounds_.raise_to_bounds(context_, add_reported_loads(snapshot), load_mw);
   std::map<FeederId, TimePoint> possible_closes;
   for (const auto& [feeder, listing] : unconfirmed_) {
     possible_closes[feeder] = listing.activation_time + timing::table_period;
@@ -192,58 +209,54 @@ void RestorationPlanner::limit_to_pickup_step(const std::vector<FeederId>* plann
   for (const FeederId feeder : std::views::keys(unconfirmed_)) {
     load_mw[feeder] = possible_closes[feeder] >= snapshot.time ? 0 : load_mw[feeder];
   }
-  const std::vector<FeederId> candidates = std::exchange(snapshot.reclosing_feeders, {});
+  std::vector<FeederId> candidates = std::exchange(snapshot.reclosing_feeders, {});
+  if (candidates.empty()) {
+    return;
+  }
+  if (planned_step != nullptr) {
+    candidates = intersect_feeders(candidates, *planned_step);
+  }
+  const double max_feeder_mw = compute_max_feeder_pickup_mw(context_.model, snapshot);
+  std::erase_if(candidates, [&](FeederId feeder) {
+    const FieldCommand& command = *pending.at(feeder);
+    const bool is_refused = load_mw[feeder] >= max_feeder_mw &&
+                            !std::ranges::binary_search(command.forced_feeders, feeder);
+    if (is_refused) {
+      oversized_[feeder] = command.id;
+    } else {
+      holds_[command.id] = "the frequency must recover before the next step";
+    }
+    return is_refused;
+  });
   const GridSnapshot before = snapshot;
-  snapshot.reclosing_feeders = select_pickup_step(
-      context_, planned_step != nullptr ? intersect_feeders(candidates, *planned_step) : candidates,
-      load_mw, snapshot);
+  snapshot.reclosing_feeders =
+      select_pickup_step(context_, candidates, load_mw, max_feeder_mw, snapshot);
   // A part of the feeders can overload a branch that the others would relieve.
   if (!is_grid_intact_ && !snapshot.reclosing_feeders.empty()) {
     GridSnapshot restored = before;
     estimator_.apply_reclose(snapshot.reclosing_feeders, restored);
     if (const auto violation = find_reclose_violation(context_.model, before, restored)) {
-      const auto& entries = context_.state.get_ledger().get_entries();
       for (const FeederId feeder : snapshot.reclosing_feeders) {
-        violations_[*entries.at(feeder).restoration_at] = "its next step is held: " + *violation;
+        holds_[pending.at(feeder)->id] = "its next step is held: " + *violation;
       }
       snapshot = before;
-      return;
     }
   }
-  if (planned_step != nullptr) {
-    return;
-  }
-  std::erase_if(deferrals_, [&](const auto& item) {
-    return std::chrono::abs(snapshot.time - item.second.deferred_at) > restoration_life;
-  });
-  std::map<TimePoint, std::size_t> pending_counts;
-  const auto pending = list_pending_feeders(snapshot.time);
-  for (const TimePoint issued_at : std::views::values(pending)) {
-    ++pending_counts[issued_at];
-  }
-  for (const FeederId feeder : subtract_feeders(candidates, snapshot.reclosing_feeders)) {
-    const TimePoint issued_at =
-        *context_.state.get_ledger().get_entries().at(feeder).restoration_at;
-    Deferral& deferral = deferrals_[issued_at];
-    if (const std::size_t count = pending_counts[issued_at];
-        std::exchange(deferral.pending_count, count) > count) {
-      deferral.progressed_at = snapshot.time;
-    }
-    deferral.deferred_at = snapshot.time;
+  for (const FeederId feeder : snapshot.reclosing_feeders) {
+    holds_.erase(pending.at(feeder)->id);
   }
 }
 
 GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
                                                        const std::vector<FeederId>* planned_step) {
   GridSnapshot snapshot = context_.estimator.take_snapshot(now);
-  estimator_.record_loads(snapshot);
+  estimator_.record_loads(add_reported_loads(snapshot));
+  pickup_bounds_.record_loads(context_, snapshot);
   infer_silent_recloses(context_.model, snapshot);
   add_shed_state(context_, registry_, snapshot);
-  // A review does not select a held step again, so it keeps the reason.
-  if (planned_step == nullptr) {
-    violations_.clear();
-  }
-  select_reclosing_feeders(snapshot);
+  auto earlier_holds = std::exchange(holds_, {});
+  const Owners pending = list_pending_feeders(now);
+  select_reclosing_feeders(pending, snapshot);
   // A feeder that was due to close may have closed unseen, and may close at any time or never. So
   // its load is counted, and it is not armed unless a step lists it again.
   update_unconfirmed_feeders();
@@ -251,7 +264,12 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
   std::erase_if(unconfirmed_, [&](const auto& entry) {
     return entry.second.snapshot_time > now + timing::table_period;
   });
-  limit_to_pickup_step(planned_step, snapshot);
+  limit_to_pickup_step(pending, planned_step, snapshot);
+  planned_at_ = now;
+  // A review does not select a held step again, so it keeps the reason.
+  if (planned_step != nullptr) {
+    holds_ = std::move(earlier_holds);
+  }
   const auto keys = std::views::keys(unconfirmed_);
   const std::vector<FeederId> unconfirmed(keys.begin(), keys.end());
   estimator_.apply_reclose(unite_feeders(snapshot.reclosing_feeders, unconfirmed), snapshot);
@@ -284,18 +302,16 @@ std::vector<RestorationPlanner::Reclose> RestorationPlanner::list_armed_recloses
         has_unarmed_loss_since(table->image.id)) {
       continue;
     }
-    std::map<TimePoint, std::vector<FeederId>> feeders_by_restoration;
+    std::map<std::uint64_t, Reclose> table_recloses;
     const auto details = details_cache_.get_details(*table);
     for (const FeederId feeder : details->reclosing_feeders) {
       if (const auto node = pending.extract(feeder)) {
-        feeders_by_restoration[node.mapped()].push_back(feeder);
+        const FieldCommand* const command = node.mapped();
+        table_recloses.try_emplace(command->id, Reclose{table, command})
+            .first->second.feeders.push_back(feeder);
       }
     }
-    for (auto& [issued_at, feeders] : feeders_by_restoration) {
-      if (!is_held_by_manual_shed(issued_at, table->image.id.snapshot_time)) {
-        recloses.push_back({table, issued_at, std::move(feeders)});
-      }
-    }
+    std::ranges::move(std::views::values(table_recloses), std::back_inserter(recloses));
   }
   return recloses;
 }

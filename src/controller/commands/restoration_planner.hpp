@@ -9,20 +9,29 @@
 
 #include "arming/estimation/reclose_estimator.hpp"
 #include "controller/alarms/field_monitor.hpp"
+#include "controller/commands/pickup_bounds.hpp"
+#include "controller/commands/standing_restorations.hpp"
 #include "controller/tables/details_cache.hpp"
-#include "controller/tracking/event_registry.hpp"
+#include "controller/tracking/opening_reports.hpp"
 
 namespace ras {
 
-/// Whether the controller knows a loss of an armed contingency that the history lacks.
-bool has_uncommitted_loss(const ControllerContext& context, const EventRegistry& registry);
+/// Whether a standing restoration may order one of its feeders to close.
+enum class CloseStatus : std::uint8_t {
+  orderable,
+  unreported,  ///< The ledger has no proof of the trip, and the substation has reported nothing.
+  unproven,    ///< The substation has no proof, and no confirmation names the present opening.
+  oversized,   ///< Its pickup exceeds any step, and it is not forced.
+  excluded,    ///< It has moved or been inhibited, or its substation has given its last command.
+};
 
 class RestorationPlanner {
  public:
   /// The feeders of one restoration that close at the activation of one table.
   struct Reclose {
     TablePointer table;
-    TimePoint issued_at{};
+    /// Valid until the replicated state changes.
+    const FieldCommand* command = nullptr;
     std::vector<FeederId> feeders;
   };
 
@@ -33,10 +42,12 @@ class RestorationPlanner {
   };
 
   RestorationPlanner(const ControllerContext& context, const EventRegistry& registry,
-                     const FieldMonitor& field_monitor, DetailsCache& details_cache)
+                     const FieldMonitor& field_monitor, const OpeningReports& reports,
+                     DetailsCache& details_cache)
       : context_(context),
         registry_(registry),
         field_monitor_(field_monitor),
+        reports_(reports),
         details_cache_(details_cache),
         estimator_(context.model) {}
 
@@ -44,54 +55,50 @@ class RestorationPlanner {
   /// To review a computed table, planned_step is its reclosing feeders, and no step exceeds them.
   GridSnapshot take_planned_snapshot(TimePoint now,
                                      const std::vector<FeederId>* planned_step = nullptr);
-  /// When a table last left a part of the restoration for a later step.
-  std::optional<TimePoint> find_deferral_time(TimePoint issued_at) const;
-  /// When the restoration stops trying. One that closes in steps lasts while it makes progress.
-  TimePoint get_end_time(TimePoint issued_at) const;
   /// Call for each table that this controller proposes.
   void record_recloses(const Listing& listing, std::span<const FeederId> feeders);
+  CloseStatus classify_feeder(const FieldCommand& command, FeederId feeder) const;
+  /// The orderable feeders of the standing restorations; see list_owned_feeders.
+  std::map<FeederId, const FieldCommand*> list_pending_feeders(TimePoint now) const;
   /// The pending feeders that the active or the next table is computed for.
   std::vector<Reclose> list_armed_recloses(TimePoint now) const;
   /// Whether a restoration is still to close some feeder.
   bool has_pending_feeders(TimePoint now) const { return !list_pending_feeders(now).empty(); }
-  /// By the time of its decision: why the grid cannot carry a restoration.
-  const std::map<TimePoint, std::string>& get_violations() const { return violations_; }
+  /// Why the latest snapshot closes none of the restoration's feeders; empty if it closes some.
+  std::string describe_hold(const FieldCommand& command, TimePoint now) const;
   /// Call after the context's model has changed.
   void adopt_model();
 
  private:
-  /// The feeders of a restoration that wait for a later step.
-  struct Deferral {
-    /// Includes those that cannot close at present.
-    std::size_t pending_count = SIZE_MAX;
-    /// When pending_count last fell.
-    TimePoint progressed_at{};
-    TimePoint deferred_at{};
-  };
+  using Owners = std::map<FeederId, const FieldCommand*>;
 
-  /// The feeders that are ordered to close and do not show closed, with the time of that order.
-  std::map<FeederId, TimePoint> list_pending_feeders(TimePoint now) const;
   bool are_earlier_tables_unused(TimePoint now) const;
-  bool is_held_by_manual_shed(TimePoint issued_at, TimePoint snapshot_time) const;
   /// Whether a loss that ends no restoration can have used the margin of the table's step.
   bool has_unarmed_loss_since(const TableId& table) const;
-  void select_reclosing_feeders(GridSnapshot& snapshot);
-  void limit_to_pickup_step(const std::vector<FeederId>* planned_step, GridSnapshot& snapshot);
+  /// Returns the snapshot with the loads that the substations have recorded at their trips.
+  GridSnapshot add_reported_loads(GridSnapshot snapshot) const;
+  void select_reclosing_feeders(const Owners& pending, GridSnapshot& snapshot);
+  void limit_to_pickup_step(const Owners& pending, const std::vector<FeederId>* planned_step,
+                            GridSnapshot& snapshot);
   /// Brings unconfirmed_ up to date with the committed tables and the telemetry.
   void update_unconfirmed_feeders();
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
   const FieldMonitor& field_monitor_;
+  const OpeningReports& reports_;
   DetailsCache& details_cache_;
   RecloseEstimator estimator_;
+  PickupBounds pickup_bounds_;
   /// Whether the latest snapshot was found to have no lost element.
   bool is_grid_intact_ = false;
-  /// By the time of a restoration's decision.
-  std::map<TimePoint, Deferral> deferrals_;
   /// The feeders that a table has listed and whose position since then is unknown.
   std::map<FeederId, Listing> unconfirmed_;
-  std::map<TimePoint, std::string> violations_;
+  /// By FieldCommand::id: see describe_hold.
+  std::map<std::uint64_t, std::string> holds_;
+  /// The FieldCommand::id for which each feeder was last found to exceed any step.
+  std::map<FeederId, std::uint64_t> oversized_;
+  TimePoint planned_at_{};
   TableId reviewed_table_;
 };
 

@@ -3,14 +3,19 @@
 // The life cycle of an operator's command that acts on the field. Its commit only starts it.
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "scheme/protocol/breaker_opening.hpp"
 
 namespace ras {
+
+/// A restoration stops after this long without a close: its operator no longer expects the load.
+inline constexpr Duration restoration_life = 120s;
 
 enum class FieldCommandKind : std::uint8_t { functional_test, manual_shed, restoration };
 inline constexpr std::array<std::string_view, 3> field_command_kind_names = {
@@ -39,10 +44,21 @@ struct CommandOutcome {
   std::vector<FeederId> unconfirmed_feeders;
   /// Those of failed_feeders whose breaker received a trip command.
   std::vector<FeederId> jammed_feeders;
+  /// A restoration stops at this time, unless it closes another feeder first. Absent until the
+  /// leader first assesses it, and from a leader of an earlier release.
+  std::optional<TimePoint> expires_at;
+  /// Set while a restoration is in progress and can close none of its feeders.
+  std::string wait_reason;
+  /// Why a restoration has stopped giving orders.
+  std::string stop_reason;
+  /// Those of failed_feeders that need a confirmation, and those that need to be forced.
+  std::vector<FeederId> unproven_feeders;
+  std::vector<FeederId> oversized_feeders;
 
   bool operator==(const CommandOutcome&) const = default;
   RAS_FIELDS(state, message, actual_mw, operated_feeders, failed_feeders, unconfirmed_feeders,
-             jammed_feeders)
+             jammed_feeders, expires_at, wait_reason, stop_reason, unproven_feeders,
+             oversized_feeders)
 };
 
 struct FieldCommand {
@@ -54,8 +70,31 @@ struct FieldCommand {
   std::optional<ZoneId> zone;
   double requested_mw = 0;
   CommandOutcome outcome;
+  /// Restoration only: see RestoreFeeders.
+  std::map<FeederId, OpeningId> confirmed_openings;
+  std::vector<FeederId> forced_feeders;
+  /// From this time on, no controller gives an order for the command.
+  std::optional<TimePoint> cancelled_at;
 
-  RAS_FIELDS(id, kind, decided_at, zone, requested_mw, outcome)
+  /// As operators see it: one of command_state_names, "waiting" or "cancelled".
+  std::string_view get_state_name() const {
+    if (outcome.state == CommandState::in_progress) {
+      return outcome.wait_reason.empty() || cancelled_at ? "in_progress" : "waiting";
+    }
+    return cancelled_at && outcome.state != CommandState::completed
+               ? "cancelled"
+               : command_state_names.at(static_cast<std::size_t>(outcome.state));
+  }
+  /// When a restoration stops, unless it closes another feeder first.
+  TimePoint get_expiry() const {
+    return outcome.expires_at.value_or(decided_at + restoration_life);
+  }
+  OpeningId get_confirmed_id(FeederId feeder) const {
+    const auto found = confirmed_openings.find(feeder);
+    return found != confirmed_openings.end() ? found->second : no_opening_id;
+  }
+  RAS_FIELDS(id, kind, decided_at, zone, requested_mw, outcome, confirmed_openings, forced_feeders,
+             cancelled_at)
 };
 
 }  // namespace ras

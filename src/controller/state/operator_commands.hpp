@@ -11,6 +11,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "controller/state/account_list.hpp"
+#include "scheme/protocol/breaker_opening.hpp"
 #include "scheme/protocol/format_level.hpp"
 
 namespace ras {
@@ -47,15 +48,27 @@ struct ShedManually {
   RAS_FIELDS(load_mw, zone)
 };
 
-/// Recloses the feeders that the scheme has opened.
+/// Recloses the feeders that the scheme has opened. One that names feeders covers only those.
 struct RestoreFeeders {
   /// Absent for the whole grid.
   std::optional<ZoneId> zone;
   /// StandingOrders::shed_revision as the operator saw it. Absent for the one at the request's
   /// time.
   std::optional<std::uint64_t> expected_shed_revision;
+  /// For each of these feeders, the opening that the operator has found safe to undo.
+  std::map<FeederId, OpeningId> confirmed_openings;
+  /// They close even if their pickup exceeds a step. In ascending order.
+  std::vector<FeederId> forced_feeders;
 
-  RAS_FIELDS(zone, expected_shed_revision)
+  bool has_named_feeders() const { return !confirmed_openings.empty() || !forced_feeders.empty(); }
+  RAS_FIELDS(zone, expected_shed_revision, confirmed_openings, forced_feeders)
+};
+
+/// Ends the orders of a restoration or a manual shed. Breakers that have operated stay as they are.
+struct CancelCommand {
+  std::uint64_t command_id = 0;
+
+  RAS_FIELDS(command_id)
 };
 
 inline constexpr std::string_view outdated_restoration_message =
@@ -133,7 +146,7 @@ struct FinishUpgrade {
 using OperatorCommand =
     std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest, ShedManually,
                  RestoreFeeders, AcknowledgeAlarm, OverrideRecovery, ChangeModel, EndSession,
-                 RejectCommand, HoldUpgrade, FinishUpgrade>;
+                 RejectCommand, HoldUpgrade, FinishUpgrade, CancelCommand>;
 
 /// Who asked for a change, when and why.
 struct Attribution {

@@ -21,22 +21,42 @@ FieldCommand start_field_command(const CommitOperatorRequest& command, std::uint
     started.kind = FieldCommandKind::manual_shed;
     started.zone = shed->zone;
     started.requested_mw = shed->load_mw;
-  } else if (std::holds_alternative<RestoreFeeders>(command.request.command)) {
+  } else if (const auto* const restoration =
+                 std::get_if<RestoreFeeders>(&command.request.command)) {
     started.kind = FieldCommandKind::restoration;
+    started.confirmed_openings = restoration->confirmed_openings;
+    started.forced_feeders = restoration->forced_feeders;
   }
   return started;
+}
+
+void update_field_command(History& history, const std::shared_ptr<const OperatorAction>& stored,
+                          const auto& update) {
+  if (stored && stored->field_command) {
+    OperatorAction action = *stored;
+    update(*action.field_command);
+    *std::ranges::find(history.actions, stored) =
+        std::make_shared<const OperatorAction>(std::move(action));
+  }
+}
+
+/// The leader assesses a command again while its previous outcome is still being committed.
+bool is_outcome_outdated(const CommandOutcome& outcome, const CommandOutcome& stored) {
+  return stored.state == CommandState::failed ||
+         (stored.state != CommandState::in_progress && outcome.state == CommandState::in_progress &&
+          outcome.expires_at);
 }
 
 }  // namespace
 
 void ReplicatedState::apply(const RecordCommandOutcome& command, StateChanges& /*changes*/) {
-  const auto stored = history_.find_action(command.request_id);
-  if (stored && stored->field_command) {
-    OperatorAction action = *stored;
-    action.field_command->outcome = command.outcome;
-    *std::ranges::find(history_.actions, stored) =
-        std::make_shared<const OperatorAction>(std::move(action));
-  }
+  update_field_command(history_, history_.find_action(command.request_id),
+                       [&](FieldCommand& stored) {
+                         if (history_.format_level == FormatLevel::level_0 ||
+                             !is_outcome_outdated(command.outcome, stored.outcome)) {
+                           stored.outcome = command.outcome;
+                         }
+                       });
 }
 
 std::optional<CommandResult> ReplicatedState::find_result(std::string_view request_id) const {
@@ -147,12 +167,32 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
     if (result.shed_revision) {
       ledger_.record_restoration(result.feeders, command.decided_at);
     }
+    if (restoration->has_named_feeders()) {
+      std::vector<std::string> names;
+      for (const FeederId feeder : result.feeders) {
+        orders_.restorations[model_->get_feeder_zone(feeder)] = command.decided_at;
+        names.push_back(fmt::format(
+            "{}{}{}", describe_element(model_->feeders, feeder),
+            restoration->confirmed_openings.contains(feeder) ? " confirmed" : "",
+            std::ranges::binary_search(restoration->forced_feeders, feeder) ? " forced" : ""));
+      }
+      return fmt::format("restore feeders {}", fmt::join(names, ", "));
+    }
     for (ZoneId zone = 0; zone < model_->zones.size(); ++zone) {
       if (restoration->zone.value_or(zone) == zone) {
         orders_.restorations[zone] = command.decided_at;
       }
     }
     return "restore " + describe_scope(restoration->zone);
+  }
+  if (const auto* const cancellation = std::get_if<CancelCommand>(&action)) {
+    update_field_command(history_, history_.find_command(cancellation->command_id),
+                         [&](FieldCommand& stored) {
+                           if (stored.outcome.state == CommandState::in_progress) {
+                             stored.cancelled_at = stored.cancelled_at.value_or(command.decided_at);
+                           }
+                         });
+    return fmt::format("cancel command {}", cancellation->command_id);
   }
   if (const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&action)) {
     acknowledge_alarm(*acknowledgement, attribution);

@@ -5,7 +5,6 @@
 #include "controller/estimation/state_estimator.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
-#include "scheme/table/table_codec.hpp"
 
 namespace ras {
 namespace {
@@ -25,25 +24,6 @@ bool may_have_tripped(const History& history, const TripRecord& trip) {
   });
 }
 
-/// Whether the log ends long before started_at, as a backup does. The upgrade from release 0.1 does
-/// not count: its journals have no openings, so the ledger is the only record. A backup of 0.1
-/// does, and shows by the versions that the next table skips because the field has had them. The
-/// result is absent until that table is committed.
-std::optional<bool> has_gap_before(const History& history, TimePoint started_at) {
-  std::optional<Version> next_version;
-  for (const auto& [id, table] : history.tables | std::views::reverse) {
-    if (id.version != default_version && id.snapshot_time <= started_at) {
-      // Only the tables of release 0.1 have no storm budget.
-      if (decode_common_section(table->image.common).value().storm == StormBudget{}) {
-        return next_version ? std::optional(*next_version > id.version + 1) : std::nullopt;
-      }
-      return started_at - id.snapshot_time > timing::table_period + max_position_gap;
-    }
-    next_version = id.version;
-  }
-  return false;
-}
-
 }  // namespace
 
 void LedgerReconciler::advance(TimePoint now) {
@@ -52,9 +32,6 @@ void LedgerReconciler::advance(TimePoint now) {
   }
   if (!scans_.try_acquire(now)) {
     return;
-  }
-  if (!has_log_gap_ && context_.consensus.is_caught_up && context_.clock.is_confirmed()) {
-    has_log_gap_ = has_gap_before(context_.get_history(), context_.clock.get_start_time());
   }
   update_missed_commands();
   update_closed_feeders(now);
@@ -68,16 +45,7 @@ void LedgerReconciler::advance(TimePoint now) {
           !context_.model.feeders[opening.feeder].is_retired &&
           context_.model.get_feeder_substation(opening.feeder) == substation.node.index) {
         add_reported_opening(opening, now, corrections);
-        reported_causes_[opening.feeder] = opening.cause;
       }
-    }
-  }
-  for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
-    // In the gap, the feeder can have been closed, and opened by a crew.
-    if (has_log_gap_.value_or(false) && entry.is_proven() &&
-        entry.opened_at < context_.clock.get_start_time() &&
-        reported_causes_[feeder] != OpeningCause::trip) {
-      corrections.unproven_feeders.push_back(feeder);
     }
   }
   RecordTrips inferred{.open_targets = list_unstored_targets(now)};
@@ -134,14 +102,29 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
     return;
   }
   // A confirmed trip found the breaker closed, so an earlier opening is from an outdated journal.
-  const bool is_outdated = entry.is_proven() && opening.opened_at < entry.opened_at;
+  const bool is_outdated = opening.opened_at < entry.opened_at &&
+                           (opening.id != no_opening_id ? !entry.expected_trip : entry.is_proven());
   if (opening.cause == OpeningCause::local && entry.is_shed() && !is_outdated &&
       opening.known_at > entry.opened_at + timing::event_life) {
     corrections.closed_at[feeder] = opening.known_at;
+    return;
   }
-  // The substation would refuse the close, so no table may count on it.
-  if (opening.cause == OpeningCause::unproven && entry.is_proven() &&
-      opening.known_at > entry.opened_at) {
+  // No table may count on a close that has no proof. A substation of an earlier release that has
+  // lost its journal reports `local`, and would obey the ledger.
+  const bool lacks_proof =
+      opening.cause == OpeningCause::unproven || opening.id != no_opening_id
+          ? opening.known_at > entry.opened_at
+          : opening.cause == OpeningCause::local && opening.opened_at > entry.opened_at;
+  // An operator can confirm only what the ledger has.
+  const bool is_unlisted = opening.cause == OpeningCause::unproven && opening.tripped_load_mw &&
+                           !entry.is_shed() && opening.opened_at > entry.closed_at &&
+                           now >= opening.opened_at + inference_delay &&
+                           context_.is_shown_open(feeder, opening.opened_at) &&
+                           !context_.was_closed_since(feeder, opening.opened_at);
+  if (is_unlisted) {
+    corrections.opened_at[feeder] = opening.opened_at;
+  }
+  if (is_unlisted || (lacks_proof && entry.is_proven())) {
     corrections.unproven_feeders.push_back(feeder);
   }
   // The ledger lacks an acknowledged trip after a restore from backup.

@@ -51,11 +51,6 @@ class LedgerReconciler {
   std::map<SubstationId, Outage> outages_;
   /// For each expected trip that fell in an outage: its time, and the end of that outage.
   std::map<FeederId, Outage> missed_commands_;
-  /// Whether no controller recorded the time before this one's start; absent until it has caught
-  /// up.
-  std::optional<bool> has_log_gap_;
-  /// From the latest heartbeat that lists each feeder.
-  std::map<FeederId, OpeningCause> reported_causes_;
   RateLimit outage_checks_{90ms};
   RateLimit scans_{500ms};
 };

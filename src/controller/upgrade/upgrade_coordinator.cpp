@@ -177,6 +177,16 @@ std::optional<std::string> find_format_refusal(const ControllerContext& context,
     return fmt::format("this command needs format level {}; finish the upgrade first",
                        to_number(required));
   }
+  // An upgrade restarts the substations, so confirmations are needed before it has finished. A
+  // leader of the previous release would ignore the names, and restore every feeder.
+  if (const auto* const restoration = std::get_if<RestoreFeeders>(&command);
+      restoration != nullptr && restoration->has_named_feeders() &&
+      history.format_level == FormatLevel::level_0 &&
+      (std::ranges::count(status.outdated_nodes, Role::controller, &NodeId::role) > 0 ||
+       std::ranges::count(status.silent_nodes, Role::controller, &NodeId::role) > 0)) {
+    return "until the upgrade has finished, feeders can be named only while every controller runs "
+           "the new release";
+  }
   if (finish == nullptr && !std::holds_alternative<HoldUpgrade>(command)) {
     return std::nullopt;
   }

@@ -156,7 +156,7 @@ void FieldDaemon::handle_station_messages(std::span<const StationMessage> messag
   for (const StationMessage& message : messages) {
     node_.handle_relay_message(message.relay_message, message.age, monotonic);
     if (message.has_missed_state) {
-      node_.handle_missed_state(message.samples, message.has_unexplained_states);
+      node_.handle_missed_state(message.samples);
     }
     node_.handle_samples(message.samples, message.age, monotonic);
   }

@@ -79,16 +79,18 @@ std::optional<float> BreakerBank::get_sheddable_mw(FeederId feeder) const {
   return breaker.is_load_measured ? std::optional(breaker.pre_fault_mw) : std::nullopt;
 }
 
-bool BreakerBank::is_open_by_trip(FeederId feeder) const {
+bool BreakerBank::is_open_by_trip(FeederId feeder, TimePoint now) const {
   const Breaker& breaker = get_breaker(feeder);
-  return breaker.last_trip && breaker.was_closed_at_trip && breaker.is_position_valid &&
-         breaker.opening.get_cause() == OpeningCause::trip &&
+  return breaker.last_trip && breaker.was_closed_at_trip && breaker.opening.has_proof(now) &&
          breaker.reclosed_at <= breaker.commanded_at;
 }
 
-bool BreakerBank::is_restorable(FeederId feeder, TimePoint opened_at) const {
-  const Breaker& breaker = get_breaker(feeder);
-  return breaker.is_position_valid && breaker.opening.is_open_by_trip_at(opened_at);
+bool BreakerBank::is_restorable(FeederId feeder, TimePoint opened_at, OpeningId confirmed_id,
+                                TimePoint now) const {
+  const OpeningTracker& tracker = get_breaker(feeder).opening;
+  return tracker.is_confirmed_by(confirmed_id, now) ||
+         (tracker.has_proof(now) &&
+          tracker.get_state().opening.opened_at <= opened_at + opening_time_tolerance);
 }
 
 std::vector<OpeningTracker::State> BreakerBank::list_openings() const {
@@ -138,17 +140,13 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
   if (sample.is_valid && sample.is_closed) {
     breaker.measured_closed_at = received_at;
   }
-  const OpeningCause earlier_cause = breaker.opening.get_cause();
+  has_opening_changed_ |= breaker.opening.observe_sample(sample, received_at);
   if (sample.is_valid) {
-    breaker.opening.observe_position(sample.is_closed, received_at);
     for (PendingTrip& pending : breaker.pending_trips) {
       pending.was_closed |= sample.is_closed;
     }
     discard_failed_trips(breaker, received_at);
-  } else {
-    breaker.opening.observe_invalid_position(!sample.is_closed, received_at);
   }
-  has_opening_changed_ |= breaker.opening.get_cause() != earlier_cause;
   if (!has_changed) {
     return false;
   }
@@ -159,6 +157,12 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
         std::min(pending.check_at, now + (is_held ? held_confirmation_delay : confirmation_delay));
   }
   return true;
+}
+
+void BreakerBank::observe_missed_state(PointId point) {
+  if (point.kind == PointKind::feeder && has_feeder(point.index)) {
+    has_opening_changed_ |= get_opening(point.index).observe_missed_state();
+  }
 }
 
 void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
@@ -216,8 +220,8 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   }
   commands.push_back(command);
   breaker.was_closed_at_trip = breaker.is_position_valid && breaker.is_closed;
-  const bool was_closed =
-      breaker.opening.record_trip_command(breaker.is_position_valid, command.expires_at, now);
+  const bool was_closed = breaker.opening.record_trip_command(
+      breaker.is_position_valid, breaker.pre_fault_mw, command.expires_at, now);
   has_eventless_trip_ |= !event;
   breaker.commanded_at = now;
   const bool follows_fault =

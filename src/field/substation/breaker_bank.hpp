@@ -28,6 +28,8 @@ class BreakerBank {
 
   /// Returns whether the position or its validity changed. Other points are ignored.
   bool observe(const PointSample& sample, TimePoint received_at, TimePoint now);
+  /// Call before the sample that follows a lost GOOSE state. Other points are ignored.
+  void observe_missed_state(PointId point);
   float get_load_mw(FeederId feeder) const { return get_breaker(feeder).load_mw; }
   /// The load that a trip would shed, ignoring a recent dip: 0 if the breaker is open or about to
   /// open, and nullopt if it has no valid measurement.
@@ -44,16 +46,18 @@ class BreakerBank {
     return get_breaker(feeder).commanded_at;
   }
 
-  /// Whether the breaker was measured closed at its last trip command, and has been open since.
-  bool is_open_by_trip(FeederId feeder) const;
-  /// Whether the breaker is measured open, by the trip that the ledger dates at opened_at.
-  bool is_restorable(FeederId feeder, TimePoint opened_at) const;
+  /// Whether the last trip command of this run is proven to be the breaker's last operation.
+  bool is_open_by_trip(FeederId feeder, TimePoint now) const;
+  /// Whether the breaker is proven to be open by the trip that the ledger dates at opened_at, or
+  /// its present opening is the one with confirmed_id.
+  bool is_restorable(FeederId feeder, TimePoint opened_at, OpeningId confirmed_id,
+                     TimePoint now) const;
   OpeningTracker& get_opening(FeederId feeder) { return breakers_.at(get_index(feeder)).opening; }
   /// In ascending order of feeder.
   std::vector<OpeningTracker::State> list_openings() const;
   /// Takes the journal's states. Those of other feeders are ignored.
   void restore_openings(std::span<const OpeningTracker::State> states);
-  /// Whether any OpeningCause has changed since the last call.
+  /// Whether the journalled state of any opening has changed since the last call.
   bool take_opening_change() { return std::exchange(has_opening_changed_, false); }
   /// Whether a trip without an event has been commanded since the last call.
   bool take_eventless_trip() { return std::exchange(has_eventless_trip_, false); }

@@ -49,10 +49,6 @@ bool Journal::load_file(ByteView stored, TimePoint now) {
   default_loss_kw_ = content->default_loss_kw;
   default_history_ = content->default_history;
   stored_openings_ = content->openings;
-  if (std::ranges::any_of(stored_openings_, &OpeningTracker::State::is_final)) {
-    // The file must not vouch for the commands of this run.
-    file_.mark_changed(now);
-  }
   for (const ConfirmationQueue::Item& item : content->unacknowledged) {
     if (item.trip) {
       confirmations_.restore_item(item, now);
@@ -96,12 +92,6 @@ void Journal::set_default_loss(std::int64_t loss_kw, const DefaultHistory& histo
   }
 }
 
-bool Journal::has_stored_restoration(FeederId feeder, TimePoint issued_at) const {
-  return std::ranges::any_of(stored_openings_, [&](const OpeningTracker::State& state) {
-    return state.opening.feeder == feeder && state.restoration_at == issued_at;
-  });
-}
-
 Bytes Journal::encode_content(const BreakerBank& breakers) const {
   return encode_journal({covered_counts_, confirmations_.get_items(), newest_table_,
                          default_loss_kw_, default_history_, breakers.list_openings()});
@@ -112,8 +102,6 @@ std::optional<Bytes> Journal::start_write(const BreakerBank& breakers, TimePoint
     return std::nullopt;
   }
   written_table_ = newest_table_;
-  written_openings_ = breakers.list_openings();
-  write_started_at_ = now;
   return encode_content(breakers);
 }
 
@@ -121,8 +109,6 @@ void Journal::finish_write(bool is_durable, TimePoint now) {
   file_.finish_write(is_durable, now);
   if (is_durable) {
     durable_table_ = written_table_;
-    stored_openings_ = written_openings_;
-    write_duration_ = std::max(now - write_started_at_, Duration{});
   }
 }
 

@@ -51,12 +51,8 @@ class Journal {
   /// Whether the events before the close order would still be finished after a restart.
   bool is_durable(const BreakerOrder& order) const;
 
-  /// Those that are durable, in ascending order of feeder.
+  /// Those of the loaded file, in ascending order of feeder.
   std::span<const OpeningTracker::State> get_stored_openings() const { return stored_openings_; }
-  /// Whether a restart would show that the restoration may have commanded the feeder.
-  bool has_stored_restoration(FeederId feeder, TimePoint issued_at) const;
-  /// How long the latest write took.
-  Duration get_write_duration() const { return write_duration_; }
 
   std::int64_t get_default_loss_kw() const { return default_loss_kw_; }
   const DefaultHistory& get_default_history() const { return default_history_; }
@@ -82,9 +78,6 @@ class Journal {
   std::int64_t default_loss_kw_ = 0;
   DefaultHistory default_history_;
   std::vector<OpeningTracker::State> stored_openings_;
-  std::vector<OpeningTracker::State> written_openings_;
-  TimePoint write_started_at_{};
-  Duration write_duration_{};
   FileState file_;
 };
 

@@ -12,126 +12,185 @@ namespace {
 constexpr Duration max_opening_lag = 1s;
 /// An auxiliary contact is steady this long after its first change.
 constexpr Duration max_bounce_time = 100ms;
+/// A trip command gets an outcome only if the position was unknown for at most this long before.
+constexpr Duration max_position_gap = 5s;
 constexpr Duration close_retry_interval = 2s;
 constexpr std::uint32_t max_close_count = 4;
+
+/// An older position shows nothing of the present: the loss of later states is not yet evident.
+Duration get_max_position_age() {
+  return 2 * timing::telemetry_period;
+}
 
 }  // namespace
 
 OpeningTracker::OpeningTracker(const State& stored)
-    : state_{stored.opening, stored.restoration_at},
-      origin_(stored.is_final ? Origin::clean_stop : Origin::crash),
-      is_open_since_start_(true) {
+    : state_{.opening = stored.opening,
+             .restoration_at = stored.restoration_at,
+             .operation_count = stored.operation_count},
+      is_from_journal_(true) {
+  if (get_cause() == OpeningCause::trip) {
+    state_.opening.tripped_load_mw = stored.opening.tripped_load_mw.value_or(0);
+  }
+  interrupt_observation();
   if (stored.pending_trip) {
-    measured_at_ = position_gap_start_ = stored.pending_trip->commanded_at;
-    trip_expires_at_ = measured_at_ + timing::event_life;
+    trip_load_mw_ = stored.pending_trip->load_mw;
+    trip_expires_at_ = stored.pending_trip->commanded_at + timing::event_life;
     trip_deadline_ = trip_expires_at_ + max_opening_lag;
   }
 }
 
-void OpeningTracker::observe_position(bool is_closed, TimePoint received_at) {
-  BreakerOpening& opening = state_.opening;
-  // The breaker can have been opened locally while the substation was down.
-  const bool is_first_since_restart = measured_at_ == TimePoint{};
+bool OpeningTracker::observe_sample(const PointSample& sample, TimePoint received_at) {
+  const auto earlier = std::pair(get_cause(), state_.operation_count);
+  if (!sample.is_valid) {
+    observe_invalid_position(received_at);
+    return get_cause() != earlier.first;
+  }
+  if (sample.is_closed) {
+    observe_closed_position(sample, received_at);
+  } else {
+    if (get_cause() == OpeningCause::none) {
+      observe_opening(sample, received_at);
+    }
+    observe_open_position(sample, received_at);
+  }
   measured_at_ = received_at;
   invalid_at_ = {};
-  invalid_duration_ = {};
-  if (is_closed) {
-    opening.cause = OpeningCause::none;
-    is_open_since_start_ = false;
-    measured_closed_at_ = position_gap_start_ = received_at;
-    is_observed_ = true;
-  } else if (opening.cause == OpeningCause::none) {
-    opening.opened_at = received_at;
-    opening.cause = OpeningCause::local;
-    if (trip_deadline_ != TimePoint{} && !has_trip_failed()) {
-      const bool is_timely =
-          received_at - position_gap_start_ <= timing::scale_to_telemetry(max_position_gap);
-      opening.cause =
-          is_timely && !is_first_since_restart ? OpeningCause::trip : OpeningCause::unproven;
-      is_observed_ = true;
-      // Only a command that is still asserted can open the breaker a second time.
-      trip_deadline_ =
-          std::min(trip_deadline_, std::max(trip_expires_at_, received_at + max_bounce_time));
-    } else if (is_first_since_restart && is_first_position_in_doubt_) {
-      opening.cause = OpeningCause::unproven;
-      is_observed_ = true;
-    } else if (is_first_since_restart && origin_ == Origin::clean_stop) {
-      // The journal rules out only the trips before it.
-      opening.opened_at = opening.known_at;
-    }
+  is_interrupted_ = has_missed_state_ = false;
+  return std::pair(get_cause(), state_.operation_count) != earlier;
+}
+
+void OpeningTracker::observe_closed_position(const PointSample& sample, TimePoint received_at) {
+  const bool has_closed = get_cause() != OpeningCause::none && !is_bouncing(received_at);
+  measured_closed_at_ = received_at;
+  // Under a trip command, the counter can advance before the position does.
+  if (has_closed || !closed_count_ || !has_outstanding_trip()) {
+    closed_count_ = sample.operation_count;
   }
-  is_observed_ |= origin_ == Origin::clean_stop && opening.cause != OpeningCause::trip;
-  if (is_observed_) {
-    opening.known_at = received_at;
+  state_.opening = {.feeder = state_.opening.feeder, .known_at = received_at};
+  state_.operation_count.reset();
+}
+
+void OpeningTracker::observe_opening(const PointSample& sample, TimePoint received_at) {
+  BreakerOpening& opening = state_.opening;
+  opening.opened_at = received_at;
+  is_from_journal_ = false;
+  if (!has_outstanding_trip()) {
+    // An earlier run can have tripped the breaker without recording that.
+    opening.cause = measured_at_ == TimePoint{} ? OpeningCause::unproven : OpeningCause::local;
+    return;
+  }
+  opening.cause =
+      is_trip_observed(sample, received_at) ? OpeningCause::trip : OpeningCause::unproven;
+  opening.tripped_load_mw = trip_load_mw_;
+  is_interrupted_ = false;
+  // Only a command that is still asserted can open the breaker a second time.
+  trip_deadline_ =
+      std::min(trip_deadline_, std::max(trip_expires_at_, received_at + max_bounce_time));
+}
+
+bool OpeningTracker::is_trip_observed(const PointSample& sample, TimePoint received_at) const {
+  const bool was_closed = measured_at_ != TimePoint{} &&
+                          measured_closed_at_ >= trip_commanded_at_ - get_max_position_age();
+  // A breaker passes through the intermediate position, which is invalid.
+  const bool was_valid =
+      invalid_at_ == TimePoint{} ||
+      (invalid_at_ >= trip_commanded_at_ && received_at <= invalid_at_ + max_opening_lag);
+  const bool is_only_operation =
+      !has_missed_state_ ||
+      (has_counted_trip(sample) && received_at <= measured_closed_at_ + get_max_position_age());
+  return was_closed && was_valid && is_only_operation &&
+         received_at <= trip_deadline_ + timing::telemetry_period;
+}
+
+bool OpeningTracker::has_counted_trip(const PointSample& sample) const {
+  return closed_count_ && sample.operation_count == *closed_count_ + 1;
+}
+
+void OpeningTracker::observe_open_position(const PointSample& sample, TimePoint received_at) {
+  BreakerOpening& opening = state_.opening;
+  if (get_cause() == OpeningCause::trip) {
+    // The counter can follow the position by a few states.
+    if (!state_.operation_count && has_counted_trip(sample)) {
+      state_.operation_count = sample.operation_count;
+    }
+    const auto expected_count = state_.operation_count ? state_.operation_count : closed_count_;
+    const bool has_operated =
+        expected_count && sample.operation_count && sample.operation_count != expected_count;
+    if (has_operated || (is_interrupted_ && !sample.operation_count)) {
+      opening.cause = OpeningCause::unproven;
+      state_.operation_count.reset();
+    }
+  } else if (!is_interrupted_ && sample.operation_count != open_count_) {
+    opening.id = no_opening_id;
+  }
+  open_count_ = sample.operation_count;
+  opening.known_at = received_at;
+  // A journal that shows a local opening can be older than a trip.
+  const bool is_confirmable = get_cause() == OpeningCause::unproven ||
+                              (get_cause() == OpeningCause::local && is_from_journal_);
+  if (is_confirmable && opening.id == no_opening_id) {
+    const auto time_us = static_cast<OpeningId>(received_at.time_since_epoch().count());
+    opening.id = last_id_ = std::max(last_id_ + 1, time_us);
   }
 }
 
-void OpeningTracker::observe_unknown_position() {
+void OpeningTracker::observe_invalid_position(TimePoint received_at) {
+  invalid_at_ = invalid_at_ == TimePoint{} ? received_at : invalid_at_;
+  if (!is_bouncing(received_at)) {
+    interrupt_observation();
+  }
+}
+
+bool OpeningTracker::observe_missed_state() {
+  const OpeningCause earlier_cause = get_cause();
+  has_missed_state_ = true;
+  interrupt_observation();
+  return get_cause() != earlier_cause;
+}
+
+void OpeningTracker::interrupt_observation() {
+  is_interrupted_ = true;
+  state_.opening.id = no_opening_id;
+  if (get_cause() == OpeningCause::trip && !state_.operation_count) {
+    state_.opening.cause = OpeningCause::unproven;
+  }
+  // A close command that can have moved the breaker is not repeated: it may have met a fault.
   if (remaining_close_count_ < max_close_count) {
     remaining_close_count_ = 0;
   }
 }
 
-void OpeningTracker::observe_invalid_position(bool is_open, TimePoint received_at) {
-  observe_unknown_position();
-  // The expiry of a device that was never heard gives one sample with no real position.
-  const bool is_first_sample = measured_at_ == TimePoint{} && invalid_at_ == TimePoint{};
-  // A longer interval is a silence of the device, which its state numbers account for.
-  invalid_duration_ += invalid_at_ == TimePoint{}
-                           ? 0us
-                           : std::min(received_at - invalid_at_, timing::telemetry_period);
-  invalid_at_ = received_at;
-  if ((!is_open && !is_first_sample) ||
-      invalid_duration_ > timing::scale_to_telemetry(max_position_gap)) {
-    is_first_position_in_doubt_ |= measured_at_ == TimePoint{};
-    mark_trip_unproven(received_at);
-  }
+bool OpeningTracker::is_bouncing(TimePoint received_at) const {
+  return get_cause() != OpeningCause::none && !is_from_journal_ &&
+         received_at <= state_.opening.opened_at + max_bounce_time;
 }
 
-bool OpeningTracker::mark_trip_unproven(TimePoint time) {
-  const bool is_left_to_ledger =
-      (get_cause() != OpeningCause::none && !is_observed_) || may_have_unjournalled_trip();
-  // Just after an opening, the contacts and the falling measurements give extra states.
-  if ((get_cause() != OpeningCause::trip && !is_left_to_ledger) ||
-      time < state_.opening.opened_at + max_opening_lag) {
-    return false;
-  }
-  state_.opening.cause = OpeningCause::unproven;
-  state_.opening.known_at = time;
-  is_observed_ = true;
-  return true;
+bool OpeningTracker::has_recent_position(TimePoint now) const {
+  return !is_interrupted_ && invalid_at_ == TimePoint{} &&
+         now <= measured_at_ + get_max_position_age();
 }
 
-bool OpeningTracker::record_trip_command(bool is_position_valid, TimePoint expires_at,
-                                         TimePoint now) {
+bool OpeningTracker::record_trip_command(bool is_position_valid, float load_mw,
+                                         TimePoint expires_at, TimePoint now) {
+  if (now > trip_deadline_) {
+    trip_commanded_at_ = now;
+    trip_load_mw_ = load_mw;
+  }
   trip_expires_at_ = std::max(now, expires_at);
   trip_deadline_ = trip_expires_at_ + max_opening_lag;
-  position_gap_start_ = is_position_valid || measured_at_ == TimePoint{} ? now : measured_at_;
   close_commanded_at_ = {};
   return get_cause() == OpeningCause::none &&
-         now - position_gap_start_ <= timing::scale_to_telemetry(max_position_gap);
+         (is_position_valid || measured_at_ == TimePoint{} ||
+          now - measured_at_ <= timing::scale_to_telemetry(max_position_gap));
 }
 
-void OpeningTracker::record_stop() {
-  const bool may_open =
-      get_cause() == OpeningCause::none && trip_deadline_ != TimePoint{} && !has_trip_failed();
-  const bool is_left_to_ledger =
-      origin_ != Origin::clean_stop && !is_observed_ && get_cause() != OpeningCause::trip;
-  state_.is_final = !may_open && !is_left_to_ledger;
+bool OpeningTracker::has_proof(TimePoint now) const {
+  return get_cause() == OpeningCause::trip && has_recent_position(now);
 }
 
-bool OpeningTracker::is_open_by_trip_at(TimePoint opened_at) const {
-  const BreakerOpening& opening = state_.opening;
-  if (opening.cause == OpeningCause::unproven && opening.known_at >= opened_at) {
-    return false;
-  }
-  if (may_have_unjournalled_trip() && opening.opened_at < opened_at) {
-    return true;
-  }
-  const TimePoint limit = opened_at + opening_time_tolerance;
-  return opening.cause == OpeningCause::trip
-             ? opening.opened_at <= limit
-             : opening.cause != OpeningCause::none && !is_observed_ && opening.known_at <= limit;
+bool OpeningTracker::is_confirmed_by(OpeningId id, TimePoint now) const {
+  return id != no_opening_id && id == state_.opening.id && has_recent_position(now);
 }
 
 bool OpeningTracker::record_restoration(TimePoint issued_at) {
@@ -153,20 +212,22 @@ void OpeningTracker::record_close_command(TimePoint now) {
 }
 
 void OpeningTracker::shift_times(Duration step) {
-  for (TimePoint* const time :
-       {&measured_at_, &measured_closed_at_, &invalid_at_, &trip_expires_at_, &trip_deadline_,
-        &position_gap_start_, &close_commanded_at_}) {
-    *time += *time == TimePoint{} ? 0us : step;
-  }
-  if (is_observed_) {
-    state_.opening.opened_at += step;
+  if (measured_at_ != TimePoint{}) {
     state_.opening.known_at += step;
+  }
+  if (!is_from_journal_ && get_cause() != OpeningCause::none) {
+    state_.opening.opened_at += step;
+  }
+  for (TimePoint* const time :
+       {&measured_at_, &measured_closed_at_, &invalid_at_, &trip_commanded_at_, &trip_expires_at_,
+        &trip_deadline_, &close_commanded_at_}) {
+    *time += *time == TimePoint{} ? 0us : step;
   }
 }
 
 void OpeningTracker::discard_future_times(TimePoint limit) {
-  if (!is_observed_ && state_.opening.known_at > limit) {
-    state_.opening.opened_at = state_.opening.known_at = {};
+  for (TimePoint* const time : {&state_.opening.opened_at, &state_.opening.known_at}) {
+    *time = is_from_journal_ && *time > limit ? TimePoint{} : *time;
   }
 }
 

@@ -1,13 +1,18 @@
 #pragma once
 
+// Invariant: a substation closes a breaker only if it can prove that its own trip was the breaker's
+// last operation, or if an operator has confirmed the present opening.
+//
+// The proof starts when the running process observes the breaker go from closed to open under its
+// command. It lasts while the observation is uninterrupted. A restart, a lost GOOSE state and an
+// invalid position are interruptions, after which only an unchanged operation counter renews the
+// proof. The journal supplies that counter's earlier value, and is never proof by itself.
+
 #include "scheme/protocol/messages.hpp"
 
 namespace ras {
 
-/// Follows what opened one breaker, and thereby decides whether a restoration may close it.
-///
-/// A crash can lose the record of a trip. A breaker that is first seen open after one is left to
-/// the controllers' ledger, unless the journal shows it closed after the trip that the order names.
+/// Follows what opened one breaker, and thereby decides whether the substation may close it.
 class OpeningTracker {
  public:
   /// The part that is journalled.
@@ -15,42 +20,41 @@ class OpeningTracker {
     BreakerOpening opening;
     /// BreakerOrder::issued_at of the latest restoration that may have commanded the breaker.
     TimePoint restoration_at{};
-    /// Set at a clean stop if opening shows the effect of every command.
-    bool is_final = false;
+    /// Always written as false. The journal format requires a boolean at this index.
+    bool reserved_flag = false;
     /// A trip without an event that has no outcome yet. The controllers could not infer its record.
     std::optional<TripRecord> pending_trip;
+    /// The operation counter after the trip. Present only if it was observed to count that trip, so
+    /// a constant or wrongly mapped counter proves nothing.
+    std::optional<std::uint32_t> operation_count;
 
-    RAS_FIELDS(opening, restoration_at, is_final, pending_trip)
+    RAS_FIELDS(opening, restoration_at, reserved_flag, pending_trip, operation_count)
   };
 
   explicit OpeningTracker(FeederId feeder = 0) : state_{.opening = {feeder}} {}
-  /// The restoration of state.restoration_at gets no further command: one may have been executed.
+  /// The restoration of stored.restoration_at gets no further command: one may have been executed.
   explicit OpeningTracker(const State& stored);
 
   const State& get_state() const { return state_; }
   OpeningCause get_cause() const { return state_.opening.cause; }
+  /// Whether the cause is `trip`, but the counter has not been read since an interruption.
+  bool is_proof_suspended() const { return get_cause() == OpeningCause::trip && is_interrupted_; }
 
-  /// The position must be valid.
-  void observe_position(bool is_closed, TimePoint received_at);
-  /// The position is invalid or intermediate, or one was lost. A close command that can have moved
-  /// the breaker is not repeated: it may have met a fault.
-  void observe_unknown_position();
-  /// The breaker can have closed and reopened since its last position. Returns whether that puts a
-  /// trip in doubt.
-  bool observe_possible_reclose() { return mark_trip_unproven(measured_at_); }
-  /// A trip is in doubt once an invalid sample does not read open, or such samples have arrived for
-  /// longer than max_position_gap, as while a crew tests the bay.
-  void observe_invalid_position(bool is_open, TimePoint received_at);
+  /// Both return whether State has changed in a way that the journal must record.
+  bool observe_sample(const PointSample& sample, TimePoint received_at);
+  /// Call before the sample that follows a lost GOOSE state.
+  bool observe_missed_state();
   /// Returns whether the breaker's last position, if any, is recent and closed.
-  bool record_trip_command(bool is_position_valid, TimePoint expires_at, TimePoint now);
+  bool record_trip_command(bool is_position_valid, float load_mw, TimePoint expires_at,
+                           TimePoint now);
   /// Whether the breaker has been measured closed too late for the last trip command to open it.
   bool has_trip_failed() const { return measured_closed_at_ > trip_deadline_; }
-  /// Sets State::is_final, unless a trip of this run or of one that crashed can be missing.
-  void record_stop();
 
-  /// Whether the breaker is open by the trip that the ledger dates at opened_at.
-  bool is_open_by_trip_at(TimePoint opened_at) const;
-  /// Returns whether the state has changed.
+  /// Whether a trip is proven to be the breaker's last operation, up to a recent position.
+  bool has_proof(TimePoint now) const;
+  /// Whether id is that of the present opening, up to a recent position.
+  bool is_confirmed_by(OpeningId id, TimePoint now) const;
+  /// Returns whether State has changed.
   bool record_restoration(TimePoint issued_at);
   /// A close command is repeated a few times, and only once it is measured to have had no effect.
   bool is_close_command_due() const;
@@ -63,34 +67,40 @@ class OpeningTracker {
   void discard_future_times(TimePoint limit);
 
  private:
-  /// How the run that wrote the initial state ended.
-  enum class Origin : std::uint8_t { no_journal, crash, clean_stop };
-
-  /// Whether a run that could not write the journal may have caused the `local` opening.
-  bool may_have_unjournalled_trip() const {
-    return is_open_since_start_ && get_cause() == OpeningCause::local;
-  }
-  /// Returns whether the cause has changed.
-  bool mark_trip_unproven(TimePoint time);
+  void observe_closed_position(const PointSample& sample, TimePoint received_at);
+  void observe_opening(const PointSample& sample, TimePoint received_at);
+  void observe_open_position(const PointSample& sample, TimePoint received_at);
+  void observe_invalid_position(TimePoint received_at);
+  /// Whether the outstanding trip command is proven to have caused the first open position.
+  bool is_trip_observed(const PointSample& sample, TimePoint received_at) const;
+  bool has_counted_trip(const PointSample& sample) const;
+  bool has_outstanding_trip() const { return trip_deadline_ != TimePoint{} && !has_trip_failed(); }
+  bool is_bouncing(TimePoint received_at) const;
+  bool has_recent_position(TimePoint now) const;
+  void interrupt_observation();
 
   State state_;
-  Origin origin_ = Origin::no_journal;
-  /// Whether this run of the process has dated state_.opening.
-  bool is_observed_ = false;
-  /// Whether the breaker has not been measured closed since the journal was loaded.
-  bool is_open_since_start_ = false;
+  /// Whether an earlier run of the process has dated state_.opening.
+  bool is_from_journal_ = false;
+  /// Whether an operation can have been missed since the last valid position.
+  bool is_interrupted_ = true;
+  bool has_missed_state_ = false;
+  OpeningId last_id_ = no_opening_id;
+  /// The times of the latest valid position, and of the latest closed one, in this run.
   TimePoint measured_at_{};
   TimePoint measured_closed_at_{};
-  /// The latest invalid sample since the last valid one; the epoch if there is none.
+  /// The first invalid sample since the last valid one; the epoch if there is none.
   TimePoint invalid_at_{};
-  Duration invalid_duration_{};
-  /// Whether invalid samples before the first valid one can have hidden a reclose.
-  bool is_first_position_in_doubt_ = false;
+  /// The operation counter before the trip.
+  std::optional<std::uint32_t> closed_count_;
+  /// The operation counter with the latest open position.
+  std::optional<std::uint32_t> open_count_;
+  /// Of the first of the trip commands that overlap.
+  TimePoint trip_commanded_at_{};
+  float trip_load_mw_ = 0;
   TimePoint trip_expires_at_{};
   /// A breaker that is measured closed after this time is not opened by the last trip command.
   TimePoint trip_deadline_{};
-  /// The last trip command's time, or that of the last valid position if there was none then.
-  TimePoint position_gap_start_{};
   TimePoint close_commanded_at_{};
   std::uint32_t remaining_close_count_ = 0;
 };

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration nadir_retention = 3s;
 /// No running grid is this slow: such a value is a failed transducer.
 constexpr float min_plausible_hz = 35;
-/// The journal records a restoration at least this long before its close is due.
-constexpr Duration min_record_lead = 100ms;
 
 }  // namespace
 
@@ -67,35 +65,38 @@ void OrderExecutor::retry_close_order(TimePoint now) {
   }
 }
 
-std::vector<FeederId> OrderExecutor::list_restorable_feeders(const BreakerOrder& order) const {
-  const BreakerBank& breakers = context_.breakers;
-  std::vector<FeederId> feeders;
+void OrderExecutor::close_feeders(const BreakerOrder& order, TimePoint now) {
+  BreakerBank& breakers = context_.breakers;
   for (std::size_t index = 0; index < order.feeders.size(); ++index) {
     const FeederId feeder = order.feeders[index];
     const TimePoint opened_at =
         index < order.opened_at.size() ? order.opened_at[index] : order.issued_at;
+    const OpeningId confirmed_id =
+        index < order.confirmed_ids.size() ? order.confirmed_ids[index] : no_opening_id;
     const bool has_later_trip =
         breakers.get_last_trip(feeder) && breakers.get_last_command_time(feeder) >= order.issued_at;
-    if (!has_later_trip && breakers.is_restorable(feeder, opened_at)) {
-      feeders.push_back(feeder);
+    if (has_later_trip || !breakers.is_restorable(feeder, opened_at, confirmed_id, now)) {
+      continue;
     }
-  }
-  return feeders;
-}
-
-bool OrderExecutor::store_restoration(const BreakerOrder& order, std::span<const FeederId> feeders,
-                                      TimePoint now) {
-  bool is_stored = true;
-  for (const FeederId feeder : feeders) {
-    if (context_.breakers.get_opening(feeder).record_restoration(order.issued_at)) {
+    OpeningTracker& tracker = breakers.get_opening(feeder);
+    if (tracker.record_restoration(order.issued_at)) {
       context_.journal.get_file_state().mark_changed(now);
     }
-    is_stored &= context_.journal.has_stored_restoration(feeder, order.issued_at);
+    if (tracker.is_close_command_due()) {
+      breakers.close(feeder, now, context_.commands);
+    }
   }
-  return is_stored;
 }
 
 void OrderExecutor::execute_close_order(const BreakerOrder& order, TimePoint now) {
+  if (order.feeders.empty()) {
+    withdrawn_until_ = std::max(withdrawn_until_, order.expires_at);
+    pending_close_.reset();
+  }
+  // The network can deliver an order after its withdrawal.
+  if (order.expires_at <= withdrawn_until_) {
+    return;
+  }
   const EventRecord* const latest = context_.events.find_latest_armed(now + timing::table_life);
   if (latest != nullptr && (!is_covered(order.table, *latest) ||
                             (order.latest_loss_at &&
@@ -108,37 +109,23 @@ void OrderExecutor::execute_close_order(const BreakerOrder& order, TimePoint now
     return;
   }
   pending_close_ = order;
-  const std::vector<FeederId> feeders = list_restorable_feeders(order);
   const CachedTable* const table = context_.tables.find(order.table);
   if (table == nullptr) {
     context_.table_receiver.request_table(order.table, now);
     return;
   }
-  // The order arrives early, so the journal is on disk by the table's activation.
   if (!context_.journal.is_durable(order)) {
     context_.journal.get_file_state().mark_changed(now);
+    return;
   }
   const TimePoint due_at = table->header.activation_time + context_.clock.get_max_error();
-  // A restart after this record cannot rule out a close, so it is written as late as possible.
-  const TimePoint record_at = due_at - min_record_lead - 2 * context_.journal.get_write_duration();
-  if (now < record_at) {
-    close_at_ = record_at;
-    return;
-  }
-  if (!store_restoration(order, feeders, now) || !context_.journal.is_durable(order)) {
-    return;
-  }
   if (now < due_at) {
     close_at_ = due_at;
     return;
   }
   pending_close_.reset();
   reclosed_at_ = now;
-  for (const FeederId feeder : feeders) {
-    if (context_.breakers.get_opening(feeder).is_close_command_due()) {
-      context_.breakers.close(feeder, now, context_.commands);
-    }
-  }
+  close_feeders(order, now);
 }
 
 }  // namespace ras

@@ -21,21 +21,22 @@ class OrderExecutor {
   /// Call after the node's time has jumped.
   void restart_timers(TimePoint now) {
     reclosed_at_ = std::min(reclosed_at_, now);
+    withdrawn_until_ = std::min(withdrawn_until_, now);
     void_order_at_ = std::min(void_order_at_, now);
   }
 
  private:
   bool execute_trip_order(const BreakerOrder& order, TimePoint now);
   void execute_close_order(const BreakerOrder& order, TimePoint now);
-  /// Returns whether the journal durably shows that the order may have closed each of feeders.
-  bool store_restoration(const BreakerOrder& order, std::span<const FeederId> feeders,
-                         TimePoint now);
-  std::vector<FeederId> list_restorable_feeders(const BreakerOrder& order) const;
+  /// Commands those of the order's feeders that have proof or a confirmation.
+  void close_feeders(const BreakerOrder& order, TimePoint now);
 
   const SubstationContext& context_;
   /// A close order that waits for its table, the table's activation or the journal.
   std::optional<BreakerOrder> pending_close_;
   TimePoint close_at_ = no_deadline;
+  /// The close orders that expire by this time have been withdrawn.
+  TimePoint withdrawn_until_{};
   /// A restoration ends the make-up for every event before it.
   TimePoint reclosed_at_{};
   /// The latest valid measurement, and the lowest recent one with its monotonic time.

@@ -92,8 +92,9 @@ bool OverfrequencyRelay::is_reclosable(FeederId feeder, TimePoint now) const {
   const auto& trip = breakers_.get_last_trip(feeder);
   // While its event is live, the feeder would be tripped again.
   const Duration age = now - breakers_.get_last_command_time(feeder);
-  return trip && breakers_.is_open_by_trip(feeder) && trip->record.cause != TripCause::manual &&
-         trip->record.load_mw > 0 && age >= timing::event_life &&
+  return trip && breakers_.is_open_by_trip(feeder, now) &&
+         trip->record.cause != TripCause::manual && trip->record.load_mw > 0 &&
+         age >= timing::event_life &&
          age < std::chrono::milliseconds(settings_.reclose_window_ms) &&
          (std::ranges::count(substation_.feeders, feeder, &DefaultFeeder::feeder) > 0 ||
           (trip->event && trip->event->table.snapshot_time > default_time_));

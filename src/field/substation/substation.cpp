@@ -146,7 +146,7 @@ void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
     const auto is_unacknowledged = [&](const ConfirmationQueue::Item& item) {
       return item.trip && item.trip->feeder == feeder;
     };
-    if (tracker.get_cause() != OpeningCause::none &&
+    if (tracker.get_cause() != OpeningCause::none && !tracker.is_proof_suspended() &&
         std::ranges::none_of(confirmations_.get_items(), is_unacknowledged)) {
       openings.push_back(tracker.get_state().opening);
     }
@@ -293,16 +293,9 @@ void SubstationNode::write_files(TimePoint now) {
   }
 }
 
-void SubstationNode::handle_missed_state(std::span<const PointSample> samples,
-                                         bool has_unexplained_states) {
+void SubstationNode::handle_missed_state(std::span<const PointSample> samples) {
   for (const PointSample& sample : samples) {
-    if (sample.point.kind == PointKind::feeder && breakers_.has_feeder(sample.point.index)) {
-      OpeningTracker& opening = breakers_.get_opening(sample.point.index);
-      opening.observe_unknown_position();
-      if (has_unexplained_states && opening.observe_possible_reclose()) {
-        journal_.get_file_state().mark_changed(TimePoint{});
-      }
-    }
+    breakers_.observe_missed_state(sample.point);
   }
 }
 
@@ -310,9 +303,6 @@ void SubstationNode::handle_stop(Duration monotonic) {
   const TimePoint now = get_time(monotonic);
   for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
     confirmations_.add_trip(trip.record, trip.event, now);
-  }
-  for (const FeederId feeder : breakers_.get_feeders()) {
-    breakers_.get_opening(feeder).record_stop();
   }
   actions_.writes.push_back({StoredFile::journal, journal_.encode_content(breakers_)});
 }

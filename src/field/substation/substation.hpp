@@ -29,8 +29,7 @@ class SubstationNode final : public FieldNode {
     // Any event makes a close order void.
     return !orders_.has_pending_close() && !notice_screen_.may_open_feeder(unverified);
   }
-  void handle_missed_state(std::span<const PointSample> samples,
-                           bool has_unexplained_states) override;
+  void handle_missed_state(std::span<const PointSample> samples) override;
   void handle_stop(Duration monotonic) override;
   void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
 

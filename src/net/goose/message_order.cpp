@@ -31,7 +31,9 @@ bool MessageOrder::is_newer(const Pdu& pdu, TimePoint received_at) const {
 }
 
 bool MessageOrder::has_missed_state(const Pdu& pdu) const {
-  return expires_at_ && pdu.state_number - state_number_ > 1;
+  const std::uint32_t state_gap = pdu.state_number - state_number_;
+  // A publisher that has restarted can reach the same number again, with another time.
+  return expires_at_ && (state_gap > 1 || (state_gap == 0 && pdu.changed_at != changed_at_));
 }
 
 Duration MessageOrder::get_max_change_age(const Pdu& pdu, TimePoint received_at) const {

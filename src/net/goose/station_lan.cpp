@@ -83,7 +83,7 @@ struct StationLan::State {
       readings.insert(readings.end(), relay_message.readings.begin(), relay_message.readings.end());
       relay_message.readings = std::span(readings).last(relay_message.readings.size());
       messages.push_back({std::span(samples).last(result.samples.size()), age, relay_message,
-                          result.has_missed_state, result.has_unexplained_states});
+                          result.has_missed_state});
     }
   }
 

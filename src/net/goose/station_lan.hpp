@@ -16,8 +16,6 @@ struct StationMessage {
   RelayMessage relay_message;
   /// The state before this one was not received, so a breaker can have moved twice unseen.
   bool has_missed_state = false;
-  /// More states were missed than the publisher's scans explain, so one probably has.
-  bool has_unexplained_states = false;
 };
 
 /// A detector's or substation's connection to the equipment at its site.

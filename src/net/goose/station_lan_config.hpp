@@ -78,6 +78,8 @@ struct PointMapping {
   std::vector<MemberIndex> qualities;
   /// A UtcTime for PointSample::measured_at. Absent: the time of the message's last state change.
   std::optional<MemberIndex> time;
+  /// Feeders only: an integer that increases by one with each opening of the breaker (XCBR.OpCnt).
+  std::optional<MemberIndex> operation_count;
 
   bool operator==(const PointMapping&) const = default;
 };

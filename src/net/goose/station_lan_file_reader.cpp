@@ -155,7 +155,8 @@ class BlockReader {
   }
 
   PointMapping read_point(const TomlValue& table, MemberIndex max_index) {
-    table.check_keys({"kind", "index", "value", "scale", "position", "qualities", "time"});
+    table.check_keys(
+        {"kind", "index", "value", "scale", "position", "qualities", "time", "operation_count"});
     PointMapping mapping{.point = {read_point_kind(table.get("kind")),
                                    table.get("index").as_integer<std::uint32_t>()},
                          .value = table.get("value").as_integer<MemberIndex>(0, max_index)};
@@ -166,6 +167,10 @@ class BlockReader {
     };
     mapping.position = read_member("position", mapping.point.kind == PointKind::feeder);
     mapping.time = read_member("time", false);
+    mapping.operation_count = read_member("operation_count", false);
+    if (mapping.operation_count && mapping.point.kind != PointKind::feeder) {
+      table.get("operation_count").throw_error("is allowed only for a feeder");
+    }
     for (const TomlValue& quality : table.find_array("qualities")) {
       mapping.qualities.push_back(quality.as_integer<MemberIndex>(0, max_index));
     }

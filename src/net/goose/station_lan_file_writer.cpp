@@ -50,12 +50,13 @@ std::string format_point(const PointMapping& mapping) {
   const auto format_member = [](std::string_view key, std::optional<MemberIndex> index) {
     return index ? fmt::format(", {} = {}", key, *index) : std::string();
   };
-  return fmt::format("  {{ kind = \"{}\", index = {}, value = {}{}{}, qualities = [{}]{} }},\n",
+  return fmt::format("  {{ kind = \"{}\", index = {}, value = {}{}{}, qualities = [{}]{}{} }},\n",
                      point_kind_names.at(static_cast<std::size_t>(mapping.point.kind)),
                      mapping.point.index, mapping.value,
                      mapping.scale == 1 ? "" : fmt::format(", scale = {}", mapping.scale),
                      format_member("position", mapping.position),
-                     fmt::join(mapping.qualities, ", "), format_member("time", mapping.time));
+                     fmt::join(mapping.qualities, ", "), format_member("time", mapping.time),
+                     format_member("operation_count", mapping.operation_count));
 }
 
 }  // namespace

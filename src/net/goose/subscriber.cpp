@@ -11,14 +11,31 @@ namespace {
 bool has_mapped_types(const PointMapping& mapping, std::span<const Member> members) {
   return get_number(members[mapping.value]) &&
          (!mapping.position || get_position(members[*mapping.position])) &&
+         (!mapping.operation_count || get_number(members[*mapping.operation_count])) &&
          (!mapping.time || std::holds_alternative<TimePoint>(members[*mapping.time])) &&
          are_qualities_usable(mapping.qualities, members).has_value();
+}
+
+/// If the member after the counter is one of the mapping's qualities, it decides the validity.
+std::optional<std::uint32_t> read_operation_count(const PointMapping& mapping,
+                                                  std::span<const Member> members) {
+  if (!mapping.operation_count) {
+    return std::nullopt;
+  }
+  const std::uint32_t own_quality = *mapping.operation_count + 1;
+  const double count = *get_number(members[*mapping.operation_count]);
+  const bool is_usable = std::ranges::count(mapping.qualities, own_quality) == 0 ||
+                         *are_qualities_usable({&own_quality, 1}, members);
+  return is_usable && count >= 0 && count <= UINT32_MAX
+             ? std::optional(static_cast<std::uint32_t>(count))
+             : std::nullopt;
 }
 
 /// Requires has_mapped_types. A NaN is passed on, since the breaker's position is still usable.
 PointSample read_sample(const PointMapping& mapping, std::span<const Member> members,
                         TimePoint changed_at) {
-  PointSample sample{.point = mapping.point};
+  PointSample sample{.point = mapping.point,
+                     .operation_count = read_operation_count(mapping, members)};
   sample.value = static_cast<float>(*get_number(members[mapping.value]) * mapping.scale);
   sample.measured_at = mapping.time ? std::get<TimePoint>(members[*mapping.time]) : changed_at;
   sample.is_valid = *are_qualities_usable(mapping.qualities, members);
@@ -89,8 +106,7 @@ Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received
   return {
       .samples = samples_,
       .relay_message = {readings_, *order_.get_expiry() - received_at, max_change_age, change_age},
-      .has_missed_state = has_missed_state,
-      .has_unexplained_states = state_rate_.add_message(pdu)};
+      .has_missed_state = has_missed_state};
 }
 
 bool Subscriber::has_point(PointId point) const {

@@ -2,7 +2,6 @@
 
 #include "net/goose/data_set.hpp"
 #include "net/goose/message_order.hpp"
-#include "net/goose/state_rate.hpp"
 #include "net/goose/station_drops.hpp"
 #include "net/goose/station_lan_config.hpp"
 
@@ -21,7 +20,6 @@ class Subscriber {
     /// It states its own time-to-live, so an expiry produces none.
     RelayMessage relay_message;
     bool has_missed_state = false;
-    bool has_unexplained_states = false;
   };
 
   Subscriber(Subscription subscription, TimePoint now);
@@ -50,7 +48,6 @@ class Subscriber {
   std::vector<PointSample> samples_;
   std::vector<RelayReading> readings_;
   MessageOrder order_;
-  StateRate state_rate_;
   TimePoint first_message_deadline_;
   bool is_expired_ = false;
 };

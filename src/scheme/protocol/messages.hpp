@@ -143,7 +143,8 @@ struct Acknowledgement {
 };
 
 /// Controller to one substation: a committed make-up, manual shed or restoration. Idempotent, and
-/// repeated until telemetry or a confirmation shows the result, or it expires.
+/// repeated until telemetry or a confirmation shows the result, or it expires. A close order with
+/// no feeder withdraws the close orders that expire no later than it does.
 struct BreakerOrder {
   BreakerAction action = BreakerAction::trip;
   TripCause cause = TripCause::makeup;
@@ -166,9 +167,11 @@ struct BreakerOrder {
   std::vector<TimePoint> opened_at;
   /// Close only: the latest loss that the controllers know. A later one makes the order void.
   std::optional<TimePoint> latest_loss_at;
+  /// Close only, parallel to feeders or empty: the opening that an operator has confirmed, if any.
+  std::vector<OpeningId> confirmed_ids;
 
   RAS_FIELDS(action, cause, feeders, issued_at, expires_at, event, version, table, min_frequency_hz,
-             opened_at, latest_loss_at)
+             opened_at, latest_loss_at, confirmed_ids)
 };
 
 /// Controller to both detectors of a contingency: emit this test event at detected_at.
@@ -237,7 +240,7 @@ struct HeldExemptions {
 /// Every node to the controllers, each second and on any change.
 struct Heartbeat {
   static constexpr std::size_t max_failed_path_count = 128;
-  static constexpr std::size_t max_opening_count = 16;
+  static constexpr std::size_t max_opening_count = 10;
   static constexpr std::size_t max_unclosed_count = 32;
 
   TimePoint sent_at{};

@@ -1,0 +1,28 @@
+#pragma once
+
+// What the outcomes of all kinds of field command are derived from.
+
+#include "controller/context.hpp"
+
+namespace ras {
+
+/// Twice a substation's longest interval between repeats of a confirmation.
+inline constexpr Duration confirmation_timeout = 4s;
+
+/// The state of a command that is no longer in progress and has not completed.
+inline CommandState classify_failure(const CommandOutcome& outcome) {
+  if (!outcome.unconfirmed_feeders.empty()) {
+    return CommandState::unconfirmed;
+  }
+  return outcome.operated_feeders.empty() ? CommandState::failed : CommandState::partial;
+}
+
+/// Whether a confirmation of a command since the time may still be on its way.
+inline bool may_still_confirm(const ControllerContext& context, FeederId feeder, TimePoint since,
+                              TimePoint now) {
+  const SubstationId substation = context.model.get_feeder_substation(feeder);
+  return context.is_unmeasured(substation, now) ||
+         context.get_resumption_time(substation) > std::max(since, now - confirmation_timeout);
+}
+
+}  // namespace ras

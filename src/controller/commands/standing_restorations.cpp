@@ -1,0 +1,81 @@
+#include "controller/commands/standing_restorations.hpp"
+
+#include <ranges>
+
+#include "controller/backup_shed/shed_state.hpp"
+#include "controller/state/feeder_set.hpp"
+
+namespace ras {
+namespace {
+
+bool has_later_manual_shed(const History& history, const FieldCommand& restoration) {
+  for (const auto& action : history.actions | std::views::reverse) {
+    const std::optional<FieldCommand>& command = action->field_command;
+    if (command && command->id <= restoration.id) {
+      break;
+    }
+    if (command && command->kind == FieldCommandKind::manual_shed) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+bool has_uncommitted_loss(const ControllerContext& context, const EventRegistry& registry) {
+  return std::ranges::any_of(registry.get_log().get_events(), [&](const EventRecord& event) {
+    return !event.is_disarmed && !context.get_history().find_event(event.id);
+  });
+}
+
+std::optional<std::string_view> find_stop_reason(const ControllerContext& context,
+                                                 const EventRegistry& registry,
+                                                 const FieldCommand& command, TimePoint now) {
+  const StandingOrders& orders = context.state.get_orders();
+  if (command.cancelled_at) {
+    return "an operator has cancelled the restoration";
+  }
+  if (command.id <= orders.command_count_at_time_step) {
+    return "a step of the time has ended the restoration";
+  }
+  if (command.id <= orders.cancelled_command_count ||
+      !is_restoration_after(command.decided_at, registry.get_latest_loss_time(now))) {
+    return "a new event has ended the restoration";
+  }
+  if (has_later_manual_shed(context.get_history(), command)) {
+    return "a later manual shed has ended the restoration";
+  }
+  if (now >= command.get_expiry()) {
+    return "the restoration has timed out";
+  }
+  return std::nullopt;
+}
+
+std::map<FeederId, const FieldCommand*> list_owned_feeders(const ControllerContext& context,
+                                                           const EventRegistry& registry,
+                                                           TimePoint now) {
+  std::map<FeederId, const FieldCommand*> owners;
+  const auto& entries = context.state.get_ledger().get_entries();
+  for (const auto& action : context.get_history().actions) {
+    const std::optional<FieldCommand>& command = action->field_command;
+    if (!command || command->kind != FieldCommandKind::restoration ||
+        command->outcome.state != CommandState::in_progress ||
+        find_stop_reason(context, registry, *command, now)) {
+      continue;
+    }
+    const CommandOutcome& outcome = command->outcome;
+    for (const FeederId feeder :
+         subtract_feeders(action->result.feeders,
+                          unite_feeders(outcome.failed_feeders, outcome.operated_feeders))) {
+      // The ledger removes the mark when the feeder closes or is tripped again.
+      if (const auto entry = entries.find(feeder);
+          entry != entries.end() && entry->second.restoration_at == command->decided_at) {
+        owners[feeder] = &*command;
+      }
+    }
+  }
+  return owners;
+}
+
+}  // namespace ras

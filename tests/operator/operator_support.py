@@ -33,6 +33,8 @@ OPENAPI = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
 require_exact_members(OPENAPI)
 # The list of revisions omits it.
 OPENAPI["components"]["schemas"]["Revision"]["required"].remove("settings")
+# It is absent while it is empty.
+OPENAPI["components"]["schemas"]["Settings"]["required"].remove("unclassified_feeders")
 # A case with no solution has no branch and no bus.
 OPENAPI["components"]["schemas"]["AcResult"]["required"] = ["verdict"]
 

@@ -170,7 +170,7 @@ Json convert_details(const TableDetails& details) {
       {"verified_case_count", details.verified_case_count},
       {"balance_headroom_mw", details.balance_headroom_mw},
       {"import_mw", details.import_mw},
-      {"safe_import_limit_mw", details.import_limit.limit_mw},
+      {"safe_import_limit_mw", details.safe_import_limit_mw},
       {"import_limit", convert_import_limit_to_json(details.import_limit)},
       {"verified_by", list_vouching_models(details)},
       {"ac", {{"branch_limits_mw", details.ac.branch_limits_mw}, {"singles", details.ac.singles}}},

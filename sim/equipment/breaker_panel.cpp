@@ -19,7 +19,7 @@ BreakerPanel::BreakerPanel(std::span<const Publication> publications, const Shar
 void BreakerPanel::handle_message(const goose::ReceivedPdu& message,
                                   std::vector<FeederId>& moved_feeders) {
   using goose::members_per_command;
-  const auto& [pdu, received_at] = message;
+  const auto& [pdu, received_at, tag_size] = message;
   const auto input = std::ranges::find_if(inputs_, [&](const Input& candidate) {
     return candidate.publication.block.reference == message.pdu.reference;
   });

@@ -73,6 +73,24 @@ class StationLanFileTest : public testing::Test {
   TemporaryDirectory directory_;
 };
 
+TEST_F(StationLanFileTest, ReadsCommandStatusesAndRefusesAnUnknownTagSize) {
+  std::string text(valid_text);
+  text.insert(text.find("points"), "command_statuses = [1]\n");
+  const StationLanConfig config = load_text(text);
+  EXPECT_THAT(config.subscriptions.at(0).command_statuses, testing::ElementsAre(1));
+  EXPECT_EQ(load_text(format_station_lan_config(config)), config);
+  expect_refusal(text, {"statuses = [1]", "statuses = [2]", "command_statuses"});
+  expect_refusal(valid_text,
+                 {"[ethernet]\ninterface = \"eth1\"\ndestination = \"01:0c:cd:01:00:2a\"",
+                  R"([udp]
+listen = "127.0.0.1:102"
+destination = "127.0.0.2:102"
+key = "000102030405060708090a0b0c0d0e0f"
+key_id = 1
+tag_size = 256)",
+                  "must be one of 10, 16, 32 bytes, not 256"});
+}
+
 TEST_F(StationLanFileTest, RoundTripsTheStandardMappingsOnEachKindOfLink) {
   const GridModel grid = sim::generate_grid({12, 2, 300, 6}, 1);
   const std::vector<StationLink> links = {
@@ -82,7 +100,9 @@ TEST_F(StationLanFileTest, RoundTripsTheStandardMappingsOnEachKindOfLink) {
               {make_address(239, 1, 1, 2)},
               "eth1",
               Bytes(16, 0x0F),
-              7},
+              7,
+              32,
+              1},
       EthernetLink{.interface = "eth1", .vlan_id = 5, .vlan_priority = 6}};
   for (const StationLink& link : links) {
     for (StationLanConfig config :

@@ -70,7 +70,7 @@ TEST_F(StationLanTest, ABackwardClockStepDoesNotPostponeAnExpiry) {
   lan.receive(start_time);
   EXPECT_TRUE(lan.handle_timers(start_time - 37s).empty());
   EXPECT_FALSE(lan.has_expired_subscription());
-  const auto messages = lan.handle_timers(start_time - 37s + 3s);
+  const auto messages = lan.handle_timers(start_time - 37s + 3500ms);
   ASSERT_EQ(messages.size(), 1);
   EXPECT_FALSE(messages[0].samples[0].is_valid);
   EXPECT_TRUE(lan.has_expired_subscription());

@@ -160,8 +160,9 @@ void FieldDaemon::handle_station_messages(std::span<const StationMessage> messag
     }
     node_.handle_samples(message.samples, message.age, monotonic);
   }
-  node_.set_alarm(FieldAlarm::station_lan_failure,
-                  station_lan_.has_expired_subscription() || station_lan_.has_send_failure());
+  node_.set_alarm(FieldAlarm::station_lan_failure, station_lan_.has_expired_subscription() ||
+                                                       station_lan_.has_rejecting_bay() ||
+                                                       station_lan_.has_send_failure());
   execute_actions();
 }
 

@@ -55,6 +55,11 @@ bool CommandPublisher::has_command() const {
   return std::ranges::any_of(commands_, [](const auto& command) { return command.has_value(); });
 }
 
+bool CommandPublisher::has_feeder_command(FeederId feeder) const {
+  return std::ranges::any_of(
+      commands_, [&](const auto& command) { return command && command->feeder == feeder; });
+}
+
 TimePoint CommandPublisher::get_deadline() const {
   TimePoint deadline = publisher_.get_deadline();
   for (const auto& command : commands_) {

@@ -18,6 +18,7 @@ class CommandPublisher {
   /// A real command is repeated at min_interval until its breaker reports the commanded position.
   void observe_position(const PointSample& sample);
   bool has_command() const;
+  bool has_feeder_command(FeederId feeder) const;
 
   TimePoint get_deadline() const;
   /// Withdraws expired commands, then returns the message that is due, if any.

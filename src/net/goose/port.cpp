@@ -13,7 +13,7 @@ constexpr std::size_t max_packet_size = 1536;
 /// A UDP datagram can arrive in fragments. Pages that no packet reaches stay unmapped.
 constexpr std::size_t max_received_size = 65536;
 /// With the element header, the signature and the IP and UDP headers, this fits in 1,500 bytes.
-constexpr std::size_t max_shared_datagram_size = 1440;
+constexpr std::size_t max_shared_datagram_size = 1424;
 
 struct alignas(cmsghdr) TimestampBuffer {
   std::array<char, CMSG_SPACE(sizeof(timespec))> bytes;
@@ -40,7 +40,11 @@ Port::Port(StationLink link, StationDropCounts& drop_counts, std::size_t message
           std::make_unique_for_overwrite<std::uint8_t[]>(batch_size * max_received_size)) {
   if (const auto* udp = std::get_if<UdpLink>(&link_)) {
     next_hop_.emplace(*udp);
-    session_.emplace(udp->key, udp->key_id);
+    session_.emplace(udp->key, udp->key_id, udp->tag_size, udp->session_version);
+    for (const std::uint8_t tag_size : session_->list_other_tag_sizes()) {
+      other_tag_sizes_.emplace(tag_size, false);
+    }
+    original_.reserve(max_packet_size);
   }
   decoded_.reserve(max_pdus_per_datagram);
   received_.reserve(max_received_pdus);
@@ -81,8 +85,15 @@ void Port::decode_packet(ByteView packet, TimePoint received_at) {
   } else {
     count_drop(drop_counts_, StationDrop::malformed);
   }
+  const std::uint8_t tag_size = session_ && !decoded_.empty() ? session_->read_tag_size(packet) : 0;
   for (const Pdu& pdu : decoded_) {
-    received_.push_back({pdu, received_at});
+    received_.push_back({pdu, received_at, tag_size});
+  }
+}
+
+void Port::add_tag_size(std::uint8_t tag_size) {
+  if (const auto other = other_tag_sizes_.find(tag_size); other != other_tag_sizes_.end()) {
+    other->second = true;
   }
 }
 
@@ -113,7 +124,18 @@ void Port::finish_packet() {
   }
   if (session_) {
     session_->finish_datagram(queued_[queued_count_]);
+    original_ = queued_[queued_count_];
   }
+  add_finished_packet();
+  for (const auto& [tag_size, is_in_use] : other_tag_sizes_) {
+    if (is_in_use || are_all_tag_sizes_sent_) {
+      session_->convert_datagram(original_, tag_size, queued_[queued_count_]);
+      add_finished_packet();
+    }
+  }
+}
+
+void Port::add_finished_packet() {
   if (++queued_count_ == batch_size) {
     send_packets();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "net/goose/link_socket.hpp"
@@ -12,6 +13,8 @@ struct ReceivedPdu {
   Pdu pdu;
   /// The kernel's receive time, on the wall clock.
   TimePoint received_at{};
+  /// Of its HMAC; 0 if the link has no key.
+  std::uint8_t tag_size = 0;
 };
 
 /// Sends and receives GOOSE messages in batches, on either kind of link. No call blocks or
@@ -35,6 +38,12 @@ class Port {
   /// Reads up to batch_size packets. The result is valid until the next call.
   std::span<const ReceivedPdu> receive_messages();
 
+  /// A device may drop every HMAC whose size is not its own. From this call on, each datagram is
+  /// also sent with this size.
+  void add_tag_size(std::uint8_t tag_size);
+  /// While set, each datagram is sent with every size, for a device that has not been heard.
+  void set_all_tag_sizes_sent(bool is_set) { are_all_tag_sizes_sent_ = is_set; }
+
   /// Copies the message, which leaves at flush_messages or when the batch is full.
   void queue_message(const Pdu& pdu);
   /// Returns false if a message that was queued since the last call has not been sent.
@@ -43,6 +52,7 @@ class Port {
  private:
   void decode_packet(ByteView packet, TimePoint received_at);
   void finish_packet();
+  void add_finished_packet();
   void send_packets();
 
   StationLink link_;
@@ -52,6 +62,11 @@ class Port {
   /// Both are present on a UDP link.
   std::optional<NextHop> next_hop_;
   std::optional<RoutableSession> session_;
+  /// RoutableSession::list_other_tag_sizes, each with whether a device has used it.
+  std::map<std::uint8_t, bool> other_tag_sizes_;
+  bool are_all_tag_sizes_sent_ = false;
+  /// The datagram that is being converted.
+  Bytes original_;
   std::unique_ptr<std::uint8_t[]> receive_buffer_;
   std::vector<Pdu> decoded_;
   std::vector<ReceivedPdu> received_;

@@ -61,7 +61,8 @@ struct StationLan::State {
     }
   }
 
-  void handle_message(const goose::Pdu& pdu, Duration age, TimePoint now) {
+  void handle_message(const goose::ReceivedPdu& received, Duration age, TimePoint now) {
+    const goose::Pdu& pdu = received.pdu;
     const auto entry = subscriber_indices.find(pdu.reference);
     if (entry == subscriber_indices.end()) {
       count_drop(drop_counts, StationDrop::not_subscribed);
@@ -70,6 +71,8 @@ struct StationLan::State {
     const auto result = subscribers[entry->second].handle_message(pdu, now - age, members);
     if (result.drop) {
       count_drop(drop_counts, *result.drop);
+    } else {
+      port.add_tag_size(received.tag_size);
     }
     for (goose::CommandPublisher& publisher : publishers) {
       for (const PointSample& sample : result.samples) {
@@ -87,10 +90,22 @@ struct StationLan::State {
     }
   }
 
+  /// Whether the publisher has a command for a bay whose tag size is not known yet.
+  bool has_unheard_bay(const goose::CommandPublisher& publisher) const {
+    return std::ranges::any_of(subscribers, [&](const goose::Subscriber& subscriber) {
+      return !subscriber.has_message() &&
+             std::ranges::any_of(subscriber.get_samples(), [&](const PointSample& sample) {
+               return sample.point.kind == PointKind::feeder &&
+                      publisher.has_feeder_command(sample.point.index);
+             });
+    });
+  }
+
   void send_due_messages(TimePoint now) {
     bool is_due = false;
     for (goose::CommandPublisher& publisher : publishers) {
       if (const auto pdu = publisher.poll_message(now)) {
+        port.set_all_tag_sizes_sent(has_unheard_bay(publisher));
         port.queue_message(*pdu);
         is_due = true;
       }
@@ -141,8 +156,8 @@ std::span<const StationMessage> StationLan::receive(TimePoint now) {
   state_->messages.clear();
   const auto batch = state_->port.receive_messages();
   const TimePoint wall_time = read_wall_clock();
-  for (const auto& [pdu, received_at] : batch) {
-    state_->handle_message(pdu, std::max(wall_time - received_at, Duration::zero()), now);
+  for (const goose::ReceivedPdu& received : batch) {
+    state_->handle_message(received, std::max(wall_time - received.received_at, 0us), now);
   }
   return state_->messages;
 }
@@ -161,11 +176,13 @@ void StationLan::publish(std::span<const BreakerCommand> commands, TimePoint now
 
 bool StationLan::is_delivered(const BreakerCommand& command) const {
   const auto is_mapped = [&](const auto& publisher) { return publisher.accepts_command(command); };
-  const auto is_silent = [&](const goose::Subscriber& subscriber) {
-    return subscriber.is_expired() && subscriber.has_point({PointKind::feeder, command.feeder});
+  const auto is_unconfirmed = [&](const goose::Subscriber& subscriber) {
+    return subscriber.has_point({PointKind::feeder, command.feeder}) &&
+           (!subscriber.has_message() || subscriber.is_expired() ||
+            subscriber.is_rejecting_commands());
   };
   return !state_->failing_since && std::ranges::any_of(state_->publishers, is_mapped) &&
-         std::ranges::none_of(state_->subscribers, is_silent);
+         std::ranges::none_of(state_->subscribers, is_unconfirmed);
 }
 
 bool StationLan::has_command() const {
@@ -197,6 +214,10 @@ std::span<const StationMessage> StationLan::handle_timers(TimePoint now) {
 
 bool StationLan::has_expired_subscription() const {
   return std::ranges::any_of(state_->subscribers, &goose::Subscriber::is_expired);
+}
+
+bool StationLan::has_rejecting_bay() const {
+  return std::ranges::any_of(state_->subscribers, &goose::Subscriber::has_lasting_rejection);
 }
 
 bool StationLan::has_send_failure() const {

@@ -43,7 +43,8 @@ class StationLan {
   /// retransmits them until they expire. A command replaces the previous one for its feeder.
   void publish(std::span<const BreakerCommand> commands, TimePoint now);
 
-  /// Whether a command of the last publish has left the host, and its bay is heard on the LAN.
+  /// Whether a command of the last publish has left the host, and its bay is heard on the LAN and
+  /// does not report that it rejects commands.
   bool is_delivered(const BreakerCommand& command) const;
   /// Whether a command is still to be withdrawn.
   bool has_command() const;
@@ -51,11 +52,13 @@ class StationLan {
   /// When handle_timers is next due. Any other call can change it.
   TimePoint get_deadline() const;
   /// Retransmits, and withdraws expired commands. Returns the last samples, marked invalid, of each
-  /// subscription whose time-to-live has just expired or that was not heard after the start.
+  /// subscription that has just timed out, or that was not heard after the start.
   std::span<const StationMessage> handle_timers(TimePoint now);
 
-  /// Whether any subscription's time-to-live is expired: an alarm.
+  /// Whether any subscription has timed out: an alarm.
   bool has_expired_subscription() const;
+  /// Whether some Subscription::command_statuses member has stayed false: an alarm.
+  bool has_rejecting_bay() const;
   /// Whether every transmission has failed for longer than address resolution takes: an alarm.
   bool has_send_failure() const;
   const StationDropCounts& get_drop_counts() const;

@@ -36,6 +36,10 @@ struct UdpLink {
   /// With a key, every message carries an HMAC-SHA256, and one without it is dropped.
   Bytes key;
   std::uint32_t key_id = 0;
+  /// The only HMAC size that is sent and accepted, in bytes. Absent: those that the equipment uses.
+  std::optional<std::uint8_t> tag_size;
+  /// Of the session header that is sent: 1 or 2.
+  std::uint8_t session_version = 2;
 
   bool operator==(const UdpLink&) const = default;
 };
@@ -105,6 +109,9 @@ struct Subscription {
   std::uint32_t member_count = 0;
   std::vector<PointMapping> points;
   std::vector<RelayMapping> relays;
+  /// Booleans, such as LGOS.St, that are true while the device receives and accepts this node's
+  /// commands.
+  std::vector<MemberIndex> command_statuses;
 
   bool operator==(const Subscription&) const = default;
 };

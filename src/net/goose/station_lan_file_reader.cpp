@@ -7,6 +7,7 @@
 
 #include "net/goose/data_set.hpp"
 #include "net/goose/relay_file.hpp"
+#include "net/goose/routable_session.hpp"
 #include "net/goose/station_lan_file.hpp"
 #include "net/transport/toml_endpoints.hpp"
 
@@ -34,7 +35,8 @@ Bytes read_key(const TomlValue& value) {
 }
 
 UdpLink read_udp_link(const TomlValue& table, bool has_publications) {
-  table.check_keys({"listen", "destination", "groups", "interface", "key", "key_id"});
+  table.check_keys({"listen", "destination", "groups", "interface", "key", "key_id", "tag_size",
+                    "session_version"});
   UdpLink link{.listen = read_endpoint(table.get("listen"))};
   if (has_publications || table.find("destination")) {
     link.destination = read_endpoint(table.get("destination"));
@@ -51,9 +53,20 @@ UdpLink read_udp_link(const TomlValue& table, bool has_publications) {
   if (const auto interface = table.find("interface")) {
     link.interface = interface->as_string();
   }
-  if (table.find("key") || table.find("key_id")) {
+  if (table.find("key") || table.find("key_id") || table.find("tag_size")) {
     link.key = read_key(table.get("key"));
     link.key_id = table.get("key_id").as_integer<std::uint32_t>(1);
+  }
+  if (const auto version = table.find("session_version")) {
+    link.session_version = version->as_integer<std::uint8_t>(1, 2);
+  }
+  if (const auto tag_size = table.find("tag_size")) {
+    const auto size = tag_size->as_integer<std::int64_t>();
+    if (std::ranges::count(goose::hmac_tag_sizes, size) == 0) {
+      tag_size->throw_error(fmt::format("must be one of {} bytes, not {}",
+                                        fmt::join(goose::hmac_tag_sizes, ", "), size));
+    }
+    link.tag_size = static_cast<std::uint8_t>(size);
   }
   return link;
 }
@@ -89,7 +102,8 @@ EthernetLink read_ethernet_link(const TomlValue& table) {
 class BlockReader {
  public:
   Subscription read_subscription(const TomlValue& table) {
-    table.check_keys({"reference", "data_set", "app_id", "revision", "member_count", "points"});
+    table.check_keys({"reference", "data_set", "app_id", "revision", "member_count", "points",
+                      "command_statuses"});
     Subscription subscription{
         read_control_block(table),
         table.get("member_count").as_integer<std::uint32_t>(1, goose::max_member_count)};
@@ -99,6 +113,10 @@ class BlockReader {
       } else {
         subscription.points.push_back(read_point(point, subscription.member_count - 1));
       }
+    }
+    for (const TomlValue& status : table.find_array("command_statuses")) {
+      subscription.command_statuses.push_back(
+          status.as_integer<MemberIndex>(0, subscription.member_count - 1));
     }
     return subscription;
   }

@@ -28,6 +28,12 @@ std::string format_link(const UdpLink& link) {
   if (!link.key.empty()) {
     text += fmt::format("key = \"{:02x}\"\nkey_id = {}\n", fmt::join(link.key, ""), link.key_id);
   }
+  if (link.session_version != UdpLink{}.session_version) {
+    text += fmt::format("session_version = {}\n", link.session_version);
+  }
+  if (link.tag_size) {
+    text += fmt::format("tag_size = {}\n", *link.tag_size);
+  }
   return text;
 }
 
@@ -71,6 +77,10 @@ std::string format_station_lan_config(const StationLanConfig& config) {
   }
   for (const Subscription& subscription : config.subscriptions) {
     text += format_control_block("subscription", subscription.block);
+    if (!subscription.command_statuses.empty()) {
+      text +=
+          fmt::format("command_statuses = [{}]\n", fmt::join(subscription.command_statuses, ", "));
+    }
     text += fmt::format("member_count = {}\npoints = [\n", subscription.member_count);
     for (const PointMapping& mapping : subscription.points) {
       text += format_point(mapping);

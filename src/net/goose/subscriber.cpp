@@ -8,6 +8,10 @@
 namespace ras::goose {
 namespace {
 
+/// The heartbeat's time-to-live, which applies after a fast repeat too, counts only up to this.
+constexpr Duration max_extended_time_to_live = 10s;
+constexpr Duration rejection_persistence = 1s;
+
 bool has_mapped_types(const PointMapping& mapping, std::span<const Member> members) {
   return get_number(members[mapping.value]) &&
          (!mapping.position || get_position(members[*mapping.position])) &&
@@ -67,7 +71,7 @@ PointSample read_sample(const PointMapping& mapping, std::span<const Member> mem
 }  // namespace
 
 Subscriber::Subscriber(Subscription subscription, TimePoint now)
-    : subscription_(std::move(subscription)), first_message_deadline_(now + first_message_timeout) {
+    : subscription_(std::move(subscription)), expires_at_(now + first_message_timeout) {
   for (const PointMapping& mapping : subscription_.points) {
     samples_.push_back({.point = mapping.point, .is_valid = false});
   }
@@ -98,15 +102,33 @@ Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received
   const Duration max_change_age = order_.get_max_change_age(pdu, received_at);
   const Duration change_age = order_.estimate_change_age(pdu, received_at);
   order_.accept(pdu, received_at);
+  const Duration time_to_live = extend_time_to_live(*order_.get_expiry() - received_at);
+  expires_at_ = received_at + time_to_live + time_to_live_margin;
   is_expired_ = false;
+  read_command_statuses(members, received_at);
   // Retransmissions are decoded too, so a change whose first message was lost is still seen.
   std::ranges::transform(subscription_.points, samples_.begin(), [&](const PointMapping& mapping) {
     return read_sample(mapping, members, pdu.changed_at);
   });
-  return {
-      .samples = samples_,
-      .relay_message = {readings_, *order_.get_expiry() - received_at, max_change_age, change_age},
-      .has_missed_state = has_missed_state};
+  return {.samples = samples_,
+          .relay_message = {readings_, time_to_live, max_change_age, change_age},
+          .has_missed_state = has_missed_state};
+}
+
+Duration Subscriber::extend_time_to_live(Duration time_to_live) {
+  longest_time_to_live_ = std::max(is_expired_ ? 0us : longest_time_to_live_,
+                                   std::min(time_to_live, max_extended_time_to_live));
+  return std::max(time_to_live, longest_time_to_live_);
+}
+
+void Subscriber::read_command_statuses(std::span<const Member> members, TimePoint received_at) {
+  const bool is_accepting =
+      std::ranges::all_of(subscription_.command_statuses,
+                          [&](MemberIndex index) { return std::get<bool>(members[index]); });
+  rejecting_since_ =
+      is_accepting ? std::nullopt : std::optional(rejecting_since_.value_or(received_at));
+  has_lasting_rejection_ =
+      rejecting_since_ && received_at - *rejecting_since_ >= rejection_persistence;
 }
 
 bool Subscriber::has_point(PointId point) const {
@@ -114,7 +136,7 @@ bool Subscriber::has_point(PointId point) const {
 }
 
 TimePoint Subscriber::get_deadline() const {
-  return is_expired_ ? no_deadline : order_.get_expiry().value_or(first_message_deadline_);
+  return is_expired_ ? no_deadline : expires_at_;
 }
 
 std::span<const PointSample> Subscriber::handle_timer(TimePoint now) {
@@ -123,13 +145,19 @@ std::span<const PointSample> Subscriber::handle_timer(TimePoint now) {
 
 void Subscriber::shift_deadline(Duration step) {
   order_.shift_expiry(step);
-  first_message_deadline_ += step;
+  expires_at_ += step;
+  if (rejecting_since_) {
+    *rejecting_since_ += step;
+  }
 }
 
 bool Subscriber::matches_layout(const Pdu& pdu, std::span<const Member> members) const {
   return pdu.revision == subscription_.block.revision &&
          pdu.data_set == subscription_.block.data_set && !pdu.needs_commissioning &&
          members.size() == subscription_.member_count &&
+         std::ranges::all_of(
+             subscription_.command_statuses,
+             [&](MemberIndex index) { return std::holds_alternative<bool>(members[index]); }) &&
          std::ranges::all_of(subscription_.points, [&](const PointMapping& mapping) {
            return has_mapped_types(mapping, members);
          });

@@ -10,7 +10,15 @@ namespace ras::goose {
 /// A publisher that has not been heard this long after the start is reported as expired.
 inline constexpr Duration first_message_timeout = 10s;
 
+/// An input stays valid for this long after its time-to-live. It covers a late message, and a lost
+/// one from a publisher whose heartbeat has not been seen yet.
+inline constexpr Duration time_to_live_margin = 500ms;
+
 /// The state machine of one subscription. It does no I/O, and allocates only when built.
+///
+/// One lost message never invalidates the samples, so it restarts no timer that they feed. While a
+/// publisher's intervals grow, the next message but one comes after the time-to-live. It does come
+/// within the longest time-to-live that the publisher uses, which is therefore the timeout.
 class Subscriber {
  public:
   struct Result {
@@ -28,19 +36,28 @@ class Subscriber {
   Result handle_message(const Pdu& pdu, TimePoint received_at, std::vector<Member>& members);
 
   TimePoint get_deadline() const;
-  /// Returns the last samples, marked invalid, if the time-to-live has just expired.
+  /// Returns the last samples, marked invalid, if the subscription has just timed out.
   std::span<const PointSample> handle_timer(TimePoint now);
   /// Follows a step of the clock.
   void shift_deadline(Duration step);
 
   /// Whether the samples were invalidated, by a timeout or a changed layout, and not replaced.
   bool is_expired() const { return is_expired_; }
+  bool has_message() const { return order_.get_expiry().has_value(); }
   bool has_point(PointId point) const;
+  std::span<const PointSample> get_samples() const { return samples_; }
+  /// Whether a member of Subscription::command_statuses is false in the last message.
+  bool is_rejecting_commands() const { return rejecting_since_.has_value(); }
+  /// The same, for longer than a device needs to notice that this node has started.
+  bool has_lasting_rejection() const { return has_lasting_rejection_; }
 
  private:
   bool matches_layout(const Pdu& pdu, std::span<const Member> members) const;
   /// Returns false if a member has the wrong type.
   bool read_relays(std::span<const Member> members);
+  void read_command_statuses(std::span<const Member> members, TimePoint received_at);
+  /// Returns how long the message's content stays valid.
+  Duration extend_time_to_live(Duration time_to_live);
   RelayMessage invalidate_readings(Duration time_to_live);
   std::span<const PointSample> invalidate_samples();
 
@@ -48,7 +65,11 @@ class Subscriber {
   std::vector<PointSample> samples_;
   std::vector<RelayReading> readings_;
   MessageOrder order_;
-  TimePoint first_message_deadline_;
+  TimePoint expires_at_;
+  /// Since the subscription last timed out.
+  Duration longest_time_to_live_{};
+  std::optional<TimePoint> rejecting_since_;
+  bool has_lasting_rejection_ = false;
   bool is_expired_ = false;
 };
 

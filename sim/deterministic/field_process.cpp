@@ -59,8 +59,13 @@ void FieldProcess::receive_samples(std::vector<PointSample> samples) {
 }
 
 void FieldProcess::receive_relay_message(const RelayMessage& message) {
-  run_local_input([this, message, received_at = world_.get_time(),
-                   readings = std::vector(message.readings.begin(), message.readings.end())] {
+  std::vector<RelayReading> scaled(message.readings.begin(), message.readings.end());
+  for (RelayReading& reading : scaled) {
+    if (reading.input == RelayInput::value && reading.value) {
+      *reading.value *= get_input_scale();
+    }
+  }
+  run_local_input([this, message, received_at = world_.get_time(), readings = std::move(scaled)] {
     node_->handle_relay_message(
         {readings, message.time_to_live, message.max_change_age, message.change_age},
         world_.get_time() - received_at, read_monotonic());

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "scheme/protocol/envelope.hpp"
+#include "sim/deterministic/random.hpp"
 #include "sim/emulator/drop_log.hpp"
 #include "sim/emulator/network_model.hpp"
 
@@ -55,6 +56,8 @@ class Network {
   /// second copies of the other messages are a third of a run's cost, and nearly always change
   /// nothing.
   bool delivers_slower_copies_ = false;
+  /// Its own stream, so that the rate of power readings changes no other draw of a seed.
+  Random reading_random_;
   std::deque<SentMessage> protection_messages_;
   /// The copies in flight. An Action that held one would need a heap allocation.
   std::vector<Delivery> deliveries_;

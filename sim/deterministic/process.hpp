@@ -36,6 +36,7 @@ class Process {
   void apply(const action::Pause& /*pause*/) { set_paused(true); }
   void apply(const action::Resume& /*resume*/) { set_paused(false); }
   void apply(const action::SkewClock& skew) { wall_clock_error_ = skew.offset; }
+  void apply(const action::ScaleInputs& inputs) { input_scale_ = inputs.scale; }
   void apply(const action::SlowDisk& slow_disk) { sync_time_ = slow_disk.sync_time; }
   void apply(const action::FillDisk& /*fill_disk*/) { is_disk_full_ = true; }
   void apply(const action::Heal& heal);
@@ -44,6 +45,7 @@ class Process {
   void receive_message(const SharedMessage& message, std::size_t plane);
 
  protected:
+  double get_input_scale() const { return input_scale_; }
   /// Copies the disk, for DiskContent::old.
   virtual void back_up_disk() = 0;
   virtual void start_program(DiskContent disk) = 0;
@@ -87,6 +89,7 @@ class Process {
   const Duration monotonic_offset_;
   /// The error of a healthy clock.
   const Duration wall_clock_bias_;
+  double input_scale_ = 1;
   Duration wall_clock_error_{};
 
   Duration sync_time_ = normal_sync_time;

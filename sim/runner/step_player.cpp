@@ -1,5 +1,6 @@
 #include "sim/runner/step_player.hpp"
 
+#include "base/errors.hpp"
 #include "base/scheduling.hpp"
 #include "sim/emulator/placement.hpp"
 #include "sim/runner/console_output.hpp"
@@ -216,6 +217,12 @@ void StepPlayer::apply(const action::FailRelay& failure, Execution& /*execution*
   for (const ContingencyId contingency : failure.contingencies) {
     cluster_.get_equipment().fail_relay(contingency, failure.relay, failure.kind);
   }
+}
+
+void StepPlayer::apply(const action::ScaleInputs& /*inputs*/, Execution& /*execution*/) {
+  throw InputError(
+      "the action \"scale_inputs\" needs ras-simulate: on real processes, set scale in the "
+      "detector's station_lan.toml");
 }
 
 void StepPlayer::apply(const action::TestBreaker& test, Execution& /*execution*/) {

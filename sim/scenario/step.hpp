@@ -108,6 +108,11 @@ struct SkewClock {
   Duration offset{};
 };
 
+/// Multiplies every analogue value that a detector receives from its relays.
+struct ScaleInputs {
+  double scale = 1;
+};
+
 struct JamBreakers {
   /// Absent if the feeders are listed.
   std::optional<double> percent;
@@ -147,7 +152,7 @@ using Action =
                  action::Heal, action::SetNetwork, action::SetTelemetry, action::SkewClock,
                  action::JamBreakers, action::FalseSignal, action::CorruptTelemetry,
                  action::ReplayPackets, action::FailRelay, action::TestBreaker, action::CloseByHand,
-                 action::ReturnSupply, action::ChangeMeters>;
+                 action::ReturnSupply, action::ChangeMeters, action::ScaleInputs>;
 
 enum class Alignment : std::uint8_t { none, table_switch, table_push };
 

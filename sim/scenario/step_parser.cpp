@@ -214,6 +214,10 @@ Action parse_skew_clock(const TomlValue& table) {
       parse_milliseconds(table.get("offset_ms"), -max_clock_skew_ms, max_clock_skew_ms)};
 }
 
+Action parse_scale_inputs(const TomlValue& table) {
+  return action::ScaleInputs{table.get("scale").as_number(-1e6, 1e6)};
+}
+
 Action parse_replay_packets(const TomlValue& table) {
   return action::ReplayPackets{parse_seconds(table.get("age_s"))};
 }
@@ -257,6 +261,7 @@ ActionSyntax find_syntax(const TomlValue& name) {
        {"set_network", {get_network_keys(), parse_network_keys}},
        {"set_telemetry", {{"telemetry_per_s"}, parse_set_telemetry}},
        {"skew_clock", {{"nodes"}, parse_skew_clock}},
+       {"scale_inputs", {{"nodes", "scale"}, parse_scale_inputs}},
        {"jam_breakers", {{"percent", "feeders"}, parse_jam_breakers}},
        {"false_signal", {{"contingencies", "kind"}, parse_false_signal}},
        {"fail_relay", {{"contingencies", "relay", "kind"}, parse_fail_relay}},

@@ -59,6 +59,9 @@ struct ElementHealth {
   /// What the element's substation measures, once that has contradicted the relays for a while.
   std::optional<float> contradicting_mw;
   TimePoint contradicted_since = no_deadline;
+  /// What the other detector of the site reads, once that has differed for a while.
+  std::optional<float> partner_mw;
+  TimePoint differs_since = no_deadline;
 };
 
 /// A substation or detector, as its heartbeats describe it.

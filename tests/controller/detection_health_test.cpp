@@ -87,6 +87,30 @@ TEST_F(DetectionHealthTest, SupplyWithReversedRelaysIsUnprotectedUnlessItsTableI
   EXPECT_EQ(assess_supply(-200, false), ProtectionState::unprotected);
 }
 
+TEST_F(DetectionHealthTest, DetectorsThatDifferGetTheMeterAndAreAlarmedAfterFiveSeconds) {
+  NodeHealth& faulty = health.detectors[2UL * sites[0]];
+  NodeHealth& partner = health.detectors[faulty.node.index + 1];
+  const auto report_power = [&](float power_mw, PowerStanding standing) {
+    now += 1s;
+    report_status(sites[0], {line, 3, 3, 2, {}, true, 100, PowerStanding::verified});
+    faulty.heartbeat.elements = {{line, 3, 3, 2, {}, true, power_mw, standing}};
+    update_element_health(model, telemetry, faulty);
+    compare_with_partner(model, telemetry, faulty, partner);
+    return compare_with_partner(model, telemetry, partner, faulty);
+  };
+  EXPECT_THAT(report_power(101, PowerStanding::verified), ElementsAre());
+  for (int count = 0; count < 6; ++count) {
+    EXPECT_THAT(list_alarms(), ElementsAre());
+    EXPECT_THAT(report_power(80, PowerStanding::refuted),
+                ElementsAre(testing::Field(&PowerReading::power_mw, 100)));
+  }
+  EXPECT_EQ(get_state(), DetectionState::degraded);
+  EXPECT_THAT(assess_detection(model, health, line).input_faults,
+              ElementsAre(HasSubstr("reads 80 MW, but its partner reads 100 MW")));
+  report_power(100, PowerStanding::verified);
+  EXPECT_THAT(list_alarms(), ElementsAre());
+}
+
 TEST_F(DetectionHealthTest, FollowsTheRelaysAndDetectorsOfBothEnds) {
   EXPECT_EQ(get_state(), DetectionState::normal);
   EXPECT_THAT(list_alarms(), ElementsAre());

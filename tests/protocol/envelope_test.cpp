@@ -169,8 +169,9 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, time};
   Heartbeat heartbeat{time, 1h, table, time, table};
   heartbeat.drop_counts.fill(UINT32_MAX);
-  heartbeat.elements.assign(ElementStatus::max_count_per_heartbeat,
-                            {UINT32_MAX, 3, 3, 2, {255, 255, 255}, true, 1.5F});
+  heartbeat.elements.assign(
+      ElementStatus::max_count_per_heartbeat,
+      {UINT32_MAX, 3, 3, 2, {255, 255, 255}, true, 1.5F, PowerStanding::refuted});
   Heartbeat substation_heartbeat{time, 1h, table, time, table};
   substation_heartbeat.drop_counts.fill(UINT32_MAX);
   substation_heartbeat.failed_paths.assign(Heartbeat::max_failed_path_count, 60'000);
@@ -189,6 +190,8 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
            Confirmation{{6, corrected}, {16, trip}, time}, Telemetry{{36, sample}},
            PeerPacket{Bytes(PeerPacket::max_payload_size)}, fragments[1000], heartbeat,
            substation_heartbeat, exemption_heartbeat,
+           PowerReadings{
+               time, detector_id, {PowerReadings::max_reading_count, {UINT32_MAX, 1.5F, 1.5F}}},
            LossHistory{{LossHistory::max_full_size, corrected}}}) {
     EXPECT_LE(seal(make_authenticator(detector_id), {}, message).size(), max_datagram_size);
   }

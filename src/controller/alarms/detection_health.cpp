@@ -20,29 +20,49 @@ const ElementHealth* find_element(const NodeHealth& detector, ContingencyId cont
   return !detector.is_silent && element != detector.elements.end() ? &element->second : nullptr;
 }
 
+bool is_refuted(const ElementHealth* element) {
+  return element != nullptr && element->status.power_standing == PowerStanding::refuted;
+}
+
 bool can_detect(const ElementHealth& element) {
   return element.status.can_detect() && (element.status.has_power || !element.contradicting_mw);
+}
+
+/// What the element's substation measures, if that is valid and recent.
+std::optional<float> find_metered_mw(const Contingency& contingency,
+                                     const TelemetryStore& telemetry, TimePoint now) {
+  const PointRecord& meter = *telemetry.find_point(
+      {contingency.kind == ContingencyKind::line ? PointKind::branch_from : PointKind::generator,
+       contingency.element});
+  return meter.fault || now - meter.value_at > mismatch_persistence / 2
+             ? std::nullopt
+             : std::optional(meter.value);
+}
+
+/// Returns value_mw once it has been present at each call for mismatch_persistence.
+std::optional<float> filter_mismatch(std::optional<float> value_mw, TimePoint now,
+                                     TimePoint& since) {
+  since = value_mw ? std::min(since, now) : no_deadline;
+  return since <= now - mismatch_persistence ? value_mw : std::nullopt;
 }
 
 /// The metered power of the element, if it contradicts the relays.
 std::optional<float> find_contradicting_mw(const GridModel& model, const TelemetryStore& telemetry,
                                            const ElementStatus& status, TimePoint now) {
   const Contingency& contingency = model.contingencies[status.contingency];
-  const PointRecord& meter = *telemetry.find_point(
-      {contingency.kind == ContingencyKind::line ? PointKind::branch_from : PointKind::generator,
-       contingency.element});
-  if (meter.fault || now - meter.value_at > mismatch_persistence / 2 || !status.can_detect() ||
-      std::abs(meter.value) < min_compared_pickups * get_standard_pickup_mw(model, contingency)) {
+  const auto metered_mw = find_metered_mw(contingency, telemetry, now);
+  if (!metered_mw || !status.can_detect() ||
+      std::abs(*metered_mw) < min_compared_pickups * get_standard_pickup_mw(model, contingency)) {
     return std::nullopt;
   }
-  const float error_mw = status.power_mw.value_or(meter.value) - meter.value;
-  return !status.has_power || std::abs(error_mw) > max_relative_mismatch * std::abs(meter.value)
-             ? std::optional(meter.value)
+  const float error_mw = status.power_mw.value_or(*metered_mw) - *metered_mw;
+  return !status.has_power || std::abs(error_mw) > max_relative_mismatch * std::abs(*metered_mw)
+             ? metered_mw
              : std::nullopt;
 }
 
 void add_input_faults(const GridModel& model, NodeId detector, const ElementHealth& element,
-                      std::vector<std::string>& faults) {
+                      bool is_partner_refuted, std::vector<std::string>& faults) {
   const ElementStatus& status = element.status;
   for (std::size_t relay = 0; relay < status.faults.size(); ++relay) {
     for (std::size_t fault = 0; fault < relay_fault_names.size(); ++fault) {
@@ -52,6 +72,13 @@ void add_input_faults(const GridModel& model, NodeId detector, const ElementHeal
                                      relay_fault_names.at(fault)));
       }
     }
+  }
+  // The other detector is not listed if it has the support.
+  if (element.partner_mw && status.power_mw && !is_partner_refuted) {
+    faults.push_back(fmt::format("{} reads {:.0f} MW, but its partner reads {:.0f} MW{}",
+                                 get_element_name(model, to_element(detector)), *status.power_mw,
+                                 *element.partner_mw,
+                                 is_refuted(&element) ? ", which it would report instead" : ""));
   }
   if (element.contradicting_mw) {
     faults.push_back(fmt::format("{}: the relays read {}, but the substation measures {:.0f} MW",
@@ -76,10 +103,15 @@ DetectionHealth assess_detection(const GridModel& model, const FieldHealth& heal
     for (const NodeHealth& detector : std::span(health.detectors).subspan(2UL * site, 2)) {
       if (const ElementHealth* const element = find_element(detector, contingency)) {
         watching_detector_count += can_detect(*element) ? 1 : 0;
-        add_input_faults(model, detector.node, *element, result.input_faults);
-        result.has_false_negative_power |= element->contradicting_mw.value_or(0) > 0 &&
-                                           element->status.has_power &&
-                                           element->status.power_mw.value_or(0) < 0;
+        const NodeHealth& partner = health.detectors[detector.node.index ^ 1];
+        add_input_faults(model, detector.node, *element,
+                         !is_refuted(element) && is_refuted(find_element(partner, contingency)),
+                         result.input_faults);
+        // A refuted value is not reported.
+        const bool is_negative = element->contradicting_mw.value_or(0) > 0 &&
+                                 element->status.has_power &&
+                                 element->status.power_mw.value_or(0) < 0 && !is_refuted(element);
+        result.has_false_negative_power |= is_negative;
       }
     }
     watching_site_count += watching_detector_count > count_before ? 1 : 0;
@@ -113,12 +145,43 @@ void update_element_health(const GridModel& model, const TelemetryStore& telemet
     }
     ElementHealth& element = detector.elements[status.contingency];
     element.status = status;
-    const auto metered_mw = find_contradicting_mw(model, telemetry, status, now);
-    element.contradicted_since =
-        metered_mw ? std::min(element.contradicted_since, now) : no_deadline;
-    element.contradicting_mw =
-        element.contradicted_since <= now - mismatch_persistence ? metered_mw : std::nullopt;
+    element.contradicting_mw = filter_mismatch(find_contradicting_mw(model, telemetry, status, now),
+                                               now, element.contradicted_since);
   }
+}
+
+std::vector<PowerReading> compare_with_partner(const GridModel& model,
+                                               const TelemetryStore& telemetry,
+                                               const NodeHealth& partner, NodeHealth& detector) {
+  const TimePoint now = std::ranges::max(detector.heard_at);
+  std::vector<PowerReading> readings;
+  for (const ElementStatus& status : detector.heartbeat.elements) {
+    if (!is_watched_by(model, status.contingency, detector.node)) {
+      continue;
+    }
+    const Contingency& contingency = model.contingencies[status.contingency];
+    const double pickup_mw = get_standard_pickup_mw(model, contingency);
+    const ElementHealth* const other = find_element(partner, status.contingency);
+    const auto other_mw = other != nullptr ? other->status.power_mw : std::nullopt;
+    const bool differs =
+        status.power_mw && other_mw && !are_powers_agreeing(*status.power_mw, *other_mw, pickup_mw);
+    ElementHealth& element = detector.elements[status.contingency];
+    element.partner_mw =
+        filter_mismatch(differs ? other_mw : std::nullopt, now, element.differs_since);
+
+    const auto metered_mw = find_metered_mw(contingency, telemetry, now);
+    if (!metered_mw || !status.power_mw || !status.power_standing) {
+      continue;
+    }
+    const bool lacks_support = (std::abs(*metered_mw) >= min_compared_pickups * pickup_mw &&
+                                status.power_standing != PowerStanding::verified) ||
+                               (!other_mw && !are_powers_agreeing(*status.power_mw, *metered_mw,
+                                                                  pickup_mw, max_meter_deviation));
+    if ((differs || lacks_support) && readings.size() < PowerReadings::max_reading_count) {
+      readings.push_back({status.contingency, *metered_mw, *metered_mw});
+    }
+  }
+  return readings;
 }
 
 void add_detection_alarms(const GridModel& model, const FieldHealth& health,

@@ -20,7 +20,7 @@ struct DetectionHealth {
   DetectionState state = DetectionState::normal;
   /// One sentence for each failed relay input, such as "detector:4 relay 1: silent".
   std::vector<std::string> input_faults;
-  /// Some detector's relays read negative power while the substation measures positive power.
+  /// Some detector would report negative power while the substation measures positive power.
   bool has_false_negative_power = false;
 };
 
@@ -35,6 +35,12 @@ std::size_t count_ready_relays(const FieldHealth& health, std::uint32_t site,
 /// the element's substation measures. Ignores an element that the detector does not watch.
 void update_element_health(const GridModel& model, const TelemetryStore& telemetry,
                            NodeHealth& detector);
+
+/// Compares the statuses in the detector's latest heartbeat with its partner's. Returns the
+/// substation's meter for each element whose value needs a third source: see PowerComparison.
+std::vector<PowerReading> compare_with_partner(const GridModel& model,
+                                               const TelemetryStore& telemetry,
+                                               const NodeHealth& partner, NodeHealth& detector);
 
 /// detection_lost or detection_degraded, for each contingency that has an input fault.
 void add_detection_alarms(const GridModel& model, const FieldHealth& health,

@@ -47,6 +47,15 @@ bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std:
   node.heard_at.at(plane) = now;
   node.is_silent = is_silent(node, now);
   update_element_health(context_.model, context_.telemetry, node);
+  if (sender.role == Role::detector) {
+    auto readings = compare_with_partner(context_.model, context_.telemetry,
+                                         health_.detectors[sender.index ^ 1], node);
+    if (!readings.empty()) {
+      context_.outbox.messages.push_back({Destination::to_node(sender),
+                                          PowerReadings{now, sender, std::move(readings)},
+                                          plane == 0 ? Planes::a : Planes::b});
+    }
+  }
   return true;
 }
 

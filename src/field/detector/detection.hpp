@@ -14,6 +14,8 @@ struct Detection {
   std::optional<std::int32_t> max_power_kw;
   /// See VotedLoss::pre_fault_mw.
   std::optional<std::int32_t> pre_fault_kw;
+  /// See PowerChoice.
+  bool is_power_disputed = false;
 };
 
 }  // namespace ras

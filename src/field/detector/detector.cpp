@@ -145,6 +145,14 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     }
     return true;
   }
+  if (const auto* const readings = std::get_if<PowerReadings>(&received.message)) {
+    const Instant instant{clock_.get_monotonic(now), now};
+    if (const auto cause = partner_link_.handle_readings(received.sender, *readings, instant)) {
+      count_drop(*cause);
+    }
+    send_power_readings(instant);
+    return true;
+  }
   if (std::holds_alternative<LossHistory>(received.message)) {
     return true;
   }
@@ -189,6 +197,8 @@ void Detector::process_table(const TableImage& /*image*/, const SharedFragments&
       if (rules[id].power_kw > 0) {
         known_supplies_.insert(id);
       }
+      losses_.set_table_power(
+          id, rules[id].power_kw > 0 ? std::optional(rules[id].power_kw / 1000.0) : std::nullopt);
       if (rules[id].state == ContingencyState::armed || known_supplies_.contains(id)) {
         losses_.set_supply(id, known_supplies_.contains(id));
       }
@@ -215,10 +225,19 @@ void Detector::send_reports(TimePoint now) {
   broadcaster_.handle_timer(events_, tables_, now, actions_.messages);
   send_telemetry(losses_.take_samples(instant), false, clock_.get_monotonic(now));
   set_alarm(FieldAlarm::signal_disagreement, losses_.has_disagreement(instant.monotonic));
+  send_power_readings(instant);
+}
+
+void Detector::send_power_readings(Instant now) {
+  // Only a table states the level, and the local default needs the comparison without one.
+  const bool may_send =
+      get_format_level() >= FormatLevel::level_1 || tables_.find_newest() == nullptr;
+  partner_link_.handle_timer(may_send, now, actions_.messages);
 }
 
 TimePoint Detector::get_role_deadline() const {
-  return std::min(broadcaster_.get_deadline(), get_time(losses_.get_deadline()));
+  return std::min(broadcaster_.get_deadline(),
+                  get_time(std::min(losses_.get_deadline(), partner_link_.get_deadline())));
 }
 
 void Detector::complete_heartbeat(Heartbeat& heartbeat) {

@@ -3,6 +3,7 @@
 #include "field/detector/event_broadcaster.hpp"
 #include "field/detector/event_stamper.hpp"
 #include "field/detector/loss_detector.hpp"
+#include "field/detector/partner_link.hpp"
 #include "field/detector/removed_shares.hpp"
 #include "field/field_node.hpp"
 #include "scheme/protocol/table_server.hpp"
@@ -36,7 +37,10 @@ class Detector final : public FieldNode {
                      TimePoint now) override;
   void process_timer(TimePoint now) override;
   TimePoint get_role_deadline() const override;
-  void restart_role_timers(TimePoint now) override { broadcaster_.restart_timers(now); }
+  void restart_role_timers(TimePoint now) override {
+    broadcaster_.restart_timers(now);
+    partner_link_.restart_timer();
+  }
   void discard_tables() override {
     FieldNode::discard_tables();
     table_server_.discard_versions();
@@ -45,10 +49,12 @@ class Detector final : public FieldNode {
   void queue_detections(std::span<const Detection> detections);
   void relay_removed_shares(NodeId sender, const TableRequest& request);
   void send_reports(TimePoint now);
+  void send_power_readings(Instant now);
   void report_event(const Detection& detection, TimePoint now);
   void start_test(const TestOrder& order, TimePoint now);
 
   LossDetector losses_;
+  PartnerLink partner_link_{self_, losses_};
   /// Any table has had power for these. A snapshot from just after a supply's loss has none.
   std::set<ContingencyId> known_supplies_;
   /// Each with its monotonic time. They wait until the time is checked: a report with a wrong date

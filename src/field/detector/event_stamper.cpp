@@ -38,6 +38,9 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
                     .detected_at = detection.detected_at,
                     .hold = sent_at - detection.detected_at + timing::arrival_bound,
                     .power_kw = detection.power_kw};
+  if (detection.is_power_disputed) {
+    event.hold += disputed_report_delay;
+  }
   const CachedTable* const table = tables.find_usable(detection.detected_at);
   // An earlier run of this process may have acknowledged the table that is due, or the leader may
   // have settled it without this detector. Other sites then send their events with no hold, so an
@@ -59,7 +62,8 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   }
   event.table = table->id;
   if (const auto settlement = settled_at_.find(table->id);
-      settlement != settled_at_.end() && !is_successor_due(table->header, sent_at)) {
+      settlement != settled_at_.end() && !is_successor_due(table->header, sent_at) &&
+      !detection.is_power_disputed) {
     const TimePoint unanimous_since = std::max(table->header.activation_time, settlement->second);
     event.hold = std::clamp(unanimous_since + timing::arrival_bound - event.detected_at, Duration{},
                             timing::arrival_bound);

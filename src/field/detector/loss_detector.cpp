@@ -13,6 +13,20 @@ constexpr Duration sample_interval = 900ms;
 /// Reports whose dates differ by over timing::loss_window would be two events.
 constexpr Duration old_loss_delay = 200ms;
 constexpr Duration disagreement_alarm_duration = 5s;
+constexpr Duration power_update_interval = 50ms;
+
+std::optional<ElementPower> to_element_power(const VotedLoss& loss) {
+  if (!loss.power_mw) {
+    return std::nullopt;
+  }
+  return ElementPower{*loss.power_mw, loss.pre_fault_mw.value_or(*loss.power_mw)};
+}
+
+void replace_power(std::optional<ElementPower> power, VotedLoss& loss) {
+  loss.power_mw = power ? std::optional(power->power_mw) : std::nullopt;
+  loss.pre_fault_mw = power ? std::optional(power->pre_fault_mw) : std::nullopt;
+  loss.max_power_mw.reset();
+}
 
 std::optional<std::int32_t> to_kilowatts(std::optional<double> power_mw) {
   constexpr double max_power_mw = 1e6;
@@ -29,7 +43,9 @@ LossDetector::LossDetector(std::span<const MonitoredElement> elements,
     : numbering_(contingency_count), supervision_deadline_(started_at + supervision_interval) {
   for (const MonitoredElement& element : elements) {
     const RelayVoter voter(element, started_at);
-    elements_.emplace(element.settings.contingency, Element{voter, voter.get_status(started_at)});
+    elements_.emplace(
+        element.settings.contingency,
+        Element{voter, PowerComparison(element.settings.pickup_mw), voter.get_status(started_at)});
   }
   detections_.reserve(elements_.size());
 }
@@ -53,6 +69,7 @@ std::span<const Detection> LossDetector::handle_message(const RelayMessage& mess
       evaluated = reading.contingency;
       evaluate_vote(element->second, received_at, message);
       update_service_state(element->second, received_at.monotonic);
+      update_own_power(element->second, received_at);
     }
   }
   return detections_;
@@ -67,6 +84,12 @@ std::span<const Detection> LossDetector::handle_timer(Instant now) {
       report_old_loss(element, now);
     }
   }
+  if (now.monotonic >= std::min(supervision_deadline_, power_deadline_)) {
+    power_deadline_ = Duration::max();
+    for (auto& [contingency, element] : elements_) {
+      update_own_power(element, now);
+    }
+  }
   if (now.monotonic >= supervision_deadline_) {
     supervision_deadline_ = now.monotonic + supervision_interval;
     for (auto& [contingency, element] : elements_) {
@@ -76,11 +99,70 @@ std::span<const Detection> LossDetector::handle_timer(Instant now) {
   return detections_;
 }
 
+std::optional<Duration> LossDetector::find_other_loss_time(const Element& element,
+                                                           Instant now) const {
+  const auto age = numbering_.find_other_event_age(element.status.contingency, now.time);
+  return age ? std::optional(now.monotonic - *age) : std::nullopt;
+}
+
+void LossDetector::update_own_power(Element& element, Instant now) {
+  const auto present_mw = element.voter.get_view(now.monotonic).power_mw;
+  if (!present_mw || !element.is_in_service.value_or(true)) {
+    element.comparison.set_own_power(std::nullopt, now.monotonic);
+    return;
+  }
+  const VotedLoss loss =
+      element.voter.measure_power(now.monotonic, find_other_loss_time(element, now));
+  auto power = to_element_power(loss);
+  // With no loss in progress, an unqualified power can be from long ago.
+  if (!loss.is_power_qualified) {
+    power = ElementPower{*present_mw, *present_mw};
+  }
+  element.comparison.set_own_power(power, now.monotonic);
+  if (power && !element.comparison.are_agreeing(power->pre_fault_mw, *present_mw)) {
+    power_deadline_ = std::min(power_deadline_, now.monotonic + power_update_interval);
+  }
+}
+
+void LossDetector::add_power_reading(Role source, const PowerReading& reading, Duration now) {
+  const auto element = elements_.find(reading.contingency);
+  if (element == elements_.end() || !std::isfinite(reading.power_mw + reading.pre_fault_mw)) {
+    return;
+  }
+  if (source == Role::controller) {
+    element->second.comparison.add_meter_reading(reading.power_mw, now);
+  } else {
+    element->second.comparison.add_partner_reading(reading, now);
+  }
+}
+
+void LossDetector::set_table_power(ContingencyId contingency, std::optional<double> power_mw) {
+  if (const auto element = elements_.find(contingency); element != elements_.end()) {
+    element->second.comparison.set_table_power(power_mw);
+  }
+}
+
+Duration LossDetector::get_send_interval(Duration now) const {
+  Duration interval = PowerComparison::max_send_interval;
+  for (const auto& [contingency, element] : elements_) {
+    interval = std::min(interval, element.comparison.get_send_interval(now));
+  }
+  return interval;
+}
+
+std::vector<PowerReading> LossDetector::take_power_readings() {
+  std::vector<PowerReading> readings;
+  for (auto& [contingency, element] : elements_) {
+    if (const auto reading = element.comparison.take_reading(contingency)) {
+      readings.push_back(*reading);
+    }
+  }
+  return readings;
+}
+
 void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessage& message) {
   const ContingencyId contingency = element.status.contingency;
-  const auto other_age = numbering_.find_other_event_age(contingency, now.time);
-  const auto loss = element.voter.find_loss(
-      now.monotonic, other_age ? std::optional(now.monotonic - *other_age) : std::nullopt);
+  auto loss = element.voter.find_loss(now.monotonic, find_other_loss_time(element, now));
   if (!loss) {
     vote_deadline_ = std::min(vote_deadline_, element.voter.get_deadline(now.monotonic));
     return;
@@ -94,6 +176,11 @@ void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessa
   if (loss->is_inferred && !element.is_supply &&
       numbering_.has_other_event_near(contingency, now.time)) {
     return;
+  }
+  const PowerChoice choice =
+      element.comparison.choose_power(to_element_power(*loss), now.monotonic);
+  if (choice.is_replaced) {
+    replace_power(choice.power, *loss);
   }
   element.lost_at = now.monotonic;
   element.voter.suspend_voting(now.monotonic);
@@ -110,7 +197,8 @@ void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessa
                    now.time - loss->age,
                    to_kilowatts(loss->power_mw),
                    to_kilowatts(loss->max_power_mw),
-                   to_kilowatts(loss->pre_fault_mw)},
+                   to_kilowatts(loss->pre_fault_mw),
+                   choice.is_disputed},
                   now.time);
   }
 }
@@ -179,6 +267,7 @@ void LossDetector::supervise_element(Element& element, Duration now) {
                                   to_mask(RelayFault::disagreeing);
   element.voter.supervise_relays(now);
   element.status = element.voter.get_status(now);
+  element.status.power_standing = element.comparison.get_standing();
   for (const RelayFaultMask faults : element.status.faults) {
     if ((faults & contradictions) != 0) {
       disagreement_until_ = now + disagreement_alarm_duration;
@@ -210,6 +299,11 @@ std::vector<PointSample> LossDetector::take_samples(Instant now) {
     }
     element.sample_due_at = now.monotonic + sample_interval;
     const RelayView view = element.voter.get_view(now.monotonic);
+    // The controllers keep one value for the element, which the partner then provides.
+    const auto& power = element.comparison.get_own_power();
+    if (power && element.comparison.choose_power(power, now.monotonic).is_replaced) {
+      continue;
+    }
     if (view.is_closed || view.has_power) {
       samples.push_back(
           {.point = {PointKind::contingency, contingency},

@@ -3,6 +3,7 @@
 #include "base/points.hpp"
 #include "field/detector/detection.hpp"
 #include "field/detector/event_numbering.hpp"
+#include "field/detector/power_comparison.hpp"
 #include "field/detector/relay_voter.hpp"
 
 namespace ras {
@@ -25,11 +26,19 @@ class LossDetector {
   std::span<const Detection> handle_message(const RelayMessage& message, Instant received_at);
   std::span<const Detection> handle_timer(Instant now);
   /// On the monotonic clock.
-  Duration get_deadline() const { return std::min(vote_deadline_, supervision_deadline_); }
+  Duration get_deadline() const {
+    return std::min({vote_deadline_, supervision_deadline_, power_deadline_});
+  }
 
   /// An element is a line until this is called. A supply's power can fall before its loss is seen,
   /// and no other event's entry sheds for that fall.
   void set_supply(ContingencyId contingency, bool is_supply);
+  /// See PowerComparison for these four. source is the role of the reading's sender.
+  void add_power_reading(Role source, const PowerReading& reading, Duration now);
+  void set_table_power(ContingencyId contingency, std::optional<double> power_mw);
+  Duration get_send_interval(Duration now) const;
+  std::vector<PowerReading> take_power_readings();
+
   EventNumbering& get_numbering() { return numbering_; }
   const EventNumbering& get_numbering() const { return numbering_; }
   /// As of the last supervision; null for an element that the site does not watch.
@@ -53,6 +62,7 @@ class LossDetector {
 
   struct Element {
     RelayVoter voter;
+    PowerComparison comparison;
     ElementStatus status;
     std::optional<Duration> lost_at;
     /// The voted position when it was last known.
@@ -67,6 +77,8 @@ class LossDetector {
   };
 
   void evaluate_vote(Element& element, Instant now, const RelayMessage& message);
+  std::optional<Duration> find_other_loss_time(const Element& element, Instant now) const;
+  void update_own_power(Element& element, Instant now);
   void report_old_loss(Element& element, Instant now);
   void add_detection(const Detection& detection, TimePoint now);
   void supervise_element(Element& element, Duration now);
@@ -78,6 +90,8 @@ class LossDetector {
   std::vector<Detection> detections_;
   Duration vote_deadline_ = Duration::max();
   Duration supervision_deadline_;
+  /// While a would-be report still holds the power from before a change.
+  Duration power_deadline_ = Duration::max();
   Duration disagreement_until_ = Duration::min();
   ContingencyId next_status_ = 0;
 };

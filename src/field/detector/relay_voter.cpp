@@ -89,9 +89,6 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now,
   bool is_inferred = true;
   Duration age = coincidence_window;
   Duration max_age = Duration::max();
-  RelayValues powers_mw;
-  RelayValues unqualified_powers_mw;
-  RelayValues pre_fault_mw;
   for (const Relay& relay : relays_) {
     const Vote vote = relay.channel.get_vote(now);
     max_age = std::min(max_age, now - relay.channel.get_power_report_time());
@@ -105,27 +102,38 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now,
       age = std::min(age, relay.channel.get_unseen_opening_age(now));
       is_inferred &= !relay.channel.is_switched_off(now);
     }
+  }
+  if (!(vote_count >= 2 && has_current_vote) && !(is_confirmed && available_count == 1)) {
+    return std::nullopt;
+  }
+  VotedLoss loss = measure_power(now, other_loss_at);
+  loss.is_inferred = is_inferred;
+  loss.age = age;
+  loss.max_age = max_age;
+  return loss;
+}
+
+VotedLoss RelayVoter::measure_power(Duration now, std::optional<Duration> other_loss_at) const {
+  RelayValues powers_mw;
+  RelayValues unqualified_powers_mw;
+  RelayValues pre_fault_mw;
+  for (const Relay& relay : relays_) {
     // The first values after a start can be from the decay of the power, or its residual.
-    if ((!relay.is_outvoted || vote != Vote::none) && relay.channel.had_value_before_decay(now)) {
+    if ((!relay.is_outvoted || relay.channel.get_vote(now) != Vote::none) &&
+        relay.channel.had_value_before_decay(now)) {
       powers_mw.add_value(relay.channel.find_power_before_mw(now));
       pre_fault_mw.add_value(relay.channel.find_pre_fault_mw(now, other_loss_at));
       unqualified_powers_mw.add_value(relay.channel.find_unqualified_power_mw(now));
     }
   }
-  if ((vote_count >= 2 && has_current_vote) || (is_confirmed && available_count == 1)) {
-    // The value sizes the shed, so one relay must not decide it against another.
-    if (powers_mw.is_ambiguous()) {
-      return VotedLoss{std::nullopt, is_inferred, age, max_age, powers_mw.get_max_value()};
-    }
-    const auto before_mw = powers_mw.find_median();
-    return VotedLoss{before_mw ? before_mw : unqualified_powers_mw.find_median(),
-                     is_inferred,
-                     age,
-                     max_age,
-                     std::nullopt,
-                     pre_fault_mw.is_ambiguous() ? std::nullopt : pre_fault_mw.find_median()};
+  // The value sizes the shed, so one relay must not decide it against another.
+  if (powers_mw.is_ambiguous()) {
+    return {.max_power_mw = powers_mw.get_max_value()};
   }
-  return std::nullopt;
+  const auto before_mw = powers_mw.find_median();
+  return {.power_mw = before_mw ? before_mw : unqualified_powers_mw.find_median(),
+          .pre_fault_mw = pre_fault_mw.is_ambiguous() ? std::nullopt : pre_fault_mw.find_median(),
+          .is_power_qualified = before_mw.has_value()};
 }
 
 void RelayVoter::set_supply(bool is_supply) {

@@ -26,6 +26,8 @@ struct VotedLoss {
   std::optional<double> max_power_mw;
   /// The median of RelayChannel::find_pre_fault_mw, unless two values disagree.
   std::optional<double> pre_fault_mw;
+  /// False if power_mw is from RelayChannel::find_unqualified_power_mw.
+  bool is_power_qualified = true;
 };
 
 /// Votes the relays of one element at one site, and supervises them. Times are those of
@@ -39,6 +41,8 @@ class RelayVoter {
   /// Present while enough relays vote. See RelayChannel::find_pre_fault_mw for other_loss_at.
   std::optional<VotedLoss> find_loss(Duration now,
                                      std::optional<Duration> other_loss_at = std::nullopt) const;
+  /// The powers that find_loss would give if enough relays voted now.
+  VotedLoss measure_power(Duration now, std::optional<Duration> other_loss_at) const;
   /// Call when a loss has been found: see RelayChannel::suspend_voting.
   void suspend_voting(Duration now);
   /// The next time after now at which a vote can begin without a reading.

@@ -72,7 +72,7 @@ void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
   if (notice.event.id.is_test && outranks_report(notice.event, live.report)) {
     live.report = notice.event;
   }
-  if (notice.pre_fault_kw) {
+  if (notice.pre_fault_kw && !yields_to_partner(notice.event)) {
     live.pre_fault_kw = notice.pre_fault_kw;
   }
   if (!needs_bitmap(live, notice.targets)) {
@@ -126,8 +126,8 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   if (prefix.table.version == default_version || (is_degraded && table == nullptr)) {
     // A degraded substation has no choice of version to wait for. One that has just started would
     // use the bitmap of any version that another detector names within the hold.
-    if (is_degraded ? yields_to_version(live, event, prefix.table.version, now)
-                    : is_held(prefix, now)) {
+    if ((is_degraded && yields_to_version(live, event, prefix.table.version, now)) ||
+        ((!is_degraded || yields_to_partner(event)) && is_held(prefix, now))) {
       return false;
     }
     record_earlier_losses(event, now);

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "base/ids.hpp"
+#include "scheme/protocol/power_reading.hpp"
 
 namespace ras {
 
@@ -41,10 +41,13 @@ struct ElementStatus {
   bool has_power = false;
   /// Their analogue value, if they have one.
   std::optional<float> power_mw;
+  /// Absent from a release that neither sends nor reads PowerReadings.
+  std::optional<PowerStanding> power_standing;
 
   bool can_detect() const { return ready_count >= required_count; }
 
-  RAS_FIELDS(contingency, relay_count, ready_count, required_count, faults, has_power, power_mw)
+  RAS_FIELDS(contingency, relay_count, ready_count, required_count, faults, has_power, power_mw,
+             power_standing)
 };
 
 /// What a site with this many working relays for an element tolerates.

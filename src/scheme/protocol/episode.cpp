@@ -58,6 +58,10 @@ bool outranks_report(const EventRecord& report, const EventRecord& other) {
   return get_report_rank(report) < get_report_rank(other);
 }
 
+bool yields_to_partner(const EventRecord& report) {
+  return report.hold >= timing::arrival_bound + disputed_report_delay;
+}
+
 bool EventLog::is_preferred(const EventRecord& report) const {
   const EventRecord* const known = find_loss(report);
   return known == nullptr || outranks_report(report, *known);

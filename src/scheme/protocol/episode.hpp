@@ -37,6 +37,12 @@ bool is_same_loss(const EventRecord& first, const EventRecord& second);
 /// Whether every node prefers report to other, which is of the same loss or test.
 bool outranks_report(const EventRecord& report, const EventRecord& other);
 
+/// A detector adds this to the full hold of a report whose power is disputed. The report then ranks
+/// behind its partner's, and still no substation waits longer than timing::arrival_bound.
+inline constexpr Duration disputed_report_delay = 20ms;
+/// Whether even a substation on the local default waits for the partner's report.
+bool yields_to_partner(const EventRecord& report);
+
 /// The input of the entry rule for one event.
 struct EventPrefix {
   /// Version 0 if no table is within its life.

@@ -30,6 +30,7 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::mac, {true, false, false}},                   // PeerPacket
     {Scheme::signature, {false, true, true}},              // DetectorTimeReply
     {Scheme::signature, {true, true, false}},              // LossHistory
+    {Scheme::signature, {true, true, false}},              // PowerReadings
 }};
 
 // A notice's times and table IDs travel as differences, which MessagePack stores in fewer bytes:

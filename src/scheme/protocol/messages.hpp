@@ -415,9 +415,24 @@ struct LossHistory {
   RAS_FIELDS(events, removed_shares)
 };
 
+/// Detector to its partner: what it would report for each element. Controller to a detector whose
+/// value lacks support: what the substation measures. It is signed, and so must name its recipient.
+struct PowerReadings {
+  static constexpr std::size_t max_reading_count = 48;
+
+  TimePoint sent_at{};
+  NodeId recipient;
+  std::vector<PowerReading> readings;
+  /// The sender has no current readings of its partner, as after its start.
+  bool is_reply_requested = false;
+
+  RAS_FIELDS(sent_at, recipient, readings, is_reply_requested)
+};
+
 /// The index of an alternative is its wire type: append only.
-using Message = std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder,
-                             TestOrder, Heartbeat, TimeReply, Settlement, TableFragment,
-                             TableRequest, PeerPacket, DetectorTimeReply, LossHistory>;
+using Message =
+    std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder, TestOrder,
+                 Heartbeat, TimeReply, Settlement, TableFragment, TableRequest, PeerPacket,
+                 DetectorTimeReply, LossHistory, PowerReadings>;
 
 }  // namespace ras

@@ -51,7 +51,8 @@ std::vector<Message> make_sample_messages() {
           TableRequest{sample_time, table, {{0, {0}}, {1, {}}}},
           PeerPacket{{1, 2, 3}},
           DetectorTimeReply{{Role::substation, 0}, {sample_time.time_since_epoch(), sample_time}},
-          LossHistory{{EventRecord{.id = {0, 1}, .detected_at = sample_time, .power_kw = 1000}}}};
+          LossHistory{{EventRecord{.id = {0, 1}, .detected_at = sample_time, .power_kw = 1000}}},
+          PowerReadings{sample_time, {Role::detector, 0}, {{0, 100, 100}}}};
 }
 
 KeyRing make_sample_keys(NodeId node) {

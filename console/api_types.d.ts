@@ -72,6 +72,8 @@ type Upgrade = {
   finishes_at_us: number | null;
 };
 
+type BreakerFailure = { feeder: number; name: string; failed_at_us: number };
+
 type Alarm = {
   key: string;
   name: string;

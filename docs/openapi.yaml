@@ -547,6 +547,52 @@ paths:
           content: {application/json: {schema: {type: object, properties: {key: {type: string}}}}}
         default: *error
 
+  /breaker-failures:
+    get:
+      summary: The breakers that have failed to open, and are the last resort until they are cleared
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items]
+                properties:
+                  items:
+                    type: array
+                    items:
+                      type: object
+                      required: [feeder, name, failed_at_us]
+                      properties:
+                        feeder: {type: integer}
+                        name: {type: string}
+                        failed_at_us: {type: integer}
+        default: *error
+
+  /breaker-clearances:
+    post:
+      summary: Return repaired breakers to ordinary use
+      description: The answer is 409, and nothing is cleared, if one of the feeders has no breaker failure.
+      x-role: operator
+      parameters: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [feeders]
+              properties:
+                feeders: {type: array, minItems: 1, items: {type: integer}}
+                comment: *comment
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {feeders: {type: array, items: {type: integer}}}}}}
+        default: *error
+
   /recovery-overrides:
     post:
       summary: End this controller's recovery without the usual number of peers
@@ -1062,7 +1108,7 @@ components:
         load_mw: {type: number}
         undetectable_contingencies: {<<: *ids, description: Members whose loss would not be detected now. They shed nothing.}
         out_of_service_contingencies: {<<: *ids, description: Members that are open already. They shed nothing. Empty for a replaced version.}
-        unreachable_feeders: {<<: *ids, description: "Feeders of the entry that the events would not reach now. They stay closed in is_secure, max_loading_percent and the frequencies."}
+        unreachable_feeders: {<<: *ids, description: "Feeders of the entry that the events would not reach now, or whose breakers have failed. They stay closed in is_secure, max_loading_percent and the frequencies."}
         is_alarmed: {type: boolean, description: "True when assurance is alarmed."}
         assurance:
           type: string

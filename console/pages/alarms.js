@@ -30,6 +30,26 @@ function showRunbook(alarm) {
   confirmAction(formatIdentifier(alarm.name), content, null);
 }
 
+/**
+ * @param {Context} context
+ * @param {BreakerFailure[]} failures
+ */
+function createFailureSection(context, failures) {
+  /** @param {BreakerFailure} failure */
+  function clearFailure({ feeder, name }) {
+    const text = `The scheme will rely on the breaker of ${name} again. Clear it only after its repair.`;
+    confirmAction("Clear breaker failure", [createParagraph(text)], (comment, key) =>
+      callApi("POST", "/breaker-clearances", { feeders: [feeder], comment }, key),
+    );
+  }
+  const rows = failures.map((failure) => [
+    failure.name,
+    formatTime(failure.failed_at_us),
+    createButton("Clear", () => clearFailure(failure), context.hasRole("operator")),
+  ]);
+  return createSection("Failed breakers", createTable(["Feeder", "Failed", ""], rows));
+}
+
 /** @param {Context} context */
 export function createAlarmsPage(context) {
   let clickedAt = -Infinity;
@@ -55,6 +75,10 @@ export function createAlarmsPage(context) {
   return createLivePage("Alarms", async () => {
     /** @type {List<Alarm>} */
     const { items } = await readApi("/alarms");
+    /** @type {List<BreakerFailure>} */
+    const failures = items.some((alarm) => alarm.name === "breaker_defective")
+      ? await readApi("/breaker-failures")
+      : { items: [] };
     const rows = items
       .slice(0, maxRowCount)
       .map((alarm) => [
@@ -80,6 +104,7 @@ export function createAlarmsPage(context) {
         rows,
         "No alarm is active.",
       ),
+      failures.items.length > 0 && createFailureSection(context, failures.items),
     ];
   });
 }

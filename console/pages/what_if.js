@@ -67,7 +67,7 @@ function renderEntry(grid, entry) {
     ),
     entry.unreachable_feeders.length > 0 &&
       createParagraph(
-        `The event would not reach ${entry.unreachable_feeders.length} of these feeders. The loading and the frequency allow for that.`,
+        `${entry.unreachable_feeders.length} of these feeders would not open: the event would not reach them, or their breakers have failed. The loading and the frequency allow for that.`,
         "critical",
       ),
     createFigures(

@@ -160,7 +160,9 @@ class TableCalculation {
           power_flow_.get_island(model_.feeders[feeder].bus) != 0) {
         continue;
       }
-      if (health == SubstationHealth::degraded) {
+      if (snapshot_.feeders[feeder].has_failed_breaker) {
+        uses[feeder] = FeederUse::failed;
+      } else if (health == SubstationHealth::degraded) {
         uses[feeder] = FeederUse::credited;
       } else if (health == SubstationHealth::silent || snapshot_.feeders[feeder].is_bay_silent) {
         uses[feeder] = FeederUse::silent;

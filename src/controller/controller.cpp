@@ -365,6 +365,7 @@ void Controller::update_alarms(Duration monotonic) {
   }
   if (consensus_.is_caught_up) {
     episode_alarms_.add_alarms(context_, registry_, now, alarms);
+    add_defective_breaker_alarm(context_.model, state_, alarms);
     add_underfrequency_alarm(context_, now, alarms);
     add_command_alarms(context_, alarms);
     default_monitor_.add_alarms(context_, field_monitor_.get_health(), monotonic, alarms);
@@ -407,7 +408,9 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
     view_.shed_revision = state_.get_orders().shed_revision;
   }
   const auto previous_events = std::exchange(view_.tracked_events, tracker_.get_views());
-  const bool is_field_due = field_views_.try_acquire(now) || status.is_field_unknown;
+  const bool is_field_due =
+      field_views_.try_acquire(now) || status.is_field_unknown ||
+      view_.field->breaker_failures != field_monitor_.get_health().breaker_failures;
   if (has_state_changed || is_field_due || previous_events != view_.tracked_events) {
     publish_openings(
         context_, estimator_.openings.list_openings(now, tracker_.list_uncommitted_trips()), view_);

@@ -172,6 +172,7 @@ void Controller::apply_entries(TimePoint now) {
     unapplied_entries_.pop_front();
   }
   trip_recorder_.acknowledge_committed();
+  field_monitor_.update_breaker_failures();
   is_tick_requested_ = true;
 }
 

@@ -8,6 +8,7 @@
 #include "controller/estimation/element_state.hpp"
 #include "controller/estimation/opening.hpp"
 #include "controller/feed_item.hpp"
+#include "controller/state/breaker_health.hpp"
 #include "controller/state/history.hpp"
 #include "controller/upgrade/upgrade_status.hpp"
 #include "raft/node.hpp"
@@ -87,6 +88,7 @@ struct FieldHealth {
   std::vector<NodeHealth> detectors;
   /// By contingency.
   std::vector<ElementState> element_states;
+  BreakerFailures breaker_failures;
 
   bool has_silent_node() const {
     const auto is_silent = [](const NodeHealth& node) {

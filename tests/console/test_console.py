@@ -175,6 +175,13 @@ def test_commands_show_what_the_breakers_did(cluster, console):
     console.click("Close")
     console.wait_for_text("0.0 of 30.0 MW is known to be shed")
 
+    failure = wait_until(lambda: cluster.read_api("/breaker-failures")["items"])[0]
+    console.open_page("alarms")
+    console.click("Clear", f"//tr[td = '{failure['name']}']")
+    console.confirm_dialog()
+    wait_until(lambda: failure not in cluster.read_api("/breaker-failures")["items"])
+    console.open_page("operations")
+
     cluster.run_step("kill", "nodes=detectors")
     console.click("Run test")
     console.confirm_dialog()

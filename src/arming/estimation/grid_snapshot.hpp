@@ -33,6 +33,8 @@ struct PointState {
   std::optional<float> low_relay_mw;
   /// For a feeder that counts as load: it keeps its share of the zone's cap, since it may be open.
   bool may_be_shed = false;
+  /// For a feeder: its breaker has failed to open, so it is the last resort.
+  bool has_failed_breaker = false;
 };
 
 /// The measured course of the frequency. A drop is nominal frequency minus frequency.

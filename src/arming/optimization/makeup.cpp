@@ -196,7 +196,8 @@ std::vector<FeederId> list_shed_candidates(const GridModel& model, const TableDe
                                            std::optional<ZoneId> zone) {
   std::vector<FeederId> candidates;
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
-    if (state.feeders[feeder].is_sheddable && (!zone || zone == model.get_feeder_zone(feeder)) &&
+    if (state.feeders[feeder].is_sheddable && !state.feeders[feeder].has_failed_breaker &&
+        (!zone || zone == model.get_feeder_zone(feeder)) &&
         !std::ranges::binary_search(details.unavailable_feeders, feeder)) {
       candidates.push_back(feeder);
     }

@@ -20,8 +20,13 @@ constexpr std::size_t min_units_per_feeder = 16;
 constexpr std::size_t min_unit_count = 128 * min_segment_count;
 constexpr double max_units = 4e9;
 constexpr double tie_break_cost = 1e-3;
-/// In multiples of the highest zone cost, of which an estimated feeder pays one.
-constexpr double silent_surcharge = 3;
+/// In multiples of the highest zone cost, for a measured, an estimated, a silent and a failed
+/// feeder.
+constexpr std::array<double, 4> surcharges = {0, 1, 3, 1000};
+
+std::size_t get_surcharge_index(const RankedFeeder& feeder) {
+  return feeder.has_failed ? 3 : feeder.is_silent ? 2 : std::size_t(feeder.is_estimated);
+}
 
 /// Moves those of credited that the list reaches into it, each at the depth at which it opens.
 void interleave_credited(std::span<const CreditedFeeder> due_feeders,
@@ -78,18 +83,17 @@ void group_by_bus(const GridModel& model, const std::vector<float>& zone_costs, 
   }
   const double max_zone_cost = std::ranges::max(zone_costs);
   std::vector<double> zone_positions(model.zones.size());
-  std::vector<std::optional<std::size_t>> group_indices(2 * model.buses.size());
+  std::vector<std::optional<std::size_t>> group_indices(surcharges.size() * model.buses.size());
   for (Rank rank = 0; rank < available.size(); ++rank) {
     const RankedFeeder& feeder = available[rank];
     if (feeder.is_credited) {
       continue;
     }
-    auto& group_index = group_indices[2 * feeder.bus + (feeder.is_estimated ? 1 : 0)];
+    auto& group_index = group_indices[surcharges.size() * feeder.bus + get_surcharge_index(feeder)];
     if (!group_index) {
       group_index = order.groups.size();
       const double position = zone_positions[feeder.zone] / zone_sizes[feeder.zone];
-      const double surcharge =
-          max_zone_cost * (feeder.is_silent ? silent_surcharge : double(feeder.is_estimated));
+      const double surcharge = max_zone_cost * surcharges.at(get_surcharge_index(feeder));
       const double tie_break = tie_break_cost * rank / static_cast<double>(available.size());
       order.groups.push_back(
           {feeder.bus, zone_costs[feeder.zone] + surcharge + tie_break, position, feeder.zone});
@@ -183,13 +187,16 @@ ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
   std::vector<RankedFeeder> silent;
   std::map<FeederId, RankedFeeder> credited;
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    const bool has_failed = uses[feeder] == FeederUse::failed;
     const RankedFeeder ranked{feeder,
                               model.feeders[feeder].bus,
                               model.get_feeder_zone(feeder),
                               static_cast<float>(feeder_mw[feeder]),
                               uses[feeder] == FeederUse::estimated,
-                              uses[feeder] == FeederUse::silent,
-                              uses[feeder] == FeederUse::credited};
+                              uses[feeder] == FeederUse::silent || has_failed,
+                              uses[feeder] == FeederUse::credited,
+                              0,
+                              has_failed};
     if (is_available(uses[feeder])) {
       order.feeders.push_back(ranked);
       order.available_mw += ranked.load_mw;
@@ -200,8 +207,8 @@ ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
     }
   }
   const auto get_sort_key = [&](const RankedFeeder& feeder) {
-    return std::tuple(feeder.is_estimated, settings.zone_priorities[feeder.zone], feeder.zone,
-                      feeder.bus, feeder.feeder);
+    return std::tuple(get_surcharge_index(feeder), settings.zone_priorities[feeder.zone],
+                      feeder.zone, feeder.bus, feeder.feeder);
   };
   std::ranges::sort(order.feeders, {}, get_sort_key);
   std::ranges::sort(silent, {}, get_sort_key);

@@ -14,9 +14,11 @@ struct RankedFeeder {
   ZoneId zone = 0;
   float load_mw = 0;
   bool is_estimated = false;
+  /// Silent or failed: the table cannot vouch for it.
   bool is_silent = false;
   bool is_credited = false;
   std::uint32_t segment = 0;
+  bool has_failed = false;
 };
 
 /// A local default opens the feeder once the deficit exceeds deficit_mw, whatever the table says.
@@ -25,7 +27,7 @@ struct CreditedFeeder {
   FeederId feeder = 0;
 };
 
-/// The measured or the estimated feeders of one bus, which all have the same effect for each MW.
+/// The feeders of one bus and one FeederUse, which all have the same effect for each MW.
 struct BusGroup {
   BusIndex bus = 0;
   /// Of 1 MW: the zone's cost, plus a trace of the rank, which breaks ties the same way each time.
@@ -46,8 +48,10 @@ enum class FeederUse : std::uint8_t {
   estimated,
   /// At a degraded substation: armed only where the local default sheds it anyway.
   credited,
-  /// At a substation that is not heard, which may or may not act: the last resort.
+  /// At a substation that is not heard, which may or may not act: used after all of the above.
   silent,
+  /// Its breaker has failed to open: the last resort.
+  failed,
 };
 
 inline bool is_available(FeederUse use) {

@@ -178,13 +178,15 @@ struct TableDetails {
   std::vector<GroupDetails> groups;
   /// Unknown until publish_import_limit has set it.
   ImportLimit import_limit;
+  /// Of a local default: the feeders with failed breakers, which it opens last; in ascending order.
+  std::vector<FeederId> failed_feeders;
 
   bool operator==(const TableDetails&) const = default;
   RAS_FIELDS(feeder_kw, unavailable_feeders, zone_sheddable_mw, zone_costs, generator_mw,
              open_generators, open_branches, contingencies, constraints, alarmed_cases,
              verified_case_count, balance_headroom_mw, import_mw, safe_import_limit_mw, alarms,
              max_verified_size, reclosing_feeders, zone_drifts, cascade_limits, base_overloads,
-             safe_surplus_mw, ac, base_generator_changes, groups, import_limit)
+             safe_surplus_mw, ac, base_generator_changes, groups, import_limit, failed_feeders)
 };
 
 struct ComputedTable {

@@ -43,6 +43,7 @@ inline constexpr std::string_view default_outdated = "default_outdated";
 inline constexpr std::string_view history_full = "history_full";
 inline constexpr std::string_view upgrade_pending = "upgrade_pending";
 inline constexpr std::string_view release_outdated = "release_outdated";
+inline constexpr std::string_view breaker_defective = "breaker_defective";
 /// The order gives the IEC 104 addresses: append only.
 inline constexpr std::array all = {
     no_quorum,           recovering,         peer_lost,          disk_failure,
@@ -52,7 +53,8 @@ inline constexpr std::array all = {
     table_outdated,      timing_mismatch,    detection_degraded, detection_lost,
     relief_withheld,     command_failed,     event_path_lost,    event_path_degraded,
     underfrequency_shed, model_outdated,     meter_imbalance,    computation_failed,
-    default_outdated,    history_full,       upgrade_pending,    release_outdated};
+    default_outdated,    history_full,       upgrade_pending,    release_outdated,
+    breaker_defective};
 }  // namespace alarm_names
 
 struct Alarm {

@@ -104,8 +104,20 @@ TimePoint FieldMonitor::get_unlisted_expiry(const TableId& table) const {
   return expires_at;
 }
 
+void FieldMonitor::propose_health_changes(TimePoint now) const {
+  if (!context_.consensus.is_ready_leader ||
+      context_.get_history().format_level < FormatLevel::level_1) {
+    return;
+  }
+  RecordBreakerHealth changes = context_.estimator.openings.find_health_changes(now);
+  if (!changes.failed_at.empty() || !changes.cleared_at.empty()) {
+    context_.outbox.proposals.emplace_back(std::move(changes));
+  }
+}
+
 void FieldMonitor::advance(TimePoint now) {
   if (silence_checks_.try_acquire(now)) {
+    propose_health_changes(now);
     health_.element_states =
         context_.estimator.elements.list_states(context_.telemetry.take_snapshot(now));
     for (const NodeHealth& detector : health_.detectors) {

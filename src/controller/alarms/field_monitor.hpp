@@ -5,8 +5,8 @@
 
 namespace ras {
 
-/// Keeps the latest heartbeat of each substation and detector. On the leader it also tells the
-/// detectors when a version is settled.
+/// Keeps the latest heartbeat of each substation and detector. On the leader it also commits
+/// the failures of breakers, and tells the detectors when a version is settled.
 class FieldMonitor {
  public:
   FieldMonitor(const ControllerContext& context, TimePoint now);
@@ -18,6 +18,10 @@ class FieldMonitor {
   /// is older than one already received.
   bool add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std::size_t plane, TimePoint now);
   void advance(TimePoint now);
+  /// Call after committed entries have been applied.
+  void update_breaker_failures() {
+    health_.breaker_failures = context_.state.list_breaker_failures();
+  }
   /// Call after the clock has been corrected by this much.
   void shift_times(Duration step);
 
@@ -35,6 +39,7 @@ class FieldMonitor {
   /// expires, unless it lists the detector as unheard. Returns when the last table expires that
   /// does not list a detector which lacks the given table.
   TimePoint get_unlisted_expiry(const TableId& table) const;
+  void propose_health_changes(TimePoint now) const;
   bool is_unheard(const NodeHealth& detector) const;
   bool is_silent(const NodeHealth& node, TimePoint now) const;
 

@@ -70,6 +70,12 @@ Protection assess_contingency(const GridModel& model, const ControllerView& view
                ? delivery
                : Protection{ProtectionState::on_default, "no table is within its life"};
   }
+  for (const FeederId feeder : targets) {
+    if (view.field->breaker_failures.contains(feeder)) {
+      return {ProtectionState::unprotected,
+              fmt::format("the breaker of its target {} has failed", model.feeders[feeder].name)};
+    }
+  }
   if (is_alarmed(computed.details, {&contingency, 1})) {
     return {ProtectionState::unprotected, insecure_entry_reason};
   }
@@ -131,7 +137,8 @@ std::vector<FeederId> list_unreachable_targets(const GridModel& model, const Fie
   std::vector<FeederId> unreachable;
   std::ranges::copy_if(targets, std::back_inserter(unreachable), [&](FeederId feeder) {
     const NodeHealth& node = field.substations.at(model.get_feeder_substation(feeder));
-    return node.is_silent || has_lost_any_site(node, sites);
+    return node.is_silent || has_lost_any_site(node, sites) ||
+           field.breaker_failures.contains(feeder);
   });
   return unreachable;
 }
@@ -202,6 +209,33 @@ ImportLimit assess_import_limit(const GridModel& model, const FieldHealth& field
   return limit;
 }
 
+void add_defective_breaker_alarm(const GridModel& model, const ReplicatedState& state,
+                                 std::vector<Alarm>& alarms) {
+  const BreakerFailures failures = state.list_breaker_failures();
+  const TablePointer table = state.get_history().find_newest_table();
+  if (failures.empty() || !table) {
+    return;
+  }
+  std::vector<ElementId> elements;
+  for (const auto& [feeder, failed_at] : failures) {
+    elements.push_back({ElementKind::feeder, feeder});
+  }
+  std::string detail = list_first_names(model, elements);
+  const auto computed = state.get_decoded_tables().get_table(*table);
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    if (is_alarmed(computed->details, {&id, 1}) &&
+        std::ranges::any_of(get_entry(computed->table, {&id, 1}),
+                            [&](FeederId feeder) { return failures.contains(feeder); })) {
+      elements.push_back({ElementKind::contingency, id});
+    }
+  }
+  if (elements.size() > failures.size()) {
+    detail += "; still needed for " +
+              list_first_names(model, std::span(elements).subspan(failures.size()));
+  }
+  add_alarm(alarms, alarm_names::breaker_defective, "", std::move(detail), std::move(elements));
+}
+
 void add_import_alarm(const GridModel& model, const FieldHealth& field,
                       const ReplicatedState& state, const TableDetails& details,
                       std::vector<Alarm>& alarms) {
@@ -211,7 +245,8 @@ void add_import_alarm(const GridModel& model, const FieldHealth& field,
   // The whole matrix would take too long for the thread that reports.
   std::vector<ArmingMatrix::Row> rows(details.contingencies.size());
   const TablePointer table = state.get_history().find_newest_table();
-  if (table && std::ranges::any_of(field.substations, may_be_unreachable)) {
+  if (table && (!field.breaker_failures.empty() ||
+                std::ranges::any_of(field.substations, may_be_unreachable))) {
     const auto computed = state.get_decoded_tables().get_table(*table);
     for (ContingencyId id = 0; id < rows.size(); ++id) {
       if (may_be_import(model, details, id)) {

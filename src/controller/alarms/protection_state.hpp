@@ -30,7 +30,8 @@ bool is_undetectable(const GridModel& model, const FieldHealth& field, Contingen
 /// Unlike is_undetectable, false for a line that is still watched at one end.
 bool is_detection_lost(const GridModel& model, const FieldHealth& field, ContingencyId contingency);
 
-/// The targets whose substation is silent, or does not get the events of one of the contingencies.
+/// The targets whose breaker has failed, or whose substation is silent or does not get the events
+/// of one of the contingencies.
 std::vector<FeederId> list_unreachable_targets(const GridModel& model, const FieldHealth& field,
                                                std::span<const ContingencyId> contingencies,
                                                std::span<const FeederId> targets);
@@ -53,6 +54,10 @@ std::array<std::uint32_t, protection_state_names.size()> count_protection_states
 ImportLimit assess_import_limit(const GridModel& model, const FieldHealth& field,
                                 const TableDetails& details,
                                 std::span<const ArmingMatrix::Row> rows);
+
+/// breaker_defective, with the failed breakers and the contingencies whose entries need one.
+void add_defective_breaker_alarm(const GridModel& model, const ReplicatedState& state,
+                                 std::vector<Alarm>& alarms);
 
 /// import_limit_exceeded, if lost detection or unreachable targets have lowered the limit to below
 /// the import. details are those of the state's newest table.

@@ -38,6 +38,8 @@ std::span<const Route> get_routes() {
       {"POST", "/restorations", operator_role, restore_feeders},
       {"POST", "/cancellations", operator_role, cancel_command},
       {"POST", "/alarm-acknowledgements", operator_role, acknowledge_alarm},
+      {"GET", "/breaker-failures", viewer, list_breaker_failures},
+      {"POST", "/breaker-clearances", operator_role, clear_breaker_failures},
       {"POST", "/recovery-overrides", engineer, override_recovery},
 
       {"GET", "/upgrade", viewer, get_upgrade},

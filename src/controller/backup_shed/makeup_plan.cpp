@@ -111,18 +111,21 @@ class MakeupPlan {
     const double max_excess_mw =
         std::min(tolerance_mw + (1 + max_shed_error) * latest.entry.withheld_mw + relief_mw,
                  sum_caps_mw(settings, demand.episode) - demand.required_mw);
-    MakeupSelection selection = select_makeup(
-        model_, point_, std::move(candidates),
-        {.planned_flows_mw = compute_planned_flows(model_, shortfall),
-         .missing_mw = missing_mw,
-         .tolerance_mw = tolerance_mw,
-         .max_mw = missing_mw + shortfall.uncommanded_mw + max_excess_mw,
-         .has_lost_supply = demand.has_lost_supply,
-         .min_relief = settings.min_relief_percent / 100,
-         .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty(),
-         .withheld_mw = (1 + max_shed_error) * latest.entry.withheld_mw,
-         .relief_bound = {settings, point_.feeder_mw},
-         .contingencies = list_episode_contingencies(demand.episode)});
+    const MakeupTarget target{
+        .planned_flows_mw = compute_planned_flows(model_, shortfall),
+        .missing_mw = missing_mw,
+        .tolerance_mw = tolerance_mw,
+        .max_mw = missing_mw + shortfall.uncommanded_mw + max_excess_mw,
+        .has_lost_supply = demand.has_lost_supply,
+        .min_relief = settings.min_relief_percent / 100,
+        .has_relief_started = latest.deferred_mw > 0 && !latest.makeup_feeders.empty(),
+        .withheld_mw = (1 + max_shed_error) * latest.entry.withheld_mw,
+        .relief_bound = {settings, point_.feeder_mw},
+        .contingencies = list_episode_contingencies(demand.episode)};
+    MakeupSelection selection = select_makeup(model_, point_, candidates, target);
+    if (!selection.is_sufficient && append_last_resorts(demand, candidates)) {
+      selection = select_makeup(model_, point_, std::move(candidates), target);
+    }
     // The entry's own MW were in its table's budget.
     const double entry_mw =
         missing_mw + relief_mw > 0 && (is_short(shortfall) || shortfall.reclosed_mw > 0)
@@ -155,6 +158,21 @@ class MakeupPlan {
       return std::ranges::binary_search(shortfall.top_up_feeders, feeder);
     });
     return candidates;
+  }
+
+  /// Appends the feeders whose breakers have failed before, other than for this demand. No table
+  /// has counted them against a zone's cap. Returns whether there are any.
+  bool append_last_resorts(const ShedDemand& demand, std::vector<FeederId>& candidates) const {
+    const std::size_t earlier_count = candidates.size();
+    for (FeederId feeder = 0; feeder < inputs_.state.feeders.size(); ++feeder) {
+      const PointState& state = inputs_.state.feeders[feeder];
+      if (state.has_failed_breaker && state.is_sheddable && point_.feeder_mw[feeder] > 0 &&
+          !demand.commands.contains(feeder) &&
+          !inputs_.settings->settings.zone_caps_mw.contains(model_.get_feeder_zone(feeder))) {
+        candidates.push_back(feeder);
+      }
+    }
+    return candidates.size() > earlier_count;
   }
 
   /// Half of the top-up's feeder that completes the shortfall, since the top-up rounds that way.

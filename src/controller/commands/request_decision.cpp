@@ -79,6 +79,18 @@ CommandResult decide_cancellation(const History& history, std::uint64_t command_
              : refuse(fmt::format("command {} has ended, and gives no more orders", command_id));
 }
 
+CommandResult decide_clearance(const ControllerContext& context,
+                               const ClearBreakerFailures& clearance) {
+  const BreakerFailures failures = context.state.list_breaker_failures();
+  for (const FeederId feeder : clearance.feeders) {
+    if (!failures.contains(feeder)) {
+      return refuse(fmt::format("feeder {} ({}) has no breaker failure; nothing was cleared",
+                                feeder, context.model.feeders[feeder].name));
+    }
+  }
+  return {};
+}
+
 CommandResult decide_functional_test(const ControllerContext& context, TimePoint now) {
   const TestOrder& running = context.state.get_orders().test;
   const auto has_ended = [&](const auto& action) {
@@ -113,6 +125,10 @@ void validate_request(const GridModel& model, const OperatorRequest& request) {
   } else if (const auto* const restoration = std::get_if<RestoreFeeders>(&command)) {
     check_index("zone", restoration->zone, model.zones.size());
     validate_named_feeders(model, *restoration);
+  } else if (const auto* const clearance = std::get_if<ClearBreakerFailures>(&command)) {
+    for (const FeederId feeder : clearance->feeders) {
+      check_index("feeders", feeder, model.feeders.size());
+    }
   } else if (const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&command)) {
     check_text("alarm_key", acknowledgement->alarm_key, 1, max_name_size);
   }
@@ -140,6 +156,9 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
   }
   if (const auto* const cancellation = std::get_if<CancelCommand>(&request.command)) {
     return decide_cancellation(context.get_history(), cancellation->command_id);
+  }
+  if (const auto* const clearance = std::get_if<ClearBreakerFailures>(&request.command)) {
+    return decide_clearance(context, *clearance);
   }
   const auto* const shed = std::get_if<ShedManually>(&request.command);
   const auto* const restoration = std::get_if<RestoreFeeders>(&request.command);

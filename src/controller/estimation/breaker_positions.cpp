@@ -1,5 +1,7 @@
 #include "controller/estimation/breaker_positions.hpp"
 
+#include <cmath>
+
 #include "arming/estimation/cross_checks.hpp"
 #include "controller/estimation/substation_inflows.hpp"
 
@@ -39,6 +41,12 @@ bool BreakerPositions::was_closed_since(FeederId feeder, TimePoint since) const 
 
 bool BreakerPositions::has_opened_since(FeederId feeder, TimePoint since) const {
   return has_point_opened_since(get_point(feeder), since);
+}
+
+bool BreakerPositions::has_interrupted_load_since(FeederId feeder, TimePoint since) const {
+  const PointRecord& point = get_point(feeder);
+  return (point.opened_at >= since || is_shown_open(feeder, since)) &&
+         std::abs(point.open_value) <= parameters_.max_idle_share * point.scale;
 }
 
 bool BreakerPositions::is_reclosed_on_overfrequency(FeederId feeder, TimePoint since,

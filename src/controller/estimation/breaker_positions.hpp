@@ -37,6 +37,8 @@ class BreakerPositions {
   /// Whether the breaker has been closed at or after the time, however briefly.
   bool was_closed_since(FeederId feeder, TimePoint since) const;
   bool has_opened_since(FeederId feeder, TimePoint since) const;
+  /// Whether it has been open at or after the time, with no load on its meter.
+  bool has_interrupted_load_since(FeederId feeder, TimePoint since) const;
   /// Whether it has closed after the time, at a substation that has then reported an over-frequency
   /// reclose, and within `window` of its opening. It may have opened again.
   bool is_reclosed_on_overfrequency(FeederId feeder, TimePoint since, Duration window) const;

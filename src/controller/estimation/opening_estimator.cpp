@@ -199,6 +199,40 @@ std::vector<Opening> OpeningEstimator::list_uncommanded_openings(
   return openings;
 }
 
+RecordBreakerHealth OpeningEstimator::find_health_changes(TimePoint now) const {
+  const auto has_worked_since = [&](FeederId feeder, TimePoint failed_at) {
+    const KnownTrip* const known = find_trip(feeder, failed_at);
+    return (known != nullptr && known->trip.outcome == TripOutcome::tripped) ||
+           breakers_.has_interrupted_load_since(feeder, failed_at);
+  };
+  RecordBreakerHealth changes;
+  const auto add_failure = [&](FeederId feeder, TimePoint failed_at) {
+    if (state_.get_orders().breaker_health.is_new_failure(feeder, failed_at) &&
+        !has_worked_since(feeder, failed_at)) {
+      changes.failed_at[feeder] = failed_at;
+    }
+  };
+  for (const auto& [feeder, known] : trips_) {
+    // A breaker that is reported to have failed can still open until its command ends.
+    if (known.trip.outcome == TripOutcome::breaker_failed &&
+        now > known.trip.commanded_at + timing::event_life + parameters_.opening_timeout) {
+      add_failure(feeder, known.trip.commanded_at);
+    }
+  }
+  for (const Opening& opening : list_openings(now)) {
+    if (opening.state == OpeningState::false_contact) {
+      add_failure(opening.feeder,
+                  breakers_.get_opening_time(opening.feeder) + parameters_.max_meter_lag);
+    }
+  }
+  for (const auto& [feeder, failed_at] : state_.list_breaker_failures()) {
+    if (has_worked_since(feeder, failed_at)) {
+      changes.cleared_at[feeder] = failed_at;
+    }
+  }
+  return changes;
+}
+
 bool OpeningEstimator::has_unstored_trip() const {
   return std::ranges::any_of(state_.get_ledger().get_entries(), [&](const auto& item) {
     const auto& [feeder, entry] = item;

@@ -44,6 +44,10 @@ class OpeningEstimator {
   std::optional<Opening> find_opening_since(FeederId feeder, TimePoint since, TimePoint now,
                                             std::optional<double> table_mw = {}) const;
 
+  /// The failures and repairs of breakers that the replicated BreakerHealth lacks. A breaker has
+  /// failed if its substation reports that or its contact is false, until it interrupts its load.
+  RecordBreakerHealth find_health_changes(TimePoint now) const;
+
   bool is_reclosed_on_overfrequency(FeederId feeder, TimePoint since) const;
   /// Whether a feeder of unknown load is proven to be open by a trip that the history lacks, as
   /// after a restore from backup.

@@ -15,6 +15,9 @@ GridSnapshot StateEstimator::take_snapshot(TimePoint now) const {
       state.max_mw = float(opening.removed.upper_mw);
     }
   }
+  for (const auto& [feeder, failed_at] : state_.list_breaker_failures()) {
+    snapshot.feeders[feeder].has_failed_breaker = true;
+  }
   return snapshot;
 }
 

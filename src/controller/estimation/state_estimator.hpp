@@ -20,12 +20,14 @@ struct StateEstimator {
         breakers(parameters, telemetry),
         elements(parameters, telemetry, state.get_history(), nodes),
         openings(parameters, telemetry, state, nodes, breakers),
-        telemetry_(telemetry) {}
+        telemetry_(telemetry),
+        state_(state) {}
   StateEstimator(const StateEstimator&) = delete;
   StateEstimator& operator=(const StateEstimator&) = delete;
 
   /// The screened telemetry, with what the openings add to it: the load of each shed feeder, the
-  /// false contacts, and the commanded feeders that may be open and so cannot be shed.
+  /// false contacts, the failed breakers, and the commanded feeders that may be open and so cannot
+  /// be shed.
   GridSnapshot take_snapshot(TimePoint now) const;
   /// Opens the feeders whose trips are confirmed and whose telemetry is from before that. Their
   /// load would show an overload that the trips have relieved.
@@ -39,6 +41,7 @@ struct StateEstimator {
 
  private:
   const TelemetryStore& telemetry_;
+  const ReplicatedState& state_;
 };
 
 }  // namespace ras

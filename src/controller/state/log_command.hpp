@@ -126,10 +126,18 @@ struct RaiseFormatLevel {
   RAS_FIELDS(level)
 };
 
+/// What the leader's estimator has found; see BreakerHealth.
+struct RecordBreakerHealth {
+  std::map<FeederId, TimePoint> failed_at;
+  std::map<FeederId, TimePoint> cleared_at;
+
+  RAS_FIELDS(failed_at, cleared_at)
+};
+
 /// The index of an alternative is stored: append only.
 using LogCommand = std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders,
                                 CommitOperatorRequest, RecordCommandOutcome, RemoveAcknowledgement,
-                                RefuseOperatorRequest, RaiseFormatLevel>;
+                                RefuseOperatorRequest, RaiseFormatLevel, RecordBreakerHealth>;
 
 /// The level that must be committed before the command may be proposed, or sent to a peer.
 FormatLevel get_required_format_level(const OperatorCommand& command);

@@ -142,11 +142,18 @@ struct FinishUpgrade {
   RAS_FIELDS(level, ignores_silent_nodes, is_automatic)
 };
 
+/// Returns breakers that have failed to open to ordinary use, as after their repair.
+struct ClearBreakerFailures {
+  std::vector<FeederId> feeders;
+
+  RAS_FIELDS(feeders)
+};
+
 /// The index of an alternative is stored: append only.
 using OperatorCommand =
     std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest, ShedManually,
                  RestoreFeeders, AcknowledgeAlarm, OverrideRecovery, ChangeModel, EndSession,
-                 RejectCommand, HoldUpgrade, FinishUpgrade, CancelCommand>;
+                 RejectCommand, HoldUpgrade, FinishUpgrade, CancelCommand, ClearBreakerFailures>;
 
 /// Who asked for a change, when and why.
 struct Attribution {

@@ -90,6 +90,7 @@ void ReplicatedState::mark_events_before_step(TimePoint detected_after) {
 void ReplicatedState::apply_time_step(TimePoint now) {
   mark_events_before_step({});
   ledger_.limit_times(now - history_.episode_timing.table_life);
+  orders_.breaker_health.limit_times(now - history_.episode_timing.table_life);
   orders_.trips.clear();
   orders_.restorations.clear();
   ledger_.cancel_restorations();
@@ -144,6 +145,15 @@ void ReplicatedState::apply(const RecordClosedFeeders& command, StateChanges& /*
   }
   for (const FeederId feeder : command.unproven_feeders) {
     ledger_.record_unproven(feeder);
+  }
+}
+
+void ReplicatedState::apply(const RecordBreakerHealth& command, StateChanges& /*changes*/) {
+  for (const auto& [feeder, time] : command.failed_at) {
+    orders_.breaker_health.record_failure(feeder, time);
+  }
+  for (const auto& [feeder, time] : command.cleared_at) {
+    orders_.breaker_health.record_clearance(feeder, time);
   }
 }
 

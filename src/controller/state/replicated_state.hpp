@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/state/breaker_health.hpp"
 #include "controller/state/log_command.hpp"
 #include "controller/state/retention.hpp"
 #include "controller/state/shed_ledger.hpp"
@@ -29,10 +30,11 @@ struct StandingOrders {
   std::deque<RefuseOperatorRequest> refusals;
   /// AcknowledgeAlarm::elements, for each of alarm_acknowledgements that has them.
   std::map<std::string, std::vector<ElementId>> acknowledged_elements;
+  BreakerHealth breaker_health;
 
   RAS_FIELDS(trips, restorations, test, alarm_acknowledgements, command_count,
              command_count_at_time_step, shed_revision, shed_revised_at, cancelled_command_count,
-             refusals, acknowledged_elements)
+             refusals, acknowledged_elements, breaker_health)
 };
 
 /// All of a ReplicatedState. It shares the history's records, so it is cheap to take, and any
@@ -80,6 +82,9 @@ class ReplicatedState {
   const RetentionLimits& get_limits() const { return limits_; }
   const ShedLedger& get_ledger() const { return ledger_; }
   const StandingOrders& get_orders() const { return orders_; }
+  BreakerFailures list_breaker_failures() const {
+    return orders_.breaker_health.list_failures(*model_);
+  }
   /// Of this controller's files, and no part of the state.
   const TableId& get_provisioned_default_id() const { return provisioned_default_id_; }
   /// Increases with every change.
@@ -101,6 +106,7 @@ class ReplicatedState {
   void apply(const CommitOperatorRequest& command, StateChanges& changes);
   void apply(const RefuseOperatorRequest& command, StateChanges& changes);
   void apply(const RecordCommandOutcome& command, StateChanges& changes);
+  void apply(const RecordBreakerHealth& command, StateChanges& changes);
   /// Also for a FinishUpgrade. It converts the state to the level.
   void apply(const RaiseFormatLevel& command, StateChanges& changes);
 

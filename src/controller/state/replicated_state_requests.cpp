@@ -211,6 +211,17 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
     apply(RaiseFormatLevel{finish->level}, changes);
     return fmt::format("finish the upgrade to format level {}", to_number(finish->level));
   }
+  if (const auto* const clearance = std::get_if<ClearBreakerFailures>(&action)) {
+    BreakerFailures failures = list_breaker_failures();
+    std::vector<std::string> names;
+    for (const FeederId feeder : clearance->feeders) {
+      // A substation's clock dates a failure, and can be ahead of the leader's.
+      orders_.breaker_health.record_clearance(feeder,
+                                              std::max(command.decided_at, failures[feeder]));
+      names.push_back(describe_element(model_->feeders, feeder));
+    }
+    return fmt::format("clear the breaker failure of feeder {}", fmt::join(names, ", "));
+  }
   return fmt::format("override the recovery of controller {}",
                      std::get<OverrideRecovery>(action).controller);
 }

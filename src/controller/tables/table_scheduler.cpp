@@ -4,12 +4,12 @@
 #include "arming/compute_table.hpp"
 #include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/table_deviation.hpp"
-#include "arming/local_default/compute_default.hpp"
 #include "arming/local_default/default_entry.hpp"
 #include "arming/model_conversion.hpp"
 #include "arming/reporting/explain.hpp"
 #include "base/time_units.hpp"
 #include "controller/estimation/state_estimator.hpp"
+#include "controller/tables/default_calculation.hpp"
 #include "controller/tables/interim_default.hpp"
 #include "grid/radial_lines.hpp"
 #include "scheme/protocol/table_image.hpp"
@@ -345,6 +345,18 @@ void TableScheduler::start_default_table(TimePoint now) {
   const auto has_current_format = [&] {
     return decode_default_common(image.common).value_or(DefaultCommon{}).inertia_kw_s_per_hz > 0;
   };
+  std::vector<FeederId> failed_feeders;
+  for (const auto& [feeder, failed_at] : context_.state.list_breaker_failures()) {
+    failed_feeders.push_back(feeder);
+  }
+  const auto has_failures = [&](const StoredTable& table) {
+    if (default_failures_.first != table.digest) {
+      default_failures_ = {table.digest, decode_stored_details(table).failed_feeders};
+    }
+    return default_failures_.second == failed_feeders;
+  };
+  // A failure is found during an episode, which must not be split between two defaults.
+  const bool is_quiet = !registry_.has_event_within(timing::table_life, now);
   // Only a default with a radial line depends on the format level.
   if (!has_radial_line_) {
     has_radial_line_ = has_radial_line(context_.model);
@@ -352,7 +364,7 @@ void TableScheduler::start_default_table(TimePoint now) {
   const FormatLevel level = *has_radial_line_ ? history.format_level : FormatLevel::level_0;
   const auto is_current = [&](const StoredTable& table) {
     return table.image.header.format_level >= level &&
-           table.settings_revision == settings->revision &&
+           table.settings_revision == settings->revision && (!is_quiet || has_failures(table)) &&
            table.image.header.event_sources == event_sources_ &&
            std::ranges::includes(table.image.header.substation_zones, substation_zones_);
   };
@@ -387,11 +399,12 @@ void TableScheduler::start_default_table(TimePoint now) {
   computed_default_.reset();
   context_.outbox.computations.push_back(
       {ComputationKind::local_default,
-       [&model = context_.model, settings,
+       [&model = context_.model, settings, failed_feeders,
         header = make_default_header(event_sources_, substation_zones_, settings->settings, level),
         id = TableId{std::max(now, earliest_time)}](std::size_t thread_count) {
-         const ComputedTable computed = compute_default_table(
-             model, settings->settings, thread_count, balances_radial_lines(header.format_level));
+         const ComputedTable computed =
+             compute_default_with_failures(model, settings->settings, failed_feeders, thread_count,
+                                           balances_radial_lines(header.format_level));
          return ComputationResult{
              ComputationKind::local_default,
              CommitTable{make_stored_table(computed, id, header, settings->revision)}};

@@ -119,6 +119,8 @@ class TableScheduler {
   std::optional<TableId> accepted_default_;
   /// The last local default that was computed, to propose again if the proposal is lost.
   std::optional<CommitTable> computed_default_;
+  /// TableDetails::failed_feeders of the local default with this digest.
+  std::pair<Digest, std::vector<FeederId>> default_failures_;
   RateLimit default_proposals_{3s};
   RateLimit default_retries_{3s};
   /// A computation that ends within this delay needs no interim default.

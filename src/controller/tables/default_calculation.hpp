@@ -1,0 +1,14 @@
+#pragma once
+
+#include "arming/reporting/table_details.hpp"
+#include "arming/settings.hpp"
+
+namespace ras {
+
+/// The local default, with shares and quotas that need none of failed_feeders, which are in
+/// ascending order. A substation opens those only after all of its other feeders.
+ComputedTable compute_default_with_failures(const GridModel& model, const Settings& settings,
+                                            std::vector<FeederId> failed_feeders,
+                                            std::size_t thread_count, bool balances_radial_lines);
+
+}  // namespace ras

@@ -44,14 +44,16 @@ FirstFeeders::FirstFeeders(const NodeConfig& config)
       data_directory_(config.data_directory),
       numbering_(config.node.role == Role::substation ? load_numbering(node_directory_)
                                                       : std::nullopt),
-      has_first_release_layout_(has_first_release_layout(config)) {}
+      has_first_release_ids_(
+          has_first_release_layout(config) ||
+          (config.layout.deployment_id == 0 && config.layout.model_revision > 0)) {}
 
 void FirstFeeders::check_copy_exists() const {
   const auto is_stored = [&](const char* name) {
     std::error_code ignored_error;
     return std::filesystem::is_regular_file(data_directory_ / name, ignored_error);
   };
-  if (numbering_ && !has_first_release_layout_ && !is_stored(first_feeders_file_name) &&
+  if (numbering_ && !has_first_release_ids_ && !is_stored(first_feeders_file_name) &&
       (is_stored(file_names::journal) || is_stored(file_names::stored_default))) {
     throw InputError(
         "{0}: the data is from an earlier provisioning, and has no {1} to verify its feeder IDs; "

@@ -45,7 +45,8 @@ class FirstFeeders {
   std::filesystem::path node_directory_;
   std::filesystem::path data_directory_;
   std::optional<ElementNumbering> numbering_;
-  bool has_first_release_layout_;
+  /// Whether release 0.1 assigned the IDs, which `rasctl model provision` keeps.
+  bool has_first_release_ids_;
 };
 
 }  // namespace ras

@@ -26,7 +26,8 @@ void ExemptionReporter::add_report(Heartbeat& heartbeat) {
     return;
   }
   // They alternate, since a restore can lose either default.
-  const bool reports_replaced = remaining_report_count_ > 0 && remaining_report_count_-- % 2 == 0;
+  const bool reports_replaced = remaining_report_count_ > 0 && remaining_report_count_ % 2 == 0;
+  remaining_report_count_ -= std::min(remaining_report_count_, 1U);
   const HeldExemptions& source = reports_replaced ? replaced_ : current_;
   std::size_t& next_index = next_indices_[reports_replaced ? 1 : 0];
   const std::size_t protected_count = source.protected_feeders.size();

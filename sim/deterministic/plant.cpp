@@ -93,6 +93,7 @@ void Plant::trip_element(ContingencyId contingency, TripMode mode, Duration run_
     const auto terminals = get_terminals(world_.model, world_.model.contingencies[contingency]);
     outcomes_.add_loss(std::to_string(losses_.size()), now, run_down_time);
     losses_.push_back({now, contingency, *power_mw, list_seeing_sites(terminals, mode)});
+    losses_.back().is_run_down = run_down_time > 0s;
     losses_.back().is_detected = run_down_time == 0s;
     world_.scheduler.schedule_after(
         max_relay_delay,
@@ -104,7 +105,10 @@ void Plant::trip_element(ContingencyId contingency, TripMode mode, Duration run_
 void Plant::time_loss(std::size_t index, TimePoint power_ends_at) {
   Loss& loss = losses_[index];
   const TripTimes& trip = relays_.get_relays(loss.contingency).get_last_trip();
-  if (loss.is_detected || (trip.tripped_at == loss.time && trip.voted_at)) {
+  if (loss.is_run_down && loss.is_detected) {
+    return;
+  }
+  if (!loss.is_run_down || (trip.tripped_at == loss.time && trip.voted_at)) {
     loss.time = trip.detected_at.value_or(loss.time);
     loss.voted_at = trip.voted_at.value_or(loss.time);
     loss.is_detected = true;
@@ -154,6 +158,12 @@ void Plant::name_loss(const EventId& event, TimePoint detected_at) {
       (loss->reported_ids.empty() || get_distance(*loss) <= 2s) &&
       std::ranges::count(loss->reported_ids, to_string(event)) == 0) {
     loss->reported_ids.push_back(to_string(event));
+    // A run-down is real from its start, so a detector may report it before a fifth has gone.
+    if (!loss->is_detected && !grid_.is_element_in_service(event.contingency)) {
+      const TripTimes& trip = relays_.get_relays(event.contingency).get_last_trip();
+      loss->time = loss->voted_at = trip.voted_at.value_or(world_.get_time());
+      loss->is_detected = true;
+    }
   }
 }
 

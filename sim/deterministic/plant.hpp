@@ -46,7 +46,8 @@ class Plant {
     double power_mw = 0;
     std::vector<std::uint32_t> detector_sites;
     TimePoint voted_at = time;
-    /// A run-down is no loss until its relays have voted.
+    bool is_run_down = false;
+    /// A run-down is no loss until its relays have voted, or a detector has reported it.
     bool is_detected = true;
     /// The IDs under which detectors have reported it.
     std::vector<std::string> reported_ids;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/errors.hpp"
+#include "sim/deterministic/scenario_generator.hpp"
 #include "tests/deterministic/small_scenario.hpp"
 #include "tests/support/known_bugs.hpp"
 
@@ -52,6 +53,13 @@ TEST(Disturbance, LocalSwingBelowAStageIsAFalseTrip) {
   EXPECT_GT(run.findings.rules["P8 real cause"].violated, 0);
 }
 
+TEST(Disturbance, RunDownThatADetectorReportsOneScanEarlyIsARealLoss) {
+  SimulatedRun run =
+      simulate_scenario(parse_scenario(generate_scenario(1033, FaultMix::disturbed)));
+  EXPECT_GT(run.findings.rules["P7 true history"].checked, 0);
+  EXPECT_EQ(run.findings.rules["P7 true history"].violated, 0);
+}
+
 TEST(Disturbance, LineCannotRunDown) {
   EXPECT_THAT(
       [] {
@@ -67,6 +75,14 @@ TEST(KnownBug, RunDownOfTheLargestImportNeedsNoReclose) {
       40, R"({at_s = 1, action = "run_down", contingencies = [0], duration_s = 30})");
   ASSERT_EQ(run.findings.physical_outcome.episode_count, 1);
   EXPECT_KNOWN_BUG(run.findings.rules["P8 ordered reclose"].checked == 0);
+}
+
+TEST(KnownBug, LocalSwingReclosesNoRelief) {
+  SimulatedRun run = simulate_disturbance(10, R"(
+  {at_s = 1, action = "trip", contingencies = [8]},
+  {at_s = 1, action = "oscillate", amplitude_hz = 0.5, period_s = 1, duration_s = 8})");
+  ASSERT_GT(run.findings.physical_outcome.shed_mw["table"], 0);
+  EXPECT_KNOWN_BUG(run.findings.rules["P8 ordered reclose"].violated == 0);
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace {
 
 using namespace testing;
 
-struct Outcome {
+struct StormOutcome {
   /// By event ID.
   std::map<std::string, double> shed_mw;
   double total_mw = 0;
@@ -35,13 +35,13 @@ std::string make_cascade(int event_count, double spacing_s, std::string_view key
 }
 
 /// Expects every promise to hold.
-Outcome simulate_steps(int duration_s, const std::string& steps) {
+StormOutcome simulate_steps(int duration_s, const std::string& steps) {
   const SimulatedRun run = simulate_scenario(parse_scenario(fmt::format(
       "duration_s = {}\n[grid]\nsubstations = 120\nzones = 12\nfeeders = 600\ncontingencies = 80\n"
       "[system]\ntelemetry_per_s = 2000\n{}",
       duration_s, steps)));
   EXPECT_THAT(run.findings.violations, IsEmpty());
-  Outcome outcome;
+  StormOutcome outcome;
   for (const auto& command : run.records.at("breakers")) {
     if (command.at("command") == "trip" && command.at("operated") == true) {
       outcome.shed_mw[command.at("event_id").is_null() ? "" : command.at("event_id")] +=
@@ -64,8 +64,8 @@ Outcome simulate_steps(int duration_s, const std::string& steps) {
 }
 
 TEST(Storm, SlowCascadeShedsAsMuchAsItsEventsTogether) {
-  const Outcome together = simulate_steps(5, make_cascade(5, 0, "contingencies = [{}]"));
-  const Outcome slow = simulate_steps(13, make_cascade(5, 2, "contingencies = [{}]"));
+  const StormOutcome together = simulate_steps(5, make_cascade(5, 0, "contingencies = [{}]"));
+  const StormOutcome slow = simulate_steps(13, make_cascade(5, 2, "contingencies = [{}]"));
   EXPECT_THAT(slow.versions, AllOf(SizeIs(Ge(3)), Not(Contains(default_version))));
   EXPECT_NEAR(slow.total_mw, together.total_mw, 0.05 * together.total_mw);
   EXPECT_LE(slow.final_loading_percent, 100);
@@ -73,8 +73,8 @@ TEST(Storm, SlowCascadeShedsAsMuchAsItsEventsTogether) {
 
 TEST(Storm, FortyEventsKeepTheFrequencyAndUseNoDefault) {
   for (const double spacing_s : {0.1, 0.45}) {
-    const Outcome outcome = simulate_steps(static_cast<int>(40 * spacing_s) + 8,
-                                           make_cascade(40, spacing_s, "select = 'random'"));
+    const StormOutcome outcome = simulate_steps(static_cast<int>(40 * spacing_s) + 8,
+                                                make_cascade(40, spacing_s, "select = 'random'"));
     EXPECT_THAT(outcome.versions, AllOf(SizeIs(Ge(2)), Not(Contains(default_version))));
     EXPECT_GE(outcome.min_frequency_hz, 48.8);
     EXPECT_LE(outcome.max_frequency_hz, 51.5);
@@ -85,9 +85,9 @@ TEST(Storm, FortyEventsKeepTheFrequencyAndUseNoDefault) {
 // for the longest time.
 TEST(Storm, ProtectedFeederIsSparedFromTheSecondVersionAfterTheChange) {
   const std::string storm = make_cascade(14, 0.7, "contingencies = [{}]");
-  const Outcome unprotected = simulate_steps(13, storm);
+  const StormOutcome unprotected = simulate_steps(13, storm);
   for (const auto& [change_at_s, second_activation] : {std::pair(0.7, 6s), {2.7, 8s}}) {
-    const auto list_late_feeders = [since = second_activation - 1s](const Outcome& outcome) {
+    const auto list_late_feeders = [since = second_activation - 1s](const StormOutcome& outcome) {
       std::vector<FeederId> feeders;
       for (const auto& [feeder, time] : outcome.trip_times) {
         if (time >= since) {
@@ -98,7 +98,7 @@ TEST(Storm, ProtectedFeederIsSparedFromTheSecondVersionAfterTheChange) {
     };
     const std::vector<FeederId> feeders = list_late_feeders(unprotected);
     ASSERT_THAT(feeders, SizeIs(Ge(10)));
-    const Outcome outcome = simulate_steps(
+    const StormOutcome outcome = simulate_steps(
         13, storm + make_step(change_at_s, "set_settings",
                               fmt::format("protected_feeders = [{}]", fmt::join(feeders, ", "))));
     EXPECT_THAT(list_late_feeders(outcome), Each(Not(AnyOfArray(feeders))));
@@ -107,10 +107,10 @@ TEST(Storm, ProtectedFeederIsSparedFromTheSecondVersionAfterTheChange) {
 }
 
 TEST(Storm, LossAfterARecloseByHandIsShedInFullWithNoControllers) {
-  Outcome outcome = simulate_steps(24, make_step(0, "kill", "nodes = 'controllers'") +
-                                           make_step(12, "trip", "contingencies = [0]") +
-                                           make_step(15, "close_by_hand") +
-                                           make_step(20, "trip", "contingencies = [0]"));
+  StormOutcome outcome = simulate_steps(24, make_step(0, "kill", "nodes = 'controllers'") +
+                                                make_step(12, "trip", "contingencies = [0]") +
+                                                make_step(15, "close_by_hand") +
+                                                make_step(20, "trip", "contingencies = [0]"));
   EXPECT_GT(outcome.shed_mw["0-1"], 0);
   EXPECT_GE(outcome.shed_mw["0-2"], 0.95 * outcome.shed_mw["0-1"]);
   EXPECT_LE(outcome.final_loading_percent, 100);

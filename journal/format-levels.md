@@ -53,3 +53,12 @@ The holder does not discard its whole store: if every controller held the entry,
 treats as an old disk. No client can have had an answer from beyond an entry that no replica can apply.
 
 A snapshot is decoded by its author, on the worker thread, and not by a follower before it stores it: that takes too long for the thread that reports trips. A snapshot that is corrupted in its author's memory after that check still stops the follower that installs it.
+
+## The test of both releases
+
+Its first runs found two breaks in changes that touched no message. A new setting made `rasctl settings set` fail between the releases, because `rasctl` sent every member; it now sends those that change.
+And the import limit of every stored table read back as 0.
+
+Building release 0.2's four programs at `-O0` with a precompiled header took 47 CPU minutes on a loaded host, and 11.5 with 16 files in each translation unit.
+
+Two of my expectations were wrong. A settings revision's rollout state is not stored, so it differs just after a restart. And the local default of 0.2 sheds 50 MW for the test grid's line and alarms it, with 0.2's own daemons too.

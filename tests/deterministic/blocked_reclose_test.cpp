@@ -51,7 +51,9 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         R"(action = "fill_disk", nodes = "substations")",
         R"(action = "partition", nodes = ["controllers"], from = ["substations"], one_way = true)"),
-    [](const auto& info) { return info.index == 0 ? "FullDisk" : "NoPathFromTheControllers"; });
+    [](const auto& parameter_info) {
+      return parameter_info.index == 0 ? "FullDisk" : "NoPathFromTheControllers";
+    });
 
 }  // namespace
 }  // namespace ras::sim::deterministic

@@ -47,7 +47,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(OutcomeLimits{"Broad", FaultMix::broad, 155, {12, 0, 6}, 2, 23'000, 1'700},
                     OutcomeLimits{"Focused", FaultMix::focused, 160, {36, 0, 8}, 2, 23'200, 4'200},
                     OutcomeLimits{"Disturbed", FaultMix::disturbed, 68, {1, 2, 1}, 2, 6'600, 300}),
-    [](const auto& info) { return info.param.name; });
+    [](const auto& parameter_info) { return parameter_info.param.name; });
 
 }  // namespace
 }  // namespace ras::sim::deterministic

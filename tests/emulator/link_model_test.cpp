@@ -172,9 +172,9 @@ TEST(DeliveryQueue, LosesAndDuplicatesTheConfiguredShares) {
 TEST(DeliveryQueue, DeliversEveryPathProbeInFewBatches) {
   const auto model = std::make_shared<NetworkModel>(make_model({.loss_percent = 0}));
   QueueFixture fixture;
-  for (std::uint8_t detector = 0; detector < 100; ++detector) {
-    const PathProbe probe{0, probe_format_version, 0, 0, detector};
-    fixture.queue.add(share_packet({1, 0, {}, start + detector * 1ms, probe, model}),
+  for (std::uint8_t probing_detector = 0; probing_detector < 100; ++probing_detector) {
+    const PathProbe probe{0, probe_format_version, 0, 0, probing_detector};
+    fixture.queue.add(share_packet({1, 0, {}, start + probing_detector * 1ms, probe, model}),
                       std::array{3U});
   }
   std::size_t probe_count = 0;

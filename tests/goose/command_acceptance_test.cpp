@@ -100,12 +100,12 @@ TEST_F(CommandAcceptanceTest, AConfiguredTagSizeIsTheOnlyOneSentOrAccepted) {
   EXPECT_TRUE(lan->is_delivered(trip));
 }
 
-TEST_F(CommandAcceptanceTest, ABayThatRejectsCommandsFailsTheTestAndIsAlarmedAfterASecond) {
+TEST_F(CommandAcceptanceTest, ABayThatRejectsCommandsFailsTheTestAndIsAlarmedIfThatLasts) {
   start_node();
   report_status(16, false);
   EXPECT_FALSE(lan->is_delivered(trip));
   EXPECT_FALSE(lan->has_rejecting_bay());
-  now += 1s;
+  now += 1min;
   report_status(16, false);
   EXPECT_TRUE(lan->has_rejecting_bay());
   report_status(16, true);

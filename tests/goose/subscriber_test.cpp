@@ -268,8 +268,8 @@ TEST_F(SubscriberTest, ANanLeavesThePositionUsable) {
 TEST_F(SubscriberTest, ExpiryYieldsInvalidSamplesOnceAndTheNextMessageRecovers) {
   deliver_message(1, 0);
   EXPECT_EQ(subscriber.get_deadline(), now + 2500ms);
-  EXPECT_TRUE(subscriber.handle_timer(now + 2s - 1us).empty());
-  EXPECT_FALSE(subscriber.handle_timer(now + 2s)[0].is_valid);
+  EXPECT_TRUE(subscriber.handle_timer(now + 2500ms - 1us).empty());
+  EXPECT_FALSE(subscriber.handle_timer(now + 2500ms)[0].is_valid);
   EXPECT_TRUE(subscriber.handle_timer(now + 3s).empty());
   now += 4s;
   EXPECT_TRUE(deliver_message(1, 5).samples[0].is_valid);

@@ -172,7 +172,6 @@ ControllerOutput Controller::take_output(Duration monotonic) {
     exchange_with_consensus(monotonic, output);
   }
   output.feed = std::exchange(outbox_.feed, {});
-  upgrade_.remove_unsafe_orders(outbox_.messages);
   output.messages = std::exchange(outbox_.messages, {});
   output.computations = std::exchange(outbox_.computations, {});
   std::ranges::for_each(output.computations, catch_computation_errors);

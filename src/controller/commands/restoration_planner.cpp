@@ -156,7 +156,9 @@ void RestorationPlanner::select_reclosing_feeders(const Owners& pending, GridSna
   for (const auto& [feeder, command] : pending) {
     const SubstationId substation = model.get_feeder_substation(feeder);
     const Heartbeat& heartbeat = field_monitor_.get_health().substations[substation].heartbeat;
+    // One below the committed level lacks that level's conditions for a close.
     if (snapshot.substations[substation] == SubstationHealth::healthy &&
+        heartbeat.supported_format_level >= context_.get_history().format_level &&
         !context_.is_silent(substation, snapshot.time) && !heartbeat.is_close_blocked &&
         !snapshot.feeders[feeder].is_bay_silent) {
       restorations[command->id].push_back(feeder);

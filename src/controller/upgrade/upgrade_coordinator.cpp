@@ -134,17 +134,6 @@ void UpgradeCoordinator::propose_first_level(const UpgradeStatus& status, Durati
   }
 }
 
-void UpgradeCoordinator::remove_unsafe_orders(std::vector<OutgoingMessage>& messages) const {
-  if (context_.get_history().format_level < newest_format_level) {
-    return;
-  }
-  std::erase_if(messages, [&](const OutgoingMessage& outgoing) {
-    const auto* const order = std::get_if<BreakerOrder>(&outgoing.message);
-    return order != nullptr && order->action == BreakerAction::close && !order->feeders.empty() &&
-           context_.upgrade->is_outdated(outgoing.destination.node);
-  });
-}
-
 void UpgradeCoordinator::add_alarms(Duration monotonic, std::vector<Alarm>& alarms) const {
   const History& history = context_.get_history();
   const UpgradeStatus& status = *context_.upgrade;

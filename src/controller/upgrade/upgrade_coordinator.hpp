@@ -25,9 +25,6 @@ class UpgradeCoordinator {
   std::optional<OperatorRequest> advance(Duration monotonic);
   /// Whether a new deployment must wait for its level before it computes its first table.
   bool is_first_level_pending() const { return is_first_level_pending_; }
-  /// Removes the close orders for substations below the committed level, which lack its conditions
-  /// for a close.
-  void remove_unsafe_orders(std::vector<OutgoingMessage>& messages) const;
   /// upgrade_pending and release_outdated.
   void add_alarms(Duration monotonic, std::vector<Alarm>& alarms) const;
 

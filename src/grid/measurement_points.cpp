@@ -51,7 +51,7 @@ std::vector<std::vector<PointId>> list_substation_points(const GridModel& model)
                                PointKind::branch_to, PointKind::frequency}) {
     for (PointId point{kind, 0}; point.index < count_points(model, kind); ++point.index) {
       if (!is_retired(model, point)) {
-        points[*find_point_substation(model, point)].push_back(point);
+        points[find_point_substation(model, point).value()].push_back(point);
       }
     }
   }

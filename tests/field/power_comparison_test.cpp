@@ -40,7 +40,8 @@ class PowerComparisonTest : public FieldFixture {
   /// Calls action with each running detector in node, and queues its readings for the partner.
   void visit_detectors(const std::function<void(std::uint32_t)>& action) {
     for (std::uint32_t side = 0; side < 2; ++side) {
-      if ((node = std::move(detectors.at(side)))) {
+      node = std::move(detectors.at(side));
+      if (node) {
         action(side);
         for (const PowerReadings& readings : take_messages<PowerReadings>()) {
           in_flight_.emplace(std::pair(now + 80ms, 1 - side), readings);

@@ -10,6 +10,7 @@ class RegisterZones : public AssetFixture {
   /// By substation.
   std::vector<std::string> list_zone_names() const {
     std::vector<std::string> names;
+    names.reserve(model.substations.size());
     for (const Substation& substation : model.substations) {
       names.push_back(model.zones.at(substation.zone).name);
     }

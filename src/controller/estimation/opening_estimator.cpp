@@ -163,6 +163,7 @@ std::vector<Opening> OpeningEstimator::list_uncommanded_openings(
     TimePoint now) const {
   const GridModel& model = telemetry_.get_model();
   std::vector<std::optional<TimePoint>> stages_reached_at;
+  stages_reached_at.reserve(model.frequency.underfrequency_stages_hz.size());
   for (const double stage_hz : model.frequency.underfrequency_stages_hz) {
     stages_reached_at.push_back(telemetry_.get_frequency_meter().find_time_below(
         model.frequency, stage_hz, since, now + timing::round_trip));

@@ -49,7 +49,7 @@ struct AsduHeader {
   std::uint8_t type = 0;
   /// The variable structure qualifier.
   std::uint8_t object_count = 0;
-  Cause cause{};
+  Cause cause = Cause::spontaneous;
   bool is_negative = false;
   bool is_test = false;
   std::uint8_t originator = 0;

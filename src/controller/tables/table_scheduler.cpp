@@ -138,6 +138,7 @@ TableHeader make_default_header(const std::optional<EventSources>& event_sources
 /// In the model's own topology, or with every branch in service.
 bool has_radial_line(const GridModel& model) {
   std::vector<bool> is_present;
+  is_present.reserve(model.branches.size());
   for (const Branch& branch : model.branches) {
     is_present.push_back(!branch.is_retired);
   }

@@ -136,6 +136,7 @@ void derive_substations(ImportedGrid& grid, const MatpowerCase& source, std::uin
   GridModel& model = grid.model;
   model.buses.resize(source.buses.size());
   std::vector<bool> is_internal;
+  is_internal.reserve(source.branches.size());
   for (std::size_t index = 0; index < source.branches.size(); ++index) {
     is_internal.push_back(source.is_transformer[index] || source.branches[index].reactance_pu == 0);
   }

@@ -16,7 +16,8 @@ bool visit_radial_lines(const std::vector<Rule>& rules, ContingencyId id, const 
     if (!line) {
       break;
     }
-    if (visit(id = *line)) {
+    id = *line;
+    if (visit(id)) {
       return true;
     }
   }

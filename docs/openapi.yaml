@@ -1007,7 +1007,7 @@ components:
               load_mw: {type: number}
               sheddable_mw: {type: number}
               armed_mw: {type: number, description: The feeders in the entry of some armed contingency.}
-              shed_feeders: {<<: *ids, description: Opened by the scheme and not yet restored.}
+              shed_feeders: {<<: *ids, description: Opened by the scheme and still open.}
               unconfirmed_feeders: {<<: *ids, description: Targets at silent substations that may or may not have opened.}
               unproven_openings: {type: array, items: {$ref: "#/components/schemas/UnprovenOpening"}, description: The shed feeders that close only on a confirmation.}
               substations: {$ref: "#/components/schemas/NodeCounts"}

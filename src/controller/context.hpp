@@ -45,16 +45,6 @@ struct ControllerContext {
   std::shared_ptr<const UpgradeStatus> upgrade = std::make_shared<const UpgradeStatus>();
 
   const History& get_history() const { return state.get_history(); }
-  const PointRecord& get_feeder_point(FeederId feeder) const {
-    return *telemetry.find_point({PointKind::feeder, feeder});
-  }
-  // The estimator's answers, for the restoration.
-  bool is_shown_open(FeederId feeder, TimePoint since) const;
-  bool is_shown_closed(FeederId feeder, TimePoint since) const;
-  bool was_closed_since(FeederId feeder, TimePoint since) const;
-  bool is_silent(SubstationId substation, TimePoint now) const;
-  TimePoint get_resumption_time(SubstationId substation) const;
-  bool is_unmeasured(SubstationId substation, TimePoint now) const;
 };
 
 /// Limits how often something happens. A correction of the clock never suspends it.

@@ -7,6 +7,7 @@
 #include "base/reconstruct.hpp"
 #include "controller/alarms/protection_state.hpp"
 #include "controller/alarms/underfrequency_sheds.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/ticks.hpp"
 #include "grid/retirement.hpp"
 #include "scheme/protocol/timing.hpp"

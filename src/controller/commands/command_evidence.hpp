@@ -3,6 +3,7 @@
 // What the outcomes of all kinds of field command are derived from.
 
 #include "controller/context.hpp"
+#include "controller/estimation/state_estimator.hpp"
 
 namespace ras {
 
@@ -21,8 +22,9 @@ inline CommandState classify_failure(const CommandOutcome& outcome) {
 inline bool may_still_confirm(const ControllerContext& context, FeederId feeder, TimePoint since,
                               TimePoint now) {
   const SubstationId substation = context.model.get_feeder_substation(feeder);
-  return context.is_unmeasured(substation, now) ||
-         context.get_resumption_time(substation) > std::max(since, now - confirmation_timeout);
+  return !context.estimator.nodes.is_live(substation, now) ||
+         context.estimator.nodes.get_resumption_time(substation) >
+             std::max(since, now - confirmation_timeout);
 }
 
 }  // namespace ras

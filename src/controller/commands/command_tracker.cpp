@@ -10,6 +10,7 @@
 #include "controller/alarms/detection_health.hpp"
 #include "controller/backup_shed/shed_account.hpp"
 #include "controller/commands/command_evidence.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/tracking/event_summary.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -63,7 +64,7 @@ std::vector<FeederId> take_feeders_opened_later(const ControllerContext& context
   const auto& ledger = context.state.get_ledger().get_entries();
   const std::set<FeederId> other_trips = list_other_trips(context.get_history(), demand);
   for (const auto& [feeder, command] : demand.commands) {
-    const TimePoint opened_at = context.get_feeder_point(feeder).opened_at;
+    const TimePoint opened_at = context.estimator.breakers.get_opening_time(feeder);
     const bool has_other_cause =
         std::ranges::binary_search(recorded.failed_feeders, feeder)
             ? opened_at >= command.issued_at

@@ -5,6 +5,7 @@
 
 #include "arming/analysis/surplus_limit.hpp"
 #include "base/time_units.hpp"
+#include "controller/estimation/state_estimator.hpp"
 
 namespace ras {
 namespace {
@@ -24,7 +25,7 @@ std::optional<TimePoint> find_frequency_change_time(const ControllerContext& con
     if (!point.fault && point.value_at >= now - get_max_value_age()) {
       const bool is_counted =
           is_first_value_counted ||
-          point.changed_at > context.get_resumption_time(id) + get_max_report_gap();
+          point.changed_at > context.estimator.nodes.get_resumption_time(id) + get_max_report_gap();
       changed_at =
           std::max(changed_at.value_or(TimePoint{}), is_counted ? point.changed_at : TimePoint{});
     }
@@ -36,12 +37,13 @@ std::optional<TimePoint> find_frequency_change_time(const ControllerContext& con
 /// Absent if it is open, or if the controller has seen it close.
 std::optional<TimePoint> find_missed_close_time(const ControllerContext& context, FeederId feeder,
                                                 const ShedLedger::Entry& entry) {
-  const PointRecord& point = context.get_feeder_point(feeder);
-  if (point.reclosed_at != TimePoint{} || entry.opened_at >= context.clock.get_start_time() ||
-      !context.is_shown_closed(feeder, entry.opened_at + timing::event_life)) {
+  const BreakerPositions& breakers = context.estimator.breakers;
+  if (breakers.get_reclose_time(feeder) != TimePoint{} ||
+      entry.opened_at >= context.clock.get_start_time() ||
+      !breakers.is_shown_closed(feeder, entry.opened_at + timing::event_life)) {
     return std::nullopt;
   }
-  return entry.is_shed() ? point.position_at : entry.closed_at;
+  return entry.is_shed() ? breakers.get_position_time(feeder) : entry.closed_at;
 }
 
 void add_pickup(TimePoint time, double load_mw, const GridModel& model, GridSnapshot& snapshot) {
@@ -82,7 +84,7 @@ void add_recent_pickup(const ControllerContext& context,
     const TimePoint closed_at =
         possible_closes.contains(feeder)
             ? possible_closes.at(feeder)
-            : missed_at.value_or(context.get_feeder_point(feeder).reclosed_at);
+            : missed_at.value_or(context.estimator.breakers.get_reclose_time(feeder));
     const std::optional<TimePoint>& changed_at = missed_at ? observed_change_at : last_change_at;
     const double relative_age = std::max(0.0, to_seconds(snapshot.time - closed_at)) /
                                 context.model.frequency.agc_time_constant_s;

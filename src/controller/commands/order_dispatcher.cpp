@@ -3,6 +3,7 @@
 #include <set>
 
 #include "controller/backup_shed/shed_demand.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/ticks.hpp"
 #include "grid/detector_sites.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -92,9 +93,10 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
     }
     std::vector<FeederId> feeders = order.feeders;
     std::erase_if(feeders, [&](FeederId feeder) {
-      const PointRecord& point = context_.get_feeder_point(feeder);
-      return context_.is_shown_open(feeder, order.issued_at) ||
-             std::max(point.opened_at, point.reclosed_at) >= order.issued_at;
+      const BreakerPositions& breakers = context_.estimator.breakers;
+      return breakers.is_shown_open(feeder, order.issued_at) ||
+             std::max(breakers.get_opening_time(feeder), breakers.get_reclose_time(feeder)) >=
+                 order.issued_at;
     });
     queue_by_substation({BreakerAction::trip,
                          order.cause,
@@ -145,7 +147,7 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
 void OrderDispatcher::queue_withdrawals(TimePoint now) {
   std::erase_if(close_orders_, [&](const auto& item) {
     return std::chrono::abs(now - item.second) > close_order_life ||
-           context_.was_closed_since(item.first, item.second);
+           context_.estimator.breakers.was_closed_since(item.first, item.second);
   });
   const auto pending = restorations_.list_pending_feeders(now);
   std::set<SubstationId> substations;

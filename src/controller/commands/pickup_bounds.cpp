@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/time_units.hpp"
+#include "controller/estimation/state_estimator.hpp"
 
 namespace ras {
 namespace {
@@ -31,7 +32,7 @@ void PickupBounds::record_loads(const ControllerContext& context, const GridSnap
   for (FeederId feeder = 0; feeder < peak_mw_.size(); ++feeder) {
     const PointState& state = snapshot.feeders[feeder];
     if (state.is_closed && state.is_trusted && state.mw > peak_mw_[feeder]) {
-      const TimePoint reclosed_at = context.get_feeder_point(feeder).reclosed_at;
+      const TimePoint reclosed_at = context.estimator.breakers.get_reclose_time(feeder);
       if (reclosed_at == TimePoint{} || snapshot.time > reclosed_at + max_pickup_duration) {
         peak_mw_[feeder] = state.mw;
       }

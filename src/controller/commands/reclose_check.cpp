@@ -5,6 +5,7 @@
 
 #include "arming/estimation/operating_point.hpp"
 #include "base/errors.hpp"
+#include "controller/estimation/supply_recovery.hpp"
 #include "grid/element_names.hpp"
 
 namespace ras {
@@ -12,32 +13,6 @@ namespace {
 
 /// A share of the rating. A smaller rise of an overloaded branch's flow blocks no reclose.
 constexpr double min_flow_increase = 0.005;
-/// Shares of the power that a supply carried before its loss.
-constexpr double max_idle_share = 0.1;
-constexpr double min_returned_share = 0.95;
-
-/// By generator: the most that it has lost in a stored event or can have in an unstored one, or 0.
-std::vector<double> list_lost_powers_mw(const GridModel& model, const History& history,
-                                        bool has_unstored_loss) {
-  std::vector<double> lost_mw(model.generators.size());
-  for (const Contingency& contingency : model.contingencies) {
-    if (has_unstored_loss && !contingency.is_retired && contingency.kind != ContingencyKind::line) {
-      lost_mw[contingency.element] = model.generators[contingency.element].output_mw;
-    }
-  }
-  for (const EventPointer& event : history.events) {
-    const EventRecord& record = event->record;
-    const Contingency& contingency = model.contingencies[record.id.contingency];
-    if (!record.id.is_test && !contingency.is_retired &&
-        contingency.kind != ContingencyKind::line) {
-      const double reported_mw = record.power_kw.value_or(0) / 1000.0;
-      const std::uint32_t unit = contingency.element;
-      lost_mw[unit] = std::max(lost_mw[unit],
-                               reported_mw != 0 ? reported_mw : model.generators[unit].output_mw);
-    }
-  }
-  return lost_mw;
-}
 
 double compute_reserve_mw(const GridModel& model, const OperatingPoint& point) {
   double reserve_mw = 0;
@@ -69,10 +44,9 @@ bool has_uncovered_partial_loss(const GridModel& model, const History& history,
   for (const PointState& feeder : snapshot.feeders) {
     open_mw += feeder.is_closed ? 0 : feeder.max_mw;
   }
-  const std::vector<double> lost_mw = list_lost_powers_mw(model, history, has_unstored_loss);
-  for (std::size_t unit = 0; unit < lost_mw.size(); ++unit) {
-    if (model.generators[unit].participation == 0 && lost_mw[unit] > 0 &&
-        snapshot.generators[unit].mw < min_returned_share * lost_mw[unit]) {
+  const auto recoveries = list_supply_recoveries(model, history, snapshot, has_unstored_loss);
+  for (std::size_t unit = 0; unit < recoveries.size(); ++unit) {
+    if (model.generators[unit].participation == 0 && recoveries[unit] != SupplyRecovery::complete) {
       return open_mw > compute_reserve_mw(model, make_operating_point(model, snapshot));
     }
   }
@@ -83,9 +57,9 @@ bool has_uncovered_partial_loss(const GridModel& model, const History& history,
 
 GridSnapshot open_idle_supplies(const GridModel& model, const History& history,
                                 GridSnapshot snapshot, bool has_unstored_loss) {
-  const std::vector<double> lost_mw = list_lost_powers_mw(model, history, has_unstored_loss);
-  for (std::size_t unit = 0; unit < lost_mw.size(); ++unit) {
-    if (lost_mw[unit] > 0 && snapshot.generators[unit].mw < max_idle_share * lost_mw[unit]) {
+  const auto recoveries = list_supply_recoveries(model, history, snapshot, has_unstored_loss);
+  for (std::size_t unit = 0; unit < recoveries.size(); ++unit) {
+    if (recoveries[unit] == SupplyRecovery::negligible) {
       snapshot.generators[unit] = {.is_closed = false};
     }
   }

@@ -6,6 +6,7 @@
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/commands/standing_restorations.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 
 namespace ras {
@@ -93,8 +94,8 @@ CommandResult decide_restoration(const ControllerContext& context, const EventRe
                        .shed_revision = context.state.get_orders().shed_revision};
   std::erase_if(result.feeders, [&](FeederId feeder) {
     return (restoration.zone && restoration.zone != model.get_feeder_zone(feeder)) ||
-           context.is_shown_closed(feeder,
-                                   ledger.get_entries().at(feeder).opened_at + timing::event_life);
+           context.estimator.breakers.is_shown_closed(
+               feeder, ledger.get_entries().at(feeder).opened_at + timing::event_life);
   });
   if (restoration.has_named_feeders()) {
     const auto shed_feeders = std::exchange(result.feeders, list_named_feeders(restoration));
@@ -106,7 +107,7 @@ CommandResult decide_restoration(const ControllerContext& context, const EventRe
   std::vector<FeederId> unconfirmed;
   std::ranges::copy_if(result.feeders, std::back_inserter(unconfirmed), [&](FeederId feeder) {
     return ledger.get_entries().at(feeder).expected_trip &&
-           context.get_feeder_point(feeder).is_closed;
+           context.estimator.breakers.is_closed(feeder);
   });
   exclude_feeders(model, unconfirmed, "targets that are not known to have opened are not ordered",
                   result);

@@ -43,8 +43,8 @@ CloseStatus RestorationPlanner::classify_feeder(const FieldCommand& command,
                                    .substations[context_.model.get_feeder_substation(feeder)]
                                    .heartbeat;
   if (was_inhibited_since(context_.get_history(), feeder, command.decided_at) ||
-      context_.was_closed_since(feeder, command.decided_at) ||
-      context_.is_shown_closed(feeder, entry.opened_at + timing::event_life) ||
+      context_.estimator.breakers.was_closed_since(feeder, command.decided_at) ||
+      context_.estimator.breakers.is_shown_closed(feeder, entry.opened_at + timing::event_life) ||
       (heartbeat.failed_restoration_at == command.decided_at &&
        std::ranges::count(heartbeat.unclosed_feeders, feeder) > 0)) {
     return CloseStatus::excluded;
@@ -121,18 +121,15 @@ void RestorationPlanner::update_unconfirmed_feeders() {
         std::min(listing.activation_time + timing::table_period,
                  loss != events.end() ? loss->detected_at + timing::arrival_bound : no_deadline);
     return ended_at < listing.activation_time || context_.model.feeders[feeder].is_retired ||
-           context_.is_shown_closed(feeder, listing.activation_time) ||
-           context_.is_shown_open(feeder, ended_at + timing::breaker_time);
+           context_.estimator.breakers.is_shown_closed(feeder, listing.activation_time) ||
+           context_.estimator.breakers.is_shown_open(feeder, ended_at + timing::breaker_time);
   });
 }
 
 bool RestorationPlanner::has_unarmed_loss_since(const TableId& table) const {
-  for (std::uint32_t unit = 0; unit < context_.model.generators.size(); ++unit) {
-    const PointRecord& point = *context_.telemetry.find_point({PointKind::generator, unit});
-    if (!point.is_closed && point.opened_at > table.snapshot_time &&
-        point.opened_at < table.snapshot_time + timing::table_life) {
-      return true;
-    }
+  if (context_.estimator.elements.has_unit_opened_between(
+          table.snapshot_time, table.snapshot_time + timing::table_life)) {
+    return true;
   }
   return std::ranges::any_of(
       registry_.get_log().find_events_since(table.snapshot_time - timing::settling_time),
@@ -159,7 +156,7 @@ void RestorationPlanner::select_reclosing_feeders(const Owners& pending, GridSna
     // One below the committed level lacks that level's conditions for a close.
     if (snapshot.substations[substation] == SubstationHealth::healthy &&
         heartbeat.supported_format_level >= context_.get_history().format_level &&
-        !context_.is_silent(substation, snapshot.time) && !heartbeat.is_close_blocked &&
+        !context_.estimator.nodes.is_silent(substation, snapshot.time) && !heartbeat.is_close_blocked &&
         !snapshot.feeders[feeder].is_bay_silent) {
       restorations[command->id].push_back(feeder);
     } else if (!holds_.contains(command->id)) {
@@ -285,8 +282,9 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
   }
   for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
     PointState& state = snapshot.feeders[feeder];
-    state.may_be_shed = entry.is_shed() && !state.is_sheddable &&
-                        !context_.is_shown_closed(feeder, entry.opened_at + timing::event_life);
+    state.may_be_shed =
+        entry.is_shed() && !state.is_sheddable &&
+        !context_.estimator.breakers.is_shown_closed(feeder, entry.opened_at + timing::event_life);
   }
   return snapshot;
 }

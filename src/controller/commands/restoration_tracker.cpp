@@ -6,6 +6,7 @@
 
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/commands/command_evidence.hpp"
+#include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 
 namespace ras {
@@ -36,13 +37,6 @@ std::vector<FeederId> list_later_feeders(const History& history, const FieldComm
   return feeders;
 }
 
-/// After an outage, a substation's other points can report before this one.
-bool has_current_position(const ControllerContext& context, FeederId feeder, TimePoint now) {
-  const PointRecord& point = context.get_feeder_point(feeder);
-  return !context.is_unmeasured(point.substation, now) &&
-         point.received_at >= context.get_resumption_time(point.substation);
-}
-
 void append_sentence(std::string& message, std::string_view text) {
   if (!text.empty()) {
     message += fmt::format("{}{}", message.empty() ? "" : "; ", text);
@@ -64,15 +58,15 @@ struct RestorationTracker::Assessment {
 
 bool RestorationTracker::add_closed_feeder(const FieldCommand& command, FeederId feeder,
                                            TimePoint now, Assessment& assessment) const {
-  const PointRecord& point = context_.get_feeder_point(feeder);
-  if (point.reclosed_at < command.decided_at &&
-      !context_.is_shown_closed(feeder, command.decided_at)) {
+  const BreakerPositions& breakers = context_.estimator.breakers;
+  const TimePoint reclosed_at = breakers.get_reclose_time(feeder);
+  if (reclosed_at < command.decided_at && !breakers.is_shown_closed(feeder, command.decided_at)) {
     return false;
   }
   CommandOutcome& outcome = assessment.outcome;
-  const bool is_meter_awaited =
-      point.fault && !assessment.stop_reason && outcome.state == CommandState::in_progress &&
-      now < std::max(point.reclosed_at, command.decided_at) + meter_timeout;
+  const bool is_meter_awaited = !breakers.is_load_valid(feeder) && !assessment.stop_reason &&
+                                outcome.state == CommandState::in_progress &&
+                                now < std::max(reclosed_at, command.decided_at) + meter_timeout;
   // A later restoration lists only feeders that were not known to have closed by then.
   if (is_meter_awaited || std::ranges::binary_search(assessment.later_feeders, feeder)) {
     outcome.unconfirmed_feeders.push_back(feeder);
@@ -80,9 +74,7 @@ bool RestorationTracker::add_closed_feeder(const FieldCommand& command, FeederId
     return true;
   }
   outcome.operated_feeders.push_back(feeder);
-  outcome.actual_mw += point.is_closed && (point.value != 0 || !point.fault)
-                           ? point.value
-                           : point.value_before_opening.value_or(0);
+  outcome.actual_mw += breakers.get_last_load_mw(feeder);
   return true;
 }
 
@@ -99,12 +91,13 @@ void RestorationTracker::add_open_feeder(const FieldCommand& command, FeederId f
     ordered_at = status == CloseStatus::orderable ? now : std::min(ordered_at, now);
     settled_at = ordered_at + get_order_effect_time();
   }
-  const bool is_unreported = status == CloseStatus::unreported &&
-                             (now < command.decided_at + confirmation_timeout ||
-                              may_still_confirm(context_, feeder, TimePoint{}, now) ||
-                              !context_.is_shown_open(feeder, now - get_max_value_age()));
-  if (!is_unreported && context_.is_shown_open(feeder, settled_at) &&
-      has_current_position(context_, feeder, now)) {
+  const bool is_unreported =
+      status == CloseStatus::unreported &&
+      (now < command.decided_at + confirmation_timeout ||
+       may_still_confirm(context_, feeder, TimePoint{}, now) ||
+       !context_.estimator.breakers.is_shown_open(feeder, now - get_max_value_age()));
+  if (!is_unreported && context_.estimator.breakers.is_shown_open(feeder, settled_at) &&
+      context_.estimator.has_current_position(feeder, now)) {
     outcome.failed_feeders.push_back(feeder);
     if (status == CloseStatus::unproven || status == CloseStatus::unreported) {
       outcome.unproven_feeders.push_back(feeder);

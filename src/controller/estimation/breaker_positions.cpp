@@ -34,6 +34,18 @@ std::array<PointId, 2> get_element_bays(const GridModel& model, PointId point) {
   return {point, point};
 }
 
+float BreakerPositions::get_last_load_mw(FeederId feeder) const {
+  const PointRecord& point = get_point(feeder);
+  return point.is_closed && (point.value != 0 || !point.fault)
+             ? point.value
+             : point.value_before_opening.value_or(0);
+}
+
+TimePoint BreakerPositions::get_last_closed_time(FeederId feeder, TimePoint now) const {
+  const PointRecord& point = get_point(feeder);
+  return std::min(point.is_closed ? now : point.reclosed_at, point.closed_at);
+}
+
 bool BreakerPositions::was_closed_since(FeederId feeder, TimePoint since) const {
   const PointRecord& point = get_point(feeder);
   return is_shown_closed(feeder, since) || std::min(point.reclosed_at, point.closed_at) >= since;
@@ -46,7 +58,7 @@ bool BreakerPositions::has_opened_since(FeederId feeder, TimePoint since) const 
 bool BreakerPositions::has_interrupted_load_since(FeederId feeder, TimePoint since) const {
   const PointRecord& point = get_point(feeder);
   return (point.opened_at >= since || is_shown_open(feeder, since)) &&
-         std::abs(point.open_value) <= parameters_.max_idle_share * point.scale;
+         std::abs(point.open_value) <= EstimatorParameters::max_idle_share * point.scale;
 }
 
 bool BreakerPositions::is_reclosed_on_overfrequency(FeederId feeder, TimePoint since,
@@ -70,7 +82,7 @@ std::vector<FeederId> BreakerPositions::find_false_contacts(std::vector<FeederId
     const TimePoint settled_at = point.opened_at + parameters_.max_meter_lag;
     const bool reads_load =
         !point.is_closed && point.value_before_opening &&
-        point.open_value > parameters_.max_idle_share * point.scale &&
+        point.open_value > EstimatorParameters::max_idle_share * point.scale &&
         point.open_value >= parameters_.min_remaining_share * *point.value_before_opening &&
         point.open_value_changed_at > settled_at;
     if (reads_load) {

@@ -14,11 +14,11 @@ class BreakerPositions {
   bool is_closed(FeederId feeder) const { return get_point(feeder).is_closed; }
   /// The latest screened load; 0 while the breaker is open.
   float get_load_mw(FeederId feeder) const { return get_point(feeder).value; }
-  /// The same, but while it is open the load before that; 0 if that was not measured.
-  float get_last_load_mw(FeederId feeder) const {
-    return is_closed(feeder) ? get_load_mw(feeder)
-                             : get_point(feeder).value_before_opening.value_or(0);
-  }
+  /// Whether the latest sample has passed the screening. A meter can lag a reclose.
+  bool is_load_valid(FeederId feeder) const { return !get_point(feeder).fault; }
+  /// The load, or that from before the latest opening while the breaker is open or the meter lags
+  /// its reclose; 0 if that was not measured.
+  float get_last_load_mw(FeederId feeder) const;
   /// Whether it is closed and does not export, so that its trip would remove load.
   bool is_connected_load(FeederId feeder) const {
     return is_closed(feeder) && get_load_mw(feeder) >= 0;
@@ -26,6 +26,10 @@ class BreakerPositions {
   /// When the latest opening or closing was received; the epoch if none was.
   TimePoint get_opening_time(FeederId feeder) const { return get_point(feeder).opened_at; }
   TimePoint get_reclose_time(FeederId feeder) const { return get_point(feeder).reclosed_at; }
+  /// When the latest valid position was measured.
+  TimePoint get_position_time(FeederId feeder) const { return get_point(feeder).position_at; }
+  /// The latest time at which the breaker is known to have been closed.
+  TimePoint get_last_closed_time(FeederId feeder, TimePoint now) const;
 
   /// Whether a sample that was measured at or after the time shows that position.
   bool is_shown_open(FeederId feeder, TimePoint since) const {

@@ -24,6 +24,16 @@ bool ElementEstimator::is_reported_open(ContingencyId contingency, TimePoint sin
   return !get_relays(contingency).is_closed && get_relays(contingency).received_at >= since;
 }
 
+bool ElementEstimator::has_unit_opened_between(TimePoint from, TimePoint to) const {
+  for (PointId id{PointKind::generator, 0};
+       const PointRecord* const unit = telemetry_.find_point(id); ++id.index) {
+    if (!unit->is_closed && unit->opened_at > from && unit->opened_at < to) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool ElementEstimator::has_later_loss(const EventRecord& event) const {
   for (const EventPointer& later : history_.events | std::views::reverse) {
     if (later->get_comparable_time() <= event.detected_at + timing::loss_window) {
@@ -39,7 +49,7 @@ bool ElementEstimator::has_later_loss(const EventRecord& event) const {
 bool ElementEstimator::has_returned(const EventRecord& event) const {
   const auto shows_return = [&](const PointRecord* bay) {
     const bool has_reclosed = bay->reclosed_at > event.detected_at + timing::event_life;
-    if (std::abs(bay->value) > parameters_.max_idle_share * bay->scale) {
+    if (std::abs(bay->value) > EstimatorParameters::max_idle_share * bay->scale) {
       // The value is 0 while the breaker is open, so this one is from after its reclose.
       return has_reclosed || bay->value_at > event.detected_at + timing::loss_window ||
              bay->opened_at >= event.detected_at;
@@ -79,7 +89,7 @@ void ElementEstimator::estimate_supply(const EventRecord& event, LossEstimate& e
           event, point.is_closed ? point.value : point.value_before_opening.value_or(0));
   if (point.is_closed ? has_stayed_closed && has_fallen : point.opened_at > settled_at) {
     estimate.run_down = {has_fallen, point.received_at};
-    if (std::abs(point.value) > parameters_.max_idle_share * meter.scale) {
+    if (std::abs(point.value) > EstimatorParameters::max_idle_share * meter.scale) {
       estimate.state = ElementState::running_down;
     }
   }
@@ -92,7 +102,8 @@ LossEstimate ElementEstimator::estimate_loss(const EventRecord& event, TimePoint
     const bool is_live = nodes_.is_live(bay->substation, now);
     estimate.has_telemetry_gap &=
         !is_live || nodes_.get_resumption_time(bay->substation) > event.detected_at;
-    if (!bay->is_closed || std::abs(bay->value) <= parameters_.max_idle_share * bay->scale) {
+    if (!bay->is_closed ||
+        std::abs(bay->value) <= EstimatorParameters::max_idle_share * bay->scale) {
       // A device repeats an unchanged open position with its first time.
       const TimePoint measured_at =
           !bay->is_closed && !bay->fault ? bay->received_at : bay->value_at;

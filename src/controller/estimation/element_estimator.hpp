@@ -44,6 +44,8 @@ class ElementEstimator {
 
   /// Whether the element's relays report it open, in a sample that was received since the time.
   bool is_reported_open(ContingencyId contingency, TimePoint since = {}) const;
+  /// Whether some generator, monitored or not, has opened between the times and is still open.
+  bool has_unit_opened_between(TimePoint from, TimePoint to) const;
   /// Whether the event's supply has stayed closed and is falling now, from less than its reported
   /// power to output_mw. One that has returned at a lower output does not fall.
   bool is_supply_falling(const EventRecord& event, double output_mw, TimePoint now) const;

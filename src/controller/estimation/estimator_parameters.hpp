@@ -54,8 +54,10 @@ struct EstimatorParameters {
 
   // Elements.
 
-  /// In multiples of a point's nominal magnitude: what its meter may read with the breaker open.
-  float max_idle_share = 0.1F;
+  /// What the meter of an element that is out may read, as a share of its nominal or lost power.
+  static constexpr float max_idle_share = 0.1F;
+  /// A supply has recovered once it delivers this share of what it lost.
+  static constexpr double min_recovered_share = 0.95;
   /// Likewise for a supply whose breaker has reclosed. It is below the output of one that runs.
   float max_blocked_share = 0.02F;
   /// A supply is running down once it delivers less than this share of what its event reported.

@@ -21,6 +21,12 @@ GridSnapshot StateEstimator::take_snapshot(TimePoint now) const {
   return snapshot;
 }
 
+bool StateEstimator::has_current_position(FeederId feeder, TimePoint now) const {
+  const PointRecord& point = *telemetry_.find_point({PointKind::feeder, feeder});
+  return nodes.is_live(point.substation, now) &&
+         point.received_at >= nodes.get_resumption_time(point.substation);
+}
+
 void StateEstimator::apply_confirmed_trips(GridSnapshot& snapshot) const {
   for (const Opening& opening : openings.list_openings(snapshot.time)) {
     if (PointState& state = snapshot.feeders[opening.feeder];

@@ -32,6 +32,8 @@ struct StateEstimator {
   /// Opens the feeders whose trips are confirmed and whose telemetry is from before that. Their
   /// load would show an overload that the trips have relieved.
   void apply_confirmed_trips(GridSnapshot& snapshot) const;
+  /// After an outage, a substation's other points can report before the feeder's.
+  bool has_current_position(FeederId feeder, TimePoint now) const;
 
   const EstimatorParameters parameters;
   NodeLiveness nodes;

@@ -119,8 +119,8 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
   const bool is_unlisted = opening.cause == OpeningCause::unproven && opening.tripped_load_mw &&
                            !entry.is_shed() && opening.opened_at > entry.closed_at &&
                            now >= opening.opened_at + inference_delay &&
-                           context_.is_shown_open(feeder, opening.opened_at) &&
-                           !context_.was_closed_since(feeder, opening.opened_at);
+                           context_.estimator.breakers.is_shown_open(feeder, opening.opened_at) &&
+                           !context_.estimator.breakers.was_closed_since(feeder, opening.opened_at);
   if (is_unlisted) {
     corrections.opened_at[feeder] = opening.opened_at;
   }
@@ -134,8 +134,8 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
           : opening.known_at >= std::max(entry.opened_at, entry.closed_at + opening_time_tolerance);
   if (opening.cause == OpeningCause::trip && is_missing &&
       now >= opening.opened_at + inference_delay &&
-      context_.is_shown_open(feeder, opening.opened_at) &&
-      !context_.was_closed_since(feeder, opening.known_at)) {
+      context_.estimator.breakers.is_shown_open(feeder, opening.opened_at) &&
+      !context_.estimator.breakers.was_closed_since(feeder, opening.known_at)) {
     corrections.opened_at[feeder] = opening.opened_at;
   }
 }
@@ -150,7 +150,7 @@ std::optional<Duration> LedgerReconciler::find_outage_remainder(const TripRecord
 
 void LedgerReconciler::update_outages(TimePoint now) {
   for (SubstationId substation = 0; substation < context_.model.substations.size(); ++substation) {
-    if (context_.is_silent(substation, now)) {
+    if (context_.estimator.nodes.is_silent(substation, now)) {
       outages_[substation] = {context_.estimator.nodes.get_silence_start(substation), now};
     }
   }
@@ -172,13 +172,13 @@ void LedgerReconciler::update_closed_feeders(TimePoint now) {
     if (!entry.is_shed()) {
       continue;
     }
-    if (context_.was_closed_since(feeder, entry.opened_at + command_life)) {
-      const PointRecord& point = context_.get_feeder_point(feeder);
-      closed_.closed_at[feeder] =
-          std::min(point.is_closed ? now : point.reclosed_at, point.closed_at);
+    if (context_.estimator.breakers.was_closed_since(feeder, entry.opened_at + command_life)) {
+      closed_.closed_at[feeder] = context_.estimator.breakers.get_last_closed_time(feeder, now);
     } else if (entry.expected_trip &&
-               context_.is_shown_open(feeder, entry.opened_at + timing::event_life) &&
-               context_.get_feeder_point(feeder).opened_at < entry.opened_at - timing::event_life) {
+               context_.estimator.breakers.is_shown_open(feeder,
+                                                         entry.opened_at + timing::event_life) &&
+               context_.estimator.breakers.get_opening_time(feeder) <
+                   entry.opened_at - timing::event_life) {
       // It was open before it became a target, so no restoration may close it.
       closed_.closed_at[feeder] = entry.opened_at;
     } else if (const auto seen = earlier.find(feeder);
@@ -190,7 +190,7 @@ void LedgerReconciler::update_closed_feeders(TimePoint now) {
 
 bool LedgerReconciler::may_have_other_cause(const TripRecord& trip) const {
   // When this controller first saw it open, which says nothing if it had only just started.
-  const TimePoint opened_at = context_.get_feeder_point(trip.feeder).opened_at;
+  const TimePoint opened_at = context_.estimator.breakers.get_opening_time(trip.feeder);
   if (opened_at < trip.commanded_at ||
       context_.clock.get_start_time() + timing::telemetry_period > trip.commanded_at) {
     return true;
@@ -212,7 +212,8 @@ std::vector<StoredTrip> LedgerReconciler::infer_reclosed_trips() const {
   for (const FeederId feeder : closed_.closed_at | std::views::keys) {
     const auto& trip = context_.state.get_ledger().get_entries().at(feeder).expected_trip;
     if (trip && trip->event &&
-        context_.get_feeder_point(feeder).opened_at <= trip->commanded_at + timing::settling_time &&
+        context_.estimator.breakers.get_opening_time(feeder) <=
+            trip->commanded_at + timing::settling_time &&
         !may_have_other_cause(*trip)) {
       trips.push_back({*trip, true});
     }
@@ -228,8 +229,9 @@ std::vector<StoredTrip> LedgerReconciler::infer_trips(TimePoint now) const {
   }
   for (const auto& [feeder, entry] : context_.state.get_ledger().get_entries()) {
     if (entry.is_shed() && entry.expected_trip && now >= entry.opened_at + inference_delay &&
-        !closed_.closed_at.contains(feeder) && context_.is_shown_open(feeder, entry.opened_at) &&
-        now >= context_.get_feeder_point(feeder).opened_at + confirmation_delay &&
+        !closed_.closed_at.contains(feeder) &&
+        context_.estimator.breakers.is_shown_open(feeder, entry.opened_at) &&
+        now >= context_.estimator.breakers.get_opening_time(feeder) + confirmation_delay &&
         entry.expected_trip->event &&
         may_have_tripped(context_.get_history(), *entry.expected_trip) &&
         !may_have_other_cause(*entry.expected_trip)) {

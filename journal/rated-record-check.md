@@ -37,7 +37,7 @@ The fourth run used a new script and checker, and was made by a tester (a model)
 3,967 trips was late, and none of 4,360 acknowledged records was lost. These were seen once, and are not diagnosed:
 
 - A table was skipped with no fault active. The one before took 1.9 s to compute, after a stall of 2.85 s on one core.
-- Just after 66 s without a quorum, one controller's `/zones` answered 200 with no shed feeder, although nine were open. Another was right 1.4 s later.
+- Just after 66 s without a quorum, one controller's `/zones` answered 200 with no shed feeder, although nine were open. Another was right 1.4 s later. [The estimator](one-estimator.md) has since removed a cause that fits.
 - Seven changes of IEC 104 event points were missing, which the checker excuses only by the faults of that time.
 
 That checker takes the entries from the controllers, and checks neither the reports' deadlines nor branch security. The run had no trip on the local default or a stage.

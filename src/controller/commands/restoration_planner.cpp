@@ -156,8 +156,8 @@ void RestorationPlanner::select_reclosing_feeders(const Owners& pending, GridSna
     // One below the committed level lacks that level's conditions for a close.
     if (snapshot.substations[substation] == SubstationHealth::healthy &&
         heartbeat.supported_format_level >= context_.get_history().format_level &&
-        !context_.estimator.nodes.is_silent(substation, snapshot.time) && !heartbeat.is_close_blocked &&
-        !snapshot.feeders[feeder].is_bay_silent) {
+        !context_.estimator.nodes.is_silent(substation, snapshot.time) &&
+        !heartbeat.is_close_blocked && !snapshot.feeders[feeder].is_bay_silent) {
       restorations[command->id].push_back(feeder);
     } else if (!holds_.contains(command->id)) {
       holds_[command->id] =

@@ -64,4 +64,13 @@ Calling it `unconfirmed` was tried, but then a test of dead detectors never fail
 
 A step is sized by the highest recorded load times `3 - 2 * exp(-outage / 4 min)`. The constants are a conservative choice for thermostatic
 load, and were not fitted to measurements. Loads in the hour after a reclose are not recorded, or one pickup would be multiplied again by the next.
+
+| simulated 1,000 MW grid, 14 feeders shed, one request | closed | nadir |
+| --- | --- | --- |
+| No factor, and a feeder that exceeds a step closes alone | 14, in 179 s | 49.12 Hz |
+| With the factor, small feeders first | 11, in 99 s; those of 23 to 29 MW are refused | 49.30 Hz |
+
+That is the cost: on a small grid, a feeder of over 2% of the load must be forced. The second row also showed that the large feeders were refused only because
+they had waited, so a feeder that needs a step of its own now goes first.
+
 The check of ratings and reserve keeps the expected load: with the bound, a lost line would hold most restorations for good.

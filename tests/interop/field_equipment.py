@@ -131,12 +131,14 @@ class FieldEquipment:
             feeder: self.opening_times.get(feeder, time.time()) for feeder in open_feeders
         }
 
-    def send_state(self, config, block, members, is_simulated=False):
+    def advance_state_number(self, config, block):
         key = id(config), block["reference"]
         self.state_numbers[key] += 1
-        pdu = goose_wire.encode_pdu(
-            block, self.state_numbers[key], time.time(), members, is_simulated
-        )
+        return self.state_numbers[key]
+
+    def send_state(self, config, block, members, is_simulated=False):
+        state_number = self.advance_state_number(config, block)
+        pdu = goose_wire.encode_pdu(block, state_number, time.time(), members, is_simulated)
         self.wire.send_pdu(config, block["app_id"], pdu)
 
     def read_point(self, point, has_tripped):

@@ -72,8 +72,7 @@ class ImperfectRelays(FieldEquipment):
                 goose_wire.encode_time(0x91, clock),
                 goose_wire.encode_integer(0x86, inputs["count"] + sum(block["reference"].encode())),
             ]
-        self.state_number += 1
-        pdu = goose_wire.encode_pdu(block, self.state_number, clock, members)
+        pdu = goose_wire.encode_pdu(block, self.advance_state_number(config, block), clock, members)
         return self.wire.send_pdu(config, block["app_id"], pdu)
 
 

@@ -135,6 +135,8 @@ class OperatorCluster(LiveCluster):
     def restore_grid(self, action="close_by_hand"):
         """Returns once a table from after the restoration is active. With the action "restore" the
         scheme closes the feeders, in steps that take half a minute for the largest shed."""
+        # While its trip command is asserted, a breaker that is closed by hand opens again.
+        wait_until(lambda: not self.read_api("/status")["is_episode_open"])
         self.run_step(action)
         wait_until(lambda: self.read_api("/status")["shed_feeder_count"] == 0)
         restored_at_us = self.read_api("/status")["time_us"] + 1_000_000

@@ -50,14 +50,18 @@ TimePoint get_next_activation(TimePoint now) {
   return now - now.time_since_epoch() % timing::table_period + timing::table_period;
 }
 
-/// Whether a supply that is in service in snapshot has a site from which no node is heard.
+/// Whether a supply that is in service in snapshot has a site from which no node is heard. One that
+/// was heard once the events before the snapshot had expired counts as heard: it has none to
+/// report.
 bool has_unheard_supply(const ControllerContext& context, const GridSnapshot& snapshot,
                         TimePoint now) {
+  const TimePoint checked_at = std::min(
+      now, snapshot.time + timing::event_life + context.estimator.parameters.isolation_timeout);
   for (ContingencyId id = 0; id < context.model.contingencies.size(); ++id) {
     const Contingency& contingency = context.model.contingencies[id];
     if (contingency.kind != ContingencyKind::line && !contingency.is_retired &&
         snapshot.generators[contingency.element].mw > 0 &&
-        context.estimator.nodes.is_site_isolated(id, now)) {
+        context.estimator.nodes.is_site_isolated(id, checked_at)) {
       return true;
     }
   }

@@ -15,8 +15,10 @@ namespace {
 constexpr Duration request_timeout = 170ms;
 /// The mean interval after the backoff.
 constexpr Duration slow_request_interval = 600ms;
-/// A push or an answer whose fragments are closer together than this is still arriving.
+/// An answer whose fragments are closer together than this is still arriving.
 constexpr Duration max_fragment_gap = 20ms;
+/// The same for the zones' sections of a push, which loads every queue on its way at once.
+constexpr Duration max_push_gap = 80ms;
 /// Enough to try three controllers and three detectors.
 constexpr std::uint32_t fast_search_count = 5;
 constexpr std::uint32_t fast_repair_count = 3;
@@ -92,7 +94,9 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
     assembly->request_count = 1;
     end_backoff(*assembly);
   }
-  assembly->request_at = std::max(assembly->request_at, now + max_fragment_gap);
+  const bool is_pushed = assembly->request_count == 0 && fragment.section != 0;
+  assembly->request_at =
+      std::max(assembly->request_at, now + (is_pushed ? max_push_gap : max_fragment_gap));
   if (table.version != default_version &&
       (complete_tables_.empty() || table > *complete_tables_.rbegin())) {
     discover_at_ = std::max(discover_at_, assembly->request_at);

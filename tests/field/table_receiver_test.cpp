@@ -34,7 +34,7 @@ TEST_F(TableReceiverTest, NothingIsRequestedWhileASlowPushIsArriving) {
   TableReceiver receiver = make_detector();
   for (const TableFragment& fragment : std::span(fragments).subspan(1)) {
     receiver.add_fragment(fragment, now);
-    EXPECT_TRUE(run_for(receiver, 15ms).empty());
+    EXPECT_TRUE(run_for(receiver, 70ms).empty());
   }
   EXPECT_FALSE(run_for(receiver, 10ms).empty());
 }

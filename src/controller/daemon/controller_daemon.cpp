@@ -19,7 +19,7 @@ namespace {
 constexpr Duration statistics_interval = 1s;
 /// Telemetry is stored at least this often, so that no batch is long.
 constexpr Duration telemetry_interval = 10ms;
-constexpr unsigned max_computation_thread_count = 8;
+constexpr unsigned max_computation_thread_count = 16;
 /// Added to the nice value of the threads that compute tables.
 constexpr int table_nice_increment = 5;
 /// The AC check must not take a processor from a table.

@@ -11,6 +11,9 @@ namespace {
 /// A late tick sends the fragments of at most this many, which a detector's link can queue.
 constexpr std::int64_t max_joined_tick_count = 10;
 
+/// The fragments of a push can queue for as long again as its pacing.
+constexpr Duration max_push_duration = 2 * timing::push_pacing;
+
 /// For how long after its start a push yields to events.
 Duration get_max_push_wait() {
   return timing::push_pacing + timing::trip_deadline;
@@ -103,8 +106,8 @@ void TableDistributor::start_push(const StoredTable& table) {
 
 bool TableDistributor::is_push_in_progress(TimePoint now) const {
   const Duration elapsed = std::chrono::abs(now - newest_served_at_);
-  return !queue_.empty() || elapsed < timing::push_pacing ||
-         (elapsed < timing::push_pacing + get_max_push_wait() &&
+  return !queue_.empty() || elapsed < max_push_duration ||
+         (elapsed < max_push_duration + get_max_push_wait() &&
           registry_.has_event_within(elapsed + timing::trip_deadline, now));
 }
 

@@ -134,7 +134,11 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
       count_drop(DropCause::expired);
     } else {
       send_events_before_start(events_, received.sender, *request, now, actions_.messages);
-      table_server_.answer_request(received.sender, *request, now, actions_.messages);
+      // The push that has just completed this detector's table can still be queued for others.
+      const CachedTable* const newest = tables_.find_newest();
+      table_server_.answer_request(
+          received.sender, *request, now, actions_.messages,
+          newest != nullptr && now < newest->received_at + timing::push_pacing);
       relay_removed_shares(received.sender, *request);
       if (const CachedTable* const table = tables_.find_usable(now);
           request->loss_count &&

@@ -172,7 +172,16 @@ void Process::update_timer() {
   }
   timer_at_ = due_at;
   world_.scheduler.schedule_at(due_at, [this] {
-    if (world_.get_time() == timer_at_) {
+    if (world_.get_time() != timer_at_) {
+      return;
+    }
+    // A substation's daemon reads the queued datagrams before it ends a hold.
+    if (is_paused_ && id_.role == Role::substation) {
+      run_local_input([this] {
+        timer_at_ = no_deadline;
+        update_timer();
+      });
+    } else {
       run_local_input([this] { run_timer(); });
     }
   });

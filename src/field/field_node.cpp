@@ -106,15 +106,21 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
   if (!notice.event.id.is_test) {
     for (const EventRecord& event : notice.episode) {
       if (!clock_.is_in_future(event.detected_at, now)) {
-        events_.add_report(event, now);
+        events_.add_report(event, get_decision_time(now));
       }
     }
-    events_.add_report(notice.event, now);
+    events_.add_report(notice.event, get_decision_time(now));
   }
   process_notice(notice, now);
   if (events_.get_events().size() > max_event_count) {
     erase_distant_events(now);
   }
+}
+
+// A node that was stalled reads its queued reports late, but before it ends the hold of the first.
+// It must choose among them as the other nodes did.
+TimePoint FieldNode::get_decision_time(TimePoint now) const {
+  return std::min(now, get_hold_deadline());
 }
 
 void FieldNode::add_missed_events(const LossHistory& history, TimePoint now) {
@@ -147,7 +153,9 @@ bool FieldNode::may_lack_open_events(TimePoint now) const {
 }
 
 bool FieldNode::has_new_record(const EventNotice& notice, TimePoint now) const {
-  const auto is_new = [&](const EventRecord& event) { return events_.would_change(event, now); };
+  const auto is_new = [&](const EventRecord& event) {
+    return events_.would_change(event, get_decision_time(now));
+  };
   return is_new(notice.event) || std::ranges::any_of(notice.episode, is_new);
 }
 

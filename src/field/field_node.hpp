@@ -64,6 +64,8 @@ class FieldNode {
   FieldActions& get_actions() { return actions_; }
   /// On the monotonic clock.
   Duration get_deadline() const;
+  /// Whether the next handle_timer ends a hold. The shell must first pass all queued notices.
+  bool is_hold_due(Duration monotonic) const { return get_time(monotonic) >= get_hold_deadline(); }
   TimePoint get_time(Duration monotonic) const { return clock_.get_time(monotonic); }
   /// Those of the local default; empty until the grid model has been changed.
   const EventSources& get_event_sources() const { return event_sources_; }
@@ -92,6 +94,8 @@ class FieldNode {
                              TimePoint now) = 0;
   virtual void process_timer(TimePoint now) = 0;
   virtual TimePoint get_role_deadline() const = 0;
+  /// When the earliest hold that process_timer has not yet ended is due.
+  virtual TimePoint get_hold_deadline() const { return no_deadline; }
   /// Called after the node's time has jumped.
   virtual void restart_role_timers(TimePoint now) = 0;
   /// Called before that if the step exceeds max_dating_error.
@@ -121,6 +125,8 @@ class FieldNode {
   FieldActions actions_;
 
  private:
+  /// The time by which the event log judges whether a report is too late to be preferred.
+  TimePoint get_decision_time(TimePoint now) const;
   bool has_new_record(const EventNotice& notice, TimePoint now) const;
   void handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
   void add_missed_events(const LossHistory& history, TimePoint now);

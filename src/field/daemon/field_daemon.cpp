@@ -8,6 +8,7 @@
 #include "field/daemon/service_watchdog.hpp"
 #include "field/daemon/stored_files.hpp"
 #include "scheme/protocol/frame.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
@@ -18,6 +19,9 @@ constexpr Duration path_check_interval = 1s;
 /// The daemon adds the copy of FirstFeeders.
 constexpr std::size_t max_queued_writes = 4;
 constexpr std::size_t max_queued_decodings = 8;
+/// A flood of datagrams extends a hold by at most this many batches.
+constexpr std::size_t max_queued_batch_count = 32;
+constexpr Duration stall_recovery_time = 10ms;
 
 }  // namespace
 
@@ -67,7 +71,9 @@ void FieldDaemon::run() {
       handle_timers();
       deadline_ = get_deadline();
     }
+    const Duration due_at = std::max(*deadline_, read_monotonic_clock());
     loop_.run_once(*deadline_);
+    wake_up_delay_ = read_monotonic_clock() - due_at;
   }
   finish_commands();
   log_counters();
@@ -202,13 +208,34 @@ void FieldDaemon::announce_configuration() {
              {{"sending_epoch", keys.sending_epoch}, {"epochs", list_key_epochs(keys)}});
 }
 
+// A hold waits for the reports that arrive within it. Ending it before they are read would put a
+// substation that was stalled on another version than the others.
+ClockReading FieldDaemon::read_queued_input() {
+  // Such a trip is late anyway, and what stalled this process can have stalled the host's network.
+  if (wake_up_delay_ > timing::trip_deadline - timing::arrival_bound) {
+    const Duration end = read_monotonic_clock() + stall_recovery_time;
+    while (read_monotonic_clock() < end) {
+      loop_.run_once(end);
+    }
+  }
+  for (std::size_t count = 0; count < max_queued_batch_count; ++count) {
+    const ClockReading clocks = read_clocks();
+    if (!loop_.run_once(clocks.monotonic)) {
+      return clocks;
+    }
+  }
+  return read_clocks();
+}
+
 void FieldDaemon::handle_timers() {
-  const Duration monotonic = read_monotonic_clock();
+  Duration monotonic = read_monotonic_clock();
   if (monotonic >= deferred_notices_.get_deadline()) {
     handle_deferred_notices();
   }
   if (monotonic >= node_.get_deadline()) {
-    node_.handle_timer(read_clocks());
+    const ClockReading clocks = node_.is_hold_due(monotonic) ? read_queued_input() : read_clocks();
+    monotonic = clocks.monotonic;
+    node_.handle_timer(clocks);
     execute_actions();
   }
   const TimePoint now = node_.get_time(monotonic);

@@ -44,6 +44,8 @@ class FieldDaemon {
   void announce_configuration();
   /// Accepts the detectors of the node's files and those of its local default.
   void update_accepted_detectors();
+  /// Handles the queued input, and returns a reading before which all of it had arrived.
+  ClockReading read_queued_input();
   void handle_timers();
   void send_message(const OutgoingMessage& outgoing);
   void send_unicast_batches();
@@ -75,6 +77,8 @@ class FieldDaemon {
   PathMonitor path_monitor_{config_.layout.detector_count, read_monotonic_clock()};
   /// Every notice is decoded into this one, so that the trip path allocates nothing.
   ReceivedMessage last_notice_{.message = make_notice_buffer()};
+  /// By how much the last iteration of the loop overran its deadline.
+  Duration wake_up_delay_{};
   RecentDatagrams recent_notices_;
   /// A push delivers about this many in the longest skew between the planes.
   RecentDatagrams recent_fragments_{128};

@@ -47,6 +47,7 @@ class SubstationNode final : public FieldNode {
   void complete_heartbeat(Heartbeat& heartbeat) override;
   void process_timer(TimePoint now) override;
   TimePoint get_role_deadline() const override;
+  TimePoint get_hold_deadline() const override { return trips_.get_deadline(); }
   void restart_role_timers(TimePoint now) override;
   void shift_record_times(Duration step) override;
 

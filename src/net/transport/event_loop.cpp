@@ -91,7 +91,7 @@ void EventLoop::arm_timer(Duration deadline) {
   armed_deadline_ = deadline;
 }
 
-void EventLoop::run_once(Duration deadline) {
+bool EventLoop::run_once(Duration deadline) {
   ++iteration_count_;
   if (std::exchange(has_removed_watches_, false)) {
     std::erase_if(watches_, [](const auto& existing) { return existing->descriptor < 0; });
@@ -103,7 +103,7 @@ void EventLoop::run_once(Duration deadline) {
   std::array<epoll_event, 64> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), is_due ? 0 : -1);
   if (count < 0 && errno == EINTR) {
-    return;
+    return true;
   }
   const std::span ready(events.data(), check_system_call(count, "epoll_wait"));
   const auto get_watch = [](const epoll_event& event) {
@@ -116,6 +116,7 @@ void EventLoop::run_once(Duration deadline) {
       get_watch(event)->handler();
     }
   }
+  return count > 0;
 }
 
 void EventLoop::wake() {

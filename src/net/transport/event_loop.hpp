@@ -41,7 +41,8 @@ class EventLoop {
 
   /// Waits until a descriptor is readable, wake is called or read_monotonic_clock() reaches the
   /// deadline, then runs the handlers. It may return early. Duration::max() is no deadline.
-  void run_once(Duration deadline = Duration::max());
+  /// Returns false if nothing was ready.
+  bool run_once(Duration deadline = Duration::max());
 
   /// Makes the current or next run_once return.
   void wake();

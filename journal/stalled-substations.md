@@ -31,3 +31,4 @@ emulator, or of a detector between signing and sending, can still do that. Tripp
 | A close input stays asserted after a stop | The script counted the time for which `rasctl restore` now waits. Without that wait, the input is released after 0.4 s. |
 | A trip during a slow close is stored, but the feeder is closed | The script excluded the first event by a number that events no longer have. With the real number, every stored feeder is open. |
 | A large routable data set raises `station_lan_failure` | The alarm is the detectors', whose other relays the script does not publish. The substation raises none. |
+| The default sheds 0 of 230 MW after a restore from backup | It shed 229 MW. The script looked for event 1-1, but numbers are derived from the time after a restore. |

@@ -14,7 +14,7 @@ in 64 by type, and by `perf` on the whole host.
 
 | cause | size | remedy |
 | --- | --- | --- |
-| Lines are watched at both ends, so the same scenario has 884 detectors and not 398. Each gets every fragment. | 67,000 sampled deliveries of fragments a second to detectors, against 32,000 | None: it is another workload. It explains much of the 1.65 times the CPU at rated size too. |
+| Lines are watched at both ends, so the same scenario has 884 detectors and not 398. Each gets every fragment. | 67,000 sampled deliveries of fragments a second to detectors, against 32,000 | None: it is another workload. The rated grid went from 198 to 438. |
 | Path probes are new. Each of 3,284 nodes gets 29 a second, and each woke an emulator thread and a daemon. | About 5 cores | The emulator delivers them in batches. **This changes the test bed, not the product.** |
 | The storm budget made the common section about 20 fragments, and every node decoded it through a MessagePack object tree. | 1.5 cores on a slow host | The columns are parsed directly. |
 | Both planes' copies of a fragment were parsed and proved. | Not measured alone | A keyed hash drops the copy. |

@@ -58,6 +58,8 @@ TEST_F(ImportLimitTest, NamesTheBaseCaseOrTheCapacity) {
   model.generators[0].capacity_mw = 700;
   EXPECT_FLOAT_EQ(search().limit_mw, 700);
   EXPECT_EQ(search().constraint.kind, ImportConstraintKind::capacity);
+  set_import(699.9F);
+  EXPECT_FLOAT_EQ(search().limit_mw, 700);
 }
 
 TEST_F(ImportLimitTest, IsZeroIfNoImportIsSecure) {

@@ -16,6 +16,7 @@ from packet_capture import PacketCapture
 from scapy.contrib.scada import iec104
 
 ARMED_MW, IMPORT, IMPORT_LIMIT, IS_ARMED, NODE_SILENT = 1, 2, 3, 100, 1007
+IMPORT_CONSTRAINT, CAPACITY_CONSTRAINT = 5, 1
 FIRST_EVENT, FIRST_UNPROTECTED, FIRST_FEEDER = 200_000, 300_000, 1_000_000
 
 
@@ -61,6 +62,13 @@ def test_two_masters_read_the_arming_and_the_time_tagged_trips(namespace, site, 
     wait_until(lambda: masters[0].interrogate_station()[IS_ARMED].spi_value)
     # The first table can precede the heartbeat that reports the relays as ready.
     wait_until(lambda: is_protected(masters[0].interrogate_station()[FIRST_UNPROTECTED]), 3)
+
+    def is_limited_by_capacity():
+        point = masters[0].interrogate_station()[IMPORT_CONSTRAINT]
+        return point.scaled_value == CAPACITY_CONSTRAINT
+
+    # Until the first search has finished, the limit is the measured import.
+    wait_until(is_limited_by_capacity)
     points = masters[1].interrogate_station()
     assert points[IMPORT].scaled_value == pytest.approx(IMPORT_MW, rel=0.01)
     assert points[IMPORT_LIMIT].scaled_value >= IMPORT_MW and not points[IMPORT_LIMIT].iv

@@ -62,7 +62,9 @@ std::optional<double> ImportSearch::choose_probe_mw() const {
     return std::nullopt;
   }
   if (!insecure_mw_) {
-    return is_open(dispatch_.get_max_mw()) ? std::optional(dispatch_.get_max_mw()) : std::nullopt;
+    // However small that step is, so that a limit by capacity is the capacity.
+    const double max_mw = dispatch_.get_max_mw();
+    return max_mw > *secure_mw_ ? std::optional(max_mw) : std::nullopt;
   }
   return std::midpoint(*secure_mw_, *insecure_mw_);
 }

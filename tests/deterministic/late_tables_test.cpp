@@ -41,11 +41,11 @@ TEST_F(LateTablesTest, LatePushIsNotFetchedAgainAndTheRequestsEndWithIt) {
   const std::size_t node_count = world.plan.get_node_count();
   world.scheduler.run_until(world.get_time() + 4 * timing::table_period);
   const Traffic timely = measure_traffic(100ms);
-  for (const Duration computation_time : {650ms, 850ms, 1500ms}) {
+  for (const Duration computation_time : {750ms, 900ms, 1100ms, 1500ms}) {
     SCOPED_TRACE(computation_time.count());
     const Traffic late = measure_traffic(computation_time);
     // A whole table is 13 fragments for a detector, and 2 for a substation.
-    EXPECT_LE(late.fragment_count, timely.fragment_count + table_count * node_count / 2);
+    EXPECT_LE(late.fragment_count, timely.fragment_count + node_count / 2);
     EXPECT_LE(late.request_count, table_count * node_count * 4);
   }
   const Traffic recovered = measure_traffic(100ms);

@@ -2,6 +2,7 @@
 
 #include "controller/commands/pickup_bounds.hpp"
 #include "tests/controller/restoration_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -62,6 +63,24 @@ TEST_F(RestorationCommands, CancelledRestorationClosesNothingAfterAChangeOfLeade
   EXPECT_EQ(get_command(result).outcome.failed_feeders, feeders);
   EXPECT_FALSE(has_alarm(0, alarm_names::command_failed));
   EXPECT_THAT(restore_feeders().operated_feeders, Not(IsEmpty()));
+}
+
+TEST_F(RestorationCommands, CancelledRestorationClosesNothingAfterARestoreFromABackup) {
+  const std::vector<FeederId> feeders = start_waiting_restoration();
+  std::vector<raft::StoredState> backups;
+  backups.reserve(nodes.size());
+  for (const Node& node : nodes) {
+    backups.push_back(node.disk);
+  }
+  start_command(CancelCommand{get_history().actions.back()->result.command_id});
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].controller.reset();
+    nodes[index].disk = backups[index];
+  }
+  report_frequency(50);
+  restart_controllers_after(0s);
+  execute_orders_for(15s);
+  EXPECT_KNOWN_BUG(Matches(Each(is_open()))(feeders));
 }
 
 TEST_F(RestorationCommands, CancelWithdrawsTheOrdersAndReportsOneThatWasUnderWay) {

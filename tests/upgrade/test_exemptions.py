@@ -4,6 +4,8 @@ import csv
 import io
 
 import pytest
+from cluster_support import wait_until
+from known_bugs import check_known_bug, known_bug
 from scheme_in_service import SchemeInService
 from test_disaster_recovery import (
     back_up_first_controller,
@@ -81,3 +83,28 @@ def test_restore_from_backup_keeps_later_exemptions(scheme):
     assert min(scheme.check_protection(0)["episode"]["entry_feeders"]) > 1
     assert "feeder-0" in list_exempt_keys(scheme, "protected")
     assert "feeder-1" in list_exempt_keys(scheme, "inhibited")
+
+
+def wait_for_latest_settings(scheme):
+    scheme.wait_for_current_table()
+    wait_until(lambda: scheme.read_document("/settings")["pending_substation_count"] == 0)
+
+
+@known_bug("a substation forgets a replaced local default's exemptions when it restarts")
+def test_restore_from_backup_keeps_the_protection_of_an_asset_that_moved_since(scheme):
+    back_up_first_controller(scheme)
+    rows = read_register(scheme)
+    rows.append(rows.pop(HOSPITAL) | {"substation": "Town"})
+    commit_register(scheme, rows)
+    restarts = dict.fromkeys(["substation-1", "substation-2"], "restart")
+    scheme.roll_out_files(restarts | dict.fromkeys(["detector-0", "detector-1"], "reload"))
+    (scheme.directory / "moved.json").write_text(scheme.run_rasctl("model", "export"))
+    scheme.run_rasctl("settings", "set", f"protected_feeders.feeder-{HOSPITAL}=yes")
+    wait_for_latest_settings(scheme)
+    restore_all_controllers(scheme)
+    wait_for_latest_settings(scheme)
+    scheme.stop_nodes(["substation-1"])
+    scheme.start_nodes(["substation-1"])
+    scheme.run_rasctl("model", "commit", "--grid", "moved.json")
+    wait_for_latest_settings(scheme)
+    check_known_bug(f"feeder-{HOSPITAL}" in list_exempt_keys(scheme, "protected"))

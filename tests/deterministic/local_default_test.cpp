@@ -31,6 +31,23 @@ step = [
   }
 }
 
+TEST(LocalDefault, RelievesALineThatTripsAMinuteAfterAnother) {
+  auto result = simulate_scenario(parse_scenario(R"(
+duration_s = 80
+seed = 8801
+grid = {substations = 150, zones = 6, feeders = 750, contingencies = 37}
+system = {telemetry_per_s = 7500, telemetry_skew = 0.9}
+step = [
+  {at_s = 1, action = "kill", nodes = ["controller:0", "controller:1", "controller:2"]},
+  {at_s = 15, action = "trip", contingencies = [10]},
+  {at_s = 75, action = "trip", contingencies = [12]},
+])"));
+  EXPECT_THAT(result.findings.violations, testing::IsEmpty());
+  const auto& episode = result.records["physics"].at(1);
+  EXPECT_LE(episode.at("max_loading_percent").get<double>(), 100);
+  EXPECT_LE(episode.at("max_frequency_hz").get<double>(), 51.5);
+}
+
 /// Plays the steps on a 1,000 MW grid, and checks the frequency of every episode.
 void expect_frequency_within(double min_hz, double max_hz, int duration_s, std::string_view steps) {
   auto result = simulate_scenario(parse_scenario(fmt::format(R"(

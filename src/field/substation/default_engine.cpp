@@ -276,6 +276,7 @@ void DefaultEngine::record_missed_loss(const EventRecord& event, TimePoint now) 
 std::span<const FeederId> DefaultEngine::select_feeders(EventRecord event, TimePoint now,
                                                         std::optional<std::int32_t> pre_fault_kw) {
   selection_.clear();
+  held_quota_kw_ = 0;
   // A supply keeps the event's power, so that all substations have the same summed loss.
   if (pre_fault_kw && event.id.contingency < common_.contingencies.size() &&
       common_.contingencies[event.id.contingency].loss_permille == 0) {
@@ -293,10 +294,20 @@ std::span<const FeederId> DefaultEngine::select_feeders(EventRecord event, TimeP
     return {};
   } else {
     const DefaultDemand demand = count_loss(event, now);
+    held_quota_kw_ = demand.held_quota_kw;
     select_default_feeders(substation_, demand, load_kw_, carry_kw_, selection_);
   }
   if (stored_table_) {
     select_table_feeders(*stored_table_, event);
+  }
+  return selection_;
+}
+
+std::span<const FeederId> DefaultEngine::select_held_quota(std::int64_t quota_kw) {
+  selection_.clear();
+  if (state_.relief_kw <= compute_relief_budget_kw(common_)) {
+    measure_loads();
+    select_default_feeders(substation_, {.quota_kw = quota_kw}, load_kw_, carry_kw_, selection_);
   }
   return selection_;
 }

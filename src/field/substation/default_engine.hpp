@@ -50,6 +50,11 @@ class DefaultEngine {
   /// pre_fault_kw.
   std::span<const FeederId> select_feeders(EventRecord event, TimePoint now,
                                            std::optional<std::int32_t> pre_fault_kw = std::nullopt);
+  /// The quota that the last call of select_feeders has held back, or 0.
+  std::int64_t get_held_quota_kw() const { return held_quota_kw_; }
+  /// The feeders for a quota that was held until the earlier events had been counted. Returns none
+  /// if the relief of all counted events exceeds the budget.
+  std::span<const FeederId> select_held_quota(std::int64_t quota_kw);
   /// The feeders that replace one whose trip has failed. This and select_next_shares pass over the
   /// feeders that were commanded for the events from the time since.
   std::span<const FeederId> select_replacements(const CommandedTrip& failed, TimePoint since);
@@ -105,6 +110,7 @@ class DefaultEngine {
   std::optional<TableId> gaps_default_id_;
   DefaultState state_;
   std::int64_t carry_kw_ = 0;
+  std::int64_t held_quota_kw_ = 0;
   /// How much of the stack the losses and their make-up have covered since carry_kw_ was reset.
   std::int64_t recent_depth_kw_ = 0;
   /// The summed loss whose shares select_next_shares has reached.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -100,9 +101,13 @@ bool TripEngine::trip_targets(bool is_degraded, TimePoint now) {
       has_used_default |= evaluate_event(find_or_add_live_event(event), event, is_degraded, now);
     }
   }
+  // Held quotas come after every real event has been counted.
   for (LiveEvent& live : live_events_) {
     if (live.report.id.is_test) {
       has_used_default |= evaluate_event(live, live.report, is_degraded, now);
+    } else if (live.held_quota_kw > 0) {
+      const EventRecord* const known = context_.events.find_loss(live.report);
+      has_used_default |= release_held_quota(live, known != nullptr ? *known : live.report, now);
     }
   }
   return has_used_default;
@@ -142,6 +147,9 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     command_selection(event, default_version, now);
     if (prefix.table.version == default_version) {
       makeup_.start_makeup(event, now);
+      // A live table spends a budget of its own, so only an event with no table holds its quota.
+      live.held_quota_kw = local_default_.get_held_quota_kw();
+      live.quota_release_at = std::min(event.detected_at, now) + timing::arrival_bound;
     }
     live.is_done = true;
     return true;
@@ -170,6 +178,19 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   local_default_.record_loss(event, now);
   live.is_done = event.id.is_test && (table != nullptr || !selection_.empty());
   return false;
+}
+
+bool TripEngine::release_held_quota(LiveEvent& live, const EventRecord& event, TimePoint now) {
+  if (live.quota_release_at > holds_ended_at_) {
+    release_at_ = std::min(release_at_, live.quota_release_at);
+    return false;
+  }
+  record_earlier_losses(event, now);
+  const std::span<const FeederId> feeders =
+      local_default_.select_held_quota(std::exchange(live.held_quota_kw, 0));
+  selection_.assign(feeders.begin(), feeders.end());
+  command_selection(event, default_version, now);
+  return !selection_.empty();
 }
 
 void TripEngine::record_missed_loss(const EventRecord& report, TimePoint now) {

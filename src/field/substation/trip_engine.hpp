@@ -45,6 +45,9 @@ class TripEngine {
     TimePoint decide_at = no_deadline;
     /// See EventNotice.
     std::optional<std::int32_t> pre_fault_kw;
+    /// The local default's quota that waits until quota_release_at for the events in flight.
+    std::int64_t held_quota_kw = 0;
+    TimePoint quota_release_at = no_deadline;
   };
 
   bool is_live(const EventRecord& event, TimePoint now) const;
@@ -54,6 +57,8 @@ class TripEngine {
   bool may_be_armed(FeederId feeder, const CachedTable* table, TimePoint now) const;
   /// Returns whether the local default has acted.
   bool evaluate_event(LiveEvent& live, const EventRecord& event, bool is_degraded, TimePoint now);
+  /// Commands or drops live.held_quota_kw once it is due. Returns whether it has commanded feeders.
+  bool release_held_quota(LiveEvent& live, const EventRecord& event, TimePoint now);
   /// Adds the expired events before event to the summed loss of the local default.
   void record_earlier_losses(const EventRecord& event, TimePoint now);
   /// Whether a degraded substation leaves the event to the version, for now or for good.

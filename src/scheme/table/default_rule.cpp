@@ -1,6 +1,9 @@
 #include "scheme/table/default_rule.hpp"
 
+#include <algorithm>
+#include <array>
 #include <cmath>
+#include <ranges>
 
 #include "scheme/table/radial_chain.hpp"
 
@@ -152,6 +155,16 @@ std::int64_t compute_measured_relief_kw(const DefaultCommon& common, double freq
   return rise_hz > 0 ? convert_to_default_kw(rise_hz * common.stiffness_kw_per_hz / 1000) : 0;
 }
 
+std::int64_t compute_relief_budget_kw(const DefaultCommon& common) {
+  std::array<std::pair<std::int64_t, std::int64_t>, 3> largest{};
+  std::ranges::partial_sort_copy(
+      common.contingencies | std::views::transform([](const DefaultContingency& rule) {
+        return std::pair<std::int64_t, std::int64_t>(rule.relief_kw, rule.allowance_kw);
+      }),
+      largest, std::greater{});
+  return largest[0].first + largest[1].first + largest[2].first + largest[0].second;
+}
+
 DefaultDemand apply_default_loss(const DefaultCommon& common, const DefaultSubstation& substation,
                                  const DefaultLoss& loss, std::span<const std::int32_t> load_kw,
                                  DefaultState& state) {
@@ -171,9 +184,9 @@ DefaultDemand apply_default_loss(const DefaultCommon& common, const DefaultSubst
 
   const auto quota =
       std::ranges::lower_bound(substation.quotas, loss.contingency, {}, &DefaultQuota::contingency);
-  if (quota != substation.quotas.end() && quota->contingency == loss.contingency &&
-      state.relief_kw <= contingency.allowance_kw) {
-    demand.quota_kw = compute_quota_kw(contingency, *quota, power_kw);
+  if (quota != substation.quotas.end() && quota->contingency == loss.contingency) {
+    (state.relief_kw <= contingency.allowance_kw ? demand.quota_kw : demand.held_quota_kw) =
+        compute_quota_kw(contingency, *quota, power_kw);
   }
   state.relief_kw += contingency.relief_kw;
   return demand;

@@ -6,7 +6,8 @@
 // stack, whose union does not depend on their order, so the shares shed the summed loss less the
 // headroom. Only quotas and whole feeders add a surplus, and they share one budget. Every event is
 // charged its relief, whether or not its quotas applied, and an allowance leaves room for the event
-// itself and for two that are still in flight.
+// itself and for two that are still in flight. A quota that exceeds its allowance waits until the
+// earlier events have arrived, and can then use that room too.
 
 #include <optional>
 
@@ -30,6 +31,8 @@ struct DefaultLoss {
 struct DefaultDemand {
   std::int64_t share_kw = 0;
   std::int64_t quota_kw = 0;
+  /// The quota, in place of quota_kw, if the earlier relief exceeds the event's allowance.
+  std::int64_t held_quota_kw = 0;
 };
 
 /// The substation's share once the gaps are removed from the stack.
@@ -64,6 +67,9 @@ std::int64_t compute_counted_loss_kw(const DefaultContingency& contingency, std:
 
 /// The relief that a measured frequency shows once it has settled.
 std::int64_t compute_measured_relief_kw(const DefaultCommon& common, double frequency_hz);
+
+/// The budget that all relief shares: the three largest reliefs, plus the allowance of the largest.
+std::int64_t compute_relief_budget_kw(const DefaultCommon& common);
 
 /// Adds the loss to state. load_kw is indexed as substation.feeders, and is at most 0 for a feeder
 /// that is open or exports.

@@ -67,7 +67,7 @@ so every stored record already has its right meaning.
 | `EventRecord` | Append `optional<int32> witness_kw`: the same loss by a meter that is not the sender's. The rule exceeds the table's value only up to the smaller of the two. One key states both, so this bounds a faulty input, not a stolen key. | 5 |
 | `EventId` | A manual shed is `{contingency = UINT32_MAX, sequence = command ID}`, with `detected_at` the order's `issued_at`, so every controller makes the same record. Only a controller may send it. `covered_counts` covers it like any other. | 2 more |
 | `BalanceNotice`, a new type | The body, encoding, policy and traffic class of `EventNotice`. The encoder must use it whenever the event or an earlier one is a return, an export or a manual shed. | 0 |
-| Common section, next format | Columns for each contingency's sign and largest credible loss, and `balance_headroom` with the measured surplus. The format selects the rule: one budget, and the maximum over prefixes. | about 3 for each contingency, before compression |
+| Common section, next format | Columns for each contingency's sign and largest credible loss, and `balance_headroom` with the measured surplus. The format selects the rule: one budget. The maximum over prefixes is [in format 4](signed-balance.md). | about 3 for each contingency, before compression |
 | `TableHeader` | Nothing. `default_state` already has the default's shed. | 0 |
 | `Confirmation`, `LossHistory`, `RecordTrips`, `StoredEvent`, journal | They carry `EventRecord`, so only their limits change. A manual shed's record is derived in `apply` from its committed request, at L. `LossHistory` omits surpluses for a node whose level is unknown. | |
 

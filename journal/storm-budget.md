@@ -106,7 +106,7 @@ A later event shed for its whole supply, so the surplus stayed while the governo
 | Its share of the bound on the surplus of the relieved events. | 51.26 Hz, and that storm stays above 49.8 Hz. But the bound includes allowances, so cascades of five supplies absorbed a surplus that they did not have. About 140 of 7,200 random runs fell to 48.5 to 48.8 Hz. |
 | Its share of the relieved lines' own entries and of the gains, less the headroom (chosen). | An upper bound suits the decision to withhold, but a deduction needs a low estimate. |
 
-## Open: a released loss
+## A released loss
 
 `StormRule.AnyBudgetSurvivesEncodingAndKeepsThePrefixesNested` found a counterexample after 2,554, 3,932 and 19,097 random tables in three
 long runs. While the relieved prefix stays the same, the entry only grows. So a failure needs an event that makes the whole sequence fit again.
@@ -114,4 +114,4 @@ A withheld loss has by then shed from the start of the balance list. Once it is 
 its own feeders open in addition. Computed tables showed no such case in 15,200 prefixes on three grids.
 
 Taking the largest level of any prefix would restore the nesting, and the bound would have to count that level too. It costs one evaluation
-of the bound for each prefix on the trip path, and has not been built.
+of the bound for each prefix on the trip path. [signed-balance.md](signed-balance.md) has that design.

@@ -11,7 +11,8 @@ namespace ras::sim {
 using nlohmann::json;
 
 ReferenceTable::ReferenceTable(const json& table)
-    : balance_headroom_(table.at("common").at("balance_headroom")),
+    : uses_running_maximum_(table.at("common").value("uses_running_maximum", false)),
+      balance_headroom_(table.at("common").at("balance_headroom")),
       segment_sizes_(table.at("common").at("segment_sizes").get<std::vector<std::int64_t>>()),
       feeder_kw_(table.at("details").at("feeder_kw").get<std::vector<std::int64_t>>()),
       alarmed_cases_(table.at("details").at("alarmed_cases").get<std::vector<ContingencySet>>()),
@@ -144,8 +145,9 @@ std::int64_t ReferenceTable::find_overlap(const ContingencySet& prefix,
   return overlap;
 }
 
-std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix) const {
-  std::int64_t depth = compute_balance_level(prefix, 0).second;
+std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix,
+                                             std::int64_t withheld_depth) const {
+  std::int64_t depth = std::max(withheld_depth, compute_balance_level(prefix, 0).second);
   std::int64_t surplus = shared_relief_;
   for (const ContingencyId id : prefix) {
     depth = std::max(depth, contingencies_[id].depth);
@@ -162,12 +164,12 @@ std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix) const
   return depth + surplus;
 }
 
-bool ReferenceTable::fits_budget(const ContingencySet& prefix) const {
+bool ReferenceTable::fits_budget(const ContingencySet& prefix, std::int64_t withheld_depth) const {
   const bool is_assured =
       std::ssize(prefix) <= assured_count_ && std::ranges::all_of(prefix, [&](ContingencyId id) {
         return prefix.count(id) == 1 || contingencies_[id].loss == contingencies_[id].supply;
       });
-  return is_assured || compute_surplus(prefix) <= budget_;
+  return is_assured || compute_surplus(prefix, withheld_depth) <= budget_;
 }
 
 std::pair<std::vector<ContingencyId>, std::int64_t> ReferenceTable::split_events(
@@ -195,12 +197,10 @@ std::pair<std::vector<ContingencyId>, std::int64_t> ReferenceTable::split_events
   return {members, other_supply};
 }
 
-FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) const {
-  auto [contingencies, other_supply] = split_events(events);
-  auto later = contingencies.end();
-  while (!fits_budget({contingencies.begin(), later})) {
-    --later;
-  }
+std::int64_t ReferenceTable::compute_later_supply(const std::vector<ContingencyId>& contingencies,
+                                                  std::ptrdiff_t relieved_count) const {
+  auto later = contingencies.begin() + relieved_count;
+  std::int64_t total = 0;
   const ContingencySet relieved(contingencies.begin(), later);
   std::int64_t standing = -balance_headroom_;
   for (const ContingencyId id : std::set(relieved.begin(), relieved.end())) {
@@ -219,9 +219,34 @@ FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) co
                     ? contingencies_[earlier].supply
                     : 0;
     }
-    other_supply += std::max<std::int64_t>(0, supply);
+    total += std::max<std::int64_t>(0, supply);
   }
-  return select_feeders(relieved, other_supply);
+  return total;
+}
+
+FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) const {
+  FeederSet entry;
+  std::ptrdiff_t relieved_count = 0;
+  std::int64_t withheld_depth = 0;
+  for (auto end = uses_running_maximum_ ? events.begin() : events.end();; ++end) {
+    const auto [members, other_supply] = split_events({events.begin(), end});
+    auto later = members.end();
+    while (later > members.begin() + relieved_count &&
+           !fits_budget({members.begin(), later}, withheld_depth)) {
+      later = uses_running_maximum_ ? members.begin() + relieved_count : later - 1;
+    }
+    relieved_count = later - members.begin();
+    const ContingencySet relieved(members.begin(), later);
+    const std::int64_t later_supply = compute_later_supply(members, relieved_count);
+    if (later != members.end()) {
+      withheld_depth =
+          std::max(withheld_depth, compute_balance_level(relieved, later_supply).second);
+    }
+    entry.merge(select_feeders(relieved, other_supply + later_supply));
+    if (end == events.end()) {
+      return entry;
+    }
+  }
 }
 
 FeederSet ReferenceTable::compute_full_entry(const std::vector<RuleEvent>& events) const {

@@ -76,11 +76,15 @@ class ReferenceTable {
     return contingencies_[id].radial_lines.contains(line);
   }
   std::int64_t find_overlap(const ContingencySet& prefix, ContingencyId member) const;
-  std::int64_t compute_surplus(const ContingencySet& prefix) const;
-  bool fits_budget(const ContingencySet& prefix) const;
+  std::int64_t compute_surplus(const ContingencySet& prefix, std::int64_t withheld_depth) const;
+  bool fits_budget(const ContingencySet& prefix, std::int64_t withheld_depth) const;
+  /// What the members after the first relieved_count add to the balance.
+  std::int64_t compute_later_supply(const std::vector<ContingencyId>& members,
+                                    std::ptrdiff_t relieved_count) const;
   FeederSet select_feeders(const ContingencySet& armed, std::int64_t other_supply) const;
   bool exceeds_cascade_limit(const ContingencySet& contingencies, int min_loss_count) const;
 
+  bool uses_running_maximum_;
   std::int64_t balance_headroom_;
   std::vector<std::int64_t> segment_sizes_;
   std::vector<Contingency> contingencies_;

@@ -45,8 +45,8 @@ class TableCalculation {
         point_(make_operating_point(model, snapshot)),
         power_flow_(model, point_.topology),
         solution_(power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
-        radial_lines_(options.balances_radial_lines ? RadialLines(model, point_.topology.branches)
-                                                    : RadialLines()),
+        radial_lines_(options.uses_level_1_rule ? RadialLines(model, point_.topology.branches)
+                                                : RadialLines()),
         uses_(classify_feeders()) {}
 
   ComputedTable compute() {
@@ -77,6 +77,7 @@ class TableCalculation {
     export_table(draft, computed);
     const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
     add_storm_budget(draft, limits, safe_surplus_mw, computed.table.common);
+    computed.table.common.uses_running_maximum = options_.uses_level_1_rule;
     describe_state(details);
     details.safe_surplus_mw = float(safe_surplus_mw);
     details.cascade_limits = balance.compute_cascade_limits(order.available_mw);

@@ -24,9 +24,9 @@ struct ComputeOptions {
   /// False computes the single entries only, at a fraction of the cost: enough for a follower's
   /// compare_tables or for a preview, but not for a table that is committed.
   bool includes_combinations = true;
-  /// False while a node of the previous release runs, which would count a radial line and the
-  /// supply behind it twice. A radial line then has no entry, and is alarmed.
-  bool balances_radial_lines = true;
+  /// False while a node of the previous release runs. It has no running maximum, and would count a
+  /// radial line and the supply behind it twice. A radial line then has no entry, and is alarmed.
+  bool uses_level_1_rule = true;
   /// Once its stop is requested, the combinations that would take a linear program or a search for
   /// triples are alarmed instead. The table stays sound, and is finished in a fraction of the time.
   std::stop_token overdue_token;
@@ -41,8 +41,8 @@ struct ComputeOptions {
   }
 };
 
-/// The value of ComputeOptions::balances_radial_lines.
-inline bool balances_radial_lines(FormatLevel level) {
+/// The value of ComputeOptions::uses_level_1_rule.
+inline bool uses_level_1_rule(FormatLevel level) {
   return level >= FormatLevel::level_1;
 }
 

@@ -159,8 +159,8 @@ TEST_P(RadialTie, LocalDefaultShedsByTheReportedFlowAndCountsOnce) {
 
 TEST_P(RadialTie, HasNoEntryAndTheEarlierFormatDuringAnUpgrade) {
   const ContingencyId tie = add_tie(0);
-  for (const ComputedTable& computed : {compute({.balances_radial_lines = false}),
-                                        compute_default_table(model, settings, 1, false)}) {
+  for (const ComputedTable& computed :
+       {compute({.uses_level_1_rule = false}), compute_default_table(model, settings, 1, false)}) {
     EXPECT_TRUE(list_entry(computed, {tie}).empty());
     EXPECT_TRUE(is_alarmed(computed.details, {&tie, 1}));
     EXPECT_FALSE(computed.table.common.contingencies[0].radial_line);

@@ -37,8 +37,14 @@ TEST_F(OrderSettings, PrioritiesThatAreInUseAfterAnEventChooseTheShed) {
   change_settings([](Settings& settings) { std::ranges::reverse(settings.zone_priorities); });
   run_until([&] { return is_revision_fully_used(*get_view(get_leader()), 1); });
   const ComputedTable table = decode_stored_table(*find_table_in_use(*get_view(get_leader())));
-  const std::vector<FeederId> entry =
-      get_entry(table.table, {}, table.table.common.balance_headroom + 1);
+  const auto& [common, zones] = table.table;
+  const EntryExtent extent = extend_entry(common, {}, {}, common.balance_headroom + 1);
+  std::vector<FeederId> entry;
+  for (const ZoneSection& zone : zones) {
+    std::vector<FeederId> zone_entry;
+    select_feeders(common, zone, {}, extent, zone_entry);
+    entry.insert(entry.end(), zone_entry.begin(), zone_entry.end());
+  }
   ASSERT_EQ(entry.size(), 1);
   EXPECT_EQ(model.get_feeder_zone(entry[0]), model.zones.size() - 1);
 }

@@ -90,8 +90,9 @@ class Table:
     def _list_values(self, members, key):
         return [self.common["contingencies"][index][key] for index in members]
 
-    def _compute_surplus(self, prefix):
-        surplus = max([self._compute_balance_level(prefix)[1], *self._list_values(prefix, "depth")])
+    def _compute_surplus(self, prefix, withheld_depth):
+        depths = self._list_values(prefix, "depth")
+        surplus = max(self._compute_balance_level(prefix)[1], withheld_depth, *depths)
         surplus += sum(self._list_values(prefix, "relief")) + self.storm["shared_relief"]
         connected = [index for index in prefix if not self._is_separated(index, prefix)]
         surplus -= sum(self._list_values(connected, "supply"))
@@ -104,11 +105,11 @@ class Table:
     def _find_overlap(self, first, members):
         return max(_list_weights(self.overlaps[first], members), default=0)
 
-    def _fits_budget(self, prefix):
+    def _fits_budget(self, prefix, withheld_depth=0):
         repeated = [index for index, count in Counter(prefix).items() if count > 1]
         has_gain = self._list_values(repeated, "loss") != self._list_values(repeated, "supply")
         is_assured = len(prefix) <= self.storm["assured_count"] and not has_gain
-        return is_assured or self._compute_surplus(prefix) <= self.storm["budget"]
+        return is_assured or self._compute_surplus(prefix, withheld_depth) <= self.storm["budget"]
 
     def _count_later_supply(self, relieved, later):
         members = set(relieved)
@@ -130,11 +131,10 @@ class Table:
             earlier.append(index)
         return total
 
-    def compute_entry(self, contingencies, powers_kw=None):
-        """Return the sorted feeders of the entry for contingencies in detection order."""
+    def _split_events(self, contingencies, powers_kw):
+        """Return the members of S in detection order, and the supply of the smaller losses."""
         known = self.common["contingencies"]
-        armed, withheld, other_supply = [], [], 0
-        powers_kw = powers_kw or [None] * len(contingencies)
+        armed, other_supply = [], 0
         for index, power_kw in zip(contingencies, powers_kw, strict=True):
             if index >= len(known) or (rule := known[index])["state"] != "armed":
                 continue
@@ -148,15 +148,37 @@ class Table:
                 other_supply += max(0, supply - sum(self._list_values(lines, "supply")))
             else:
                 armed.append(index)
-        while self.storm and not self._fits_budget(armed):
-            withheld.insert(0, armed.pop())
+        return armed, other_supply
+
+    def _apply_budget(self, contingencies, powers_kw):
+        """Return the members that get their relief, and the balance level."""
+        is_running = self.common.get("uses_running_maximum", False)
+        relieved, level, withheld_depth = [], 0, 0
+        for count in range(1, len(contingencies) + 1) if is_running else [len(contingencies)]:
+            armed, other_supply = self._split_events(contingencies[:count], powers_kw[:count])
+            candidates = [armed] if is_running else [armed[:n] for n in range(len(armed), 0, -1)]
+            relieved = next(
+                (p for p in candidates if not self.storm or self._fits_budget(p, withheld_depth)),
+                relieved,
+            )
+            if withheld := armed[len(relieved) :]:
+                later = self._count_later_supply(relieved, withheld)
+                other_supply += later
+                depth = self._compute_balance_level(relieved, later)[1]
+                withheld_depth = max(withheld_depth, depth)
+            level = max(level, self._compute_balance_level(relieved, other_supply)[0])
+        return relieved, level
+
+    def compute_entry(self, contingencies, powers_kw=None):
+        """Return the sorted feeders of the entry for contingencies in detection order."""
+        powers_kw = powers_kw or [None] * len(contingencies)
+        armed, balance_level = self._apply_budget(list(contingencies), list(powers_kw))
         levels = Counter()
         for size in (1, 2, 3):
             for subset in combinations(sorted(set(armed)), size):
                 for constraint, weight in self.terms.get(subset, ()):
                     levels[constraint] += weight
-        other_supply += self._count_later_supply(armed, withheld) if withheld else 0
-        lists = [(self.balance_list, self._compute_balance_level(armed, other_supply)[0])]
+        lists = [(self.balance_list, balance_level)]
         lists += [(self.constraint_lists[index], level) for index, level in levels.items()]
         selected = [feeders[level > thresholds] for (feeders, thresholds), level in lists]
         return np.unique(np.concatenate(selected))

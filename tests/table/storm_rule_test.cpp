@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "scheme/protocol/episode_entry.hpp"
 #include "scheme/table/entry.hpp"
 #include "scheme/table/table_codec.hpp"
-#include "tests/support/known_bugs.hpp"
 #include "tests/table/random_table.hpp"
 
 namespace ras {
@@ -21,6 +21,7 @@ ArmingTable make_storm_table() {
   }
   table.common.contingencies.push_back({.loss = 30, .supply = 15});
   table.common.storm = {.assured_count = 1, .budget = 25};
+  table.common.uses_running_maximum = true;
   index_armed_feeders(table.zones[0]);
   return table;
 }
@@ -76,41 +77,86 @@ TEST(StormRule, AllowanceForLostGovernorsIsNoSurplusToAbsorb) {
   EXPECT_EQ(compute_balance_level(table.common, events, 1), 20);
 }
 
-TEST(StormRule, ReleasedLossKeepsTheFeedersThatItShedWhileItWasWithheld) {
+/// The own entry of contingency 4 is in segment 1. Contingency 5 can release it.
+ArmingTable make_release_table() {
   ArmingTable table = make_storm_table();
   table.common.segment_sizes = {30, 30};
   table.common.contingencies[4] = {.loss = 15, .credits = {{1, 30}}, .supply = 15, .relief = 30};
   table.common.contingencies.push_back({.loss = 15, .supply = 15});
+  return table;
+}
+
+TEST(StormRule, ReleasedLossKeepsTheFeedersThatItShedWhileItWasWithheld) {
+  const ArmingTable table = make_release_table();
   const std::vector<FeederId> withheld_entry = get_entry(table, Events{0, 1, 4});
   ASSERT_THAT(withheld_entry, ElementsAre(0, 1, 4));
-  EXPECT_KNOWN_BUG(std::ranges::includes(get_entry(table, Events{0, 1, 4, 5}), withheld_entry));
+  ASSERT_EQ(count_relieved_events(table.common, Events{0, 1, 4, 5}), 4);
+  EXPECT_TRUE(std::ranges::includes(get_entry(table, Events{0, 1, 4, 5}), withheld_entry));
+}
+
+TEST(StormRule, BudgetIsChargedForWhatAWithheldLossHasShed) {
+  ArmingTable table = make_release_table();
+  table.common.storm.budget = 24;
+  EXPECT_EQ(count_relieved_events(table.common, Events{0, 1, 4, 5}), 2);
+}
+
+TEST(StormRule, TableOfThePreviousReleaseKeepsItsEntries) {
+  ArmingTable table = make_release_table();
+  table.common.uses_running_maximum = false;
+  EXPECT_THAT(get_entry(table, Events{0, 1, 4, 5}), ElementsAre(0, 1));
+}
+
+ArmingTable draw_storm_table() {
+  ArmingTable table = draw_table();
+  for (ContingencyRule& rule : table.common.contingencies) {
+    rule.supply = draw_number(0, rule.loss + 1);
+    rule.depth = draw_number(0, rule.loss + 1);
+    rule.relief = draw_number(0, 40);
+    rule.response_permille = draw_number(0, 1001);
+  }
+  table.common.storm = {draw_number(0, 4),
+                        draw_number(0, 100),
+                        draw_number(0, 10),
+                        {draw_term(), draw_term()},
+                        {draw_term()}};
+  std::ranges::sort(table.common.storm.terms);
+  return table;
 }
 
 TEST(StormRule, AnyBudgetSurvivesEncodingAndKeepsThePrefixesNested) {
   EXPECT_TRUE(rc::check([] {
-    ArmingTable table = draw_table();
-    for (ContingencyRule& rule : table.common.contingencies) {
-      rule.supply = draw_number(0, rule.loss + 1);
-      rule.depth = draw_number(0, rule.loss + 1);
-      rule.relief = draw_number(0, 40);
-      rule.response_permille = draw_number(0, 1001);
+    ArmingTable table = draw_storm_table();
+    for (const bool uses_running_maximum : {false, true}) {
+      table.common.uses_running_maximum = uses_running_maximum;
+      RC_ASSERT(decode_common_section(encode_common_section(table.common)) == table.common);
     }
-    table.common.storm = {draw_number(0, 4),
-                          draw_number(0, 100),
-                          draw_number(0, 10),
-                          {draw_term(), draw_term()},
-                          {draw_term()}};
-    std::ranges::sort(table.common.storm.terms);
-    RC_ASSERT(decode_common_section(encode_common_section(table.common)) == table.common);
     for (Events events = draw_contingencies(); !events.empty();) {
       const std::vector<FeederId> entry = get_entry(table, events);
-      const std::size_t relieved_count = count_relieved_events(table.common, events);
       events.pop_back();
-      // The published rule's exception, an open fault: see journal/storm-budget.md.
-      const std::size_t earlier_count = count_relieved_events(table.common, events);
-      const bool relieves_withheld_event =
-          earlier_count < events.size() && relieved_count > earlier_count;
-      RC_ASSERT(relieves_withheld_event || std::ranges::includes(entry, get_entry(table, events)));
+      RC_ASSERT(std::ranges::includes(entry, get_entry(table, events)));
+    }
+  }));
+}
+
+TEST(StormRule, PrefixesAreNestedWithSmallerLossesAndRadialLines) {
+  EXPECT_TRUE(rc::check([] {
+    ArmingTable table = draw_storm_table();
+    table.common.uses_running_maximum = true;
+    for (ContingencyId id = 0; id < random_contingency_count; ++id) {
+      ContingencyRule& rule = table.common.contingencies[id];
+      rule.power_kw = 100;
+      rule.min_power_kw = 95;
+      if (id > 0 && draw_number(0, 2) == 0) {
+        rule.radial_line = draw_number(0, id);
+      }
+    }
+    std::vector<EventRecord> events;
+    std::vector<FeederId> earlier_entry;
+    for (const ContingencyId id : draw_contingencies()) {
+      events.push_back({.id = {id}, .power_kw = static_cast<std::int32_t>(draw_number(1, 200))});
+      std::vector<FeederId> entry = list_entry_feeders(table, events);
+      RC_ASSERT(std::ranges::includes(entry, earlier_entry));
+      earlier_entry = std::move(entry);
     }
   }));
 }

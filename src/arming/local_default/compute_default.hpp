@@ -9,7 +9,6 @@ namespace ras {
 /// result's table and details show it at nominal load. A single is alarmed if it is insecure at any
 /// load in the range, and no larger set is verified.
 ComputedTable compute_default_table(const GridModel& model, const Settings& settings,
-                                    std::size_t thread_count = 1,
-                                    bool balances_radial_lines = true);
+                                    std::size_t thread_count = 1, bool uses_level_1_rule = true);
 
 }  // namespace ras

@@ -45,7 +45,8 @@ ExplainedZone explain_zone(const GridModel& model, const ComputedTable& computed
     }
   };
   const CommonSection& common = computed.table.common;
-  const auto relieved = contingencies.first(count_relieved_events(common, contingencies));
+  const EntryExtent extent = compute_entry_extent(common, contingencies);
+  const auto relieved = contingencies.first(extent.relieved_count);
   for (const Constraint& constraint : zone.constraints) {
     const bool is_ac_corrected = std::ranges::any_of(constraint.terms, [&](const Term& term) {
       return term.contingencies.size() == 1 &&
@@ -54,8 +55,7 @@ ExplainedZone explain_zone(const GridModel& model, const ComputedTable& computed
     add_reason(constraint.feeders, compute_constraint_level(common, constraint, relieved),
                computed.details.constraints.at(constraint.id), is_ac_corrected);
   }
-  add_reason(zone.balance_feeders, compute_balance_level(common, contingencies, relieved.size()),
-             {}, false);
+  add_reason(zone.balance_feeders, extent.balance_level, {}, false);
 
   ExplainedZone explained{zone.zone};
   for (std::size_t index = 0; index < reasons.size(); ++index) {

@@ -100,6 +100,9 @@ Json convert_common(const CommonSection& common) {
   if (common.storm != StormBudget{}) {
     document["storm"] = common.storm;
   }
+  if (common.uses_running_maximum) {
+    document["uses_running_maximum"] = true;
+  }
   return document;
 }
 
@@ -193,6 +196,7 @@ CommonSection parse_common(const Json& common, std::uint32_t zone_count) {
     }
   }
   section.storm = common.value("storm", StormBudget{});
+  section.uses_running_maximum = common.value("uses_running_maximum", false);
   return section;
 }
 

@@ -57,7 +57,7 @@ std::optional<Computation> AcChecker::start_check(std::shared_ptr<const GridSnap
         const ComputedTable credited = decode_stored_table(*local_default);
         const ComputeOptions options{.default_table = &credited,
                                      .thread_count = (thread_count + 1) / 2,
-                                     .balances_radial_lines = balances_radial_lines(level)};
+                                     .uses_level_1_rule = uses_level_1_rule(level)};
         auto findings = std::make_shared<AcFindings>(
             run_ac_check(model, *snapshot, settings->settings, options));
         if (newest) {

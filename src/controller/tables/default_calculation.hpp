@@ -9,6 +9,6 @@ namespace ras {
 /// ascending order. A substation opens those only after all of its other feeders.
 ComputedTable compute_default_with_failures(const GridModel& model, const Settings& settings,
                                             std::vector<FeederId> failed_feeders,
-                                            std::size_t thread_count, bool balances_radial_lines);
+                                            std::size_t thread_count, bool uses_level_1_rule);
 
 }  // namespace ras

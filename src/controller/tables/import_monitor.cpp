@@ -55,7 +55,7 @@ std::optional<Computation> ImportMonitor::start_search(const GridModel& model,
         return run_next_probe({local_default, revisions,
                                ImportSearch(model, *snapshot, settings->settings,
                                             {.default_table = local_default.get(),
-                                             .balances_radial_lines = balances_radial_lines(level)},
+                                             .uses_level_1_rule = uses_level_1_rule(level)},
                                             previous_mw)});
       }};
 }

@@ -160,8 +160,7 @@ ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot&
       model, snapshot, settings,
       {.default_table = &credited,
        .includes_combinations = false,
-       .balances_radial_lines =
-           !newest || balances_radial_lines(newest->image.header.format_level)},
+       .uses_level_1_rule = !newest || uses_level_1_rule(newest->image.header.format_level)},
       *inherit_stored_findings(model, newest));
 }
 
@@ -324,7 +323,7 @@ Computation TableScheduler::make_proposal(const Slot& slot) {
                 model, *snapshot, keep_zone_priorities(settings->settings, order_table),
                 {.default_table = &credited,
                  .thread_count = thread_count,
-                 .balances_radial_lines = balances_radial_lines(base_header.format_level),
+                 .uses_level_1_rule = uses_level_1_rule(base_header.format_level),
                  .overdue_token = overdue_token,
                  .previous_table = kept ? &*kept : nullptr},
                 *(ac_findings ? ac_findings : inherit_stored_findings(model, previous)));
@@ -409,7 +408,7 @@ void TableScheduler::start_default_table(TimePoint now) {
         id = TableId{std::max(now, earliest_time)}](std::size_t thread_count) {
          const ComputedTable computed =
              compute_default_with_failures(model, settings->settings, failed_feeders, thread_count,
-                                           balances_radial_lines(header.format_level));
+                                           uses_level_1_rule(header.format_level));
          return ComputationResult{
              ComputationKind::local_default,
              CommitTable{make_stored_table(computed, id, header, settings->revision)}};

@@ -76,12 +76,18 @@ void TargetSelector::select_entry(const ArmingTable& table, std::span<const Even
   if (events.empty()) {
     return;
   }
-  const std::uint64_t other_supply = list_rule_inputs(table.common, events, contingencies_);
+  EntryExtent extent;
+  for (std::size_t count = table.common.uses_running_maximum ? 1 : events.size();
+       count <= events.size(); ++count) {
+    const std::uint64_t other_supply =
+        list_rule_inputs(table.common, events.first(count), contingencies_);
+    extent = extend_entry(table.common, extent, contingencies_, other_supply);
+  }
   for (const ZoneSection& zone : table.zones) {
     if (events.back().id.is_test) {
       select_test_feeders(table.common, zone, events.back().id.contingency, zone_entry_);
     } else {
-      select_feeders(table.common, zone, contingencies_, zone_entry_, other_supply);
+      select_feeders(table.common, zone, contingencies_, extent, zone_entry_);
     }
     entry.insert(entry.end(), zone_entry_.begin(), zone_entry_.end());
   }

@@ -124,6 +124,9 @@ struct CommonSection {
   std::vector<std::uint32_t> segment_sizes;
   std::vector<ContingencyRule> contingencies;
   StormBudget storm;
+  /// Whether the balance level is the maximum over the prefixes of an episode. False in the tables
+  /// of format level 0, whose entry can lose a feeder.
+  bool uses_running_maximum = false;
 
   bool operator==(const CommonSection&) const = default;
 };

@@ -94,8 +94,8 @@ class ActiveSet {
   }
 
   /// An upper bound on the load that the entry sheds beyond the lost supply.
-  std::int64_t bound_surplus() const {
-    std::uint64_t depth = compute_balance().depth;
+  std::int64_t bound_surplus(std::uint64_t min_depth) const {
+    std::uint64_t depth = std::max(min_depth, compute_balance().depth);
     std::int64_t surplus = common_.storm.shared_relief;
     for (auto member = relieved_.begin(); member != relieved_.end(); ++member) {
       if (!is_active(*member)) {
@@ -112,7 +112,8 @@ class ActiveSet {
     return surplus + static_cast<std::int64_t>(depth);
   }
 
-  void select_feeders(const ZoneSection& zone, std::vector<FeederId>& out) const {
+  void select_feeders(const ZoneSection& zone, std::uint64_t balance_level,
+                      std::vector<FeederId>& out) const {
     // out first holds one flag for each feeder of the zone, and is then compacted in place.
     out.assign(zone.feeders.size(), 0);
     const auto mark_feeders = [&](const std::vector<ArmedFeeder>& list, std::uint64_t level) {
@@ -120,7 +121,7 @@ class ActiveSet {
         out[armed->feeder_index] = 1;
       }
     };
-    mark_feeders(zone.balance_feeders, compute_balance().level);
+    mark_feeders(zone.balance_feeders, balance_level);
     for (const Constraint& constraint : zone.constraints) {
       mark_feeders(constraint.feeders, compute_level(constraint.terms));
     }
@@ -134,10 +135,15 @@ class ActiveSet {
   }
 
   std::vector<FeederId> collect_entry(const std::vector<ZoneSection>& zones) const {
+    return collect_entry(zones, compute_balance().level);
+  }
+
+  std::vector<FeederId> collect_entry(const std::vector<ZoneSection>& zones,
+                                      std::uint64_t balance_level) const {
     std::vector<FeederId> entry;
     std::vector<FeederId> zone_part;
     for (const ZoneSection& zone : zones) {
-      select_feeders(zone, zone_part);
+      select_feeders(zone, balance_level, zone_part);
       entry.insert(entry.end(), zone_part.begin(), zone_part.end());
     }
     std::ranges::sort(entry);
@@ -204,12 +210,19 @@ class ActiveSet {
       }
     }
     const auto surplus = std::max<std::int64_t>(0, relief - common_.balance_headroom);
+    const auto has_radial_line = [&](ContingencyId id) {
+      return is_active(id) && common_.contingencies[id].radial_line;
+    };
+    // Searching for shared supply takes quadratic time.
+    const bool may_share_supply = std::ranges::any_of(relieved_, has_radial_line) ||
+                                  std::ranges::any_of(later, has_radial_line);
     std::int64_t supply = 0;
     for (std::size_t index = 0; index < later.size(); ++index) {
       if (const ContingencyId id = later[index]; is_active(id)) {
         const ContingencyRule& rule = common_.contingencies[id];
-        const std::int64_t shared =
-            sum_shared_supply(id, relieved_) + sum_shared_supply(id, later.first(index));
+        const std::int64_t shared = may_share_supply ? sum_shared_supply(id, relieved_) +
+                                                           sum_shared_supply(id, later.first(index))
+                                                     : 0;
         supply += std::max<std::int64_t>(
             0, rule.supply - shared - surplus * rule.response_permille / 1000);
       }
@@ -274,10 +287,10 @@ bool is_assured(const CommonSection& common, std::span<const ContingencyId> even
   return true;
 }
 
-ActiveSet apply_storm_budget(const CommonSection& common,
-                             std::span<const ContingencyId> contingencies,
-                             std::uint64_t other_supply) {
-  return {common, contingencies, false, count_relieved_events(common, contingencies), other_supply};
+bool fits_budget(const CommonSection& common, std::span<const ContingencyId> prefix,
+                 std::uint64_t withheld_depth) {
+  return is_assured(common, prefix) ||
+         ActiveSet(common, prefix, false).bound_surplus(withheld_depth) <= common.storm.budget;
 }
 
 }  // namespace
@@ -289,13 +302,42 @@ ContingencyState get_contingency_state(const CommonSection& common, ContingencyI
 
 // No event gets its relief ahead of an earlier one. So a table that takes over in a storm allows
 // for whatever its predecessor has shed for the same events.
+EntryExtent extend_entry(const CommonSection& common, EntryExtent extent,
+                         std::span<const ContingencyId> prefix, std::uint64_t other_supply) {
+  if (!common.uses_running_maximum) {
+    extent = {.relieved_count = prefix.size()};
+    while (!fits_budget(common, prefix.first(extent.relieved_count), 0)) {
+      --extent.relieved_count;
+    }
+  } else if (fits_budget(common, prefix, extent.withheld_depth)) {
+    extent.relieved_count = prefix.size();
+  }
+  const auto compute_balance = [&](std::uint64_t supply) {
+    return ActiveSet(common, prefix, false, extent.relieved_count, supply).compute_balance();
+  };
+  const Balance balance = compute_balance(other_supply);
+  extent.balance_level = std::max(extent.balance_level, balance.level);
+  if (extent.relieved_count < prefix.size()) {
+    // The budget counts neither a smaller loss nor the load that it sheds.
+    extent.withheld_depth = std::max(extent.withheld_depth,
+                                     other_supply == 0 ? balance.depth : compute_balance(0).depth);
+  }
+  return extent;
+}
+
+EntryExtent compute_entry_extent(const CommonSection& common,
+                                 std::span<const ContingencyId> contingencies) {
+  EntryExtent extent;
+  for (std::size_t count = 1; common.uses_running_maximum && count < contingencies.size();
+       ++count) {
+    extent = extend_entry(common, extent, contingencies.first(count));
+  }
+  return extend_entry(common, extent, contingencies);
+}
+
 std::size_t count_relieved_events(const CommonSection& common,
                                   std::span<const ContingencyId> contingencies) {
-  while (!is_assured(common, contingencies) &&
-         ActiveSet(common, contingencies, false).bound_surplus() > common.storm.budget) {
-    contingencies = contingencies.first(contingencies.size() - 1);
-  }
-  return contingencies.size();
+  return compute_entry_extent(common, contingencies).relieved_count;
 }
 
 std::uint64_t compute_balance_level(const CommonSection& common,
@@ -310,20 +352,28 @@ std::uint64_t compute_constraint_level(const CommonSection& common, const Constr
 }
 
 void select_feeders(const CommonSection& common, const ZoneSection& zone,
-                    std::span<const ContingencyId> contingencies, std::vector<FeederId>& out,
-                    std::uint64_t other_supply) {
-  apply_storm_budget(common, contingencies, other_supply).select_feeders(zone, out);
+                    std::span<const ContingencyId> contingencies, std::vector<FeederId>& out) {
+  select_feeders(common, zone, contingencies, compute_entry_extent(common, contingencies), out);
+}
+
+void select_feeders(const CommonSection& common, const ZoneSection& zone,
+                    std::span<const ContingencyId> contingencies, const EntryExtent& extent,
+                    std::vector<FeederId>& out) {
+  ActiveSet(common, contingencies.first(extent.relieved_count), false)
+      .select_feeders(zone, extent.balance_level, out);
 }
 
 void select_test_feeders(const CommonSection& common, const ZoneSection& zone,
                          ContingencyId contingency, std::vector<FeederId>& out) {
-  ActiveSet(common, {&contingency, 1}, true).select_feeders(zone, out);
+  const ActiveSet members(common, {&contingency, 1}, true);
+  members.select_feeders(zone, members.compute_balance().level, out);
 }
 
 std::vector<FeederId> get_entry(const ArmingTable& table,
-                                std::span<const ContingencyId> contingencies,
-                                std::uint64_t other_supply) {
-  return apply_storm_budget(table.common, contingencies, other_supply).collect_entry(table.zones);
+                                std::span<const ContingencyId> contingencies) {
+  const EntryExtent extent = compute_entry_extent(table.common, contingencies);
+  return ActiveSet(table.common, contingencies.first(extent.relieved_count), false)
+      .collect_entry(table.zones, extent.balance_level);
 }
 
 std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId contingency) {

@@ -13,6 +13,25 @@ namespace ras {
 /// out_of_service for a contingency that the table does not know.
 ContingencyState get_contingency_state(const CommonSection& common, ContingencyId contingency);
 
+/// All that the entry rule derives from the common section. It is the same in every zone.
+struct EntryExtent {
+  /// See count_relieved_events.
+  std::size_t relieved_count = 0;
+  /// In balance units.
+  std::uint64_t balance_level = 0;
+  /// The greatest depth in the balance list while relief was withheld. That load is open, so the
+  /// storm budget is charged for it even if the withheld losses are released and have their own.
+  std::uint64_t withheld_depth = 0;
+};
+
+/// The extent of one more prefix of an episode. extent is that of the prefix before it, and is read
+/// only if common.uses_running_maximum. other_supply is what the prefix's smaller losses have lost,
+/// in balance units.
+EntryExtent extend_entry(const CommonSection& common, EntryExtent extent,
+                         std::span<const ContingencyId> prefix, std::uint64_t other_supply = 0);
+EntryExtent compute_entry_extent(const CommonSection& common,
+                                 std::span<const ContingencyId> contingencies);
+
 /// How many of the contingencies, from the first, get their branch relief. The others shed only for
 /// the supply that they lose, because more could take the frequency above its limit.
 std::size_t count_relieved_events(const CommonSection& common,
@@ -28,10 +47,12 @@ std::uint64_t compute_constraint_level(const CommonSection& common, const Constr
                                        std::span<const ContingencyId> contingencies);
 
 /// Replaces out with the zone's part of the entry, in ascending order. Allocates nothing if the
-/// capacity of out is at least zone.feeders.size(). other_supply is lost as well, in balance units.
+/// capacity of out is at least zone.feeders.size().
 void select_feeders(const CommonSection& common, const ZoneSection& zone,
-                    std::span<const ContingencyId> contingencies, std::vector<FeederId>& out,
-                    std::uint64_t other_supply = 0);
+                    std::span<const ContingencyId> contingencies, std::vector<FeederId>& out);
+void select_feeders(const CommonSection& common, const ZoneSection& zone,
+                    std::span<const ContingencyId> contingencies, const EntryExtent& extent,
+                    std::vector<FeederId>& out);
 
 /// As select_feeders, for a functional test: the entry of one contingency as if it were armed.
 void select_test_feeders(const CommonSection& common, const ZoneSection& zone,
@@ -39,8 +60,7 @@ void select_test_feeders(const CommonSection& common, const ZoneSection& zone,
 
 /// The whole entry, in ascending order.
 std::vector<FeederId> get_entry(const ArmingTable& table,
-                                std::span<const ContingencyId> contingencies,
-                                std::uint64_t other_supply = 0);
+                                std::span<const ContingencyId> contingencies);
 std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId contingency);
 
 /// The feeders that the storm budget keeps out of the entry, in ascending order.

@@ -8,6 +8,8 @@ namespace {
 constexpr std::int64_t id_end = std::int64_t{1} << 32;
 constexpr std::uint32_t storm_format_version = 2;
 constexpr std::uint32_t radial_format_version = 3;
+/// The columns of format 3. The version alone states CommonSection::uses_running_maximum.
+constexpr std::uint32_t running_maximum_format_version = 4;
 
 enum CommonColumn : std::uint8_t {
   common_scalars,
@@ -181,27 +183,30 @@ Bytes encode_common_section(const CommonSection& common) {
     }
   }
   // A table with no budget keeps the bytes, and so the digest, that it was stored with.
-  const bool has_radial_line =
+  const bool has_radial_column =
+      common.uses_running_maximum ||
       std::ranges::any_of(common.contingencies,
                           [](const ContingencyRule& rule) { return rule.radial_line.has_value(); });
-  if (common.storm == StormBudget{} && !has_radial_line) {
+  if (common.storm == StormBudget{} && !has_radial_column) {
     columns.resize(gain_losses);
     return encode_columns(columns);
   }
   append_storm_budget(columns, common);
-  if (!has_radial_line) {
+  if (!has_radial_column) {
     columns.resize(radial_lines);
     return encode_columns(columns, storm_format_version);
   }
   for (const ContingencyRule& rule : common.contingencies) {
     columns[radial_lines].push_back(rule.radial_line ? std::int64_t{*rule.radial_line} + 1 : 0);
   }
-  return encode_columns(columns, radial_format_version);
+  return encode_columns(columns, common.uses_running_maximum ? running_maximum_format_version
+                                                             : radial_format_version);
 }
 
 std::optional<CommonSection> decode_common_section(ByteView bytes) {
-  ColumnReader reader(bytes, {gain_losses, radial_lines, common_column_count});
+  ColumnReader reader(bytes, {gain_losses, radial_lines, common_column_count, common_column_count});
   CommonSection common;
+  common.uses_running_maximum = reader.get_format_version() >= running_maximum_format_version;
   common.feeder_count = reader.read(common_scalars);
   common.zone_count = reader.read(common_scalars);
   common.balance_headroom = reader.read(common_scalars);

@@ -169,7 +169,9 @@ type Revision = Attribution & {
   changes: Change[] | null;
   settings: Settings;
 };
+type ShedPreview = { feeders: number[]; feeder_loads_mw: number[]; load_mw: number };
 type Preview = {
+  removed_protections: { contingency: number; reason: string }[];
   revision: number;
   changes: Change[];
   safe_import_limit_mw: BeforeAfter<number>;
@@ -229,6 +231,7 @@ type Target = {
 };
 type EventReport = EventTotals & {
   episode: { event_ids: string[]; entry_mw: number; tripped_mw: number } | null;
+  openings: { cause: string; feeders: number[]; load_mw: number }[];
   targets: Target[];
 };
 

@@ -58,6 +58,10 @@ export function updateChildren(parent, children) {
 /** @param {Element} current @param {Element} expected */
 function updateElement(current, expected) {
   for (const name of new Set([...current.getAttributeNames(), ...expected.getAttributeNames()])) {
+    // After its creation, only the user opens or closes a list.
+    if (name === "open" && current instanceof HTMLDetailsElement) {
+      continue;
+    }
     const value = expected.getAttribute(name);
     if (value === null) {
       current.removeAttribute(name);

@@ -1,6 +1,6 @@
 // Start-up, navigation and the refresh cycle.
 
-import { callApi, describeError, openSession, readApi, takeFailoverTicket } from "./api.js";
+import { ApiError, callApi, describeError, openSession, readApi, takeFailoverTicket } from "./api.js";
 import { watchController, watchProtection } from "./connection.js";
 import { convertToNodes, createElement, updateChildren } from "./dom.js";
 import { formatTime } from "./format.js";
@@ -15,7 +15,7 @@ import { createOverviewPage } from "./pages/overview.js";
 import { createSettingsPage } from "./pages/settings.js";
 import { createWhatIfPage } from "./pages/what_if.js";
 import { renderStatusBar } from "./status_bar.js";
-import { createButton, hasPendingCommand } from "./widgets.js";
+import { confirmAction, createButton, createParagraph, hasPendingCommand } from "./widgets.js";
 
 /** @type {{name: string, label?: string, create(context: Context, parameter: string): Page}[]} */
 const routes = [
@@ -117,6 +117,20 @@ function resumeSession() {
     .catch(() => requestLogin(pageElement, reason));
 }
 
+async function logOut() {
+  try {
+    await callApi("DELETE", "/session");
+  } catch (error) {
+    // 401: the session has already ended.
+    if (!(error instanceof ApiError && error.status === 401)) {
+      const text = `You are still logged in. ${describeError(error)}. Log out again when a controller answers.`;
+      confirmAction("Logout failed", [createParagraph(text, "critical")], null);
+      return;
+    }
+  }
+  location.reload();
+}
+
 async function startConsole() {
   const session = await resumeSession();
   // In this order, the grid is at least as new as the status says.
@@ -129,7 +143,6 @@ async function startConsole() {
     hasRole: (role) => roles.indexOf(session.role) >= roles.indexOf(role),
     refresh: () => undefined,
   };
-  const logOut = () => callApi("DELETE", "/session").then(() => location.reload());
   getElement("account").append(
     `${session.user} (${session.role}) `,
     createButton("Log out", logOut),

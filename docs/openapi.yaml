@@ -439,7 +439,7 @@ paths:
 
   /manual-sheds:
     post:
-      summary: Open available feeders in priority order until they add up to load_mw
+      summary: Open available feeders in priority order, with the closest fit at or above load_mw
       x-role: operator
       parameters: *write
       requestBody:
@@ -452,6 +452,7 @@ paths:
               properties:
                 load_mw: {type: number, exclusiveMinimum: 0}
                 zone: &zone {type: [integer, "null"], description: Absent or null for the whole grid.}
+                feeders: {type: array, items: {type: integer}, minItems: 1, description: "From the preview: these feeders are ordered, or the answer is 409. A leader of release 0.2 selects its own."}
                 comment: *comment
       responses:
         "200":
@@ -466,6 +467,33 @@ paths:
                   command: *command
         "202": {description: The shed is still in progress after 9 s., content: *manual_shed}
         "502": {description: "The shed is partial, failed or unconfirmed. The body also has `error`.", content: *manual_shed}
+        default: *error
+
+  /manual-sheds/preview:
+    post:
+      summary: The feeders that a manual shed would open; 409 if it would be refused
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [load_mw]
+              properties:
+                load_mw: {type: number, exclusiveMinimum: 0}
+                zone: *zone
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  feeders: *ids
+                  feeder_loads_mw: {type: array, items: {type: number}, description: Parallel to `feeders`.}
+                  load_mw: {type: number}
         default: *error
 
   /restorations:
@@ -1014,7 +1042,7 @@ components:
 
     SingleEntry:
       type: object
-      description: The entry of one contingency, as if it were armed.
+      description: "The entry of one contingency. In the matrix and in previews, armed_mw and feeder_count are 0 if the loss would shed nothing. A past version counts an open element as in service."
       properties: &single_entry
         state: {enum: [armed, disarmed, test, out_of_service, unprotected], description: "In the matrix, unprotected replaces armed if the loss would not be detected."}
         required_mw: {type: number}
@@ -1068,6 +1096,7 @@ components:
               verified_by: {$ref: "#/components/schemas/VerifiedBy"}
               ac: {$ref: "#/components/schemas/AcResult"}
               contingency: {type: integer}
+              entry_mw: {type: number, description: "The entry's load, as if the contingency were armed."}
               protection: &protection {enum: [protected, on_default, unprotected, out_of_service], description: With the present health of the field.}
               protection_reason: {type: string}
               flow_mw: {type: number}
@@ -1195,6 +1224,10 @@ components:
       properties: &preview
         revision: {type: integer, description: The revision compared with; pass it as expected_revision.}
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        removed_protections:
+          type: array
+          description: The contingencies that would no longer be armed, or no longer be secure.
+          items: {type: object, properties: {contingency: {type: integer}, reason: {type: string}}}
         safe_import_limit_mw: &before_after
           type: object
           properties: {before: {type: number}, after: {type: number}}
@@ -1335,7 +1368,7 @@ components:
         is_acknowledged: {type: boolean, description: Committed by a majority.}
         version: {type: [integer, "null"], description: The version used; null until acknowledged.}
         entry_mw: {type: [number, "null"], description: The entry of the episode's events up to and including this one. Null until it is committed.}
-        tripped_mw: {type: number, description: Of this event's targets.}
+        tripped_mw: {type: number, description: Of this event's targets; 0 for a functional test.}
         withheld_mw: {type: number, description: "Branch relief that the episode did not shed at once, because of the frequency."}
         deferred_mw: {type: number, description: What the episode still needs to shed when the frequency allows.}
         added_entry_mw: {type: [number, "null"], description: What this event adds to the entry.}
@@ -1348,13 +1381,17 @@ components:
       properties:
         <<: *event_totals
         episode: {oneOf: [$ref: "#/components/schemas/Episode", type: "null"]}
+        openings:
+          type: array
+          description: Everything that opened in the episode, by cause. Trips that name no event count until 30 s after its last event, or until the next episode.
+          items: {type: object, properties: {cause: {enum: [table, default, makeup, underfrequency, manual]}, feeders: *ids, load_mw: {type: number}}}
         targets:
           type: array
           items:
             type: object
             properties:
               feeder: {type: integer}
-              status: {enum: [tripped, unconfirmed, unreachable, breaker_failed]}
+              status: {enum: [tripped, confirmed, unconfirmed, unreachable, breaker_failed], description: "A functional test has confirmed instead of tripped, and its trip is null."}
               feeder_name: *past_name
               substation_name: *past_name
               zone_name: *past_name

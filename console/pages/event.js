@@ -2,7 +2,7 @@
 
 import { ApiError, readApi } from "../api.js";
 import { createElement } from "../dom.js";
-import { formatIdentifier, formatMs, formatMw, formatTime } from "../format.js";
+import { formatFeeder, formatIdentifier, formatMs, formatMw, formatTime } from "../format.js";
 import {
   createButton,
   createCell,
@@ -19,13 +19,16 @@ import { createTimeline } from "./timeline.js";
 
 const loadTolerance = 0.05;
 
+/** @param {Target} target */
+const hasSucceeded = (target) => target.status === "tripped" || target.status === "confirmed";
+
 /** @param {Target[]} targets */
 function createTargetTable(targets) {
   const rows = targets.map((target) => [
     `${target.feeder_name} (${target.feeder})`,
     target.substation_name,
     target.zone_name,
-    createCell(formatIdentifier(target.status), target.status !== "tripped" && "critical"),
+    createCell(formatIdentifier(target.status), !hasSucceeded(target) && "critical"),
     target.trip?.cause,
     target.trip && formatMw(target.trip.load_mw),
     createCell(
@@ -63,8 +66,29 @@ function renderEpisode({ episode }) {
   );
 }
 
-/** @param {EventReport} event */
-function renderReport(event) {
+/** @param {Grid} grid @param {EventReport} event */
+function renderOpenings(grid, { openings }) {
+  const totalMw = openings.reduce((sum, opening) => sum + opening.load_mw, 0);
+  const rows = openings.map(({ cause, feeders, load_mw: loadMw }) => [
+    createCell(cause, cause === "underfrequency" && "critical"),
+    formatMw(loadMw),
+    createElement(
+      "details",
+      {},
+      createElement("summary", {}, `${feeders.length} feeders`),
+      feeders.map((feeder) => formatFeeder(grid, feeder)).join(", "),
+    ),
+  ]);
+  return createSection(
+    `Opened in the episode: ${formatMw(totalMw)}`,
+    createTable(["Cause", "Load", "Feeders"], rows),
+  );
+}
+
+/** @param {Grid} grid @param {EventReport} event */
+function renderReport(grid, event) {
+  const missingLabel = event.is_test ? "Not confirmed" : "Not tripped";
+  const stages = event.openings.find((opening) => opening.cause === "underfrequency");
   // A make-up serves the whole episode, whichever event its commands name.
   const makeupMw = event.targets
     .filter((target) => target.status === "tripped" && target.trip?.cause === "makeup")
@@ -81,27 +105,27 @@ function renderReport(event) {
         (event.latency_ms ?? 0) > deadlineMs && "critical",
       ),
       createFigure("Targets", event.target_count),
-      createFigure("Not tripped", countUntripped(event), countUntripped(event) > 0 && "critical"),
-      ...createLoadFigures(event.added_entry_mw, Math.max(0, event.tripped_mw - makeupMw)),
+      createFigure(missingLabel, countUntripped(event), countUntripped(event) > 0 && "critical"),
+      ...(event.is_test
+        ? []
+        : createLoadFigures(event.added_entry_mw, Math.max(0, event.tripped_mw - makeupMw))),
+      stages && createFigure("Under-frequency stages", formatMw(stages.load_mw), "critical"),
       makeupMw > 0 && createFigure("Make-up for the episode", formatMw(makeupMw)),
       event.withheld_mw > 0 && createFigure("Relief withheld", formatMw(event.withheld_mw)),
       event.deferred_mw > 0 &&
         createFigure("Waiting for the frequency", formatMw(event.deferred_mw), "critical"),
       createFigure("Version", formatVersion(event), event.version === 0 && "warning"),
     ),
+    !event.is_test && renderOpenings(grid, event),
     renderEpisode(event),
-    createSection("Feeders commanded, by time since detection", createTimeline(event)),
+    createSection(`Feeders ${event.is_test ? "confirmed" : "commanded"}, by time since detection`, createTimeline(event)),
     createSection(
-      "Not tripped",
-      createTargetTable(
-        event.targets.filter((target) => target.status !== "tripped"),
-      ),
+      missingLabel,
+      createTargetTable(event.targets.filter((target) => !hasSucceeded(target))),
     ),
     createSection(
-      "Tripped",
-      createTargetTable(
-        event.targets.filter((target) => target.status === "tripped"),
-      ),
+      event.is_test ? "Confirmed" : "Tripped",
+      createTargetTable(event.targets.filter(hasSucceeded)),
     ),
   ];
 }
@@ -111,7 +135,7 @@ export function createEventPage(context, eventId) {
   const path = `/events/${encodeURIComponent(eventId)}`;
   async function loadReport() {
     try {
-      return renderReport(await readApi(path));
+      return renderReport(context.grid, await readApi(path));
     } catch (error) {
       if (error instanceof ApiError && error.status === 404) {
         return [createParagraph("This controller has no record of the event yet.", "muted")];

@@ -7,7 +7,7 @@ export const deadlineMs = 100;
 
 /** @param {EventTotals} event */
 export function countUntripped(event) {
-  return event.target_count - (event.status_counts.tripped ?? 0);
+  return event.target_count - (event.status_counts[event.is_test ? "confirmed" : "tripped"] ?? 0);
 }
 
 /** @param {EventTotals} event */
@@ -23,7 +23,7 @@ export function createEventTable(events) {
     `${event.contingency_name} (${event.contingency})`,
     event.is_test ? "test" : "real",
     createCell(formatVersion(event), event.version === 0 && "warning"),
-    formatMw(event.tripped_mw),
+    event.is_test ? "none" : formatMw(event.tripped_mw),
     event.target_count,
     createCell(countUntripped(event), countUntripped(event) > 0 && "critical"),
     createCell(formatMs(event.latency_ms), (event.latency_ms ?? 0) > deadlineMs && "critical"),
@@ -37,7 +37,7 @@ export function createEventTable(events) {
       "Version",
       "Load",
       "Targets",
-      "Not tripped",
+      "Missing",
       "Last command",
     ],
     rows,

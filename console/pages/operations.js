@@ -1,4 +1,4 @@
-import { callApi, readApi, readPage } from "../api.js";
+import { callApi, describeError, readApi, readPage } from "../api.js";
 import { createElement } from "../dom.js";
 import { formatFeeder, formatIdentifier, formatMw, formatName, formatTime } from "../format.js";
 import {
@@ -49,16 +49,30 @@ function createShedControls(context) {
     ["", "the whole grid"],
     ...context.grid.zones.map((zone, id) => [String(id), zone.name]),
   ]);
-  function startShed() {
+  async function startShed() {
     const request = {
       load_mw: load.valueAsNumber,
       zone: zones.value === "" ? null : Number(zones.value),
     };
-    const text = `This cuts off ${request.load_mw} MW of customers in ${zones.selectedOptions[0].text}, in priority order.`;
-    if (load.reportValidity()) {
-      confirmAction("Manual shed", [createParagraph(text, "warning")], (comment, key) =>
-        callApi("POST", "/manual-sheds", { ...request, comment }, key),
+    if (!load.reportValidity()) {
+      return;
+    }
+    const area = zones.selectedOptions[0].text;
+    try {
+      /** @type {ShedPreview} */
+      const preview = await callApi("POST", "/manual-sheds/preview", request);
+      const { feeders } = preview;
+      const text = `This cuts off ${preview.load_mw.toFixed(1)} MW of customers on ${feeders.length} feeders in ${area}, for the ${request.load_mw} MW requested.`;
+      const rows = feeders.map((feeder, index) => [
+        formatFeeder(context.grid, feeder),
+        formatMw(preview.feeder_loads_mw[index]),
+      ]);
+      const list = createElement("div", { class: "scroll" }, createTable(["Feeder", "Load"], rows));
+      confirmAction("Manual shed", [createParagraph(text, "warning"), list], (comment, key) =>
+        callApi("POST", "/manual-sheds", { ...request, feeders, comment }, key),
       );
+    } catch (error) {
+      confirmAction("Manual shed", [createParagraph(describeError(error), "critical")], null);
     }
   }
   return createSection(
@@ -107,7 +121,7 @@ function createResultCell(context, command) {
       {},
       createElement("strong", {}, formatIdentifier(state)),
       state === "waiting" && ` until ${formatTime(command.expires_at_us ?? 0)}`,
-      `: ${operated.length} feeders ${eventId ? "on time" : "operated"}, ${formatMw(command.actual_mw)} `,
+      `: ${operated.length} feeders ${eventId ? "on time" : `operated, ${formatMw(command.actual_mw)}`} `,
       eventId && hasReport && createElement("a", { href: `#/event/${eventId}` }, "Test report"),
       command.message && createElement("div", {}, command.message),
       createFeederList(context, "failed", command.failed_feeders),

@@ -50,6 +50,12 @@ export function renderPreview(grid, preview) {
       formatLoadChange(armed_mw.before, armed_mw.after),
     ]);
   return [
+    ...preview.removed_protections.map(({ contingency, reason }) =>
+      createParagraph(
+        `This removes the protection of ${formatName(grid.contingencies, contingency)}: ${reason}.`,
+        "critical",
+      ),
+    ),
     worseCount > 0 &&
       createParagraph(`The shortfall would grow for ${worseCount} contingencies.`, "critical"),
     createParagraph(

@@ -53,7 +53,10 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
       raft_.propose(encode_log_command(command, level));
     }
   }
-  for (const auto& [peer, message] : std::exchange(outbox_.peer_messages, {})) {
+  for (auto& [peer, message] : std::exchange(outbox_.peer_messages, {})) {
+    if (auto* const report = std::get_if<CoverageReport>(&message)) {
+      alarm_manager_.add_alarm_times(peer, *report);
+    }
     raft_.send_message(peer, encode_peer_message(message));
   }
   // Consensus runs on the monotonic clock, so that a correction of the time costs no election.

@@ -190,6 +190,7 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
     is_tick_requested_ = true;
   } else if (const auto* const report = std::get_if<CoverageReport>(&*message)) {
     coverage_.handle_report(received.peer, *report, now);
+    alarm_manager_.handle_report(received.peer, *report);
   } else if (auto* const accounts = std::get_if<AccountReport>(&*message)) {
     account_exchange_.handle_report(received.peer, std::move(*accounts));
   } else if (const auto* const end = std::get_if<OccurrenceEnd>(&*message)) {

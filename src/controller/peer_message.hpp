@@ -21,8 +21,12 @@ struct CoverageReport {
   std::uint32_t heard_substation_count = 0;
   /// The count of a peer that has for a while heard much more than the sender; otherwise 0.
   std::uint32_t relayed_count = 0;
+  /// When the sender started; present only during its AlarmManager::warm_up_time.
+  std::optional<TimePoint> started_at;
+  /// By key: the raised times of the sender's alarms that precede the recipient's started_at.
+  std::map<std::string, TimePoint> alarm_times;
 
-  RAS_FIELDS(heard_substation_count, relayed_count)
+  RAS_FIELDS(heard_substation_count, relayed_count, started_at, alarm_times)
 };
 
 /// To every peer, shortly before the report deadline: the sender knows these targets to be open.

@@ -119,13 +119,17 @@ def test_functional_test_what_if_and_manual_shed(cluster, console):
     console.click("Test report")
     console.wait_for_text("no breaker was opened")
     console.wait_for_text("Commanded after")
-    console.wait_for_text("Not tripped\n0")
+    console.wait_for_text("Not confirmed\n0")
+    assert "tripped" not in console.get_text().lower() and "MW" not in console.get_text()
     assert list_operations(cluster, "trip") == []
 
     console.open_page("operations")
     console.fill("load_mw", 30)
     console.click("Shed load")
+    console.wait_for_text("for the 30 MW requested", "dialog")
+    feeder_count = len(console.driver.find_elements("css selector", "dialog tbody tr"))
     console.confirm_dialog("drill")
+    wait_until(lambda: len(list_operations(cluster, "trip")) == feeder_count)
     console.wait_for_text("feeders shed", "#status")
     wait_until(lambda: sum(trip["load_mw"] for trip in list_operations(cluster, "trip")) > 27)
 

@@ -120,3 +120,19 @@ def test_operations_page_shows_unconfirmed_targets(cluster, console):
     cluster.run_step("trip", "select=largest")
     console.wait_for_text("at silent substations may be shed")
     assert "No feeder is shed." not in console.get_text()
+
+
+def test_an_open_list_survives_a_refresh_and_a_failed_logout_is_shown(cluster, console):
+    is_open = console.driver.execute_async_script(
+        """const [resolve] = arguments;
+        import("/dom.js").then(({ createElement, updateChildren }) => {
+          const region = createElement("div", {}, createElement("details", {}, "before"));
+          region.firstChild.open = true;
+          updateChildren(region, [createElement("details", {}, "after")]);
+          resolve(region.firstChild.open && region.textContent === "after");
+        });"""
+    )
+    assert is_open
+    cluster.run_step("kill", "nodes=controllers")
+    console.click("Log out")
+    console.wait_for_text("You are still logged in", "dialog")

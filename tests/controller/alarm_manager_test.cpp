@@ -37,6 +37,19 @@ TEST_F(Alarms, AcknowledgementSurvivesARollingRestart) {
   }
 }
 
+TEST_F(Alarms, RaisedTimeSurvivesARollingRestartUntilTheNextOccurrence) {
+  const TimePoint raised_at = get_alarm(0).raised_at;
+  restart_each_controller();
+  run_for(AlarmManager::warm_up_time);
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    EXPECT_LT(std::chrono::abs(get_alarm(index).raised_at - raised_at), 1s) << index;
+  }
+  const TimePoint worsened_at = get_now();
+  silent_substations = {1, 2};
+  run_until([&] { return get_alarm(0).elements.size() == 2; });
+  EXPECT_GT(get_alarm(0).raised_at, worsened_at);
+}
+
 /// An acknowledgement waits at a follower that is cut off, while the alarm gains an element.
 class DelayedAcknowledgement : public Alarms {
  protected:

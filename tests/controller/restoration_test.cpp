@@ -172,7 +172,9 @@ TEST_F(Restorations, LaterShedDoesNotCompleteAFailedOne) {
   const std::vector<FeederId> feeders = shed_manually();
   execute_orders_for(8s);
   unreachable_substations.clear();
-  ASSERT_EQ(shed_manually(), feeders);
+  const double load_mw = get_history().actions.front()->field_command->requested_mw;
+  ASSERT_EQ(execute(get_leader(), ShedManually{load_mw, 5, feeders}).feeders, feeders);
+  execute_orders_for(3500ms);
   EXPECT_EQ(get_history().actions.front()->field_command->outcome.state, CommandState::failed);
 }
 

@@ -5,10 +5,25 @@
 namespace ras {
 namespace {
 
-using SilentAreaTest = ShedFixture;
+class SilentAreaTest : public ShedFixture {
+ protected:
+  /// Sheds the first available feeders of zone 0, whose substation has a large share of the
+  /// entries.
+  std::vector<FeederId> shed_first_feeders(double load_mw) {
+    const TableDetails details = decode_stored_details(*get_history().find_newest_table());
+    ShedManually shed{load_mw, 0};
+    for (FeederId feeder = 0; get_total_mw(details, shed.feeders) < load_mw; ++feeder) {
+      if (model.get_feeder_zone(feeder) == 0 &&
+          !std::ranges::binary_search(details.unavailable_feeders, feeder)) {
+        shed.feeders.push_back(feeder);
+      }
+    }
+    return execute(get_leader(), shed).feeders;
+  }
+};
 
 TEST_F(SilentAreaTest, RestorationThatHasListedNoFeederDoesNotDisableTheMakeup) {
-  const FeederId feeder = execute(get_leader(), ShedManually{1, 0}).feeders.at(0);
+  const FeederId feeder = shed_first_feeders(1).at(0);
   execute(get_leader(), ShedManually{1, 5});
   execute_orders_for(3s);
   change_settings([&](Settings& settings) { settings.inhibited_feeders = {feeder}; });
@@ -25,12 +40,12 @@ TEST_F(SilentAreaTest, RestorationThatHasListedNoFeederDoesNotDisableTheMakeup) 
   EXPECT_NEAR(shed_mw, entry_mw, 0.05 * entry_mw);
 }
 
-class SilentRecloseTest : public ShedFixture {
+class SilentRecloseTest : public SilentAreaTest {
  protected:
   /// Sheds load_mw, waits until the active table lists its feeders for a reclose, and silences the
   /// first one's substation.
   void start_silent_reclose(double load_mw) {
-    feeders = execute(get_leader(), ShedManually{load_mw, 0}).feeders;
+    feeders = shed_first_feeders(load_mw);
     execute_orders_for(8s);
     ASSERT_EQ(execute(get_leader(), RestoreFeeders{}).status, CommandStatus::committed);
     run_until(

@@ -8,7 +8,7 @@ from pathlib import Path
 from cluster_support import BIN_DIRECTORY, REPOSITORY
 from record_release import read_stored_records
 from scheme_in_service import SchemeInService
-from stored_documents import list_differences
+from stored_documents import list_differences, remove_unarmed_amounts
 from upgrade_deployment import CONTROLLERS
 
 
@@ -78,7 +78,7 @@ class MixedReleases(SchemeInService):
                     # Later records come first.
                     items = documents[path]["items"]
                     documents[path]["items"] = items[len(items) - len(document["items"]) :]
-            differences = list_differences(expected, documents)
+            differences = list_differences(remove_unarmed_amounts(expected), documents)
             assert differences == [], f"controller {controller}: {differences}"
 
     def read_records(self):

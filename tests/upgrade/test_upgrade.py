@@ -19,7 +19,7 @@ from field_equipment import (
     IMPORT_MW,
     wait_for_shed,
 )
-from stored_documents import list_differences
+from stored_documents import convert_released_documents, list_differences, remove_accompanying_trips
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S, Deployment
 from upgrade_grid import CONTROLLER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, PROTECTED_FEEDER
 
@@ -169,7 +169,8 @@ def test_every_released_record_reads_back_on_every_controller(deployment, expect
         deployment.start_controllers()
         for controller in range(CONTROLLER_COUNT):
             documents = deployment.read_documents(expected["documents"], controller)
-            assert list_differences(expected["documents"], documents) == []
+            released = convert_released_documents(expected["documents"])
+            assert list_differences(released, remove_accompanying_trips(documents)) == []
         deployment.stop_nodes(CONTROLLERS)
 
 

@@ -11,6 +11,7 @@ struct ActionArguments {
   double load_mw = 0;
   bool is_for_all = false;
   bool is_confirmed = false;
+  bool is_preview = false;
   std::string comment;
 };
 
@@ -39,16 +40,39 @@ void run_functional_test(Session& session, const ActionArguments& arguments) {
   });
 }
 
+std::string describe_shed_preview(const GridModel& grid, const Json& preview) {
+  const Json& feeders = preview.at("feeders");
+  std::string text;
+  for (std::size_t index = 0; index < feeders.size(); ++index) {
+    text +=
+        fmt::format("  {} ({}): {} MW\n", grid.feeders.at(feeders[index]).name,
+                    feeders[index].dump(), format_decimal(preview.at("feeder_loads_mw").at(index)));
+  }
+  return fmt::format("{}These {} feeders carry {} MW.\n", text, feeders.size(),
+                     format_decimal(preview.at("load_mw")));
+}
+
 void shed_load(Session& session, const ActionArguments& arguments) {
-  Json body{{"load_mw", arguments.load_mw}, {"comment", arguments.comment}};
+  Json body{{"load_mw", arguments.load_mw}};
   std::string area = "the whole grid";
   if (!arguments.subjects.empty()) {
     const ZoneId zone = session.resolve_zone(arguments.subjects.front());
     body["zone"] = zone;
     area = session.get_grid().zones[zone].name;
   }
-  confirm_action(arguments.is_confirmed,
-                 fmt::format("Open breakers to shed {} MW in {}?", arguments.load_mw, area));
+  if (arguments.is_preview || !arguments.is_confirmed) {
+    const Json preview = session.get_connection().send_json("POST", "/manual-sheds/preview", body);
+    const std::string text = describe_shed_preview(session.get_grid(), preview);
+    if (arguments.is_preview) {
+      session.print_result(preview, [&](const Json&) { fmt::print("{}", text); });
+      return;
+    }
+    fmt::print(stderr, "{}", text);
+    confirm_action(false, fmt::format("Open their breakers to shed {} MW in {}?",
+                                      format_decimal(preview.at("load_mw")), area));
+    body["feeders"] = preview.at("feeders");
+  }
+  body["comment"] = arguments.comment;
   Json shed = session.get_connection().send_json("POST", "/manual-sheds", body);
   wait_for_outcome(session, shed);
   shed["feeders"] = shed.at("command").at("operated_feeders");
@@ -174,6 +198,7 @@ void add_action_commands(CLI::App& app, Session& session) {
   auto [shed, shed_arguments] = add_action(app, "shed", "Open feeders by MW", session, shed_load);
   shed.add_option("load_mw", shed_arguments.load_mw)->check(CLI::PositiveNumber)->required();
   shed.add_option("--zone", shed_arguments.subjects, "Default: the whole grid")->expected(1);
+  shed.add_flag("--preview", shed_arguments.is_preview, "List the feeders and MW; open nothing");
   shed.add_flag("-y,--yes", shed_arguments.is_confirmed, "Do not ask");
 
   add_restoration_commands(app, session);

@@ -79,11 +79,12 @@ void wait_for_outcome(Session& session, Json& reply, std::string_view expected_s
 
 std::string summarize_command(const Json& command, bool is_provisional) {
   const std::string message = command.at("message");
-  return fmt::format("{}: {} feeders {}{}, {} MW{}{}",
+  const bool is_test = command.at("kind") == "functional_test";
+  return fmt::format("{}: {} feeders {}{}{}{}{}",
                      is_provisional ? "outcome unknown" : describe_state(command),
-                     command.at("operated_feeders").size(),
-                     command.at("kind") == "functional_test" ? "on time" : "operated",
-                     is_provisional ? " so far" : "", format_decimal(command.at("actual_mw")),
+                     command.at("operated_feeders").size(), is_test ? "on time" : "operated",
+                     is_provisional ? " so far" : "",
+                     is_test ? "" : fmt::format(", {} MW", format_decimal(command.at("actual_mw"))),
                      message.empty() ? "" : "; ", message);
 }
 

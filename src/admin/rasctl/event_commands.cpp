@@ -95,8 +95,7 @@ void print_event_report(const Json& event, bool lists_all) {
   totals.add_row({"Targets", event.at("target_count")});
   for (const auto& count : event.at("status_counts").items()) {
     if (count.value() != 0) {
-      totals.add_row({"  " + (is_test && count.key() == "tripped" ? "confirmed" : count.key()),
-                      count.value()});
+      totals.add_row({"  " + count.key(), count.value()});
     }
   }
   if (const Json& episode = event.at("episode"); !episode.is_null()) {
@@ -109,6 +108,11 @@ void print_event_report(const Json& event, bool lists_all) {
     totals.add_row({"  relief withheld (MW)", format_decimal(event.at("withheld_mw"))});
     totals.add_row({"  waiting for the frequency (MW)", format_decimal(event.at("deferred_mw"))});
   }
+  for (const Json& opening : event.value("openings", Json::array())) {
+    totals.add_row({fmt::format("Opened by {}", format_value(opening.at("cause"))),
+                    fmt::format("{} MW, {} feeders", format_decimal(opening.at("load_mw")),
+                                opening.at("feeders").size())});
+  }
   totals.print();
 
   TextTable targets(
@@ -116,11 +120,9 @@ void print_event_report(const Json& event, bool lists_all) {
   for (const Json& target : event.at("targets")) {
     const FeederId feeder = target.at("feeder");
     const Json& trip = target.at("trip");
-    const bool is_tripped = target.at("status") == "tripped";
-    if (lists_all || !is_tripped) {
+    if (lists_all || (target.at("status") != "tripped" && target.at("status") != "confirmed")) {
       targets.add_row({feeder, target.at("feeder_name"), target.at("substation_name"),
-                       is_test && is_tripped ? Json("confirmed") : target.at("status"),
-                       trip.is_null() ? Json() : trip.at("cause"),
+                       target.at("status"), trip.is_null() ? Json() : trip.at("cause"),
                        format_decimal(target.at("command_delay_ms")),
                        format_decimal(target.at("report_delay_ms")),
                        format_decimal(trip.is_null() ? Json() : trip.at("load_mw"))});

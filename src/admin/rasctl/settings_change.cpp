@@ -94,6 +94,11 @@ void submit_rollback(Session& session, const ChangeOptions& options,
 }
 
 void print_entry_changes(const GridModel& grid, const Json& preview) {
+  for (const Json& removed : preview.value("removed_protections", Json::array())) {
+    fmt::print("WARNING: this removes the protection of {}: {}.\n",
+               grid.contingencies.at(removed.at("contingency")).name,
+               format_value(removed.at("reason")));
+  }
   fmt::print("\nSafe import limit: {} MW\n",
              format_mw_transition(preview.at("safe_import_limit_mw")));
   if (preview.contains("import_limit")) {

@@ -6,20 +6,13 @@ namespace ras {
 
 ArmingMatrix compute_arming_matrix(const GridModel& grid, const ComputedTable& computed) {
   const std::vector<double> zeros(grid.zones.size());
-  ArmingMatrix matrix{{}, zeros};
-  std::vector<bool> is_counted(grid.feeders.size());
+  ArmingMatrix matrix;
   for (ContingencyId contingency = 0; contingency < grid.contingencies.size(); ++contingency) {
-    const bool is_armed =
-        get_contingency_state(computed.table.common, contingency) == ContingencyState::armed;
     ArmingMatrix::Row row{get_test_entry(computed.table, contingency), zeros};
     for (const FeederId feeder : row.feeders) {
       const ZoneId zone = grid.get_feeder_zone(feeder);
       const double load_mw = computed.details.feeder_kw.at(feeder) / 1000.0;
       row.zone_mw[zone] += load_mw;
-      if (is_armed && !is_counted[feeder]) {
-        is_counted[feeder] = true;
-        matrix.zone_armed_mw[zone] += load_mw;
-      }
     }
     matrix.rows.push_back(std::move(row));
   }

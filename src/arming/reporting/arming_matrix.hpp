@@ -15,8 +15,6 @@ struct ArmingMatrix {
 
   /// By contingency.
   std::vector<Row> rows;
-  /// By zone: the load of the feeders that are in the entry of some armed contingency.
-  std::vector<double> zone_armed_mw;
 };
 
 ArmingMatrix compute_arming_matrix(const GridModel& grid, const ComputedTable& computed);

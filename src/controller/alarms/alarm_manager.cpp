@@ -9,6 +9,8 @@ namespace {
 constexpr Duration max_raise_skew = 2s;
 /// A leader that commits this many versions and no requested removal has refused it.
 constexpr Version refusal_version_count = 3;
+/// Bounds the size of a report to a peer.
+constexpr std::size_t max_alarm_time_count = 1000;
 
 /// Each controller raises these about itself, under the same key.
 bool is_local(const Alarm& alarm) {
@@ -29,6 +31,41 @@ bool AlarmManager::is_acknowledgement_current(const OccurrenceEnd& end) const {
           alarm.raised_at < *end.ended_at - max_raise_skew);
 }
 
+void AlarmManager::add_alarm_times(raft::PeerId peer, CoverageReport& report) const {
+  if (is_warming_up_) {
+    report.started_at = context_.clock.get_start_time();
+  }
+  const auto request = peer_reports_.find(peer);
+  if (request == peer_reports_.end() || !request->second.started_at) {
+    return;
+  }
+  for (const Alarm& alarm : *alarms_) {
+    if (!is_local(alarm) && alarm.raised_at < *request->second.started_at &&
+        report.alarm_times.size() < max_alarm_time_count) {
+      report.alarm_times.emplace(alarm.get_key(), alarm.raised_at);
+    }
+  }
+}
+
+void AlarmManager::handle_report(raft::PeerId peer, const CoverageReport& report) {
+  peer_reports_[peer] = report;
+}
+
+bool AlarmManager::inherit_raised_time(const std::string& key, AlarmState& state) const {
+  const std::optional<TimePoint> previous = state.inherited_raised_at;
+  if (state.is_new_occurrence) {
+    state.inherited_raised_at.reset();
+  }
+  for (const auto& [peer, report] : peer_reports_) {
+    if (const auto time = report.alarm_times.find(key);
+        is_warming_up_ && time != report.alarm_times.end()) {
+      state.inherited_raised_at =
+          std::min(time->second, state.inherited_raised_at.value_or(no_deadline));
+    }
+  }
+  return state.inherited_raised_at != previous;
+}
+
 bool AlarmManager::is_active(const std::string& key) const {
   const auto state = states_.find(key);
   return state != states_.end() && state->second.alarm.is_active;
@@ -43,17 +80,25 @@ void AlarmManager::update(std::vector<Alarm> conditions, TimePoint now, Duration
   if (context_.consensus.is_caught_up) {
     warm_up_end_ = std::min(warm_up_end_, monotonic + warm_up_time);
   }
+  is_warming_up_ = monotonic < warm_up_end_;
   for (Alarm& condition : conditions) {
     observe_condition(std::move(condition), now, monotonic);
   }
   AlarmBatch changes;
   std::vector<Alarm> alarms;
   for (auto& [key, state] : states_) {
-    if (update_state(state, now, monotonic)) {
-      changes.alarms.push_back(state.alarm);
+    const bool has_new_time = inherit_raised_time(key, state);
+    const bool has_changed = update_state(state, now, monotonic);
+    if (!has_changed && !state.alarm.is_active) {
+      continue;
     }
-    if (state.alarm.is_active) {
-      alarms.push_back(state.alarm);
+    Alarm alarm = state.alarm;
+    alarm.raised_at = state.inherited_raised_at.value_or(alarm.raised_at);
+    if (has_changed || has_new_time) {
+      changes.alarms.push_back(alarm);
+    }
+    if (alarm.is_active) {
+      alarms.push_back(std::move(alarm));
     }
   }
   std::erase_if(states_, [&](const auto& entry) {

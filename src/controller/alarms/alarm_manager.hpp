@@ -24,6 +24,11 @@ class AlarmManager {
   /// measured with monotonic.
   void update(std::vector<Alarm> conditions, TimePoint now, Duration monotonic);
 
+  /// A controller that has just started takes the raised times of standing alarms from its peers.
+  /// This completes an outgoing report to peer with the request, or with the answer.
+  void add_alarm_times(raft::PeerId peer, CoverageReport& report) const;
+  void handle_report(raft::PeerId peer, const CoverageReport& report);
+
   bool is_active(const std::string& key) const;
   /// Of an active alarm, in ascending order.
   std::vector<ElementId> list_recent_elements(const std::string& key) const;
@@ -45,12 +50,17 @@ class AlarmManager {
     TimePoint occurrence_start{};
     /// The newest version when this controller began to ask the leader for a removal.
     std::optional<Version> removal_requested_at_version;
+    /// When a peer raised this occurrence, if that was before this controller started. It is
+    /// published instead of alarm.raised_at, which orders acknowledgements.
+    std::optional<TimePoint> inherited_raised_at;
     bool is_intermittent = false;
     bool is_new_occurrence = false;
     bool has_cleared = false;
   };
 
   void observe_condition(Alarm condition, TimePoint now, Duration monotonic);
+  /// Returns whether state.inherited_raised_at has changed.
+  bool inherit_raised_time(const std::string& key, AlarmState& state) const;
   /// Returns whether the change must be published.
   bool update_state(AlarmState& state, TimePoint now, Duration monotonic);
   /// Whether the stored acknowledgement has all of the alarm's elements; nullopt if that is
@@ -62,6 +72,9 @@ class AlarmManager {
   const ControllerContext& context_;
   std::map<std::string, AlarmState> states_;
   Duration warm_up_end_ = Duration::max();
+  bool is_warming_up_ = true;
+  /// The latest of each peer.
+  std::map<raft::PeerId, CoverageReport> peer_reports_;
   std::shared_ptr<const std::vector<Alarm>> alarms_ = std::make_shared<const std::vector<Alarm>>();
 };
 

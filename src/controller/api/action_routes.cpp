@@ -2,10 +2,12 @@
 #include <thread>
 
 #include "admin/accounts/secrets.hpp"
+#include "arming/estimation/operating_point.hpp"
 #include "controller/api/detection_document.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/pagination.hpp"
 #include "controller/api/routes.hpp"
+#include "controller/commands/manual_shed_selection.hpp"
 #include "grid/element_names.hpp"
 
 namespace ras::api {
@@ -65,13 +67,14 @@ Json wait_for_outcome(const Context& context, std::uint64_t command_id, Duration
 }
 
 /// An empty array is refused: without it, the restoration would cover every feeder.
-Json read_feeder_array(const Request& request, const std::string& name) {
+Json read_feeder_array(const Request& request, const std::string& name,
+                       std::size_t max_count = max_named_feeder_count) {
   if (!request.has_member(name)) {
     return Json::array();
   }
   const Json& items = request.get_member(name);
-  if (!items.is_array() || items.empty() || items.size() > max_named_feeder_count) {
-    throw InputError("{} must be an array of 1 to {} elements", name, max_named_feeder_count);
+  if (!items.is_array() || items.empty() || items.size() > max_count) {
+    throw InputError("{} must be an array of 1 to {} elements", name, max_count);
   }
   return items;
 }
@@ -98,12 +101,41 @@ std::map<FeederId, OpeningId> read_confirmed_openings(const Context& context,
   return openings;
 }
 
-std::vector<FeederId> read_forced_feeders(const Context& context, const Request& request) {
+std::vector<FeederId> read_feeder_set(const Context& context, const Request& request,
+                                      const std::string& name, std::size_t max_count) {
   std::set<FeederId> feeders;
-  for (const Json& item : read_feeder_array(request, "forced_feeders")) {
-    feeders.insert(read_feeder(context, item, "an element of forced_feeders"));
+  for (const Json& item : read_feeder_array(request, name, max_count)) {
+    feeders.insert(read_feeder(context, item, "an element of " + name));
   }
   return {feeders.begin(), feeders.end()};
+}
+
+ShedManually read_manual_shed(const Context& context, const Request& request) {
+  const Json& load_mw = request.get_member("load_mw");
+  if (!load_mw.is_number() || load_mw.get<double>() <= 0) {
+    throw InputError("load_mw is {:.40}, but must be a positive number", load_mw.dump());
+  }
+  return {load_mw, find_zone_member(context, request),
+          read_feeder_set(context, request, "feeders", context.grid.feeders.size())};
+}
+
+/// The latest table's snapshot, less the feeders that have since become unavailable to an order.
+GridSnapshot make_preview_snapshot(const GridModel& grid, const ControllerView& view) {
+  GridSnapshot snapshot = *view.grid_snapshot;
+  snapshot.reserved_surplus_mw = 0;
+  for (FeederId feeder = 0; feeder < snapshot.feeders.size(); ++feeder) {
+    snapshot.feeders[feeder].is_sheddable &=
+        snapshot.feeders[feeder].mw > 0 &&
+        !view.field->substations.at(grid.get_feeder_substation(feeder)).is_silent;
+  }
+  const Settings& settings = view.history->settings.back()->settings;
+  for (const auto* feeders : {&settings.protected_feeders, &settings.inhibited_feeders,
+                              view.shed_feeders.get(), &view.unconfirmed_feeders}) {
+    for (const FeederId feeder : *feeders) {
+      snapshot.feeders.at(feeder).is_sheddable = false;
+    }
+  }
+  return snapshot;
 }
 
 /// Empty if each confirmation names its feeder's present opening. The substation checks that again.
@@ -173,15 +205,36 @@ Reply start_functional_test(Context& context, const Request& request) {
               {"detection", convert_detection(context.grid, *request.view->field, contingency)}};
 }
 
-Reply shed_manually(Context& context, const Request& request) {
-  request.check_members({"load_mw", "zone", "comment"});
-  const Json& load_mw = request.get_member("load_mw");
-  if (!load_mw.is_number() || load_mw.get<double>() <= 0) {
-    throw InputError("load_mw is {:.40}, but must be a positive number", load_mw.dump());
+Reply preview_manual_shed(Context& context, const Request& request) {
+  request.check_members({"load_mw", "zone"});
+  const ShedManually shed = read_manual_shed(context, request);
+  const History& history = request.get_history();
+  const TablePointer active = history.find_active_table(request.view->status.time);
+  const auto& latest = request.view->grid_snapshot;
+  if (!active || !latest || latest->feeders.size() != context.grid.feeders.size()) {
+    throw HttpError(http_status::unavailable, "this controller has no table or grid snapshot yet");
   }
+  const GridSnapshot snapshot = make_preview_snapshot(context.grid, *request.view);
+  const CommandResult result =
+      select_manual_shed(context.grid, history.settings.back()->settings, *active, snapshot, shed);
+  if (result.status != CommandStatus::committed) {
+    throw HttpError(get_failure_status(result.status), "{}", result.message);
+  }
+  const std::vector<double> feeder_mw = make_operating_point(context.grid, snapshot).feeder_mw;
+  Json loads_mw = Json::array();
+  for (const FeederId feeder : result.feeders) {
+    loads_mw.push_back(round_mw(feeder_mw[feeder]));
+  }
+  return Json{{"feeders", result.feeders},
+              {"feeder_loads_mw", std::move(loads_mw)},
+              {"load_mw", round_mw(result.load_mw)}};
+}
+
+Reply shed_manually(Context& context, const Request& request) {
+  request.check_members({"load_mw", "zone", "feeders", "comment"});
   const Duration deadline = read_monotonic_clock() + outcome_timeout;
   const CommandResult result =
-      execute_command(context, request, ShedManually{load_mw, find_zone_member(context, request)});
+      execute_command(context, request, read_manual_shed(context, request));
   Json command = wait_for_outcome(context, result.command_id, deadline);
   Json document{{"feeders", command["operated_feeders"]},
                 {"load_mw", command["actual_mw"]},
@@ -201,7 +254,8 @@ Reply restore_feeders(Context& context, const Request& request) {
       {"zone", "expected_shed_revision", "confirmed_openings", "forced_feeders", "comment"});
   RestoreFeeders restoration{.zone = find_zone_member(context, request),
                              .confirmed_openings = read_confirmed_openings(context, request),
-                             .forced_feeders = read_forced_feeders(context, request)};
+                             .forced_feeders = read_feeder_set(context, request, "forced_feeders",
+                                                               max_named_feeder_count)};
   if (request.has_member("expected_shed_revision")) {
     restoration.expected_shed_revision = request.get_integer_member("expected_shed_revision");
   }

@@ -21,6 +21,25 @@ Json convert_delay(const EventSummary& event, std::optional<TimePoint> time) {
   return time ? Json(to_milliseconds(*time - event.record.detected_at)) : Json();
 }
 
+/// A functional test operates no breaker: a target that would have tripped is confirmed.
+std::string_view get_target_status_name(const EventSummary& event, TargetStatus status) {
+  return event.record.id.is_test && status == TargetStatus::tripped ? "confirmed"
+                                                                    : get_status_name(status);
+}
+
+/// The version that selected the event's entry, which can differ from the one that it pinned.
+std::optional<Version> find_used_version(const EventSummary& event) {
+  return event.is_acknowledged ? std::optional(event.entry.table.version) : std::nullopt;
+}
+
+void add_version(std::optional<Version> version, CsvWriter& csv) {
+  if (version) {
+    csv.add_number(static_cast<double>(*version));
+  } else {
+    csv.add_text("");
+  }
+}
+
 struct SequenceRow {
   std::optional<TimePoint> time;
   const EventSummary* event = nullptr;
@@ -39,19 +58,22 @@ void write_row(const History& history, const SequenceRow& row, CsvWriter& csv) {
   // A spreadsheet would read a bare "3-1" as a date.
   csv.add_text("event " + to_string(record.id));
   if (row.target == nullptr) {
-    csv.add_text("detected").add_text("");
+    csv.add_text(record.id.is_test ? "test_started" : "detected").add_text("");
     csv.add_text(get_contingency_name(history, record.id.contingency, record.detected_at));
     csv.add_text("").add_text("").add_text("");
-    csv.add_number(static_cast<double>(record.table.version)).add_text("").end_row();
+    add_version(find_used_version(*row.event), csv);
+    csv.add_text("").end_row();
     return;
   }
   const FeederId feeder = row.target->feeder;
-  csv.add_text(get_status_name(row.target->status)).add_number(feeder);
+  csv.add_text(get_target_status_name(*row.event, row.target->status)).add_number(feeder);
   const FeederNames names = get_feeder_names(history, feeder, record.detected_at);
   csv.add_text(names.feeder).add_text(names.substation).add_text(names.zone);
-  if (const auto& stored = row.target->trip) {
+  if (const auto& stored = row.target->trip; stored && record.id.is_test) {
+    csv.add_text("test").add_number(static_cast<double>(stored->trip.version)).add_text("");
+  } else if (stored) {
     csv.add_text(to_string(stored->trip.cause));
-    csv.add_number(static_cast<double>(stored->trip.version));
+    add_version(stored->trip.event ? std::optional(stored->trip.version) : std::nullopt, csv);
     csv.add_number(round_mw(stored->trip.load_mw));
   } else {
     csv.add_text("").add_text("").add_text("");
@@ -80,6 +102,11 @@ Json convert_event_totals(const History& history, const EventSummary& event) {
       tripped_mw += target.trip->trip.load_mw;
     }
   }
+  Json counts = convert_counts(target_status_names, status_counts);
+  if (event.record.id.is_test) {
+    counts["confirmed"] = std::exchange(counts["tripped"], 0);
+  }
+  tripped_mw = event.record.id.is_test ? 0 : std::max(tripped_mw, event.confirmed_mw);
   const auto latency = find_event_latency(event);
   Json document = convert_event_record(event.record);
   document.update(
@@ -87,14 +114,14 @@ Json convert_event_totals(const History& history, const EventSummary& event) {
        {"contingency_name",
         get_contingency_name(history, event.record.id.contingency, event.record.detected_at)},
        {"is_acknowledged", event.is_acknowledged},
-       {"version", event.is_acknowledged ? Json(event.entry.table.version) : Json()},
+       {"version", convert_optional(find_used_version(event))},
        {"entry_mw", event.is_acknowledged ? Json(round_mw(event.entry.load_mw)) : Json()},
-       {"tripped_mw", round_mw(std::max(tripped_mw, event.confirmed_mw))},
+       {"tripped_mw", round_mw(tripped_mw)},
        {"withheld_mw", round_mw(event.entry.withheld_mw)},
        {"deferred_mw", round_mw(event.deferred_mw)},
        {"added_entry_mw", event.is_acknowledged ? Json(round_mw(event.added_entry_mw)) : Json()},
        {"target_count", event.targets.size()},
-       {"status_counts", convert_counts(target_status_names, status_counts)},
+       {"status_counts", std::move(counts)},
        {"latency_ms", latency ? Json(to_milliseconds(*latency)) : Json()}});
   return document;
 }
@@ -109,11 +136,11 @@ Json convert_event(const History& history, const EventSummary& event) {
     item["feeder_name"] = names.feeder;
     item["substation_name"] = names.substation;
     item["zone_name"] = names.zone;
-    item["status"] = get_status_name(target.status);
+    item["status"] = get_target_status_name(event, target.status);
     item["is_in_entry"] = target.is_in_entry;
     item["command_delay_ms"] = convert_delay(event, find_command_time(target));
     item["report_delay_ms"] = convert_delay(event, target.reported_at);
-    item["trip"] = target.trip ? convert_trip(*target.trip) : Json();
+    item["trip"] = target.trip && !event.record.id.is_test ? convert_trip(*target.trip) : Json();
   }
   return document;
 }
@@ -152,6 +179,32 @@ Json convert_episode(const EpisodeSummary& episode) {
   return document;
 }
 
+Json convert_openings(const History& history, std::span<const EventPointer> episode) {
+  Json openings = Json::array();
+  if (episode.empty() || episode.front()->record.id.is_test) {
+    return openings;
+  }
+  std::vector<TripRecord> trips = list_accompanying_trips(history, episode);
+  for (const auto& [feeder, stored] : collect_episode_trips(episode)) {
+    if (stored.trip.outcome == TripOutcome::tripped) {
+      trips.push_back(stored.trip);
+    }
+  }
+  std::map<TripCause, std::pair<std::vector<FeederId>, double>> by_cause;
+  for (const TripRecord& trip : trips) {
+    auto& [feeders, load_mw] = by_cause[trip.cause];
+    feeders.push_back(trip.feeder);
+    load_mw += trip.load_mw;
+  }
+  for (auto& [cause, opened] : by_cause) {
+    std::ranges::sort(opened.first);
+    openings.push_back({{"cause", to_string(cause)},
+                        {"feeders", opened.first},
+                        {"load_mw", round_mw(opened.second)}});
+  }
+  return openings;
+}
+
 std::string format_sequence_of_events(const History& history,
                                       std::span<const EventSummary> events) {
   std::vector<SequenceRow> rows;
@@ -160,6 +213,17 @@ std::string format_sequence_of_events(const History& history,
     for (const TargetTimeline& target : event.targets) {
       rows.push_back({find_command_time(target), &event, &target});
     }
+  }
+  std::vector<TargetTimeline> accompanying;
+  if (const auto episode = history.find_episode(events.front().record.id); !episode.empty()) {
+    for (const TripRecord& trip : list_accompanying_trips(history, episode)) {
+      accompanying.push_back({trip.feeder, TargetStatus::tripped, false, StoredTrip{trip}});
+    }
+  }
+  const EventSummary& first_event = *std::ranges::min_element(
+      events, {}, [](const EventSummary& event) { return event.record.detected_at; });
+  for (const TargetTimeline& target : accompanying) {
+    rows.push_back({find_command_time(target), &first_event, &target});
   }
   std::ranges::stable_sort(rows, {},
                            [](const SequenceRow& row) { return row.time.value_or(no_deadline); });

@@ -13,8 +13,11 @@ Json convert_event_totals(const History& history, const EventSummary& event);
 /// The totals, and one timeline for each target.
 Json convert_event(const History& history, const EventSummary& event);
 Json convert_episode(const EpisodeSummary& episode);
+/// Everything that has opened in the episode, by cause. Empty for a functional test.
+Json convert_openings(const History& history, std::span<const EventPointer> episode);
 
-/// The detections and trip commands of the events in time order, then the targets without one.
+/// The detections and trip commands of the events and of their episode's accompanying trips in time
+/// order, then the targets without a command.
 std::string format_sequence_of_events(const History& history, std::span<const EventSummary> events);
 
 }  // namespace ras::api

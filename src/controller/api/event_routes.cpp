@@ -70,6 +70,7 @@ Reply get_event(Context& /*context*/, const Request& request) {
   const auto episode = request.view->history->find_episode(event.record.id);
   const bool has_episode = !episode.empty() && !event.record.id.is_test;
   document["episode"] = has_episode ? convert_episode(summarize_episode(episode)) : Json();
+  document["openings"] = convert_openings(*request.view->history, episode);
   return document;
 }
 

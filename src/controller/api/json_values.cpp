@@ -46,6 +46,11 @@ Json convert_single_entry(const ComputedTable& computed, ContingencyId contingen
   return entry;
 }
 
+void clear_armed_amounts(Json& entry) {
+  entry["armed_mw"] = 0.0;
+  entry["feeder_count"] = 0;
+}
+
 Json convert_trip(const StoredTrip& stored) {
   const TripRecord& trip = stored.trip;
   return {{"feeder", trip.feeder},

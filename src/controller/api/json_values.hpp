@@ -28,6 +28,9 @@ Json convert_version(const VersionCommitted& version);
 Json convert_version(const StoredTable& table);
 Json convert_single_entry(const ComputedTable& computed, ContingencyId contingency);
 Json convert_entry_amounts(const ContingencyDetails& details);
+/// Rewrites the amounts of an entry whose loss would shed nothing.
+void clear_armed_amounts(Json& entry);
+
 Json convert_trip(const StoredTrip& stored);
 /// Null for an action that does not act on the field.
 Json convert_field_command(const OperatorAction& action);

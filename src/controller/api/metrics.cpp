@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/time_units.hpp"
+#include "controller/alarms/armed_load.hpp"
 #include "controller/api/event_report.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/routes.hpp"
@@ -127,8 +128,12 @@ void add_table_metrics(Context& context, const ControllerView& view, MetricList&
     metrics.add_sample(counts[state], {{"protection", std::string(protection_state_names[state])}});
   }
   metrics.add_family("zone_armed_megawatts", "Load in the entry of some armed contingency.");
-  for (ZoneId zone = 0; zone < matrix.zone_armed_mw.size(); ++zone) {
-    metrics.add_sample(round_mw(matrix.zone_armed_mw[zone]), {{"zone", std::to_string(zone)}});
+  const ComputedTable& computed = table->get_computed();
+  const ArmedLoad armed =
+      compute_armed_load(*table->grid, computed, matrix,
+                         list_inactive_contingencies(*table->grid, computed, *view.field));
+  for (ZoneId zone = 0; zone < armed.zone_mw.size(); ++zone) {
+    metrics.add_sample(round_mw(armed.zone_mw[zone]), {{"zone", std::to_string(zone)}});
   }
 }
 

@@ -35,6 +35,7 @@ std::span<const Route> get_routes() {
       {"GET", "/commands/{command_id}", viewer, get_command},
       {"POST", "/functional-tests", operator_role, start_functional_test},
       {"POST", "/manual-sheds", operator_role, shed_manually},
+      {"POST", "/manual-sheds/preview", operator_role, preview_manual_shed},
       {"POST", "/restorations", operator_role, restore_feeders},
       {"POST", "/cancellations", operator_role, cancel_command},
       {"POST", "/alarm-acknowledgements", operator_role, acknowledge_alarm},

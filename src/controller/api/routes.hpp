@@ -92,6 +92,7 @@ Reply list_actions(Context& context, const Request& request);
 Reply get_command(Context& context, const Request& request);
 Reply start_functional_test(Context& context, const Request& request);
 Reply shed_manually(Context& context, const Request& request);
+Reply preview_manual_shed(Context& context, const Request& request);
 Reply restore_feeders(Context& context, const Request& request);
 Reply cancel_command(Context& context, const Request& request);
 Reply override_recovery(Context& context, const Request& request);

@@ -4,6 +4,8 @@
 #include "arming/model_conversion.hpp"
 #include "arming/reporting/arming_matrix.hpp"
 #include "arming/reporting/table_json.hpp"
+#include "controller/alarms/armed_load.hpp"
+#include "controller/alarms/protection_state.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/tables/table_scheduler.hpp"
 
@@ -18,27 +20,59 @@ std::vector<FeederId> subtract_feeders(const std::vector<FeederId>& first,
   return difference;
 }
 
+/// Empty if the change from old_entry to new_entry removes no protection.
+std::string describe_removed_protection(const Json& old_entry, const Json& new_entry) {
+  if (old_entry["state"] != "armed") {
+    return "";
+  }
+  if (new_entry["state"] != "armed") {
+    return fmt::format("its loss would shed nothing, instead of {:.1f} MW",
+                       old_entry["armed_mw"].get<double>());
+  }
+  return old_entry["insecurity"] == "none" && new_entry["insecurity"] != "none"
+             ? "its entry would leave the grid insecure"
+             : "";
+}
+
 Json compare_single_entries(const GridModel& grid, const ComputedTable& before,
-                            const ComputedTable& after) {
+                            const ComputedTable& after, std::span<const ContingencyId> inactive) {
   const ImportLimit& old_limit = before.details.import_limit;
   const ImportLimit& new_limit = after.details.import_limit;
   const ArmingMatrix old_matrix = compute_arming_matrix(grid, before);
   const ArmingMatrix new_matrix = compute_arming_matrix(grid, after);
+  const ArmedLoad old_load = compute_armed_load(grid, before, old_matrix, inactive);
+  const ArmedLoad new_load = compute_armed_load(grid, after, new_matrix, inactive);
+  Json removed_protections = Json::array();
   Json contingencies = Json::array();
   for (ContingencyId contingency = 0; contingency < grid.contingencies.size(); ++contingency) {
-    const auto& old_row = old_matrix.rows[contingency];
-    const auto& new_row = new_matrix.rows[contingency];
-    const Json old_entry = convert_single_entry(before, contingency);
-    const Json new_entry = convert_single_entry(after, contingency);
-    if (old_row.feeders != new_row.feeders || old_entry["state"] != new_entry["state"] ||
+    Json old_entry = convert_single_entry(before, contingency);
+    Json new_entry = convert_single_entry(after, contingency);
+    if (const std::string reason = describe_removed_protection(old_entry, new_entry);
+        !reason.empty()) {
+      removed_protections.push_back({{"contingency", contingency}, {"reason", reason}});
+    }
+    const auto apply_arming = [&](const ArmedLoad& load, const ArmingMatrix& matrix, Json& entry) {
+      if (load.is_armed[contingency]) {
+        return matrix.rows[contingency].feeders;
+      }
+      clear_armed_amounts(entry);
+      if (entry["state"] == "armed") {
+        entry["state"] =
+            is_out_of_service(grid, before, contingency) ? "out_of_service" : "unprotected";
+      }
+      return std::vector<FeederId>{};
+    };
+    const std::vector<FeederId> old_feeders = apply_arming(old_load, old_matrix, old_entry);
+    const std::vector<FeederId> new_feeders = apply_arming(new_load, new_matrix, new_entry);
+    if (old_feeders != new_feeders || old_entry["state"] != new_entry["state"] ||
         old_entry["shortfall_mw"] != new_entry["shortfall_mw"] ||
         old_entry["insecurity"] != new_entry["insecurity"]) {
       contingencies.push_back(
           {{"contingency", contingency},
            {"before", old_entry},
            {"after", new_entry},
-           {"added_feeder_count", subtract_feeders(new_row.feeders, old_row.feeders).size()},
-           {"removed_feeder_count", subtract_feeders(old_row.feeders, new_row.feeders).size()}});
+           {"added_feeder_count", subtract_feeders(new_feeders, old_feeders).size()},
+           {"removed_feeder_count", subtract_feeders(old_feeders, new_feeders).size()}});
     }
   }
   const auto make_pair = [](double old_mw, double new_mw) {
@@ -47,10 +81,10 @@ Json compare_single_entries(const GridModel& grid, const ComputedTable& before,
   Json zones = Json::array();
   for (ZoneId zone = 0; zone < grid.zones.size(); ++zone) {
     zones.push_back(
-        {{"zone", zone},
-         {"armed_mw", make_pair(old_matrix.zone_armed_mw[zone], new_matrix.zone_armed_mw[zone])}});
+        {{"zone", zone}, {"armed_mw", make_pair(old_load.zone_mw[zone], new_load.zone_mw[zone])}});
   }
   return {{"contingencies", std::move(contingencies)},
+          {"removed_protections", std::move(removed_protections)},
           {"zones", std::move(zones)},
           {"safe_import_limit_mw", make_pair(old_limit.limit_mw, new_limit.limit_mw)},
           {"import_limit",
@@ -124,6 +158,7 @@ Json preview_entries(Context& context, const ControllerView& view,
       context.grid, snapshot, history.settings.back()->settings, *local_default, newest);
   before.details.import_limit = preview_import_limit(
       context.grid, snapshot, history.settings.back()->settings, *local_default, newest);
+  const auto inactive = list_inactive_contingencies(context.grid, before, *view.field);
   if (grid != context.model->grid) {
     extend_table(*grid, before);
     snapshot = convert_snapshot(context.grid, *grid, std::move(snapshot), true);
@@ -133,7 +168,7 @@ Json preview_entries(Context& context, const ControllerView& view,
   ComputedTable after = compute_single_entries(*grid, snapshot, settings, *local_default, newest);
   after.details.import_limit =
       preview_import_limit(*grid, snapshot, settings, *local_default, newest);
-  return compare_single_entries(*grid, before, after);
+  return compare_single_entries(*grid, before, after, inactive);
 }
 
 }  // namespace ras::api

@@ -37,7 +37,7 @@ struct CachedTable {
   std::mutex matrix_mutex;
   std::string matrix_document;
   std::vector<Protection> protections;
-  std::vector<ContingencyId> undetectable_contingencies;
+  std::vector<ContingencyId> inactive_contingencies;
 
   const ComputedTable& get_computed();
   const ArmingMatrix& get_matrix();

@@ -2,6 +2,7 @@
 
 #include "arming/reporting/table_json.hpp"
 #include "base/time_units.hpp"
+#include "controller/alarms/armed_load.hpp"
 #include "controller/alarms/what_if.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/pagination.hpp"
@@ -11,6 +12,7 @@
 namespace ras::api {
 namespace {
 
+constexpr std::string_view no_vouching_model = "none";
 constexpr std::size_t max_entry_contingency_count = 64;
 
 /// version is a number or "active".
@@ -61,19 +63,21 @@ bool is_replaced(const Request& request, const TableId& table) {
   return active && table.version != default_version && table.version < active->image.id.version;
 }
 
-/// The contingencies whose entries in the table would not be shed.
-std::vector<ContingencyId> list_undetectable(const GridModel& grid, const Request& request,
-                                             const TableId& table) {
-  if (is_replaced(request, table)) {
-    return {};
-  }
-  std::vector<ContingencyId> undetectable;
-  for (ContingencyId id = 0; id < grid.contingencies.size(); ++id) {
-    if (is_detection_lost(grid, *request.view->field, id)) {
-      undetectable.push_back(id);
-    }
-  }
-  return undetectable;
+/// The contingencies whose entries in the table would not be shed, even if their mode is armed.
+std::vector<ContingencyId> list_inactive(const Request& request, CachedTable& table) {
+  return is_replaced(request, table.stored->image.id)
+             ? std::vector<ContingencyId>{}
+             : list_inactive_contingencies(*table.grid, table.get_computed(), *request.view->field);
+}
+
+/// Whether the loss would be detected, and every one of its targets would open.
+bool is_entry_deliverable(const GridModel& grid, const FieldHealth* field,
+                          std::span<const ContingencyId> members,
+                          std::span<const FeederId> targets) {
+  return field == nullptr ||
+         (std::ranges::none_of(
+              members, [&](ContingencyId id) { return is_undetectable(grid, *field, id); }) &&
+          list_unreachable_targets(grid, *field, members, targets).empty());
 }
 
 /// Adds what the rows of contingencies and of groups have beyond their entry's amounts.
@@ -92,29 +96,43 @@ void add_protection(const Protection& protection, Json& row) {
 
 /// Groups have no stable IDs, so only the table's own model has their names.
 Json convert_groups(const GridModel& grid, const ComputedTable& computed,
-                    std::span<const Protection> protections, bool is_own_model) {
+                    std::span<const Protection> protections, const ArmedLoad& armed,
+                    const FieldHealth* field, bool is_own_model) {
   Json rows = Json::array();
   for (const auto& [members, entry] : computed.details.groups) {
     std::vector<double> zone_mw(grid.zones.size());
-    for (const FeederId feeder : get_entry(computed.table, members)) {
+    std::vector<ContingencyId> armed_members;
+    std::ranges::copy_if(members, std::back_inserter(armed_members),
+                         [&](ContingencyId id) { return armed.is_armed[id]; });
+    const std::vector<FeederId> feeders = get_entry(computed.table, armed_members);
+    for (const FeederId feeder : feeders) {
       zone_mw[grid.get_feeder_zone(feeder)] += get_total_mw(computed.details, {&feeder, 1});
     }
     Json row = convert_entry_amounts(entry);
+    const bool is_complete = armed_members.size() == members.size();
+    if (!is_complete) {
+      row["armed_mw"] = round_mw(get_total_mw(computed.details, feeders));
+      row["feeder_count"] = feeders.size();
+    }
     row["name"] = is_own_model ? grid.groups.at(rows.size()).name : "";
     row["contingencies"] = members;
     const Assurance assurance = get_assurance(computed.details, members);
     row["assurance"] = assurance_names.at(static_cast<std::size_t>(assurance));
     add_protection(assess_group(grid, protections, members, assurance), row);
-    row["verified_by"] = get_vouching_model(computed.details, members, assurance);
+    row["verified_by"] = is_complete && is_entry_deliverable(grid, field, members, feeders)
+                             ? get_vouching_model(computed.details, members, assurance)
+                             : no_vouching_model;
     row["ac"] = AcFinding{};
     rows.push_back(complete_row(std::move(row), grid, entry, zone_mw));
   }
   return rows;
 }
 
-Json convert_matrix(const GridModel& grid, CachedTable& table) {
+/// field is null for a past table.
+Json convert_matrix(const GridModel& grid, CachedTable& table, const FieldHealth* field) {
   const ComputedTable& computed = table.get_computed();
   const ArmingMatrix& matrix = table.get_matrix();
+  const ArmedLoad armed = compute_armed_load(grid, computed, matrix, table.inactive_contingencies);
   const std::vector<std::string_view> models = list_vouching_models(computed.details);
   Json rows = Json::array();
   for (ContingencyId contingency = 0; contingency < matrix.rows.size(); ++contingency) {
@@ -123,18 +141,27 @@ Json convert_matrix(const GridModel& grid, CachedTable& table) {
     const Protection& protection = table.protections[contingency];
     add_protection(protection, row);
     if (row["state"] == "armed" &&
-        (protection.state == ProtectionState::out_of_service ||
-         std::ranges::binary_search(table.undetectable_contingencies, contingency))) {
+        (protection.state == ProtectionState::out_of_service || !armed.is_armed[contingency])) {
       row["state"] = row["protection"];
     }
-    row["verified_by"] = models.at(contingency);
+    row["entry_mw"] = row["armed_mw"];
+    std::vector<double> zone_mw = matrix.rows[contingency].zone_mw;
+    if (!armed.is_armed[contingency]) {
+      clear_armed_amounts(row);
+      std::ranges::fill(zone_mw, 0.0);
+    }
+    const bool is_effective =
+        armed.is_armed[contingency] &&
+        is_entry_deliverable(grid, field, {&contingency, 1}, matrix.rows[contingency].feeders);
+    row["verified_by"] = is_effective ? models.at(contingency) : no_vouching_model;
     row["ac"] = computed.details.ac.get_finding(contingency);
-    rows.push_back(complete_row(std::move(row), grid, computed.details.contingencies[contingency],
-                                matrix.rows[contingency].zone_mw));
+    rows.push_back(
+        complete_row(std::move(row), grid, computed.details.contingencies[contingency], zone_mw));
   }
   return {{"table", convert_version(*table.stored)},
           {"contingencies", std::move(rows)},
-          {"groups", convert_groups(grid, computed, table.protections, !table.stored->later_model)},
+          {"groups", convert_groups(grid, computed, table.protections, armed, field,
+                                    !table.stored->later_model)},
           {"max_verified_size", computed.details.max_verified_size},
           {"verified_case_count", computed.details.verified_case_count},
           {"alarmed_case_count", computed.details.alarmed_cases.size()}};
@@ -170,13 +197,15 @@ Reply get_matrix(Context& context, const Request& request) {
       protections[id].reason += ", and the local default can leave the grid insecure";
     }
   }
-  auto undetectable = list_undetectable(*table->grid, request, table->stored->image.id);
+  auto inactive = list_inactive(request, *table);
   const std::scoped_lock lock(table->matrix_mutex);
   if (table->matrix_document.empty() || table->protections != protections ||
-      table->undetectable_contingencies != undetectable) {
-    table->undetectable_contingencies = std::move(undetectable);
+      table->inactive_contingencies != inactive) {
+    table->inactive_contingencies = std::move(inactive);
     table->protections = std::move(protections);
-    table->matrix_document = serialize_json(convert_matrix(*table->grid, *table));
+    const FieldHealth* field =
+        is_replaced(request, table->stored->image.id) ? nullptr : request.view->field.get();
+    table->matrix_document = serialize_json(convert_matrix(*table->grid, *table, field));
   }
   return {json_content_type, table->matrix_document};
 }
@@ -187,7 +216,9 @@ Reply get_zones(Context& context, const Request& request) {
   const TableDetails& details = table->get_computed().details;
   const ArmingMatrix& matrix = table->get_matrix();
   // The table can be of an earlier model, with fewer zones and feeders.
-  std::vector<double> armed_mw = matrix.zone_armed_mw;
+  std::vector<double> armed_mw = compute_armed_load(*table->grid, table->get_computed(), matrix,
+                                                    list_inactive(request, *table))
+                                     .zone_mw;
   std::vector<float> sheddable_mw = details.zone_sheddable_mw;
   armed_mw.resize(grid.zones.size());
   sheddable_mw.resize(grid.zones.size());

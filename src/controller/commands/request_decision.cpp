@@ -2,10 +2,9 @@
 
 #include <cmath>
 
-#include "arming/analysis/surplus_limit.hpp"
-#include "arming/optimization/makeup.hpp"
 #include "base/errors.hpp"
 #include "controller/backup_shed/shed_state.hpp"
+#include "controller/commands/manual_shed_selection.hpp"
 #include "controller/commands/restoration_decision.hpp"
 #include "controller/upgrade/upgrade_coordinator.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -33,35 +32,6 @@ void check_index(std::string_view field, std::optional<std::uint32_t> index, std
 
 CommandResult refuse(std::string message) {
   return {CommandStatus::refused, std::move(message)};
-}
-
-CommandResult decide_manual_shed(const ControllerContext& context, const EventRegistry& registry,
-                                 const ShedManually& shed, const StoredTable& active,
-                                 TimePoint now) {
-  const GridModel& model = context.model;
-  const GridSnapshot state = take_shed_snapshot(context, registry, now);
-  const std::vector<double> feeder_mw = make_operating_point(model, state).feeder_mw;
-  CommandResult result{
-      .feeders = select_by_priority(
-          feeder_mw,
-          list_shed_candidates(model, decode_stored_details(active),
-                               context.get_history().settings.back()->settings, state, shed.zone),
-          shed.load_mw)};
-  std::ranges::sort(result.feeders);
-  for (const FeederId feeder : result.feeders) {
-    result.load_mw += feeder_mw[feeder];
-  }
-  if (result.load_mw < shed.load_mw) {
-    return refuse(
-        fmt::format("load_mw is {}, but only {:.1f} MW can be shed", shed.load_mw, result.load_mw));
-  }
-  if (const double max_mw = compute_safe_surplus_mw(model, state); result.load_mw > max_mw) {
-    return refuse(fmt::format(
-        "load_mw is {}, which takes {:.1f} MW of feeders, but only {:.1f} MW can be shed now "
-        "without over-frequency; shed in steps as the generators follow",
-        shed.load_mw, result.load_mw, max_mw));
-  }
-  return result;
 }
 
 CommandResult decide_cancellation(const History& history, std::uint64_t command_id) {
@@ -119,6 +89,9 @@ void validate_request(const GridModel& model, const OperatorRequest& request) {
     }
   } else if (const auto* const shed = std::get_if<ShedManually>(&command)) {
     check_index("zone", shed->zone, model.zones.size());
+    for (const FeederId feeder : shed->feeders) {
+      check_index("feeders", feeder, model.feeders.size());
+    }
     if (!std::isfinite(shed->load_mw) || shed->load_mw <= 0) {
       throw InputError("load_mw is {}; expected a positive number", shed->load_mw);
     }
@@ -173,7 +146,8 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
   CommandResult result =
       is_test ? decide_functional_test(context, now)
       : shed != nullptr
-          ? decide_manual_shed(context, registry, *shed, *active, now)
+          ? select_manual_shed(context.model, context.get_history().settings.back()->settings,
+                               *active, take_shed_snapshot(context, registry, now), *shed)
           : decide_restoration(context, registry, *restoration, request.attribution.time, now);
   result.command_id = context.state.get_orders().command_count + 1;
   return result;

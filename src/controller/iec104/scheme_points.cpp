@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/time_units.hpp"
+#include "controller/alarms/armed_load.hpp"
 #include "controller/alarms/protection_state.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
@@ -49,13 +50,15 @@ bool awaits_heartbeats(const ControllerView& view) {
 
 /// With no table, every value is 0.
 std::vector<Point> compute_measurements(const GridModel& grid, const ComputedTable& computed,
-                                        const ArmingMatrix& matrix) {
+                                        const ArmingMatrix& matrix,
+                                        std::span<const ContingencyId> inactive) {
   std::vector<double> zone_mw(grid.zones.size());
   std::vector<float> contingency_mw(grid.contingencies.size());
   if (!computed.details.contingencies.empty()) {
-    zone_mw = matrix.zone_armed_mw;
+    const ArmedLoad armed = compute_armed_load(grid, computed, matrix, inactive);
+    zone_mw = armed.zone_mw;
     for (ContingencyId index = 0; index < contingency_mw.size(); ++index) {
-      if (get_contingency_state(computed.table.common, index) == ContingencyState::armed) {
+      if (armed.is_armed[index]) {
         contingency_mw[index] = computed.details.contingencies.at(index).armed_mw;
       }
     }
@@ -113,8 +116,14 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
   if (measurements_.empty() || table != decoded_table_) {
     computed_ = table ? decode_stored_table(*table) : ComputedTable{};
     matrix_ = table ? compute_arming_matrix(*grid_, computed_) : ArmingMatrix{};
-    measurements_ = compute_measurements(*grid_, computed_, matrix_);
+    measurements_.clear();
     decoded_table_ = table;
+  }
+  auto inactive = table ? list_inactive_contingencies(*grid_, computed_, *view.field)
+                        : std::vector<ContingencyId>{};
+  if (measurements_.empty() || inactive != inactive_contingencies_) {
+    measurements_ = compute_measurements(*grid_, computed_, matrix_, inactive);
+    inactive_contingencies_ = std::move(inactive);
   }
   Quality quality =
       table && !awaits_heartbeats(view) ? get_history_quality(view) : Quality::invalid;
@@ -131,11 +140,6 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
   points.insert(std::ranges::upper_bound(points, addresses::import_mw, {}, &Point::address),
                 limit_points.begin(), limit_points.end());
   for (Point& point : points) {
-    if (point.address >= addresses::first_contingency_armed_mw &&
-        is_detection_lost(*grid_, *view.field,
-                          point.address - addresses::first_contingency_armed_mw)) {
-      point.value = 0.0F;
-    }
     const bool is_unknown =
         limit.is_unknown() && std::ranges::count(limit_points, point.address, &Point::address) > 0;
     point.quality = is_unknown ? Quality::invalid : quality;

@@ -48,6 +48,7 @@ class SchemePoints {
   TablePointer decoded_table_;
   ComputedTable computed_;
   ArmingMatrix matrix_;
+  std::vector<ContingencyId> inactive_contingencies_;
   std::vector<Point> measurements_;
   FeederPoints feeder_points_{addresses::first_feeder_shed};
 };

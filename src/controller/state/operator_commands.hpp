@@ -44,8 +44,10 @@ struct ShedManually {
   double load_mw = 0;
   /// Absent for the whole grid.
   std::optional<ZoneId> zone;
+  /// The previewed selection, in ascending order. If it is empty, the leader selects.
+  std::vector<FeederId> feeders;
 
-  RAS_FIELDS(load_mw, zone)
+  RAS_FIELDS(load_mw, zone, feeders)
 };
 
 /// Recloses the feeders that the scheme has opened. One that names feeders covers only those.

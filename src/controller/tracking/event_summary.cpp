@@ -89,6 +89,29 @@ std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointe
   return trips;
 }
 
+std::vector<TripRecord> list_accompanying_trips(const History& history,
+                                                std::span<const EventPointer> episode) {
+  constexpr Duration max_trip_delay = 30s;
+  if (episode.front()->record.id.is_test) {
+    return {};
+  }
+  const TimePoint last_detected_at = episode.back()->record.detected_at;
+  TimePoint ends_at = last_detected_at + max_trip_delay;
+  for (const EventPointer& event : history.events) {
+    if (!event->record.id.is_test && event->record.detected_at > last_detected_at) {
+      ends_at = std::min(ends_at, event->record.detected_at);
+    }
+  }
+  std::vector<TripRecord> trips;
+  std::ranges::copy_if(*history.other_trips, std::back_inserter(trips),
+                       [&](const TripRecord& trip) {
+                         return trip.outcome == TripOutcome::tripped &&
+                                trip.commanded_at >= episode.front()->record.detected_at &&
+                                trip.commanded_at < ends_at;
+                       });
+  return trips;
+}
+
 EpisodeSummary summarize_episode(std::span<const EventPointer> episode) {
   EpisodeSummary summary{.table = episode.front()->entry.table,
                          .carried_events = episode.front()->carried_events};

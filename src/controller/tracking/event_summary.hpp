@@ -30,6 +30,11 @@ EpisodeSummary summarize_episode(std::span<const EventPointer> episode);
 /// Each feeder's record in the episode: its opening if it has one, and otherwise its failure.
 std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointer> episode);
 
+/// The openings that name no event, such as those of the under-frequency stages, from the episode's
+/// first detection until 30 s after its last one, or until the next episode. episode is not empty.
+std::vector<TripRecord> list_accompanying_trips(const History& history,
+                                                std::span<const EventPointer> episode);
+
 struct TargetTimeline {
   FeederId feeder = 0;
   TargetStatus status = TargetStatus::unreachable;

@@ -97,6 +97,22 @@ class PowerComparisonTest : public FieldFixture {
   std::multimap<std::pair<Duration, std::uint32_t>, PowerReadings> in_flight_;
 };
 
+TEST_F(PowerComparisonTest, ReportsThatDifferAfterARealFallAreNotBothImmediate) {
+  for (Duration age = 0ms; age < 1200ms; age += 10ms) {
+    scales = {1, 1};
+    run_for(3s);
+    // Detector 1 sees the fall 50 ms before detector 0.
+    scales[1] = 0.6;
+    run_for(50ms);
+    scales[0] = 0.6;
+    run_for(age);
+    const std::vector<EventRecord> reports = open_breaker();
+    EXPECT_TRUE(reports.at(0).power_kw == reports.at(1).power_kw ||
+                std::ranges::any_of(reports, yields_to_partner))
+        << age.count();
+  }
+}
+
 class FaultyDetectorTest : public PowerComparisonTest,
                            public testing::WithParamInterface<double> {};
 
@@ -107,7 +123,12 @@ TEST_P(FaultyDetectorTest, AFaultAtAnyTimeBeforeTheLossChangesNoReport) {
     run_for(3s);
     scales[1] = GetParam();
     run_for(age);
-    expect_reports(300'000);
+    const std::vector<EventRecord> reports = open_breaker();
+    EXPECT_EQ(reports.at(0).power_kw, 300'000);
+    EXPECT_EQ(reports.at(1).power_kw, 300'000);
+    EXPECT_FALSE(yields_to_partner(reports[0]));
+    // By then the faulty detector has seen that its partner's value stays.
+    EXPECT_TRUE(age < 1500ms || !yields_to_partner(reports[1]));
   }
 }
 

@@ -120,10 +120,14 @@ PowerChoice PowerComparison::choose_power(std::optional<ElementPower> own, Durat
   if (partner == nullptr || (!own && partner->standing != PowerStanding::verified)) {
     return choose_without_partner(own, now);
   }
-  const PowerChoice partner_choice{true, partner->power};
   if (!own) {
-    return partner_choice;
+    return {true, partner->power};
   }
+  // After a recent change of the own value, the partner's reading may precede the same change. The
+  // partner then reports another power than that reading, so its report must take precedence.
+  const bool is_recent_change = now - moved_at_ < get_partner_lag() ||
+                                !are_agreeing(moved_to_mw_.value_or(0), own->pre_fault_mw);
+  const PowerChoice partner_choice{true, partner->power, is_recent_change};
   const double partner_mw = partner->power.pre_fault_mw;
   if (are_agreeing(own->pre_fault_mw, partner_mw)) {
     return {};

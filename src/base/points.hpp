@@ -41,21 +41,33 @@ struct PointSample {
 };
 
 enum class BreakerAction : std::uint8_t { trip, close };
-enum class TripCause : std::uint8_t { table, local_default, makeup, underfrequency, manual };
+enum class TripCause : std::uint8_t {
+  table,
+  local_default,
+  makeup,
+  underfrequency,  ///< A stage.
+  manual,
+  frequency_loop,  ///< From format level 1.
+};
+
+/// Whether a substation decides such a trip from its own frequency, with no event or order.
+constexpr bool is_frequency_cause(TripCause cause) {
+  return cause == TripCause::underfrequency || cause == TripCause::frequency_loop;
+}
 
 /// A command on the station LAN. It is withdrawn at expires_at. A command whose event is a test
 /// carries the test flag and moves no breaker.
 struct BreakerCommand {
   FeederId feeder = 0;
   BreakerAction action = BreakerAction::trip;
-  /// Absent for a close, an under-frequency trip and a manual trip.
+  /// Absent for a close, a manual trip, and a trip for which is_frequency_cause holds.
   std::optional<EventId> event;
   Version version = default_version;
   TripCause cause = TripCause::table;
   TimePoint expires_at{};
 };
 
-/// "table", "default", "makeup", "underfrequency" or "manual".
+/// The name in the API and in the records.
 constexpr std::string_view to_string(TripCause cause) {
   switch (cause) {
     case TripCause::table:
@@ -68,6 +80,8 @@ constexpr std::string_view to_string(TripCause cause) {
       return "underfrequency";
     case TripCause::manual:
       return "manual";
+    case TripCause::frequency_loop:
+      return "frequency_loop";
   }
   return "unknown";
 }

@@ -69,8 +69,8 @@ bool may_send(const GridModel& model, const GridModel& sender_model, NodeId send
   return !confirmation.trips.empty() && are_events_valid(model, confirmation.events) &&
          std::ranges::all_of(confirmation.trips, [&](const TripRecord& trip) {
            return owns_point(model, sender, {PointKind::feeder, trip.feeder}) &&
-                  trip.cause <= TripCause::manual && trip.outcome <= TripOutcome::breaker_failed &&
-                  std::isfinite(trip.load_mw);
+                  trip.cause <= TripCause::frequency_loop &&
+                  trip.outcome <= TripOutcome::breaker_failed && std::isfinite(trip.load_mw);
          });
 }
 

@@ -174,7 +174,7 @@ void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
       // A journal can deliver a trip that a fast clock has dated.
       trip.commanded_at = std::min(trip.commanded_at, command.proposed_at.value_or(no_deadline));
       ledger_.record_trip(trip);
-      has_new_disturbance |= trip.cause == TripCause::underfrequency;
+      has_new_disturbance |= is_frequency_cause(trip.cause);
     }
   }
   if (has_new_disturbance && command.proposed_at) {

@@ -229,3 +229,19 @@ def test_event_id_is_not_used_again_if_every_node_restarts_for_a_restore(scheme)
     scheme.wait_until_healthy()
     scheme.wait_for_current_table()
     assert scheme.record_loss(0)["event_id"] != lost_event["event_id"]
+
+
+def test_nodes_restart_on_data_that_they_wrote_after_its_deletion(scheme):
+    nodes = CONTROLLERS + FIELD_NODES
+    for node in nodes:
+        scheme.wait_until_healthy()
+        # A rename is atomic, so it cannot collide with a write.
+        get_data_directory(scheme, node).rename(scheme.directory / f"deleted-{node}")
+        if node in CONTROLLERS:
+            wait_until((get_data_directory(scheme, node) / "raft.sqlite").exists)
+    scheme.check_protection(0)
+    assert any((get_data_directory(scheme, node) / "journal").exists() for node in FIELD_NODES)
+    scheme.stop_nodes(nodes)
+    scheme.start_nodes(nodes)
+    scheme.wait_until_healthy()
+    scheme.check_protection(0)

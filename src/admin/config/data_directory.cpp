@@ -9,10 +9,8 @@
 namespace ras {
 namespace {
 
-constexpr const char* deployment_mark_name = "deployment_id";
-
 bool mark_data_directory(const NodeConfig& config) {
-  const std::filesystem::path path = config.data_directory / deployment_mark_name;
+  const std::filesystem::path path = config.data_directory / file_names::deployment_mark;
   std::uint32_t stored_id = 0;
   // The mark is not synced, so that no start waits for the disk. A torn one lacks its line end.
   if (std::ifstream file(path); file >> stored_id && file.get() == '\n') {
@@ -49,7 +47,8 @@ bool claim_data_directory(const NodeConfig& config) {
 
 bool has_deployment_mark(const NodeConfig& config) {
   std::error_code ignored_error;
-  return std::filesystem::exists(config.data_directory / deployment_mark_name, ignored_error);
+  return std::filesystem::exists(config.data_directory / file_names::deployment_mark,
+                                 ignored_error);
 }
 
 }  // namespace ras

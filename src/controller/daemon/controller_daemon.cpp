@@ -51,6 +51,8 @@ ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
            {TrafficClass::protection, TrafficClass::control, TrafficClass::telemetry}),
       ingest_(wan_, self_, config_.keys),
       store_writer_(std::move(store), [this](std::optional<std::string> error) {
+        // A store fails one write when it has been deleted, and the next one writes it again.
+        identity_files_.restore_missing_files();
         mailbox_.post([this, error = std::move(error)] { handle_write_completion(error); });
       }) {
   for (const TrafficClass traffic_class : {TrafficClass::protection, TrafficClass::control}) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/config/controller_config.hpp"
+#include "admin/config/identity_files.hpp"
 #include "base/log.hpp"
 #include "controller/daemon/operator_gateway.hpp"
 #include "controller/daemon/telemetry_ingest.hpp"
@@ -45,6 +46,8 @@ class ControllerDaemon {
   const std::filesystem::path config_path_;
   NodeConfig config_;
   const NodeId self_;
+  /// Used by the thread of store_writer_.
+  IdentityFiles identity_files_{config_.data_directory};
   Log log_;
   EventLoop loop_;
   Mailbox mailbox_{loop_};

@@ -40,7 +40,7 @@ bool has_same_ids(const GridModel& stored, const GridModel& model) {
 }
 
 std::filesystem::path get_copy_path(const ControllerConfig& config) {
-  return config.node.data_directory / "first_grid.json";
+  return config.node.data_directory / file_names::first_grid;
 }
 
 /// False if `rasctl init` may have been run again since the data was created.
@@ -79,7 +79,8 @@ void check_first_model_is_known(const ControllerConfig& config) {
 bool bind_data_to_first_model(const ControllerConfig& config, const GridModel& model) {
   const std::filesystem::path path = get_copy_path(config);
   // It also shows a change that a third provisioning has undone.
-  const std::filesystem::path mark_path = config.node.data_directory / "first_grid.changed";
+  const std::filesystem::path mark_path =
+      config.node.data_directory / file_names::first_grid_changed;
   std::error_code ignored_error;
   const bool is_marked = std::filesystem::exists(mark_path, ignored_error);
   const std::string text = read_file(config.grid_path);

@@ -327,7 +327,10 @@ void FieldDaemon::execute_actions() {
     // A table confirms the feeder IDs: it needs the keys of the same provisioning, and its
     // controllers have checked that provisioning against their own data.
     if (config_.node.role == Role::substation) {
-      submit_disk_job([this] { first_feeders_.store_copy(); });
+      submit_disk_job([this] {
+        first_feeders_.store_copy();
+        identity_files_.restore_missing_files();
+      });
     }
   }
   actions.clear();
@@ -343,6 +346,7 @@ void FieldDaemon::submit_disk_job(BackgroundWorker::Job job) {
 
 void FieldDaemon::submit_write(FileWrite write) {
   submit_disk_job([this, write = std::move(write)] {
+    identity_files_.restore_missing_files();
     bool is_durable = true;
     try {
       write_stored_file(config_.data_directory, write);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "admin/config/first_feeders.hpp"
+#include "admin/config/identity_files.hpp"
 #include "base/background_worker.hpp"
 #include "base/log.hpp"
 #include "field/daemon/daemon_program.hpp"
@@ -65,6 +66,8 @@ class FieldDaemon {
   const std::filesystem::path config_path_;
   NodeConfig config_;
   const FirstFeeders first_feeders_{config_};
+  /// Used by the thread of disk_writer_.
+  IdentityFiles identity_files_{config_.data_directory};
   FieldNode& node_;
   Log log_;
   EventLoop loop_;

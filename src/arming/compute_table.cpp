@@ -3,6 +3,7 @@
 #include "arming/analysis/export_losses.hpp"
 #include "arming/analysis/radial_losses.hpp"
 #include "arming/analysis/surplus_limit.hpp"
+#include "arming/import_limit/import_dispatch.hpp"
 #include "arming/local_default/default_credit.hpp"
 #include "arming/optimization/combinations.hpp"
 #include "arming/optimization/named_groups.hpp"
@@ -85,6 +86,8 @@ class TableCalculation {
                       std::back_inserter(summary.insecure_cases));
     sort_unique(summary.insecure_cases);
     report_table(model_, settings_, solution_, balance, draft, summary, details);
+    details.import_mw =
+        float(compute_import_mw(model_, power_flow_, solution_.generator_output_mw));
     details.max_verified_size =
         std::min(summary.max_verified_size, computed.table.common.storm.assured_count);
     if (options_.includes_combinations) {

@@ -1,4 +1,6 @@
+#include "arming/ac/ac_check.hpp"
 #include "arming/import_limit/import_search.hpp"
+#include "grid/ac_data.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {
@@ -70,6 +72,58 @@ TEST_F(ImportLimitTest, IsZeroIfNoImportIsSecure) {
   EXPECT_FALSE(limit.is_secure || limit.is_unknown());
   EXPECT_EQ(limit.constraint.contingency, 2);
 }
+
+TEST_F(ImportLimitTest, ExportToAnotherIslandIsNoImport) {
+  model.buses.push_back({1});
+  model.generators.push_back({1, -300, 700, 0, 0, true});
+  model.generators.push_back({2, 300, 700, 0, 0, true});
+  model.generators.push_back({2, 200, 1000, 1, 5000});
+  model.generators[1].output_mw += 300;
+  model.feeders.push_back({"island", 2, 500});
+  settings = make_default_settings(model);
+  snapshot = make_nominal_snapshot(model);
+  EXPECT_FLOAT_EQ(compute().details.import_mw, 400);
+  EXPECT_THAT(search().limit_mw, testing::AllOf(testing::Gt(560), testing::Le(600)));
+}
+
+/// At unity power factor, a link behind 0.1 pu is at 0.9 pu with 392 MW. Above 500 MW there is no
+/// solution.
+class WeakLinkTest : public ImportLimitTest, public testing::WithParamInterface<bool> {
+ protected:
+  WeakLinkTest() {
+    model.branches = {{0, 1, 0.1, 0, 5000}};
+    model.contingencies.pop_back();
+    AcData data{
+        .buses = {{}, {10000}}, .branches = {{}}, .generators = {{1, 0, 0}, {1, -9000, 9000}}};
+    if (const bool has_low_bus = GetParam(); has_low_bus) {
+      model.buses.push_back({1});
+      model.branches.push_back({1, 2, 1.0, 0, 5000});
+      model.feeders.back().bus = 2;
+      data.buses = {{}, {9975}, {25, 10}};
+      data.branches.emplace_back();
+    }
+    model.ac = std::make_shared<AcData>(std::move(data));
+    settings = make_default_settings(model);
+    snapshot = make_nominal_snapshot(model);
+  }
+};
+
+TEST_P(WeakLinkTest, LimitKeepsTheVoltageWhateverThePresentImport) {
+  for (const float import_mw : {100.0F, 450.0F, 600.0F}) {
+    set_import(import_mw);
+    ComputedTable computed = compute_checked_table(model, snapshot, settings);
+    publish_import_limit(model, search(), {}, {}, computed);
+    EXPECT_THAT(computed.details.safe_import_limit_mw,
+                testing::AllOf(testing::Gt(360), testing::Le(393)))
+        << import_mw;
+    EXPECT_EQ(computed.details.import_limit.constraint.kind, ImportConstraintKind::base_case);
+    EXPECT_EQ(
+        testing::Value(computed.details.alarms, has_alarm(ArmingAlarmKind::import_limit_exceeded)),
+        import_mw > 393);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutALowBus, WeakLinkTest, testing::Bool());
 
 TEST_F(ImportLimitTest, LimitThatStillHoldsTakesThreeProbes) {
   const float limit_mw = search().limit_mw;

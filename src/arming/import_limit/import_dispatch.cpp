@@ -16,10 +16,13 @@ bool is_external_link(const GridModel& model, std::uint32_t unit) {
 
 }  // namespace
 
-double compute_import_mw(const GridModel& model, std::span<const double> generator_mw) {
+double compute_import_mw(const GridModel& model, const PowerFlow& power_flow,
+                         std::span<const double> generator_mw) {
   double import_mw = 0;
   for (std::uint32_t unit = 0; unit < model.generators.size(); ++unit) {
-    import_mw += is_external_link(model, unit) ? std::max(0.0, generator_mw[unit]) : 0;
+    if (is_external_link(model, unit) && power_flow.get_island(model.generators[unit].bus) == 0) {
+      import_mw += std::max(0.0, generator_mw[unit]);
+    }
   }
   return import_mw;
 }
@@ -30,7 +33,7 @@ ImportDispatch::ImportDispatch(const GridModel& model, GridSnapshot snapshot)
   const PowerFlow power_flow(model, point.topology);
   output_mw_ = power_flow.solve(point.feeder_mw, point.generator_mw).generator_output_mw;
   load_mw_ = std::reduce(point.feeder_mw.begin(), point.feeder_mw.end());
-  present_mw_ = compute_import_mw(model, output_mw_);
+  present_mw_ = compute_import_mw(model, power_flow, output_mw_);
   double link_output_mw = 0;
   double link_room_mw = 0;
   double unit_output_mw = 0;

@@ -5,8 +5,9 @@
 
 namespace ras {
 
-/// The total output of the interconnectors that import.
-double compute_import_mw(const GridModel& model, std::span<const double> generator_mw);
+/// The total output of the interconnectors that import into the main island.
+double compute_import_mw(const GridModel& model, const PowerFlow& power_flow,
+                         std::span<const double> generator_mw);
 
 /// A state at other levels of import. The interconnectors that import change in proportion, each up
 /// to its capacity. The other units make way by participation, each from 0 to its capacity.

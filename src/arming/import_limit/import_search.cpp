@@ -16,10 +16,6 @@ constexpr std::array descent_fractions = {1.0 / 64, 1.0 / 16, 0.15, 0.3, 0.5, 0.
 /// From the previous limit, in tolerances.
 constexpr std::array previous_offsets = {0.0, 1.0, -1.0, 4.0, -4.0};
 
-bool has_ac_base_alarm(const TableDetails& details) {
-  return std::ranges::count(details.alarms, ArmingAlarmKind::ac_base_case, &ArmingAlarm::kind) > 0;
-}
-
 }  // namespace
 
 ImportSearch::ImportSearch(const GridModel& model, GridSnapshot snapshot, Settings settings,
@@ -78,15 +74,14 @@ std::optional<ImportConstraint> ImportSearch::find_violation(const GridSnapshot&
   if (auto violation = find_import_violation(*model_, computed); violation || !model_->ac) {
     return violation;
   }
+  if (!voltage_floor_) {
+    voltage_floor_.emplace(*model_, dispatch_);
+  }
+  if (auto violation = voltage_floor_->find_violation(snapshot)) {
+    return violation;
+  }
   const ComputedTable checked = compute_corrected_table(
       *model_, snapshot, settings_, options_, run_ac_check(*model_, snapshot, settings_, options_));
-  // Low voltages that the first secure import has too are not the import's doing.
-  if (!secure_mw_) {
-    has_ac_base_alarm_ = has_ac_base_alarm(checked.details);
-  } else if (!has_ac_base_alarm_ && has_ac_base_alarm(checked.details)) {
-    return ImportConstraint{.kind = ImportConstraintKind::base_case,
-                            .description = "a voltage would be low with no contingency"};
-  }
   return find_import_violation(*model_, checked);
 }
 

@@ -8,6 +8,7 @@
 #include "arming/compute_table.hpp"
 #include "arming/import_limit/import_dispatch.hpp"
 #include "arming/import_limit/import_verdict.hpp"
+#include "arming/import_limit/voltage_floor.hpp"
 
 namespace ras {
 
@@ -45,7 +46,8 @@ class ImportSearch {
   ImportConstraint present_violation_;
   /// Of the first probe, which is the present state.
   ImportBasis basis_;
-  bool has_ac_base_alarm_ = false;
+  /// Set by the first probe that reaches the AC check.
+  std::optional<VoltageFloor> voltage_floor_;
 };
 
 /// A whole search.

@@ -106,15 +106,21 @@ void publish_import_limit(const GridModel& model, const ImportLimit& searched,
                           InputRevisions revisions, TimePoint snapshot_time,
                           ComputedTable& computed) {
   TableDetails& details = computed.details;
-  const bool is_secure = !find_import_violation(model, computed);
-  const ImportBasis basis = make_import_basis(details, revisions, is_secure);
+  ImportBasis basis = make_import_basis(details, revisions, searched.basis.is_secure);
+  const bool is_current = !searched.is_pending() && is_same_basis(searched.basis, basis) &&
+                          std::chrono::abs(snapshot_time - searched.snapshot_time) <= max_limit_age;
+  // Only a search can tell whether the import causes a low voltage in the base case.
+  const bool is_voltage_secure =
+      std::ranges::count(details.alarms, ArmingAlarmKind::ac_base_case, &ArmingAlarm::kind) == 0 ||
+      (is_current && searched.is_secure && details.import_mw <= searched.limit_mw);
+  const bool is_secure = is_voltage_secure && !find_import_violation(model, computed);
+  basis.is_secure = is_secure;
   const bool is_exceeded =
       !is_secure && !searched.is_pending() && searched.limit_mw < details.import_mw;
   // The import can have fallen below a limit, with the grid insecure for another reason.
   const bool is_contradicted = !is_secure && searched.is_secure && !is_exceeded;
   ImportLimit& limit = details.import_limit = searched;
-  if (searched.is_pending() || is_contradicted || !is_same_basis(searched.basis, basis) ||
-      std::chrono::abs(snapshot_time - searched.snapshot_time) > max_limit_age) {
+  if (!is_current || is_contradicted || searched.basis.is_secure != is_secure) {
     limit = {.is_secure = is_secure, .snapshot_time = snapshot_time, .basis = basis};
   }
   // The table has verified its own import.

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "arming/analysis/radial_losses.hpp"
-#include "arming/import_limit/import_dispatch.hpp"
 #include "arming/reporting/alarm_text.hpp"
 #include "arming/reporting/explain.hpp"
 
@@ -147,7 +146,6 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
   details.verified_case_count = summary.case_count;
   details.balance_headroom_mw =
       float(draft.get_common().balance_headroom * draft.get_order().unit_mw);
-  details.import_mw = float(compute_import_mw(model, solution.generator_output_mw));
 }
 
 void report_flow_mismatches(const GridModel& model, const GridSnapshot& snapshot,

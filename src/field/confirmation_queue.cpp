@@ -12,9 +12,6 @@ namespace {
 constexpr std::array<Duration, 5> retry_intervals = {40ms, 500ms, 500ms, 1s, 2s};
 /// Far above what a node produces while no controller is running to reclose anything.
 constexpr std::size_t max_item_count = 4096;
-// These two keep a Confirmation and its Acknowledgement within one datagram.
-constexpr std::size_t max_trips_per_message = 16;
-constexpr std::size_t max_events_per_message = 6;
 constexpr std::size_t max_messages_per_retry = 8;
 
 bool is_same_command(const TripRecord& first, const TripRecord& second) {
@@ -90,8 +87,8 @@ void ConfirmationQueue::handle_timer(TimePoint now, std::vector<OutgoingMessage>
   auto item = items_.rbegin();
   for (std::size_t count = 0; count < max_messages_per_retry && item != items_.rend(); ++count) {
     Confirmation confirmation{.sent_at = now};
-    for (; item != items_.rend() && confirmation.trips.size() < max_trips_per_message &&
-           confirmation.events.size() < max_events_per_message;
+    for (; item != items_.rend() && confirmation.trips.size() < Confirmation::max_trip_count &&
+           confirmation.events.size() < Confirmation::max_event_count;
          ++item) {
       if (item->event && std::ranges::count(confirmation.events, *item->event) == 0) {
         confirmation.events.push_back(*item->event);

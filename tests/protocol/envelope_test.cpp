@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.hpp"
+#include "scheme/protocol/frame.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 
 namespace ras {
@@ -162,7 +163,21 @@ TEST(Envelope, AdjacentRotationStepsInteroperate) {
 TEST(Envelope, LargestMessagesFitOneDatagram) {
   const TimePoint time = TimePoint(4'000'000'000s);
   const TableId table{time, 1ULL << 40, UINT64_MAX};
-  const EventRecord event{{60'000, UINT32_MAX}, time, table, 85ms, INT32_MIN, -170ms, true};
+  EventRecord event{{60'000, UINT32_MAX}, time, table, 85ms, INT32_MIN, -170ms, true};
+  event.remaining_kw = event.witness_kw = INT32_MIN;
+  event.default_start = {UINT32_MAX, INT32_MIN};
+  event.manual_shed_kw = UINT32_MAX;
+  EventRecord earlier = event;
+  earlier.detected_at -= 10s;
+  earlier.table = {time - 20s, table.version - 1, 1};
+  const auto make_notice = [&](const TargetBitmap& bitmap, std::size_t min_count) {
+    EventNotice notice{event, {EventNotice::max_episode_size, earlier}, bitmap, INT32_MIN};
+    trim_notice(notice);
+    EXPECT_GE(notice.episode.size(), min_count);
+    return notice;
+  };
+  const EventRecord without_table{
+      .id = event.id, .detected_at = time, .power_kw = INT32_MIN, .remaining_kw = INT32_MIN};
   EventRecord corrected = event;
   corrected.clock_correction = time.time_since_epoch();
   const TripRecord trip{UINT32_MAX, event.id, table.version, {}, {}, time, 1.5F};
@@ -185,9 +200,11 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   const TableImage image = make_image(table, 6'000'000);
   auto fragments = split_into_fragments(image);
   for (const Message& message : std::vector<Message>{
-           EventNotice{event, {4, event}, {table.version, UINT32_MAX, Bytes(750, 255)}, INT32_MIN},
-           EventNotice{event, {16, event}, {}, INT32_MIN},
-           Confirmation{{6, corrected}, {16, trip}, time}, Telemetry{{36, sample}},
+           make_notice({table.version, UINT32_MAX, Bytes(750, 255)}, 3), make_notice({}, 11),
+           Confirmation{{Confirmation::max_event_count, corrected},
+                        {Confirmation::max_trip_count, trip},
+                        time},
+           LossHistory{{LossHistory::max_size, without_table}}, Telemetry{{36, sample}},
            PeerPacket{Bytes(PeerPacket::max_payload_size)}, fragments[1000], heartbeat,
            substation_heartbeat, exemption_heartbeat,
            PowerReadings{

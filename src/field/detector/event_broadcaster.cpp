@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "field/detector/event_targets.hpp"
+#include "scheme/protocol/frame.hpp"
 #include "scheme/protocol/handover.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -67,6 +68,7 @@ EventNotice make_notice(std::span<const EventRecord> events,
     others = others.last(record_count - 1);
   }
   notice.episode.insert(notice.episode.end(), others.begin(), others.end());
+  trim_notice(notice);
   return notice;
 }
 

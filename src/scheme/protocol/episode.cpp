@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -24,7 +25,9 @@ auto get_report_rank(const EventRecord& report) {
   const Duration margin = timing::arrival_bound - timing::get_settings().max_delay;
   const Duration penalty = margin * table_age.count() / timing::table_retention.count();
   return std::tuple(report.detected_at + report.hold + penalty, report.detected_at,
-                    ~report.table.version, report.id, report.power_kw);
+                    ~report.table.version, report.id, report.power_kw, report.remaining_kw,
+                    !report.witness_kw, report.witness_kw, report.default_start,
+                    ~report.manual_shed_kw);
 }
 
 /// Whether the report had expired when it was sent, and its partner's can still be in flight. It
@@ -51,6 +54,7 @@ bool is_same_loss(const EventRecord& first, const EventRecord& second) {
     return first.id == second.id;
   }
   return first.id.contingency == second.id.contingency &&
+         get_step_kind(first) == get_step_kind(second) &&
          std::chrono::abs(first.detected_at - second.detected_at) <= timing::loss_window;
 }
 

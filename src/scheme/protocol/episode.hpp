@@ -31,7 +31,8 @@ bool is_covered(const TableId& table, const EventRecord& event);
 /// Whether the table is a committed version that an event detected at the time may use.
 bool is_within_life(const TableId& table, TimePoint time, Duration life = timing::table_life);
 
-/// Whether two reports are of one contingency within timing::loss_window, or of one test.
+/// Whether two reports are of one contingency and one StepKind within timing::loss_window, or of
+/// one test.
 bool is_same_loss(const EventRecord& first, const EventRecord& second);
 
 /// Whether every node prefers report to other, which is of the same loss or test.

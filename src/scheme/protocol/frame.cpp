@@ -1,6 +1,7 @@
 #include "scheme/protocol/frame.hpp"
 
 #include "base/codec.hpp"
+#include "scheme/protocol/balance_step.hpp"
 
 namespace ras {
 namespace {
@@ -148,6 +149,10 @@ void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sen
     return;
   }
   EventNotice notice = std::get<EventNotice>(message);
+  if (needs_balance_notice(notice.event) ||
+      std::ranges::any_of(notice.episode, needs_balance_notice)) {
+    datagram[1] = balance_notice_type;
+  }
   shift_episode_records(notice, -1);
   shift_own_record(notice.event, -1);
   codec::ByteWriter writer{datagram};
@@ -155,21 +160,37 @@ void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sen
   pack_trimmed(packer.pack_array(2).pack(event_notice_type), notice);
 }
 
+std::size_t measure_notice_size(const EventNotice& notice) {
+  Bytes datagram;
+  encode_frame_content(notice, 0, {}, datagram);
+  return datagram.size() + sizeof(Signature);
+}
+
+void trim_notice(EventNotice& notice) {
+  // Two earlier events fit beside the largest bitmap.
+  while (notice.episode.size() > 2 && measure_notice_size(notice) > max_datagram_size) {
+    notice.episode.erase(notice.episode.begin() + 1);
+  }
+}
+
 std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
   constexpr std::array<std::size_t, 3> tag_sizes = {sizeof(Signature), sizeof(Digest), 0};
   if (datagram.size() < header_size || datagram.size() > max_datagram_size ||
-      datagram[0] != wire_version || datagram[1] >= policies.size() ||
-      datagram[3] > static_cast<std::uint8_t>(Role::substation)) {
+      datagram[0] != wire_version || datagram[3] > static_cast<std::uint8_t>(Role::substation)) {
+    return std::nullopt;
+  }
+  const std::uint8_t type = datagram[1] == balance_notice_type ? event_notice_type : datagram[1];
+  if (type >= policies.size()) {
     return std::nullopt;
   }
   const std::size_t tag_size =
-      tag_sizes[static_cast<std::size_t>(policies[datagram[1]].get_scheme(recipient))];
+      tag_sizes[static_cast<std::size_t>(policies[type].get_scheme(recipient))];
   if (datagram.size() < header_size + tag_size) {
     return std::nullopt;
   }
   const NodeId sender{static_cast<Role>(datagram[3]),
                       static_cast<std::uint32_t>(datagram[4] << 8 | datagram[5])};
-  return Frame{datagram[1], datagram[2], sender, datagram.first(datagram.size() - tag_size),
+  return Frame{type, datagram[2], sender, datagram.first(datagram.size() - tag_size),
                datagram.last(tag_size)};
 }
 

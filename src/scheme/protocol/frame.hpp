@@ -25,6 +25,9 @@ struct TypePolicy {
 };
 
 inline constexpr std::uint8_t event_notice_type = 0;
+/// In the header only, for an EventNotice with a record that a node of format level 0 would
+/// misread. That node drops the unknown type. Frame::type is event_notice_type for both.
+inline constexpr std::uint8_t balance_notice_type = 128;
 inline constexpr std::uint8_t peer_packet_type = 11;
 static_assert(std::is_same_v<std::variant_alternative_t<event_notice_type, Message>, EventNotice>);
 static_assert(std::is_same_v<std::variant_alternative_t<peer_packet_type, Message>, PeerPacket>);
@@ -49,6 +52,11 @@ const TypePolicy& get_type_policy(std::size_t type);
 /// Replaces the content of datagram with a header and the message, and no authenticator.
 void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sender,
                           Bytes& datagram);
+
+/// The size of the notice's datagram, with its signature.
+std::size_t measure_notice_size(const EventNotice& notice);
+/// Removes the oldest earlier events after the first, until the notice fits in a datagram.
+void trim_notice(EventNotice& notice);
 
 std::optional<Frame> split_frame(ByteView datagram, Role recipient);
 /// Replaces message, and returns whether the body is valid. A notice reuses the storage of the one

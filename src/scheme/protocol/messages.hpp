@@ -36,17 +36,30 @@ struct TableId {
   RAS_FIELDS(snapshot_time, version, digest_prefix)
 };
 
+/// Where an event's loss starts in the stack of one local default.
+struct DefaultStart {
+  /// 32 bits of that default's digest.
+  std::uint32_t layout = 0;
+  /// The summed loss before the event.
+  std::int32_t start_kw = 0;
+
+  auto operator<=>(const DefaultStart&) const = default;
+  RAS_FIELDS(layout, start_kw)
+};
+
 /// One detector's report of a loss. No node alters it; protocol/episode.hpp chooses among the
 /// reports of one loss.
 struct EventRecord {
+  static constexpr std::size_t min_field_count = 11;
+
   EventId id;
   TimePoint detected_at{};
   /// The detector's active table; version 0 and no other field if it had none within its life.
   TableId table;
   /// No substation acts on the event before detected_at + hold.
   Duration hold{};
-  /// Signed: what the element carried just before the loss, or what a partial loss removed. Absent
-  /// if the site has no analogue value.
+  /// Signed: what the element carried just before the change. Without remaining_kw it can also be
+  /// what a partial loss removed. Absent if the site has no analogue value.
   std::optional<std::int32_t> power_kw;
   /// The most by which detected_at can be ahead of the controllers' time; may be negative.
   Duration max_clock_lead{};
@@ -62,10 +75,20 @@ struct EventRecord {
   /// a confirmation or the history: what has been added to detected_at. See
   /// protocol/event_time.hpp.
   std::optional<Duration> clock_correction;
+  /// From format level 1: what a supply that is still connected delivers after the change. Absent
+  /// if the element has opened. See protocol/balance_step.hpp.
+  std::optional<std::int32_t> remaining_kw;
+  /// power_kw by a meter that is not the sender's. A loss counts beyond the power that the table
+  /// assumed only up to the smaller of the two.
+  std::optional<std::int32_t> witness_kw;
+  std::optional<DefaultStart> default_start;
+  /// The load of the manual sheds that were ordered since the snapshot of the event's table.
+  std::uint32_t manual_shed_kw = 0;
 
   bool operator==(const EventRecord&) const = default;
   RAS_FIELDS(id, detected_at, table, stored_episode_start, hold, removed_field,
-             stored_standing_contingencies, power_kw, max_clock_lead, is_disarmed, clock_correction)
+             stored_standing_contingencies, power_kw, max_clock_lead, is_disarmed, clock_correction,
+             remaining_kw, witness_kw, default_start, manual_shed_kw)
 };
 
 /// The feeders that the event adds to the entry, as the sender computes them, from first_feeder on,
@@ -84,7 +107,7 @@ struct TargetBitmap {
 
 /// Detector to everyone; also controller to an unconfirmed substation, as a second path.
 struct EventNotice {
-  /// So many records fit in a datagram without a bitmap.
+  /// The sender omits more records if the notice exceeds a datagram.
   static constexpr std::size_t max_episode_size = 16;
 
   EventRecord event;
@@ -126,6 +149,10 @@ struct TripRecord {
 /// Substation or detector to the controllers, repeated until acknowledged. A substation includes
 /// the events that its trips name; a detector sends events only.
 struct Confirmation {
+  /// These two keep it and its Acknowledgement within one datagram.
+  static constexpr std::size_t max_event_count = 4;
+  static constexpr std::size_t max_trip_count = 16;
+
   std::vector<EventRecord> events;
   std::vector<TripRecord> trips;
   /// On the same clock as the items' times.
@@ -403,10 +430,10 @@ struct DetectorTimeReply {
 /// add to the summed loss of the local default, and never trip anything. A controller or detector
 /// also sends one to a field node that has just started.
 struct LossHistory {
-  /// So many records without a table fit in a datagram.
+  /// The most records in the answer to one LossCount.
   static constexpr std::size_t max_size = 20;
-  /// The same for records with every field.
-  static constexpr std::size_t max_full_size = 12;
+  /// So many records with every field fit in a datagram.
+  static constexpr std::size_t max_full_size = 10;
 
   std::vector<EventRecord> events;
   /// Set if a table that the recipient has missed removes its share.

@@ -1,0 +1,48 @@
+#pragma once
+
+// An event record as one signed change of the power balance: from power_kw to remaining_kw.
+//
+// The records of one element are a series. Each states both ends of its step, so the element's loss
+// is the first record's power_kw minus the level after the last record, whichever records were
+// received in between.
+
+#include "scheme/protocol/messages.hpp"
+
+namespace ras {
+
+enum class StepKind : std::uint8_t {
+  /// The element has opened, whatever the sign of its power.
+  opening,
+  /// A supply delivers less, and is still connected.
+  partial_loss,
+  /// A supply delivers more again.
+  recovery,
+};
+
+inline StepKind get_step_kind(const EventRecord& event) {
+  if (!event.remaining_kw) {
+    return StepKind::opening;
+  }
+  return *event.remaining_kw < event.power_kw.value_or(0) ? StepKind::partial_loss
+                                                          : StepKind::recovery;
+}
+
+/// Positive for a deficit. nullopt if the record has no measurement.
+inline std::optional<std::int64_t> get_step_kw(const EventRecord& event) {
+  if (!event.power_kw) {
+    return std::nullopt;
+  }
+  return std::int64_t{*event.power_kw} - event.remaining_kw.value_or(0);
+}
+
+/// Whether the record can only lower the deficit. It opens no feeder.
+inline bool is_surplus_step(const EventRecord& event) {
+  return get_step_kind(event) == StepKind::recovery;
+}
+
+/// Whether a node of format level 0 would take the record for a whole loss.
+inline bool needs_balance_notice(const EventRecord& event) {
+  return get_step_kind(event) != StepKind::opening;
+}
+
+}  // namespace ras

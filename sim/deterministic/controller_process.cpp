@@ -23,8 +23,17 @@ void ControllerProcess::start_program(DiskContent disk) {
                       .model = world_.shared_model,
                       .initial_settings = world_.initial_settings,
                       .provisioned_default = world_.provisioned_default,
-                      .sign_fragments = [](std::span<TableFragment>) {}},
+                      .sign_fragments =
+                          [this](std::span<TableFragment> fragments) {
+                            for (TableFragment& fragment : fragments) {
+                              fragment.signer = id_.index;
+                            }
+                          },
+                      .sign_statement = [](std::uint8_t /*epoch*/,
+                                           ByteView /*statement*/) { return Signature{}; }},
       disk_, clocks.monotonic, clocks.wall);
+  // The signatures are exchanged, awaited and counted, but not computed.
+  controller_->set_provisioning({1, {{.epoch = 1, .scheme = KeyScheme::individual}}}, 0);
 }
 
 void ControllerProcess::confirm_openings() {

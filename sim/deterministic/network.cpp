@@ -4,12 +4,21 @@
 #include "sim/deterministic/world.hpp"
 
 namespace ras::sim::deterministic {
+namespace {
+
+bool is_for_certificate(const Message& message) {
+  const auto* const fragment = std::get_if<TableFragment>(&message);
+  return std::holds_alternative<Endorsement>(message) || (fragment && fragment->is_certificate());
+}
+
+}  // namespace
 
 Network::Network(World& world)
     : world_(world),
       model_({world.plan, world.scenario.network, world.scenario.seed}),
       delivers_slower_copies_(world.random.draw_chance(0.1)),
-      reading_random_(world.scenario.seed) {
+      reading_random_(world.scenario.seed),
+      certificate_random_(~world.scenario.seed) {
   world.availability.record_network(model_, world.get_time());
   for (std::uint32_t number = 0; number < world.plan.get_node_count(); ++number) {
     const NodeId node = world.plan.get_node(number);
@@ -81,8 +90,9 @@ bool Network::transmit_copy(const SharedMessage& message, const Path& path) {
   if (model_.is_partitioned(path)) {
     return false;
   }
-  Random& random =
-      std::holds_alternative<PowerReadings>(message->message) ? reading_random_ : world_.random;
+  Random& random = std::holds_alternative<PowerReadings>(message->message) ? reading_random_
+                   : is_for_certificate(message->message)                  ? certificate_random_
+                                                                           : world_.random;
   const TimePoint now = world_.get_time();
   const bool is_lost = model_.is_lost(path, now - simulation_start, random.draw_fraction());
   const int copy_count = random.draw_chance(model_.get_settings().duplicate_percent / 100) ? 2 : 1;

@@ -58,6 +58,8 @@ class Network {
   bool delivers_slower_copies_ = false;
   /// Its own stream, so that the rate of power readings changes no other draw of a seed.
   Random reading_random_;
+  /// Likewise for endorsements and the certificates of tables.
+  Random certificate_random_;
   std::deque<SentMessage> protection_messages_;
   /// The copies in flight. An Action that held one would need a heap allocation.
   std::vector<Delivery> deliveries_;

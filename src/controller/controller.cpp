@@ -62,7 +62,8 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
                consensus_,           clock_,  outbox_, estimator_},
       field_monitor_(context_, wall),
       restorations_(context_, registry_, field_monitor_, opening_reports_, details_cache_),
-      distributor_(context_, registry_, std::move(setup.sign_fragments)),
+      endorser_(context_, controller_count_, std::move(setup.sign_statement)),
+      distributor_(context_, registry_, endorser_, std::move(setup.sign_fragments)),
       rollout_(context_, setup.is_multicast),
       model_recovery_(context_, std::move(setup.deployed_model)),
       leader_known_at_(monotonic),
@@ -105,6 +106,8 @@ void Controller::set_provisioning(KeyRing keys, std::uint64_t model_revision) {
   keys_ = std::move(keys);
   provisioned_revision_ = model_revision;
   view_.status.key_epochs = list_key_epochs(keys_);
+  endorser_.set_keys(keys_);
+  dispatcher_.discard_signatures();
   distributor_.discard_signatures();
   review_provisioning({Role::controller, context_.index});
 }
@@ -230,6 +233,7 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   registry_.advance(now);
   coverage_.advance(monotonic - telemetry_complete_until_.value_or(monotonic), now);
   account_exchange_.advance(now);
+  endorser_.advance(now);
   if (coverage_.should_resign_leadership(now) ||
       (controller_count_ > 1 && scheduler_.is_computation_stalled(now))) {
     raft_.resign_leadership();

@@ -49,6 +49,7 @@ struct ControllerSetup {
   /// From make_provisioned_table.
   TablePointer provisioned_default;
   FragmentSigner sign_fragments;
+  StatementSigner sign_statement;
   RetentionLimits retention;
   bool is_multicast = true;
   /// Null until `rasctl model provision` has written the files.
@@ -114,7 +115,7 @@ class Controller {
   void add_accounts(AccountList accounts) { account_exchange_.add_list(std::move(accounts)); }
   /// Call about once a second.
   void observe_wall_clock(Duration monotonic, TimePoint wall);
-  /// Call at the start, and after the keys behind ControllerSetup::sign_fragments have changed.
+  /// Call at the start, and after the keys behind ControllerSetup's signers have changed.
   /// model_revision is the one for which the host has every node's key and address.
   void set_provisioning(KeyRing keys, std::uint64_t model_revision);
 
@@ -207,7 +208,8 @@ class Controller {
   LedgerReconciler reconciler_{context_, registry_, field_monitor_, tracker_};
   OpeningReports opening_reports_;
   RestorationPlanner restorations_;
-  OrderDispatcher dispatcher_{context_, registry_, restorations_, raft_};
+  Endorser endorser_;
+  OrderDispatcher dispatcher_{context_, registry_, restorations_, details_cache_, endorser_, raft_};
   TelemetryCoverage coverage_{context_};
   TableScheduler scheduler_{context_, registry_, restorations_, details_cache_};
   TableMonitor table_monitor_{context_, registry_, details_cache_};

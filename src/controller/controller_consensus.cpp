@@ -89,10 +89,6 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
 
 void Controller::handle_consensus_output(raft::Output consensus_output, TimePoint now,
                                          ControllerOutput& output) {
-  for (raft::PeerBytes& packet : consensus_output.packets) {
-    outbox_.messages.push_back({Destination::to_node({Role::controller, packet.peer}),
-                                PeerPacket{std::move(packet.bytes)}});
-  }
   if (consensus_output.write) {
     output.write = std::move(consensus_output.write);
   }
@@ -104,6 +100,15 @@ void Controller::handle_consensus_output(raft::Output consensus_output, TimePoin
       scheduler_.reserve_version(stored.version);
       output.milestones.emplace_back(stored);
     }
+    if (commit != nullptr) {
+      distributor_.endorse_table(commit->table.image, now);
+    }
+    dispatcher_.endorse_command(command, now);
+  }
+  // After the endorsements, which the leader then has when these packets commit an entry.
+  for (raft::PeerBytes& packet : consensus_output.packets) {
+    outbox_.messages.push_back({Destination::to_node({Role::controller, packet.peer}),
+                                PeerPacket{std::move(packet.bytes)}});
   }
   if (consensus_output.snapshot_to_install) {
     unapplied_entries_.clear();
@@ -194,6 +199,9 @@ void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
     }
   }
   adopt_model();
+  if (changes.table && changes.table->image.id.version == default_version) {
+    review_provisioning({Role::controller, context_.index});
+  }
   for (const EventRecord& event : changes.events) {
     registry_.add_committed(event, now);
     has_unpublished_changes_ |=

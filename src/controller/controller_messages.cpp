@@ -37,6 +37,12 @@ void Controller::handle_message(const ReceivedMessage& received, std::size_t pla
     if (!raft_.handle_packet(sender.index, packet->payload, TimePoint(monotonic))) {
       verdict = DropCause::malformed;
     }
+  } else if (const auto* const endorsement = std::get_if<Endorsement>(&message);
+             endorsement && is_peer) {
+    // The tick that this causes also pushes a table.
+    if (endorser_.handle_endorsement(sender.index, *endorsement, now)) {
+      dispatcher_.expedite();
+    }
   } else if (!std::holds_alternative<TableFragment>(message)) {
     // Fragments of the common section reach everyone; a controller has no use for them.
     verdict = DropCause::unauthorized;

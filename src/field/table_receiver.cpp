@@ -71,6 +71,24 @@ TableReceiver::Assembly* TableReceiver::find_or_add_assembly(const TableId& tabl
               .first->second;
 }
 
+bool TableReceiver::Assembly::add_fragment(const TableFragment& fragment) {
+  if (!certified_manifest && (fragment.is_certificate() || !fragment.signer)) {
+    certified_manifest = fragment.manifest;
+    std::erase_if(sections, [&](const auto& section) {
+      return std::ranges::any_of(section.second, [&](const auto& held) {
+        return held.second.manifest != fragment.manifest;
+      });
+    });
+  }
+  if (certified_manifest && fragment.manifest != *certified_manifest) {
+    return false;
+  }
+  if (fragment.is_certificate()) {
+    return !std::exchange(certificate, fragment);
+  }
+  return sections[fragment.section].try_emplace(fragment.index, fragment).second;
+}
+
 std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const TableFragment& fragment,
                                                                       TimePoint now) {
   const TableId& table = fragment.manifest.table;
@@ -85,8 +103,7 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   Assembly* const assembly =
       find_or_add_assembly(table, std::clamp(table.snapshot_time + get_push_duration(),
                                              now + min_wait, now + get_push_duration()));
-  if (assembly == nullptr ||
-      !assembly->sections[fragment.section].try_emplace(fragment.index, fragment).second) {
+  if (assembly == nullptr || !assembly->add_fragment(fragment)) {
     return std::nullopt;
   }
   has_source_answered_ = true;
@@ -102,7 +119,10 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
     discover_at_ = std::max(discover_at_, assembly->request_at);
   }
   assembly->section_count = fragment.manifest.section_count;
-  if (zone && fragment.section == 0 && assembly->sections.at(0).size() == fragment.count) {
+  if (const auto common = assembly->sections.find(0);
+      zone && assembly->certified_manifest && common != assembly->sections.end() &&
+      common->second.size() == common->second.begin()->second.count &&
+      !std::exchange(assembly->is_header_read, true)) {
     adopt_header_zone(*assembly, now);
   }
   if (!find_missing(*assembly, 1).empty()) {
@@ -112,6 +132,9 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   for (auto& [section, section_fragments] : assembly->sections) {
     for (auto& [index, section_fragment] : section_fragments) {
       fragments.push_back(std::move(section_fragment));
+    }
+    if (section == 0 && assembly->certificate) {
+      fragments.push_back(std::move(*assembly->certificate));
     }
   }
   record_completion(table, now);
@@ -189,8 +212,12 @@ std::vector<SectionRequest> TableReceiver::find_missing(const Assembly& assembly
       continue;
     }
     const std::uint32_t count = held->second.begin()->second.count;
-    if (held->second.size() < count) {
+    const bool lacks_certificate = section == 0 && !assembly.certified_manifest;
+    if (held->second.size() < count || lacks_certificate) {
       auto& indices = requests.emplace_back(SectionRequest{section}).indices;
+      if (lacks_certificate) {
+        indices.push_back(TableFragment::certificate_index);
+      }
       for (std::uint32_t index = 0; index < count && indices.size() < max_requested_indices;
            ++index) {
         if (!held->second.contains(index)) {

@@ -53,6 +53,13 @@ class TableReceiver {
     /// Since the last new fragment, including the request that it answered.
     std::uint32_t request_count = 0;
     std::optional<ZoneId> zone;
+    /// The one that a majority, or the shared key, has signed. Every held fragment then has it.
+    std::optional<TableManifest> certified_manifest;
+    std::optional<TableFragment> certificate;
+    bool is_header_read = false;
+
+    /// Returns false if the fragment is held already, or is not of the certified manifest.
+    bool add_fragment(const TableFragment& fragment);
   };
 
   bool is_needed(const TableId& table) const;

@@ -39,20 +39,23 @@ ControllerCluster::ControllerCluster() {
 }
 
 void ControllerCluster::start_controller(std::uint32_t index, Duration clock_error) {
-  ControllerSetup setup{.consensus = {.self = index,
-                                      .peer_count = controller_count,
-                                      .seed = ++start_count_,
-                                      .snapshot_threshold_entries = snapshot_threshold_entries},
-                        .model = second_model ? second_model : get_test_model(),
-                        .initial_settings = make_default_settings(model),
-                        .provisioned_default = provisioned_default,
-                        .sign_fragments = [](std::span<TableFragment> /*fragments*/) {},
-                        .retention = retention,
-                        .has_first_model_changed = second_model != nullptr};
+  ControllerSetup setup{
+      .consensus = {.self = index,
+                    .peer_count = controller_count,
+                    .seed = ++start_count_,
+                    .snapshot_threshold_entries = snapshot_threshold_entries},
+      .model = second_model ? second_model : get_test_model(),
+      .initial_settings = make_default_settings(model),
+      .provisioned_default = provisioned_default,
+      .sign_fragments = [](std::span<TableFragment> /*fragments*/) {},
+      .sign_statement = [](std::uint8_t /*epoch*/, ByteView /*statement*/) { return Signature{}; },
+      .retention = retention,
+      .has_first_model_changed = second_model != nullptr};
   Node& node = nodes.at(index);
   node.record = {};
   node.controller = std::make_unique<Controller>(std::move(setup), node.disk, monotonic_,
                                                  get_now() + clock_error);
+  node.controller->set_provisioning({1, {{.epoch = 1, .scheme = KeyScheme::individual}}}, 0);
 }
 
 void ControllerCluster::run_for(Duration duration) {
@@ -186,7 +189,7 @@ void ControllerCluster::route_message(std::uint32_t sender, OutgoingMessage outg
   for (std::uint32_t index = 0; index < controller_count; ++index) {
     if ((is_to_group ? index != sender : index == destination.node.index) &&
         !nodes.at(index).is_cut_from_peers && !nodes.at(sender).is_cut_from_peers &&
-        !cut_links.contains({sender, index})) {
+        !cut_links.contains({sender, index}) && !is_peer_message_lost(outgoing.message)) {
       in_flight_.emplace(monotonic_ + peer_delay,
                          PeerDatagram{index, {{Role::controller, sender}, outgoing.message}});
     }

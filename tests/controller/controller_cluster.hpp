@@ -106,6 +106,7 @@ class ControllerCluster : public testing::Test {
   std::array<Node, controller_count> nodes;
   /// Each is a sender and a recipient among the controllers.
   std::set<std::pair<std::uint32_t, std::uint32_t>> cut_links;
+  std::function<bool(const Message&)> is_peer_message_lost = [](const Message&) { return false; };
   std::set<SubstationId> silent_substations;
   /// Changes each measurement before it is sent.
   std::function<void(PointSample&)> edit_sample = [](PointSample& /*sample*/) {};

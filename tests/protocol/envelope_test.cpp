@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.hpp"
+#include "individual_keys.hpp"
 #include "scheme/protocol/frame.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 
@@ -211,6 +212,14 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
                time, detector_id, {PowerReadings::max_reading_count, {UINT32_MAX, 1.5F, 1.5F}}},
            LossHistory{{LossHistory::max_full_size, corrected}}}) {
     EXPECT_LE(seal(make_authenticator(detector_id), {}, message).size(), max_datagram_size);
+    if (get_type_policy(message.index()).scheme == AuthenticationScheme::mac &&
+        !std::holds_alternative<PeerPacket>(message)) {
+      const KeyEpoch master = individual_keys::make_master(1, KeyScheme::individual, 7);
+      EXPECT_LE(individual_keys::seal_message(individual_keys::make_node(detector_id, {master}),
+                                              Destination::to_controllers(), message)
+                    .size(),
+                max_datagram_size);
+    }
   }
 }
 

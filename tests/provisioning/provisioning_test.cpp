@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "admin/config/data_directory.hpp"
+#include "admin/provisioning/certificates.hpp"
 #include "admin/provisioning/deployment_update.hpp"
 #include "admin/provisioning/deployment_users.hpp"
 #include "admin/provisioning/inventory.hpp"
@@ -305,8 +306,12 @@ TEST_F(Provisioning, SubstationHoldsOnlyItsOwnSecret) {
 
 TEST_F(Provisioning, OneControllersKeyCannotSignForAnother) {
   provision();
-  EXPECT_KNOWN_BUG(!is_accepted({Role::controller, 2}, load_keys(controller), substation,
-                                load_keys(substation), BreakerOrder{}));
+  // A withdrawal needs no certificate, so only the sender's signature decides.
+  const BreakerOrder order{BreakerAction::close};
+  EXPECT_TRUE(
+      is_accepted(controller, load_keys(controller), substation, load_keys(substation), order));
+  EXPECT_FALSE(is_accepted({Role::controller, 2}, load_keys(controller), substation,
+                           load_keys(substation), order));
 }
 
 TEST_F(Provisioning, InterruptedRemovalOfAUserCanBeRepeated) {
@@ -410,7 +415,7 @@ TEST_F(Provisioning, NodesOneRotationStepApartAcceptEachOther) {
   const std::vector<std::tuple<NodeId, NodeId, Message>> flows = {
       {detector, substation, EventNotice{}},
       {substation, controller, Telemetry{}},
-      {controller, substation, BreakerOrder{}}};
+      {controller, substation, BreakerOrder{BreakerAction::close}}};
   for (const auto step : {RotationStep::accept, RotationStep::send, RotationStep::retire}) {
     std::map<NodeId, KeyRing> before;
     for (const NodeId node : {controller, detector, substation}) {
@@ -427,6 +432,45 @@ TEST_F(Provisioning, NodesOneRotationStepApartAcceptEachOther) {
   EXPECT_FALSE(is_accepted(detector, original_detector_keys, substation, load_keys(substation),
                            EventNotice{}));
   EXPECT_FALSE(fs::exists(get_file(substation, "public_keys_1.bin")));
+}
+
+TEST_F(Provisioning, ControllerHasNoMasterSecretAndReadsOnlyItsOwnPairKeys) {
+  provision();
+  const SecretKey master = load_master_keys(deployment).epochs.at(0).secret;
+  for (const auto& file : fs::directory_iterator(get_node_directory(deployment, controller))) {
+    EXPECT_EQ(read_file(file.path()).find(to_hex(master)), std::string::npos) << file;
+  }
+  fs::copy_file(get_file({Role::controller, 2}, "public_keys_1.bin"),
+                get_file(controller, "public_keys_1.bin"), fs::copy_options::overwrite_existing);
+  EXPECT_THAT([&] { load_keys(controller); },
+              throws_input_error("public_keys_1.bin: written for another node than controller:1"));
+}
+
+TEST_F(Provisioning, RotationReplacesTheTlsKeysOfItsOwnAuthorityOnly) {
+  provision();
+  const CertifiedKey company = create_certificate_authority();
+  const NodeId company_controller{Role::controller, 2};
+  const std::string company_certificate = issue_server_certificate(company, "ras2").certificate;
+  std::ofstream(get_file(company_controller, "certificate.pem")) << company_certificate;
+  std::ofstream(deployment / "ca.pem", std::ios::app) << company.certificate;
+  for (int rotation = 0; rotation < 2; ++rotation) {
+    const std::string old_authority_key = read_file(deployment / "authority/private_key.pem");
+    const std::string old_key = read_file(get_file(controller, "private_key.pem"));
+    for (const auto step : {RotationStep::accept, RotationStep::send, RotationStep::retire}) {
+      apply_rotation_step(deployment, step);
+      EXPECT_EQ(find_certificate(read_file(deployment / "ca.pem"), old_authority_key).has_value(),
+                step != RotationStep::retire);
+      EXPECT_EQ(read_file(get_file(controller, "private_key.pem")) == old_key,
+                step == RotationStep::accept);
+    }
+    const std::string bundle = read_file(deployment / "ca.pem");
+    const auto authority =
+        find_certificate(bundle, read_file(deployment / "authority/private_key.pem"));
+    EXPECT_EQ(bundle, authority.value() + company.certificate);
+    EXPECT_EQ(find_issued_host(*authority, read_file(get_file(controller, "certificate.pem"))),
+              plan.api_endpoints[controller.index].host);
+    EXPECT_EQ(read_file(get_file(company_controller, "certificate.pem")), company_certificate);
+  }
 }
 
 TEST_F(Provisioning, RefusesRotationStepsOutOfOrder) {

@@ -26,8 +26,11 @@ class LiveCluster:
             self.__exit__()
             raise
         self.urls = self.description["urls"]
-        self.tls_context = ssl.create_default_context(cafile=self.description["ca_file"])
+        self.load_ca_file()
         return self
+
+    def load_ca_file(self):
+        self.tls_context = ssl.create_default_context(cafile=self.description["ca_file"])
 
     def __exit__(self, *_):
         self.process.terminate()

@@ -1,7 +1,9 @@
 """The previous release's daemons and the current ones in one deployment, with losses arriving."""
 
 import json
+import signal
 import subprocess
+import tomllib
 
 import pytest
 from cluster_support import wait_until
@@ -26,6 +28,22 @@ def check_loss(scheme, contingency):
     assert PROTECTED_FEEDER not in event["episode"]["entry_feeders"]
 
 
+def rotate_keys(scheme, check_step=lambda: None):
+    """Calls check_step while half of the nodes are a step behind. Returns the controllers' keys."""
+    nodes = CONTROLLERS + FIELD_NODES
+    for step in ("accept", "send", "retire"):
+        scheme.run_rasctl("keys", step, "--deployment", scheme.root)
+        for node in nodes[::2]:
+            scheme.processes[node].send_signal(signal.SIGHUP)
+        if step == "send":
+            check_step()
+        for node in nodes[1::2]:
+            scheme.processes[node].send_signal(signal.SIGHUP)
+        scheme.run_rasctl("keys", "status", "--deployment", scheme.root, "--wait", "60")
+    paths = [scheme.root / "nodes" / node / "secrets.toml" for node in CONTROLLERS]
+    return {tomllib.loads(path.read_text())["key"][0]["secret"] for path in paths}
+
+
 def test_upgrade_in_the_documented_order_keeps_protection_and_records(scheme):
     check_loss(scheme, 0)
     records = scheme.read_records()
@@ -43,7 +61,9 @@ def test_upgrade_in_the_documented_order_keeps_protection_and_records(scheme):
 
     scheme.replace_node(SUBSTATIONS[2], is_upgraded=True)
     assert scheme.read_upgrade("status", "--wait", "120")["format_level"] == 1
-    check_loss(scheme, 0)
+    assert len(rotate_keys(scheme, lambda: check_loss(scheme, 0))) == len(CONTROLLERS)
+    check_loss(scheme, 1)
+    scheme.check_nothing_is_malformed()
     scheme.check_records_are_kept(records)
     for node in CONTROLLERS + FIELD_NODES:
         scheme.stop_node(node)
@@ -52,6 +72,8 @@ def test_upgrade_in_the_documented_order_keeps_protection_and_records(scheme):
 def test_old_controllers_run_upgraded_field_nodes_and_follow_an_upgraded_leader(scheme):
     for node in FIELD_NODES:
         scheme.replace_node(node, is_upgraded=True)
+    # The old controllers could not load keys of their own, and read TLS files only at their start.
+    assert len(rotate_keys(scheme)) == 1
     check_loss(scheme, 0)
     scheme.check_nothing_is_malformed()
 

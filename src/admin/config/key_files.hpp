@@ -15,6 +15,7 @@ KeyRing load_secrets(const std::filesystem::path& path, std::string_view owner);
 KeyRing load_key_ring(const std::filesystem::path& directory, NodeId node);
 
 std::string format_secrets(const KeyRing& keys, std::string_view owner);
+/// Any pair keys are encrypted with the epoch's secret.
 Bytes encode_public_keys(const KeyEpoch& epoch);
 
 /// The deployment_id that `rasctl init` assigns with this first master secret; never 0.

@@ -140,7 +140,8 @@ void reload_keys_and_routes(const std::filesystem::path& path, NodeConfig& confi
   for (const KeyEpoch& epoch : keys.epochs) {
     const auto loaded = std::ranges::find(config.keys.epochs, epoch.controller_public_key,
                                           &KeyEpoch::controller_public_key);
-    if (loaded != config.keys.epochs.end() && loaded->secret != epoch.secret) {
+    if (epoch.scheme == KeyScheme::shared && loaded != config.keys.epochs.end() &&
+        loaded->secret != epoch.secret) {
       throw InputError("{}: the secret of epoch {} differs from the one in use",
                        (path.parent_path() / file_names::secrets).string(), epoch.epoch);
     }

@@ -37,6 +37,15 @@ Buffer open_text(const std::string& text) {
   return Buffer(check_openssl(BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))));
 }
 
+/// Returns null at the end of the buffer, or for other text.
+Certificate read_certificate(const Buffer& buffer) {
+  return Certificate(PEM_read_bio_X509(buffer.get(), nullptr, nullptr, nullptr));
+}
+
+Key read_private_key(const std::string& text) {
+  return Key(PEM_read_bio_PrivateKey(open_text(text).get(), nullptr, nullptr, nullptr));
+}
+
 std::string capture_pem(auto write_pem) {
   const Buffer buffer(check_openssl(BIO_new(BIO_s_mem())));
   check_openssl(write_pem(buffer.get()));
@@ -102,10 +111,8 @@ CertifiedKey create_certificate_authority() {
 }
 
 CertifiedKey issue_server_certificate(const CertifiedKey& authority, const std::string& host) {
-  const Certificate issuer(check_openssl(
-      PEM_read_bio_X509(open_text(authority.certificate).get(), nullptr, nullptr, nullptr)));
-  const Key issuer_key(check_openssl(
-      PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr)));
+  const Certificate issuer = check_openssl(read_certificate(open_text(authority.certificate)));
+  const Key issuer_key = check_openssl(read_private_key(authority.private_key));
   in_addr address{};
   const bool is_address = ::inet_pton(AF_INET, host.c_str(), &address) == 1;
 
@@ -116,6 +123,35 @@ CertifiedKey issue_server_certificate(const CertifiedKey& authority, const std::
   builder.add_extension(NID_ext_key_usage, "serverAuth");
   builder.add_extension(NID_subject_alt_name, (is_address ? "IP:" : "DNS:") + host);
   return builder.sign(issuer_key.get());
+}
+
+std::optional<std::string> find_certificate(const std::string& bundle,
+                                            const std::string& private_key) {
+  const Key key = read_private_key(private_key);
+  const Buffer buffer = open_text(bundle);
+  while (const Certificate certificate = key ? read_certificate(buffer) : nullptr) {
+    if (X509_check_private_key(certificate.get(), key.get()) == 1) {
+      return capture_pem([&](BIO* pem) { return PEM_write_bio_X509(pem, certificate.get()); });
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_issued_host(const std::string& authority_certificate,
+                                            const std::string& certificate) {
+  const Certificate issuer = check_openssl(read_certificate(open_text(authority_certificate)));
+  const Certificate issued = read_certificate(open_text(certificate));
+  if (!issued || X509_verify(issued.get(), X509_get0_pubkey(issuer.get())) != 1) {
+    return std::nullopt;
+  }
+  const std::unique_ptr<GENERAL_NAMES, Deleter<GENERAL_NAMES_free>> names(
+      check_openssl(static_cast<GENERAL_NAMES*>(
+          X509_get_ext_d2i(issued.get(), NID_subject_alt_name, nullptr, nullptr))));
+  // This prints "IP Address:HOST" or "DNS:HOST".
+  const std::string name = capture_pem([&](BIO* text) {
+    return GENERAL_NAME_print(text, check_openssl(sk_GENERAL_NAME_value(names.get(), 0)));
+  });
+  return name.substr(name.find(':') + 1);
 }
 
 }  // namespace ras

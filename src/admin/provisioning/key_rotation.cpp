@@ -3,6 +3,7 @@
 #include "admin/config/file_names.hpp"
 #include "admin/config/key_files.hpp"
 #include "admin/provisioning/file_writer.hpp"
+#include "admin/provisioning/tls_rotation.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
 
@@ -16,24 +17,18 @@ std::filesystem::path get_master_path(const std::filesystem::path& deployment) {
 }
 
 void write_public_keys(const std::filesystem::path& deployment, const std::vector<NodeId>& nodes,
-                       KeyEpoch epoch) {
-  for (const NodeId node : nodes) {
-    const PublicKey key = derive_public_key(derive_node_secret(epoch.secret, node));
-    if (node.role == Role::controller) {
-      epoch.controller_public_key = key;
-    } else if (node.role == Role::detector) {
-      epoch.detector_public_keys.push_back(key);
-    } else {
-      epoch.substation_public_keys.push_back(key);
-    }
-  }
-  const Bytes all_keys = encode_public_keys(epoch);
-
+                       const KeyEpoch& master) {
+  const KeyEpoch epoch = add_public_keys(master, nodes);
+  const Bytes field_file = encode_public_keys(epoch);
   FileWriter writer;
   for (const NodeId node : nodes) {
     const auto path =
         get_node_directory(deployment, node) / file_names::get_public_keys(epoch.epoch);
-    writer.write_shared(path, as_text(all_keys));
+    if (node.role == Role::controller) {
+      writer.write_shared(path, as_text(encode_public_keys(derive_node_keys(epoch, node))));
+    } else {
+      writer.write_shared(path, as_text(field_file));
+    }
   }
 }
 
@@ -41,10 +36,8 @@ void write_secrets(const std::filesystem::path& deployment, const std::vector<No
                    const KeyRing& master) {
   for (const NodeId node : nodes) {
     KeyRing keys = master;
-    if (node.role != Role::controller) {
-      for (KeyEpoch& epoch : keys.epochs) {
-        epoch.secret = derive_node_secret(epoch.secret, node);
-      }
+    for (KeyEpoch& epoch : keys.epochs) {
+      epoch.secret = derive_held_secret(epoch, node);
     }
     const auto path = get_node_directory(deployment, node) / file_names::secrets;
     replace_with_later_time(path, [&] {
@@ -53,7 +46,7 @@ void write_secrets(const std::filesystem::path& deployment, const std::vector<No
   }
 }
 
-void advance_master_keys(KeyRing& master, RotationStep step) {
+void advance_master_keys(KeyRing& master, RotationStep step, KeyScheme scheme) {
   const bool is_rotating = master.epochs.size() > 1;
   const bool is_sending_newest = master.sending_epoch == master.epochs.back().epoch;
   switch (step) {
@@ -63,8 +56,9 @@ void advance_master_keys(KeyRing& master, RotationStep step) {
                          master.epochs.front().epoch);
       }
       if (!is_rotating) {
-        master.epochs.push_back(
-            {static_cast<std::uint8_t>(master.sending_epoch + 1), generate_master_secret()});
+        master.epochs.push_back({.epoch = static_cast<std::uint8_t>(master.sending_epoch + 1),
+                                 .secret = generate_master_secret(),
+                                 .scheme = scheme});
       }
       break;
     case RotationStep::send:
@@ -87,7 +81,7 @@ void advance_master_keys(KeyRing& master, RotationStep step) {
 
 void create_keys(const std::filesystem::path& deployment, const SecretKey& master_secret) {
   const std::vector<NodeId> nodes = load_node_counts(deployment).list_nodes();
-  const KeyRing master{1, {{1, master_secret}}};
+  const KeyRing master{1, {{.epoch = 1, .secret = master_secret, .scheme = KeyScheme::individual}}};
   FileWriter::write(get_master_path(deployment), format_secrets(master, master_owner),
                     FileAccess::owner_only);
   write_key_files(deployment, nodes, master);
@@ -117,18 +111,23 @@ bool is_step_interrupted(const std::filesystem::path& deployment, RotationStep s
       })) {
     return false;
   }
-  advance_master_keys(master, step);
+  advance_master_keys(master, step, master.get_sending_scheme());
   return list_key_epochs(master) == epochs;
 }
 
-KeyRing apply_rotation_step(const std::filesystem::path& deployment, RotationStep step) {
+KeyRing apply_rotation_step(const std::filesystem::path& deployment, RotationStep step,
+                            KeyScheme scheme) {
   const std::vector<NodeId> nodes = load_node_counts(deployment).list_nodes();
   KeyRing master = load_master_keys(deployment);
-  advance_master_keys(master, step);
+  advance_master_keys(master, step, scheme);
   // In this order, every directory can be loaded at every instant, and no node has a secret that
   // the authority could lose.
   write_file_durably(get_master_path(deployment),
                      as_byte_view(format_secrets(master, master_owner)));
+  // A controller of release 0.2 reads its certificate only at its start.
+  if (master.epochs.back().scheme == KeyScheme::individual) {
+    apply_tls_rotation_step(deployment, step);
+  }
   if (step == RotationStep::accept) {
     write_public_keys(deployment, nodes, master.epochs.back());
   }

@@ -29,8 +29,10 @@ KeyRing load_master_keys(const std::filesystem::path& deployment);
 /// Whether the authority's keys have taken the step, and some node's files have not.
 bool is_step_interrupted(const std::filesystem::path& deployment, RotationStep step);
 
-/// Rewrites the key files of every node, durably. Repeating the latest step is harmless, and
-/// completes it after an interruption. Throws InputError for a step that is out of order.
-KeyRing apply_rotation_step(const std::filesystem::path& deployment, RotationStep step);
+/// Rewrites the key files of every node and the TLS files, durably. Repeating the latest step is
+/// harmless, and completes it after an interruption. Throws InputError for a step that is out of
+/// order. scheme is that of the epoch that RotationStep::accept creates.
+KeyRing apply_rotation_step(const std::filesystem::path& deployment, RotationStep step,
+                            KeyScheme scheme = KeyScheme::individual);
 
 }  // namespace ras

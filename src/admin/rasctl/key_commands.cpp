@@ -1,4 +1,6 @@
-#include "admin/provisioning/key_rotation.hpp"
+#include <set>
+
+#include "admin/provisioning/tls_rotation.hpp"
 #include "admin/rasctl/command.hpp"
 
 namespace ras::rasctl {
@@ -6,7 +8,8 @@ namespace {
 
 constexpr const char* rotation_procedure =
     R"(A rotation is accept, send, retire. After each step, copy each node's key files to it and
-send it SIGHUP. The next step is refused until `keys status` passes.)";
+send it SIGHUP. After accept, give ca.pem to every client. After send, copy each controller's
+certificate.pem and private_key.pem too. The next step is refused until `keys status` passes.)";
 
 struct KeyArguments {
   std::string deployment;
@@ -14,10 +17,29 @@ struct KeyArguments {
   bool is_forced = false;
 };
 
-/// {"expected_epochs", "pending_nodes": [{"node", "key_epochs"}]}. A node that is not heard is
-/// pending, and its key_epochs is null.
+/// The controllers whose certificate is from the authority that the next step retires.
+std::set<NodeId> find_old_certificates(const Session& session, const std::string& deployment,
+                                       const KeyRing& master) {
+  std::set<NodeId> controllers;
+  GlobalOptions options = session.options;
+  options.ca_file = get_retiring_ca_path(deployment);
+  if (master.epochs.size() > 1 && master.sending_epoch == master.epochs.back().epoch &&
+      std::filesystem::exists(options.ca_file)) {
+    for (const Json& status : Connection(options).fetch_from_every_controller("/status")) {
+      if (!status.is_null()) {
+        controllers.insert({Role::controller, status.at("controller")});
+      }
+    }
+  }
+  return controllers;
+}
+
+/// {"expected_epochs", "pending_nodes": [{"node", "key_epochs", "has_old_certificate"}]}. A node
+/// that is not heard is pending, and its key_epochs is null.
 Json fetch_key_status(Session& session, const std::string& deployment) {
-  const Json expected_epochs = list_key_epochs(load_master_keys(deployment));
+  const KeyRing master = load_master_keys(deployment);
+  const Json expected_epochs = list_key_epochs(master);
+  const std::set<NodeId> old_certificates = find_old_certificates(session, deployment, master);
   std::map<NodeId, Json> epochs;
   for (const Json& status : session.get_connection().fetch_from_every_controller("/status")) {
     if (!status.is_null()) {
@@ -36,8 +58,10 @@ Json fetch_key_status(Session& session, const std::string& deployment) {
       }
       epochs[node] = item.at("state") == "silent" ? Json() : item.at("key_epochs");
     }
-    if (epochs[node] != expected_epochs) {
-      pending_nodes.push_back({{"node", to_string(node)}, {"key_epochs", epochs[node]}});
+    if (epochs[node] != expected_epochs || old_certificates.contains(node)) {
+      pending_nodes.push_back({{"node", to_string(node)},
+                               {"key_epochs", epochs[node]},
+                               {"has_old_certificate", old_certificates.contains(node)}});
     }
   }
   return {{"expected_epochs", expected_epochs}, {"pending_nodes", pending_nodes}};
@@ -54,14 +78,32 @@ void show_key_status(Session& session, const KeyArguments& arguments) {
   session.print_result(status, [&](const Json&) {
     fmt::print("Expected epochs, the sending one first: {}\n",
                format_value(status.at("expected_epochs")));
-    TextTable table({"PENDING NODE", "EPOCHS"});
+    TextTable table({"PENDING NODE", "EPOCHS", "OLD CERTIFICATE"});
     for (const Json& node : status.at("pending_nodes")) {
-      table.add_row(
-          {node.at("node"), node.at("key_epochs").is_null() ? "not heard" : node.at("key_epochs")});
+      table.add_row({node.at("node"),
+                     node.at("key_epochs").is_null() ? "not heard" : node.at("key_epochs"),
+                     node.at("has_old_certificate")});
     }
     table.print("Every node has loaded them.");
   });
   session.exit_status = is_step_loaded(status) ? ExitStatus::success : ExitStatus::failure;
+}
+
+/// A node of the previous release cannot load keys of KeyScheme::individual.
+KeyScheme choose_key_scheme(Session& session, const std::string& deployment) {
+  if (load_master_keys(deployment).epochs.back().scheme == KeyScheme::individual) {
+    return KeyScheme::individual;
+  }
+  for (const Json& status : session.get_connection().fetch_from_every_controller("/status")) {
+    if (!status.is_null() && status.value("format_level", Json()) >= 1) {
+      return KeyScheme::individual;
+    }
+  }
+  fmt::print(stderr,
+             "warning: no controller reports a finished upgrade, so the controllers will still "
+             "share the master secret, and keep their TLS keys. Rotate again after `rasctl upgrade "
+             "status` shows it.\n");
+  return KeyScheme::shared;
 }
 
 template <RotationStep step>
@@ -76,21 +118,30 @@ void rotate_keys(Session& session, const KeyArguments& arguments) {
                       status.at("pending_nodes").size()));
     }
   }
+  const KeyScheme scheme = step == RotationStep::accept
+                               ? choose_key_scheme(session, arguments.deployment)
+                               : KeyScheme::individual;
   Json epochs;
   session.change_deployment(
-      [&] { epochs = list_key_epochs(apply_rotation_step(arguments.deployment, step)); });
+      [&] { epochs = list_key_epochs(apply_rotation_step(arguments.deployment, step, scheme)); });
   session.print_result({{"key_epochs", epochs}}, [&](const Json&) {
     fmt::print(
         "Nodes will send under epoch {} and accept {}.\n"
         "Copy each node's key files, and no others, to it, and send it SIGHUP.\n",
         format_value(epochs.at(0)), format_value(epochs));
+    if (step == RotationStep::retire ||
+        std::filesystem::exists(get_retiring_ca_path(arguments.deployment))) {
+      fmt::print("{}\n", step == RotationStep::send
+                             ? "Copy each controller's certificate.pem and private_key.pem too."
+                             : "Give the deployment's ca.pem to every client and browser.");
+    }
   });
 }
 
 }  // namespace
 
 void add_key_commands(CLI::App& app, Session& session) {
-  CLI::App& group = add_group(app, "keys", "Rotate the WAN keys of a deployment directory");
+  CLI::App& group = add_group(app, "keys", "Rotate the WAN and TLS keys of a deployment directory");
   const auto add_step = [&](const char* name, const char* description,
                             void (*run)(Session&, const KeyArguments&)) {
     auto [command, arguments] = add_command(group, name, description, session, run);

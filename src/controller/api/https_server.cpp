@@ -95,21 +95,12 @@ void set_error(httplib::Response& response, int status, std::string_view message
 
 HttpsServer::HttpsServer(const ApiConfig& config, const httplib::Headers& headers,
                          Handler check_large_request, const Handler& handle_request)
-    : tls_context_(SSL_CTX_new(TLS_server_method()), SSL_CTX_free),
+    : tls_identity_(config),
       check_large_request_(std::move(check_large_request)),
       quota_(std::max<unsigned>(1, count_usable_cores() / 4)) {
-  if (SSL_CTX_use_certificate_chain_file(tls_context_.get(), config.certificate_path.c_str()) !=
-          1 ||
-      SSL_CTX_use_PrivateKey_file(tls_context_.get(), config.private_key_path.c_str(),
-                                  SSL_FILETYPE_PEM) != 1) {
-    throw InputError("{} and {} are not a certificate and its private key",
-                     config.certificate_path.string(), config.private_key_path.string());
-  }
   // OpenSSL writes without MSG_NOSIGNAL, so a closed connection would end the process.
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
-  SSL_CTX_set_min_proto_version(tls_context_.get(), TLS1_2_VERSION);
-  SSL_CTX_set_options(tls_context_.get(), SSL_OP_NO_RENEGOTIATION);
   new_task_queue = [] { return new ThreadPerConnection; };
   set_tcp_nodelay(true);
   set_keep_alive_timeout(TlsConnection::idle_timeout.count());
@@ -162,7 +153,7 @@ HttpsServer::~HttpsServer() {
 }
 
 bool HttpsServer::process_and_close_socket(socket_t descriptor) {
-  TlsConnection connection(FileDescriptor(descriptor), *tls_context_);
+  TlsConnection connection(FileDescriptor(descriptor), *tls_identity_.get_context());
   if (!register_connection(connection)) {
     return false;
   }

@@ -10,6 +10,7 @@
 #include "admin/config/controller_config.hpp"
 #include "controller/api/cpu_quota.hpp"
 #include "controller/api/tls_connection.hpp"
+#include "controller/api/tls_identity.hpp"
 
 namespace ras::api {
 
@@ -38,7 +39,7 @@ class HttpsServer : private httplib::Server {
   /// Runs before the body is read.
   HandlerResponse prepare_request(const httplib::Request& received, httplib::Response& response);
 
-  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls_context_;
+  TlsIdentity tls_identity_;
   Handler check_large_request_;
   CpuQuota quota_;
   std::mutex connections_mutex_;

@@ -6,6 +6,7 @@
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/ticks.hpp"
 #include "grid/detector_sites.hpp"
+#include "scheme/protocol/certificates.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -13,20 +14,35 @@ namespace {
 
 /// Each order is signed, so a round over a thousand substations is spread over several ticks.
 constexpr std::size_t max_orders_per_tick = 48;
-constexpr std::size_t max_feeders_per_order = 64;
-/// Each also has a time and a confirmation.
-constexpr std::size_t max_feeders_per_close_order = 32;
 constexpr Duration trip_follower_delay = 600ms;
 /// A step must have closed by the next snapshot, even if the leader cannot reach its substation.
 constexpr Duration step_follower_delay = 150ms;
 
 }  // namespace
 
+void OrderDispatcher::endorse_command(const LogCommand& command, TimePoint now) {
+  const std::optional<TripOrder> order = find_trip_order(command);
+  // An entry that is not applied yet can change the model. The order is then endorsed once applied.
+  if (endorser_.is_enabled() && order && !order->feeders.empty() && now < order->expires_at &&
+      std::ranges::max(order->feeders) < context_.model.feeders.size()) {
+    endorser_.endorse(make_trip_batch(context_.model, *order).statement, now);
+  }
+}
+
 void OrderDispatcher::expedite() {
   trip_rounds_.reset();
   close_rounds_.reset();
   withdrawal_rounds_.reset();
   is_expedited_ = true;
+}
+
+void OrderDispatcher::discard_signatures() {
+  const auto erased_count = std::erase_if(queue_, [](const OutgoingMessage& queued) {
+    return !std::get<BreakerOrder>(queued.message).feeders.empty();
+  });
+  if (erased_count > 0) {
+    expedite();
+  }
 }
 
 void OrderDispatcher::advance(TimePoint now) {
@@ -39,6 +55,7 @@ void OrderDispatcher::advance(TimePoint now) {
     });
   }
   if (context_.consensus.is_caught_up && queue_.empty()) {
+    update_close_batches(now);
     if (trip_rounds_.try_acquire(now)) {
       queue_trip_orders(now);
       send_test_order(now);
@@ -79,7 +96,12 @@ bool OrderDispatcher::has_started(TimePoint issued_at, Duration follower_delay,
 
 void OrderDispatcher::queue_trip_orders(TimePoint now) {
   for (const TripOrder& order : context_.state.get_orders().trips) {
-    if (now >= order.expires_at || !has_started(order.issued_at, trip_follower_delay, now)) {
+    if (now >= order.expires_at || order.feeders.empty()) {
+      continue;
+    }
+    const OrderBatch batch = make_trip_batch(context_.model, order);
+    endorser_.endorse(batch.statement, now);
+    if (!has_started(order.issued_at, trip_follower_delay, now)) {
       continue;
     }
     if (const auto shed =
@@ -98,16 +120,26 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
              std::max(breakers.get_opening_time(feeder), breakers.get_reclose_time(feeder)) >=
                  order.issued_at;
     });
-    queue_by_substation({BreakerAction::trip,
-                         order.cause,
-                         {},
-                         order.issued_at,
-                         order.expires_at,
-                         order.event,
-                         order.version,
-                         {},
-                         order.min_frequency_hz},
-                        feeders);
+    queue_batch(batch, std::move(feeders), now);
+  }
+}
+
+void OrderDispatcher::update_close_batches(TimePoint now) {
+  const History& history = context_.get_history();
+  const TablePointer active = history.find_active_table(now);
+  const std::pair inputs(context_.state.get_revision(), active ? active->image.id : TableId{});
+  if (std::exchange(close_batch_inputs_, inputs) != inputs) {
+    close_batches_.clear();
+    for (const TablePointer& table : std::set{active, history.find_newest_table()}) {
+      if (table && table->image.header.recloses_feeders) {
+        add_close_batches(context_, table->image.id,
+                          details_cache_.get_details(*table)->reclosing_feeders,
+                          list_owned_feeders(context_, registry_, now), close_batches_);
+      }
+    }
+  }
+  for (const auto& [key, batch] : close_batches_) {
+    endorser_.endorse(batch.statement, now);
   }
 }
 
@@ -129,17 +161,20 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
     return;
   }
   for (const auto& [table, command, feeders] : restorations_.list_armed_recloses(now)) {
-    if (is_due(table)) {
-      close_rounds_.restart(now);
-      queue_by_substation(
-          {.action = BreakerAction::close,
-           .cause = TripCause::manual,
-           .issued_at = command->decided_at,
-           .expires_at = now + close_order_life,
-           .table = table->image.id,
-           .min_frequency_hz = static_cast<float>(context_.model.frequency.get_first_stage_hz()),
-           .latest_loss_at = registry_.get_latest_loss_time(now)},
-          feeders, command);
+    const auto batch = close_batches_.find({table->image.id, command->id});
+    const std::size_t first_index = queue_.size();
+    if (!is_due(table) || batch == close_batches_.end() ||
+        !queue_batch(batch->second, feeders, now)) {
+      continue;
+    }
+    close_rounds_.restart(now);
+    for (std::size_t index = first_index; index < queue_.size(); ++index) {
+      auto& order = std::get<BreakerOrder>(queue_[index].message);
+      order.expires_at = now + close_order_life;
+      order.latest_loss_at = registry_.get_latest_loss_time(now);
+      for (const FeederId feeder : order.feeders) {
+        close_orders_[feeder] = now;
+      }
     }
   }
 }
@@ -168,26 +203,28 @@ void OrderDispatcher::queue_withdrawals(TimePoint now) {
   }
 }
 
-void OrderDispatcher::queue_by_substation(const BreakerOrder& order,
-                                          std::span<const FeederId> feeders,
-                                          const FieldCommand* restoration) {
-  const std::size_t max_count =
-      restoration != nullptr ? max_feeders_per_close_order : max_feeders_per_order;
-  std::map<SubstationId, BreakerOrder*> open_orders;
-  for (const FeederId feeder : feeders) {
-    const SubstationId substation = context_.model.get_feeder_substation(feeder);
-    BreakerOrder*& queued = open_orders[substation];
-    if (queued == nullptr || queued->feeders.size() == max_count) {
-      queue_.push_back({Destination::to_node({Role::substation, substation}), order});
-      queued = &std::get<BreakerOrder>(queue_.back().message);
-    }
-    queued->feeders.push_back(feeder);
-    if (restoration != nullptr) {
-      close_orders_[feeder] = order.expires_at - close_order_life;
-      queued->opened_at.push_back(context_.state.get_ledger().get_entries().at(feeder).opened_at);
-      queued->confirmed_ids.push_back(restoration->get_confirmed_id(feeder));
+bool OrderDispatcher::queue_batch(const OrderBatch& batch, std::vector<FeederId> feeders,
+                                  TimePoint now) {
+  std::optional<std::vector<ControllerSignature>> signatures;
+  if (endorser_.is_certificate_required() && !feeders.empty()) {
+    signatures = endorser_.collect_signatures(batch.statement, now);
+    if (!signatures) {
+      return false;
     }
   }
+  std::ranges::sort(feeders);
+  for (auto [substation, order] : batch.parts) {
+    if (signatures) {
+      order.certificate->signatures = *signatures;
+    } else {
+      order.certificate.reset();
+    }
+    narrow_order(order, feeders);
+    if (!order.feeders.empty()) {
+      queue_.push_back({Destination::to_node({Role::substation, substation}), std::move(order)});
+    }
+  }
+  return true;
 }
 
 void OrderDispatcher::send_test_order(TimePoint now) {

@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "controller/commands/endorser.hpp"
+#include "controller/commands/order_batch.hpp"
 #include "controller/commands/restoration_planner.hpp"
 
 namespace ras {
@@ -12,11 +14,21 @@ namespace ras {
 class OrderDispatcher {
  public:
   OrderDispatcher(const ControllerContext& context, const EventRegistry& registry,
-                  const RestorationPlanner& restorations, raft::Node& raft)
-      : context_(context), registry_(registry), restorations_(restorations), raft_(raft) {}
+                  const RestorationPlanner& restorations, DetailsCache& details_cache,
+                  Endorser& endorser, raft::Node& raft)
+      : context_(context),
+        registry_(registry),
+        restorations_(restorations),
+        details_cache_(details_cache),
+        endorser_(endorser),
+        raft_(raft) {}
 
+  /// Call when the command's entry is durable.
+  void endorse_command(const LogCommand& command, TimePoint now);
   /// Makes the next advance send a new order without waiting for the repeat interval.
   void expedite();
+  /// Call after a change of keys, since a queued order has signatures under the earlier ones.
+  void discard_signatures();
   void advance(TimePoint now);
   bool is_busy() const { return is_expedited_ || !queue_.empty(); }
 
@@ -35,15 +47,21 @@ class OrderDispatcher {
   /// Withdraws the unexpired close orders for feeders that are no longer to close.
   void queue_withdrawals(TimePoint now);
   void send_test_order(TimePoint now);
-  /// Queues a copy of the order for each substation, with that substation's feeders. A close
-  /// order needs its restoration.
-  void queue_by_substation(const BreakerOrder& order, std::span<const FeederId> feeders,
-                           const FieldCommand* restoration = nullptr);
+  /// Brings close_batches_ up to date, and endorses them.
+  void update_close_batches(TimePoint now);
+  /// Queues the batch's parts, narrowed to feeders, unless it lacks a majority's signatures.
+  /// Returns whether it did.
+  bool queue_batch(const OrderBatch& batch, std::vector<FeederId> feeders, TimePoint now);
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
   const RestorationPlanner& restorations_;
+  DetailsCache& details_cache_;
+  Endorser& endorser_;
   raft::Node& raft_;
+  CloseBatches close_batches_;
+  /// The state's revision and the active table that close_batches_ is for.
+  std::pair<std::uint64_t, TableId> close_batch_inputs_;
   std::optional<PendingRead> read_;
   std::deque<OutgoingMessage> queue_;
   /// When each feeder was last ordered to close, until that order has expired.

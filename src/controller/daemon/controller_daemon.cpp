@@ -92,6 +92,7 @@ Controller ControllerDaemon::create_controller(ControllerSetup setup, RaftStore&
   setup.sign_fragments = [this](std::span<TableFragment> fragments) {
     authenticator_.sign_fragments(fragments);
   };
+  setup.sign_statement = std::bind_front(&Authenticator::sign_statement, &authenticator_);
   const ClockReading clocks = read_clocks();
   return {std::move(setup), std::move(stored), clocks.monotonic, clocks.wall};
 }

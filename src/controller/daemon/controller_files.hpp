@@ -9,7 +9,7 @@ namespace ras {
 inline constexpr std::size_t snapshot_threshold_bytes = std::size_t{8} << 20;
 
 /// Reads the grid, the initial settings and the local default, and checks that they belong
-/// together, and to the data directory (see bind_data_to_first_model). Leaves sign_fragments empty.
+/// together, and to the data directory (see bind_data_to_first_model). Leaves the signers empty.
 /// Throws InputError, naming the file.
 ControllerSetup load_controller_setup(const ControllerConfig& config);
 

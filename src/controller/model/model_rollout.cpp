@@ -17,8 +17,22 @@ std::optional<EventSources> make_event_sources(const History& history, const Key
   for (const KeyEpoch& epoch : keys.epochs) {
     for (NodeId node{Role::detector, sources.first_added_detector};
          node.index < 2 * model.detector_sites.size(); ++node.index) {
-      sources.added_keys[epoch.epoch].push_back(
-          derive_public_key(derive_node_secret(epoch.secret, node)));
+      if (const PublicKey* const key = epoch.find_public_key(node)) {
+        sources.added_keys[epoch.epoch].push_back(*key);
+      } else if (epoch.scheme == KeyScheme::shared) {
+        sources.added_keys[epoch.epoch].push_back(
+            derive_public_key(derive_node_secret(epoch.secret, node)));
+      }
+    }
+    // An earlier leader can have loaded the keys of detectors that this controller's files lack.
+    if (const auto& committed = history.default_table->image.header.event_sources;
+        committed && committed->added_keys.contains(epoch.epoch) &&
+        epoch.detector_public_keys.size() < 2 * model.detector_sites.size() &&
+        epoch.scheme == KeyScheme::individual) {
+      const std::vector<PublicKey>& committed_keys = committed->added_keys.at(epoch.epoch);
+      if (committed_keys.size() > sources.added_keys[epoch.epoch].size()) {
+        sources.added_keys[epoch.epoch] = committed_keys;
+      }
     }
   }
   return sources;

@@ -89,6 +89,25 @@ std::optional<LogCommand> decode_payload(ByteView payload) {
 
 }  // namespace
 
+TripOrder make_manual_shed_order(const CommitOperatorRequest& command) {
+  constexpr Duration manual_shed_life = 3s;
+  return {.cause = TripCause::manual,
+          .feeders = command.result.feeders,
+          .issued_at = command.decided_at,
+          .expires_at = command.decided_at + manual_shed_life,
+          .request_id = command.request.request_id};
+}
+
+std::optional<TripOrder> find_trip_order(const LogCommand& command) {
+  if (const auto* const makeup = std::get_if<CommitMakeup>(&command)) {
+    return makeup->order;
+  }
+  const auto* const accepted = std::get_if<CommitOperatorRequest>(&command);
+  return accepted != nullptr && std::holds_alternative<ShedManually>(accepted->request.command)
+             ? std::optional(make_manual_shed_order(*accepted))
+             : std::nullopt;
+}
+
 FormatLevel get_required_format_level(const OperatorCommand& command) {
   const auto* const model_change = std::get_if<ChangeModel>(&command);
   const auto* const change =

@@ -139,6 +139,11 @@ using LogCommand = std::variant<CommitTable, RecordTrips, CommitMakeup, RecordCl
                                 CommitOperatorRequest, RecordCommandOutcome, RemoveAcknowledgement,
                                 RefuseOperatorRequest, RaiseFormatLevel, RecordBreakerHealth>;
 
+/// The order that an accepted manual shed gives.
+TripOrder make_manual_shed_order(const CommitOperatorRequest& command);
+/// The order that the command gives, unless it is void when it is applied.
+std::optional<TripOrder> find_trip_order(const LogCommand& command);
+
 /// The level that must be committed before the command may be proposed, or sent to a peer.
 FormatLevel get_required_format_level(const OperatorCommand& command);
 FormatLevel get_required_format_level(const LogCommand& command);

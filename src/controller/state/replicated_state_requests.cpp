@@ -8,7 +8,6 @@
 namespace ras {
 namespace {
 
-constexpr Duration manual_shed_life = 3s;
 /// Each is an action, so the acknowledgement of a command's alarm outlives the command.
 constexpr std::size_t max_alarm_acknowledgement_count = RetentionLimits{}.action_count;
 constexpr std::size_t max_refusal_count = 4096;
@@ -149,11 +148,7 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
     return "test contingency " + describe_element(model_->contingencies, test->contingency);
   }
   if (const auto* const shed = std::get_if<ShedManually>(&action)) {
-    add_trip_order({.cause = TripCause::manual,
-                    .feeders = result.feeders,
-                    .issued_at = command.decided_at,
-                    .expires_at = command.decided_at + manual_shed_life,
-                    .request_id = command.request.request_id});
+    add_trip_order(make_manual_shed_order(command));
     if (result.command_id != 0) {
       increment_shed_revision(command.decided_at);
     }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "controller/ticks.hpp"
+#include "scheme/protocol/certificates.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -10,6 +11,8 @@ namespace {
 
 /// A late tick sends the fragments of at most this many, which a detector's link can queue.
 constexpr std::int64_t max_joined_tick_count = 10;
+
+constexpr std::size_t max_unserved_table_count = 8;
 
 /// The fragments of a push can queue for as long again as its pacing.
 constexpr Duration max_push_duration = 2 * timing::push_pacing;
@@ -20,6 +23,14 @@ Duration get_max_push_wait() {
 }
 
 }  // namespace
+
+void TableDistributor::endorse_table(const TableImage& image, TimePoint now) {
+  // A controller that catches up stores many versions that no node needs.
+  if (endorser_.is_enabled() &&
+      (image.id.version == default_version || now < image.id.snapshot_time + timing::table_life)) {
+    endorser_.endorse(make_table_statement(get_unserved_fragments(image).front().manifest), now);
+  }
+}
 
 std::optional<VersionPushed> TableDistributor::advance(TimePoint now) {
   update_served_tables(now);
@@ -57,30 +68,64 @@ void TableDistributor::update_served_tables(TimePoint now) {
   const auto is_servable = [&](const TableId& id) {
     return first_version_ && id.version >= *first_version_ && is_retained(id, newest->image.id);
   };
-  if (served_.contains(history.default_table->image.id) &&
+  if (!is_any_table_uncertified_ && served_.contains(history.default_table->image.id) &&
       (!newest || served_.contains(newest->image.id) || !is_servable(newest->image.id))) {
+    endorser_.endorse(default_statement_, now);
     return;
   }
   if (newest && is_servable(newest->image.id) && !server_.find_fragments(newest->image.id)) {
     newest_served_at_ = now;
   }
   std::set<TableId> served;
-  serve_table(*history.default_table, served);
+  is_any_table_uncertified_ = false;
+  const auto serve = [&](const TableImage& image) {
+    if (served_.contains(image.id) || serve_table(image, now)) {
+      served.insert(image.id);
+    } else {
+      is_any_table_uncertified_ = true;
+    }
+  };
+  serve(history.default_table->image);
+  endorser_.endorse(default_statement_, now);
   for (const auto& [id, table] : history.tables) {
     if (is_servable(id)) {
-      serve_table(*table, served);
+      serve(table->image);
     }
   }
   served_ = std::move(served);
 }
 
-void TableDistributor::serve_table(const StoredTable& table, std::set<TableId>& served) {
-  served.insert(table.image.id);
-  if (!served_.contains(table.image.id)) {
-    std::vector<TableFragment> fragments = split_into_fragments(table.image);
-    sign_fragments_(fragments);
-    server_.add_table(std::move(fragments));
+std::vector<TableFragment>& TableDistributor::get_unserved_fragments(const TableImage& image) {
+  if (!unserved_.contains(image.id)) {
+    if (unserved_.size() == max_unserved_table_count) {
+      unserved_.erase(unserved_.begin());
+    }
+    unserved_.emplace(image.id, split_into_fragments(image));
   }
+  return unserved_.at(image.id);
+}
+
+bool TableDistributor::serve_table(const TableImage& image, TimePoint now) {
+  std::vector<TableFragment>& fragments = get_unserved_fragments(image);
+  const Bytes statement = make_table_statement(fragments.front().manifest);
+  if (image.id.version == default_version) {
+    default_statement_ = statement;
+  }
+  std::optional<std::vector<ControllerSignature>> signatures;
+  if (endorser_.is_certificate_required()) {
+    signatures = endorser_.collect_signatures(statement, now);
+    if (!signatures) {
+      return false;
+    }
+  } else {
+    endorser_.endorse(statement, now);
+  }
+  sign_fragments_(fragments);
+  if (signatures) {
+    add_table_certificate(fragments, {signatures->begin() + 1, signatures->end()});
+  }
+  server_.add_table(std::move(unserved_.extract(image.id).mapped()));
+  return true;
 }
 
 void TableDistributor::start_push(const StoredTable& table) {

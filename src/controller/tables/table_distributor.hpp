@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "controller/commands/endorser.hpp"
 #include "controller/tracking/event_registry.hpp"
 #include "scheme/protocol/table_server.hpp"
 
@@ -22,9 +23,14 @@ struct VersionPushed {
 class TableDistributor {
  public:
   TableDistributor(const ControllerContext& context, const EventRegistry& registry,
-                   FragmentSigner sign_fragments)
-      : context_(context), registry_(registry), sign_fragments_(std::move(sign_fragments)) {}
+                   Endorser& endorser, FragmentSigner sign_fragments)
+      : context_(context),
+        registry_(registry),
+        endorser_(endorser),
+        sign_fragments_(std::move(sign_fragments)) {}
 
+  /// Call when the table's entry is durable.
+  void endorse_table(const TableImage& image, TimePoint now);
   /// Takes up newly committed tables, and sends the fragments that are due. Returns the version
   /// whose first fragment it has just sent.
   std::optional<VersionPushed> advance(TimePoint now);
@@ -40,14 +46,22 @@ class TableDistributor {
   void update_served_tables(TimePoint now);
   /// A follower assumes that the leader started the push when the table was committed.
   bool is_push_in_progress(TimePoint now) const;
-  void serve_table(const StoredTable& table, std::set<TableId>& served);
+  /// Returns false while the table lacks a majority's signatures.
+  bool serve_table(const TableImage& image, TimePoint now);
+  std::vector<TableFragment>& get_unserved_fragments(const TableImage& image);
   void start_push(const StoredTable& table);
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
+  Endorser& endorser_;
   FragmentSigner sign_fragments_;
   TableServer server_{controller_repair_budget};
   std::set<TableId> served_;
+  /// Unsigned, of the latest few tables that are not committed or certified yet.
+  std::map<TableId, std::vector<TableFragment>> unserved_;
+  bool is_any_table_uncertified_ = false;
+  /// Of the local default, which stays in use for longer than an endorsement is kept.
+  Bytes default_statement_;
   /// Earlier versions precede this start. Their age is unknown: the time may have been set back.
   std::optional<Version> first_version_;
   std::pair<raft::Term, TableId> pushed_;

@@ -1,7 +1,7 @@
 #include "scheme/protocol/envelope.hpp"
 
-#include "base/codec.hpp"
 #include "base/errors.hpp"
+#include "scheme/protocol/certificates.hpp"
 #include "scheme/protocol/epoch_keys.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 
@@ -9,16 +9,6 @@ namespace ras {
 namespace {
 
 using Scheme = AuthenticationScheme;
-
-/// Starts the signed form of a manifest. No datagram starts with it, so neither kind of signature
-/// can stand in for the other.
-constexpr std::uint8_t manifest_prefix = 0;
-
-Bytes encode_manifest(const TableManifest& manifest) {
-  Bytes bytes{manifest_prefix};
-  append_encoded(bytes, manifest);
-  return bytes;
-}
 
 }  // namespace
 
@@ -54,11 +44,59 @@ struct Authenticator::State {
     if (keys == epochs.end()) {
       return DropCause::unknown_key;
     }
-    if (!has_valid_proof(fragment)) {
+    if (keys->second.is_individual() != fragment.signer.has_value()) {
+      return DropCause::malformed;
+    }
+    const Bytes statement = make_table_statement(fragment.manifest);
+    if (fragment.is_certificate()) {
+      if (!is_canonical_certificate(fragment)) {
+        return DropCause::malformed;
+      }
+      std::vector<ControllerSignature> signatures = fragment.cosignatures;
+      signatures.push_back({*fragment.signer, fragment.signature});
+      return keys->second.verify_majority(statement, signatures);
+    }
+    if (!has_valid_proof(fragment) || !fragment.cosignatures.empty()) {
       return DropCause::bad_authenticator;
     }
-    return keys->second.verify_signature(NodeId{}, encode_manifest(fragment.manifest),
+    return keys->second.verify_signature({Role::controller, fragment.signer.value_or(0)}, statement,
                                          fragment.signature);
+  }
+
+  std::optional<DropCause> verify_order(std::uint8_t epoch, const BreakerOrder& order) {
+    EpochKeys& keys = epochs.at(epoch);
+    // A withdrawal moves no breaker.
+    if (!keys.is_individual() || (order.action == BreakerAction::close && order.feeders.empty())) {
+      return std::nullopt;
+    }
+    const auto statement = find_order_statement(order);
+    return statement ? keys.verify_majority(*statement, order.certificate->signatures)
+                     : DropCause::unauthorized;
+  }
+
+  /// Removes the signatures under an epoch that this node lacks, as it can during a rotation.
+  std::optional<DropCause> verify_endorsement(NodeId sender, Endorsement& endorsement) {
+    std::erase_if(endorsement.signatures,
+                  [&](const auto& item) { return !epochs.contains(item.first); });
+    for (const auto& [epoch, signature] : endorsement.signatures) {
+      if (const auto cause =
+              epochs.at(epoch).verify_signature(sender, endorsement.statement, signature)) {
+        return cause;
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// Checks the signatures inside a message whose frame is authentic.
+  std::optional<DropCause> verify_content(const Frame& frame, Message& message) {
+    if (const auto* const fragment = std::get_if<TableFragment>(&message)) {
+      return verify_fragment(*fragment);
+    }
+    if (const auto* const order = std::get_if<BreakerOrder>(&message)) {
+      return verify_order(frame.epoch, *order);
+    }
+    auto* const endorsement = std::get_if<Endorsement>(&message);
+    return endorsement != nullptr ? verify_endorsement(frame.sender, *endorsement) : std::nullopt;
   }
 };
 
@@ -97,15 +135,15 @@ Authenticator::~Authenticator() = default;
 void Authenticator::seal(const Destination& destination, const Message& message, Bytes& datagram) {
   const Scheme scheme = get_type_policy(message.index()).get_scheme(destination.node.role);
   const bool is_anonymous = scheme == Scheme::embedded;
-  encode_frame_content(message, is_anonymous ? 0 : state_->sending_epoch,
-                       is_anonymous ? NodeId{} : state_->self, datagram);
   EpochKeys& keys = state_->epochs.at(state_->sending_epoch);
+  encode_frame_content(message, is_anonymous ? 0 : state_->sending_epoch,
+                       is_anonymous ? NodeId{} : state_->self, datagram,
+                       scheme == Scheme::mac ? keys.count_group_tags(destination) : 0);
   if (scheme == Scheme::signature) {
     const Signature signature = keys.sign(datagram);
     datagram.insert(datagram.end(), signature.begin(), signature.end());
   } else if (scheme == Scheme::mac) {
-    const Digest tag = keys.compute_mac(destination.node, datagram);
-    datagram.insert(datagram.end(), tag.begin(), tag.end());
+    keys.append_mac(destination, datagram);
   }
   RAS_CHECK(datagram.size() <= max_datagram_size, "message type {} takes {} bytes", message.index(),
             datagram.size());
@@ -131,15 +169,21 @@ std::optional<DropCause> Authenticator::open(ByteView datagram, ReceivedMessage&
     return DropCause::malformed;
   }
   received.sender = frame->sender;
-  const auto* const fragment = std::get_if<TableFragment>(&received.message);
-  return fragment != nullptr ? state_->verify_fragment(*fragment) : std::nullopt;
+  return state_->verify_content(*frame, received.message);
+}
+
+Signature Authenticator::sign_statement(std::uint8_t epoch, ByteView statement) {
+  return state_->epochs.at(epoch).sign(statement);
 }
 
 void Authenticator::sign_fragments(std::span<TableFragment> fragments) {
-  EpochKeys& keys = state_->epochs.at(state_->sending_epoch);
+  const bool is_individual = state_->epochs.at(state_->sending_epoch).is_individual();
   for (TableFragment& fragment : fragments) {
     fragment.key_epoch = state_->sending_epoch;
-    fragment.signature = keys.sign(encode_manifest(fragment.manifest));
+    fragment.signature =
+        sign_statement(fragment.key_epoch, make_table_statement(fragment.manifest));
+    fragment.signer =
+        is_individual ? std::optional(static_cast<std::uint8_t>(state_->self.index)) : std::nullopt;
   }
 }
 

@@ -36,12 +36,15 @@ class Authenticator {
   /// Replaces the content of datagram.
   void seal(const Destination& destination, const Message& message, Bytes& datagram);
 
-  /// Checks the origin of a datagram, and that the sender's role may send its type. The caller
-  /// checks that the sender owns the feeders, points or contingencies that the message names.
+  /// Checks the origin of a datagram, any certificate that it needs, and that the sender's role may
+  /// send its type. The caller checks that the sender owns the feeders, points or contingencies
+  /// that the message names.
   std::variant<ReceivedMessage, DropCause> open(ByteView datagram);
   /// The same into received, whose storage a notice reuses.
   std::optional<DropCause> open(ByteView datagram, ReceivedMessage& received);
 
+  /// Signs a statement of protocol/certificates.hpp under one of the ring's epochs.
+  Signature sign_statement(std::uint8_t epoch, ByteView statement);
   /// Signs the manifest of a table's fragments; controllers only.
   void sign_fragments(std::span<TableFragment> fragments);
 

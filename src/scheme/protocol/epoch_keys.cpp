@@ -3,6 +3,9 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <bitset>
+
+#include "scheme/protocol/certificates.hpp"
 
 namespace ras {
 namespace {
@@ -24,75 +27,134 @@ Digest compute_tag(const SecretKey& key, ByteView content, NodeId recipient) {
 }  // namespace
 
 SignatureCache::SignatureCache() {
-  for (auto& entry : entries_) {
-    entry.first.reserve(max_datagram_size);
+  for (Entry& entry : entries_) {
+    entry.content.reserve(max_datagram_size);
   }
 }
 
-const Signature* SignatureCache::find(ByteView content) const {
-  const auto* const entry = std::ranges::find_if(
-      entries_, [&](const auto& cached) { return std::ranges::equal(cached.first, content); });
-  return entry == entries_.end() ? nullptr : &entry->second;
+const Signature* SignatureCache::find(NodeId signer, ByteView content) const {
+  const auto* const entry = std::ranges::find_if(entries_, [&](const Entry& cached) {
+    return cached.signer == signer && std::ranges::equal(cached.content, content);
+  });
+  return entry == entries_.end() || content.empty() ? nullptr : &entry->signature;
 }
 
-void SignatureCache::add(ByteView content, ByteView signature) {
-  auto& entry = entries_[next_index_++ % entries_.size()];
-  entry.first.assign(content.begin(), content.end());
-  std::ranges::copy(signature, entry.second.begin());
+void SignatureCache::add(NodeId signer, ByteView content, ByteView signature) {
+  Entry& entry = entries_[next_index_++ % entries_.size()];
+  entry.signer = signer;
+  entry.content.assign(content.begin(), content.end());
+  std::ranges::copy(signature, entry.signature.begin());
 }
 
 EpochKeys::EpochKeys(NodeId self, KeyEpoch keys) : self_(self), keys_(std::move(keys)) {
-  const SecretKey node_secret =
-      self.role == Role::controller ? derive_node_secret(keys_.secret, self) : keys_.secret;
+  const SecretKey node_secret = keys_.get_node_secret(self);
   signing_keys_ = derive_signing_key_pair(node_secret);
   own_mac_key_ = derive_mac_key(node_secret);
+  if (self.role != Role::controller) {
+    for (std::uint32_t index = 0; index < keys_.controller_public_keys.size(); ++index) {
+      keys_.pair_keys[static_cast<std::size_t>(Role::controller)].push_back(
+          derive_pair_key(node_secret, index));
+    }
+  }
+}
+
+std::uint8_t EpochKeys::count_group_tags(const Destination& destination) const {
+  return destination.kind == Destination::Kind::node
+             ? 0
+             : static_cast<std::uint8_t>(keys_.controller_public_keys.size());
 }
 
 Signature EpochKeys::sign(ByteView content) {
-  if (const Signature* const cached = signed_.find(content)) {
+  if (const Signature* const cached = signed_.find(self_, content)) {
     return *cached;
   }
   Signature signature;
   crypto_sign_detached(signature.data(), nullptr, content.data(), content.size(),
                        signing_keys_.secret_key.data());
-  signed_.add(content, signature);
+  signed_.add(self_, content, signature);
   return signature;
 }
 
-Digest EpochKeys::compute_mac(NodeId recipient, ByteView content) {
-  return compute_tag(get_mac_key(recipient), content, recipient);
+void EpochKeys::append_mac(const Destination& destination, Bytes& datagram) {
+  const std::size_t content_size = datagram.size();
+  const auto append_tag = [&](NodeId recipient, std::size_t tag_size) {
+    // A controller can know of a new node before it has that node's key. The node drops the result.
+    const SecretKey* const key = find_mac_key(recipient);
+    const Digest tag = key != nullptr
+                           ? compute_tag(*key, ByteView(datagram).first(content_size), recipient)
+                           : Digest{};
+    datagram.insert(datagram.end(), tag.data(), tag.data() + tag_size);
+  };
+  const std::uint8_t group_tag_count = count_group_tags(destination);
+  if (group_tag_count == 0) {
+    append_tag(destination.node, sizeof(Digest));
+  }
+  for (std::uint32_t index = 0; index < group_tag_count; ++index) {
+    append_tag({Role::controller, index}, group_tag_size);
+  }
 }
 
 std::optional<DropCause> EpochKeys::verify_signature(NodeId signer, ByteView content,
                                                      ByteView signature) {
-  const PublicKey* const key = find_public_key(signer);
+  const PublicKey* const key = keys_.find_public_key(signer);
   if (key == nullptr) {
     return DropCause::unknown_sender;
   }
-  const Signature* const cached = verified_.find(content);
+  const Signature* const cached = verified_.find(signer, content);
   if (cached == nullptr || !std::ranges::equal(*cached, signature)) {
     if (crypto_sign_verify_detached(signature.data(), content.data(), content.size(),
                                     key->data()) != 0) {
       return DropCause::bad_authenticator;
     }
-    verified_.add(content, signature);
+    verified_.add(signer, content, signature);
+  }
+  return std::nullopt;
+}
+
+std::optional<DropCause> EpochKeys::verify_majority(
+    ByteView statement, std::span<const ControllerSignature> signatures) {
+  std::bitset<UINT8_MAX + 1> signers;
+  for (const ControllerSignature& item : signatures) {
+    signers.set(item.controller);
+  }
+  if (!is_individual() || signers.count() != signatures.size() ||
+      signers.count() < get_majority_count(keys_.controller_public_keys.size())) {
+    return DropCause::unauthorized;
+  }
+  for (const auto& [controller, signature] : signatures) {
+    if (const auto cause = verify_signature({Role::controller, controller}, statement, signature)) {
+      return cause;
+    }
   }
   return std::nullopt;
 }
 
 std::optional<DropCause> EpochKeys::verify_mac(const Frame& frame) {
-  if (find_public_key(frame.sender) == nullptr) {
+  const SecretKey* const key =
+      keys_.find_public_key(frame.sender) != nullptr ? find_mac_key(frame.sender) : nullptr;
+  if (key == nullptr) {
     return DropCause::unknown_sender;
   }
-  const Digest expected = compute_tag(get_mac_key(frame.sender), frame.content, self_);
-  return crypto_verify_16(expected.data(), frame.tag.data()) == 0
+  ByteView tag = frame.tag;
+  if (frame.group_tag_count > 0) {
+    if (!is_individual() || self_.index >= frame.group_tag_count) {
+      return DropCause::malformed;
+    }
+    tag = tag.subspan(self_.index * group_tag_size, group_tag_size);
+  }
+  const Digest expected = compute_tag(*key, frame.content, self_);
+  return sodium_memcmp(expected.data(), tag.data(), tag.size()) == 0
              ? std::nullopt
              : std::optional(DropCause::bad_authenticator);
 }
 
-const SecretKey& EpochKeys::get_mac_key(NodeId peer) {
+const SecretKey* EpochKeys::find_mac_key(NodeId peer) {
+  if (is_individual()) {
+    const std::vector<SecretKey>& keys = keys_.pair_keys[static_cast<std::size_t>(peer.role)];
+    return peer.index < keys.size() ? &keys[peer.index] : nullptr;
+  }
   if (self_.role != Role::controller || peer.role == Role::controller) {
-    return own_mac_key_;
+    return &own_mac_key_;
   }
   auto& mac_keys = peer.role == Role::detector ? detector_mac_keys_ : substation_mac_keys_;
   if (peer.index >= mac_keys.size()) {
@@ -102,16 +164,7 @@ const SecretKey& EpochKeys::get_mac_key(NodeId peer) {
   if (!key) {
     key = derive_mac_key(derive_node_secret(keys_.secret, peer));
   }
-  return *key;
-}
-
-const PublicKey* EpochKeys::find_public_key(NodeId node) const {
-  if (node.role == Role::controller) {
-    return &keys_.controller_public_key;
-  }
-  const auto& keys =
-      node.role == Role::detector ? keys_.detector_public_keys : keys_.substation_public_keys;
-  return node.index < keys.size() ? &keys[node.index] : nullptr;
+  return &*key;
 }
 
 }  // namespace ras

@@ -2,6 +2,7 @@
 
 #include "scheme/protocol/frame.hpp"
 #include "scheme/protocol/node_keys.hpp"
+#include "scheme/protocol/routing.hpp"
 
 namespace ras {
 
@@ -11,11 +12,17 @@ class SignatureCache {
  public:
   SignatureCache();
 
-  const Signature* find(ByteView content) const;
-  void add(ByteView content, ByteView signature);
+  const Signature* find(NodeId signer, ByteView content) const;
+  void add(NodeId signer, ByteView content, ByteView signature);
 
  private:
-  std::array<std::pair<Bytes, Signature>, 8> entries_;
+  struct Entry {
+    NodeId signer;
+    Bytes content;
+    Signature signature{};
+  };
+
+  std::array<Entry, 8> entries_;
   std::size_t next_index_ = 0;
 };
 
@@ -24,23 +31,30 @@ class EpochKeys {
  public:
   EpochKeys(NodeId self, KeyEpoch keys);
 
+  bool is_individual() const { return keys_.scheme == KeyScheme::individual; }
+  /// Frame::group_tag_count for a MAC.
+  std::uint8_t count_group_tags(const Destination& destination) const;
+
   Signature sign(ByteView content);
-  /// content is a frame's header and body.
-  Digest compute_mac(NodeId recipient, ByteView content);
+  /// datagram is a frame's header and body.
+  void append_mac(const Destination& destination, Bytes& datagram);
 
   std::optional<DropCause> verify_signature(NodeId signer, ByteView content, ByteView signature);
+  /// Whether the signatures are valid, and those of a majority of the controllers.
+  std::optional<DropCause> verify_majority(ByteView statement,
+                                           std::span<const ControllerSignature> signatures);
   std::optional<DropCause> verify_mac(const Frame& frame);
 
  private:
-  const SecretKey& get_mac_key(NodeId peer);
-  const PublicKey* find_public_key(NodeId node) const;
+  /// Returns nullptr if this node shares no key with the peer.
+  const SecretKey* find_mac_key(NodeId peer);
 
   NodeId self_;
   KeyEpoch keys_;
   SigningKeyPair signing_keys_;
   SecretKey own_mac_key_{};
-  /// By node index, and derived on first use. A hash table costs each datagram two more cache
-  /// misses.
+  /// A controller's under KeyScheme::shared: by node index, and derived on first use. A hash table
+  /// costs each datagram two more cache misses.
   std::vector<std::optional<SecretKey>> detector_mac_keys_;
   std::vector<std::optional<SecretKey>> substation_mac_keys_;
   SignatureCache signed_;

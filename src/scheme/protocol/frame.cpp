@@ -10,6 +10,8 @@ using Scheme = AuthenticationScheme;
 
 constexpr std::uint8_t wire_version = 3;
 constexpr std::size_t header_size = 6;
+/// One byte of the header has the sender's role, and above these bits Frame::group_tag_count.
+constexpr unsigned role_bit_count = 4;
 constexpr std::uint8_t heartbeat_type = 6;
 static_assert(std::is_same_v<std::variant_alternative_t<heartbeat_type, Message>, Heartbeat>);
 
@@ -32,6 +34,7 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::signature, {false, true, true}},              // DetectorTimeReply
     {Scheme::signature, {true, true, false}},              // LossHistory
     {Scheme::signature, {true, true, false}},              // PowerReadings
+    {Scheme::mac, {true, false, false}},                   // Endorsement
 }};
 
 // A notice's times and table IDs travel as differences, which MessagePack stores in fewer bytes:
@@ -137,11 +140,12 @@ const TypePolicy& get_type_policy(std::size_t type) {
 }
 
 void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sender,
-                          Bytes& datagram) {
+                          Bytes& datagram, std::uint8_t group_tag_count) {
   datagram = {wire_version,
               static_cast<std::uint8_t>(message.index()),
               epoch,
-              static_cast<std::uint8_t>(sender.role),
+              static_cast<std::uint8_t>(static_cast<unsigned>(sender.role) |
+                                        unsigned{group_tag_count} << role_bit_count),
               static_cast<std::uint8_t>(sender.index >> 8),
               static_cast<std::uint8_t>(sender.index)};
   if (!std::holds_alternative<EventNotice>(message)) {
@@ -176,22 +180,29 @@ void trim_notice(EventNotice& notice) {
 std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
   constexpr std::array<std::size_t, 3> tag_sizes = {sizeof(Signature), sizeof(Digest), 0};
   if (datagram.size() < header_size || datagram.size() > max_datagram_size ||
-      datagram[0] != wire_version || datagram[3] > static_cast<std::uint8_t>(Role::substation)) {
+      datagram[0] != wire_version) {
     return std::nullopt;
   }
   const std::uint8_t type = datagram[1] == balance_notice_type ? event_notice_type : datagram[1];
   if (type >= policies.size()) {
     return std::nullopt;
   }
-  const std::size_t tag_size =
-      tag_sizes[static_cast<std::size_t>(policies[type].get_scheme(recipient))];
-  if (datagram.size() < header_size + tag_size) {
+  const NodeId sender{static_cast<Role>(datagram[3] % (1U << role_bit_count)),
+                      static_cast<std::uint32_t>(datagram[4] << 8 | datagram[5])};
+  const auto group_tag_count = static_cast<std::uint8_t>(datagram[3] >> role_bit_count);
+  const Scheme scheme = policies[type].get_scheme(recipient);
+  const std::size_t tag_size = group_tag_count > 0 ? group_tag_count * group_tag_size
+                                                   : tag_sizes[static_cast<std::size_t>(scheme)];
+  if (sender.role > Role::substation || datagram.size() < header_size + tag_size ||
+      (group_tag_count > 0 && (scheme != Scheme::mac || recipient != Role::controller))) {
     return std::nullopt;
   }
-  const NodeId sender{static_cast<Role>(datagram[3]),
-                      static_cast<std::uint32_t>(datagram[4] << 8 | datagram[5])};
-  return Frame{type, datagram[2], sender, datagram.first(datagram.size() - tag_size),
-               datagram.last(tag_size)};
+  return Frame{type,
+               datagram[2],
+               sender,
+               datagram.first(datagram.size() - tag_size),
+               datagram.last(tag_size),
+               group_tag_count};
 }
 
 bool decode_body(const Frame& frame, Message& message) {

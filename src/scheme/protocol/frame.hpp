@@ -8,7 +8,7 @@ namespace ras {
 
 enum class AuthenticationScheme : std::uint8_t {
   signature,  ///< Ed25519 by the sender: whatever can trip, or goes to a node without a shared key.
-  mac,        ///< Keyed BLAKE2b with the field node's key, or the controllers' key between them.
+  mac,        ///< Keyed BLAKE2b, with a key that the sender shares with the recipient.
   embedded,   ///< The message carries its own proof.
 };
 
@@ -32,6 +32,9 @@ inline constexpr std::uint8_t peer_packet_type = 11;
 static_assert(std::is_same_v<std::variant_alternative_t<event_notice_type, Message>, EventNotice>);
 static_assert(std::is_same_v<std::variant_alternative_t<peer_packet_type, Message>, PeerPacket>);
 
+/// Under KeyScheme::individual, a MAC for all controllers is a tag of this size for each of them.
+inline constexpr std::size_t group_tag_size = 8;
+
 /// A datagram split into its fields. Nothing in it is verified yet.
 struct Frame {
   std::uint8_t type = 0;
@@ -39,6 +42,8 @@ struct Frame {
   NodeId sender;
   ByteView content;  ///< Header and body.
   ByteView tag;
+  /// The number of group tags in tag; 0 if it is one MAC or signature.
+  std::uint8_t group_tag_count = 0;
 
   ByteView get_body() const;
 };
@@ -51,7 +56,7 @@ const TypePolicy& get_type_policy(std::size_t type);
 
 /// Replaces the content of datagram with a header and the message, and no authenticator.
 void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sender,
-                          Bytes& datagram);
+                          Bytes& datagram, std::uint8_t group_tag_count = 0);
 
 /// The size of the notice's datagram, with its signature.
 std::size_t measure_notice_size(const EventNotice& notice);

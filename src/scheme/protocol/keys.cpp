@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "base/errors.hpp"
 #include "scheme/protocol/node_keys.hpp"
 
@@ -17,6 +19,27 @@ SecretKey derive_key(const SecretKey& parent, const char (&context)[9], std::uin
 }
 
 }  // namespace
+
+const PublicKey* KeyEpoch::find_public_key(NodeId node) const {
+  if (node.role == Role::controller && scheme == KeyScheme::shared) {
+    return &controller_public_key;
+  }
+  const auto& keys = node.role == Role::controller ? controller_public_keys
+                     : node.role == Role::detector ? detector_public_keys
+                                                   : substation_public_keys;
+  return node.index < keys.size() ? &keys[node.index] : nullptr;
+}
+
+SecretKey KeyEpoch::get_node_secret(NodeId holder) const {
+  return holder.role == Role::controller && scheme == KeyScheme::shared
+             ? derive_node_secret(secret, holder)
+             : secret;
+}
+
+KeyScheme KeyRing::get_sending_scheme() const {
+  const auto sending = std::ranges::find(epochs, sending_epoch, &KeyEpoch::epoch);
+  return sending == epochs.end() ? KeyScheme::shared : sending->scheme;
+}
 
 Bytes list_key_epochs(const KeyRing& keys) {
   Bytes epochs{keys.sending_epoch};
@@ -43,6 +66,14 @@ SecretKey derive_mac_key(const SecretKey& node_secret) {
   return derive_key(node_secret, "ras-hash", 0);
 }
 
+SecretKey derive_pair_key(const SecretKey& node_secret, std::uint32_t controller) {
+  return derive_key(node_secret, "ras-pair", controller);
+}
+
+SecretKey derive_storage_key(const SecretKey& node_secret) {
+  return derive_key(node_secret, "ras-file", 0);
+}
+
 SigningKeyPair derive_signing_key_pair(const SecretKey& node_secret) {
   SigningKeyPair pair;
   crypto_sign_seed_keypair(pair.public_key.data(), pair.secret_key.data(),
@@ -52,6 +83,43 @@ SigningKeyPair derive_signing_key_pair(const SecretKey& node_secret) {
 
 PublicKey derive_public_key(const SecretKey& node_secret) {
   return derive_signing_key_pair(node_secret).public_key;
+}
+
+SecretKey derive_held_secret(const KeyEpoch& master, NodeId node) {
+  if (node.role != Role::controller) {
+    return derive_node_secret(master.secret, node);
+  }
+  return master.scheme == KeyScheme::shared ? master.secret
+                                            : derive_key(master.secret, "ras-ctrl", node.index);
+}
+
+KeyEpoch add_public_keys(KeyEpoch master, std::span<const NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    if (node.role == Role::controller && master.scheme == KeyScheme::shared) {
+      master.controller_public_key = derive_public_key(derive_node_secret(master.secret, node));
+      continue;
+    }
+    auto& keys = node.role == Role::controller ? master.controller_public_keys
+                 : node.role == Role::detector ? master.detector_public_keys
+                                               : master.substation_public_keys;
+    keys.push_back(derive_public_key(derive_held_secret(master, node)));
+  }
+  return master;
+}
+
+KeyEpoch derive_node_keys(KeyEpoch master, NodeId node) {
+  if (node.role == Role::controller && master.scheme == KeyScheme::individual) {
+    for (const Role role : {Role::controller, Role::detector, Role::substation}) {
+      for (NodeId peer{role, 0}; master.find_public_key(peer) != nullptr; ++peer.index) {
+        // Two controllers use the key of the later one, as if that were the field node.
+        const auto [controller, owner] = std::minmax(node, peer);
+        master.pair_keys[static_cast<std::size_t>(role)].push_back(
+            derive_pair_key(derive_held_secret(master, owner), controller.index));
+      }
+    }
+  }
+  master.secret = derive_held_secret(master, node);
+  return master;
 }
 
 }  // namespace ras

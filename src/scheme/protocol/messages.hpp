@@ -3,6 +3,7 @@
 // Every WAN message. protocol/envelope.hpp authenticates and encodes them.
 
 #include <array>
+#include <map>
 #include <variant>
 
 #include "base/bytes.hpp"
@@ -169,10 +170,48 @@ struct Acknowledgement {
   RAS_FIELDS(events, trips)
 };
 
+struct ControllerSignature {
+  std::uint8_t controller = 0;
+  Signature signature{};
+
+  bool operator==(const ControllerSignature&) const = default;
+  RAS_FIELDS(controller, signature)
+};
+
+/// One feeder of a BreakerOrder, with its elements of the parallel members.
+struct OrderItem {
+  FeederId feeder = 0;
+  TimePoint opened_at{};
+  OpeningId confirmed_id = no_opening_id;
+
+  auto operator<=>(const OrderItem&) const = default;
+  RAS_FIELDS(feeder, opened_at, confirmed_id)
+};
+
+/// Proves that a majority of the controllers holds an order; see protocol/certificates.hpp.
+struct OrderCertificate {
+  /// The sender can narrow the certified order: it omits feeders, and shortens the life.
+  std::vector<OrderItem> omitted_items;
+  TimePoint expires_at{};
+  /// In the hash tree over the order's parts.
+  std::uint32_t leaf_index = 0;
+  std::vector<Digest> proof;
+  /// Under the datagram's key epoch.
+  std::vector<ControllerSignature> signatures;
+
+  bool operator==(const OrderCertificate&) const = default;
+  RAS_FIELDS(omitted_items, expires_at, leaf_index, proof, signatures)
+};
+
 /// Controller to one substation: a committed make-up, manual shed or restoration. Idempotent, and
 /// repeated until telemetry or a confirmation shows the result, or it expires. A close order with
 /// no feeder withdraws the close orders that expire no later than it does.
 struct BreakerOrder {
+  static constexpr std::size_t min_field_count = 12;
+  /// With a certificate, so many fit in a datagram.
+  static constexpr std::size_t max_trip_feeder_count = 40;
+  static constexpr std::size_t max_close_feeder_count = 20;
+
   BreakerAction action = BreakerAction::trip;
   TripCause cause = TripCause::makeup;
   std::vector<FeederId> feeders;
@@ -196,9 +235,11 @@ struct BreakerOrder {
   std::optional<TimePoint> latest_loss_at;
   /// Close only, parallel to feeders or empty: the opening that an operator has confirmed, if any.
   std::vector<OpeningId> confirmed_ids;
+  /// Required under KeyScheme::individual, unless the order has no feeder.
+  std::optional<OrderCertificate> certificate;
 
   RAS_FIELDS(action, cause, feeders, issued_at, expires_at, event, version, table, min_frequency_hz,
-             opened_at, latest_loss_at, confirmed_ids)
+             opened_at, latest_loss_at, confirmed_ids, certificate)
 };
 
 /// Controller to both detectors of a contingency: emit this test event at detected_at.
@@ -347,6 +388,10 @@ struct TableManifest {
 
 /// Part of one section of a table. It proves its own origin, so any node can relay it.
 struct TableFragment {
+  static constexpr std::size_t min_field_count = 9;
+  /// The index, in section 0, of the fragment that has cosignatures and no payload.
+  static constexpr std::uint32_t certificate_index = UINT32_MAX;
+
   TableManifest manifest;
   std::uint8_t key_epoch = 0;
   Signature signature{};
@@ -357,8 +402,15 @@ struct TableFragment {
   Bytes payload;
   std::uint32_t leaf_index = 0;
   std::vector<Digest> proof;
+  /// KeyScheme::individual: whose signature it is. The table then also needs its certificate.
+  std::optional<std::uint8_t> signer;
+  /// In the certificate: those that make a majority with the signer.
+  std::vector<ControllerSignature> cosignatures;
 
-  RAS_FIELDS(manifest, key_epoch, signature, section, index, count, payload, leaf_index, proof)
+  bool is_certificate() const { return index == certificate_index; }
+
+  RAS_FIELDS(manifest, key_epoch, signature, section, index, count, payload, leaf_index, proof,
+             signer, cosignatures)
 };
 
 /// The fragments of a section that the requester lacks; all of them if indices is empty.
@@ -456,10 +508,22 @@ struct PowerReadings {
   RAS_FIELDS(sent_at, recipient, readings, is_reply_requested)
 };
 
+/// Controller to controller: the sender holds the table or order that the statement names.
+struct Endorsement {
+  /// From protocol/certificates.hpp.
+  Bytes statement;
+  /// For each of the sender's epochs of KeyScheme::individual.
+  std::map<std::uint8_t, Signature> signatures;
+  /// The sender lacks a majority's signatures.
+  bool is_reply_requested = false;
+
+  RAS_FIELDS(statement, signatures, is_reply_requested)
+};
+
 /// The index of an alternative is its wire type: append only.
 using Message =
     std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder, TestOrder,
                  Heartbeat, TimeReply, Settlement, TableFragment, TableRequest, PeerPacket,
-                 DetectorTimeReply, LossHistory, PowerReadings>;
+                 DetectorTimeReply, LossHistory, PowerReadings, Endorsement>;
 
 }  // namespace ras

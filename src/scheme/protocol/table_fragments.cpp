@@ -1,10 +1,10 @@
 #include "scheme/protocol/table_fragments.hpp"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/codec.hpp"
 #include "base/errors.hpp"
+#include "scheme/protocol/hash_tree.hpp"
 
 namespace ras {
 namespace {
@@ -21,16 +21,9 @@ struct FirstSection {
   RAS_FIELDS(header, common)
 };
 
-// A leaf is an encoded array and a parent starts with a zero byte, so they cannot be confused.
 Digest hash_leaf(const TableFragment& fragment) {
   return compute_digest(
       encode(std::tie(fragment.section, fragment.index, fragment.count, fragment.payload)));
-}
-
-Digest hash_parent(const Digest& left, const Digest& right) {
-  std::array<std::uint8_t, 1 + 2 * sizeof(Digest)> content{};
-  std::ranges::copy(right, std::ranges::copy(left, content.begin() + 1).out);
-  return compute_digest(content);
 }
 
 void append_section(std::uint32_t section, ByteView bytes, std::vector<TableFragment>& fragments) {
@@ -70,33 +63,21 @@ bool can_split_into_fragments(const TableImage& image) {
 std::vector<TableFragment> split_into_fragments(const TableImage& image) {
   std::vector<TableFragment> fragments = split_sections(image);
   const auto section_count = static_cast<std::uint32_t>(1 + image.zones.size());
-  const std::size_t leaf_count = std::bit_ceil(fragments.size());
-  RAS_CHECK(leaf_count <= std::size_t{1} << max_proof_length, "version {} has {} fragments",
+  RAS_CHECK(fragments.size() <= std::size_t{1} << max_proof_length, "version {} has {} fragments",
             image.id.version, fragments.size());
-
-  // A binary heap: node n has the children 2n and 2n + 1, and node 1 is the root.
-  std::vector<Digest> tree(2 * leaf_count);
-  std::ranges::transform(fragments, &tree[leaf_count], hash_leaf);
-  for (std::size_t node = leaf_count - 1; node >= 1; --node) {
-    tree[node] = hash_parent(tree[2 * node], tree[2 * node + 1]);
-  }
+  std::vector<Digest> leaves(fragments.size());
+  std::ranges::transform(fragments, leaves.begin(), hash_leaf);
+  const HashTree tree(leaves);
   for (TableFragment& fragment : fragments) {
-    fragment.manifest = {image.id, tree[1], section_count};
-    for (std::size_t node = leaf_count + fragment.leaf_index; node > 1; node /= 2) {
-      fragment.proof.push_back(tree[node ^ 1]);
-    }
+    fragment.manifest = {image.id, tree.get_root(), section_count};
+    fragment.proof = tree.make_proof(fragment.leaf_index);
   }
   return fragments;
 }
 
 bool has_valid_proof(const TableFragment& fragment) {
-  Digest digest = hash_leaf(fragment);
-  std::uint32_t node = fragment.leaf_index;
-  for (const Digest& sibling : fragment.proof) {
-    digest = node % 2 == 0 ? hash_parent(digest, sibling) : hash_parent(sibling, digest);
-    node /= 2;
-  }
-  return node == 0 && digest == fragment.manifest.root;
+  return compute_tree_root(hash_leaf(fragment), fragment.leaf_index, fragment.proof) ==
+         fragment.manifest.root;
 }
 
 std::optional<TableImage> join_sections(const TableId& table, std::vector<Bytes> sections) {

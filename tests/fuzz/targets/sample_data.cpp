@@ -52,7 +52,8 @@ std::vector<Message> make_sample_messages() {
           PeerPacket{{1, 2, 3}},
           DetectorTimeReply{{Role::substation, 0}, {sample_time.time_since_epoch(), sample_time}},
           LossHistory{{EventRecord{.id = {0, 1}, .detected_at = sample_time, .power_kw = 1000}}},
-          PowerReadings{sample_time, {Role::detector, 0}, {{0, 100, 100}}}};
+          PowerReadings{sample_time, {Role::detector, 0}, {{0, 100, 100}}},
+          Endorsement{{0, 1}, {{2, Signature{}}}, true}};
 }
 
 KeyRing make_sample_keys(NodeId node) {

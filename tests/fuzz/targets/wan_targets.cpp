@@ -64,8 +64,10 @@ std::vector<Bytes> make_envelope_seeds() {
   for (const Message& message : messages) {
     const bool is_report =
         std::holds_alternative<Telemetry>(message) || std::holds_alternative<Confirmation>(message);
-    const NodeId recipient =
-        is_report || std::holds_alternative<PeerPacket>(message) ? NodeId{} : substation;
+    const NodeId recipient = is_report || std::holds_alternative<PeerPacket>(message) ||
+                                     std::holds_alternative<Endorsement>(message)
+                                 ? NodeId{}
+                                 : substation;
     Authenticator& other_side = std::holds_alternative<DetectorTimeReply>(message) ||
                                         std::holds_alternative<LossHistory>(message)
                                     ? detector_side

@@ -1,0 +1,81 @@
+#include "controller/commands/order_batch.hpp"
+
+#include "scheme/protocol/certificates.hpp"
+
+namespace ras {
+namespace {
+
+/// Copies order for each substation, with that substation's items.
+OrderBatch split_by_substation(const GridModel& model, const BreakerOrder& order,
+                               std::span<const OrderItem> items) {
+  const bool is_close = order.action == BreakerAction::close;
+  const std::size_t max_count =
+      is_close ? BreakerOrder::max_close_feeder_count : BreakerOrder::max_trip_feeder_count;
+  std::vector<BreakerOrder> parts;
+  std::map<SubstationId, std::size_t> open_parts;
+  for (const OrderItem& item : items) {
+    const auto [open, is_new] = open_parts.try_emplace(model.get_feeder_substation(item.feeder));
+    if (is_new || parts[open->second].feeders.size() == max_count) {
+      open->second = parts.size();
+      parts.push_back(order);
+    }
+    BreakerOrder& part = parts[open->second];
+    part.feeders.push_back(item.feeder);
+    if (is_close) {
+      part.opened_at.push_back(item.opened_at);
+      part.confirmed_ids.push_back(item.confirmed_id);
+    }
+  }
+  OrderBatch batch{.statement = prepare_order_certificates(parts)};
+  for (BreakerOrder& part : parts) {
+    const SubstationId substation = model.get_feeder_substation(part.feeders.front());
+    batch.parts.emplace_back(substation, std::move(part));
+  }
+  return batch;
+}
+
+}  // namespace
+
+OrderBatch make_trip_batch(const GridModel& model, const TripOrder& order) {
+  std::vector<OrderItem> items;
+  items.reserve(order.feeders.size());
+  for (const FeederId feeder : order.feeders) {
+    items.push_back({feeder});
+  }
+  return split_by_substation(model,
+                             {.action = BreakerAction::trip,
+                              .cause = order.cause,
+                              .issued_at = order.issued_at,
+                              .expires_at = order.expires_at,
+                              .event = order.event,
+                              .version = order.version,
+                              .min_frequency_hz = order.min_frequency_hz},
+                             items);
+}
+
+void add_close_batches(const ControllerContext& context, const TableId& table,
+                       std::span<const FeederId> reclosing_feeders,
+                       const std::map<FeederId, const FieldCommand*>& owners,
+                       CloseBatches& batches) {
+  std::map<const FieldCommand*, std::vector<OrderItem>> items;
+  for (const FeederId feeder : reclosing_feeders) {
+    if (const auto owner = owners.find(feeder); owner != owners.end()) {
+      items[owner->second].push_back({feeder,
+                                      context.state.get_ledger().get_entries().at(feeder).opened_at,
+                                      owner->second->get_confirmed_id(feeder)});
+    }
+  }
+  for (const auto& [command, command_items] : items) {
+    batches[{table, command->id}] = split_by_substation(
+        context.model,
+        {.action = BreakerAction::close,
+         .cause = TripCause::manual,
+         .issued_at = command->decided_at,
+         .expires_at = table.snapshot_time + timing::table_life + close_order_life,
+         .table = table,
+         .min_frequency_hz = static_cast<float>(context.model.frequency.get_first_stage_hz())},
+        command_items);
+  }
+}
+
+}  // namespace ras

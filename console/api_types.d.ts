@@ -60,6 +60,11 @@ type Health = {
   substations: NodeHealth[];
   detectors: NodeHealth[];
   detection: Detection[];
+  ems: {
+    servers: { address: string; state: string; fault: string }[];
+    point_count: number;
+    good_count: number;
+  };
 };
 
 type Upgrade = {

@@ -37,12 +37,12 @@ export function formatFeeder(grid, id) {
 }
 
 /**
- * Such as "2 silent, 1 degraded"; empty if every node is current or retired.
+ * Such as "2 silent, 1 degraded"; empty if every node that exists is current.
  * @param {NodeCounts} counts
  */
 export function formatAbnormalCounts(counts) {
   return Object.entries(counts)
-    .filter(([state, count]) => state !== "current" && state !== "retired" && count > 0)
+    .filter(([state, count]) => !["current", "retired", "ems_only"].includes(state) && count > 0)
     .map(([state, count]) => `${count} ${state}`)
     .join(", ");
 }

@@ -832,6 +832,7 @@ components:
     NodeCounts:
       type: object
       properties:
+        ems_only: {type: integer, description: Substations that have no node.}
         retired: {type: integer}
         silent: {type: integer}
         degraded: {type: integer, description: Acting on the local default.}
@@ -881,7 +882,7 @@ components:
         zones: {type: array, items: {type: object, properties: {name: {type: string}}}}
         substations:
           type: array
-          items: {type: object, properties: {name: {type: string}, zone: {type: integer}, is_retired: {type: boolean}}}
+          items: {type: object, properties: {name: {type: string}, zone: {type: integer}, is_retired: {type: boolean}, is_ems_only: {type: boolean}}}
         feeders:
           type: array
           items:
@@ -908,7 +909,7 @@ components:
     NodeHealth:
       type: object
       properties:
-        state: {enum: [retired, silent, degraded, lagging, current]}
+        state: {enum: [ems_only, retired, silent, degraded, lagging, current]}
         newest_version: {type: integer}
         heard_at_us: {type: array, items: {type: integer}, description: On planes A and B; 0 for never.}
         alarms: {type: array, items: {type: string}}
@@ -938,6 +939,21 @@ components:
           type: array
           description: By contingency.
           items: {$ref: "#/components/schemas/Detection"}
+        ems:
+          type: object
+          description: This controller's client of the EMS. It has no servers if none is configured.
+          properties:
+            servers:
+              type: array
+              items:
+                type: object
+                properties:
+                  address: {type: string}
+                  state: {enum: [disconnected, standby, active]}
+                  fault: {type: string, description: Empty if there is none.}
+            point_count: {type: integer, description: The rows of the point map that have addresses.}
+            received_count: {type: integer}
+            good_count: {type: integer}
 
     Detection:
       type: object

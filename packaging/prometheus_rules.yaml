@@ -28,7 +28,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} contingencies have too little armed load."}
       - alert: RasNodesNotCurrent
-        expr: min by (role, state) (ras_nodes{state!~"current|retired"} and on (instance) ras_caught_up == 1) > 0
+        expr: min by (role, state) (ras_nodes{state!~"current|retired|ems_only"} and on (instance) ras_caught_up == 1) > 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} {{ $labels.role }} nodes are {{ $labels.state }}."}

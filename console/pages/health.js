@@ -6,7 +6,8 @@ import { createUpgradeSection } from "./upgrade.js";
 
 /** @param {NodeHealth} node */
 function isNormal(node) {
-  return node.state === "retired" || (node.state === "current" && node.alarms.length === 0);
+  const hasNoNode = node.state === "retired" || node.state === "ems_only";
+  return hasNoNode || (node.state === "current" && node.alarms.length === 0);
 }
 
 /** @param {NodeHealth} node */
@@ -29,6 +30,17 @@ function createControllerTable(status) {
       createCell(peer.is_reachable ? "reachable" : "unreachable", !peer.is_reachable && "critical"),
     ]),
   );
+}
+
+/** @param {Health} health */
+function listEmsSections({ ems }) {
+  const rows = ems.servers.map(({ address, state, fault }) => [
+    address,
+    createCell(state, fault !== "" && "warning"),
+    fault,
+  ]);
+  const title = `EMS: ${ems.good_count} of ${ems.point_count} points good`;
+  return rows.length > 0 ? [createSection(title, createTable(["Server", "State", "Fault"], rows))] : [];
 }
 
 /** @param {Grid} grid @param {Health} health */
@@ -123,6 +135,7 @@ export function createHealthPage(context) {
           "div",
           {},
           createSection("Controllers", createControllerTable(context.status)),
+          ...listEmsSections(health),
           createSection("Abnormal detection", createDetectionTable(context.grid, health)),
           createSection("Abnormal substations", createSubstationTable(context.grid, health)),
           createUpgradeSection(context, upgrade),

@@ -136,6 +136,13 @@ GridSnapshot convert_snapshot(const GridModel& model, const GridModel& successor
        convert_states(model.feeders, successor.feeders, nominal.feeders, snapshot.feeders)) {
     snapshot.feeders[feeder].is_sheddable = are_added_feeders_sheddable;
   }
+  for (FeederId feeder = 0; feeder < successor.feeders.size(); ++feeder) {
+    if (!successor.has_node_at_feeder(feeder)) {
+      snapshot.feeders[feeder].is_sheddable = false;
+    } else if (feeder < model.feeders.size() && !model.has_node_at_feeder(feeder)) {
+      snapshot.feeders[feeder].is_sheddable = are_added_feeders_sheddable;
+    }
+  }
   convert_states(model.generators, successor.generators, nominal.generators, snapshot.generators);
   convert_states(model.branches, successor.branches, nominal.branches, snapshot.branches);
   append_tail(snapshot.substations, nominal.substations);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/reconstruct.hpp"
+#include "controller/alarms/ems_alarms.hpp"
 #include "controller/alarms/protection_state.hpp"
 #include "controller/alarms/underfrequency_sheds.hpp"
 #include "controller/estimation/state_estimator.hpp"
@@ -319,6 +320,7 @@ void Controller::update_alarms(Duration monotonic) {
   if (!view_.status.is_starting) {
     add_consensus_alarms(consensus_, controller_count_, is_leader_overdue, alarms);
     add_field_alarms(*model_, field_monitor_.get_health(), now, alarms);
+    add_ems_alarms(*model_, view_.status.ems, alarms);
     meter_balance_.add_alarms(context_.model, telemetry_, now, alarms);
     if (!is_armed(now)) {
       add_alarm(alarms, alarm_names::table_stale, "", "no committed version is within its life");

@@ -102,6 +102,7 @@ class Controller {
   void handle_message(const ReceivedMessage& received, std::size_t plane, Duration monotonic);
   /// The same for the samples of one Telemetry datagram.
   void handle_samples(NodeId sender, std::span<const PointSample> samples, Duration monotonic);
+  void handle_ems_report(const EmsReport& report, Duration monotonic);
   /// For a caller that queues telemetry: it has passed on all that reached it before this time.
   void set_telemetry_complete_until(Duration monotonic) { telemetry_complete_until_ = monotonic; }
   void count_drops(DropCause cause, std::uint32_t count = 1);

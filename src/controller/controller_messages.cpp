@@ -68,6 +68,16 @@ void Controller::handle_samples(NodeId sender, std::span<const PointSample> samp
   }
 }
 
+void Controller::handle_ems_report(const EmsReport& report, Duration monotonic) {
+  const TimePoint now = get_time(monotonic);
+  view_.status.ems = report.status;
+  for (PointSample sample : report.samples) {
+    sample.measured_at = now - (monotonic - report.current_at);
+    telemetry_.add_ems_sample(sample, now);
+    view_.status.ems.unknown_count += telemetry_.find_point(sample.point) == nullptr ? 1 : 0;
+  }
+}
+
 void Controller::handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic) {
   const bool was_confirmed = clock_.is_confirmed();
   const Duration step = clock_.handle_reply(sender, reply, monotonic);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "arming/estimation/grid_snapshot.hpp"
+#include "controller/ems_report.hpp"
 #include "controller/estimation/element_state.hpp"
 #include "controller/estimation/opening.hpp"
 #include "controller/feed_item.hpp"
@@ -50,6 +51,7 @@ struct ControllerStatus {
   /// Some field node has not been heard, and the controller has not run long enough to call it
   /// silent.
   bool is_field_unknown = false;
+  EmsStatus ems;
 
   bool is_current() const { return consensus.is_caught_up && !is_stale; }
 };
@@ -76,6 +78,8 @@ struct NodeHealth {
   /// Of a detector. alarms/detection_health.hpp gives the state of each contingency.
   std::map<ContingencyId, ElementHealth> elements;
   bool is_retired = false;
+  /// Implies is_retired: the substation is in service, with no node.
+  bool is_ems_only = false;
   PendingStep pending_step = PendingStep::none;
 
   bool has_alarm(FieldAlarm alarm) const {

@@ -31,6 +31,7 @@ void visit_fields(Zone& value, auto visit) {
 }
 void visit_fields(Substation& value, auto visit) {
   RAS_VISIT(name), RAS_VISIT(zone), RAS_VISIT_OPTIONAL(is_retired);
+  RAS_VISIT_OPTIONAL(is_ems_only);
 }
 void visit_fields(Bus& value, auto visit) {
   RAS_VISIT(substation);

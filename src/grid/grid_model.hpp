@@ -22,8 +22,11 @@ struct Substation {
   std::string name;
   ZoneId zone = 0;
   bool is_retired = false;
+  /// It has no node: only the EMS measures it, and its feeders cannot be operated.
+  bool is_ems_only = false;
 
-  RAS_FIELDS(name, zone, is_retired)
+  static constexpr std::size_t min_field_count = 3;
+  RAS_FIELDS(name, zone, is_retired, is_ems_only)
 };
 
 struct Bus {
@@ -170,6 +173,9 @@ struct GridModel {
   }
   ZoneId get_feeder_zone(FeederId feeder) const {
     return substations[get_feeder_substation(feeder)].zone;
+  }
+  bool has_node_at_feeder(FeederId feeder) const {
+    return !substations[get_feeder_substation(feeder)].is_ems_only;
   }
   /// Without ac.
   RAS_FIELDS(base_mva, frequency, zones, substations, buses, branches, generators, feeders,

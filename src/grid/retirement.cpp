@@ -78,9 +78,11 @@ void apply_retirements(GridModel& model) {
 }
 
 bool is_retired(const GridModel& model, NodeId node) {
-  return node.role == Role::detector
-             ? std::ranges::binary_search(model.retired_detector_sites, node.index / 2)
-             : node.role == Role::substation && model.substations[node.index].is_retired;
+  if (node.role == Role::substation) {
+    return model.substations[node.index].is_retired || model.substations[node.index].is_ems_only;
+  }
+  return node.role == Role::detector &&
+         std::ranges::binary_search(model.retired_detector_sites, node.index / 2);
 }
 
 bool is_retired(const GridModel& model, PointId point) {
@@ -93,11 +95,17 @@ bool is_retired(const GridModel& model, PointId point) {
     case PointKind::branch_to:
       return model.branches[point.index].is_retired;
     case PointKind::frequency:
-      return model.substations[point.index].is_retired;
+      return is_retired(model, NodeId{Role::substation, point.index});
     case PointKind::contingency:
       return model.contingencies[point.index].is_retired;
   }
   return false;
+}
+
+bool has_ems_only_substation(const GridModel& model) {
+  return std::ranges::any_of(model.substations, [](const Substation& substation) {
+    return substation.is_ems_only && !substation.is_retired;
+  });
 }
 
 std::size_t count_active_substations(const GridModel& model) {

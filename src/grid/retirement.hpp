@@ -12,10 +12,12 @@ namespace ras {
 /// must be valid. Throws InputError if the result is not.
 void apply_retirements(GridModel& model);
 
-// The node or the point must exist.
+// The node or the point must exist. A substation that only the EMS measures is in service, but its
+// node and that node's frequency meter count as retired.
 bool is_retired(const GridModel& model, NodeId node);
 bool is_retired(const GridModel& model, PointId point);
 
+bool has_ems_only_substation(const GridModel& model);
 std::size_t count_active_substations(const GridModel& model);
 /// The detectors and substations that are not retired, in ascending order.
 std::vector<NodeId> list_active_field_nodes(const GridModel& model);

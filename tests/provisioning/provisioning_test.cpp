@@ -398,7 +398,7 @@ TEST_F(Provisioning, RefusesAKeyOfUnboundedDepth) {
 TEST_F(Provisioning, NamesTheFaultInAnInventory) {
   const std::string text = format_inventory_template(grid);
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {replace_first(text, "10.10.0.2:7400", "10.10.0.1:7402"), ":18: listen needs 10.10.0.1:7402"},
+      {replace_first(text, "10.10.0.2:7400", "10.10.0.1:7402"), ":20: listen needs 10.10.0.1:7402"},
       {replace_first(text, "239.10", "10.10"), ":3: multicast_groups includes 10.10.0.1"},
       {replace_first(text, "side = \"B\"", "side = \"a\""), "a second entry for detector:0"},
       {replace_first(text, "\nname = \"", "\nname = \"Old "), "0 substations of the grid have"},

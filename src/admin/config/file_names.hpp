@@ -25,6 +25,7 @@ inline constexpr const char* default_table_details = "default_table.bin.details"
 inline constexpr const char* grid = "grid.json";
 inline constexpr const char* initial_settings = "initial_settings.json";
 inline constexpr const char* deployed_model = "deployed_model.json";
+inline constexpr const char* ems = "ems.toml";
 inline constexpr const char* iec104 = "iec104.toml";
 inline constexpr const char* users = "users.toml";
 inline constexpr const char* ca_certificate = "ca.pem";

@@ -68,6 +68,7 @@ class InventoryReader {
       root_.get("controller")
           .throw_error(fmt::format("must have 1 to {} entries", max_controller_count));
     }
+    mark_ems_only_substations();
     const auto substation_points = list_substation_points(grid_);
     for (const TomlValue& table : root_.find_array("substation")) {
       table.check_keys({"name", "listen", "station_lan"});
@@ -117,6 +118,17 @@ class InventoryReader {
       table.get("side").throw_error(R"(must be "A" or "B")");
     }
     return 2 * (site - grid_.detector_sites.begin()) + (side - side_names.begin());
+  }
+
+  /// Without the key, check_completeness reports a substation that is not listed.
+  void mark_ems_only_substations() {
+    const auto uses_ems = root_.find("uses_ems");
+    for (Substation& substation : grid_.substations) {
+      substation.is_ems_only = uses_ems && uses_ems->as_bool() && !substation.is_retired;
+    }
+    for (const TomlValue& table : root_.find_array("substation")) {
+      grid_.substations[resolve_substation(table.get("name"))].is_ems_only = false;
+    }
   }
 
   /// A line needs detectors at one end only. check_completeness reports a site that must stay.
@@ -229,7 +241,7 @@ DeploymentPlan load_inventory(const std::filesystem::path& path, GridModel& grid
   const TomlFile file(path);
   file.check_format(inventory_format);
   const TomlValue root = file.get_root().check_keys(
-      {"format", "multicast_groups", "unicast_rate_mbit_s", "data_directory", "timing",
+      {"format", "multicast_groups", "unicast_rate_mbit_s", "data_directory", "uses_ems", "timing",
        "controller", "substation", "detector"});
   return InventoryReader(grid, root).read_plan();
 }
@@ -241,6 +253,9 @@ std::string format_inventory_template(const GridModel& grid) {
       "format = {}\n# The first of {} consecutive groups on each plane. Omit the key for unicast.\n"
       "multicast_groups = [\"239.10.0.1:7400\", \"239.20.0.1:7400\"]\n",
       inventory_format, 3 + grid.zones.size());
+  text +=
+      "# With true, a substation that is not listed has no node, and the EMS measures "
+      "it.\nuses_ems = false\n";
   text += "\n" + format_timing_table({});
   for (std::uint32_t index = 0; index < controller_count; ++index) {
     text += fmt::format("\n[[controller]]\n{}\napi = \"10.30.0.{}:8443\"\n",

@@ -21,9 +21,10 @@ WanConfig complete_wan_config(const GridModel& grid, const NodePlan& node) {
   WanConfig wan = node.wan;
   if (node.node.role == Role::detector && !wan.multicast) {
     for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
-      // A retired feeder is no target, and its substation may have no address.
-      wan.feeder_substations.push_back(
-          grid.feeders[feeder].is_retired ? 0 : grid.get_feeder_substation(feeder));
+      // Such a feeder is no target, and its substation may have no address.
+      const bool is_inoperable =
+          grid.feeders[feeder].is_retired || !grid.has_node_at_feeder(feeder);
+      wan.feeder_substations.push_back(is_inoperable ? 0 : grid.get_feeder_substation(feeder));
     }
   }
   return wan;

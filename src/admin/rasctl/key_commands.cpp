@@ -53,7 +53,7 @@ Json fetch_key_status(Session& session, const std::string& deployment) {
     // A model that was restored from a backup can lack the node.
     if (node.role != Role::controller && node.index < items.size()) {
       const Json& item = items.at(node.index);
-      if (item.at("state") == "retired") {
+      if (item.at("state") == "retired" || item.at("state") == "ems_only") {
         continue;
       }
       epochs[node] = item.at("state") == "silent" ? Json() : item.at("key_epochs");

@@ -152,6 +152,14 @@ DeploymentPlan load_plan(const std::string& inventory_file, const GridModel& gri
     throw InputError("{}: has no [[detector]] at {}, which is a detector site of the model",
                      inventory_file, grid.substations[*missing].name);
   }
+  for (SubstationId id = 0; id < grid.substations.size(); ++id) {
+    if (const Substation& substation = grid.substations[id];
+        !substation.is_retired && substation.is_ems_only != listed.substations[id].is_ems_only) {
+      throw InputError(
+          "{}: {} a node at {}, unlike the model; run `model commit --inventory` first",
+          inventory_file, substation.is_ems_only ? "lists" : "omits", substation.name);
+    }
+  }
   return plan;
 }
 

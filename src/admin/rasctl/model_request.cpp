@@ -154,6 +154,10 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
                       !files.inventory_file.empty(), proposed);
   }
   GridModel successor = merge_model(current, proposed);
+  // Only an inventory says which substations have a node.
+  for (SubstationId id = 0; id < current.substations.size(); ++id) {
+    successor.substations[id].is_ems_only = current.substations[id].is_ems_only;
+  }
   // A MATPOWER case has no groups of its own.
   if (!is_json_grid(files.grid_file) && files.groups_file.empty()) {
     successor.groups = groups;

@@ -2,13 +2,18 @@
 
 #include "admin/rasctl/register_files.hpp"
 #include "admin/rasctl/settings_change.hpp"
+#include "admin/registers/ems_point_map.hpp"
 #include "grid/grid_file.hpp"
 
 namespace ras::rasctl {
 namespace {
 
 const std::map<std::string, const Register*>& get_registers() {
+  static const Register ems_points{.export_csv = [](const GridModel& grid, const Settings&) {
+    return format_ems_point_map_template(grid);
+  }};
   static const std::map<std::string, const Register*> registers = {
+      {"ems-points", &ems_points},
       {"feeders", &get_feeder_register()},
       {"contingencies", &get_contingency_register()},
       {"groups", &get_group_register()},
@@ -28,6 +33,9 @@ struct RegisterArguments {
 
 void import_register(Session& session, const RegisterArguments& arguments) {
   const Register& kind = *get_registers().at(arguments.register_name);
+  if (kind.columns.empty()) {
+    throw InputError("the point map is not imported; name it in each controller's ems.toml");
+  }
   if (kind.settings_columns.empty()) {
     throw InputError("{} have no settings to import; change them with `rasctl model commit`",
                      arguments.register_name);

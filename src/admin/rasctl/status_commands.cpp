@@ -102,7 +102,7 @@ std::vector<std::string> list_node_faults(Session& session) {
   for (const std::string role : {"detector", "substation"}) {
     for (std::size_t index = 0; index < health.at(role + "s").size(); ++index) {
       const Json& node = health.at(role + "s")[index];
-      if (node.at("state") == "retired") {
+      if (node.at("state") == "retired" || node.at("state") == "ems_only") {
         continue;
       }
       for (const Json& alarm : node.at("alarms")) {
@@ -202,6 +202,18 @@ void print_detection(const GridModel& grid, const Json& detections, bool lists_a
       "shed.");
 }
 
+void print_ems(const Json& ems) {
+  TextTable table({"EMS SERVER", "STATE", "FAULT"});
+  for (const Json& server : ems.at("servers")) {
+    table.add_row({server.at("address"), server.at("state"), server.at("fault")});
+  }
+  fmt::print("\n");
+  table.print();
+  fmt::print("Of {} mapped points, {} are received and {} are good.\n",
+             format_value(ems.at("point_count")), format_value(ems.at("received_count")),
+             format_value(ems.at("good_count")));
+}
+
 void print_health(const GridModel& grid, const Json& health, bool lists_all) {
   TextTable rollout({"NEWEST VERSION", "SUBSTATIONS", "DETECTORS"});
   for (const Json& row : health.at("rollout")) {
@@ -213,7 +225,8 @@ void print_health(const GridModel& grid, const Json& health, bool lists_all) {
   TextTable nodes({"NODE", "LOCATION", "STATE", "VERSION", "HEARD ON A", "HEARD ON B", "ALARMS"});
   const auto add_node = [&](NodeId id, const std::string& location, const Json& node) {
     const bool is_abnormal = node.at("state") != "current" || !node.at("alarms").empty();
-    if (lists_all || (is_abnormal && node.at("state") != "retired")) {
+    if (lists_all ||
+        (is_abnormal && node.at("state") != "retired" && node.at("state") != "ems_only")) {
       nodes.add_row({to_string(id), location, node.at("state"), node.at("newest_version"),
                      format_time(node.at("heard_at_us").at(0)),
                      format_time(node.at("heard_at_us").at(1)), node.at("alarms")});
@@ -231,6 +244,9 @@ void print_health(const GridModel& grid, const Json& health, bool lists_all) {
   fmt::print("\n");
   nodes.print("Every substation and detector is current.");
   print_detection(grid, health.at("detection"), lists_all);
+  if (health.contains("ems") && !health.at("ems").at("servers").empty()) {
+    print_ems(health.at("ems"));
+  }
 }
 
 void show_health(Session& session, const HealthArguments& arguments) {

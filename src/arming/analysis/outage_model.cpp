@@ -44,7 +44,7 @@ std::vector<BusInjection> list_sheddable_loads(const GridModel& model, const Ope
                                                const Settings& settings) {
   std::vector<BusInjection> loads;
   for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
-    if (point.feeder_mw[feeder] > 0 &&
+    if (point.feeder_mw[feeder] > 0 && model.has_node_at_feeder(feeder) &&
         !std::ranges::binary_search(settings.protected_feeders, feeder) &&
         !std::ranges::binary_search(settings.inhibited_feeders, feeder)) {
       loads.push_back({model.feeders[feeder].bus, point.feeder_mw[feeder]});

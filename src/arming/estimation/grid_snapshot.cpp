@@ -4,8 +4,9 @@ namespace ras {
 
 GridSnapshot make_nominal_snapshot(const GridModel& model, double load_scale) {
   GridSnapshot snapshot{.frequency_hz = model.frequency.nominal_hz};
-  for (const Feeder& feeder : model.feeders) {
-    snapshot.feeders.push_back({static_cast<float>(load_scale * feeder.load_mw)});
+  for (FeederId id = 0; id < model.feeders.size(); ++id) {
+    snapshot.feeders.push_back({.mw = static_cast<float>(load_scale * model.feeders[id].load_mw),
+                                .is_sheddable = model.has_node_at_feeder(id)});
   }
   for (const Generator& generator : model.generators) {
     const double scale = generator.is_interconnector ? 1 : load_scale;

@@ -130,12 +130,12 @@ std::optional<ArmingAlarmKind> find_fault(const PointRecord& record, TimePoint l
   if (now - record.value_at > get_max_value_age()) {
     return ArmingAlarmKind::telemetry_late;
   }
-  if (record.can_freeze && record.value != 0 &&
-      record.value_at - record.changed_at > get_frozen_time()) {
+  const bool can_freeze = record.can_freeze && !record.is_from_ems && record.value != 0;
+  if (can_freeze && record.value_at - record.changed_at > get_frozen_time()) {
     return ArmingAlarmKind::telemetry_frozen;
   }
   // After a step of the load, a value from before it is wrong however recent it is.
-  if (record.can_freeze && record.value != 0 && record.changed_at < load_stepped_at &&
+  if (can_freeze && record.changed_at < load_stepped_at &&
       record.stepped_at < load_stepped_at - get_max_report_gap()) {
     return record.value_at < load_stepped_at ? ArmingAlarmKind::telemetry_late
                                              : ArmingAlarmKind::telemetry_frozen;
@@ -364,9 +364,25 @@ void TelemetryStore::prefetch_record(std::span<const PointSample> upcoming_sampl
 }
 
 void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
-  if (find_point(sample.point) == nullptr) {
+  if (find_point(sample.point) != nullptr) {
+    store_sample(sample, false, now);
+  }
+}
+
+void TelemetryStore::add_ems_sample(const PointSample& sample, TimePoint now) {
+  const PointRecord* const record = find_point(sample.point);
+  if (record == nullptr) {
     return;
   }
+  const bool is_unreported =
+      record->is_from_ems || std::chrono::abs(now - record->received_at) > get_max_value_age();
+  if (model_->substations[record->substation].is_ems_only ||
+      (sample.point.kind != PointKind::feeder && is_unreported)) {
+    store_sample(sample, true, now);
+  }
+}
+
+void TelemetryStore::store_sample(const PointSample& sample, bool is_from_ems, TimePoint now) {
   PointRecord& record = points_[get_kind_index(sample.point.kind)][sample.point.index];
   record.is_doubtfully_closed = is_doubtfully_closed(sample);
   // After the time has been set back, the record must not mask the samples that follow.
@@ -383,7 +399,10 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
     return;
   }
   record.received_at = now;
-  if (sample.point.kind != PointKind::contingency) {
+  record.is_from_ems = is_from_ems;
+  // The EMS says nothing about whether a node is heard.
+  if (sample.point.kind != PointKind::contingency &&
+      (!is_from_ems || model_->substations[record.substation].is_ems_only)) {
     heard_at_[record.substation] = now;
     if (sample.measured_at > record.measured_at &&
         std::chrono::abs(now - std::exchange(updated_at_[record.substation], now)) >
@@ -412,7 +431,8 @@ void TelemetryStore::add_sample(const PointSample& sample, TimePoint now) {
   // The value is 0 while the breaker is open, so the first one after a reclose is no jump.
   const bool has_moved = sample.is_closed != record.is_closed || record.value == 0;
   if (sample.is_closed != record.is_closed) {
-    switched_at_ = std::min(now, std::max(switched_at_, sample.measured_at));
+    // An EMS sample has the earliest date that is certain, and the switching can be later.
+    switched_at_ = is_from_ems ? now : std::min(now, std::max(switched_at_, sample.measured_at));
     record.suspect_since = sample.measured_at;
     record_switching(record, sample.is_closed, now);
   }
@@ -638,8 +658,9 @@ std::vector<PointState> TelemetryStore::screen_points(PointKind kind, TimePoint 
     }
     const EquipmentState equipment = equipment_states_[record.substation];
     states.back().is_sheddable =
-        equipment == EquipmentState::current ||
-        (equipment == EquipmentState::outdated && fault != ArmingAlarmKind::telemetry_missing);
+        !model_->substations[record.substation].is_ems_only &&
+        (equipment == EquipmentState::current ||
+         (equipment == EquipmentState::outdated && fault != ArmingAlarmKind::telemetry_missing));
   }
   return states;
 }

@@ -51,6 +51,8 @@ struct PointRecord {
   float scale = 0;
   /// False where a constant value is normal.
   bool can_freeze = false;
+  /// Of the latest sample. The EMS reports by exception, and states itself which values are stale.
+  bool is_from_ems = false;
   /// A branch end: the other branches' flows have shown it open, and it has carried no power since.
   bool is_inferred_open = false;
   std::optional<ArmingAlarmKind> fault;
@@ -86,6 +88,9 @@ class TelemetryStore {
 
   /// Ignores an unknown point, and a sample older than the point's latest.
   void add_sample(const PointSample& sample, TimePoint now);
+  /// The same for a point that its substation's node does not report. It ignores the feeders of a
+  /// substation that has a node, since only that node can say what it is able to open.
+  void add_ems_sample(const PointSample& sample, TimePoint now);
   /// Starts to load the record of a sample that is a few positions into upcoming_samples. The
   /// records of a large grid exceed the cache, and a miss costs more than add_sample itself.
   void prefetch_record(std::span<const PointSample> upcoming_samples) const;
@@ -125,6 +130,7 @@ class TelemetryStore {
   GridSnapshot take_snapshot(TimePoint now) const;
 
  private:
+  void store_sample(const PointSample& sample, bool is_from_ems, TimePoint now);
   /// When most of the live feeders stepped in one direction; the epoch if they have not lately.
   TimePoint find_load_step(TimePoint now) const;
   /// Adds the points' alarms to snapshot, whose time and substations are set.

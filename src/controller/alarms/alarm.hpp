@@ -44,6 +44,8 @@ inline constexpr std::string_view history_full = "history_full";
 inline constexpr std::string_view upgrade_pending = "upgrade_pending";
 inline constexpr std::string_view release_outdated = "release_outdated";
 inline constexpr std::string_view breaker_defective = "breaker_defective";
+inline constexpr std::string_view ems_lost = "ems_lost";
+inline constexpr std::string_view ems_degraded = "ems_degraded";
 /// The order gives the IEC 104 addresses: append only.
 inline constexpr std::array all = {
     no_quorum,           recovering,         peer_lost,          disk_failure,
@@ -54,7 +56,7 @@ inline constexpr std::array all = {
     relief_withheld,     command_failed,     event_path_lost,    event_path_degraded,
     underfrequency_shed, model_outdated,     meter_imbalance,    computation_failed,
     default_outdated,    history_full,       upgrade_pending,    release_outdated,
-    breaker_defective};
+    breaker_defective,   ems_lost,           ems_degraded};
 }  // namespace alarm_names
 
 struct Alarm {

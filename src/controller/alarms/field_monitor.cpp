@@ -28,6 +28,9 @@ void FieldMonitor::adopt_model() {
     for (std::uint32_t index = 0; index < count; ++index) {
       nodes[index].node = {role, index};
       nodes[index].is_retired = is_retired(context_.model, nodes[index].node);
+      nodes[index].is_ems_only = role == Role::substation &&
+                                 context_.model.substations[index].is_ems_only &&
+                                 !context_.model.substations[index].is_retired;
       nodes[index].pending_step = PendingStep::none;
     }
   };

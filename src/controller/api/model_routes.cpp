@@ -12,6 +12,7 @@
 #include "grid/change/node_equipment.hpp"
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
+#include "grid/retirement.hpp"
 
 namespace ras::api {
 namespace {
@@ -179,6 +180,10 @@ Reply change_model(Context& context, const Request& request) {
     change.summary = summarize_model_changes(list_model_changes(context.grid, *grid));
     if (change.summary.empty()) {
       throw InputError("the model is the same as revision {}", context.model->revision);
+    }
+    if (has_ems_only_substation(*grid) &&
+        request.get_history().format_level < FormatLevel::level_1) {
+      throw InputError("a substation with is_ems_only needs the upgrade to have finished");
     }
     change.content = encode_model(*grid);
     change.settings = {settings_revision, settings};

@@ -6,6 +6,7 @@ namespace ras::api {
 
 /// Each node is in exactly one state, the first of these that applies.
 enum class NodeState : std::uint8_t {
+  ems_only,
   retired,
   silent,
   degraded,
@@ -14,8 +15,8 @@ enum class NodeState : std::uint8_t {
   lagging,
   current,
 };
-inline constexpr std::array<std::string_view, 5> node_state_names = {
-    "retired", "silent", "degraded", "lagging", "current"};
+inline constexpr std::array<std::string_view, 6> node_state_names = {
+    "ems_only", "retired", "silent", "degraded", "lagging", "current"};
 
 using NodeStateCounts = std::array<std::uint32_t, node_state_names.size()>;
 
@@ -27,7 +28,7 @@ inline Version get_active_version(const ControllerView& view) {
 
 inline NodeState get_node_state(const NodeHealth& node, Version active_version) {
   if (node.is_retired) {
-    return NodeState::retired;
+    return node.is_ems_only ? NodeState::ems_only : NodeState::retired;
   }
   if (node.is_silent) {
     return NodeState::silent;

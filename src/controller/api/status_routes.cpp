@@ -34,7 +34,8 @@ Json convert_grid(const GridModel& grid) {
   for (const Substation& substation : grid.substations) {
     document["substations"].push_back({{"name", substation.name},
                                        {"zone", substation.zone},
-                                       {"is_retired", substation.is_retired}});
+                                       {"is_retired", substation.is_retired},
+                                       {"is_ems_only", substation.is_ems_only}});
   }
   for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
     document["feeders"].push_back({{"name", grid.feeders[feeder].name},
@@ -82,6 +83,19 @@ Json convert_node(const GridModel& grid, const NodeHealth& node, Version active_
   document["key_epochs"] = node.heartbeat.key_epochs;
   document["undetectable_contingencies"] = list_undetectable_contingencies(grid, node);
   return document;
+}
+
+Json convert_ems(const EmsStatus& status) {
+  Json servers = Json::array();
+  for (const EmsServerStatus& server : status.servers) {
+    servers.push_back({{"address", server.address},
+                       {"state", ems_server_state_names.at(static_cast<std::size_t>(server.state))},
+                       {"fault", server.fault}});
+  }
+  return {{"servers", std::move(servers)},
+          {"point_count", status.point_count},
+          {"received_count", status.received_count},
+          {"good_count", status.good_count}};
 }
 
 Json list_rollout(const FieldHealth& field) {
@@ -175,7 +189,8 @@ Reply get_health(Context& context, const Request& request) {
               {"rollout", list_rollout(field)},
               {"substations", convert_nodes(field.substations)},
               {"detectors", convert_nodes(field.detectors)},
-              {"detection", std::move(detection)}};
+              {"detection", std::move(detection)},
+              {"ems", convert_ems(request.view->status.ems)}};
 }
 
 }  // namespace ras::api

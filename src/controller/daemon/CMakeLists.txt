@@ -1,1 +1,1 @@
-ras_add_library(ras_controller_daemon ras_api ras_controller ras_daemon ras_storage)
+ras_add_library(ras_controller_daemon ras_api ras_controller ras_daemon ras_ems ras_storage)

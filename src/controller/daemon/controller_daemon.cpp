@@ -3,6 +3,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "admin/config/file_names.hpp"
 #include "base/errors.hpp"
 #include "base/scheduling.hpp"
 #include "controller/daemon/account_files.hpp"
@@ -82,6 +83,24 @@ ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
     mailbox_.post([this, accounts = std::move(accounts)] { controller_.add_accounts(accounts); });
   });
   announce_configuration();
+  start_ems_client();
+}
+
+void ControllerDaemon::start_ems_client() {
+  const std::filesystem::path path = config_path_.parent_path() / file_names::ems;
+  if (!std::filesystem::exists(path)) {
+    return;
+  }
+  ems_client_ =
+      std::make_unique<ems::Client>(ems::load_config(path), log_, [this](EmsReport report) {
+        // Each report has every point, so the next one replaces one that is dropped here.
+        if (!has_pending_ems_report_.exchange(true)) {
+          mailbox_.post([this, report = std::move(report)] {
+            controller_.handle_ems_report(report, read_monotonic_clock());
+            has_pending_ems_report_ = false;
+          });
+        }
+      });
 }
 
 Controller ControllerDaemon::create_controller(ControllerSetup setup, RaftStore& store) {

@@ -5,6 +5,7 @@
 #include "base/log.hpp"
 #include "controller/daemon/operator_gateway.hpp"
 #include "controller/daemon/telemetry_ingest.hpp"
+#include "controller/ems/ems_client.hpp"
 #include "raft/storage/store_writer.hpp"
 
 namespace ras {
@@ -34,6 +35,7 @@ class ControllerDaemon {
 
   Controller create_controller(ControllerSetup setup, RaftStore& store);
   void handle_datagram(const Datagram& datagram, std::size_t plane);
+  void start_ems_client();
   void handle_signal(int signal);
   void announce_configuration();
   void handle_write_completion(const std::optional<std::string>& error);
@@ -62,9 +64,11 @@ class ControllerDaemon {
   std::optional<std::string> last_archive_error_;
   Duration longest_cycle_{};
   std::uint64_t logged_drop_total_ = 0;
+  std::atomic<bool> has_pending_ems_report_ = false;
 
   // Last, so that their threads end before the members that they use are destroyed.
   TelemetryIngest ingest_;
+  std::unique_ptr<ems::Client> ems_client_;
   StoreWriter store_writer_;
   BackgroundWorker archive_writer_{1};
   std::jthread account_watcher_;

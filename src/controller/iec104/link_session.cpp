@@ -84,6 +84,12 @@ void LinkSession::handle_unnumbered_frame(std::uint8_t function) {
       state_ = State::started;
       send_unnumbered_frame(start_confirmation);
       break;
+    case start_confirmation:
+      if (!std::exchange(start_sent_at_, std::nullopt)) {
+        close_connection("STARTDT confirmed but not requested");
+      }
+      state_ = State::started;
+      break;
     case stop_activation:
       state_ = State::stopping;
       send_acknowledgement();
@@ -120,6 +126,12 @@ void LinkSession::complete_stop() {
   }
 }
 
+void LinkSession::start_transfer(Duration now) {
+  state_ = State::starting;
+  start_sent_at_ = now;
+  send_unnumbered_frame(start_activation);
+}
+
 bool LinkSession::can_send() const {
   return !close_reason_ && state_ == State::started && send_times_.size() < parameters_.send_window;
 }
@@ -138,6 +150,9 @@ Duration LinkSession::get_deadline() const {
   if (!send_times_.empty()) {
     deadline = std::min(deadline, send_times_.front() + parameters_.confirmation_timeout);
   }
+  if (start_sent_at_) {
+    deadline = std::min(deadline, *start_sent_at_ + parameters_.confirmation_timeout);
+  }
   if (pending_count_ > 0) {
     deadline = std::min(deadline, first_pending_at_ + parameters_.acknowledgement_delay);
   }
@@ -151,6 +166,9 @@ void LinkSession::handle_timers(Duration now) {
   }
   if (test_sent_at_ && *test_sent_at_ <= oldest_allowed) {
     close_connection("TESTFR not confirmed within t1");
+  }
+  if (start_sent_at_ && *start_sent_at_ <= oldest_allowed) {
+    close_connection("STARTDT not confirmed within t1");
   }
   if (pending_count_ >= parameters_.receive_window ||
       now >= first_pending_at_ + parameters_.acknowledgement_delay) {

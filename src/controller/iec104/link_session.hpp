@@ -1,6 +1,7 @@
 #pragma once
 
-// The link layer (APCI) of one IEC 60870-5-104 connection, as the controlled station.
+// The link layer (APCI) of one IEC 60870-5-104 connection. It is the controlled station, until
+// start_transfer makes it the controlling one.
 //
 // Frames are counted from the start of the connection in 64 bits; only the wire has the 15-bit
 // sequence numbers, so no comparison depends on their wrap. Times are monotonic.
@@ -37,6 +38,8 @@ class LinkSession {
   /// Takes any part of the TCP stream, and returns the ASDUs that it completes.
   std::vector<Bytes> receive_bytes(ByteView bytes, Duration now);
 
+  /// Sends STARTDT. Call it at most once.
+  void start_transfer(Duration now);
   bool is_started() const { return state_ == State::started; }
   /// Whether data transfer is started and the window has room.
   bool can_send() const;
@@ -58,7 +61,7 @@ class LinkSession {
   void close_connection(std::string_view reason);
 
  private:
-  enum class State : std::uint8_t { stopped, started, stopping };
+  enum class State : std::uint8_t { stopped, starting, started, stopping };
 
   void handle_frame(ByteView frame, Duration now, std::vector<Bytes>& asdus);
   void handle_unnumbered_frame(std::uint8_t function);
@@ -82,6 +85,8 @@ class LinkSession {
   Duration first_pending_at_{};
   Duration last_received_at_;
   std::optional<Duration> test_sent_at_;
+  /// Set while state_ is starting.
+  std::optional<Duration> start_sent_at_;
   std::optional<std::string_view> close_reason_;
 };
 

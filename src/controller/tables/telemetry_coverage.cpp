@@ -1,5 +1,7 @@
 #include "controller/tables/telemetry_coverage.hpp"
 
+#include <cmath>
+
 #include "controller/estimation/state_estimator.hpp"
 #include "grid/retirement.hpp"
 
@@ -15,6 +17,9 @@ constexpr Duration first_table_quiet_time = 5s;
 constexpr double min_heard_fraction = 0.1;
 /// A leader yields to a follower that hears this much more of the grid.
 constexpr double outdone_fraction = 0.1;
+/// A leader that cannot reach the nodes is of less use than one that must estimate their
+/// neighbours.
+constexpr double node_coverage_weight = 2.0 / 3;
 constexpr Duration report_life = 1500ms;
 /// Longer than a report is old, so that a partition that every controller sees deposes none.
 constexpr Duration resignation_delay = 1500ms;
@@ -31,6 +36,25 @@ std::uint32_t count_heard_substations(const ControllerContext& context, TimePoin
 
 }  // namespace
 
+std::uint32_t compute_coverage(const GridModel& model,
+                               const std::function<bool(SubstationId)>& is_heard) {
+  // For the substations with a node, and for those without.
+  std::array<double, 2> counts{};
+  std::array<double, 2> heard_counts{};
+  for (SubstationId id = 0; id < model.substations.size(); ++id) {
+    if (const Substation& substation = model.substations[id]; !substation.is_retired) {
+      ++counts[substation.is_ems_only ? 1 : 0];
+      heard_counts[substation.is_ems_only ? 1 : 0] += is_heard(id) ? 1 : 0;
+    }
+  }
+  if (counts[0] == 0 || counts[1] == 0) {
+    return std::lround(heard_counts[0] + heard_counts[1]);
+  }
+  return std::lround((counts[0] + counts[1]) *
+                     (node_coverage_weight * heard_counts[0] / counts[0] +
+                      (1 - node_coverage_weight) * heard_counts[1] / counts[1]));
+}
+
 void TelemetryCoverage::advance(Duration queue_delay, TimePoint now) {
   active_substation_count_ = count_active_substations(context_.model);
   // The samples of a backlog are stored now, but describe an earlier state of the grid.
@@ -41,6 +65,9 @@ void TelemetryCoverage::advance(Duration queue_delay, TimePoint now) {
   // counts as a pause does, since the queue may have overflowed.
   if (!backlog_since_) {
     heard_substation_count_ = count_heard_substations(context_, now);
+    coverage_ = compute_coverage(context_.model, [&](SubstationId id) {
+      return !context_.estimator.nodes.is_silent(id, now);
+    });
   } else if (queue_delay >= timing::table_period ||
              std::chrono::abs(now - *backlog_since_) >= timing::telemetry_period) {
     heard_substation_count_ = 0;
@@ -64,9 +91,9 @@ void TelemetryCoverage::compare_with_peers(TimePoint now) {
               std::max(best.relayed_count, coverage.report.relayed_count)};
     }
   }
+  const std::uint32_t own_coverage = heard_substation_count_ == 0 ? 0 : coverage_;
   const double threshold =
-      heard_substation_count_ +
-      outdone_fraction * static_cast<double>(context_.model.substations.size());
+      own_coverage + outdone_fraction * static_cast<double>(context_.model.substations.size());
   const bool is_outdone_by_peer = best.heard_substation_count > threshold;
   // A controller that reaches the better one can at least bring its log up to date.
   campaign_penalty_ =
@@ -78,7 +105,7 @@ void TelemetryCoverage::compare_with_peers(TimePoint now) {
   }
   const raft::Status& consensus = context_.consensus;
   const CoverageReport report{
-      consensus.can_lead ? heard_substation_count_ : 0,
+      consensus.can_lead ? own_coverage : 0,
       is_outdone_by_peer && is_persistently_outdone(now) ? best.heard_substation_count : 0};
   for (raft::PeerId peer = 0; peer < raft::max_peer_count; ++peer) {
     if (peer != context_.index && (consensus.reachable_mask >> peer & 1U) != 0) {

@@ -4,6 +4,11 @@
 
 namespace ras {
 
+/// The number of substations that are heard, for a comparison of controllers. Those with a node
+/// weigh more in all than those that only the EMS measures, however few they are.
+std::uint32_t compute_coverage(const GridModel& model,
+                               const std::function<bool(SubstationId)>& is_heard);
+
 /// Judges whether this controller hears enough of the grid to arm it.
 ///
 /// A table arms no silent substation. So a table from partial telemetry would replace a good one,
@@ -41,6 +46,8 @@ class TelemetryCoverage {
   std::map<raft::PeerId, PeerCoverage> peers_;
   RateLimit reports_{500ms};
   std::uint32_t heard_substation_count_ = 0;
+  /// From compute_coverage.
+  std::uint32_t coverage_ = 0;
   /// As of the last advance. Each heartbeat calls is_sufficient, which must not scan the model.
   std::size_t active_substation_count_ = 0;
   /// During the start: how many points have been heard, and when that number last grew.

@@ -48,8 +48,13 @@ std::map<Urgency, std::vector<NodeId>> classify_field_nodes(const NodeConfig& co
   for (std::uint32_t index = 0; index < config.layout.detector_count; ++index) {
     nodes[other].push_back({Role::detector, index});
   }
-  for (std::uint32_t index = 0; index < urgencies.size(); ++index) {
-    nodes[urgencies[index]].push_back({Role::substation, index});
+  // A substation that has no node has no address.
+  for (const PeerRange& peers : config.wan.peers) {
+    for (NodeId node = peers.first;
+         node.role == Role::substation && node.index < peers.first.index + peers.count;
+         ++node.index) {
+      nodes[urgencies[node.index]].push_back(node);
+    }
   }
   if (!round.is_for_all_nodes) {
     nodes.erase(other);

@@ -1,4 +1,4 @@
-ras_add_library(ras_fuzz_targets ras_api ras_api_client ras_controller ras_detector ras_iec104
+ras_add_library(ras_fuzz_targets ras_api ras_api_client ras_controller ras_detector ras_ems
                 ras_multihost ras_physics ras_provisioning ras_registers ras_scenario ras_substation)
 if(RAS_BUILD_FUZZER)
   ras_add_tool(ras-fuzz fuzz_main.cpp ras_fuzz_targets)

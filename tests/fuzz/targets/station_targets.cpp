@@ -1,5 +1,6 @@
 // What arrives from equipment and from the control centre: GOOSE and IEC 60870-5-104.
 
+#include "controller/ems/master_session.hpp"
 #include "controller/iec104/outstation_session.hpp"
 #include "net/goose/command_data_set.hpp"
 #include "net/goose/ethernet_frame.hpp"
@@ -85,10 +86,27 @@ std::vector<Bytes> make_iec104_seeds() {
            0,    6,  0x68, 4,  0x13, 0, 0,  0}};                                 // STOPDT
 }
 
+bool run_ems(ByteView input) {
+  const ems::Config config{.points = {{{}, 1, 1, 2}}, .time_tag_zone = ems::TimeTagZone::local};
+  ems::MasterSession session(config, {});
+  session.start_transfer({});
+  session.receive_bytes(input, {}, {});
+  session.poll_output({});
+  return !session.get_values().list_samples().empty();
+}
+
+std::vector<Bytes> make_ems_seeds() {
+  return {{0x68, 4,  0x0B, 0, 0, 0,                                       // STARTDT
+           0x68, 16, 0,    0, 0, 0, 11, 1, 3, 0, 1, 0, 1, 0, 0, 5, 0, 0,  // Measurement
+           0x68, 21, 2,    0, 0, 0, 31, 1, 3, 0, 1, 0, 2, 0, 0, 2, 0, 0, 0, 0, 1, 1, 27}};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_station_targets() {
-  return {{"goose", run_goose, make_goose_seeds}, {"iec104", run_iec104, make_iec104_seeds}};
+  return {{"goose", run_goose, make_goose_seeds},
+          {"iec104", run_iec104, make_iec104_seeds},
+          {"ems", run_ems, make_ems_seeds}};
 }
 
 }  // namespace ras::fuzz

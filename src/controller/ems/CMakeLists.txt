@@ -1,0 +1,1 @@
+ras_add_library(ras_ems ras_iec104 ras_registers)

@@ -1,0 +1,119 @@
+#include "controller/ems/point_values.hpp"
+
+#include <cmath>
+#include <ctime>
+#include <limits>
+
+namespace ras::ems {
+namespace {
+
+/// Between the clock of a time tag and the host's.
+constexpr Duration max_clock_error = 500ms;
+/// In multiples of Config::max_delay. A server that is late throughout sends another late value
+/// within this time, so no interrogation can pass off its values as current.
+constexpr int late_period_count = 3;
+
+std::uint64_t make_address_key(std::uint16_t common_address, iec104::ObjectAddress address) {
+  return std::uint64_t{common_address} << 32U | address;
+}
+
+TimePoint convert_time_tag(const iec104::TimeTag& tag, TimeTagZone zone) {
+  const TimePoint as_utc(tag.time.time_since_epoch());
+  if (zone == TimeTagZone::utc) {
+    return as_utc;
+  }
+  const std::time_t seconds = as_utc.time_since_epoch() / 1s;
+  std::tm fields{};
+  gmtime_r(&seconds, &fields);
+  // Many servers never set the summer time bit.
+  fields.tm_isdst = tag.is_summer_time ? 1 : -1;
+  return as_utc + std::chrono::seconds(std::mktime(&fields) - seconds);
+}
+
+/// An operator's entry is the only source of a position that has no contact, but it is no
+/// measurement of power.
+bool has_good_quality(const iec104::MonitorObject& object) {
+  using namespace iec104::quality_bits;
+  if (const auto* const number = std::get_if<float>(&object.value)) {
+    return std::isfinite(*number) &&
+           (object.quality & (overflow | blocked | substituted | not_topical | invalid)) == 0;
+  }
+  return (object.quality & (not_topical | invalid)) == 0 &&
+         (object.quality & (blocked | substituted)) != blocked;
+}
+
+}  // namespace
+
+PointValues::PointValues(const Config& config) : config_(&config) {
+  for (const EmsPoint& point : config.points) {
+    const auto add_value = [&](iec104::ObjectAddress address, bool is_position) {
+      const auto [entry, is_new] =
+          value_indices_.emplace(make_address_key(point.common_address, address), values_.size());
+      if (is_new) {
+        values_.push_back({is_position});
+      }
+      return entry->second;
+    };
+    point_indices_.emplace_back(add_value(point.mw_address, false), std::nullopt);
+    if (point.position_address) {
+      point_indices_.back().second = add_value(*point.position_address, true);
+    }
+  }
+}
+
+void PointValues::store_object(std::uint16_t common_address, const iec104::MonitorObject& object,
+                               Duration now, TimePoint wall) {
+  const auto entry = value_indices_.find(make_address_key(common_address, object.address));
+  if (entry == value_indices_.end()) {
+    return;
+  }
+  Value& value = values_[entry->second];
+  if (object.time_tag && config_->time_tag_zone != TimeTagZone::ignored) {
+    const Duration age = wall - convert_time_tag(*object.time_tag, config_->time_tag_zone);
+    value.late_until = {};
+    if (age < -max_clock_error || age > config_->max_delay + max_clock_error) {
+      refresh_at_ = value.late_until = now + late_period_count * config_->max_delay;
+    }
+  }
+  const float number = std::visit([](auto content) { return float(content); }, object.value);
+  const bool is_good = has_good_quality(object) && now >= value.late_until &&
+                       std::holds_alternative<bool>(object.value) == value.is_position;
+  if (is_good && value.is_received && !value.is_position && number != value.number) {
+    changed_at_ = now;
+  }
+  if (!value.is_position) {
+    good_measurement_count_ += (is_good ? 1 : 0) - (value.is_good ? 1 : 0);
+    failed_at_ =
+        good_measurement_count_ > 0 ? std::nullopt : std::optional(failed_at_.value_or(now));
+  }
+  value = {value.is_position, true, is_good, number, value.late_until};
+}
+
+std::vector<PointSample> PointValues::list_samples() const {
+  std::vector<PointSample> samples;
+  samples.reserve(point_indices_.size());
+  for (std::size_t index = 0; index < point_indices_.size(); ++index) {
+    const EmsPoint& point = config_->points[index];
+    const auto& [power_index, position_index] = point_indices_[index];
+    const Value& power = values_[power_index];
+    const Value* const position = position_index ? &values_[*position_index] : nullptr;
+    if (!power.is_received || (position != nullptr && !position->is_received)) {
+      continue;
+    }
+    PointSample sample{.point = point.point, .is_valid = power.is_good};
+    if (position != nullptr) {
+      sample.is_closed = (position->number != 0) != point.is_position_inverted;
+      sample.is_valid = position->is_good;
+    }
+    if (power.is_good) {
+      sample.value = static_cast<float>(point.scale * power.number);
+    } else if (sample.is_closed) {
+      // The telemetry store then believes the position alone.
+      sample.value = std::numeric_limits<float>::quiet_NaN();
+    }
+    samples.push_back(sample);
+  }
+  return samples;
+}
+
+}  // namespace ras::ems

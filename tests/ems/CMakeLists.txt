@@ -1,0 +1,1 @@
+ras_add_test(ems_test ras_ems)

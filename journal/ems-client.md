@@ -31,6 +31,9 @@ Three controllers read 42 points from two servers of lib60870 2.4.1, with time t
 
 The third and fourth took 9.5 s at first, because only the stale timeout covered them. A server with no good measurement now yields like a silent one.
 
+With 2,400 substations, 20,908 points and 2,000 changes a second, every point was good 0.9 s after the controller's start. The client's thread took 1.7% of a core,
+and the controller's own 5.4%. That was one run on a busy host, with no table computed.
+
 ## Late values
 
 A server can answer an interrogation first and send its queued events afterwards, so an old event can overwrite a current value. Ignoring every event from before the

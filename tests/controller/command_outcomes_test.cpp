@@ -210,6 +210,25 @@ TEST_F(CommandOutcomes, FunctionalTestFailsIfNoDetectorAnswers) {
   EXPECT_TRUE(has_alarm(0, alarm_names::command_failed));
 }
 
+TEST_F(CommandOutcomes, RestorationWithABreakerThatStaysOpenIsPartialUntilANewRequest) {
+  jammed_feeders = {complete_manual_shed().front()};
+  const double jammed_mw = model.feeders[*jammed_feeders.begin()].load_mw;
+  start_command(RestoreFeeders{});
+  // The order stands until restoration_life after the last close.
+  execute_orders_for(restoration_life + 25s);
+  EXPECT_EQ(get_outcome().state, CommandState::partial);
+  EXPECT_THAT(get_outcome().failed_feeders, ElementsAreArray(jammed_feeders));
+  EXPECT_NEAR(get_outcome().actual_mw, shed_mw - jammed_mw, 0.05 * shed_mw);
+  EXPECT_EQ(std::ranges::count(*get_view(0)->alarms, alarm_names::command_failed, &Alarm::name), 1);
+  const FeederId repaired_feeder = *std::exchange(jammed_feeders, {}).begin();
+  execute_orders_for(4s);
+  EXPECT_FALSE(grid.is_feeder_closed(repaired_feeder));
+  start_command(RestoreFeeders{});
+  execute_orders_for(8s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_NEAR(get_outcome().actual_mw, jammed_mw, 0.05 * jammed_mw);
+}
+
 TEST_F(CommandOutcomes, TripAndRestorationRaiseNoTelemetryAlarm) {
   do_detectors_acknowledge = true;
   const auto watch_alarms_for = [&](Duration duration) {

@@ -5,7 +5,6 @@
 #include "controller/commands/reclose_check.hpp"
 #include "grid/measurement_points.hpp"
 #include "tests/controller/shed_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -99,7 +98,5 @@ TEST_F(IdleSupplyTest, StoredTripOfAnUnloadedFeederMakesNoIdleSupplyLost) {
   EXPECT_TRUE(grid.is_feeder_closed(0));
 }
 
-// The targets carried more than their nominal load. After a restore from a backup that precedes
-// their trips, the controllers see only that they are open.
 }  // namespace
 }  // namespace ras

@@ -148,6 +148,15 @@ TEST_F(Restorations, ShedForALineStaysOpenUntilTheLineReturns) {
   EXPECT_EQ(get_outcome().state, CommandState::completed);
 }
 
+TEST_F(Restorations, InhibitWithdrawsACloseOrderThatWasSent) {
+  const std::vector<FeederId> feeders = shed_manually();
+  execute(get_leader(), RestoreFeeders{});
+  run_until([&] { return !get_ordered_feeders(BreakerAction::close).empty(); });
+  change_settings([&](Settings& settings) { settings.inhibited_feeders = feeders; });
+  run_for(300ms);
+  EXPECT_THAT(nodes[get_leader()].record.get_messages<BreakerOrder>().back().feeders, IsEmpty());
+}
+
 TEST_F(Restorations, InhibitWithdrawsARecloseThatATableHasListed) {
   const std::vector<FeederId> feeders = shed_manually();
   execute(get_leader(), RestoreFeeders{});
@@ -674,9 +683,7 @@ TEST_F(Restorations, StepsOutlastABriefSilenceOfTheirSubstations) {
   execute_orders_for(restoration_life - 30s);
   report_frequency(50);
   // Cold-load pickup now needs several steps.
-  while (get_outcome().state == CommandState::in_progress) {
-    execute_orders_for(2s);
-  }
+  execute_orders_for(22s);
   EXPECT_THAT(feeders, Each(Not(is_open())));
 }
 

@@ -117,6 +117,20 @@ TEST_F(CloseProof, CounterThatFollowsThePositionIsAccepted) {
   EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
 }
 
+TEST_F(CloseProof, RestartDoesNotLetAnOrderForAnEarlierOpeningUndoATrip) {
+  map_counter();
+  issued_at = TimePoint(now);
+  report_position_for(true, 5s);
+  const TimePoint tripped_at(now);
+  shed_feeder();
+  restart(disk);
+  report_position_for(false, 3s);
+  EXPECT_THAT(execute_close_order(), IsEmpty());
+  issued_at.reset();
+  ledger_opened_at = tripped_at;
+  EXPECT_THAT(execute_close_order(), ElementsAre("0 close"));
+}
+
 TEST_F(CloseProof, CounterProvesNothingWithoutTheJournal) {
   map_counter();
   shed_feeder();

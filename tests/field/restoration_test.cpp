@@ -138,7 +138,8 @@ TEST_F(RestorationTest, JournalWriteThatOutlastsATablePeriodDelaysTheCloseOnly) 
     report_position(false);
     advance_to(now + 1100ms);
   }
-  EXPECT_THAT(take_commands(), Contains("0 close"));
+  // The breaker stays open, so each round repeats the command once.
+  EXPECT_THAT(take_commands(), ElementsAre("0 close", "0 close", "0 close"));
 }
 
 TEST_F(RestorationTest, NoNoticeIsDeferredWhileACloseOrderIsHeld) {

@@ -54,17 +54,6 @@ TEST_F(TrippedSubstationTest, ConfirmationIsRepeatedAcrossRestartUntilAcknowledg
   EXPECT_THAT(take_messages<Confirmation>(), IsEmpty());
 }
 
-TEST_F(TrippedSubstationTest, RestartDoesNotLetAnEarlierCloseOrderUndoATrip) {
-  const BreakerOrder order = make_close_order(5);
-  restart();
-  report_feeder(0, false);
-  confirm_time();
-  deliver_image(make_image(5, make_table(5)));
-  deliver(controller, order);
-  finish_writes();
-  EXPECT_THAT(take_commands(), IsEmpty());
-}
-
 TEST_F(TrippedSubstationTest, RecloseNeedsAConfirmedTime) {
   restart_unconfirmed();
   report_feeder(0, false);

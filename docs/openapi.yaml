@@ -1426,7 +1426,10 @@ components:
         entry_mw: {type: number}
         prefix_feeders: {type: array, items: *ids, description: "The entry of the first event, the first two, and so on."}
         prefix_versions: {<<: *ids, description: "The version of each event's entry."}
-        event_powers_kw: {type: array, items: {type: [integer, "null"]}, description: "The lost power that each event reported, an input of the entry rule. Null if it reported none."}
+        event_powers_kw: {type: array, items: {type: [integer, "null"]}, description: "The element's power before each event, an input of the entry rule. Null if it reported none."}
+        event_remaining_kw: {type: array, items: {type: [integer, "null"]}, description: "A supply's power after each step of a run-down, or after its return. Null if the element opened."}
+        event_witness_kw: {type: array, items: {type: [integer, "null"]}, description: "The power before each event by a second source, or null."}
+        event_manual_shed_kw: {type: array, items: {type: integer}, description: "For each event, the manual shed since its table's snapshot."}
         standing_contingencies: {type: array, items: *ids, description: "For each event of release 0.1: the earlier contingencies that counted with it in the local default's entry. Empty for later events."}
         carried_event_count: {type: integer, description: "So many events at the start of event_ids were shed for in an earlier episode, and are still open against this version."}
         carried_mw: {type: number, description: "The part of entry_mw that earlier episodes have opened."}

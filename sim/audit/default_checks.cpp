@@ -29,9 +29,11 @@ std::pair<double, double> bound_supply_mw(const DefaultLimits& limits, const Los
     return {};
   }
   const DefaultLimits::Supply& supply = rule->second;
-  const double reported_mw = supply.sign * loss.history_power_kw.value_or(0) / 1000.0;
+  const std::int32_t remaining_kw = loss.history_step.remaining_kw.value_or(0);
+  const double reported_mw =
+      supply.sign * (loss.history_power_kw.value_or(0) - remaining_kw) / 1000.0;
   const bool is_estimated = reported_mw == 0 || reported_mw > supply.max_power_mw;
-  const auto [min_mw, max_mw] = std::minmax({supply.sign * loss.power_kw / 1000.0,
+  const auto [min_mw, max_mw] = std::minmax({supply.sign * (loss.power_kw - remaining_kw) / 1000.0,
                                              is_estimated ? supply.light_power_mw : reported_mw,
                                              is_estimated ? supply.peak_power_mw : reported_mw});
   return {std::clamp(supply.gain * min_mw, 0.0, supply.max_loss_mw),

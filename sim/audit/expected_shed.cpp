@@ -8,7 +8,8 @@ namespace {
 std::vector<RuleEvent> list_rule_events(std::span<const Loss* const> losses) {
   std::vector<RuleEvent> events;
   for (const Loss* const loss : losses) {
-    events.push_back({loss->contingency, loss->history_power_kw.value_or(loss->power_kw)});
+    events.push_back(
+        {loss->contingency, loss->history_power_kw.value_or(loss->power_kw), loss->history_step});
   }
   return events;
 }
@@ -175,7 +176,7 @@ ExpectedShed compute_expected_shed(const RunRecords& run, const Loss& loss,
   }
   remove_unused_corrections(run, shed, earlier);
   if (const Losses losses = append_overlapping_losses(run, shed.open_losses);
-      losses.size() > 1 && !shed.table->rule.is_assured(losses.size())) {
+      losses.size() > 1 && !shed.table->rule.is_assured(list_rule_events(losses))) {
     const Duration flight_time = run.max_delay + max_relay_delay;
     shed.alternative_feeders = compute_alternative_feeders(
         *shed.table, losses, {loss.time - flight_time, loss.time + max_relay_delay});
@@ -186,7 +187,7 @@ ExpectedShed compute_expected_shed(const RunRecords& run, const Loss& loss,
     if (is_fresh(run, table, loss.time)) {
       const Losses open =
           append_overlapping_losses(run, list_open_losses(run, table, loss).front());
-      const FeederSet entry = table.rule.is_assured(open.size())
+      const FeederSet entry = table.rule.is_assured(list_rule_events(open))
                                   ? compute_entry(table, std::array{&loss})
                                   : FeederSet();
       std::erase_if(shed.certain_targets, [&](FeederId feeder) { return !entry.contains(feeder); });

@@ -176,7 +176,7 @@ void check_episode(const Audit& audit, const HistoryEpisode& episode) {
                               episode.prefix_versions[index] == table->first;
        ++index) {
     events.push_back({parse_event_id(episode.event_ids[index]).value_or(EventId{}).contingency,
-                      episode.powers_kw[index]});
+                      episode.powers_kw[index], episode.steps[index]});
     audit.findings.check("P1 recorded entry",
                          table->second.rule.compute_entry(events) == episode.prefix_feeders[index],
                          "the history's entry for event {} is not the rule's on version {}",

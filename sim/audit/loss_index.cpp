@@ -75,6 +75,7 @@ void LossIndex::assign_history(const std::vector<HistoryEpisode>& history,
           loss->history_index = history_index;
           loss->history_version = episode.prefix_versions[index];
           loss->history_power_kw = episode.powers_kw[index];
+          loss->history_step = episode.steps[index];
         }
         estimated_time = loss_times.contains(&id) ? loss_times[&id] : estimated_time;
       }

@@ -245,6 +245,16 @@ class RecordReader {
       episode.powers_kw.push_back(power_kw.is_null() ? 0 : power_kw.get<std::int32_t>());
     }
     episode.powers_kw.resize(event_count);
+    for (std::size_t index = 0; index < event_count; ++index) {
+      const auto read_power_kw = [&](const char* key) {
+        return record.contains(key) && !record.at(key).at(index).is_null()
+                   ? std::optional(record.at(key).at(index).get<std::int32_t>())
+                   : std::nullopt;
+      };
+      episode.steps.push_back({read_power_kw("event_remaining_kw"),
+                               read_power_kw("event_witness_kw").value_or(0),
+                               read_power_kw("event_manual_shed_kw").value_or(0)});
+    }
     for (const json& feeders : record.at("prefix_feeders")) {
       episode.prefix_feeders.push_back(read_feeders(feeders));
     }

@@ -12,6 +12,8 @@ using nlohmann::json;
 
 ReferenceTable::ReferenceTable(const json& table)
     : uses_running_maximum_(table.at("common").value("uses_running_maximum", false)),
+      unit_w_(table.at("common").value("unit_w", 0U)),
+      unassured_sets_(table.at("common").value("unassured_sets", std::vector<ContingencySet>())),
       balance_headroom_(table.at("common").at("balance_headroom")),
       segment_sizes_(table.at("common").at("segment_sizes").get<std::vector<std::int64_t>>()),
       feeder_kw_(table.at("details").at("feeder_kw").get<std::vector<std::int64_t>>()),
@@ -48,6 +50,8 @@ ReferenceTable::ReferenceTable(const json& table)
     contingency.response_permille = item.value("response_permille", 0U);
     contingency.power_kw = item.value("power_kw", 0U);
     contingency.min_power_kw = item.value("min_power_kw", 0U);
+    contingency.max_power_kw = item.value("max_power_kw", 0U);
+    contingency.max_excess = item.value("max_excess", 0U);
     if (contingency.min_power_kw > contingency.power_kw) {
       throw InputError("min_power_kw is {}, but must be at most power_kw, {}",
                        contingency.min_power_kw, contingency.power_kw);
@@ -145,10 +149,10 @@ std::int64_t ReferenceTable::find_overlap(const ContingencySet& prefix,
   return overlap;
 }
 
-std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix,
-                                             std::int64_t withheld_depth) const {
-  std::int64_t depth = std::max(withheld_depth, compute_balance_level(prefix, 0).second);
-  std::int64_t surplus = shared_relief_;
+std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix, std::int64_t min_depth,
+                                             std::int64_t other_supply) const {
+  std::int64_t depth = std::max(min_depth, compute_balance_level(prefix, other_supply).second);
+  std::int64_t surplus = shared_relief_ - other_supply;
   for (const ContingencyId id : prefix) {
     depth = std::max(depth, contingencies_[id].depth);
     const bool is_separated =
@@ -164,37 +168,26 @@ std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix,
   return depth + surplus;
 }
 
+bool ReferenceTable::has_unassured_set(const ContingencySet& prefix) const {
+  return prefix.size() > 1 && std::ranges::any_of(unassured_sets_, [&](const ContingencySet& set) {
+           return std::ranges::includes(prefix, set);
+         });
+}
+
+bool ReferenceTable::is_assured(const std::vector<RuleEvent>& events) const {
+  const RuleInputs inputs = split_events(events);
+  return std::ssize(events) <= assured_count_ && inputs.known_surplus == 0 &&
+         !inputs.has_late_member &&
+         !has_unassured_set({inputs.members.begin(), inputs.members.end()});
+}
+
 bool ReferenceTable::fits_budget(const ContingencySet& prefix, std::int64_t withheld_depth) const {
   const bool is_assured =
-      std::ssize(prefix) <= assured_count_ && std::ranges::all_of(prefix, [&](ContingencyId id) {
+      std::ssize(prefix) <= assured_count_ && !has_unassured_set(prefix) &&
+      std::ranges::all_of(prefix, [&](ContingencyId id) {
         return prefix.count(id) == 1 || contingencies_[id].loss == contingencies_[id].supply;
       });
   return is_assured || compute_surplus(prefix, withheld_depth) <= budget_;
-}
-
-std::pair<std::vector<ContingencyId>, std::int64_t> ReferenceTable::split_events(
-    const std::vector<RuleEvent>& events) const {
-  std::vector<ContingencyId> members;
-  std::int64_t other_supply = 0;
-  for (const auto [id, power_kw] : events) {
-    if (id >= contingencies_.size() || !contingencies_[id].is_armed) {
-      continue;
-    }
-    const Contingency& rule = contingencies_[id];
-    if (const std::int64_t lost_kw = std::max(power_kw, 0);
-        power_kw != 0 && lost_kw < rule.min_power_kw) {
-      std::int64_t supply = rule.supply * lost_kw / rule.power_kw;
-      for (const RuleEvent& other : events) {
-        if (is_behind(id, other.contingency) && contingencies_[other.contingency].is_armed) {
-          supply -= contingencies_[other.contingency].supply;
-        }
-      }
-      other_supply += std::max<std::int64_t>(0, supply);
-    } else {
-      members.push_back(id);
-    }
-  }
-  return {members, other_supply};
 }
 
 std::int64_t ReferenceTable::compute_later_supply(const std::vector<ContingencyId>& contingencies,
@@ -228,30 +221,41 @@ FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) co
   FeederSet entry;
   std::ptrdiff_t relieved_count = 0;
   std::int64_t withheld_depth = 0;
-  for (auto end = uses_running_maximum_ ? events.begin() : events.end();; ++end) {
-    const auto [members, other_supply] = split_events({events.begin(), end});
-    auto later = members.end();
-    while (later > members.begin() + relieved_count &&
-           !fits_budget({members.begin(), later}, withheld_depth)) {
-      later = uses_running_maximum_ ? members.begin() + relieved_count : later - 1;
+  std::int64_t max_depth = 0;
+  for (std::size_t count = 1; count <= events.size(); ++count) {
+    if (uses_running_maximum_ ? events[count - 1].is_recovery() : count < events.size()) {
+      continue;
     }
-    relieved_count = later - members.begin();
+    const auto [members, other_supply, known_surplus, has_late_member] =
+        split_events({events.begin(), events.begin() + static_cast<std::ptrdiff_t>(count)});
+    const ContingencySet all(members.begin(), members.end());
+    if (!uses_running_maximum_) {
+      for (relieved_count = std::ssize(members);
+           !fits_budget({members.begin(), members.begin() + relieved_count}, 0);) {
+        --relieved_count;
+      }
+    } else if ((known_surplus > 0 || has_late_member) && assured_count_ != INT64_MAX
+                   ? compute_surplus(all, max_depth, other_supply) + known_surplus <= budget_
+                   : fits_budget(all, withheld_depth)) {
+      relieved_count = std::ssize(members);
+    }
+    const auto later = members.begin() + relieved_count;
     const ContingencySet relieved(members.begin(), later);
     const std::int64_t later_supply = compute_later_supply(members, relieved_count);
     if (later != members.end()) {
       withheld_depth =
           std::max(withheld_depth, compute_balance_level(relieved, later_supply).second);
     }
+    max_depth =
+        std::max(max_depth, compute_balance_level(relieved, other_supply + later_supply).second);
     entry.merge(select_feeders(relieved, other_supply + later_supply));
-    if (end == events.end()) {
-      return entry;
-    }
   }
+  return entry;
 }
 
 FeederSet ReferenceTable::compute_full_entry(const std::vector<RuleEvent>& events) const {
-  const auto [contingencies, other_supply] = split_events(events);
-  return select_feeders({contingencies.begin(), contingencies.end()}, other_supply);
+  const RuleInputs inputs = split_events(events);
+  return select_feeders({inputs.members.begin(), inputs.members.end()}, inputs.other_supply);
 }
 
 FeederSet ReferenceTable::select_feeders(const ContingencySet& armed,

@@ -4,6 +4,7 @@
 // share no code with src/scheme/table or src/arming.
 
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -17,11 +18,22 @@ using FeederSet = std::set<FeederId>;
 /// A contingency is a member once for each of its trips.
 using ContingencySet = std::multiset<ContingencyId>;
 
+/// What an event reports beside its power.
+struct StepDetails {
+  /// Absent if the element has opened.
+  std::optional<std::int32_t> remaining_kw;
+  std::int32_t witness_kw = 0;
+  std::int64_t manual_shed_kw = 0;
+};
+
 /// An event as the rule takes it.
 struct RuleEvent {
   ContingencyId contingency = 0;
   /// What the element carried; 0 if that is unknown.
   std::int32_t power_kw = 0;
+  StepDetails step;
+
+  bool is_recovery() const { return step.remaining_kw && *step.remaining_kw >= power_kw; }
 };
 
 class ReferenceTable {
@@ -32,8 +44,8 @@ class ReferenceTable {
   FeederSet compute_entry(const std::vector<RuleEvent>& events) const;
   /// The entry with no storm budget.
   FeederSet compute_full_entry(const std::vector<RuleEvent>& events) const;
-  /// Whether the storm budget withholds nothing from this many distinct contingencies.
-  bool is_assured(std::size_t count) const { return std::cmp_less_equal(count, assured_count_); }
+  /// Whether the storm budget withholds nothing from the events, in any order.
+  bool is_assured(const std::vector<RuleEvent>& events) const;
   double get_feeder_mw(FeederId feeder) const;
   bool is_alarmed(const ContingencySet& contingencies) const;
   /// Whether the table has checked the branch flows of the distinct contingencies.
@@ -52,6 +64,8 @@ class ReferenceTable {
     std::int64_t response_permille = 0;
     std::int64_t power_kw = 0;
     std::int64_t min_power_kw = 0;
+    std::int64_t max_power_kw = 0;
+    std::int64_t max_excess = 0;
     /// Every radial line that it is behind.
     std::set<ContingencyId> radial_lines;
   };
@@ -66,9 +80,17 @@ class ReferenceTable {
     FeederList feeders;
   };
 
-  /// The members of S in detection order, and the supply that the other events have lost.
-  std::pair<std::vector<ContingencyId>, std::int64_t> split_events(
-      const std::vector<RuleEvent>& events) const;
+  struct RuleInputs {
+    /// S, in the order in which they joined it.
+    std::vector<ContingencyId> members;
+    std::int64_t other_supply = 0;
+    std::int64_t known_surplus = 0;
+    bool has_late_member = false;
+  };
+
+  /// reference_series.cpp has these two.
+  RuleInputs split_events(const std::vector<RuleEvent>& events) const;
+  std::int64_t convert_to_units(std::int64_t power_kw) const;
   /// The level, and the level less the reserves that it has passed.
   std::pair<std::int64_t, std::int64_t> compute_balance_level(const ContingencySet& armed,
                                                               std::int64_t other_supply) const;
@@ -76,7 +98,9 @@ class ReferenceTable {
     return contingencies_[id].radial_lines.contains(line);
   }
   std::int64_t find_overlap(const ContingencySet& prefix, ContingencyId member) const;
-  std::int64_t compute_surplus(const ContingencySet& prefix, std::int64_t withheld_depth) const;
+  std::int64_t compute_surplus(const ContingencySet& prefix, std::int64_t min_depth,
+                               std::int64_t other_supply = 0) const;
+  bool has_unassured_set(const ContingencySet& prefix) const;
   bool fits_budget(const ContingencySet& prefix, std::int64_t withheld_depth) const;
   /// What the members after the first relieved_count add to the balance.
   std::int64_t compute_later_supply(const std::vector<ContingencyId>& members,
@@ -85,6 +109,8 @@ class ReferenceTable {
   bool exceeds_cascade_limit(const ContingencySet& contingencies, int min_loss_count) const;
 
   bool uses_running_maximum_;
+  std::int64_t unit_w_;
+  std::vector<ContingencySet> unassured_sets_;
   std::int64_t balance_headroom_;
   std::vector<std::int64_t> segment_sizes_;
   std::vector<Contingency> contingencies_;

@@ -40,6 +40,7 @@ struct HistoryEpisode {
   std::vector<Version> prefix_versions;
   /// For each event; 0 if it is unknown.
   std::vector<std::int32_t> powers_kw;
+  std::vector<StepDetails> steps;
   std::vector<FeederSet> prefix_feeders;
   FeederSet tripped_feeders;
 };
@@ -81,6 +82,7 @@ struct Loss {
   std::size_t history_index = 0;
   std::optional<Version> history_version;
   std::optional<std::int32_t> history_power_kw;
+  StepDetails history_step;
 };
 
 struct Command {

@@ -7,6 +7,7 @@
 #include "arming/local_default/default_credit.hpp"
 #include "arming/optimization/combinations.hpp"
 #include "arming/optimization/named_groups.hpp"
+#include "arming/optimization/signed_balance.hpp"
 #include "arming/optimization/single_planner.hpp"
 #include "arming/optimization/storm_budget.hpp"
 #include "arming/optimization/zone_caps.hpp"
@@ -68,6 +69,9 @@ class TableCalculation {
       limit_capped_zones(outages, balance, limits);
     }
     const ShedOrder order = make_order(outages, balance);
+    for (const ContingencyId line : radial_lines_.get_lines()) {
+      balance.skip_separated_load(line, std::span(order.feeders).first(order.available_count));
+    }
     DraftTable draft(outages, order, make_common_section(order, balance));
     plan_singles(draft, balance, limits).trim_singles();
     VerificationSummary summary = secure_table(model_, draft, limits, options_,
@@ -78,12 +82,21 @@ class TableCalculation {
     export_table(draft, computed);
     const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
     add_storm_budget(draft, limits, safe_surplus_mw, computed.table.common);
-    computed.table.common.uses_running_maximum = options_.uses_level_1_rule;
+    if (options_.uses_level_1_rule) {
+      add_signed_balance(model_, settings_, order, balance, limits, computed.table.common);
+    }
     describe_state(details);
     details.safe_surplus_mw = float(safe_surplus_mw);
     details.cascade_limits = balance.compute_cascade_limits(order.available_mw);
-    std::ranges::copy(list_overfrequency_cases(computed, limits, summary.max_verified_size),
-                      std::back_inserter(summary.insecure_cases));
+    std::vector<ContingencySet> export_cases =
+        list_overfrequency_cases(computed, limits, summary.max_verified_size);
+    sort_unique(export_cases);
+    for (const ContingencySet& set : export_cases) {
+      summary.insecure_cases.push_back(set);
+      if (options_.uses_level_1_rule) {
+        computed.table.common.storm.unassured_sets.push_back({set});
+      }
+    }
     sort_unique(summary.insecure_cases);
     report_table(model_, settings_, solution_, balance, draft, summary, details);
     details.import_mw =

@@ -59,6 +59,30 @@ class RadialTie : public ArmingTest, public testing::WithParamInterface<bool> {
 
 INSTANTIATE_TEST_SUITE_P(Direction, RadialTie, testing::Bool());
 
+TEST_P(RadialTie, LoadBehindItCoversNoneOfItsDeficit) {
+  const ContingencyId tie = add_tie(0);
+  const double behind_mw = move_load_behind_tie(0.2 * get_output_mw(0));
+  const double deficit_mw = get_output_mw(0) - behind_mw - compute().details.balance_headroom_mw;
+  double sheddable_mw = 0;
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    if (model.feeders[feeder].bus == model.buses.size() - 1) {
+      continue;
+    }
+    if (sheddable_mw < deficit_mw - 0.8 * behind_mw &&
+        !std::ranges::binary_search(settings.protected_feeders, feeder)) {
+      sheddable_mw += std::max(0.0, model.feeders[feeder].load_mw);
+    } else {
+      settings.inhibited_feeders.push_back(feeder);
+    }
+  }
+  ASSERT_GT(deficit_mw, sheddable_mw + 1);
+  const ComputedTable computed = compute();
+  const ContingencyDetails& single = computed.details.contingencies[tie];
+  EXPECT_NEAR(single.armed_mw, sheddable_mw, 0.01 * sheddable_mw);
+  EXPECT_NEAR(single.shortfall_mw, deficit_mw - sheddable_mw, 0.02 * deficit_mw);
+  EXPECT_EQ(single.get_insecurity(), Insecurity::shortfall);
+}
+
 TEST_P(RadialTie, IsShedForAsTheInfeedBehindItAndCountsOnceWithIt) {
   const ContingencyId tie = add_tie(0);
   const ComputedTable computed = decode_computed_table(make_table_image(compute())).value();

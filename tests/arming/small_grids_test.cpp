@@ -183,7 +183,11 @@ TEST_F(SmallGrid, AnExportAndALinesReliefShareTheSafeSurplus) {
   const ComputedTable computed = compute();
   ASSERT_LE(explain_entry(model, computed, Contingencies{0}).max_frequency_hz, 51.5);
   EXPECT_TRUE(is_alarmed(computed.details, Contingencies{0, 1}));
-  EXPECT_KNOWN_BUG((explain_entry(model, computed, Contingencies{0, 1}).max_frequency_hz <= 51.5));
+  EXPECT_LE(explain_entry(model, computed, Contingencies{0, 1}).max_frequency_hz, 51.5);
+  // A trip cannot be undone, so an export that follows adds its whole power to the line's relief.
+  EXPECT_FALSE(get_entry(computed.table, Contingencies{1}).empty());
+  EXPECT_EQ(get_entry(computed.table, Contingencies{1, 0}),
+            get_entry(computed.table, Contingencies{1}));
 }
 
 TEST_F(SmallGrid, TheLossOfAnExportRaisesTheFrequencyAndIsAlarmedBeyondTheLimit) {

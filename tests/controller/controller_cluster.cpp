@@ -140,6 +140,9 @@ void ControllerCluster::run_controller(std::uint32_t index) {
     }
   }
   for (OutgoingMessage& outgoing : output.messages) {
+    if (const auto* const shed = std::get_if<ManualShedNotice>(&outgoing.message)) {
+      manual_sheds_.add_notice(*shed, get_now());
+    }
     route_message(index, std::move(outgoing));
   }
   for (const RequestAnswer& answer : output.answers) {
@@ -257,12 +260,14 @@ EventRecord ControllerCluster::trip_contingency(ContingencyId contingency, Durat
   grid.trip_element(contingency);
   EventRecord event{{contingency, ++sequences_[contingency]}, get_now(), active->image.id, hold};
   event.power_kw = power_kw;
+  event.manual_shed_kw = manual_sheds_.sum_load_kw(events_.choose_table(event));
   events_.add_report(event, get_now());
   const EventPrefix prefix = events_.find_prefix(*events_.find_loss(event));
   const ArmingTable table = decode_stored_table(*get_history().find_table(prefix.table)).table;
   std::vector<ContingencyId> contingencies;
   list_contingencies(events_.find_events_since(prefix.table.snapshot_time), contingencies);
-  targets = get_entry(table, contingencies);
+  targets = event.manual_shed_kw > 0 ? list_entry_feeders(table, prefix.events)
+                                     : get_entry(table, contingencies);
   EventNotice notice{event, {prefix.events.begin(), prefix.events.end() - 1}};
   for (TargetBitmap& bitmap : encode_target_bitmaps(
            prefix.table.version,

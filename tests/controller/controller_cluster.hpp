@@ -9,6 +9,7 @@
 
 #include "controller/controller.hpp"
 #include "controller/tracking/event_summary.hpp"
+#include "field/detector/manual_sheds.hpp"
 #include "sim/physics/grid_simulation.hpp"
 
 namespace ras {
@@ -132,6 +133,8 @@ class ControllerCluster : public testing::Test {
   Duration monotonic_{};
   std::multimap<Duration, PeerDatagram> in_flight_;
   std::map<ContingencyId, std::uint32_t> sequences_;
+  /// As a detector keeps them.
+  ManualSheds manual_sheds_;
   EventLog events_{[](TimePoint /*detected_at*/) { return TableId{}; }};
   std::uint64_t start_count_ = 0;
   std::uint64_t request_count_ = 0;

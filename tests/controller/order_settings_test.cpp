@@ -38,7 +38,7 @@ TEST_F(OrderSettings, PrioritiesThatAreInUseAfterAnEventChooseTheShed) {
   run_until([&] { return is_revision_fully_used(*get_view(get_leader()), 1); });
   const ComputedTable table = decode_stored_table(*find_table_in_use(*get_view(get_leader())));
   const auto& [common, zones] = table.table;
-  const EntryExtent extent = extend_entry(common, {}, {}, common.balance_headroom + 1);
+  const EntryExtent extent = extend_entry(common, {}, {}, {common.balance_headroom + 1});
   std::vector<FeederId> entry;
   for (const ZoneSection& zone : zones) {
     std::vector<FeederId> zone_entry;

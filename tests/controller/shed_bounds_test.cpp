@@ -38,7 +38,7 @@ TEST_F(ShedBounds, ManualShedAndLinesOnOneTableShareTheSafeSurplus) {
     shed_for(line);
   }
   execute_orders_for(10s);
-  EXPECT_KNOWN_BUG(grid.get_max_frequency_hz() <= 51.5);
+  EXPECT_LE(grid.get_max_frequency_hz(), 51.5);
 }
 
 TEST_F(ShedBounds, SupplyThatIsStillRunningDownLeavesNoHeadroom) {

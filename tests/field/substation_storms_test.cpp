@@ -132,16 +132,34 @@ class RepeatedLossTest : public SubstationStormTest {
     report_feeder(1, false);
     advance_to(now + 1s);
   }
+
+  void deliver_recovery() {
+    EventRecord event = make_event(0, 7);
+    event.id.sequence = 2;
+    event.power_kw = 0;
+    event.remaining_kw = 20'000;
+    deliver(detector_a, EventNotice{event});
+  }
 };
 
 TEST_F(RepeatedLossTest, ASupplyThatTripsAgainIntoItsOwnSurplusShedsNoMore) {
+  deliver_recovery();
   for (const float frequency_hz : {50.4F, 50.45F, 50.5F}) {
     deliver_sample({{PointKind::frequency, 0}, frequency_hz});
     advance_to(now + 200ms);
   }
   ASSERT_THAT(take_commands(), testing::IsEmpty());
-  deliver_loss(0, 7, 2);
-  EXPECT_KNOWN_BUG(take_commands().empty());
+  deliver_loss(0, 7, 3);
+  EXPECT_THAT(take_commands(), testing::IsEmpty());
+}
+
+TEST_F(RepeatedLossTest, ASupplyThatTripsAgainOpensWhatWasReclosedSinceItsFirstTrip) {
+  deliver_recovery();
+  advance_to(now + 600ms);
+  report_feeder(1, true);
+  advance_to(now + 100ms);
+  deliver_loss(0, 7, 3);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 0-3"));
 }
 
 TEST_F(SubstationStormTest, SupplyWithLessThanItsMinimumPowerShedsOnlyItsShare) {
@@ -167,9 +185,22 @@ TEST_F(SubstationStormTest, ReliefStaysWithheldIfAnEarlierEventArrivesLater) {
   deliver_image(make_image(7, table));
   deliver(detector_a, EventNotice{make_event(1, 7, 10ms)});
   deliver(detector_a, EventNotice{make_event(0, 7, 70ms)});
-  const auto commands = take_commands();
-  ASSERT_THAT(commands, testing::Contains("0 table 7 0-1"));
-  EXPECT_KNOWN_BUG(commands.size() == 1);
+  advance_to(now + 30ms);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 7 0-1"));
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_commands(), testing::IsEmpty());
+}
+
+// A quiet grid's first three events wait for nothing, so the budget can be exceeded by the relief
+// of the events that a substation heard first.
+TEST_F(SubstationStormTest, ReliefOfAnAssuredSetDoesNotWaitForEventsInFlight) {
+  ArmingTable table = make_table(7);
+  table.common.storm = {.assured_count = 3, .budget = 15};
+  table.common.contingencies[0].relief = table.common.contingencies[1].relief = 10;
+  advance_to(14'500ms);
+  deliver_image(make_image(7, table));
+  deliver(detector_a, EventNotice{make_event(1, 7, 10ms)});
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
 }
 
 TEST_F(SubstationStormTest, OwnTableForAReportWithNoneDoesNotChooseTheVersionAfterAPause) {

@@ -1,9 +1,10 @@
 """The entry rule, implemented from docs/reference/table-format.md alone."""
 
 from collections import Counter, defaultdict
-from itertools import combinations, product
+from itertools import combinations, product, zip_longest
 
 import numpy as np
+from balance_steps import Event, split_events
 
 
 def _to_arrays(items):
@@ -43,6 +44,7 @@ class Table:
         self.storm = self.common.get("storm")
         self.storm_terms = _index_terms(self.storm["terms"] if self.storm else ())
         self.overlaps = _index_terms(self.storm["overlaps"] if self.storm else ())
+        self.unassured_sets = self.common.get("unassured_sets", ())
         self.alarmed_cases = {frozenset(case) for case in self.details["alarmed_cases"]}
         self.alarmed_groups = [
             set(group["contingencies"])
@@ -90,9 +92,10 @@ class Table:
     def _list_values(self, members, key):
         return [self.common["contingencies"][index][key] for index in members]
 
-    def _compute_surplus(self, prefix, withheld_depth):
+    def _compute_surplus(self, prefix, min_depth, other_supply=0):
         depths = self._list_values(prefix, "depth")
-        surplus = max(self._compute_balance_level(prefix)[1], withheld_depth, *depths)
+        depth = self._compute_balance_level(prefix, other_supply)[1]
+        surplus = max([depth, min_depth, *depths]) - other_supply
         surplus += sum(self._list_values(prefix, "relief")) + self.storm["shared_relief"]
         connected = [index for index in prefix if not self._is_separated(index, prefix)]
         surplus -= sum(self._list_values(connected, "supply"))
@@ -108,7 +111,8 @@ class Table:
     def _fits_budget(self, prefix, withheld_depth=0):
         repeated = [index for index, count in Counter(prefix).items() if count > 1]
         has_gain = self._list_values(repeated, "loss") != self._list_values(repeated, "supply")
-        is_assured = len(prefix) <= self.storm["assured_count"] and not has_gain
+        has_export = len(prefix) > 1 and any(map(set(prefix).issuperset, self.unassured_sets))
+        is_assured = len(prefix) <= self.storm["assured_count"] and not has_gain and not has_export
         return is_assured or self._compute_surplus(prefix, withheld_depth) <= self.storm["budget"]
 
     def _count_later_supply(self, relieved, later):
@@ -131,48 +135,41 @@ class Table:
             earlier.append(index)
         return total
 
-    def _split_events(self, contingencies, powers_kw):
-        """Return the members of S in detection order, and the supply of the smaller losses."""
-        known = self.common["contingencies"]
-        armed, other_supply = [], 0
-        for index, power_kw in zip(contingencies, powers_kw, strict=True):
-            if index >= len(known) or (rule := known[index])["state"] != "armed":
-                continue
-            if power_kw and max(power_kw, 0) < rule.get("min_power_kw", 0):
-                lines = [
-                    line
-                    for line in contingencies
-                    if self._is_behind(index, line) and known[line]["state"] == "armed"
-                ]
-                supply = rule["supply"] * max(power_kw, 0) // rule["power_kw"]
-                other_supply += max(0, supply - sum(self._list_values(lines, "supply")))
-            else:
-                armed.append(index)
-        return armed, other_supply
-
-    def _apply_budget(self, contingencies, powers_kw):
+    def _apply_budget(self, events):
         """Return the members that get their relief, and the balance level."""
         is_running = self.common.get("uses_running_maximum", False)
-        relieved, level, withheld_depth = [], 0, 0
-        for count in range(1, len(contingencies) + 1) if is_running else [len(contingencies)]:
-            armed, other_supply = self._split_events(contingencies[:count], powers_kw[:count])
-            candidates = [armed] if is_running else [armed[:n] for n in range(len(armed), 0, -1)]
-            relieved = next(
-                (p for p in candidates if not self.storm or self._fits_budget(p, withheld_depth)),
-                relieved,
-            )
+        relieved, level, withheld_depth, max_depth = [], 0, 0, 0
+        counts = [index + 1 for index, event in enumerate(events) if not event.is_recovery()]
+        for count in counts if is_running else [len(events)]:
+            inputs = split_events(self.common, events[:count], self._is_behind)
+            armed, other_supply = inputs.members, inputs.other_supply
+            if not self.storm:
+                relieved = armed
+            elif not is_running:
+                prefixes = (armed[:size] for size in range(len(armed), -1, -1))
+                relieved = next(filter(self._fits_budget, prefixes))
+            elif inputs.known_surplus or inputs.has_late_member:
+                surplus = self._compute_surplus(armed, max_depth, other_supply)
+                if surplus + inputs.known_surplus <= self.storm["budget"]:
+                    relieved = armed
+            elif self._fits_budget(armed, withheld_depth):
+                relieved = armed
             if withheld := armed[len(relieved) :]:
                 later = self._count_later_supply(relieved, withheld)
                 other_supply += later
                 depth = self._compute_balance_level(relieved, later)[1]
                 withheld_depth = max(withheld_depth, depth)
-            level = max(level, self._compute_balance_level(relieved, other_supply)[0])
+            prefix_level, depth = self._compute_balance_level(relieved, other_supply)
+            level, max_depth = max(level, prefix_level), max(max_depth, depth)
         return relieved, level
 
-    def compute_entry(self, contingencies, powers_kw=None):
-        """Return the sorted feeders of the entry for contingencies in detection order."""
-        powers_kw = powers_kw or [None] * len(contingencies)
-        armed, balance_level = self._apply_budget(list(contingencies), list(powers_kw))
+    def compute_entry(self, contingencies, *columns):
+        """Return the sorted feeders of the entry for contingencies in detection order.
+
+        columns are lists of the further members of Event, in its order.
+        """
+        events = [Event(*row) for row in zip_longest(contingencies, *columns)]
+        armed, balance_level = self._apply_budget(events)
         levels = Counter()
         for size in (1, 2, 3):
             for subset in combinations(sorted(set(armed)), size):

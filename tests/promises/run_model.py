@@ -55,8 +55,9 @@ class Episode:
         self.table = run.tables.get(str(self.version))
 
     def compute_entry(self, event_count, table=None):
-        powers_kw = self.record.get("event_powers_kw", [])[:event_count]
-        entry = (table or self.table).compute_entry(self.contingencies[:event_count], powers_kw)
+        names = ("powers", "remaining", "witness", "manual_shed")
+        columns = [self.record.get(f"event_{name}_kw", [])[:event_count] for name in names]
+        entry = (table or self.table).compute_entry(self.contingencies[:event_count], *columns)
         return set(entry.tolist())
 
     def sum_load_mw(self, feeders):

@@ -106,23 +106,6 @@ TEST(StormRule, TableOfThePreviousReleaseKeepsItsEntries) {
   EXPECT_THAT(get_entry(table, Events{0, 1, 4, 5}), ElementsAre(0, 1));
 }
 
-ArmingTable draw_storm_table() {
-  ArmingTable table = draw_table();
-  for (ContingencyRule& rule : table.common.contingencies) {
-    rule.supply = draw_number(0, rule.loss + 1);
-    rule.depth = draw_number(0, rule.loss + 1);
-    rule.relief = draw_number(0, 40);
-    rule.response_permille = draw_number(0, 1001);
-  }
-  table.common.storm = {draw_number(0, 4),
-                        draw_number(0, 100),
-                        draw_number(0, 10),
-                        {draw_term(), draw_term()},
-                        {draw_term()}};
-  std::ranges::sort(table.common.storm.terms);
-  return table;
-}
-
 TEST(StormRule, AnyBudgetSurvivesEncodingAndKeepsThePrefixesNested) {
   EXPECT_TRUE(rc::check([] {
     ArmingTable table = draw_storm_table();

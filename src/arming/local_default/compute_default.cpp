@@ -49,7 +49,7 @@ double compute_shortfall_mw(const GridModel& model, const PowerFlow& intact,
     double shortfall_mw =
         compute_overload_mw(model, level.solution,
                             outage.solve_disturbed(feeder_mw, level.solution.generator_output_mw));
-    const double shed_mw = level.compute_load_mw(entry);
+    const double shed_mw = level.compute_main_island_mw(model, {&id, 1}, entry);
     if ((contingency.kind != ContingencyKind::line || level.radial_lines.is_radial(id)) &&
         level.compute_nadir_hz(model, {&id, 1}, shed_mw) <= model.frequency.get_first_stage_hz()) {
       shortfall_mw +=

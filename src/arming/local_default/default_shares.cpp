@@ -202,7 +202,8 @@ bool keeps_frequency(const GridModel& model, const StudiedLoad& level,
   const double min_frequency_hz = compute_min_nadir_hz(model.frequency);
   for (std::size_t size = 1; size <= std::min(supplies.size(), ContingencySet::max_size); ++size) {
     const auto lost = std::span(supplies).first(size);
-    const double shed_mw = level.compute_load_mw(level.get_entry(local_default, lost));
+    const double shed_mw =
+        level.compute_main_island_mw(model, lost, level.get_entry(local_default, lost));
     if (level.compute_nadir_hz(model, lost, shed_mw) <
         std::max(min_frequency_hz, size == 1 ? min_single_hz : 0)) {
       return false;

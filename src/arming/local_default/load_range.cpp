@@ -25,6 +25,17 @@ double StudiedLoad::compute_load_mw(std::span<const FeederId> feeders) const {
   return load_mw;
 }
 
+double StudiedLoad::compute_main_island_mw(const GridModel& model,
+                                           std::span<const ContingencyId> contingencies,
+                                           std::vector<FeederId> feeders) const {
+  for (const ContingencyId line : contingencies) {
+    std::erase_if(feeders, [&](FeederId feeder) {
+      return radial_lines.is_bus_behind(model.feeders[feeder].bus, line);
+    });
+  }
+  return compute_load_mw(feeders);
+}
+
 double StudiedLoad::compute_nadir_hz(const GridModel& model,
                                      std::span<const ContingencyId> contingencies,
                                      double shed_mw) const {

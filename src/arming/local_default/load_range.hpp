@@ -20,6 +20,10 @@ struct StudiedLoad {
   std::vector<FeederId> get_entry(const LocalDefault& local_default,
                                   std::span<const ContingencyId> contingencies) const;
   double compute_load_mw(std::span<const FeederId> feeders) const;
+  /// Without the feeders that the contingencies separate from the main island.
+  double compute_main_island_mw(const GridModel& model,
+                                std::span<const ContingencyId> contingencies,
+                                std::vector<FeederId> feeders) const;
   /// The lowest frequency after the contingencies, with shed_mw shed at the deadline.
   double compute_nadir_hz(const GridModel& model, std::span<const ContingencyId> contingencies,
                           double shed_mw) const;

@@ -200,6 +200,17 @@ double BalanceConstraint::compute_min_power_mw(ContingencyId id) const {
                     0.0, compute_power_mw(id));
 }
 
+double BalanceConstraint::compute_max_power_mw(ContingencyId id) const {
+  // The governor can be answering the part of earlier losses that the headroom left to it.
+  const FrequencyModel& frequency = model_.frequency;
+  const Generator& unit = model_.generators[model_.contingencies[id].element];
+  const double band_share =
+      (frequency.nominal_hz - frequency.security_limit_hz) / get_max_rise_hz(frequency);
+  const double governor_mw = std::min(band_share * compute_downward_reserve_mw(frequency, unit),
+                                      std::max(0.0, unit.capacity_mw - real_losses_mw_[id]));
+  return (1 + max_power_error) * real_losses_mw_[id] + governor_mw;
+}
+
 void BalanceConstraint::limit_loss(ContingencyId id, double max_mw, bool includes_single) {
   losses_mw_[id] = std::min(losses_mw_[id], max_mw);
   if (includes_single) {
@@ -210,6 +221,30 @@ void BalanceConstraint::limit_loss(ContingencyId id, double max_mw, bool include
     trimmed_cases_.push_back({id});
   }
   undersheds_mw_[id] = std::max(undersheds_mw_[id], real_losses_mw_[id] - losses_mw_[id]);
+}
+
+void BalanceConstraint::skip_separated_load(ContingencyId line,
+                                            std::span<const RankedFeeder> balance_list) {
+  const double deficit_mw = uncapped_losses_mw_[line] - headroom_mw_;
+  double useful_mw = 0;
+  double separated_mw = 0;
+  double passed_mw = 0;
+  for (auto feeder = balance_list.begin(); feeder != balance_list.end() && useful_mw < deficit_mw;
+       ++feeder) {
+    if (radial_lines_.is_bus_behind(feeder->bus, line)) {
+      separated_mw += feeder->load_mw;
+    } else {
+      useful_mw += feeder->load_mw;
+      passed_mw = separated_mw;
+    }
+  }
+  if (useful_mw < deficit_mw && separated_mw > 0) {
+    // The margin keeps the rounding of the loss from reaching the next feeder.
+    constexpr double rounding_share = 0.999;
+    limit_loss(line, headroom_mw_ + rounding_share * useful_mw, true);
+  }
+  uncapped_losses_mw_[line] += passed_mw;
+  losses_mw_[line] = std::min(losses_mw_[line] + passed_mw, caps_mw_[line]);
 }
 
 double BalanceConstraint::compute_max_unshed_mw() const {

@@ -6,6 +6,7 @@
 // the frequency model is run for the losses that are large enough to doubt it.
 
 #include "arming/analysis/outage_model.hpp"
+#include "arming/optimization/shed_order.hpp"
 #include "grid/frequency_response.hpp"
 #include "grid/radial_lines.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -39,10 +40,15 @@ class BalanceConstraint {
   double compute_power_mw(ContingencyId id) const;
   /// The least that the supply can report at its loss while the table still describes the grid.
   double compute_min_power_mw(ContingencyId id) const;
+  /// The most that it can report then. id is a unit or an interconnector.
+  double compute_max_power_mw(ContingencyId id) const;
   /// The larger of its shares of the inertia, and of the governors' response to a surplus.
   double get_lowering_share(ContingencyId id) const { return lowering_shares_[id]; }
   /// Lowers what the balance rule counts, and with includes_single also the single entry's size.
   void limit_loss(ContingencyId id, double max_mw, bool includes_single);
+  /// Load behind a radial line makes up for none of its loss. So the line's rule reaches deeper by
+  /// what it passes of that in the balance list, and ends at the list's last other feeder.
+  void skip_separated_load(ContingencyId line, std::span<const RankedFeeder> balance_list);
   /// The most that the entry of a triple leaves to the governors.
   double compute_max_unshed_mw() const;
   /// The generators take up a line's shed within seconds, so it cannot count towards a later loss

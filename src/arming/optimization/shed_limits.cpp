@@ -45,6 +45,10 @@ double compute_uncapped_shed_mw(const ShedLimits& limits, const ContingencySet& 
 
 }  // namespace
 
+double ShedLimits::limit_export_mw(double export_mw) const {
+  return std::min(export_mw, max_cut_share * surplus_mw / 2);
+}
+
 double ShedLimits::compute_max_shed_mw(const ContingencySet& contingencies,
                                        double reserved_mw) const {
   double cap_mw = 0;
@@ -79,7 +83,7 @@ ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot
                                  : std::max(0.0F, -snapshot.generators[contingency.element].mw);
     limits.exports_mw.push_back(export_mw);
     limits.allowances_mw.push_back(loss_mw / max_load_growth - response_mw -
-                                   std::min(export_mw, max_cut_share * limits.surplus_mw / 2));
+                                   limits.limit_export_mw(export_mw));
     limits.caps_mw.push_back(get_contingency_cap_mw(settings, id));
   }
   limits.cuts.resize(model.contingencies.size());
@@ -87,8 +91,7 @@ ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot
     if (cut.lines.size() == 1) {
       // A line that separates load is alarmed in any case, and so are its combinations.
       limits.exports_mw[cut.lines[0]] = balance.separates_load(cut.lines[0]) ? 0 : cut.import_mw;
-      limits.allowances_mw[cut.lines[0]] -=
-          std::min(cut.import_mw, max_cut_share * limits.surplus_mw / 2);
+      limits.allowances_mw[cut.lines[0]] -= limits.limit_export_mw(cut.import_mw);
     } else {
       limits.cuts[cut.lines[0]].push_back(cut);
     }

@@ -30,6 +30,8 @@ struct ShedLimits {
   ReliefBound relief_bound;
   RadialLines radial_lines;
 
+  /// The part of exports_mw that allowances_mw has, so that a large export leaves room for relief.
+  double limit_export_mw(double export_mw) const;
   /// Leaves reserved_mw of the surplus unused.
   double compute_max_shed_mw(const ContingencySet& contingencies, double reserved_mw = 0) const;
 };

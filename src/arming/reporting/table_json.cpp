@@ -89,6 +89,10 @@ Json convert_common(const CommonSection& common) {
          {"relief", rule.relief},
          {"power_kw", rule.power_kw},
          {"min_power_kw", rule.min_power_kw}});
+    if (rule.max_power_kw > 0) {
+      contingencies.back().update(
+          {{"max_power_kw", rule.max_power_kw}, {"max_excess", rule.max_excess}});
+    }
     if (rule.radial_line) {
       contingencies.back()["radial_line"] = *rule.radial_line;
     }
@@ -102,6 +106,11 @@ Json convert_common(const CommonSection& common) {
   }
   if (common.uses_running_maximum) {
     document["uses_running_maximum"] = true;
+    document["unit_w"] = common.unit_w;
+    Json& sets = document["unassured_sets"] = Json::array();
+    for (const Term& set : common.storm.unassured_sets) {
+      sets.push_back(set.contingencies);
+    }
   }
   return document;
 }
@@ -191,12 +200,18 @@ CommonSection parse_common(const Json& common, std::uint32_t zone_count) {
                                      rule.value("depth", 0U), rule.value("relief", 0U),
                                      rule.value("response_permille", 0U),
                                      rule.value("power_kw", 0U), rule.value("min_power_kw", 0U)});
+    section.contingencies.back().max_power_kw = rule.value("max_power_kw", 0U);
+    section.contingencies.back().max_excess = rule.value("max_excess", 0U);
     if (rule.contains("radial_line")) {
       section.contingencies.back().radial_line = rule.at("radial_line").get<ContingencyId>();
     }
   }
   section.storm = common.value("storm", StormBudget{});
   section.uses_running_maximum = common.value("uses_running_maximum", false);
+  section.unit_w = common.value("unit_w", 0U);
+  for (const Json& set : common.value("unassured_sets", Json::array())) {
+    section.storm.unassured_sets.push_back({set.get<ContingencySet>()});
+  }
   return section;
 }
 

@@ -59,7 +59,11 @@ ContingencyDetails describe_contingency(const GridModel& model, const FlowSoluti
     details.shortfall_mw = details.flow_mw;
     details.insecurity = Insecurity::split;
   } else {
-    const double deficit_mw = supply_mw - armed_mw;
+    double deficit_mw = supply_mw - armed_mw;
+    for (const Rank rank : ranks) {
+      const RankedFeeder& feeder = draft.get_order().feeders[rank];
+      deficit_mw += radial_lines.is_bus_behind(feeder.bus, id) ? feeder.load_mw : 0;
+    }
     const double headroom_mw = draft.get_common().balance_headroom * draft.get_order().unit_mw;
     details.overloads = list_overloads(draft, id, outage, deficit_mw);
     const double overload_mw =

@@ -126,7 +126,9 @@ std::vector<Alarm> review_entry(const GridModel& model, const TablePointer& tabl
   std::vector<ContingencyId> contingencies;
   list_contingencies(summary.events, contingencies);
   for (const CarriedEvent& carried : summary.carried_events) {
-    contingencies.push_back(carried.id.contingency);
+    if (!carried.remaining_kw) {
+      contingencies.push_back(carried.id.contingency);
+    }
   }
   // The table knows nothing of a contingency that was added after it.
   std::erase_if(contingencies, [&](ContingencyId id) { return id >= model.contingencies.size(); });

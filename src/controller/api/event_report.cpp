@@ -147,11 +147,16 @@ Json convert_event(const History& history, const EventSummary& event) {
 
 Json convert_episode(const EpisodeSummary& episode) {
   Json document;
-  const auto add_event = [&](const EventId& id, const std::vector<FeederId>& entry, Version version,
-                             std::optional<std::int32_t> power_kw,
+  const auto convert_power = [](std::optional<std::int32_t> power_kw) {
+    return power_kw ? Json(*power_kw) : Json();
+  };
+  const auto add_event = [&](const auto& event, const std::vector<FeederId>& entry, Version version,
                              const std::vector<ContingencyId>& standing) {
-    document["event_powers_kw"].push_back(power_kw ? Json(*power_kw) : Json());
-    document["event_ids"].push_back(to_string(id));
+    document["event_powers_kw"].push_back(convert_power(event.power_kw));
+    document["event_remaining_kw"].push_back(convert_power(event.remaining_kw));
+    document["event_witness_kw"].push_back(convert_power(event.witness_kw));
+    document["event_manual_shed_kw"].push_back(event.manual_shed_kw);
+    document["event_ids"].push_back(to_string(event.id));
     document["prefix_feeders"].emplace_back(entry);
     document["prefix_versions"].push_back(version);
     document["standing_contingencies"].emplace_back(standing);
@@ -159,12 +164,12 @@ Json convert_episode(const EpisodeSummary& episode) {
   std::vector<FeederId> carried_feeders;
   for (const CarriedEvent& carried : episode.carried_events) {
     carried_feeders = unite_feeders(carried_feeders, carried.feeders);
-    add_event(carried.id, carried_feeders, episode.table.version, carried.power_kw, {});
+    add_event(carried, carried_feeders, episode.table.version, {});
   }
   for (std::size_t index = 0; index < episode.events.size(); ++index) {
     const EventRecord& event = episode.events[index];
-    add_event(event.id, episode.whole_entries[index], episode.prefix_entries[index].table.version,
-              event.power_kw, event.stored_standing_contingencies);
+    add_event(event, episode.whole_entries[index], episode.prefix_entries[index].table.version,
+              event.stored_standing_contingencies);
   }
   document["carried_event_count"] = episode.carried_events.size();
   document["carried_mw"] = round_mw(episode.carried_mw);

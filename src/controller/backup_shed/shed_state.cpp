@@ -45,8 +45,7 @@ void add_event_imbalances(const ControllerContext& context, const EventLog& log,
       // A cap lowers power_kw below the supply.
       const double supply_kw =
           std::max<double>(rules[id].power_kw, 1000 * decoded->details.contingencies[id].flow_mw);
-      const auto smaller_kw = find_smaller_loss_kw(rules[id], event);
-      lost_mw = (smaller_kw ? *smaller_kw : supply_kw) / 1000;
+      lost_mw = estimate_lost_supply_kw(rules[id], event, supply_kw) / 1000;
     }
     snapshot.recent_imbalances.push_back({event.detected_at, targets.load_mw - lost_mw, id});
   }

@@ -57,6 +57,7 @@ void OrderDispatcher::advance(TimePoint now) {
   if (context_.consensus.is_caught_up && queue_.empty()) {
     update_close_batches(now);
     if (trip_rounds_.try_acquire(now)) {
+      announce_manual_sheds(now);
       queue_trip_orders(now);
       send_test_order(now);
     }
@@ -140,6 +141,22 @@ void OrderDispatcher::update_close_batches(TimePoint now) {
   }
   for (const auto& [key, batch] : close_batches_) {
     endorser_.endorse(batch.statement, now);
+  }
+}
+
+void OrderDispatcher::announce_manual_sheds(TimePoint now) {
+  const History& history = context_.get_history();
+  for (const TripOrder& order : context_.state.get_orders().trips) {
+    if (order.cause != TripCause::manual || history.format_level < FormatLevel::level_1 ||
+        now >= order.expires_at || !has_started(order.issued_at, trip_follower_delay, now)) {
+      continue;
+    }
+    if (const auto shed = history.find_action(order.request_id); shed && shed->result.load_mw > 0) {
+      context_.outbox.messages.push_back(
+          {Destination::to_detectors(),
+           ManualShedNotice{shed->result.command_id, order.issued_at,
+                            static_cast<std::uint32_t>(1000 * shed->result.load_mw)}});
+    }
   }
 }
 

@@ -43,6 +43,7 @@ class OrderDispatcher {
   bool confirm_current_state(TimePoint now);
   bool has_started(TimePoint issued_at, Duration follower_delay, TimePoint now) const;
   void queue_trip_orders(TimePoint now);
+  void announce_manual_sheds(TimePoint now);
   void queue_close_orders(TimePoint now);
   /// Withdraws the unexpired close orders for feeders that are no longer to close.
   void queue_withdrawals(TimePoint now);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "arming/local_default/default_entry.hpp"
+#include "scheme/protocol/balance_step.hpp"
 
 namespace ras {
 namespace {
@@ -39,6 +40,11 @@ std::vector<std::int32_t> list_peak_loads_kw(const LocalDefault& local_default,
 std::vector<DefaultLoss> list_losses(const History& history, TimePoint since,
                                      std::span<const EventRecord> events) {
   std::vector<DefaultLoss> losses;
+  const auto add_loss = [&](const EventRecord& event) {
+    if (!is_surplus_step(event)) {
+      losses.push_back({event.id.contingency, get_removed_kw(event)});
+    }
+  };
   for (const EventPointer& stored : history.events | std::views::reverse) {
     const EventRecord& event = stored->record;
     if (stored->get_comparable_time() < since) {
@@ -46,13 +52,13 @@ std::vector<DefaultLoss> list_losses(const History& history, TimePoint since,
     }
     if (!event.id.is_test && event.detected_at < events.front().detected_at &&
         !is_same_loss(event, events.front())) {
-      losses.push_back({event.id.contingency, event.power_kw});
+      add_loss(event);
     }
   }
   std::ranges::reverse(losses);
   for (const EventRecord& event : events) {
     if (event.detected_at >= since) {
-      losses.push_back({event.id.contingency, event.power_kw});
+      add_loss(event);
     }
   }
   return losses;
@@ -74,7 +80,7 @@ PrefixEntry predict_default_targets(const LocalDefault& local_default,
     state = base ? base->image.header.default_state : state;
   }
   PrefixEntry entry{history.default_table->image.id};
-  if (losses.empty()) {
+  if (losses.empty() || is_surplus_step(event)) {
     return entry;
   }
   losses = mark_shared_losses(local_default.common, losses);

@@ -8,6 +8,11 @@
 namespace ras {
 namespace {
 
+CarriedEvent make_carried_event(const EventRecord& event, std::vector<FeederId> feeders) {
+  return {event.id,           std::move(feeders), event.power_kw,
+          event.remaining_kw, event.witness_kw,   event.manual_shed_kw};
+}
+
 void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const History& history,
                          DecodedTableCache& decoded_tables) {
   event.carried_events.clear();
@@ -17,7 +22,7 @@ void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const Hi
   if (!stored || prefix.table.version == default_version) {
     for (std::size_t index = 0;
          event.episode == event.record.id && index + 1 < prefix.events.size(); ++index) {
-      event.carried_events.push_back({prefix.events[index].id, {}, prefix.events[index].power_kw});
+      event.carried_events.push_back(make_carried_event(prefix.events[index], {}));
     }
     return;
   }
@@ -29,9 +34,8 @@ void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const Hi
   for (std::size_t count = 1; event.episode == event.record.id && count < prefix.events.size();
        ++count) {
     std::vector<FeederId> entry = list_entry_feeders(table->table, prefix.events.first(count));
-    const EventRecord& carried = prefix.events[count - 1];
     event.carried_events.push_back(
-        {carried.id, subtract_feeders(entry, earlier), carried.power_kw});
+        make_carried_event(prefix.events[count - 1], subtract_feeders(entry, earlier)));
     earlier = std::move(entry);
   }
 }
@@ -75,12 +79,17 @@ void assign_episode(StoredEvent& event, const StoredEvent* previous, const Event
   event.deferred_mw = 0;
   if (event.entry.is_known && prefix.table.version != default_version) {
     const auto table = decoded_tables.get_table(*history.find_table(prefix.table));
-    std::vector<ContingencyId> contingencies;
-    list_rule_inputs(table->table.common, prefix.events, contingencies);
-    event.entry.withheld_feeders = list_withheld_feeders(table->table, contingencies);
+    const CommonSection& common = table->table.common;
+    EpisodeBalance balance;
+    const EntryExtent extent = balance.evaluate_events(common, prefix.events);
+    const std::span<const ContingencyId> members = balance.get_members();
+    event.entry.withheld_feeders = common.uses_running_maximum
+                                       ? list_withheld_feeders(table->table, members, extent)
+                                       : list_withheld_feeders(table->table, members);
     event.deferred_mw = get_total_mw(table->details, event.entry.withheld_feeders);
     // A smaller loss gets no relief from the rule. The make-up sheds what the measured flows need.
-    if (contingencies.size() < prefix.events.size()) {
+    if (members.size() < prefix.events.size()) {
+      std::vector<ContingencyId> contingencies;
       list_contingencies(prefix.events, contingencies);
       event.entry.withheld_feeders =
           unite_feeders(event.entry.withheld_feeders,

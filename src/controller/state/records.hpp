@@ -58,13 +58,19 @@ struct PrefixEntry {
 
 /// An event of an earlier episode that is still open against this episode's table.
 struct CarriedEvent {
+  static constexpr std::size_t min_field_count = 3;
+
   EventId id;
   /// What it adds to this table's entry.
   std::vector<FeederId> feeders;
+  /// These four are its EventRecord's.
   std::optional<std::int32_t> power_kw;
+  std::optional<std::int32_t> remaining_kw;
+  std::optional<std::int32_t> witness_kw;
+  std::uint32_t manual_shed_kw = 0;
 
   bool operator==(const CarriedEvent&) const = default;
-  RAS_FIELDS(id, feeders, power_kw)
+  RAS_FIELDS(id, feeders, power_kw, remaining_kw, witness_kw, manual_shed_kw)
 };
 
 /// An episode is a run of events that are open against one version, and use it.

@@ -87,6 +87,7 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
   if (!clock_.is_confirmed()) {
     event.clock_correction = 0us;
   }
+  event.manual_shed_kw = manual_sheds_.sum_load_kw(events_.choose_table(event));
   events_.add_report(event, now);
   broadcaster_.add_event(event, now, detection.pre_fault_kw);
   actions_.losses.push_back(event.id);
@@ -159,6 +160,10 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
       count_drop(*cause);
     }
     send_power_readings(instant);
+    return true;
+  }
+  if (const auto* const shed = std::get_if<ManualShedNotice>(&received.message)) {
+    manual_sheds_.add_notice(*shed, now);
     return true;
   }
   if (std::holds_alternative<LossHistory>(received.message)) {

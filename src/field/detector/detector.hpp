@@ -3,6 +3,7 @@
 #include "field/detector/event_broadcaster.hpp"
 #include "field/detector/event_stamper.hpp"
 #include "field/detector/loss_detector.hpp"
+#include "field/detector/manual_sheds.hpp"
 #include "field/detector/partner_link.hpp"
 #include "field/detector/removed_shares.hpp"
 #include "field/field_node.hpp"
@@ -61,6 +62,7 @@ class Detector final : public FieldNode {
   /// counts as a second loss beside the partner's, and a replay at that date would trip.
   std::vector<std::pair<Detection, Duration>> unreported_;
   EventStamper stamper_{self_.index};
+  ManualSheds manual_sheds_;
   EventBroadcaster broadcaster_;
   TableServer table_server_{detector_repair_budget};
   RemovedShares removed_shares_;

@@ -223,6 +223,9 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   const bool was_closed = breaker.opening.record_trip_command(
       breaker.is_position_valid, breaker.pre_fault_mw, command.expires_at, now);
   has_eventless_trip_ |= !event;
+  if (event) {
+    breaker.last_event_trip = {event->id.contingency, now};
+  }
   breaker.commanded_at = now;
   const bool follows_fault =
       command.cause == TripCause::table || command.cause == TripCause::local_default;

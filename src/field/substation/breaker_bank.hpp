@@ -63,6 +63,14 @@ class BreakerBank {
   bool take_eventless_trip() { return std::exchange(has_eventless_trip_, false); }
   /// When the breaker was last seen to move from open to closed.
   TimePoint get_reclose_time(FeederId feeder) const { return get_breaker(feeder).reclosed_at; }
+  /// Whether its last trip for an event was for the contingency, at or after since, and it has been
+  /// closed again by any means.
+  bool is_trip_undone(FeederId feeder, ContingencyId contingency, TimePoint since) const {
+    const Breaker& breaker = get_breaker(feeder);
+    const auto& [event, commanded_at] = breaker.last_event_trip;
+    return event == contingency && commanded_at >= since &&
+           (!breaker.last_trip || breaker.reclosed_at > commanded_at);
+  }
 
   /// Appends a command, unless the breaker is known to be open. One of unknown position is
   /// commanded: a needless command is harmless, and a missed one is not.
@@ -114,6 +122,8 @@ class BreakerBank {
     TimePoint commanded_at{};
     TimePoint reclosed_at{};
     std::optional<CommandedTrip> last_trip;
+    /// The contingency and the command time. A close command does not reset it.
+    std::pair<std::optional<ContingencyId>, TimePoint> last_event_trip;
     OpeningTracker opening;
     /// Oldest first.
     std::vector<PendingTrip> pending_trips;

@@ -178,7 +178,7 @@ void DefaultEngine::decay_relief(TimePoint now) {
 
 const CountedLoss* DefaultEngine::find_counted_loss(const EventRecord& event) const {
   const auto counted = std::ranges::find_if(history_.losses, [&](const CountedLoss& loss) {
-    return loss.contingency == event.id.contingency &&
+    return loss.contingency == event.id.contingency && loss.kind == get_step_kind(event) &&
            std::chrono::abs(loss.detected_at - event.detected_at) <= timing::loss_window;
   });
   return counted == history_.losses.end() ? nullptr : &*counted;
@@ -230,7 +230,7 @@ std::int64_t DefaultEngine::cover_reserve_kw(std::int64_t depth_kw) {
 }
 
 DefaultLoss DefaultEngine::make_loss(const EventRecord& event) const {
-  DefaultLoss loss{event.id.contingency, event.power_kw};
+  DefaultLoss loss{event.id.contingency, get_removed_kw(event)};
   for (const CountedLoss& counted : history_.losses) {
     if (is_shared_loss(common_, loss.contingency, counted.contingency,
                        event.detected_at - counted.detected_at)) {
@@ -244,14 +244,16 @@ DefaultDemand DefaultEngine::apply_loss(const EventRecord& event) {
   measure_loads();
   const DefaultState before = state_;
   const DefaultDemand demand =
-      apply_default_loss(common_, substation_, make_loss(event), load_kw_, state_);
+      is_surplus_step(event)
+          ? DefaultDemand{}
+          : apply_default_loss(common_, substation_, make_loss(event), load_kw_, state_);
   if (history_.losses.size() == max_loss_count) {
     history_.losses.erase(history_.losses.begin());
   }
-  history_.losses.push_back(
-      {event.id.contingency,
-       event.detected_at,
-       {state_.loss_kw - before.loss_kw, state_.relief_kw - before.relief_kw}});
+  history_.losses.push_back({event.id.contingency,
+                             event.detected_at,
+                             {state_.loss_kw - before.loss_kw, state_.relief_kw - before.relief_kw},
+                             get_step_kind(event)});
   return demand;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "scheme/protocol/messages.hpp"
+#include "scheme/protocol/balance_step.hpp"
 #include "scheme/table/default_state.hpp"
 
 namespace ras {
@@ -9,8 +9,9 @@ struct CountedLoss {
   ContingencyId contingency = 0;
   TimePoint detected_at{};
   DefaultState added;
+  StepKind kind = StepKind::opening;
 
-  RAS_FIELDS(contingency, detected_at, added)
+  RAS_FIELDS(contingency, detected_at, added, kind)
 };
 
 /// Which events a substation's summed loss includes, so that none is added twice.

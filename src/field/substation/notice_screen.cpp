@@ -1,6 +1,5 @@
 #include "field/substation/notice_screen.hpp"
 
-#include "scheme/protocol/episode_entry.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -8,7 +7,7 @@ namespace ras {
 
 NoticeScreen::NoticeScreen(const SubstationContext& context) : context_(context) {
   losses_.reserve(ContingencySet::max_size + 1);
-  contingencies_.reserve(ContingencySet::max_size);
+  balance_.reserve_events(ContingencySet::max_size);
 }
 
 void NoticeScreen::reserve_for_table(const CachedTable& table) {
@@ -36,11 +35,13 @@ bool NoticeScreen::may_open_feeder(std::span<const EventRecord> unverified) {
     return true;
   }
   std::ranges::sort(losses_, {}, &EventRecord::detected_at);
-  list_rule_inputs(table->content->common, losses_, contingencies_);
-  if (count_relieved_events(table->content->common, contingencies_) < losses_.size()) {
+  const CommonSection& common = table->content->common;
+  const EntryExtent extent = balance_.evaluate_events(common, losses_);
+  if (extent.relieved_count < losses_.size() ||
+      balance_.compute_balance(common) != PrefixBalance{}) {
     return true;
   }
-  select_feeders(table->content->common, table->content->zones.front(), contingencies_, selection_);
+  select_feeders(common, table->content->zones.front(), balance_.get_members(), extent, selection_);
   const BreakerBank& breakers = context_.breakers;
   return std::ranges::any_of(breakers.get_feeders(), [&](FeederId feeder) {
     const auto& last_trip = breakers.get_last_trip(feeder);

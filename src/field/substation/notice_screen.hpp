@@ -7,6 +7,7 @@
 // enough to evaluate them all together.
 
 #include "field/substation/substation_context.hpp"
+#include "scheme/protocol/episode_balance.hpp"
 
 namespace ras {
 
@@ -26,7 +27,7 @@ class NoticeScreen {
   const SubstationContext& context_;
   // Reused buffers.
   std::vector<EventRecord> losses_;
-  std::vector<ContingencyId> contingencies_;
+  EpisodeBalance balance_;
   std::vector<FeederId> selection_;
 };
 

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
@@ -115,6 +116,9 @@ bool TripEngine::trip_targets(bool is_degraded, TimePoint now) {
 
 bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool is_degraded,
                                 TimePoint now) {
+  if (is_surplus_step(event) && !std::exchange(live.is_done, true)) {
+    local_default_.record_loss(event, now);
+  }
   if (live.is_done) {
     return false;
   }
@@ -165,7 +169,15 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     std::ranges::set_intersection(selector_.select_targets(context_.events, prefix, *table->content,
                                                            context_.tables.make_table_finder()),
                                   context_.breakers.get_feeders(), std::back_inserter(selection_));
+    if (!selection_.empty() &&
+        selector_.is_relief_in_doubt(table->content->common, prefix.events) &&
+        is_held_until(context_.clock.get_release_time(
+                          {.detected_at = event.detected_at, .hold = timing::arrival_bound}, now),
+                      now)) {
+      return false;
+    }
     append_reclosed_feeders(*table, event.id.contingency);
+    append_undone_trips(prefix);
     live.used_version = prefix.table.version;
   }
   for (const auto& [version, feeder] : live.bitmap_feeders) {
@@ -244,11 +256,35 @@ bool TripEngine::is_held(const EventPrefix& prefix, TimePoint now) {
       held_until = std::max(held_until, release_at);
     }
   }
-  if (held_until <= holds_ended_at_) {
+  return is_held_until(held_until, now);
+}
+
+bool TripEngine::is_held_until(TimePoint release_at, TimePoint now) {
+  if (release_at == now || release_at <= holds_ended_at_) {
     return false;
   }
-  release_at_ = std::min(release_at_, held_until);
+  release_at_ = std::min(release_at_, release_at);
   return true;
+}
+
+// A supply that trips again after its return adds nothing to the entry, since the shed for its
+// first trip still stands. Where that has been reclosed, it is needed again.
+void TripEngine::append_undone_trips(const EventPrefix& prefix) {
+  const EventRecord& event = prefix.events.back();
+  const auto recovery = std::ranges::find_if(prefix.events, [&](const EventRecord& other) {
+    return other.id.contingency == event.id.contingency && is_surplus_step(other);
+  });
+  if (recovery == prefix.events.end() || event.is_disarmed ||
+      get_step_kind(event) != StepKind::opening) {
+    return;
+  }
+  for (const FeederId feeder : context_.breakers.get_feeders()) {
+    if (context_.breakers.is_trip_undone(feeder, event.id.contingency,
+                                         recovery->detected_at - timing::table_life) &&
+        local_default_.is_sheddable(feeder)) {
+      selection_.push_back(feeder);
+    }
+  }
 }
 
 // A table that is older than a reclose by hand takes the earlier sheds to be still in place, and so

@@ -65,7 +65,9 @@ class TripEngine {
   bool yields_to_version(LiveEvent& live, const EventRecord& event, Version version, TimePoint now);
   /// Schedules the release if it returns true.
   bool is_held(const EventPrefix& prefix, TimePoint now);
+  bool is_held_until(TimePoint release_at, TimePoint now);
 
+  void append_undone_trips(const EventPrefix& prefix);
   void append_reclosed_feeders(const CachedTable& table, ContingencyId contingency);
   void command_selection(const EventRecord& event, Version version, TimePoint now);
 

@@ -6,6 +6,8 @@
 // is the first record's power_kw minus the level after the last record, whichever records were
 // received in between.
 
+#include <algorithm>
+
 #include "scheme/protocol/messages.hpp"
 
 namespace ras {
@@ -33,6 +35,15 @@ inline std::optional<std::int64_t> get_step_kw(const EventRecord& event) {
     return std::nullopt;
   }
   return std::int64_t{*event.power_kw} - event.remaining_kw.value_or(0);
+}
+
+/// The power that the local default takes the record to have removed: for an opening, its own
+/// signed power.
+inline std::optional<std::int32_t> get_removed_kw(const EventRecord& event) {
+  const std::optional<std::int64_t> step_kw = get_step_kw(event);
+  return step_kw
+             ? std::optional<std::int32_t>(std::clamp<std::int64_t>(*step_kw, INT32_MIN, INT32_MAX))
+             : std::nullopt;
 }
 
 /// Whether the record can only lower the deficit. It opens no feeder.

@@ -1,7 +1,6 @@
 #include "scheme/protocol/episode_entry.hpp"
 
-#include "scheme/table/entry.hpp"
-#include "scheme/table/radial_chain.hpp"
+#include "scheme/protocol/balance_step.hpp"
 
 namespace ras {
 namespace {
@@ -18,42 +17,26 @@ void list_contingencies(std::span<const EventRecord> events,
                         std::vector<ContingencyId>& contingencies) {
   contingencies.clear();
   for (const EventRecord& event : events) {
-    contingencies.push_back(event.id.contingency);
-  }
-}
-
-std::optional<std::uint32_t> find_smaller_loss_kw(const ContingencyRule& rule,
-                                                  const EventRecord& event) {
-  // Only an element that carried power has an event, so a report of exactly 0 is no measurement.
-  const std::int32_t reported_kw = event.power_kw.value_or(0);
-  const std::uint32_t lost_kw = std::max(reported_kw, 0);
-  return reported_kw != 0 && lost_kw < rule.min_power_kw ? std::optional(lost_kw) : std::nullopt;
-}
-
-std::uint64_t list_rule_inputs(const CommonSection& common, std::span<const EventRecord> events,
-                               std::vector<ContingencyId>& contingencies) {
-  contingencies.clear();
-  std::uint64_t other_supply = 0;
-  for (const EventRecord& event : events) {
-    const ContingencyId id = event.id.contingency;
-    const bool is_armed = get_contingency_state(common, id) == ContingencyState::armed;
-    if (const auto lost_kw =
-            is_armed ? find_smaller_loss_kw(common.contingencies[id], event) : std::nullopt) {
-      const ContingencyRule& rule = common.contingencies[id];
-      std::uint64_t supply = std::uint64_t{rule.supply} * *lost_kw / rule.power_kw;
-      for (const EventRecord& other : events) {
-        if (const ContingencyId line = other.id.contingency;
-            is_behind(common.contingencies, id, line) &&
-            get_contingency_state(common, line) == ContingencyState::armed) {
-          supply -= std::min<std::uint64_t>(supply, common.contingencies[line].supply);
-        }
-      }
-      other_supply += supply;
-    } else {
-      contingencies.push_back(id);
+    if (const StepKind kind = get_step_kind(event); kind == StepKind::opening) {
+      contingencies.push_back(event.id.contingency);
+    } else if (kind == StepKind::recovery) {
+      std::erase(contingencies, event.id.contingency);
     }
   }
-  return other_supply;
+}
+
+double estimate_lost_supply_kw(const ContingencyRule& rule, const EventRecord& event,
+                               double full_kw) {
+  const std::int64_t step_kw = get_step_kw(event).value_or(0);
+  if (get_step_kind(event) != StepKind::opening) {
+    return static_cast<double>(step_kw);
+  }
+  if (step_kw != 0 && std::max<std::int64_t>(step_kw, 0) < rule.min_power_kw) {
+    return std::max(0.0, static_cast<double>(step_kw));
+  }
+  const std::int64_t witnessed_kw = std::min<std::int64_t>(step_kw, event.witness_kw.value_or(0));
+  return witnessed_kw > rule.max_power_kw ? std::max(full_kw, static_cast<double>(witnessed_kw))
+                                          : full_kw;
 }
 
 std::vector<FeederId> list_entry_feeders(const ArmingTable& table,
@@ -64,7 +47,7 @@ std::vector<FeederId> list_entry_feeders(const ArmingTable& table,
 }
 
 void TargetSelector::reserve_buffers(std::size_t event_count, std::size_t feeder_count) {
-  contingencies_.reserve(event_count);
+  balance_.reserve_events(event_count);
   for (auto* const buffer : {&zone_entry_, &earlier_entry_, &earlier_targets_, &targets_}) {
     buffer->reserve(feeder_count);
   }
@@ -76,24 +59,29 @@ void TargetSelector::select_entry(const ArmingTable& table, std::span<const Even
   if (events.empty()) {
     return;
   }
-  EntryExtent extent;
-  for (std::size_t count = table.common.uses_running_maximum ? 1 : events.size();
-       count <= events.size(); ++count) {
-    const std::uint64_t other_supply =
-        list_rule_inputs(table.common, events.first(count), contingencies_);
-    extent = extend_entry(table.common, extent, contingencies_, other_supply);
-  }
+  const EntryExtent extent = balance_.evaluate_events(table.common, events);
   for (const ZoneSection& zone : table.zones) {
     if (events.back().id.is_test) {
       select_test_feeders(table.common, zone, events.back().id.contingency, zone_entry_);
     } else {
-      select_feeders(table.common, zone, contingencies_, extent, zone_entry_);
+      select_feeders(table.common, zone, balance_.get_members(), extent, zone_entry_);
     }
     entry.insert(entry.end(), zone_entry_.begin(), zone_entry_.end());
   }
   if (table.zones.size() > 1) {
     std::ranges::sort(entry);
   }
+}
+
+bool TargetSelector::is_relief_in_doubt(const CommonSection& common,
+                                        std::span<const EventRecord> events) {
+  const EventId& id = events.back().id;
+  if (id.is_test || get_contingency_state(common, id.contingency) != ContingencyState::armed ||
+      common.contingencies[id.contingency].loss > 0) {
+    return false;
+  }
+  const EntryExtent extent = balance_.evaluate_events(common, events);
+  return is_near_budget(common, balance_.get_members(), extent, balance_.compute_balance(common));
 }
 
 void TargetSelector::select_added_feeders(const ArmingTable& table,
@@ -109,7 +97,8 @@ const std::vector<FeederId>& TargetSelector::select_targets(const EventLog& log,
                                                             const ArmingTable& table,
                                                             const TableFinder& find_table) {
   targets_.clear();
-  if (const EventRecord& last = prefix.events.back(); last.is_disarmed && !last.id.is_test) {
+  if (const EventRecord& last = prefix.events.back();
+      (last.is_disarmed && !last.id.is_test) || is_surplus_step(last)) {
     return targets_;
   }
   select_added_feeders(table, prefix.events, 1, targets_);

@@ -6,22 +6,18 @@
 #include <utility>
 
 #include "scheme/protocol/episode.hpp"
-#include "scheme/table/arming_table.hpp"
+#include "scheme/protocol/episode_balance.hpp"
 
 namespace ras {
 
-/// Replaces contingencies with those of the events.
+/// Replaces contingencies with those of the openings that no recovery has undone.
 void list_contingencies(std::span<const EventRecord> events,
                         std::vector<ContingencyId>& contingencies);
 
-/// The power that the event reports, if that is less than rule.min_power_kw.
-std::optional<std::uint32_t> find_smaller_loss_kw(const ContingencyRule& rule,
-                                                  const EventRecord& event);
-
-/// The inputs of the entry rule: replaces contingencies, and returns the other supply that is lost.
-/// That is from the events which lost less than ContingencyRule::min_power_kw.
-std::uint64_t list_rule_inputs(const CommonSection& common, std::span<const EventRecord> events,
-                               std::vector<ContingencyId>& contingencies);
+/// The supply that the table counts for the event alone, in kW; negative for a recovery. full_kw is
+/// the result for a loss of about the power that the rule assumes.
+double estimate_lost_supply_kw(const ContingencyRule& rule, const EventRecord& event,
+                               double full_kw);
 
 /// The whole entry of the events, or of a single test, in ascending order.
 std::vector<FeederId> list_entry_feeders(const ArmingTable& table,
@@ -58,13 +54,15 @@ class TargetSelector {
   /// Replaces entry with the result of list_entry_feeders.
   void select_entry(const ArmingTable& table, std::span<const EventRecord> events,
                     std::vector<FeederId>& entry);
+  /// Whether the last event is a line whose relief an earlier event in flight could withhold.
+  bool is_relief_in_doubt(const CommonSection& common, std::span<const EventRecord> events);
 
  private:
   /// Replaces added with what the last count of the events add to their entry.
   void select_added_feeders(const ArmingTable& table, std::span<const EventRecord> events,
                             std::size_t count, std::vector<FeederId>& added);
 
-  std::vector<ContingencyId> contingencies_;
+  EpisodeBalance balance_;
   std::vector<FeederId> zone_entry_;
   std::vector<FeederId> earlier_entry_;
   std::vector<FeederId> earlier_targets_;

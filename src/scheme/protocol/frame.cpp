@@ -35,6 +35,7 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::signature, {true, true, false}},              // LossHistory
     {Scheme::signature, {true, true, false}},              // PowerReadings
     {Scheme::mac, {true, false, false}},                   // Endorsement
+    {Scheme::signature, {true, false, false}},             // ManualShedNotice
 }};
 
 // A notice's times and table IDs travel as differences, which MessagePack stores in fewer bytes:

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "scheme/protocol/balance_step.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
@@ -162,7 +163,7 @@ EventTargets list_targets(const EventLog& log, const EventPrefix& prefix, const 
     has_handover |= find_table(earlier.table) != nullptr;
   });
   const EventRecord& last = prefix.events.back();
-  if (!has_handover || last.is_disarmed ||
+  if (!has_handover || last.is_disarmed || is_surplus_step(last) ||
       get_contingency_state(table.common, last.id.contingency) != ContingencyState::armed) {
     return {added};
   }

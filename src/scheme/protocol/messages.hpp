@@ -520,10 +520,19 @@ struct Endorsement {
   RAS_FIELDS(statement, signatures, is_reply_requested)
 };
 
+/// Controller to the detectors, from format level 1, while a committed manual shed is in force.
+struct ManualShedNotice {
+  std::uint64_t command_id = 0;
+  TimePoint issued_at{};
+  std::uint32_t load_kw = 0;
+
+  RAS_FIELDS(command_id, issued_at, load_kw)
+};
+
 /// The index of an alternative is its wire type: append only.
 using Message =
     std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder, TestOrder,
                  Heartbeat, TimeReply, Settlement, TableFragment, TableRequest, PeerPacket,
-                 DetectorTimeReply, LossHistory, PowerReadings, Endorsement>;
+                 DetectorTimeReply, LossHistory, PowerReadings, Endorsement, ManualShedNotice>;
 
 }  // namespace ras

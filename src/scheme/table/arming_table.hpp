@@ -85,6 +85,10 @@ struct ContingencyRule {
   std::uint32_t min_power_kw = 0;
   /// The nearest radial line whose loss takes this supply from the main island too.
   std::optional<ContingencyId> radial_line;
+  /// If a second source confirms a loss above max_power_kw, what it exceeds power_kw by is shed
+  /// too, up to max_excess balance units.
+  std::uint32_t max_power_kw = 0;
+  std::uint32_t max_excess = 0;
 
   bool operator==(const ContingencyRule&) const = default;
 };
@@ -108,6 +112,9 @@ struct StormBudget {
   std::vector<Term> terms;
   /// Pairs, in ascending order, with a lower bound on the relief that both members count.
   std::vector<Term> overlaps;
+  /// The sets with an export whose whole entry exceeds the budget, in ascending order and with no
+  /// weight. No prefix of two or more events that contains one is assured.
+  std::vector<Term> unassured_sets;
 
   bool operator==(const StormBudget&) const = default;
 };
@@ -127,6 +134,8 @@ struct CommonSection {
   /// Whether the balance level is the maximum over the prefixes of an episode. False in the tables
   /// of format level 0, whose entry can lose a feeder.
   bool uses_running_maximum = false;
+  /// One balance unit, in W. 0 in the tables of format level 0.
+  std::uint32_t unit_w = 0;
 
   bool operator==(const CommonSection&) const = default;
 };

@@ -109,7 +109,7 @@ class ActiveSet {
             sum_storm_terms(2, *member) + sum_storm_terms(3, *member) - find_max_overlap(*member);
       }
     }
-    return surplus + static_cast<std::int64_t>(depth);
+    return surplus + static_cast<std::int64_t>(depth) - other_supply_;
   }
 
   void select_feeders(const ZoneSection& zone, std::uint64_t balance_level,
@@ -284,13 +284,29 @@ bool is_assured(const CommonSection& common, std::span<const ContingencyId> even
       }
     }
   }
-  return true;
+  return armed_count < 2 || std::ranges::none_of(common.storm.unassured_sets, [&](const Term& set) {
+           return set.contingencies.is_subset_of(events);
+         });
+}
+
+bool is_regular(const PrefixBalance& balance) {
+  return balance.surplus == 0 && !balance.has_late_member;
+}
+
+std::int64_t bound_surplus(const CommonSection& common, std::span<const ContingencyId> prefix,
+                           const EntryExtent& extent, const PrefixBalance& balance) {
+  if (is_regular(balance)) {
+    return ActiveSet(common, prefix, false).bound_surplus(extent.withheld_depth);
+  }
+  return ActiveSet(common, prefix, false, SIZE_MAX, balance.other_supply)
+             .bound_surplus(extent.max_depth) +
+         static_cast<std::int64_t>(balance.surplus);
 }
 
 bool fits_budget(const CommonSection& common, std::span<const ContingencyId> prefix,
-                 std::uint64_t withheld_depth) {
-  return is_assured(common, prefix) ||
-         ActiveSet(common, prefix, false).bound_surplus(withheld_depth) <= common.storm.budget;
+                 const EntryExtent& extent = {}, const PrefixBalance& balance = {}) {
+  return (is_regular(balance) ? is_assured(common, prefix) : common.storm == StormBudget{}) ||
+         bound_surplus(common, prefix, extent, balance) <= common.storm.budget;
 }
 
 }  // namespace
@@ -303,26 +319,40 @@ ContingencyState get_contingency_state(const CommonSection& common, ContingencyI
 // No event gets its relief ahead of an earlier one. So a table that takes over in a storm allows
 // for whatever its predecessor has shed for the same events.
 EntryExtent extend_entry(const CommonSection& common, EntryExtent extent,
-                         std::span<const ContingencyId> prefix, std::uint64_t other_supply) {
+                         std::span<const ContingencyId> prefix, const PrefixBalance& balance) {
   if (!common.uses_running_maximum) {
     extent = {.relieved_count = prefix.size()};
-    while (!fits_budget(common, prefix.first(extent.relieved_count), 0)) {
+    while (!fits_budget(common, prefix.first(extent.relieved_count))) {
       --extent.relieved_count;
     }
-  } else if (fits_budget(common, prefix, extent.withheld_depth)) {
+  } else if (fits_budget(common, prefix, extent, balance)) {
     extent.relieved_count = prefix.size();
   }
   const auto compute_balance = [&](std::uint64_t supply) {
     return ActiveSet(common, prefix, false, extent.relieved_count, supply).compute_balance();
   };
-  const Balance balance = compute_balance(other_supply);
-  extent.balance_level = std::max(extent.balance_level, balance.level);
+  const auto [level, depth] = compute_balance(balance.other_supply);
+  extent.balance_level = std::max(extent.balance_level, level);
+  extent.max_depth = std::max(extent.max_depth, depth);
   if (extent.relieved_count < prefix.size()) {
     // The budget counts neither a smaller loss nor the load that it sheds.
     extent.withheld_depth = std::max(extent.withheld_depth,
-                                     other_supply == 0 ? balance.depth : compute_balance(0).depth);
+                                     balance.other_supply == 0 ? depth : compute_balance(0).depth);
   }
   return extent;
+}
+
+bool is_near_budget(const CommonSection& common, std::span<const ContingencyId> prefix,
+                    const EntryExtent& extent, const PrefixBalance& balance) {
+  if (common.storm.assured_count >= ContingencySet::max_size && is_regular(balance) &&
+      is_assured(common, prefix)) {
+    return false;
+  }
+  std::int64_t largest = 0;
+  for (const ContingencyRule& rule : common.contingencies) {
+    largest = std::max(largest, std::int64_t{rule.relief} + rule.depth - rule.supply);
+  }
+  return bound_surplus(common, prefix, extent, balance) + 2 * largest > common.storm.budget;
 }
 
 EntryExtent compute_entry_extent(const CommonSection& common,
@@ -382,11 +412,20 @@ std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId con
 
 std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,
                                             std::span<const ContingencyId> contingencies) {
+  return list_withheld_feeders(table, contingencies,
+                               compute_entry_extent(table.common, contingencies));
+}
+
+std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,
+                                            std::span<const ContingencyId> contingencies,
+                                            const EntryExtent& extent) {
   std::vector<FeederId> withheld;
-  if (count_relieved_events(table.common, contingencies) < contingencies.size()) {
+  if (extent.relieved_count < contingencies.size()) {
     std::ranges::set_difference(
         ActiveSet(table.common, contingencies, false).collect_entry(table.zones),
-        get_entry(table, contingencies), std::back_inserter(withheld));
+        ActiveSet(table.common, contingencies.first(extent.relieved_count), false)
+            .collect_entry(table.zones, extent.balance_level),
+        std::back_inserter(withheld));
   }
   return withheld;
 }

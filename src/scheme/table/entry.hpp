@@ -22,15 +22,35 @@ struct EntryExtent {
   /// The greatest depth in the balance list while relief was withheld. That load is open, so the
   /// storm budget is charged for it even if the withheld losses are released and have their own.
   std::uint64_t withheld_depth = 0;
+  /// The greatest depth of any prefix, with its other supply.
+  std::uint64_t max_depth = 0;
+};
+
+/// The changes of the power balance in a prefix that the rules of its contingencies do not state.
+/// The amounts are in balance units.
+struct PrefixBalance {
+  /// Smaller and partial losses, and what larger ones exceed the table by. It is shed for.
+  std::uint64_t other_supply = 0;
+  /// Manual sheds and recovered supply. It uses the storm budget. It does not lower the level,
+  /// since the generators back off for it within seconds.
+  std::uint64_t surplus = 0;
+  /// A contingency's own entry follows a shed for its partial loss, and can add to that.
+  bool has_late_member = false;
+
+  bool operator==(const PrefixBalance&) const = default;
 };
 
 /// The extent of one more prefix of an episode. extent is that of the prefix before it, and is read
-/// only if common.uses_running_maximum. other_supply is what the prefix's smaller losses have lost,
-/// in balance units.
+/// only if common.uses_running_maximum.
 EntryExtent extend_entry(const CommonSection& common, EntryExtent extent,
-                         std::span<const ContingencyId> prefix, std::uint64_t other_supply = 0);
+                         std::span<const ContingencyId> prefix, const PrefixBalance& balance = {});
 EntryExtent compute_entry_extent(const CommonSection& common,
                                  std::span<const ContingencyId> contingencies);
+/// Whether two more events could take the prefix over the storm budget, unless it is one of the
+/// sets that a quiet grid assures. A substation then waits for the events in flight before its
+/// relief.
+bool is_near_budget(const CommonSection& common, std::span<const ContingencyId> prefix,
+                    const EntryExtent& extent, const PrefixBalance& balance);
 
 /// How many of the contingencies, from the first, get their branch relief. The others shed only for
 /// the supply that they lose, because more could take the frequency above its limit.
@@ -66,5 +86,8 @@ std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId con
 /// The feeders that the storm budget keeps out of the entry, in ascending order.
 std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,
                                             std::span<const ContingencyId> contingencies);
+std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,
+                                            std::span<const ContingencyId> contingencies,
+                                            const EntryExtent& extent);
 
 }  // namespace ras

@@ -8,7 +8,7 @@ namespace {
 constexpr std::int64_t id_end = std::int64_t{1} << 32;
 constexpr std::uint32_t storm_format_version = 2;
 constexpr std::uint32_t radial_format_version = 3;
-/// The columns of format 3. The version alone states CommonSection::uses_running_maximum.
+/// The version alone states CommonSection::uses_running_maximum.
 constexpr std::uint32_t running_maximum_format_version = 4;
 
 enum CommonColumn : std::uint8_t {
@@ -31,6 +31,9 @@ enum CommonColumn : std::uint8_t {
   min_powers,
   // Format 3 adds these: one more than the ID, or 0 for none.
   radial_lines,
+  // Format 4 adds the signed balance.
+  max_powers,
+  max_excesses,
   common_column_count,
 };
 
@@ -165,6 +168,25 @@ void read_storm_budget(ColumnReader& reader, CommonSection& common) {
   }
 }
 
+void append_signed_balance(Columns& columns, const CommonSection& common) {
+  columns[common_scalars].push_back(common.unit_w);
+  for (const ContingencyRule& rule : common.contingencies) {
+    columns[max_powers].push_back(std::int64_t{rule.max_power_kw} - rule.power_kw);
+    columns[max_excesses].push_back(rule.max_excess);
+  }
+  append_terms(columns, storm_term_columns, common.storm.unassured_sets);
+}
+
+void read_signed_balance(ColumnReader& reader, CommonSection& common) {
+  common.unit_w = reader.read(common_scalars);
+  for (ContingencyRule& rule : common.contingencies) {
+    rule.max_power_kw = reader.read(max_powers, rule.power_kw);
+    rule.max_excess = reader.read(max_excesses);
+  }
+  common.storm.unassured_sets =
+      read_terms(reader, storm_term_columns, std::ssize(common.contingencies));
+}
+
 }  // namespace
 
 Bytes encode_common_section(const CommonSection& common) {
@@ -199,12 +221,16 @@ Bytes encode_common_section(const CommonSection& common) {
   for (const ContingencyRule& rule : common.contingencies) {
     columns[radial_lines].push_back(rule.radial_line ? std::int64_t{*rule.radial_line} + 1 : 0);
   }
-  return encode_columns(columns, common.uses_running_maximum ? running_maximum_format_version
-                                                             : radial_format_version);
+  if (!common.uses_running_maximum) {
+    columns.resize(max_powers);
+    return encode_columns(columns, radial_format_version);
+  }
+  append_signed_balance(columns, common);
+  return encode_columns(columns, running_maximum_format_version);
 }
 
 std::optional<CommonSection> decode_common_section(ByteView bytes) {
-  ColumnReader reader(bytes, {gain_losses, radial_lines, common_column_count, common_column_count});
+  ColumnReader reader(bytes, {gain_losses, radial_lines, max_powers, common_column_count});
   CommonSection common;
   common.uses_running_maximum = reader.get_format_version() >= running_maximum_format_version;
   common.feeder_count = reader.read(common_scalars);
@@ -229,6 +255,9 @@ std::optional<CommonSection> decode_common_section(ByteView bytes) {
         rule.radial_line = value - 1;
       }
     }
+  }
+  if (common.uses_running_maximum) {
+    read_signed_balance(reader, common);
   }
   return reader.is_complete() ? std::optional(std::move(common)) : std::nullopt;
 }

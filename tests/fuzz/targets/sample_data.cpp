@@ -53,7 +53,8 @@ std::vector<Message> make_sample_messages() {
           DetectorTimeReply{{Role::substation, 0}, {sample_time.time_since_epoch(), sample_time}},
           LossHistory{{EventRecord{.id = {0, 1}, .detected_at = sample_time, .power_kw = 1000}}},
           PowerReadings{sample_time, {Role::detector, 0}, {{0, 100, 100}}},
-          Endorsement{{0, 1}, {{2, Signature{}}}, true}};
+          Endorsement{{0, 1}, {{2, Signature{}}}, true},
+          ManualShedNotice{1, sample_time, 5000}};
 }
 
 KeyRing make_sample_keys(NodeId node) {

@@ -1,0 +1,116 @@
+#include "scheme/protocol/episode_balance.hpp"
+
+#include <ranges>
+
+#include "scheme/protocol/balance_step.hpp"
+#include "scheme/table/radial_chain.hpp"
+
+namespace ras {
+namespace {
+
+/// Rounds up. The result is 0 for a table of format level 0, which states no unit.
+std::uint64_t convert_to_balance_units(const CommonSection& common, std::int64_t power_kw) {
+  return common.unit_w == 0 || power_kw <= 0
+             ? 0
+             : (1000 * power_kw + common.unit_w - 1) / common.unit_w;
+}
+
+bool is_armed(const CommonSection& common, ContingencyId id) {
+  return get_contingency_state(common, id) == ContingencyState::armed;
+}
+
+}  // namespace
+
+void EpisodeBalance::reserve_events(std::size_t event_count) {
+  series_.reserve(event_count);
+  members_.reserve(event_count);
+}
+
+EntryExtent EpisodeBalance::evaluate_events(const CommonSection& common,
+                                            std::span<const EventRecord> events) {
+  series_.clear();
+  members_.clear();
+  manual_shed_kw_ = 0;
+  has_late_member_ = false;
+  EntryExtent extent;
+  for (const EventRecord& event : events) {
+    add_event(common, event);
+    if (common.uses_running_maximum ? !is_surplus_step(event) : &event == &events.back()) {
+      extent = extend_entry(common, extent, members_, compute_balance(common));
+    }
+  }
+  return extent;
+}
+
+void EpisodeBalance::add_event(const CommonSection& common, const EventRecord& event) {
+  manual_shed_kw_ = std::max(manual_shed_kw_, event.manual_shed_kw);
+  const ContingencyId id = event.id.contingency;
+  const StepKind kind = get_step_kind(event);
+  const ContingencyRule* const rule = is_armed(common, id) ? &common.contingencies[id] : nullptr;
+
+  const auto latest = std::ranges::find(series_ | std::views::reverse, id, &Series::contingency);
+  // After a return that no record states, an opening is a further loss.
+  const bool is_first =
+      latest.base() == series_.begin() || (kind == StepKind::opening && latest->is_open);
+  if (is_first) {
+    // Only an element that carried power opens with an event, so exactly 0 is no measurement.
+    const std::int64_t reported_kw = event.power_kw.value_or(0);
+    const std::int64_t start_kw = reported_kw == 0 && kind == StepKind::opening && rule != nullptr
+                                      ? std::int64_t{rule->power_kw}
+                                      : std::max<std::int64_t>(reported_kw, 0);
+    series_.push_back({id, start_kw, std::min<std::int64_t>(start_kw, event.witness_kw.value_or(0)),
+                       start_kw, start_kw});
+  }
+  Series& series = is_first ? series_.back() : *latest;
+
+  const bool has_earlier_loss = series.min_level_kw < series.start_kw;
+  const std::int64_t remaining_kw = std::max(0, event.remaining_kw.value_or(0));
+  series.level_kw = kind == StepKind::recovery ? std::max(series.level_kw, remaining_kw)
+                                               : std::min(series.level_kw, remaining_kw);
+  series.min_level_kw = std::min(series.min_level_kw, series.level_kw);
+  series.is_open = kind == StepKind::opening || (series.is_open && kind != StepKind::recovery);
+  if (kind == StepKind::opening && !series.is_member && (is_first || series.start_kw > 0) &&
+      (rule == nullptr || series.start_kw >= rule->min_power_kw)) {
+    series.is_member = true;
+    members_.push_back(id);
+    has_late_member_ |= has_earlier_loss && rule != nullptr;
+  }
+}
+
+std::uint64_t EpisodeBalance::count_other_supply(const CommonSection& common,
+                                                 const Series& series) const {
+  const ContingencyRule& rule = common.contingencies[series.contingency];
+  std::uint64_t supply = 0;
+  if (!series.is_member && rule.power_kw > 0) {
+    const std::uint64_t lost_kw =
+        std::min<std::int64_t>(series.start_kw - series.min_level_kw, rule.power_kw);
+    supply = rule.supply * lost_kw / rule.power_kw;
+  }
+  if (const std::int64_t witnessed_kw = series.witnessed_kw - series.min_level_kw;
+      witnessed_kw > rule.max_power_kw) {
+    supply += std::min<std::uint64_t>(
+        rule.max_excess, convert_to_balance_units(common, witnessed_kw - rule.power_kw));
+  }
+  for (std::size_t index = 0; supply > 0 && index < members_.size(); ++index) {
+    if (const ContingencyId line = members_[index];
+        is_behind(common.contingencies, series.contingency, line) && is_armed(common, line)) {
+      supply -= std::min<std::uint64_t>(supply, common.contingencies[line].supply);
+    }
+  }
+  return supply;
+}
+
+PrefixBalance EpisodeBalance::compute_balance(const CommonSection& common) const {
+  PrefixBalance balance{.has_late_member = has_late_member_};
+  std::int64_t surplus_kw = manual_shed_kw_;
+  for (const Series& series : series_) {
+    const bool is_shed_for = is_armed(common, series.contingency);
+    balance.other_supply += is_shed_for ? count_other_supply(common, series) : 0;
+    surplus_kw += std::max<std::int64_t>(
+        0, series.level_kw - (is_shed_for ? series.min_level_kw : series.start_kw));
+  }
+  balance.surplus = convert_to_balance_units(common, surplus_kw);
+  return balance;
+}
+
+}  // namespace ras

@@ -1,0 +1,50 @@
+#pragma once
+
+// From an episode's signed records to the inputs of the entry rule.
+//
+// The records of one element form a series, whose net loss is its first power less its present
+// level. A trip cannot be undone, so the rule sheds for the greatest net loss that a series has
+// had. What the element has recovered since is a surplus: it opens nothing, and uses the storm
+// budget. So the members only grow, and each prefix's entry contains the one before it.
+
+#include "scheme/protocol/messages.hpp"
+#include "scheme/table/entry.hpp"
+
+namespace ras {
+
+class EpisodeBalance {
+ public:
+  /// Lets evaluate_events run without allocating, for up to event_count events.
+  void reserve_events(std::size_t event_count);
+  /// Replaces the episode. events are in detection order.
+  EntryExtent evaluate_events(const CommonSection& common, std::span<const EventRecord> events);
+
+  /// The contingencies that have opened with about the power that the table assumed, or more.
+  std::span<const ContingencyId> get_members() const { return members_; }
+  /// The rest of the episode.
+  PrefixBalance compute_balance(const CommonSection& common) const;
+
+ private:
+  struct Series {
+    ContingencyId contingency = 0;
+    std::int64_t start_kw = 0;
+    /// The part of start_kw that a second source confirms.
+    std::int64_t witnessed_kw = 0;
+    std::int64_t level_kw = 0;
+    std::int64_t min_level_kw = 0;
+    /// The last opening has had no recovery.
+    bool is_open = false;
+    bool is_member = false;
+  };
+
+  void add_event(const CommonSection& common, const EventRecord& event);
+  /// What the series adds to the balance beyond its contingency's own rule, in balance units.
+  std::uint64_t count_other_supply(const CommonSection& common, const Series& series) const;
+
+  std::vector<Series> series_;
+  std::vector<ContingencyId> members_;
+  std::uint32_t manual_shed_kw_ = 0;
+  bool has_late_member_ = false;
+};
+
+}  // namespace ras

@@ -5,7 +5,6 @@ import io
 
 import pytest
 from cluster_support import wait_until
-from known_bugs import check_known_bug, known_bug
 from scheme_in_service import SchemeInService
 from test_disaster_recovery import (
     back_up_first_controller,
@@ -90,7 +89,6 @@ def wait_for_latest_settings(scheme):
     wait_until(lambda: scheme.read_document("/settings")["pending_substation_count"] == 0)
 
 
-@known_bug("a substation forgets a replaced local default's exemptions when it restarts")
 def test_restore_from_backup_keeps_the_protection_of_an_asset_that_moved_since(scheme):
     back_up_first_controller(scheme)
     rows = read_register(scheme)
@@ -107,4 +105,4 @@ def test_restore_from_backup_keeps_the_protection_of_an_asset_that_moved_since(s
     scheme.start_nodes(["substation-1"])
     scheme.run_rasctl("model", "commit", "--grid", "moved.json")
     wait_for_latest_settings(scheme)
-    check_known_bug(f"feeder-{HOSPITAL}" in list_exempt_keys(scheme, "protected"))
+    assert f"feeder-{HOSPITAL}" in list_exempt_keys(scheme, "protected")

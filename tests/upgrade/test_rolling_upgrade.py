@@ -8,8 +8,8 @@ import tomllib
 import pytest
 from cluster_support import wait_until
 from mixed_releases import MixedReleases
-from upgrade_deployment import CONTROLLERS, FIELD_NODES
-from upgrade_grid import PROTECTED_FEEDER
+from upgrade_deployment import CONTROLLERS, FIELD_NODES, ApiConnection
+from upgrade_grid import PROTECTED_FEEDER, make_grid
 
 DETECTORS, SUBSTATIONS = FIELD_NODES[:2], FIELD_NODES[2:]
 
@@ -94,7 +94,11 @@ def test_old_controllers_run_upgraded_field_nodes_and_follow_an_upgraded_leader(
 
 
 def test_held_upgrade_is_rolled_back_with_nothing_lost(scheme):
-    for node in CONTROLLERS:
+    scheme.replace_node(CONTROLLERS[0], is_upgraded=True)
+    wait_until(lambda: "controller:1" in scheme.read_document("/upgrade")["outdated_nodes"])
+    change = {"expected_revision": 0, "grid": make_grid() | {"base_mva": 200}}
+    assert "previous release" in ApiConnection(scheme).send_request("PUT", "/model", change)[1]
+    for node in CONTROLLERS[1:]:
         scheme.replace_node(node, is_upgraded=True)
     assert scheme.read_upgrade("hold", "-m", "Trial week")["state"] == "held"
     for node in FIELD_NODES:

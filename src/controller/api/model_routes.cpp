@@ -5,6 +5,7 @@
 #include "controller/api/pagination.hpp"
 #include "controller/api/routes.hpp"
 #include "controller/api/settings_difference.hpp"
+#include "controller/model/lost_equipment.hpp"
 #include "controller/tables/table_in_use.hpp"
 #include "grid/change/feeder_matching.hpp"
 #include "grid/change/model_difference.hpp"
@@ -117,6 +118,10 @@ Proposal make_proposal(const GridModel& current, const Request& request) {
   Settings settings =
       apply_settings_change(*grid, converted, request.body.value("settings", Json::object()));
   add_exemptions(converted, settings);
+  const AssetIndex assets(*grid);
+  for (const FeederId feeder : list_feeders_with_lost_history(*request.view, *grid)) {
+    mark_unclassified(assets.get_asset(feeder), settings);
+  }
   return {grid, std::move(settings)};
 }
 
@@ -180,6 +185,10 @@ Reply change_model(Context& context, const Request& request) {
     change.summary = summarize_model_changes(list_model_changes(context.grid, *grid));
     if (change.summary.empty()) {
       throw InputError("the model is the same as revision {}", context.model->revision);
+    }
+    if (std::ranges::count(request.view->upgrade->outdated_nodes, Role::controller, &NodeId::role) >
+        0) {
+      throw InputError("the model cannot change while a controller runs the previous release");
     }
     if (has_ems_only_substation(*grid) &&
         request.get_history().format_level < FormatLevel::level_1) {

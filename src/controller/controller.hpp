@@ -201,6 +201,8 @@ class Controller {
   ControllerContext context_;
 
   EventRegistry registry_{context_};
+  /// The recent records as notices had them. The registry's can lack their signatures.
+  EventLog signed_reports_{[](TimePoint /*detected_at*/) { return TableId{}; }};
   TargetTracker tracker_{context_, registry_};
   TripRecorder trip_recorder_{context_, registry_};
   DetailsCache details_cache_;

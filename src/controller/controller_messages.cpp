@@ -29,7 +29,9 @@ void Controller::handle_message(const ReceivedMessage& received, std::size_t pla
   } else if (const auto* const heartbeat = std::get_if<Heartbeat>(&message)) {
     verdict = handle_heartbeat(sender, *heartbeat, plane, now);
   } else if (const auto* const request = std::get_if<TableRequest>(&message)) {
-    send_events_before_start(registry_.get_log(), sender, *request, now, outbox_.messages);
+    const bool needs_signatures = keys_.get_sending_scheme() == KeyScheme::individual;
+    send_events_before_start(needs_signatures ? signed_reports_ : registry_.get_log(), sender,
+                             *request, now, outbox_.messages);
     distributor_.answer_request(sender, *request, now);
   } else if (const auto* const reply = std::get_if<TimeReply>(&message)) {
     handle_time_reply(sender, *reply, monotonic);
@@ -99,7 +101,8 @@ void Controller::handle_time_reply(NodeId sender, const TimeReply& reply, Durati
 Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& notice,
                                               TimePoint now) {
   const GridModel& sender_model = get_sender_model(state_.get_history(), sender, now);
-  if (!may_send(*model_, sender_model, sender, notice)) {
+  if (!may_send(*model_, sender_model, sender, notice) ||
+      !has_valid_origin(state_.get_history(), notice.event, now)) {
     return DropCause::unauthorized;
   }
   // A report that may be misdated is left to its detector's confirmation.
@@ -112,9 +115,18 @@ Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& 
     return DropCause::expired;
   }
   for (const EventRecord& earlier : notice.episode | std::views::filter(is_date_credible)) {
-    registry_.add_report(earlier, now);
+    if (has_valid_origin(state_.get_history(), earlier, now)) {
+      registry_.add_report(earlier, now);
+      signed_reports_.add_report(earlier, now);
+    } else {
+      count_drops(DropCause::unauthorized);
+    }
   }
   registry_.add_report(notice.event, now);
+  signed_reports_.add_report(notice.event, now);
+  signed_reports_.erase_events([&](const EventRecord& report) {
+    return std::chrono::abs(now - report.detected_at) > timing::table_life;
+  });
   tracker_.add_notice(notice, now);
   return std::nullopt;
 }

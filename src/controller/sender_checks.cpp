@@ -52,6 +52,14 @@ const GridModel& get_sender_model(const History& history, NodeId sender, TimePoi
   return is_in_use ? *(*last_active)->grid : current;
 }
 
+bool has_valid_origin(const History& history, const EventRecord& event, TimePoint now) {
+  if (!event.origin) {
+    return true;
+  }
+  const NodeId detector{Role::detector, event.origin->detector};
+  return is_watched_by(get_sender_model(history, detector, now), event.id.contingency, detector);
+}
+
 bool may_send(const GridModel& model, const GridModel& sender_model, NodeId sender,
               const EventNotice& notice) {
   return is_watched_by(sender_model, notice.event.id.contingency, sender) &&

@@ -17,6 +17,9 @@ bool is_field_node(const GridModel& model, NodeId node);
 const GridModel& get_sender_model(const History& history, NodeId sender, TimePoint now);
 
 /// The event is one of the sending detector's site, and the rest of its episode exists.
+/// False if a detector has made the record for a contingency that its site does not watch.
+bool has_valid_origin(const History& history, const EventRecord& event, TimePoint now);
+
 bool may_send(const GridModel& model, const GridModel& sender_model, NodeId sender,
               const EventNotice& notice);
 /// A detector confirms its site's events, and a substation the trips of its own feeders.

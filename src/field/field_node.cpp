@@ -1,6 +1,7 @@
 #include "field/field_node.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "scheme/protocol/event_time.hpp"
@@ -45,6 +46,10 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
   const TimePoint now = get_time(monotonic);
   const Message& message = received.message;
   if (const auto* const history = std::get_if<LossHistory>(&message)) {
+    if (!std::ranges::all_of(history->events,
+                             std::bind_front(&FieldNode::has_valid_origin, this))) {
+      return count_drop(DropCause::unauthorized);
+    }
     add_missed_events(*history, now);
   }
   if (const auto* const notice = std::get_if<EventNotice>(&message)) {
@@ -79,12 +84,19 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
   }
 }
 
+bool FieldNode::has_valid_origin(const EventRecord& event) const {
+  return !event.origin ||
+         (event.id.contingency < layout_.contingency_sites.size() &&
+          layout_.is_watched_by(event.id.contingency, event.origin->detector / 2U));
+}
+
 void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoint now) {
   const auto& sites = layout_.contingency_sites;
   const auto is_invalid = [&](const EventRecord& event) {
     return event.id.contingency >= sites.size() || !event.stored_standing_contingencies.empty();
   };
-  if (is_invalid(notice.event) || std::ranges::any_of(notice.episode, is_invalid) ||
+  if (is_invalid(notice.event) || !has_valid_origin(notice.event) ||
+      std::ranges::any_of(notice.episode, is_invalid) ||
       (sender.role == Role::detector &&
        !layout_.is_watched_by(notice.event.id.contingency, sender.index / 2))) {
     count_drop(DropCause::unauthorized);
@@ -105,7 +117,9 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
   }
   if (!notice.event.id.is_test) {
     for (const EventRecord& event : notice.episode) {
-      if (!clock_.is_in_future(event.detected_at, now)) {
+      if (!has_valid_origin(event)) {
+        count_drop(DropCause::unauthorized);
+      } else if (!clock_.is_in_future(event.detected_at, now)) {
         events_.add_report(event, get_decision_time(now));
       }
     }

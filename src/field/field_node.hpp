@@ -127,6 +127,8 @@ class FieldNode {
  private:
   /// The time by which the event log judges whether a report is too late to be preferred.
   TimePoint get_decision_time(TimePoint now) const;
+  /// False if a detector has made the record for a contingency that its site does not watch.
+  bool has_valid_origin(const EventRecord& event) const;
   bool has_new_record(const EventNotice& notice, TimePoint now) const;
   void handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
   void add_missed_events(const LossHistory& history, TimePoint now);

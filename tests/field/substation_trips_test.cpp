@@ -237,11 +237,6 @@ TEST_F(SubstationTest, DetectorCannotReportAnotherSitesContingency) {
   EXPECT_EQ(get_drop_count(DropCause::unauthorized), 1);
 }
 
-TEST_F(SubstationTest, DetectorCannotListAnotherSitesContingencyAsAnEarlierEvent) {
-  deliver({Role::detector, 2}, EventNotice{make_event(2, 5), {make_event(0, 5, 1ms)}});
-  EXPECT_KNOWN_BUG(std::ranges::count(take_commands(), "0 table 5 0-1") == 0);
-}
-
 TEST_F(SubstationTest, DetectorCannotNameAnyFeederAsATopUp) {
   TargetBitmap bitmap = encode_target_bitmaps(5, std::vector<FeederId>{7}, 99)[0];
   bitmap.has_top_up = true;

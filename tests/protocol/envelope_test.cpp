@@ -6,6 +6,7 @@
 #include "individual_keys.hpp"
 #include "scheme/protocol/frame.hpp"
 #include "scheme/protocol/table_fragments.hpp"
+#include "scheme/protocol/target_bitmap.hpp"
 
 namespace ras {
 namespace {
@@ -177,9 +178,12 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
     EXPECT_GE(notice.episode.size(), min_count);
     return notice;
   };
-  const EventRecord without_table{
-      .id = event.id, .detected_at = time, .power_kw = INT32_MIN, .remaining_kw = INT32_MIN};
+  const auto make_signed_notice = [&](const TargetBitmap& bitmap, std::size_t min_count) {
+    event.origin = earlier.origin = {60'000, 255, Signature{}};
+    return make_notice(bitmap, min_count);
+  };
   EventRecord corrected = event;
+  corrected.origin = {60'000, 255, Signature{}};
   corrected.clock_correction = time.time_since_epoch();
   const TripRecord trip{UINT32_MAX, event.id, table.version, {}, {}, time, 1.5F};
   const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, time};
@@ -201,19 +205,20 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   const TableImage image = make_image(table, 6'000'000);
   auto fragments = split_into_fragments(image);
   for (const Message& message : std::vector<Message>{
-           make_notice({table.version, UINT32_MAX, Bytes(750, 255)}, 3), make_notice({}, 11),
+           make_notice({table.version, UINT32_MAX, Bytes(max_bitmap_size, 255)}, 3),
+           make_notice({}, 11),
+           make_signed_notice({table.version, UINT32_MAX, Bytes(max_bitmap_size, 255)}, 1),
+           make_signed_notice({}, 5),
            Confirmation{{Confirmation::max_event_count, corrected},
                         {Confirmation::max_trip_count, trip},
                         time},
-           LossHistory{{LossHistory::max_size, without_table}}, Telemetry{{36, sample}},
-           PeerPacket{Bytes(PeerPacket::max_payload_size)}, fragments[1000], heartbeat,
-           substation_heartbeat, exemption_heartbeat,
+           Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
+           fragments[1000], heartbeat, substation_heartbeat, exemption_heartbeat,
            PowerReadings{
                time, detector_id, {PowerReadings::max_reading_count, {UINT32_MAX, 1.5F, 1.5F}}},
            LossHistory{{LossHistory::max_full_size, corrected}}}) {
     EXPECT_LE(seal(make_authenticator(detector_id), {}, message).size(), max_datagram_size);
-    if (get_type_policy(message.index()).scheme == AuthenticationScheme::mac &&
-        !std::holds_alternative<PeerPacket>(message)) {
+    if (!std::holds_alternative<PeerPacket>(message)) {
       const KeyEpoch master = individual_keys::make_master(1, KeyScheme::individual, 7);
       EXPECT_LE(individual_keys::seal_message(individual_keys::make_node(detector_id, {master}),
                                               Destination::to_controllers(), message)

@@ -36,15 +36,11 @@ void send_loss_history(const EventLog& log, const LossCount& counted, bool has_t
   const std::size_t max_size = has_table ? EventNotice::max_episode_size : LossHistory::max_size;
   std::size_t sent_count = 0;
   for (const EventRecord& event : events.last(std::min(events.size(), max_size))) {
-    if (sent_count++ % (has_table ? LossHistory::max_full_size : max_size) == 0) {
+    if (sent_count++ % LossHistory::max_full_size == 0) {
       messages.push_back({Destination::to_node(substation), LossHistory{}});
     }
-    std::get<LossHistory>(messages.back().message)
-        .events.push_back(has_table ? event
-                                    : EventRecord{.id = event.id,
-                                                  .detected_at = event.detected_at,
-                                                  .power_kw = event.power_kw,
-                                                  .remaining_kw = event.remaining_kw});
+    // Whole, since its signature covers every member.
+    std::get<LossHistory>(messages.back().message).events.push_back(event);
   }
 }
 

@@ -30,9 +30,6 @@ constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true},
                                           {40ms, BitmapPlanes::both, false},
                                           {160ms, BitmapPlanes::both, true}}};
 
-/// A bitmap takes the room of one episode record for each max_record_size bytes.
-constexpr std::size_t max_record_size = 63;
-
 /// A second copy straight after the first makes a lost or delayed packet cost only its own time on
 /// the link. A held event would gain nothing.
 void duplicate_unheld_notices(std::vector<OutgoingMessage>& messages, std::size_t first_index) {
@@ -53,23 +50,37 @@ std::span<const EventRecord> find_relayed_events(const EventLog& log, const Even
           &prefix.events.back() + 1};
 }
 
-/// The last of the events, with the earliest and the latest of the others.
+/// The earliest and the latest of the events before the last one.
+std::vector<EventRecord> list_earlier_events(std::span<const EventRecord> events) {
+  std::vector<EventRecord> earlier(events.begin(), events.end() - 1);
+  if (earlier.size() > EventNotice::max_episode_size) {
+    earlier.erase(earlier.begin() + 1, earlier.end() - (EventNotice::max_episode_size - 1));
+  }
+  return earlier;
+}
+
+/// The last of the events, with as many earlier ones as fit.
 EventNotice make_notice(std::span<const EventRecord> events,
                         std::optional<std::int32_t> pre_fault_kw, const TargetBitmap& bitmap = {}) {
-  EventNotice notice{events.back(),
-                     {},
-                     bitmap,
+  EventNotice notice{events.back(), list_earlier_events(events), bitmap,
                      pre_fault_kw != events.back().power_kw ? pre_fault_kw : std::nullopt};
-  const std::size_t record_count =
-      EventNotice::max_episode_size - (bitmap.bits.size() + max_record_size - 1) / max_record_size;
-  auto others = events.first(events.size() - 1);
-  if (others.size() > record_count) {
-    notice.episode.push_back(others.front());
-    others = others.last(record_count - 1);
-  }
-  notice.episode.insert(notice.episode.end(), others.begin(), others.end());
   trim_notice(notice);
   return notice;
+}
+
+/// Repeats the event of sent, with the earlier events that it lacks.
+void send_omitted_events(std::span<const EventRecord> events, const EventNotice& sent,
+                         std::vector<OutgoingMessage>& messages) {
+  std::vector<EventRecord> omitted = list_earlier_events(events);
+  if (omitted.size() == sent.episode.size()) {
+    return;
+  }
+  omitted.resize(omitted.size() + 1 - sent.episode.size());
+  while (!omitted.empty()) {
+    EventNotice notice{sent.event, std::move(omitted), {}, sent.pre_fault_kw};
+    omitted = trim_notice(notice);
+    messages.push_back({Destination::to_everyone(), std::move(notice)});
+  }
 }
 
 }  // namespace
@@ -160,6 +171,15 @@ void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
           : rounds[broadcast.round].bitmap_planes;
   if (selection != BitmapPlanes::none || !has_multicast_) {
     update_targets(broadcast, events, prefix, tables);
+  }
+  // Before the notice, so that a substation which has missed them knows them when it acts. The
+  // first round does not wait behind them.
+  if (broadcast.round > 0) {
+    const bool has_only_bitmaps = selection == BitmapPlanes::both && !broadcast.bitmaps.empty();
+    send_omitted_events(relayed,
+                        make_notice(relayed, broadcast.pre_fault_kw,
+                                    has_only_bitmaps ? broadcast.bitmaps.front() : TargetBitmap{}),
+                        messages);
   }
   if (selection == BitmapPlanes::none || broadcast.bitmaps.empty()) {
     messages.push_back({Destination::to_everyone(), make_notice(relayed, broadcast.pre_fault_kw)});

@@ -38,6 +38,7 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
                     .detected_at = detection.detected_at,
                     .hold = sent_at - detection.detected_at + timing::arrival_bound,
                     .power_kw = detection.power_kw};
+  event.origin = {static_cast<std::uint16_t>(detector_index_)};
   if (detection.is_power_disputed) {
     event.hold += disputed_report_delay;
   }

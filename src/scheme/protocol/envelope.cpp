@@ -2,7 +2,7 @@
 
 #include "base/errors.hpp"
 #include "scheme/protocol/certificates.hpp"
-#include "scheme/protocol/epoch_keys.hpp"
+#include "scheme/protocol/signed_reports.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 
 namespace ras {
@@ -10,12 +10,18 @@ namespace {
 
 using Scheme = AuthenticationScheme;
 
+bool has_reports(const Message& message) {
+  return std::holds_alternative<EventNotice>(message) ||
+         std::holds_alternative<LossHistory>(message);
+}
+
 }  // namespace
 
 struct Authenticator::State {
   NodeId self;
   std::uint8_t sending_epoch = 0;
-  std::map<std::uint8_t, EpochKeys> epochs;
+  EpochMap epochs;
+  ReportVerifier reports{self};
 
   std::optional<DropCause> verify_frame(const Frame& frame) {
     const TypePolicy& policy = get_type_policy(frame.type);
@@ -33,6 +39,9 @@ struct Authenticator::State {
     const auto keys = epochs.find(frame.epoch);
     if (keys == epochs.end()) {
       return DropCause::unknown_key;
+    }
+    if (frame.is_report_notice) {
+      return std::nullopt;  // Its records have the signatures.
     }
     return scheme == Scheme::mac
                ? keys->second.verify_mac(frame)
@@ -89,6 +98,9 @@ struct Authenticator::State {
 
   /// Checks the signatures inside a message whose frame is authentic.
   std::optional<DropCause> verify_content(const Frame& frame, Message& message) {
+    if (has_reports(message)) {
+      return reports.verify_reports(frame, epochs, message);
+    }
     if (const auto* const fragment = std::get_if<TableFragment>(&message)) {
       return verify_fragment(*fragment);
     }
@@ -139,7 +151,9 @@ void Authenticator::seal(const Destination& destination, const Message& message,
   encode_frame_content(message, is_anonymous ? 0 : state_->sending_epoch,
                        is_anonymous ? NodeId{} : state_->self, datagram,
                        scheme == Scheme::mac ? keys.count_group_tags(destination) : 0);
-  if (scheme == Scheme::signature) {
+  if (keys.is_individual() && has_reports(message)) {
+    seal_reports(state_->self, state_->sending_epoch, keys, message, datagram);
+  } else if (scheme == Scheme::signature) {
     const Signature signature = keys.sign(datagram);
     datagram.insert(datagram.end(), signature.begin(), signature.end());
   } else if (scheme == Scheme::mac) {

@@ -12,6 +12,8 @@ constexpr std::uint8_t wire_version = 3;
 constexpr std::size_t header_size = 6;
 /// One byte of the header has the sender's role, and above these bits Frame::group_tag_count.
 constexpr unsigned role_bit_count = 4;
+constexpr std::uint8_t loss_history_type = 13;
+static_assert(std::is_same_v<std::variant_alternative_t<loss_history_type, Message>, LossHistory>);
 constexpr std::uint8_t heartbeat_type = 6;
 static_assert(std::is_same_v<std::variant_alternative_t<heartbeat_type, Message>, Heartbeat>);
 
@@ -97,6 +99,16 @@ EventNotice& reset_notice(Message& message) {
                     .targets = {.bits = std::move(notice->targets.bits)}};
 }
 
+bool decode_origins(const msgpack::object_array& origins, Message& message) {
+  std::size_t index = 0;
+  for_each_report(message, [&](EventRecord& record) {
+    if (index < origins.size) {
+      origins.ptr[index++].convert(record.origin);
+    }
+  });
+  return index == origins.size;
+}
+
 /// Keeps its memory between datagrams, whereas msgpack::unpack allocates its stacks in each call.
 // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDelete): it counts zone::operator delete twice.
 class BodyParser {
@@ -165,17 +177,38 @@ void encode_frame_content(const Message& message, std::uint8_t epoch, NodeId sen
   pack_trimmed(packer.pack_array(2).pack(event_notice_type), notice);
 }
 
-std::size_t measure_notice_size(const EventNotice& notice) {
-  Bytes datagram;
-  encode_frame_content(notice, 0, {}, datagram);
-  return datagram.size() + sizeof(Signature);
+void append_origins(std::span<const std::optional<ReportOrigin>> origins, Bytes& datagram) {
+  // The body's array, whose length is in its first byte, gets a third element.
+  ++datagram.at(header_size);
+  append_encoded(datagram, std::vector(origins.begin(), origins.end()));
 }
 
-void trim_notice(EventNotice& notice) {
-  // Two earlier events fit beside the largest bitmap.
-  while (notice.episode.size() > 2 && measure_notice_size(notice) > max_datagram_size) {
+std::size_t measure_notice_size(const EventNotice& notice) {
+  const Message message = notice;
+  Bytes datagram;
+  encode_frame_content(message, 0, {}, datagram);
+  std::size_t origin_count = 0;
+  std::size_t record_count = 0;
+  for_each_report(message, [&](const EventRecord& record) {
+    origin_count += record.origin ? 1 : 0;
+    ++record_count;
+  });
+  // A record without an origin has a nil in a list that has others.
+  const std::size_t list_size = origin_count * max_origin_size + record_count - origin_count;
+  return datagram.size() + sizeof(Signature) + (origin_count > 0 ? list_size : 0);
+}
+
+std::vector<EventRecord> trim_notice(EventNotice& notice) {
+  std::vector<EventRecord> removed;
+  // One earlier event fits beside the largest bitmap.
+  while (notice.episode.size() > 1 && measure_notice_size(notice) > max_datagram_size) {
+    if (removed.empty()) {
+      removed.push_back(notice.episode.front());
+    }
+    removed.push_back(notice.episode[1]);
     notice.episode.erase(notice.episode.begin() + 1);
   }
+  return removed;
 }
 
 std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
@@ -184,7 +217,9 @@ std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
       datagram[0] != wire_version) {
     return std::nullopt;
   }
-  const std::uint8_t type = datagram[1] == balance_notice_type ? event_notice_type : datagram[1];
+  const bool is_report_notice = datagram[1] == report_notice_type;
+  const std::uint8_t type =
+      is_report_notice || datagram[1] == balance_notice_type ? event_notice_type : datagram[1];
   if (type >= policies.size()) {
     return std::nullopt;
   }
@@ -203,7 +238,8 @@ std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
                sender,
                datagram.first(datagram.size() - tag_size),
                datagram.last(tag_size),
-               group_tag_count};
+               group_tag_count,
+               is_report_notice};
 }
 
 bool decode_body(const Frame& frame, Message& message) {
@@ -211,7 +247,11 @@ bool decode_body(const Frame& frame, Message& message) {
   try {
     const msgpack::object object = parser.parse_body(frame.get_body());
     const auto& body = codec::get_array(object);
-    if (body.size != 2 || body.ptr[0].as<std::size_t>() != frame.type) {
+    if (body.size < 2 || body.size > 3 || body.ptr[0].as<std::size_t>() != frame.type) {
+      return false;
+    }
+    const bool has_origins = body.size == 3;
+    if (has_origins && frame.type != event_notice_type && frame.type != loss_history_type) {
       return false;
     }
     if (frame.type == heartbeat_type) {
@@ -219,15 +259,17 @@ bool decode_body(const Frame& frame, Message& message) {
           message.emplace<Heartbeat>(Heartbeat{.supported_format_level = FormatLevel::level_0}));
       return true;
     }
-    if (frame.type != event_notice_type) {
+    if (frame.type == event_notice_type) {
+      EventNotice& notice = reset_notice(message);
+      body.ptr[1].convert(notice);
+      shift_own_record(notice.event, 1);
+      shift_episode_records(notice, 1);
+    } else if (frame.type == loss_history_type) {
+      body.ptr[1].convert(message.emplace<LossHistory>());
+    } else {
       object.convert(message);
-      return true;
     }
-    EventNotice& notice = reset_notice(message);
-    body.ptr[1].convert(notice);
-    shift_own_record(notice.event, 1);
-    shift_episode_records(notice, 1);
-    return true;
+    return !has_origins || decode_origins(codec::get_array(body.ptr[2]), message);
   } catch (const msgpack::unpack_error&) {
     return false;
   } catch (const msgpack::type_error&) {

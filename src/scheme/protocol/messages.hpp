@@ -48,6 +48,16 @@ struct DefaultStart {
   RAS_FIELDS(layout, start_kw)
 };
 
+/// Who has made an EventRecord; see protocol/signed_reports.hpp.
+struct ReportOrigin {
+  std::uint16_t detector = 0;
+  std::uint8_t key_epoch = 0;
+  /// Absent in the detector's own memory: its Authenticator signs the record.
+  std::optional<Signature> signature;
+
+  RAS_FIELDS(detector, key_epoch, signature)
+};
+
 /// One detector's report of a loss. No node alters it; protocol/episode.hpp chooses among the
 /// reports of one loss.
 struct EventRecord {
@@ -85,11 +95,14 @@ struct EventRecord {
   std::optional<DefaultStart> default_start;
   /// The load of the manual sheds that were ordered since the snapshot of the event's table.
   std::uint32_t manual_shed_kw = 0;
+  /// Not stored or compared, and sent only beside the records of a notice or a LossHistory. Absent
+  /// in a record that was sent under KeyScheme::shared.
+  std::optional<ReportOrigin> origin;
 
-  bool operator==(const EventRecord&) const = default;
   RAS_FIELDS(id, detected_at, table, stored_episode_start, hold, removed_field,
              stored_standing_contingencies, power_kw, max_clock_lead, is_disarmed, clock_correction,
              remaining_kw, witness_kw, default_start, manual_shed_kw)
+  bool operator==(const EventRecord& other) const { return tie_fields() == other.tie_fields(); }
 };
 
 /// The feeders that the event adds to the entry, as the sender computes them, from first_feeder on,
@@ -108,7 +121,7 @@ struct TargetBitmap {
 
 /// Detector to everyone; also controller to an unconfirmed substation, as a second path.
 struct EventNotice {
-  /// The sender omits more records if the notice exceeds a datagram.
+  /// Those that exceed a datagram follow in further notices of the same event.
   static constexpr std::size_t max_episode_size = 16;
 
   EventRecord event;
@@ -484,8 +497,8 @@ struct DetectorTimeReply {
 struct LossHistory {
   /// The most records in the answer to one LossCount.
   static constexpr std::size_t max_size = 20;
-  /// So many records with every field fit in a datagram.
-  static constexpr std::size_t max_full_size = 10;
+  /// So many records with every field and a signature fit in a datagram.
+  static constexpr std::size_t max_full_size = 6;
 
   std::vector<EventRecord> events;
   /// Set if a table that the recipient has missed removes its share.

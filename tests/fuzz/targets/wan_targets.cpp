@@ -35,9 +35,12 @@ void check_body_decoder(ByteView datagram) {
   }
   const auto expected = decode<Message>(frame->get_body());
   const bool is_valid = expected && expected->index() == frame->type;
-  RAS_CHECK(decode_body(*frame, reused) == is_valid, "is_valid is {}", is_valid);
+  // A body with origins has three elements, and so is no encoded Message.
+  const bool has_origins = !frame->get_body().empty() && frame->get_body()[0] == 0x93;
+  const bool is_decoded = decode_body(*frame, reused);
+  RAS_CHECK(has_origins || is_decoded == is_valid, "is_valid is {}", is_valid);
   Message fresh;
-  RAS_CHECK(!is_valid || (decode_body(*frame, fresh) && encode(fresh) == encode(reused)),
+  RAS_CHECK(!is_decoded || (decode_body(*frame, fresh) && encode(fresh) == encode(reused)),
             "a message of type {} depends on the previous one", frame->type);
 }
 

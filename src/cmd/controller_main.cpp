@@ -12,14 +12,14 @@
 namespace ras {
 namespace {
 
-/// Returns false if the controller must start again on an empty store.
-bool run_controller(const std::filesystem::path& config_path, const ControllerConfig& config) {
+std::optional<StoreFault> run_controller(const std::filesystem::path& config_path,
+                                         const ControllerConfig& config) {
   ControllerDaemon daemon(config_path, config);
   const ApiServer api_server(config.api, daemon.get_operator_service());
   const auto iec104_server = iec104::start_configured_server(
       config_path.parent_path(), daemon.get_operator_service(), daemon.get_log());
   daemon.run();
-  return !daemon.has_conflicting_log();
+  return daemon.find_store_fault();
 }
 
 }  // namespace
@@ -37,14 +37,13 @@ int main(int argument_count, char** arguments) {
         timing::configure(config.node.layout.timing);
         check_first_model_is_known(config);
         claim_data_directory(config.node);
-        while (!run_controller(config_path, config)) {
+        while (const auto fault = run_controller(config_path, config)) {
           const std::string path =
               RaftStore(config.node.data_directory, config.node.layout.deployment_id)
-                  .set_conflicting_log_aside();
+                  .set_log_aside(fault->suffix);
           Log(to_string(config.node.node))
-              .write(
-                  "store_discarded",
-                  {{"error", "the log contradicts the commits of a majority; moved to " + path}});
+              .write("store_discarded",
+                     {{"error", fmt::format("{}; moved to {}", fault->description, path)}});
           reload_keys_and_routes(config_path, config.node);
         }
       });

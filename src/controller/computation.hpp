@@ -23,9 +23,10 @@ enum class ComputationKind : std::uint8_t {
   entry_review,
   import_limit,
   snapshot_encoding,
-  snapshot_decoding
+  snapshot_decoding,
+  snapshot_check
 };
-inline constexpr std::size_t computation_kind_count = 8;
+inline constexpr std::size_t computation_kind_count = 9;
 
 struct ComputationResult {
   ComputationKind kind = ComputationKind::table;
@@ -40,6 +41,8 @@ struct ComputationResult {
   Bytes encoded_snapshot;
   /// Absent if the format is unknown.
   std::optional<SnapshotContent> decoded_snapshot;
+  /// Of a snapshot_check.
+  bool is_snapshot_valid = false;
   std::shared_ptr<const AcFindings> ac_findings;
   std::shared_ptr<const ImportStudy> import_study;
   /// Why the computation has failed. Only kind is then set besides.

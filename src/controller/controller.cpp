@@ -27,6 +27,11 @@ constexpr std::size_t field_time_request_count = 16;
 /// Prime, so that one round of time requests spans the zones and the rounds reach every node.
 constexpr std::uint64_t node_stride = 104'729;
 
+raft::Config enable_snapshot_checks(raft::Config config) {
+  config.checks_snapshots = true;
+  return config;
+}
+
 /// Sets view.openings, view.shed_feeders and view.unconfirmed_feeders.
 void publish_openings(const ControllerContext& context, std::vector<Opening> openings,
                       ControllerView& view) {
@@ -54,7 +59,8 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       proposed_history_id_(std::max(setup.consensus.seed, raft::released_history_id + 1)),
       started_at_(monotonic),
       clock_(Role::controller, controller_count_, {monotonic, wall}),
-      raft_(setup.consensus, std::move(stored), TimePoint(monotonic), is_log_command),
+      raft_(enable_snapshot_checks(setup.consensus), std::move(stored), TimePoint(monotonic),
+            is_log_command),
       does_replay_depend_on_files_(setup.may_provisioning_change),
       state_(*model_, std::move(setup.initial_settings), std::move(setup.provisioned_default),
              setup.retention),
@@ -94,6 +100,8 @@ void Controller::handle_computation_result(ComputationResult result, Duration mo
       return raft_.save_snapshot(result.snapshot_index, std::move(result.encoded_snapshot));
     case ComputationKind::snapshot_decoding:
       return handle_decoded_snapshot(std::move(result), get_time(monotonic));
+    case ComputationKind::snapshot_check:
+      return raft_.handle_snapshot_check(result.is_snapshot_valid);
     default:
       return scheduler_.handle_result(std::move(result), get_time(monotonic));
   }
@@ -397,6 +405,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   status.time = now;
   status.started_at = clock_.get_start_time();
   status.consensus = consensus_;
+  status.has_account_lease = account_exchange_.has_lease(monotonic);
   status.is_stale = !consensus_.leader || status.is_commit_blocked;
   // The first table can be active before the view of the field has any heartbeat.
   if (const bool was_armed = std::exchange(status.is_armed, is_armed(now));

@@ -130,6 +130,8 @@ class Controller {
   }
   TimePoint get_time(Duration monotonic) const { return clock_.get_time(monotonic); }
   const raft::Status& get_consensus_status() const { return consensus_; }
+  /// The stored snapshot is useless. The host must move its store aside, and start on an empty one.
+  bool has_undecodable_snapshot() const { return has_undecodable_snapshot_; }
   const ReplicatedState& get_state() const { return state_; }
   const TelemetryStore& get_telemetry() const { return telemetry_; }
   const OpeningReports& get_opening_reports() const { return opening_reports_; }
@@ -187,6 +189,7 @@ class Controller {
   /// The newest snapshot to install, until it has been decoded.
   std::optional<raft::Snapshot> uninstalled_snapshot_;
   bool is_encoding_snapshot_ = false;
+  bool has_undecodable_snapshot_ = false;
   /// Whether a replay of the stored log would give another state if the node's files changed.
   bool does_replay_depend_on_files_;
   /// A FeedGap is due once the controller has caught up.

@@ -110,6 +110,14 @@ void Controller::handle_consensus_output(raft::Output consensus_output, TimePoin
     outbox_.messages.push_back({Destination::to_node({Role::controller, packet.peer}),
                                 PeerPacket{std::move(packet.bytes)}});
   }
+  if (consensus_output.snapshot_to_check) {
+    outbox_.computations.push_back(
+        {ComputationKind::snapshot_check,
+         [snapshot = consensus_output.snapshot_to_check](std::size_t /*thread_count*/) {
+           return ComputationResult{.kind = ComputationKind::snapshot_check,
+                                    .is_snapshot_valid = decode_snapshot(*snapshot).has_value()};
+         }});
+  }
   if (consensus_output.snapshot_to_install) {
     unapplied_entries_.clear();
     if (!std::exchange(uninstalled_snapshot_, consensus_output.snapshot_to_install)) {
@@ -160,7 +168,8 @@ void Controller::handle_decoded_snapshot(ComputationResult result, TimePoint now
     return start_snapshot_decoding();
   }
   if (!result.decoded_snapshot) {
-    throw InputError("the snapshot at index {} has an unknown format", result.snapshot_index);
+    has_undecodable_snapshot_ = true;
+    return;
   }
   uninstalled_snapshot_.reset();
   does_replay_depend_on_files_ = false;

@@ -52,6 +52,8 @@ struct ControllerStatus {
   /// silent.
   bool is_field_unknown = false;
   EmsStatus ems;
+  /// See AccountExchange::has_lease.
+  bool has_account_lease = true;
 
   bool is_current() const { return consensus.is_caught_up && !is_stale; }
 };

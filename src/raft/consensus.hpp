@@ -46,6 +46,8 @@ class Consensus {
 
   void handle_peer_start(PeerId peer);
   void handle_status(PeerId peer, const PeerStatus& status, Duration now);
+  /// Until the peer restarts. Call it for a peer that has sent something invalid.
+  void ignore_peer(PeerId peer);
   void handle_segment(PeerId peer, LogSegment segment);
   std::optional<LogPosition> propose(Bytes payload);
   ReadId request_read() { return requested_read_ = sent_read_ + 1; }

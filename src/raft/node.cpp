@@ -1,5 +1,7 @@
 #include "raft/node.hpp"
 
+#include <deque>
+
 #include "base/codec.hpp"
 #include "base/errors.hpp"
 #include "raft/consensus.hpp"
@@ -22,6 +24,8 @@ struct Connection {
   bool accepts_snapshot_parts = false;
   std::optional<SnapshotSplitter> splitter;
   SnapshotAssembler assembler;
+  /// The first has a snapshot that the host has not checked yet.
+  std::deque<LogSegment> held_segments;
 };
 
 }  // namespace
@@ -77,6 +81,17 @@ struct Node::State {
     }
   }
 
+  /// Passes on the peer's segments, up to the next snapshot that needs a check.
+  void release_segments(PeerId peer, const SharedBytes& valid_snapshot = nullptr) {
+    std::deque<LogSegment>& held = connections[peer].held_segments;
+    while (!held.empty() && (!config.checks_snapshots || !held.front().snapshot ||
+                             held.front().snapshot == valid_snapshot)) {
+      consensus.handle_segment(peer, std::move(held.front()));
+      held.pop_front();
+    }
+    deadline = {};
+  }
+
   void expire_host_messages(Connection& connection) const {
     SendStream& stream = connection.link.get_stream(Channel::host);
     const std::uint64_t begin = stream.get_range().begin;
@@ -93,6 +108,8 @@ struct Node::State {
   /// The node's own element is unused.
   std::vector<Connection> connections;
   std::vector<PeerBytes> host_messages;
+  /// The outstanding Output::snapshot_to_check.
+  SharedBytes checked_snapshot;
   TimePoint host_time;
   /// Time since the start, without the backward steps of host_time.
   Duration now{};
@@ -118,6 +135,7 @@ bool Node::handle_packet(PeerId sender, ByteView payload, TimePoint now) {
   state.deadline = std::min(state.deadline, link.get_deadline());
   if (input.is_new_incarnation) {
     state.consensus.handle_peer_start(sender);
+    state.connections[sender].held_segments.clear();
     state.deadline = {};
   }
   if (input.status) {
@@ -131,8 +149,8 @@ bool Node::handle_packet(PeerId sender, ByteView payload, TimePoint now) {
       return false;
     }
     if (auto whole = state.connections[sender].assembler.add_segment(std::move(*segment))) {
-      state.consensus.handle_segment(sender, std::move(*whole));
-      state.deadline = {};
+      state.connections[sender].held_segments.push_back(std::move(*whole));
+      state.release_segments(sender);
     }
   }
   for (Bytes& message : input.messages[static_cast<std::size_t>(Channel::host)]) {
@@ -146,6 +164,18 @@ void Node::handle_write_result(bool is_durable, TimePoint now) {
   state_->observe_time(now);
   state_->consensus.get_log().handle_write_result(is_durable, state_->now);
   state_->deadline = {};
+}
+
+void Node::handle_snapshot_check(bool is_valid) {
+  const SharedBytes snapshot = std::exchange(state_->checked_snapshot, nullptr);
+  for (PeerId peer = 0; peer < state_->config.peer_count; ++peer) {
+    std::deque<LogSegment>& held = state_->connections[peer].held_segments;
+    if (!is_valid && !held.empty() && held.front().snapshot == snapshot) {
+      held.clear();
+      state_->consensus.ignore_peer(peer);
+    }
+    state_->release_segments(peer, snapshot);
+  }
 }
 
 std::optional<LogPosition> Node::propose(Bytes payload) {
@@ -221,6 +251,10 @@ Output Node::take_output(TimePoint now) {
   for (PeerId peer = 0; peer < state.config.peer_count; ++peer) {
     if (peer == state.config.self) {
       continue;
+    }
+    if (const auto& held = state.connections[peer].held_segments;
+        !held.empty() && !state.checked_snapshot) {
+      output.snapshot_to_check = state.checked_snapshot = held.front().snapshot;
     }
     Link& link = state.connections[peer].link;
     state.queue_segments(peer);

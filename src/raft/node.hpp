@@ -22,6 +22,8 @@ struct Config {
   /// A peer is out of contact after this long without a status. It bounds the detection of a dead
   /// leader, and a leader's time without a majority. The election's timeouts are fractions of it.
   Duration contact_timeout = 600ms;
+  /// Whether a peer's snapshot waits for the host's verdict: see Output::snapshot_to_check.
+  bool checks_snapshots = false;
 };
 
 using ReadId = std::uint64_t;
@@ -71,6 +73,9 @@ struct Output {
   std::optional<WriteRequest> write;
   /// Entries that have just become durable on this node. They may never commit. No no-ops.
   std::vector<Entry> durable_entries;
+  /// A peer's snapshot, which is not stored or acknowledged until handle_snapshot_check. At most
+  /// one is outstanding.
+  SharedBytes snapshot_to_check;
   /// Replace the host's state with this one. The stored snapshot is output this way at start-up.
   std::optional<Snapshot> snapshot_to_install;
   /// Apply these in order. No no-ops. After a start, the entries that follow the snapshot are
@@ -100,6 +105,8 @@ class Node {
   bool handle_packet(PeerId sender, ByteView payload, TimePoint now);
   /// After a failure the disk holds the state either before or after the write.
   void handle_write_result(bool is_durable, TimePoint now);
+  /// A peer that has sent an invalid snapshot is ignored until it restarts.
+  void handle_snapshot_check(bool is_valid);
 
   /// Appends a payload of 1 to max_entry_size bytes. Returns nullopt if this node does not lead,
   /// if too much is uncommitted, or if the payload is invalid. The entry has committed only if

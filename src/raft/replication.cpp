@@ -12,6 +12,11 @@ void Consensus::subscribe_to(std::optional<PeerId> source) {
   }
 }
 
+void Consensus::ignore_peer(PeerId peer) {
+  // Out of contact, it is no longer followed, and cannot keep its majority.
+  peers_[peer] = {.history_id = peers_[peer].history_id, .has_invalid_log = true};
+}
+
 void Consensus::handle_segment(PeerId peer, LogSegment segment) {
   if (is_ignored(peers_[peer])) {
     return;
@@ -19,9 +24,7 @@ void Consensus::handle_segment(PeerId peer, LogSegment segment) {
   if (std::ranges::any_of(segment.entries, [&](const SegmentEntry& entry) {
         return !entry.payload.empty() && !is_payload_valid_(entry.payload);
       })) {
-    // Out of contact, it is no longer followed, and cannot keep its majority.
-    peers_[peer] = {.history_id = peers_[peer].history_id, .has_invalid_log = true};
-    return;
+    return ignore_peer(peer);
   }
   observe_term(segment.term);
   if (!subscription_ || subscription_->source != peer || subscription_->is_refused ||

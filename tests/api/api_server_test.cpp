@@ -48,6 +48,17 @@ TEST_F(Api, StreamResumesOrSaysThatItCannot) {
   }
 }
 
+TEST_F(Api, ControllerWithoutALeaseAcceptsOnlyTheRecoveryUser) {
+  fixture.has_account_lease = false;
+  fixture.activate_next_version();
+  for (const char* const path : {"/session", "/status", "/events?allow_stale=true", "/stream"}) {
+    const ApiResponse response = client.get(std::string("/api/v1") + path);
+    EXPECT_EQ(response.status, http_status::unavailable) << path;
+    EXPECT_THAT(response.get_error_message(), HasSubstr("or the user admin"));
+  }
+  EXPECT_EQ(fixture.make_admin_client().get("/api/v1/status").status, http_status::ok);
+}
+
 TEST_F(Api, StalledStreamBlocksNoOtherClient) {
   std::latch is_stalled(1);
   std::latch is_released(1);

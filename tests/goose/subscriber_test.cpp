@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/codec.hpp"
 #include "base/doubtful_position.hpp"
 #include "tests/goose/goose_fixtures.hpp"
 #include "tests/support/known_bugs.hpp"
@@ -165,11 +166,29 @@ TEST_F(SubscriberTest, RefusesAReplayOfAnyStateOfAnEarlierRun) {
   }
 }
 
-// A publisher that restarts with a slow clock sends the same fields.
 TEST_F(SubscriberTest, RefusesAReplayFromBeforeTheSubscribersStart) {
-  deliver_message(500, 0);
+  ASSERT_FALSE(deliver_message(5, 0).drop);
+  now += 10s;
+  ASSERT_FALSE(deliver_message(6, 0, 10s).drop);
+  const Bytes stored = encode(subscriber.get_replay_window());
   now += 1h;
-  EXPECT_KNOWN_BUG(deliver_message(5, 0, -1h).samples.empty());
+  subscriber.get_replay_window() = {};
+  subscriber.get_replay_window().restore_ranges(decode<ReplayWindow>(stored).value());
+  EXPECT_TRUE(deliver_message(5, 0).samples.empty());
+  EXPECT_TRUE(deliver_message(6, 0, 10s).samples.empty());
+  // The states that it has missed are refused once it has heard a later one.
+  EXPECT_FALSE(deliver_message(9, 0, 1h + 10s).drop);
+  now += 1min;
+  EXPECT_TRUE(deliver_message(7, 0, 30min).samples.empty());
+}
+
+// It cannot be told from a publisher that has restarted with a slow clock.
+TEST_F(SubscriberTest, AcceptsARunThatItHasNeverHeardOnlyAfterTheTimeToLive) {
+  deliver_message(500, 0);
+  now += header.time_to_live - 1ms;
+  EXPECT_TRUE(deliver_message(5, 0, -1h).samples.empty());
+  now += 1ms;
+  EXPECT_FALSE(deliver_message(5, 0, -1h).samples.empty());
 }
 
 TEST_F(SubscriberTest, FollowsAResetOfTheCountersThatKeepsTheFirstStatesTime) {

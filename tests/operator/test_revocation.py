@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 from cluster_support import wait_until
-from known_bugs import check_known_bug, known_bug
 
 CONTROLLERS = range(5)
 
@@ -36,10 +35,12 @@ def change_user(cluster, authority, controllers, *arguments):
 
 
 def get_role(cluster, token, controller):
-    """Returns "none" for a refused token, and None while the API is down."""
+    """Returns "none" for a refused token, and None while the API is down or has no lease."""
     try:
         response = cluster.send_request("GET", "/session", token=token, controller=controller)
     except OSError:
+        return None
+    if response.status == 503:
         return None
     return "none" if response.status == 401 else response.json["role"]
 
@@ -93,20 +94,20 @@ def test_controller_that_was_down_commits_no_write_of_a_removed_user(cluster, au
     assert cluster.list_operations() == []
 
 
-@known_bug("the controller has no way to learn of the removal")
 def test_isolated_controller_refuses_a_removed_user(cluster, authority):
     token = change_user(cluster, authority, CONTROLLERS, "add", "j", "viewer")
     cluster.run_step("partition", "nodes=controller:4")
     try:
         change_user(cluster, authority, [0], "remove", "j")
         wait_for_role(cluster, token, "none", range(4))
-        isolated_role = get_role(cluster, token, 4)
+        wait_until(
+            lambda: cluster.send_request("GET", "/session", token=token, controller=4).status == 503
+        )
+        assert get_role(cluster, cluster.description["token"], 4) == "engineer"
     finally:
         cluster.run_step("heal")
     wait_for_role(cluster, token, "none")
     cluster.check_rasctl("status", "--wait-healthy", 60)
-    assert isolated_role in ("viewer", "none")
-    check_known_bug(isolated_role == "none")
 
 
 def test_partly_copied_file_revokes_nothing_elsewhere(cluster, authority):

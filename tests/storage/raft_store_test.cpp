@@ -270,7 +270,7 @@ TEST_F(RaftStoreTest, DamagedVersionInTheHeaderIsMovedAsideWhole) {
 TEST_F(RaftStoreTest, ConflictingLogIsMovedAsideWhole) {
   RaftStore(directory_).write_durably(make_append(1, 100));
   const std::string content = read_file(database_path_);
-  EXPECT_EQ(read_file(RaftStore(directory_).set_conflicting_log_aside()), content);
+  EXPECT_EQ(read_file(RaftStore(directory_).set_log_aside("conflicting")), content);
   EXPECT_TRUE(RaftStore(directory_).load_state().entries.empty());
 }
 
@@ -278,7 +278,7 @@ TEST_F(RaftStoreTest, HostStateOutlastsAConflictingLog) {
   raft::WriteRequest request = make_append(1, 1);
   request.hard_state.host_state = {4, 5};
   RaftStore(directory_).write_durably(request);
-  RaftStore(directory_).set_conflicting_log_aside();
+  RaftStore(directory_).set_log_aside("conflicting");
   EXPECT_EQ(RaftStore(directory_).load_state().hard_state, (raft::HardState{.host_state = {4, 5}}));
 }
 

@@ -60,6 +60,7 @@ class ApiFixture : public OperatorService {
                        std::make_shared<std::vector<Alarm>>(),
                        std::make_shared<std::vector<FeederId>>()});
     view->status.is_stale = is_stale;
+    view->status.has_account_lease = has_account_lease;
     const std::scoped_lock lock(mutex_);
     view_ = std::move(view);
   }
@@ -81,12 +82,18 @@ class ApiFixture : public OperatorService {
   }
 
   ApiClient make_client() const { return ApiClient(client_options_); }
+  ApiClient make_admin_client() const {
+    ApiClientOptions options = client_options_;
+    options.token = admin_token_;
+    return ApiClient(options);
+  }
 
   GridModel grid;
   ComputedTable computed;
   History history;
   Feed feed;
   bool is_stale = false;
+  bool has_account_lease = true;
 
  private:
   ApiConfig write_config() {
@@ -99,16 +106,18 @@ class ApiFixture : public OperatorService {
     const CertifiedKey authority = create_certificate_authority();
     const CertifiedKey server = issue_server_certificate(authority, "127.0.0.1");
     const User user{"kim", UserRole::engineer, "", hash_token(client_options_.token)};
+    const User admin{"admin", UserRole::engineer, "", hash_token(admin_token_)};
     FileWriter::write(client_options_.ca_file, authority.certificate);
     FileWriter::write(config.certificate_path, server.certificate);
     FileWriter::write(config.private_key_path, server.private_key);
-    FileWriter::write(config.users_path, format_users_file({generate_secret(32), {user}}));
+    FileWriter::write(config.users_path, format_users_file({generate_secret(32), {user, admin}}));
     return config;
   }
 
   TemporaryDirectory directory_;
   sim::PortReservation ports_;
   ApiClientOptions client_options_;
+  const std::string admin_token_ = generate_token();
   std::shared_ptr<FieldHealth> field_ = std::make_shared<FieldHealth>();
   Version version_ = 0;
   mutable std::mutex mutex_;

@@ -10,6 +10,9 @@
 
 namespace ras {
 
+/// The user that provisioning creates. A controller without a lease accepts no other.
+inline constexpr const char* recovery_user_name = "admin";
+
 /// Each role may do all that the previous one may.
 enum class UserRole : std::uint8_t { viewer, operator_role, engineer };
 

@@ -19,6 +19,7 @@ inline constexpr const char* first_grid = "first_grid.json";
 inline constexpr const char* first_grid_changed = "first_grid.changed";
 inline constexpr const char* journal = "journal";
 inline constexpr const char* stored_default = "default.table";
+inline constexpr const char* replay_windows = "replay_windows";
 
 // Controllers only.
 inline constexpr const char* default_table_details = "default_table.bin.details";

@@ -62,7 +62,7 @@ void write_first_feeders(const GridModel& grid, const DeploymentPlan& plan,
 }
 
 InitialCredentials create_initial_user(const DeploymentPlan& plan, const fs::path& deployment) {
-  User user{"admin", UserRole::engineer};
+  User user{recovery_user_name, UserRole::engineer};
   const UserSecrets secrets = reset_secrets(user);
   save_deployment_users(deployment, {generate_secret(32), {user}});
 

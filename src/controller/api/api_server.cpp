@@ -60,6 +60,12 @@ class ApiServer::Dispatcher {
     if (!role) {
       throw HttpError(http_status::unauthorized, "a newer users.toml has revoked the credential");
     }
+    if (!view.status.has_account_lease && principal.user != recovery_user_name) {
+      throw HttpError(http_status::unavailable,
+                      "controller {} has not heard a majority for {} s, and may have missed a "
+                      "revocation; use another controller, or the user {}",
+                      view.status.controller, account_lease_life / 1s, recovery_user_name);
+    }
     principal.role = static_cast<UserRole>(*role);
     return principal;
   }

@@ -1,5 +1,7 @@
 #include "controller/commands/account_exchange.hpp"
 
+#include <bit>
+
 namespace ras {
 
 void AccountExchange::add_list(AccountList accounts) {
@@ -26,7 +28,22 @@ void AccountExchange::handle_report(raft::PeerId peer, AccountReport report) {
   }
 }
 
+void AccountExchange::renew_lease(Duration monotonic) {
+  // An announcement, its reply, and a repeat of each.
+  const Duration exchange_time = timing::scale_to_network(1s);
+  const auto heard_count =
+      static_cast<std::uint32_t>(std::popcount(context_.consensus.reachable_mask));
+  majority_heard_since_ = 2 * heard_count > controller_count_
+                              ? std::optional(majority_heard_since_.value_or(monotonic))
+                              : std::nullopt;
+  if (!renewed_at_ ||
+      (majority_heard_since_ && monotonic >= *majority_heard_since_ + exchange_time)) {
+    renewed_at_ = monotonic;
+  }
+}
+
 void AccountExchange::advance(TimePoint now) {
+  renew_lease(context_.clock.get_monotonic(now));
   if (context_.accounts->revision == 0 || !announcements_.try_acquire(now)) {
     return;
   }

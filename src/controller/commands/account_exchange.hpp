@@ -4,8 +4,8 @@
 
 namespace ras {
 
-/// Spreads the newest AccountList among the controllers. It does not use the log, because users
-/// authenticate, and can override a recovery, while there is no quorum.
+/// Spreads the newest AccountList among the controllers. It does not use the log, so that it works
+/// while the controllers recover.
 class AccountExchange {
  public:
   /// Maintains context.accounts.
@@ -17,11 +17,21 @@ class AccountExchange {
   void add_list(AccountList accounts);
   void handle_report(raft::PeerId peer, AccountReport report);
   void advance(TimePoint now);
+  /// False once the controller has not exchanged lists with a majority for account_lease_life. It
+  /// can then have missed any revocation.
+  bool has_lease(Duration monotonic) const {
+    return !renewed_at_ || monotonic < *renewed_at_ + account_lease_life;
+  }
 
  private:
+  void renew_lease(Duration monotonic);
+
   ControllerContext& context_;
   const std::uint32_t controller_count_;
   RateLimit announcements_{250ms};
+  // On the monotonic clock. The first lease starts with the process.
+  std::optional<Duration> renewed_at_;
+  std::optional<Duration> majority_heard_since_;
 };
 
 }  // namespace ras

@@ -121,8 +121,7 @@ void ControllerDaemon::run() {
   minimize_timer_slack();
   log_.write("started", {{"is_realtime", request_realtime_priority(report_path_priority)}});
   Duration statistics_due_at = read_monotonic_clock() + statistics_interval;
-  for (Duration started_at = read_monotonic_clock();
-       !loop_.is_stopped() && !has_conflicting_log();) {
+  for (Duration started_at = read_monotonic_clock(); !loop_.is_stopped() && !find_store_fault();) {
     mailbox_.run_calls();
     store_telemetry(read_monotonic_clock());
     const Duration monotonic = read_monotonic_clock();
@@ -141,6 +140,16 @@ void ControllerDaemon::run() {
     started_at = std::min(read_monotonic_clock(), std::max(deadline, finished_at));
   }
   log_statistics();
+}
+
+std::optional<StoreFault> ControllerDaemon::find_store_fault() const {
+  if (controller_.get_consensus_status().has_conflicting_log) {
+    return StoreFault{"conflicting", "the log contradicts the commits of a majority"};
+  }
+  if (controller_.has_undecodable_snapshot()) {
+    return StoreFault{"damaged", "the stored snapshot cannot be decoded"};
+  }
+  return std::nullopt;
 }
 
 void ControllerDaemon::handle_datagram(const Datagram& datagram, std::size_t plane) {

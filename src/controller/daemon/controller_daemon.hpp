@@ -10,6 +10,13 @@
 
 namespace ras {
 
+/// Why the controller must start again on an empty store.
+struct StoreFault {
+  /// Of the name that the store is moved to.
+  const char* suffix = "";
+  std::string_view description;
+};
+
 /// The shell of a Controller: its sockets, threads and disk.
 ///
 /// The thread that calls run owns the state machine, and serves protection traffic first.
@@ -22,12 +29,10 @@ class ControllerDaemon {
 
   OperatorService& get_operator_service() { return gateway_; }
   Log& get_log() { return log_; }
-  /// Returns on SIGTERM or SIGINT, or once has_conflicting_log. SIGHUP reloads the keys and the
-  /// routes.
+  /// Returns on SIGTERM or SIGINT, or once find_store_fault has a result. SIGHUP reloads the keys
+  /// and the routes.
   void run();
-  bool has_conflicting_log() const {
-    return controller_.get_consensus_status().has_conflicting_log;
-  }
+  std::optional<StoreFault> find_store_fault() const;
 
  private:
   ControllerDaemon(std::filesystem::path config_path, const ControllerConfig& config,

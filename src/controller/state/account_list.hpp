@@ -6,8 +6,12 @@
 #include <string>
 
 #include "base/fields.hpp"
+#include "base/time.hpp"
 
 namespace ras {
+
+/// How long a controller accepts users without contact with a majority.
+inline constexpr Duration account_lease_life = 30s;
 
 /// An account as one revision of the users file has it. It reveals no secret.
 struct Credential {

@@ -16,8 +16,8 @@ namespace {
 constexpr Duration counters_interval = 5s;
 constexpr Duration path_check_interval = 1s;
 /// A state machine has at most one write of each file in progress, and adds one at its stop.
-/// The daemon adds the copy of FirstFeeders.
-constexpr std::size_t max_queued_writes = 4;
+/// The daemon adds the copy of FirstFeeders, and the replay windows, also at its stop.
+constexpr std::size_t max_queued_writes = 6;
 constexpr std::size_t max_queued_decodings = 8;
 /// A flood of datagrams extends a hold by at most this many batches.
 constexpr std::size_t max_queued_batch_count = 32;
@@ -79,6 +79,7 @@ void FieldDaemon::run() {
   log_counters();
   node_.handle_stop(read_monotonic_clock());
   execute_actions();
+  store_replay_windows(true);
   // This finishes the queued writes.
   disk_writer_.reset();
 }
@@ -254,6 +255,7 @@ void FieldDaemon::handle_timers() {
   if (monotonic >= counters_due_at_) {
     counters_due_at_ = monotonic + counters_interval;
     log_counters();
+    store_replay_windows(false);
   }
 }
 
@@ -358,6 +360,19 @@ void FieldDaemon::submit_write(FileWrite write) {
       node_.handle_write_result(file, is_durable, read_monotonic_clock());
     });
   });
+}
+
+void FieldDaemon::store_replay_windows(bool is_stopping) {
+  if (auto due = replay_windows_.take_due_content(read_monotonic_clock(), is_stopping)) {
+    submit_disk_job([this, content = std::move(*due)] {
+      try {
+        replay_windows_.write_content(content);
+      } catch (const std::system_error& error) {
+        log_.write("write_failed", {{"error", error.what()}});
+      }
+      post_completion([this] { replay_windows_.handle_write_end(); });
+    });
+  }
 }
 
 void FieldDaemon::submit_decoding(TableDecoding decoding) {

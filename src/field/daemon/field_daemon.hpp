@@ -9,6 +9,7 @@
 #include "field/daemon/daemon_program.hpp"
 #include "field/daemon/path_supervision.hpp"
 #include "field/daemon/recent_datagrams.hpp"
+#include "field/daemon/replay_window_file.hpp"
 #include "field/daemon/unicast_scheduler.hpp"
 #include "field/deferred_notices.hpp"
 #include "net/goose/station_lan.hpp"
@@ -55,6 +56,7 @@ class FieldDaemon {
   /// Repeats the live commands until they expire, and withdraws them.
   void finish_commands();
   void submit_write(FileWrite write);
+  void store_replay_windows(bool is_stopping);
   void submit_disk_job(BackgroundWorker::Job job);
   void submit_decoding(TableDecoding decoding);
   /// Passes a background job's result to the state machine's thread.
@@ -75,6 +77,7 @@ class FieldDaemon {
   Wan wan_;
   UnicastScheduler unicast_;
   StationLan station_lan_;
+  ReplayWindowFile replay_windows_{config_, station_lan_, read_monotonic_clock()};
   /// Detectors only.
   std::optional<ProbeSchedule> probe_schedule_;
   PathMonitor path_monitor_{config_.layout.detector_count, read_monotonic_clock()};

@@ -25,6 +25,7 @@ class MessageOrder {
 
   /// When the time-to-live of the last accepted message expires; absent before the first.
   std::optional<TimePoint> get_expiry() const { return expires_at_; }
+  ReplayWindow& get_replay_window() { return replay_window_; }
   /// Follows a step of the receiver's clock.
   void shift_expiry(Duration step);
 

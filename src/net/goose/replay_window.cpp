@@ -65,6 +65,12 @@ void ReplayWindow::add_message(const Pdu& pdu, TimePoint received_at) {
   ranges_.push_back(added);
 }
 
+void ReplayWindow::restore_ranges(const ReplayWindow& stored) {
+  if (stored.ranges_.size() <= max_range_count) {
+    *this = stored;  // This keeps the reserved storage.
+  }
+}
+
 void ReplayWindow::remove_one_range() {
   auto removed = ranges_.begin();
   Duration min_duration = Duration::max();

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/fields.hpp"
 #include "net/goose/pdu.hpp"
 
 namespace ras::goose {
@@ -19,6 +20,9 @@ class ReplayWindow {
   /// the same t and stNum in every run. One that has only stood for long is added with its
   /// successor.
   void add_message(const Pdu& pdu, TimePoint received_at);
+  /// Adopts the window of an earlier run. The next state of the same publisher extends its last
+  /// range over the time between the runs.
+  void restore_ranges(const ReplayWindow& stored);
 
  private:
   struct State {
@@ -29,6 +33,7 @@ class ReplayWindow {
     bool is_before(const State& other) const {
       return number < other.number && changed_at <= other.changed_at;
     }
+    RAS_FIELDS(changed_at, number)
   };
 
   struct Range {
@@ -36,6 +41,8 @@ class ReplayWindow {
     State last;
     /// The highest sqNum of last.
     std::uint32_t sequence_number = 0;
+
+    RAS_FIELDS(first, last, sequence_number)
   };
 
   /// Merges the shortest two adjacent ranges, or erases the oldest if none are adjacent.
@@ -45,7 +52,10 @@ class ReplayWindow {
   std::vector<Range> ranges_;
   /// The latest state, if its t was far from the time of its receipt.
   std::optional<Range> undated_;
-  TimePoint max_changed_at_ = TimePoint::min();
+  TimePoint max_changed_at_{};
+
+ public:
+  RAS_FIELDS(ranges_, undated_, max_changed_at_)
 };
 
 }  // namespace ras::goose

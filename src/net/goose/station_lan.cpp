@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/codec.hpp"
 #include "net/goose/command_publisher.hpp"
 #include "net/goose/port.hpp"
 #include "net/goose/subscriber.hpp"
@@ -222,6 +223,28 @@ bool StationLan::has_rejecting_bay() const {
 
 bool StationLan::has_send_failure() const {
   return state_->last_time - state_->failing_since.value_or(state_->last_time) > send_failure_delay;
+}
+
+Bytes StationLan::encode_replay_windows() const {
+  std::map<std::string, goose::ReplayWindow> windows;
+  for (const auto& [reference, index] : state_->subscriber_indices) {
+    windows.emplace(reference, state_->subscribers[index].get_replay_window());
+  }
+  return encode(windows);
+}
+
+bool StationLan::restore_replay_windows(ByteView encoded) {
+  const auto windows = decode<std::map<std::string, goose::ReplayWindow>>(encoded);
+  if (!windows) {
+    return false;
+  }
+  for (const auto& [reference, window] : *windows) {
+    if (const auto entry = state_->subscriber_indices.find(reference);
+        entry != state_->subscriber_indices.end()) {
+      state_->subscribers[entry->second].get_replay_window().restore_ranges(window);
+    }
+  }
+  return true;
 }
 
 const StationDropCounts& StationLan::get_drop_counts() const {

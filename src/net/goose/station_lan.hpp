@@ -63,6 +63,11 @@ class StationLan {
   bool has_send_failure() const;
   const StationDropCounts& get_drop_counts() const;
 
+  /// What has been accepted from each control block. These two calls allocate.
+  Bytes encode_replay_windows() const;
+  /// Call it before the first receive. Returns false, and changes nothing, for malformed bytes.
+  bool restore_replay_windows(ByteView encoded);
+
  private:
   struct State;
   std::unique_ptr<State> state_;

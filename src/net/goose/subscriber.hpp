@@ -44,6 +44,7 @@ class Subscriber {
   /// Whether the samples were invalidated, by a timeout or a changed layout, and not replaced.
   bool is_expired() const { return is_expired_; }
   bool has_message() const { return order_.get_expiry().has_value(); }
+  ReplayWindow& get_replay_window() { return order_.get_replay_window(); }
   bool has_point(PointId point) const;
   std::span<const PointSample> get_samples() const { return samples_; }
   /// Whether a member of Subscription::command_statuses is false in the last message.

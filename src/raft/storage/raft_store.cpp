@@ -221,10 +221,10 @@ void RaftStore::write_durably(const raft::WriteRequest& request) {
   }
 }
 
-std::string RaftStore::set_conflicting_log_aside() {
+std::string RaftStore::set_log_aside(const char* suffix) {
   const Bytes host_state = load_state().hard_state.host_state;
   state_->content = {};
-  std::string path = state_->set_database_aside("conflicting");
+  std::string path = state_->set_database_aside(suffix);
   if (!host_state.empty()) {
     write_durably({{.host_state = host_state}});
   }

@@ -33,7 +33,7 @@ class RaftStore {
 
   /// In place of load_state: renames the files, which leaves only the host state in the store.
   /// Returns the database's new path.
-  std::string set_conflicting_log_aside();
+  std::string set_log_aside(const char* suffix);
 
  private:
   struct State;

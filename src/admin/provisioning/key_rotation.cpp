@@ -16,16 +16,29 @@ std::filesystem::path get_master_path(const std::filesystem::path& deployment) {
   return get_authority_directory(deployment) / file_names::secrets;
 }
 
+/// A controller cannot derive a new detector's public key. With these, the local default that
+/// follows a model commit has it at once. Any further sites' keys wait for the leader's reload.
+KeyEpoch add_spare_detectors(const KeyEpoch& epoch) {
+  constexpr std::size_t spare_count = 128;
+  std::vector<NodeId> spares;
+  while (epoch.scheme == KeyScheme::individual && spares.size() < spare_count) {
+    spares.push_back({Role::detector, static_cast<std::uint32_t>(epoch.detector_public_keys.size() +
+                                                                 spares.size())});
+  }
+  return add_public_keys(epoch, spares);
+}
+
 void write_public_keys(const std::filesystem::path& deployment, const std::vector<NodeId>& nodes,
                        const KeyEpoch& master) {
   const KeyEpoch epoch = add_public_keys(master, nodes);
   const Bytes field_file = encode_public_keys(epoch);
+  const KeyEpoch extended = add_spare_detectors(epoch);
   FileWriter writer;
   for (const NodeId node : nodes) {
     const auto path =
         get_node_directory(deployment, node) / file_names::get_public_keys(epoch.epoch);
     if (node.role == Role::controller) {
-      writer.write_shared(path, as_text(encode_public_keys(derive_node_keys(epoch, node))));
+      writer.write_shared(path, as_text(encode_public_keys(derive_node_keys(extended, node))));
     } else {
       writer.write_shared(path, as_text(field_file));
     }

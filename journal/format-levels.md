@@ -52,7 +52,7 @@ A follower that only refused the entry would keep following a leader that can ne
 The holder does not discard its whole store: if every controller held the entry, that would erase the history. It keeps a copy, and ends its log before the entry, which recovery
 treats as an old disk. No client can have had an answer from beyond an entry that no replica can apply.
 
-A snapshot is decoded by its author, on the worker thread, and not by a follower before it stores it: that takes too long for the thread that reports trips. A snapshot that is corrupted in its author's memory after that check still stops the follower that installs it.
+A snapshot is decoded by its author, and by a follower before it stores it. That takes too long for the thread that reports trips, so the follower holds that peer's segments until a worker has the verdict.
 
 ## The test of both releases
 

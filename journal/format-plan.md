@@ -142,6 +142,8 @@ without the member sheds no share.
 
 ## 6. Signatures for each node, and of a majority
 
+[individual-keys.md](individual-keys.md) says what was built, and where it departs from this section.
+
 | message | change | bytes |
 | --- | --- | --- |
 | `SignedReport` | `{bytes of the record, detector, epoch, signature}`, with its own domain prefix. The signature covers bytes that are forwarded unchanged: re-encoding would drop a later release's members. | 128 typical, 195 worst |

@@ -13,25 +13,40 @@ TEST_F(UndecodableSnapshot, OfAPeerIsNeverStoredAndStopsNoFollower) {
     start_controller(index);
   }
   run_until_armed();
-  const std::uint32_t faulty = get_leader();
   const std::uint32_t follower = get_follower();
-  run_until([&] { return nodes[faulty].disk.snapshot.has_value(); });
-  // The disk shares these bytes with the leader's memory, from which the follower gets them.
-  const raft::SharedBytes corrupted = nodes[faulty].disk.snapshot->data;
-  const_cast<Bytes&>(*corrupted).assign(100, 0xc1);
-  const raft::StoredState corrupted_disk = nodes[faulty].disk;
+  run_until([&] {
+    return std::ranges::all_of(nodes,
+                               [](const Node& node) { return node.disk.snapshot.has_value(); });
+  });
+  std::map<std::uint32_t, raft::StoredState> intact_disks;
+  for (const std::uint32_t holder : {(follower + 1) % 3, (follower + 2) % 3}) {
+    // No later snapshot replaces it.
+    nodes[holder].is_starved = true;
+    run_for(10ms);
+    const raft::SharedBytes& data = nodes[holder].disk.snapshot->data;
+    intact_disks.emplace(holder, nodes[holder].disk).first->second.snapshot->data =
+        raft::share_bytes(*data);
+    // The disk shares these bytes with the holder's memory, from which the follower gets them.
+    std::ranges::fill(*std::const_pointer_cast<Bytes>(data), 0xc1);
+  }
   nodes[follower].disk = {};
   start_controller(follower);
-  run_for(1500ms);
+  run_for(2s);
   EXPECT_FALSE(nodes[follower].controller->has_undecodable_snapshot());
-  EXPECT_TRUE(!nodes[follower].disk.snapshot || *nodes[follower].disk.snapshot->data != *corrupted);
-  EXPECT_EQ(get_view(follower)->status.consensus.reachable_mask >> faulty & 1U, 0);
+  EXPECT_FALSE(nodes[follower].disk.snapshot);
+  EXPECT_NE(get_view(follower)->status.consensus.reachable_mask, 0b111);
 
-  // The holder finds it at its next start, and its daemon then moves the store aside.
-  nodes[faulty].disk = corrupted_disk;
-  start_controller(faulty);
-  run_for(1ms);
-  EXPECT_TRUE(nodes[faulty].controller->has_undecodable_snapshot());
+  for (const auto& [holder, intact_disk] : intact_disks) {
+    // The holder finds it at its next start, and its daemon then moves the store aside.
+    nodes[holder].is_starved = false;
+    start_controller(holder);
+    run_for(1ms);
+    EXPECT_TRUE(nodes[holder].controller->has_undecodable_snapshot());
+    nodes[holder].disk = intact_disk;
+    start_controller(holder);
+  }
+  run_until_armed();
+  EXPECT_TRUE(nodes[follower].disk.snapshot);
 }
 
 using AccountLease = ControllerCluster;

@@ -1,6 +1,7 @@
 #include "field/detector/detector.hpp"
 
 #include "field/substation/default_engine.hpp"
+#include "scheme/protocol/frame.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/table/default_codec.hpp"
 #include "tests/field/field_fixture.hpp"
@@ -473,6 +474,36 @@ TEST_F(DetectorTest, RestartedDetectorNamesNoOlderTableWhileItsEarlierAcknowledg
   EXPECT_EQ(event.table, TableId{});
   advance_to(14s);
   EXPECT_EQ(trip(1).table.version, 5);
+}
+
+TEST_F(DetectorTest, RepeatsHaveTheSignedEarlierEventsThatExceedOneDatagram) {
+  constexpr std::uint32_t earlier_count = EventNotice::max_episode_size;
+  SchemeLayout wide_layout = layout;
+  wide_layout.contingency_sites.resize(2 + earlier_count, 1);
+  node = std::make_unique<Detector>(
+      detector_a, wide_layout, std::vector<MonitoredElement>{{{0}, {RelayInputSet{{true, true}}}}},
+      TableId{}, ClockReading{now, TimePoint(now)});
+  report_relay(0, 1, 300);
+  confirm_time();
+  advance_to(now + 250ms);
+  for (ContingencyId id = 2; id < 2 + earlier_count; ++id) {
+    EventRecord earlier{{id, 1}, TimePoint(now - 1ms * id), {}, 85ms, 300'000};
+    earlier.origin = {2, 1, Signature{}};
+    deliver({Role::detector, 2}, EventNotice{earlier});
+  }
+  take_messages<EventNotice>();
+  open_breaker(0);
+  EXPECT_LT(take_messages<EventNotice>().at(0).episode.size(), earlier_count);
+  advance_to(now + 2ms);
+  std::set<ContingencyId> listed;
+  for (const EventNotice& notice : take_messages<EventNotice>()) {
+    EXPECT_LE(measure_notice_size(notice), max_datagram_size);
+    EXPECT_EQ(notice.episode.at(0).id.contingency, 1 + earlier_count);
+    for (const EventRecord& earlier : notice.episode) {
+      listed.insert(earlier.id.contingency);
+    }
+  }
+  EXPECT_EQ(listed.size(), earlier_count);
 }
 
 TEST_F(DetectorTest, FirstRoundOfAnUnsettledTableCarriesTheBitmap) {

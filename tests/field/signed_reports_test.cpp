@@ -112,7 +112,8 @@ TEST_F(SignedReports, FirstNoticeIsNoLongerThanUnderTheSharedKeyAndCannotBeExten
 }
 
 TEST_F(SignedReports, FullNoticeOfUnseenEventsAllocatesNothing) {
-  EventNotice notice{attribute_record(make_event(2, 5), other_detector)};
+  const NodeId partner{Role::detector, 1};
+  EventNotice notice{attribute_record(make_event(1, 5), partner)};
   for (std::uint32_t count = 1; count <= EventNotice::max_episode_size; ++count) {
     EventRecord earlier =
         make_event(0, 5, 100ms + 1100ms * (EventNotice::max_episode_size - count));
@@ -120,7 +121,7 @@ TEST_F(SignedReports, FullNoticeOfUnseenEventsAllocatesNothing) {
     notice.episode.push_back(sign_record(earlier, detector_a));
   }
   EXPECT_FALSE(trim_notice(notice).empty());
-  const Bytes datagram = seal_as(other_detector, notice);
+  const Bytes datagram = seal_as(partner, notice);
   Authenticator receiver = make_node(node->get_id(), masters);
   const std::size_t initial_count = allocation_count;
   ASSERT_FALSE(receiver.open(datagram, received));
